@@ -1,0 +1,48 @@
+cmake_minimum_required(VERSION 3.25)
+project(ftnat VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+option(FTNAT_BUILD_TESTS "Build the tests" OFF)
+set(FTNAT_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as thread or address,undefined")
+
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+if(FTNAT_SANITIZER)
+  add_compile_options(-fsanitize=${FTNAT_SANITIZER} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${FTNAT_SANITIZER})
+endif()
+
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(CLI11 REQUIRED)
+pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
+
+# Defines the library ftnat_<name> from the sources of one directory and the libraries that it links.
+function(add_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(ftnat_${name} STATIC ${sources})
+  target_link_libraries(ftnat_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Includes point only toward the front of this list.
+foreach(directory src/base src/packet src/log src/nat src/recovery src/group src/io src/config src/telemetry
+                  src/node src/fleet bench src/cli)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()
+
+if(FTNAT_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

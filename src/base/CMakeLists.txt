@@ -1,0 +1,3 @@
+add_layer(base fmt::fmt spdlog::spdlog PkgConfig::XXHASH Threads::Threads)
+target_include_directories(ftnat_base PUBLIC ${PROJECT_SOURCE_DIR}/src)
+target_compile_definitions(ftnat_base PUBLIC FTNAT_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,58 @@
+#include "base/address.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace ftnat {
+namespace {
+
+std::optional<unsigned> parse_decimal(std::string_view text, unsigned maximum) {
+  unsigned value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || value > maximum) return std::nullopt;
+  return value;
+}
+
+}  // namespace
+
+std::optional<Ipv4Address> parse_address(std::string_view text) {
+  in_addr address{};
+  if (inet_pton(AF_INET, std::string(text).c_str(), &address) != 1) return std::nullopt;
+  return Ipv4Address{ntohl(address.s_addr)};
+}
+
+std::optional<Ipv4Prefix> parse_prefix(std::string_view text) {
+  const std::size_t slash = text.find('/');
+  const auto address = parse_address(text.substr(0, slash));
+  const auto length = slash == std::string_view::npos ? 32 : parse_decimal(text.substr(slash + 1), 32);
+  if (!address || !length) return std::nullopt;
+  const Ipv4Prefix prefix{*address, static_cast<std::uint8_t>(*length)};
+  if (address->value % prefix.get_address_count() != 0) return std::nullopt;
+  return prefix;
+}
+
+std::optional<Endpoint> parse_endpoint(std::string_view text) {
+  const std::size_t colon = text.find(':');
+  if (colon == std::string_view::npos) return std::nullopt;
+  const auto address = parse_address(text.substr(0, colon));
+  const auto port = parse_decimal(text.substr(colon + 1), UINT16_MAX);
+  if (!address || !port) return std::nullopt;
+  return Endpoint{*address, static_cast<std::uint16_t>(*port)};
+}
+
+std::string to_string(Ipv4Address address) {
+  const std::uint32_t value = address.value;
+  return fmt::format("{}.{}.{}.{}", value >> 24, (value >> 16) & 255, (value >> 8) & 255, value & 255);
+}
+
+std::string to_string(const Ipv4Prefix& prefix) {
+  return fmt::format("{}/{}", to_string(prefix.address), prefix.length);
+}
+
+std::string to_string(const Endpoint& endpoint) {
+  return fmt::format("{}:{}", to_string(endpoint.address), endpoint.port);
+}
+
+}  // namespace ftnat

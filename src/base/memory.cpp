@@ -1,0 +1,56 @@
+#include "base/memory.h"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/errors.h"
+#include "base/threads.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
+constexpr std::size_t kSliceBytes = 16 * kHugePageBytes;
+constexpr std::size_t kMaxThreadCount = 8;
+
+// Calls function(offset, length) for slices that cover size_bytes.
+void process_slices(std::size_t size_bytes, const std::function<void(std::size_t, std::size_t)>& function) {
+  const std::size_t slice_count = (size_bytes + kSliceBytes - 1) / kSliceBytes;
+  const std::size_t thread_count = std::clamp<std::size_t>(slice_count, 1, kMaxThreadCount);
+  run_on_threads(thread_count, [&](std::size_t thread_index) {
+    for (std::size_t slice = thread_index; slice < slice_count; slice += thread_count) {
+      function(slice * kSliceBytes, std::min(kSliceBytes, size_bytes - slice * kSliceBytes));
+    }
+  });
+}
+
+}  // namespace
+
+MemoryRegion::MemoryRegion(std::size_t size_bytes) : size_bytes_(std::max<std::size_t>(size_bytes, 1)) {
+  const bool is_large = size_bytes_ >= kHugePageBytes;
+  // The kernel aligns a mapping to the huge page size only if its length is a multiple of it.
+  if (is_large) size_bytes_ = (size_bytes_ + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+  void* address =
+      mmap(nullptr, size_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) check_system_call(-1, fmt::format("mmap of {} bytes", size_bytes_));
+  data_ = static_cast<std::uint8_t*>(address);
+  if (is_large) madvise(data_, size_bytes_, MADV_HUGEPAGE);  // Advice only: small pages work too.
+}
+
+MemoryRegion::~MemoryRegion() { munmap(data_, size_bytes_); }
+
+void MemoryRegion::prefault(std::size_t size_bytes) const {
+  process_slices(size_bytes, [this](std::size_t offset, std::size_t length) {
+    madvise(data_ + offset, length, MADV_POPULATE_WRITE);  // On failure the first touch commits the page.
+  });
+}
+
+void MemoryRegion::clear(std::size_t size_bytes) const {
+  process_slices(size_bytes,
+                 [this](std::size_t offset, std::size_t length) { std::memset(data_ + offset, 0, length); });
+}
+
+}  // namespace ftnat

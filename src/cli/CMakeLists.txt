@@ -1,0 +1,12 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(ftnat_cli OBJECT ${sources})
+target_link_libraries(ftnat_cli PUBLIC ftnat_base CLI11::CLI11 nlohmann_json::nlohmann_json)
+foreach(layer packet log nat recovery group io config telemetry node fleet bench)
+  if(TARGET ftnat_${layer})
+    target_link_libraries(ftnat_cli PUBLIC ftnat_${layer})
+  endif()
+endforeach()
+
+add_executable(ftnat)
+target_link_libraries(ftnat PRIVATE ftnat_cli)
+set_target_properties(ftnat PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,0 +1,49 @@
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <vector>
+
+#include "base/errors.h"
+#include "cli/command.h"
+
+namespace ftnat {
+namespace {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kInputErrorExitCode = 2;
+
+std::vector<void (*)(CLI::App&)>& get_commands() {
+  static std::vector<void (*)(CLI::App&)> commands;
+  return commands;
+}
+
+}  // namespace
+
+CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&)) {
+  get_commands().push_back(add_command);
+}
+
+}  // namespace ftnat
+
+int main(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("ftnat"));
+  CLI::App app("A carrier-grade NAT and firewall that survives a machine crash.", "ftnat");
+  app.set_version_flag("--version", "ftnat " FTNAT_VERSION);
+  app.require_subcommand(1);
+  for (const auto add_command : ftnat::get_commands()) add_command(app);
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : ftnat::kInputErrorExitCode;
+  } catch (const ftnat::InputError& error) {
+    fmt::print(stderr, "ftnat: {}\n", error.what());
+    return ftnat::kInputErrorExitCode;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "ftnat: {}\n", error.what());
+    return ftnat::kFailureExitCode;
+  }
+}

@@ -1,0 +1,61 @@
+// The configuration file, validated. All nodes of a group read the same file.
+// docs/configuration.md describes each key.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "nat/settings.h"
+
+namespace ftnat {
+
+constexpr std::uint32_t kMaxWorkerCount = 64;
+
+enum class OutputCommit : std::uint8_t { kAll, kDependency };
+enum class Standby : std::uint8_t { kCold, kHot };
+enum class PortKind : std::uint8_t { kRing, kTunnel, kXdp };
+
+// [replication]
+struct ReplicationConfig {
+  bool enabled = true;  // False: the first node runs alone.
+  OutputCommit output_commit = OutputCommit::kAll;
+  Standby standby = Standby::kCold;
+  std::uint32_t lease_ms = 25;
+  std::uint32_t worker_stall_timeout_ms = 300;
+  std::uint32_t log_buffer_mb = 0;                 // 0: derived from max_connections.
+  std::uint32_t cold_snapshot_interval_ms = 2000;  // Between the increments that a cold replica fetches.
+  std::uint32_t disk_snapshot_interval_s = 60;
+  std::filesystem::path key_file;  // The shared key of the peers and the tunnel.
+};
+
+// [datapath]
+struct DatapathConfig {
+  std::uint32_t worker_count = 2;
+  std::uint32_t busy_poll_us = 200;  // How long a worker or the link thread polls after its last work.
+  PortKind port = PortKind::kRing;
+  std::filesystem::path ring_file;  // With PortKind::kRing.
+};
+
+// One [[node]].
+struct NodeConfig {
+  std::string name;
+  std::string host;  // `address = "host:port"`: UDP and TCP for the peers.
+  std::uint16_t port = 0;
+  std::filesystem::path data_directory;
+  std::filesystem::path admin_socket;  // Default: admin.sock in data_directory.
+  std::vector<int> worker_cpus;        // Worker i runs on element i modulo the size. Empty: not pinned.
+  std::vector<int> link_cpus;          // The link thread.
+  std::vector<int> service_cpus;       // Every other thread.
+};
+
+struct Config {
+  std::filesystem::path path;  // Where it was read from. Relative paths in it are resolved against this.
+  NatLayout layout;
+  NatSettings nat;
+  ReplicationConfig replication;
+  DatapathConfig datapath;
+  std::vector<NodeConfig> nodes;  // Three; at least one if replication is disabled.
+};
+
+}  // namespace ftnat

@@ -1,0 +1,64 @@
+// The authenticated network between the nodes of a group. Sockets implement it in src/io; the simulator and
+// the bench's fault injection implement it too.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace ftnat {
+
+constexpr std::size_t kMaxDatagramBytes = 512;
+constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
+
+// Receives what PeerNetwork::poll() finds. A payload is valid only during the call.
+class PeerListener {
+ public:
+  virtual ~PeerListener() = default;
+  // Datagrams may be lost, duplicated, delayed and reordered.
+  virtual void handle_datagram(NodeIndex peer, Bytes payload) = 0;
+  // Within one connection, messages arrive in order and without gaps.
+  virtual void handle_message(NodeIndex peer, Bytes payload) = 0;
+  // The message connection with `peer` was established, replaced or lost. Messages in flight may be lost.
+  virtual void handle_connection_reset(NodeIndex peer) = 0;
+};
+
+// A blocking connection of its own for snapshots and audit records. Each call throws std::runtime_error if
+// the connection fails or makes no progress for two seconds.
+class BulkChannel {
+ public:
+  virtual ~BulkChannel() = default;
+  virtual void send(Bytes message) = 0;
+  // The result is valid until the next call.
+  virtual Bytes receive() = 0;
+};
+
+class PeerNetwork {
+ public:
+  virtual ~PeerNetwork() = default;
+
+  // Only the link thread calls these four. Only poll() blocks.
+  virtual void send_datagram(NodeIndex peer, Bytes payload) = 0;
+  // Sends the concatenation of `header` and `body` as one message. Returns false, having sent nothing, if
+  // there is no connection or its bounded send queue is full.
+  virtual bool send_message(NodeIndex peer, Bytes header, Bytes body) = 0;
+  // Drops the message connection with `peer`; the network reconnects by itself.
+  virtual void reset_connection(NodeIndex peer) = 0;
+  // Delivers what has arrived, waiting up to timeout_us for it or for wake(). Returns whether it delivered.
+  virtual bool poll(PeerListener& listener, std::uint32_t timeout_us) = 0;
+
+  // Any thread calls the rest.
+  virtual void wake() = 0;
+  // Throws std::runtime_error if `peer` cannot be reached.
+  virtual std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex peer) = 0;
+  // The next channel that a peer opened, or null after timeout_ms.
+  virtual std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) = 0;
+  // Why `peer` was last refused (wrong key, configuration or format version), until it is accepted.
+  [[nodiscard]] virtual std::optional<std::string> get_refusal(NodeIndex peer) const = 0;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,51 @@
+// What the group protocol needs from the node that it runs in. The link thread makes every call, and none
+// blocks: the host does slow work on its own threads.
+#pragma once
+
+#include "base/types.h"
+
+namespace ftnat {
+
+enum class StateStatus : std::uint8_t {
+  kMissing,  // The state does not match the log: a fetch failed, or replay diverged. Needs fetch_state().
+  kLoading,  // A fetch is running, or replay has not caught up with the log since.
+  kReady,    // The node can reach the state at the end of its log within a takeover's time.
+};
+
+class StateHost {
+ public:
+  virtual ~StateHost() = default;
+
+  [[nodiscard]] virtual StateStatus get_state_status() const = 0;
+  // Discards the state, resets the log to end at `position`, and starts to fetch a snapshot at or after
+  // `position` from `primary`. The caller then appends the batches after `position` as they arrive.
+  // Returns false, and must be repeated, while earlier work still uses the state or the log.
+  virtual bool fetch_state(NodeIndex primary, LogPosition position) = 0;
+  // False while a worker is stalled. Such a node neither renews a lease nor becomes a candidate.
+  [[nodiscard]] virtual bool is_healthy() const = 0;
+  // The log is committed up to `batch`. Called in every role; releases held packets and audit records.
+  virtual void set_committed_batch(BatchIndex batch) = 0;
+
+  // This node won `epoch` with a ready state. The host replays to the end of the log; only after that does
+  // seal_batch() append the epoch's first batch. The caller appends nothing until stop_primary() is true.
+  virtual void start_primary(Epoch epoch) = 0;
+  // Appends one batch to the log if there is anything to append, and returns whether it did.
+  virtual bool seal_batch() = 0;
+  // Workers may emit until `deadline` on the caller's clock; 0 stops them. The caller first calls it when
+  // the epoch's first batch is committed. The host then raises the egress fence and starts the workers.
+  virtual void set_emit_deadline(MonotonicNs deadline) = 0;
+  // Stops the workers and appends their last records. Must be repeated until it returns true.
+  virtual bool stop_primary() = 0;
+
+  // Switchover, on the target: see TrafficPort::attract_traffic. Repeated until it returns true.
+  virtual bool attract_traffic(Epoch epoch) = 0;
+  // Switchover, on the primary. Repeated until it returns true: the receive queues are empty, every held
+  // packet has left, and the workers have stopped with all of their records in the log.
+  virtual bool drain_traffic() = 0;
+  // Switchover abandoned: steers traffic back to this primary and resumes the workers.
+  virtual void cancel_drain() = 0;
+  // See TrafficPort::get_fence_epoch. A bootstrap or a recovery chooses an epoch above it.
+  [[nodiscard]] virtual Epoch get_fence_epoch() const = 0;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,91 @@
+// The log format. The log is a sequence of batches. A batch holds one segment for each stream that had
+// records, and a segment holds that stream's records in order. Every prefix of the log is a
+// dependency-closed cut: no record depends on a record in a later batch.
+//
+//   BatchHeader | SegmentHeader record record ... | SegmentHeader record ... | ...
+//
+// All integers are little-endian and all sizes are multiples of 8. The layers above define the records.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+
+namespace ftnat {
+
+constexpr std::uint16_t kLogFormatVersion = 1;
+constexpr std::size_t kLogWordBytes = 8;
+
+enum class BatchKind : std::uint16_t {
+  kRecords = 0,  // The body is segments.
+  kBarrier = 1,  // The body is one opaque change that is ordered against every stream.
+};
+
+struct BatchHeader {
+  std::uint64_t checksum = 0;    // XXH3 of the rest of the batch.
+  std::uint32_t size_bytes = 0;  // Header included.
+  std::uint16_t version = kLogFormatVersion;
+  BatchKind kind = BatchKind::kRecords;
+  LogPosition position;
+  GroupTimeMs group_time_ms = 0;  // Not before the time of any record in the batch.
+  std::int64_t wall_time_ms = 0;
+};
+static_assert(sizeof(BatchHeader) == 48);
+
+struct SegmentHeader {
+  std::uint32_t size_bytes = 0;  // Header excluded.
+  std::uint32_t stream_index = 0;
+};
+
+// The start of every record.
+struct RecordHeader {
+  std::uint8_t type = 0;
+  std::uint8_t word_count = 0;  // The record's size in words of kLogWordBytes, header included.
+};
+constexpr std::size_t kMaxRecordBytes = UINT8_MAX * kLogWordBytes;
+
+// A view of one well-formed batch.
+class BatchView {
+ public:
+  // Checks the version, the size, the checksum and the framing of the batch at the front of `bytes`.
+  static std::optional<BatchView> parse(Bytes bytes);
+  // `data` points to a batch that was sealed or parsed before.
+  explicit BatchView(const std::uint8_t* data) : data_(data) {}
+
+  [[nodiscard]] BatchHeader get_header() const { return load_unaligned<BatchHeader>(data_); }
+  [[nodiscard]] Bytes get_bytes() const { return {data_, get_header().size_bytes}; }
+  [[nodiscard]] Bytes get_body() const { return get_bytes().subspan(sizeof(BatchHeader)); }
+
+  // Calls visit(Bytes segment) for each segment. A barrier batch has none.
+  template <class Visitor>
+  void visit_segments(Visitor visit) const {
+    if (get_header().kind != BatchKind::kRecords) return;
+    for (Bytes rest = get_body(); !rest.empty();) {
+      const std::size_t size_bytes = load_unaligned<SegmentHeader>(rest.data()).size_bytes;
+      visit(rest.subspan(sizeof(SegmentHeader), size_bytes));
+      rest = rest.subspan(sizeof(SegmentHeader) + size_bytes);
+    }
+  }
+
+ private:
+  const std::uint8_t* data_;
+};
+
+// Calls visit(std::uint8_t type, Bytes record) for each record of a segment.
+template <class Visitor>
+void visit_records(Bytes segment, Visitor visit) {
+  while (!segment.empty()) {
+    const auto header = load_unaligned<RecordHeader>(segment.data());
+    visit(header.type, segment.first(header.word_count * kLogWordBytes));
+    segment = segment.subspan(header.word_count * kLogWordBytes);
+  }
+}
+
+// Writes `header`, with its size and checksum filled in, over the front of `batch`, whose body is in place.
+void finish_batch(BatchHeader header, MutableBytes batch);
+
+// A batch with `body`, zero-padded to a whole word.
+std::vector<std::uint8_t> build_batch(const BatchHeader& header, Bytes body);
+
+}  // namespace ftnat

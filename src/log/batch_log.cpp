@@ -1,0 +1,74 @@
+#include "log/batch_log.h"
+
+#include "base/errors.h"
+
+namespace ftnat {
+namespace {
+
+// The index has one element for this many bytes of capacity. Smaller batches fill the index first.
+constexpr std::size_t kBytesPerIndexElement = 256;
+
+}  // namespace
+
+BatchLog::BatchLog(std::size_t capacity_bytes)
+    : bytes_(capacity_bytes / kLogWordBytes * kLogWordBytes),
+      offsets_(capacity_bytes / kBytesPerIndexElement + 2) {}
+
+void BatchLog::prefault() const {
+  bytes_.prefault();
+  offsets_.prefault();
+}
+
+void BatchLog::reset(LogPosition position) {
+  position_ = position;
+  evicted_position_ = position;
+  release_batches(position.batch);
+  last_batch_.store(position.batch, std::memory_order_release);  // Release: as in publish().
+}
+
+MutableBytes BatchLog::reserve(std::size_t size_bytes) {
+  const std::size_t capacity = bytes_.size();
+  if (size_bytes > capacity) return {};
+  std::uint64_t offset = get_appended_bytes();
+  if (offset % capacity + size_bytes > capacity) offset += capacity - offset % capacity;
+  for (BatchIndex first = get_first_batch(); first <= position_.batch; first = get_first_batch()) {
+    const bool has_bytes = offset + size_bytes - offsets_[first % offsets_.size()] <= capacity;
+    const bool has_index = position_.batch + 1 - first < offsets_.size();
+    if (has_bytes && has_index) break;
+    if (first > get_released_batch()) return {};
+    evicted_position_ = get_batch(first).get_header().position;
+  }
+  reserved_offset_ = offset;
+  return {&bytes_[offset % capacity], size_bytes};
+}
+
+void BatchLog::publish() {
+  const BatchHeader header = BatchView(&bytes_[reserved_offset_ % bytes_.size()]).get_header();
+  FTNAT_ASSERT(header.position.batch == position_.batch + 1);
+  position_ = header.position;
+  offsets_[position_.batch % offsets_.size()] = reserved_offset_;
+  end_offset_.store(reserved_offset_ + header.size_bytes, std::memory_order_relaxed);  // Published below.
+  last_batch_.store(position_.batch, std::memory_order_release);  // Release: publishes the batch's bytes.
+}
+
+bool BatchLog::append(BatchView batch) {
+  const Bytes source = batch.get_bytes();
+  const MutableBytes destination = reserve(source.size());
+  if (destination.empty()) return false;
+  std::memcpy(destination.data(), source.data(), source.size());
+  publish();
+  return true;
+}
+
+bool BatchLog::can_extend(LogPosition position) const {
+  if (position == evicted_position_) return true;
+  if (position.batch < get_first_batch() || position.batch > position_.batch) return false;
+  return get_batch(position.batch).get_header().position == position;
+}
+
+std::uint64_t BatchLog::count_bytes_after(BatchIndex index) const {
+  if (index >= get_last_batch()) return 0;
+  return get_appended_bytes() - offsets_[(index + 1) % offsets_.size()];
+}
+
+}  // namespace ftnat

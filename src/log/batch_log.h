@@ -1,0 +1,65 @@
+// A node's log in memory: the newest batches, in a ring of fixed size.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "base/memory.h"
+#include "log/batch.h"
+
+namespace ftnat {
+
+// One thread, the link thread, appends. It may read every retained batch. Appending evicts the oldest
+// batches, but none that is after get_released_batch(), so other threads may read those.
+class BatchLog {
+ public:
+  explicit BatchLog(std::size_t capacity_bytes);
+  void prefault() const;
+
+  // Empties the log, so that it ends at `position`. No other thread may be reading a batch.
+  void reset(LogPosition position);
+  // Space for the next batch, or an empty span if unreleased batches leave too little.
+  MutableBytes reserve(std::size_t size_bytes);
+  // Appends the batch that was written into the last reservation. Its index follows the last batch's.
+  void publish();
+  // Copies and appends `batch`. Returns false if there is no space.
+  bool append(BatchView batch);
+
+  // Link thread only.
+  [[nodiscard]] LogPosition get_position() const { return position_; }
+  // Link thread only. The oldest retained batch; get_last_batch() + 1 if there is none.
+  [[nodiscard]] BatchIndex get_first_batch() const { return evicted_position_.batch + 1; }
+  // Link thread only. Whether a log that ends at `position` is a prefix of this one, with every later batch
+  // retained. Each epoch has one writer, so equal positions imply equal histories.
+  [[nodiscard]] bool can_extend(LogPosition position) const;
+
+  // Acquire: makes the batch's bytes visible.
+  [[nodiscard]] BatchIndex get_last_batch() const { return last_batch_.load(std::memory_order_acquire); }
+  [[nodiscard]] BatchView get_batch(BatchIndex index) const {
+    return BatchView(&bytes_[offsets_[index % offsets_.size()] % bytes_.size()]);
+  }
+  // Allows the eviction of batches up to `index`. Release: orders the reads of them before their eviction.
+  void release_batches(BatchIndex index) { released_batch_.store(index, std::memory_order_release); }
+  [[nodiscard]] BatchIndex get_released_batch() const {
+    return released_batch_.load(std::memory_order_acquire);
+  }
+  // The bytes of the unreleased batches after `index`.
+  [[nodiscard]] std::uint64_t count_bytes_after(BatchIndex index) const;
+  // The ring space used since construction. Relaxed: a statistic.
+  [[nodiscard]] std::uint64_t get_appended_bytes() const {
+    return end_offset_.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] std::size_t get_capacity_bytes() const { return bytes_.size(); }
+
+ private:
+  LargeArray<std::uint8_t> bytes_;
+  LargeArray<std::uint64_t> offsets_;  // By batch index. Offsets only grow; a batch never wraps.
+  LogPosition position_;
+  LogPosition evicted_position_;
+  std::uint64_t reserved_offset_ = 0;
+  alignas(kCacheLineBytes) std::atomic<BatchIndex> last_batch_{0};
+  std::atomic<std::uint64_t> end_offset_{0};
+  alignas(kCacheLineBytes) std::atomic<BatchIndex> released_batch_{0};
+};
+
+}  // namespace ftnat

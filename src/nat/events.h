@@ -1,0 +1,31 @@
+// Events for the audit trail and IPFIX. They are derived from log batches, so every node sees the same.
+#pragma once
+
+#include "base/address.h"
+#include "packet/flow.h"
+
+namespace ftnat {
+
+enum class NatEventKind : std::uint8_t {
+  kPortsAllocated = 1,  // A port block, or the single port of a static mapping.
+  kPortsReleased = 2,   // For a block: at the end of its quarantine.
+  kPoolExhausted = 3,   // This and the following are rate-limited at their source.
+  kAddressExhausted = 4,
+  kPortQuotaExceeded = 5,
+  kConnectionQuotaExceeded = 6,
+  kTableFull = 7,
+};
+
+struct NatEvent {
+  std::int64_t wall_time_ms = 0;  // When the batch was sealed: before any packet that depends on it left.
+  Ipv4Address inside_address;
+  Ipv4Address external_address;
+  std::uint16_t first_port = 0;
+  std::uint16_t last_port = 0;
+  NatEventKind kind = NatEventKind::kPortsAllocated;
+  Protocol protocol = Protocol::kNone;  // kNone: every protocol. Set only for a static mapping.
+  std::uint16_t reserved = 0;
+};
+static_assert(sizeof(NatEvent) == 24);
+
+}  // namespace ftnat

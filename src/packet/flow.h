@@ -1,0 +1,46 @@
+// What the state machine knows of a packet. All fields are in host byte order.
+#pragma once
+
+#include "base/address.h"
+
+namespace ftnat {
+
+enum class Protocol : std::uint8_t { kNone = 0, kIcmp = 1, kTcp = 6, kUdp = 17 };
+
+constexpr std::uint8_t kTcpFin = 0x01;
+constexpr std::uint8_t kTcpSyn = 0x02;
+constexpr std::uint8_t kTcpRst = 0x04;
+constexpr std::uint8_t kTcpAck = 0x10;
+constexpr std::uint8_t kNoWindowScale = 0xFF;
+
+// One direction of a connection, as its packets arrive. "Local" is the subscriber's end: the source of an
+// outbound packet (an inside endpoint) or the destination of an inbound one (an external endpoint). The
+// identifier of an ICMP query is its local port, and its remote port is 0.
+struct FlowKey {
+  Ipv4Address local_address;
+  Ipv4Address remote_address;
+  std::uint16_t local_port = 0;
+  std::uint16_t remote_port = 0;
+  Protocol protocol = Protocol::kNone;
+  Side side = Side::kInside;
+  std::uint16_t reserved = 0;  // Zero, so that the key is two whole words.
+  bool operator==(const FlowKey&) const = default;
+};
+static_assert(sizeof(FlowKey) == 16);
+
+// All zero unless the protocol is TCP.
+struct TcpSegment {
+  std::uint32_t sequence = 0;
+  std::uint32_t acknowledgment = 0;
+  std::uint16_t payload_length = 0;
+  std::uint8_t flags = 0;
+  std::uint8_t window_scale = 0;  // With kTcpSyn: the option's shift count (0 to 14), or kNoWindowScale.
+};
+static_assert(sizeof(TcpSegment) == 12);
+
+struct FlowInput {
+  FlowKey key;
+  TcpSegment tcp;
+};
+
+}  // namespace ftnat
