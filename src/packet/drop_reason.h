@@ -14,6 +14,15 @@ namespace ftnat {
   REASON(kIpv6, "ipv6")                                          \
   REASON(kNotIp, "not_ip")                                       \
   REASON(kUnsupportedProtocol, "unsupported_protocol")           \
+  REASON(kUnsupportedIcmp, "unsupported_icmp")                   \
+  REASON(kIcmpBadChecksum, "icmp_bad_checksum")                  \
+  REASON(kIcmpNoState, "icmp_no_state")                          \
+  REASON(kTtlExpired, "ttl_expired")                             \
+  REASON(kTooBig, "too_big")                                     \
+  REASON(kFragmentTimeout, "fragment_timeout")                   \
+  REASON(kFragmentCacheFull, "fragment_cache_full")              \
+  REASON(kFragmentRefused, "fragment_refused")                   \
+  REASON(kNoBuffer, "no_buffer")                                 \
   REASON(kSourceNotInside, "source_not_inside")                  \
   REASON(kInsideSourceFromOutside, "inside_source_from_outside") \
   REASON(kInvalidDestination, "invalid_destination")             \

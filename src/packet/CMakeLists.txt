@@ -1,0 +1,1 @@
+add_layer(packet ftnat_base)

@@ -1,0 +1,89 @@
+#include "packet/parse.h"
+
+#include <algorithm>
+
+#include "packet/icmp_type.h"
+
+namespace ftnat::parse_detail {
+namespace {
+
+// 802.1Q, 802.1ad, and the outer tag of equipment older than 802.1ad.
+bool is_vlan_tag(std::uint16_t ether_type) {
+  return ether_type == 0x8100 || ether_type == 0x88A8 || ether_type == 0x9100;
+}
+
+DropReason parse_icmp(Bytes icmp, Packet& packet) {
+  if (icmp.size() < kIcmpHeaderBytes) return DropReason::kMalformed;
+  const IcmpRole role = get_icmp_role(icmp[0]);
+  if (role == IcmpRole::kUnsupported) return DropReason::kUnsupportedIcmp;
+  if (role == IcmpRole::kError) {
+    // The checksum of a fragmented error cannot be verified.
+    if (packet.kind == PacketKind::kFirstFragment) return DropReason::kUnsupportedIcmp;
+    packet.kind = PacketKind::kIcmpError;
+  } else if ((role == IcmpRole::kRequest) == (packet.flow.key.side == Side::kInside)) {
+    packet.flow.key.local_port = load_be16(&icmp[kIcmpIdentifierOffset]);
+  } else {
+    packet.kind = PacketKind::kReverseQuery;
+  }
+  return DropReason::kNone;
+}
+
+}  // namespace
+
+DropReason find_ip_header(const Frame& frame, std::uint16_t& ip_offset) {
+  for (std::size_t tag_count = 0; tag_count <= kMaxVlanTagCount; ++tag_count) {
+    ip_offset = kEthernetHeaderBytes + tag_count * kVlanTagBytes;
+    if (frame.length < ip_offset) return DropReason::kMalformed;
+    const std::uint16_t ether_type = load_be16(frame.data + ip_offset - 2);
+    if (ether_type == kEtherTypeIpv4) {
+      return frame.length < ip_offset + kIpHeaderBytes ? DropReason::kMalformed : DropReason::kNone;
+    }
+    if (ether_type == kEtherTypeIpv6) return DropReason::kIpv6;
+    if (!is_vlan_tag(ether_type)) break;
+  }
+  return DropReason::kNotIp;
+}
+
+DropReason parse_icmp_or_fragment(const Frame& frame, Packet& packet) {
+  const std::uint8_t* ip = frame.data + packet.ip_offset;
+  const Bytes transport(frame.data + packet.transport_offset, packet.get_transport_length());
+  const auto protocol = static_cast<Protocol>(ip[kIpProtocolOffset]);
+  if (protocol != Protocol::kTcp && protocol != Protocol::kUdp && protocol != Protocol::kIcmp) {
+    return DropReason::kUnsupportedProtocol;
+  }
+  store_key(packet.flow.key, ip, 0, frame.side);
+  packet.flow.tcp = {};
+
+  const std::uint16_t fragment_field = load_be16(ip + kIpFragmentOffset);
+  const std::size_t payload_offset = (fragment_field & kIpFragmentUnitsMask) * kFragmentUnitBytes;
+  if (fragment_field & kIpMoreFragments) {
+    if (transport.size() % kFragmentUnitBytes != 0) return DropReason::kMalformed;
+    packet.kind = PacketKind::kFirstFragment;
+  }
+  if (payload_offset != 0) {
+    packet.kind = PacketKind::kLaterFragment;
+    // RFC 1858: a later fragment must not overwrite the TCP header that was judged.
+    const bool overlaps_header = protocol == Protocol::kTcp && payload_offset < kTcpHeaderBytes;
+    const bool is_oversized = payload_offset + packet.ip_length > UINT16_MAX;
+    return transport.empty() || overlaps_header || is_oversized ? DropReason::kMalformed : DropReason::kNone;
+  }
+  if (protocol == Protocol::kIcmp) return parse_icmp(transport, packet);
+  return parse_tcp_or_udp(ip, transport, frame.side, UINT16_MAX, packet);
+}
+
+std::uint8_t find_window_scale(Bytes tcp_options) {
+  constexpr std::uint8_t kEndOfOptions = 0;
+  constexpr std::uint8_t kNoOperation = 1;
+  constexpr std::uint8_t kWindowScale = 3;
+  constexpr std::uint8_t kMaxShiftCount = 14;  // RFC 7323, section 2.3.
+  while (tcp_options.size() >= 3 && tcp_options[0] != kEndOfOptions) {
+    const bool is_padding = tcp_options[0] == kNoOperation;
+    const std::size_t length = is_padding ? 1 : tcp_options[1];
+    if (length > tcp_options.size() || (!is_padding && length < 2)) break;
+    if (tcp_options[0] == kWindowScale && length == 3) return std::min(tcp_options[2], kMaxShiftCount);
+    tcp_options = tcp_options.subspan(length);
+  }
+  return kNoWindowScale;
+}
+
+}  // namespace ftnat::parse_detail
