@@ -1,0 +1,53 @@
+// One node's part in the group: replication, leases, takeover and rejoin. A state machine with no thread,
+// clock or I/O of its own. The link thread makes every call:
+//
+//   while (!member.has_stopped()) member.step(is_busy ? 0 : 10'000);
+#pragma once
+
+#include <memory>
+
+#include "group/member_options.h"
+#include "group/member_status.h"
+#include "group/peer_network.h"
+#include "group/state_host.h"
+#include "log/batch_log.h"
+
+namespace ftnat {
+
+class Member {
+ public:
+  // `log` ends at the position of the state that `host` loaded from disk, which is (0, 0) if there was none.
+  // `network` is polled, and nothing is sent, if options.is_replicated is false.
+  Member(MemberOptions options, PeerNetwork& network, BatchLog& log, StateHost& host);
+  ~Member();
+
+  // Polls the network, for max_wait_us at most and not beyond the next timer, and does what is due. Returns
+  // whether it sealed, sent, stored or committed a batch; heartbeats do not count. PeerNetwork::wake() ends
+  // the wait, and the primary then calls StateHost::seal_batch() as soon as group commit allows.
+  bool step(std::uint32_t max_wait_us);
+
+  // Each of these two returns why it refuses. If it accepts, MemberStatus::operation reports the outcome.
+  // On the primary: hands the group to `target`, or to any caught-up replica, without losing a packet.
+  std::optional<std::string> request_switchover(std::optional<NodeIndex> target);
+  // On any node: resumes a group that has lost its quorum from the newest state among the reachable nodes.
+  std::optional<std::string> request_recover();
+
+  // Leaves the group. A primary ships its last batches and releases its lease, so that a replica takes over
+  // at once. The caller repeats step() until has_stopped().
+  void request_stop();
+  // True in the roles kStopped and kSuperseded.
+  [[nodiscard]] bool has_stopped() const;
+  // After has_stopped(): what to save once the whole log is on disk. Empty if this node's state is not a
+  // complete replica. The host deletes the saved copy at the next start, before the first step().
+  [[nodiscard]] std::optional<CleanStopState> get_clean_stop_state() const;
+
+  [[nodiscard]] Epoch get_promised_epoch() const;
+  // Allocates: not for every step.
+  [[nodiscard]] MemberStatus get_status() const;
+
+ private:
+  class Protocol;
+  std::unique_ptr<Protocol> protocol_;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,42 @@
+// What a Member is started with, and what it leaves on disk at a clean stop.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+
+namespace ftnat {
+
+// One run of a node's process. A later run has a greater number.
+struct Incarnation {
+  std::uint64_t number = 0;
+  std::uint64_t nonce = 0;
+  bool operator==(const Incarnation&) const = default;
+};
+using Incarnations = std::array<Incarnation, kGroupSize>;
+
+// Trivially copyable and without padding: the host stores its bytes with a version and a checksum.
+struct CleanStopState {
+  Epoch promised_epoch = 0;
+  LogPosition position;
+  Incarnations incarnations;
+};
+static_assert(sizeof(CleanStopState) == 72);
+
+struct MemberOptions {
+  NodeIndex self = 0;
+  std::uint32_t lease_ms = 25;
+  bool is_replicated = true;  // False: this node is the primary alone, and every sealed batch is committed.
+  bool bootstrap = false;     // Starts a new group if all three nodes are empty.
+  std::uint64_t nonce = 0;    // Random, and different at every start.
+  // Present if the last run stopped cleanly. Ignored unless the loaded log ends at its position. Without it,
+  // a loaded state (any log position but 0, 0) is used only by request_recover().
+  std::optional<CleanStopState> clean_stop;
+  std::function<MonotonicNs()> read_clock;
+  std::array<std::string, kGroupSize> node_names = {"node 0", "node 1", "node 2"};  // For status texts.
+};
+
+}  // namespace ftnat

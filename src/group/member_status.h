@@ -1,0 +1,53 @@
+// What a Member reports about itself and its peers.
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace ftnat {
+
+enum class Role : std::uint8_t {
+  kWaiting,     // Has no primary: waits for its peers, a bootstrap or `ftnat recover`.
+  kJoining,     // Catches up from a primary.
+  kReplica,     // Stores the primary's log.
+  kCandidate,   // Asks for a vote.
+  kPrimary,     // Owns the epoch.
+  kStopped,     // After request_stop(). Final.
+  kSuperseded,  // The peers know a later incarnation of this node. Final: the process should exit.
+};
+
+// "waiting", "joining", "replica", "candidate", "primary", "stopped" or "superseded".
+std::string_view get_role_name(Role role);
+
+// The latest request_switchover() or request_recover() that this node accepted.
+struct OperationStatus {
+  enum class State : std::uint8_t { kNone, kRunning, kSucceeded, kFailed };
+  State state = State::kNone;
+  std::string error;  // With kFailed.
+};
+
+struct PeerStatus {
+  bool is_reachable = false;  // A round trip to it completed within the last lease.
+  bool is_caught_up = false;
+  std::uint64_t lag_batches = 0;
+};
+
+struct MemberStatus {
+  Role role = Role::kWaiting;
+  Epoch epoch = 0;  // Of the primary that this node is or follows; otherwise of its last batch.
+  Epoch promised_epoch = 0;
+  std::uint64_t incarnation = 0;
+  LogPosition position;
+  BatchIndex committed_batch = 0;
+  bool is_serving = false;    // This node may emit.
+  bool is_protected = false;  // On the primary: both replicas are caught up. On a replica: it is.
+  std::string reason;         // Why is_protected is false.
+  std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
+  std::uint64_t takeover_count = 0;          // The epochs that this process started as the primary.
+  OperationStatus operation;
+};
+
+}  // namespace ftnat
