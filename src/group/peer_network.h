@@ -59,6 +59,9 @@ class PeerNetwork {
   virtual std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) = 0;
   // Why `peer` was last refused (wrong key, configuration or format version), until it is accepted.
   [[nodiscard]] virtual std::optional<std::string> get_refusal(NodeIndex peer) const = 0;
+  // Machine replacement: drops the connection with `peer` if its address changes, and refuses the old
+  // address. A network without addresses ignores it; a decorator must forward it.
+  virtual void set_peer_address(NodeIndex /*peer*/, const std::string& /*host*/, std::uint16_t /*port*/) {}
 };
 
 }  // namespace ftnat

@@ -1,0 +1,1 @@
+add_layer_tests(io ftnat_io rapidcheck)
