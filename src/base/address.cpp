@@ -6,7 +6,6 @@
 #include <charconv>
 
 namespace ftnat {
-namespace {
 
 std::optional<unsigned> parse_decimal(std::string_view text, unsigned maximum) {
   unsigned value = 0;
@@ -14,8 +13,6 @@ std::optional<unsigned> parse_decimal(std::string_view text, unsigned maximum) {
   if (error != std::errc() || end != text.end() || value > maximum) return std::nullopt;
   return value;
 }
-
-}  // namespace
 
 std::optional<Ipv4Address> parse_address(std::string_view text) {
   in_addr address{};
@@ -40,6 +37,14 @@ std::optional<Endpoint> parse_endpoint(std::string_view text) {
   const auto port = parse_decimal(text.substr(colon + 1), UINT16_MAX);
   if (!address || !port) return std::nullopt;
   return Endpoint{*address, static_cast<std::uint16_t>(*port)};
+}
+
+std::optional<std::pair<std::string, std::uint16_t>> parse_host_port(std::string_view text) {
+  const std::size_t colon = text.rfind(':');
+  if (colon == 0 || colon == std::string_view::npos || text.find(' ') < colon) return std::nullopt;
+  const auto port = parse_decimal(text.substr(colon + 1), UINT16_MAX);
+  if (!port || *port == 0) return std::nullopt;
+  return std::pair<std::string, std::uint16_t>(text.substr(0, colon), *port);
 }
 
 std::string to_string(Ipv4Address address) {

@@ -35,12 +35,15 @@ struct Endpoint {
   auto operator<=>(const Endpoint&) const = default;
 };
 
+std::optional<unsigned> parse_decimal(std::string_view text, unsigned maximum);
 // "192.0.2.1".
 std::optional<Ipv4Address> parse_address(std::string_view text);
 // "192.0.2.0/24", or an address alone for a /32. Rejects a prefix with host bits set.
 std::optional<Ipv4Prefix> parse_prefix(std::string_view text);
 // "192.0.2.1:80".
 std::optional<Endpoint> parse_endpoint(std::string_view text);
+// "example.net:80" or "192.0.2.1:80". Rejects port 0.
+std::optional<std::pair<std::string, std::uint16_t>> parse_host_port(std::string_view text);
 
 std::string to_string(Ipv4Address address);
 std::string to_string(const Ipv4Prefix& prefix);

@@ -15,6 +15,7 @@ constexpr std::uint32_t kMaxWorkerCount = 64;
 enum class OutputCommit : std::uint8_t { kAll, kDependency };
 enum class Standby : std::uint8_t { kCold, kHot };
 enum class PortKind : std::uint8_t { kRing, kTunnel, kXdp };
+enum class IpfixTransport : std::uint8_t { kTcp, kUdp };
 
 // [replication]
 struct ReplicationConfig {
@@ -37,6 +38,15 @@ struct DatapathConfig {
   std::filesystem::path ring_file;  // With PortKind::kRing.
 };
 
+// [telemetry]
+struct TelemetryConfig {
+  bool is_audit_enabled = true;
+  double audit_retention_days = 180;
+  std::string ipfix_collector;  // "host:port". Empty: no export.
+  IpfixTransport ipfix_transport = IpfixTransport::kTcp;
+  std::uint32_t ipfix_observation_domain = 1;
+};
+
 // One [[node]].
 struct NodeConfig {
   std::string name;
@@ -47,6 +57,7 @@ struct NodeConfig {
   std::vector<int> worker_cpus;        // Worker i runs on element i modulo the size. Empty: not pinned.
   std::vector<int> link_cpus;          // The link thread.
   std::vector<int> service_cpus;       // Every other thread.
+  std::string metrics_address;         // "host:port" of the HTTP endpoint. Empty: none.
 };
 
 struct Config {
@@ -55,7 +66,21 @@ struct Config {
   NatSettings nat;
   ReplicationConfig replication;
   DatapathConfig datapath;
+  TelemetryConfig telemetry;
   std::vector<NodeConfig> nodes;  // Three; at least one if replication is disabled.
 };
+
+// Each function throws InputError with the file, the line, the key and the allowed values. An override is
+// "table.key=value".
+Config load_config(const std::filesystem::path& path, std::span<const std::string> overrides = {});
+// Parses `text` as if it were the contents of `path`.
+Config parse_config(std::string_view text, const std::filesystem::path& path,
+                    std::span<const std::string> overrides = {});
+// For offline use: only Config::layout and Config::nat are validated and complete.
+Config load_nat_config(const std::filesystem::path& path);
+NodeIndex find_node(const Config& config, std::string_view name);
+
+// TOML that parse_config() reads back as `config`. An empty path is left out, and so takes its default.
+std::string format_config(const Config& config);
 
 }  // namespace ftnat

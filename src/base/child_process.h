@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <csignal>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace ftnat {
+
+// A program in its own process group. It receives parent_death_signal when this process ends, whichever
+// thread created it. The destructor kills and reaps it.
+class ChildProcess {
+ public:
+  // arguments[0] is searched in PATH. Standard output and error are appended to log_path, or inherited if it
+  // is empty. Throws std::system_error if the program cannot be executed.
+  explicit ChildProcess(const std::vector<std::string>& arguments, const std::filesystem::path& log_path = {},
+                        int parent_death_signal = SIGKILL);
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  ~ChildProcess();
+
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  // Does nothing once the process has been reaped.
+  void send_signal(int signal_number) const;
+  // The exit code, 128 plus the number of the signal that ended it, or nothing if it outlasts timeout_ms.
+  std::optional<int> wait_for_exit(std::uint32_t timeout_ms);
+  bool is_running() { return !wait_for_exit(0); }
+  // Sends SIGTERM and SIGCONT, and SIGKILL after timeout_ms. Returns the exit code.
+  int stop(std::uint32_t timeout_ms);
+
+ private:
+  pid_t pid_;
+  std::optional<int> exit_code_;
+};
+
+// The path of the running program.
+std::filesystem::path get_executable_path();
+
+}  // namespace ftnat

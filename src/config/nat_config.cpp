@@ -1,0 +1,161 @@
+#include "config/nat_config.h"
+
+#include <algorithm>
+#include <map>
+
+namespace ftnat {
+namespace {
+
+constexpr double kMinTimeoutS = 0.001;
+constexpr double kMaxTimeoutS = 604'800;  // One week.
+constexpr std::int64_t kMinMtu = 576;
+constexpr std::int64_t kMaxMtu = 9216;
+constexpr std::size_t kMaxPrefixCount = 1U << 16;
+
+// 25, "25" or "8000-8999".
+TomlType<PortRange> make_port_range_type() {
+  const auto parse = [](const toml::node& node) -> std::optional<PortRange> {
+    const std::string text =
+        node.is_integer() ? std::to_string(node.as_integer()->get()) : node.value_or(std::string());
+    const std::size_t dash = text.find('-');
+    const auto first = parse_decimal(text.substr(0, dash), UINT16_MAX);
+    const auto last = dash == std::string::npos ? first : parse_decimal(text.substr(dash + 1), UINT16_MAX);
+    if (!first || !last || *first > *last) return std::nullopt;
+    return PortRange{static_cast<std::uint16_t>(*first), static_cast<std::uint16_t>(*last)};
+  };
+  return {R"(a port from 0 to 65535 or an ascending range such as "8000-8999")", parse,
+          [](const PortRange& range) { return fmt::format(R"("{}-{}")", range.first, range.last); }};
+}
+
+void bind_static_mapping(TomlTable& table, StaticMapping& mapping) {
+  table.require_keys({"protocol", "inside", "external"});
+  table.bind_enum("protocol", mapping.protocol, {{"tcp", Protocol::kTcp}, {"udp", Protocol::kUdp}});
+  table.bind("inside", mapping.inside, make_endpoint_type());
+  table.bind("external", mapping.external, make_endpoint_type());
+}
+
+void bind_firewall_rule(TomlTable& table, FirewallRule& rule) {
+  table.require_keys({"action"});
+  table.bind_enum("action", rule.is_allowed, {{"allow", true}, {"deny", false}});
+  table.bind_enum("direction", rule.direction,
+                  {{"both", RuleDirection::kBoth},
+                   {"outbound", RuleDirection::kOutbound},
+                   {"inbound", RuleDirection::kInbound}});
+  table.bind_enum("protocol", rule.protocol,
+                  {{"any", Protocol::kNone},
+                   {"tcp", Protocol::kTcp},
+                   {"udp", Protocol::kUdp},
+                   {"icmp", Protocol::kIcmp}});
+  table.bind_list("sources", rule.sources, make_prefix_type());
+  table.bind_list("destinations", rule.destinations, make_prefix_type());
+  table.bind_list("source_ports", rule.source_ports, make_port_range_type());
+  table.bind_list("destination_ports", rule.destination_ports, make_port_range_type());
+  if (rule.protocol == Protocol::kIcmp && !(rule.source_ports.empty() && rule.destination_ports.empty())) {
+    table.reject("protocol", R"(a rule with ports needs "tcp", "udp" or "any", found "icmp")");
+  }
+}
+
+void check_count(const TomlDocument& document, const std::string& key_path, std::uint64_t count,
+                 std::uint64_t minimum, std::uint64_t maximum, std::string_view unit) {
+  if (count >= minimum && count <= maximum) return;
+  document.reject(key_path, fmt::format("expected {} to {} {}, found {}", minimum, maximum, unit, count));
+}
+
+void check_prefixes(const TomlDocument& document, const NatLayout& layout, const NatSettings& settings) {
+  std::vector<std::pair<Ipv4Prefix, std::string>> located_prefixes;
+  const auto add_prefixes = [&](const std::string& key_path, const std::vector<Ipv4Prefix>& prefixes,
+                                std::uint64_t max_address_count) {
+    check_count(document, key_path, prefixes.size(), 1, kMaxPrefixCount, "prefixes");
+    std::uint64_t address_count = 0;
+    for (std::size_t index = 0; index < prefixes.size(); ++index) {
+      located_prefixes.emplace_back(prefixes[index], fmt::format("{}[{}]", key_path, index));
+      address_count += prefixes[index].get_address_count();
+    }
+    check_count(document, key_path, address_count, 1, max_address_count, "addresses");
+  };
+  add_prefixes("nat.inside_prefixes", layout.inside_prefixes, kMaxSubscriberCount);
+  add_prefixes("nat.external_prefixes", settings.external_prefixes, kMaxExternalAddressCount);
+  std::ranges::sort(located_prefixes);
+  for (std::size_t index = 1; index < located_prefixes.size(); ++index) {
+    const auto& [prefix, key_path] = located_prefixes[index];
+    const auto& [previous_prefix, previous_path] = located_prefixes[index - 1];
+    if (!prefix.overlaps(previous_prefix)) continue;
+    document.reject(key_path, fmt::format("{} overlaps {} in {}; prefixes must be disjoint",
+                                          to_string(prefix), to_string(previous_prefix), previous_path));
+  }
+}
+
+void check_static_endpoints(const TomlDocument& document, const std::vector<StaticMapping>& mappings,
+                            const std::string& key, Endpoint StaticMapping::*member,
+                            const std::vector<Ipv4Prefix>& prefixes) {
+  std::map<std::pair<Protocol, Endpoint>, std::size_t> first_indexes;
+  for (std::size_t index = 0; index < mappings.size(); ++index) {
+    const Endpoint endpoint = mappings[index].*member;
+    const std::string key_path = fmt::format("nat.static_mapping[{}].{}", index, key);
+    if (std::ranges::none_of(prefixes,
+                             [&](const auto& prefix) { return prefix.contains(endpoint.address); })) {
+      document.reject(key_path, fmt::format("expected an address in nat.{}_prefixes, found {}", key,
+                                            to_string(endpoint.address)));
+    }
+    const auto [entry, is_new] = first_indexes.emplace(std::pair(mappings[index].protocol, endpoint), index);
+    if (is_new) continue;
+    document.reject(key_path, fmt::format("nat.static_mapping[{}] already uses {} for this protocol",
+                                          entry->second, to_string(endpoint)));
+  }
+}
+
+}  // namespace
+
+void bind_filtering(TomlTable& table, Filtering& filtering) {
+  table.bind_enum("filtering", filtering,
+                  {{"address_and_port_dependent", Filtering::kAddressAndPortDependent},
+                   {"address_dependent", Filtering::kAddressDependent},
+                   {"endpoint_independent", Filtering::kEndpointIndependent}});
+}
+
+void bind_timeouts(TomlTable& table, Timeouts& timeouts) {
+  const TomlType<std::uint32_t> seconds = make_seconds_type(kMinTimeoutS, kMaxTimeoutS);
+  table.bind("tcp_established", timeouts.tcp_established_ms, seconds);
+  table.bind("tcp_transitory", timeouts.tcp_transitory_ms, seconds);
+  table.bind("tcp_closed", timeouts.tcp_closed_ms, seconds);
+  table.bind("udp", timeouts.udp_ms, seconds);
+  table.bind("dns", timeouts.dns_ms, seconds);
+  table.bind("icmp", timeouts.icmp_ms, seconds);
+  table.bind("port_block_quarantine", timeouts.port_block_quarantine_ms, make_seconds_type(0, kMaxTimeoutS));
+}
+
+void bind_nat_keys(TomlTable& root, NatLayout& layout, NatSettings& settings) {
+  TomlTable& table = root.bind_table("nat");
+  table.require_keys({"inside_prefixes", "external_prefixes"});
+  table.bind_list("inside_prefixes", layout.inside_prefixes, make_prefix_type());
+  table.bind_list("external_prefixes", settings.external_prefixes, make_prefix_type());
+  table.bind_list("exempt_destinations", settings.exempt_destinations, make_prefix_type());
+  table.bind_integer("port_block_size", layout.port_block_size, 1, kDynamicPortCount);
+  table.bind_integer("max_connections", layout.max_connections, 1, kMaxConnectionCount);
+  bind_filtering(table, layout.filtering);
+  table.bind_integer("max_ports_per_subscriber", settings.max_ports_per_subscriber, 1, 65536);
+  table.bind_integer("max_connections_per_subscriber", settings.max_connections_per_subscriber, 1,
+                     kMaxConnectionsPerSubscriber);
+  table.bind_integer("max_connection_rate_per_subscriber", settings.max_connection_rate_per_subscriber, 0,
+                     1'000'000);
+  table.bind_integer("inside_mtu", settings.inside_mtu, kMinMtu, kMaxMtu);
+  table.bind_integer("outside_mtu", settings.outside_mtu, kMinMtu, kMaxMtu);
+  bind_timeouts(table.bind_table("timeouts"), settings.timeouts);
+  table.bind_tables("static_mapping", settings.static_mappings, bind_static_mapping);
+  root.bind_table("firewall").bind_tables("rule", settings.firewall_rules, bind_firewall_rule);
+}
+
+void validate_nat(const TomlDocument& document, NatLayout& layout, const NatSettings& settings) {
+  check_prefixes(document, layout, settings);
+  check_count(document, "nat.exempt_destinations", settings.exempt_destinations.size(), 0, kMaxPrefixCount,
+              "prefixes");
+  check_count(document, "firewall.rule", settings.firewall_rules.size(), 0, kMaxFirewallRuleCount, "rules");
+  const std::vector<StaticMapping>& mappings = settings.static_mappings;
+  check_count(document, "nat.static_mapping", mappings.size(), 0, kMaxStaticMappingCount, "mappings");
+  check_static_endpoints(document, mappings, "inside", &StaticMapping::inside, layout.inside_prefixes);
+  check_static_endpoints(document, mappings, "external", &StaticMapping::external,
+                         settings.external_prefixes);
+  std::ranges::sort(layout.inside_prefixes);
+}
+
+}  // namespace ftnat
