@@ -1,0 +1,23 @@
+# Sourced by the other scripts. Changes to the repository's root.
+# shellcheck shell=bash
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+# Prints the number of parallel compiler processes: one for each core and for each 1.5 GiB of available memory.
+get_job_count() {
+  local memory_kib limit_bytes job_count
+  memory_kib=$(awk '$1 == "MemAvailable:" { print $2 }' /proc/meminfo)
+  limit_bytes=$(cat /sys/fs/cgroup/memory.max 2> /dev/null || true)
+  if [[ $limit_bytes =~ ^[0-9]+$ ]] && ((limit_bytes / 1024 < memory_kib)); then
+    memory_kib=$((limit_bytes / 1024))
+  fi
+  job_count=$((memory_kib / (1536 * 1024)))
+  job_count=$((job_count > $(nproc) ? $(nproc) : job_count))
+  echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((job_count < 1 ? 1 : job_count))}"
+}
+
+# Usage: build_targets PRESET BUILD_TESTS TARGET...
+build_targets() {
+  cmake --preset "$1" -DFTNAT_BUILD_TESTS="$2" --log-level=WARNING > /dev/null
+  cmake --build "build/$1" --parallel "$(get_job_count)" --target "${@:3}"
+}

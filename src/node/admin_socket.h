@@ -1,0 +1,42 @@
+// The transport of the admin protocol: JSON lines over a Unix stream socket. A request is one line. The reply
+// is any number of lines, of which only the last has "ok": true or "error": "text".
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "base/file_descriptor.h"
+
+namespace ftnat {
+
+// Receives each reply line but the last.
+using AdminLineSink = std::function<void(const nlohmann::json& line)>;
+
+// Every function throws std::system_error, with ETIMEDOUT if the peer makes no progress for timeout_ms.
+class AdminConnection {
+ public:
+  AdminConnection(FileDescriptor socket, std::uint32_t timeout_ms);
+  static AdminConnection connect(const std::filesystem::path& path, std::uint32_t timeout_ms);
+
+  // Buffers the line until flush(), or until enough lines have accumulated.
+  void write_line(const nlohmann::json& line);
+  void flush();
+  // Throws std::runtime_error if the line is longer than max_bytes, takes longer than timeout_ms, or is not a
+  // JSON object.
+  nlohmann::json read_line(std::size_t max_bytes);
+  // Makes blocked and future calls fail. Any thread may call it.
+  void shut_down() const;
+
+ private:
+  FileDescriptor socket_;
+  std::uint32_t timeout_ms_;
+  std::string input_;
+  std::size_t input_offset_ = 0;
+  std::string output_;
+};
+
+// Listens with mode 0660. Replaces a socket file that no process listens on.
+FileDescriptor listen_on_admin_socket(const std::filesystem::path& path);
+
+}  // namespace ftnat
