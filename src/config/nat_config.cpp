@@ -55,23 +55,23 @@ void bind_firewall_rule(TomlTable& table, FirewallRule& rule) {
   }
 }
 
-void check_count(const TomlDocument& document, const std::string& key_path, std::uint64_t count,
+void check_count(const TomlTable& root, const std::string& key_path, std::uint64_t count,
                  std::uint64_t minimum, std::uint64_t maximum, std::string_view unit) {
   if (count >= minimum && count <= maximum) return;
-  document.reject(key_path, fmt::format("expected {} to {} {}, found {}", minimum, maximum, unit, count));
+  root.reject(key_path, fmt::format("expected {} to {} {}, found {}", minimum, maximum, unit, count));
 }
 
-void check_prefixes(const TomlDocument& document, const NatLayout& layout, const NatSettings& settings) {
+void check_prefixes(const TomlTable& root, const NatLayout& layout, const NatSettings& settings) {
   std::vector<std::pair<Ipv4Prefix, std::string>> located_prefixes;
   const auto add_prefixes = [&](const std::string& key_path, const std::vector<Ipv4Prefix>& prefixes,
                                 std::uint64_t max_address_count) {
-    check_count(document, key_path, prefixes.size(), 1, kMaxPrefixCount, "prefixes");
+    check_count(root, key_path, prefixes.size(), 1, kMaxPrefixCount, "prefixes");
     std::uint64_t address_count = 0;
     for (std::size_t index = 0; index < prefixes.size(); ++index) {
       located_prefixes.emplace_back(prefixes[index], fmt::format("{}[{}]", key_path, index));
       address_count += prefixes[index].get_address_count();
     }
-    check_count(document, key_path, address_count, 1, max_address_count, "addresses");
+    check_count(root, key_path, address_count, 1, max_address_count, "addresses");
   };
   add_prefixes("nat.inside_prefixes", layout.inside_prefixes, kMaxSubscriberCount);
   add_prefixes("nat.external_prefixes", settings.external_prefixes, kMaxExternalAddressCount);
@@ -80,12 +80,12 @@ void check_prefixes(const TomlDocument& document, const NatLayout& layout, const
     const auto& [prefix, key_path] = located_prefixes[index];
     const auto& [previous_prefix, previous_path] = located_prefixes[index - 1];
     if (!prefix.overlaps(previous_prefix)) continue;
-    document.reject(key_path, fmt::format("{} overlaps {} in {}; prefixes must be disjoint",
-                                          to_string(prefix), to_string(previous_prefix), previous_path));
+    root.reject(key_path, fmt::format("{} overlaps {} in {}; prefixes must be disjoint", to_string(prefix),
+                                      to_string(previous_prefix), previous_path));
   }
 }
 
-void check_static_endpoints(const TomlDocument& document, const std::vector<StaticMapping>& mappings,
+void check_static_endpoints(const TomlTable& root, const std::vector<StaticMapping>& mappings,
                             const std::string& key, Endpoint StaticMapping::*member,
                             const std::vector<Ipv4Prefix>& prefixes) {
   std::map<std::pair<Protocol, Endpoint>, std::size_t> first_indexes;
@@ -94,13 +94,13 @@ void check_static_endpoints(const TomlDocument& document, const std::vector<Stat
     const std::string key_path = fmt::format("nat.static_mapping[{}].{}", index, key);
     if (std::ranges::none_of(prefixes,
                              [&](const auto& prefix) { return prefix.contains(endpoint.address); })) {
-      document.reject(key_path, fmt::format("expected an address in nat.{}_prefixes, found {}", key,
-                                            to_string(endpoint.address)));
+      root.reject(key_path, fmt::format("expected an address in nat.{}_prefixes, found {}", key,
+                                        to_string(endpoint.address)));
     }
     const auto [entry, is_new] = first_indexes.emplace(std::pair(mappings[index].protocol, endpoint), index);
     if (is_new) continue;
-    document.reject(key_path, fmt::format("nat.static_mapping[{}] already uses {} for this protocol",
-                                          entry->second, to_string(endpoint)));
+    root.reject(key_path, fmt::format("nat.static_mapping[{}] already uses {} for this protocol",
+                                      entry->second, to_string(endpoint)));
   }
 }
 
@@ -126,7 +126,6 @@ void bind_timeouts(TomlTable& table, Timeouts& timeouts) {
 
 void bind_nat_keys(TomlTable& root, NatLayout& layout, NatSettings& settings) {
   TomlTable& table = root.bind_table("nat");
-  table.require_keys({"inside_prefixes", "external_prefixes"});
   table.bind_list("inside_prefixes", layout.inside_prefixes, make_prefix_type());
   table.bind_list("external_prefixes", settings.external_prefixes, make_prefix_type());
   table.bind_list("exempt_destinations", settings.exempt_destinations, make_prefix_type());
@@ -145,16 +144,15 @@ void bind_nat_keys(TomlTable& root, NatLayout& layout, NatSettings& settings) {
   root.bind_table("firewall").bind_tables("rule", settings.firewall_rules, bind_firewall_rule);
 }
 
-void validate_nat(const TomlDocument& document, NatLayout& layout, const NatSettings& settings) {
-  check_prefixes(document, layout, settings);
-  check_count(document, "nat.exempt_destinations", settings.exempt_destinations.size(), 0, kMaxPrefixCount,
+void validate_nat(const TomlTable& root, NatLayout& layout, const NatSettings& settings) {
+  check_prefixes(root, layout, settings);
+  check_count(root, "nat.exempt_destinations", settings.exempt_destinations.size(), 0, kMaxPrefixCount,
               "prefixes");
-  check_count(document, "firewall.rule", settings.firewall_rules.size(), 0, kMaxFirewallRuleCount, "rules");
+  check_count(root, "firewall.rule", settings.firewall_rules.size(), 0, kMaxFirewallRuleCount, "rules");
   const std::vector<StaticMapping>& mappings = settings.static_mappings;
-  check_count(document, "nat.static_mapping", mappings.size(), 0, kMaxStaticMappingCount, "mappings");
-  check_static_endpoints(document, mappings, "inside", &StaticMapping::inside, layout.inside_prefixes);
-  check_static_endpoints(document, mappings, "external", &StaticMapping::external,
-                         settings.external_prefixes);
+  check_count(root, "nat.static_mapping", mappings.size(), 0, kMaxStaticMappingCount, "mappings");
+  check_static_endpoints(root, mappings, "inside", &StaticMapping::inside, layout.inside_prefixes);
+  check_static_endpoints(root, mappings, "external", &StaticMapping::external, settings.external_prefixes);
   std::ranges::sort(layout.inside_prefixes);
 }
 

@@ -11,6 +11,6 @@ void bind_timeouts(TomlTable& table, Timeouts& timeouts);
 // Binds root's [nat] and [firewall].
 void bind_nat_keys(TomlTable& root, NatLayout& layout, NatSettings& settings);
 // Checks the invariants of nat/settings.h that involve several values, then sorts inside_prefixes.
-void validate_nat(const TomlDocument& document, NatLayout& layout, const NatSettings& settings);
+void validate_nat(const TomlTable& root, NatLayout& layout, const NatSettings& settings);
 
 }  // namespace ftnat

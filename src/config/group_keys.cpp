@@ -1,0 +1,83 @@
+#include "config/group_keys.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "config/nat_config.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kMaxNameLength = 63;
+
+void bind_replication(TomlTable& table, ReplicationConfig& replication) {
+  table.bind_bool("enabled", replication.enabled);
+  table.bind_enum("output_commit", replication.output_commit,
+                  {{"dependency", OutputCommit::kDependency}, {"all", OutputCommit::kAll}});
+  table.bind_enum("standby", replication.standby, {{"hot", Standby::kHot}, {"cold", Standby::kCold}});
+  table.bind_integer("lease_ms", replication.lease_ms, 5, 60'000);
+  table.bind_integer("worker_stall_timeout_ms", replication.worker_stall_timeout_ms, 10, 600'000);
+  table.bind_integer("log_buffer_mb", replication.log_buffer_mb, 0, 65'536);
+  table.bind_integer("cold_snapshot_interval_ms", replication.cold_snapshot_interval_ms, 10, 600'000);
+  table.bind_integer("disk_snapshot_interval_s", replication.disk_snapshot_interval_s, 1, 86'400);
+  table.bind_path("key_file", replication.key_file);
+}
+
+void bind_datapath(TomlTable& table, DatapathConfig& datapath) {
+  table.bind_integer("worker_count", datapath.worker_count, 1, kMaxWorkerCount);
+  table.bind_integer("busy_poll_us", datapath.busy_poll_us, 0, 1'000'000'000);
+  table.bind_enum("port", datapath.port,
+                  {{"ring", PortKind::kRing}, {"tunnel", PortKind::kTunnel}, {"xdp", PortKind::kXdp}});
+  table.bind_path("ring_file", datapath.ring_file);
+}
+
+void bind_telemetry(TomlTable& table, TelemetryConfig& telemetry) {
+  table.bind_bool("audit", telemetry.is_audit_enabled);
+  table.bind_number("audit_retention_days", telemetry.audit_retention_days, 0.00001, 36'500);
+  table.bind("ipfix_collector", telemetry.ipfix_collector, make_host_port_type(true));
+  table.bind_enum("ipfix_transport", telemetry.ipfix_transport,
+                  {{"tcp", IpfixTransport::kTcp}, {"udp", IpfixTransport::kUdp}});
+  table.bind_integer("ipfix_observation_domain", telemetry.ipfix_observation_domain, 0, UINT32_MAX);
+}
+
+}  // namespace
+
+TomlType<std::string> make_name_type() {
+  const auto parse = [](const std::string& name) {
+    const auto is_allowed = [](unsigned char character) {
+      return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.';
+    };
+    const bool is_valid = !name.empty() && name.size() <= kMaxNameLength && name[0] != '.' &&
+                          name[0] != '-' && std::ranges::all_of(name, is_allowed);
+    return is_valid ? std::optional(name) : std::nullopt;
+  };
+  return make_text_type<std::string>("a name of 1 to 63 letters, digits, '_', and '-' or '.' after the first",
+                                     parse, std::identity());
+}
+
+TomlType<std::string> make_host_port_type(bool is_empty_allowed) {
+  const auto parse = [=](const std::string& text) {
+    return parse_host_port(text) || (is_empty_allowed && text.empty()) ? std::optional(text) : std::nullopt;
+  };
+  return make_text_type<std::string>(fmt::format(R"("host:port" with a port from 1 to 65535{})",
+                                                 is_empty_allowed ? R"(, or "" for none)" : ""),
+                                     parse, std::identity());
+}
+
+void bind_group_keys(TomlTable& root, Config& config) {
+  bind_nat_keys(root, config.layout, config.nat);
+  bind_replication(root.bind_table("replication"), config.replication);
+  bind_datapath(root.bind_table("datapath"), config.datapath);
+  bind_telemetry(root.bind_table("telemetry"), config.telemetry);
+}
+
+void bind_node_resources(TomlTable& table, NodeConfig& node) {
+  table.bind("metrics_address", node.metrics_address, make_host_port_type(true));
+  const TomlType<int> cpu_type = make_integer_type<int>(0, CPU_SETSIZE - 1);
+  table.bind_list("worker_cpus", node.worker_cpus, cpu_type);
+  table.bind_list("link_cpus", node.link_cpus, cpu_type);
+  table.bind_list("service_cpus", node.service_cpus, cpu_type);
+}
+
+}  // namespace ftnat
