@@ -36,6 +36,12 @@ struct Endpoint {
 };
 
 std::optional<unsigned> parse_decimal(std::string_view text, unsigned maximum);
+// False for 0.0.0.0/8, loopback, multicast, 240.0.0.0/4 and broadcast.
+constexpr bool is_unicast(Ipv4Address address) {
+  const std::uint32_t first_octet = address.value >> 24;
+  return first_octet != 0 && first_octet != 127 && first_octet < 224;
+}
+
 // "192.0.2.1".
 std::optional<Ipv4Address> parse_address(std::string_view text);
 // "192.0.2.0/24", or an address alone for a /32. Rejects a prefix with host bits set.

@@ -16,6 +16,10 @@ constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 constexpr std::size_t kSliceBytes = 16 * kHugePageBytes;
 constexpr std::size_t kMaxThreadCount = 8;
 
+std::size_t round_up_to_huge_page(std::size_t size_bytes) {
+  return (size_bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+}
+
 // Calls function(offset, length) for slices that cover size_bytes.
 void process_slices(std::size_t size_bytes, const std::function<void(std::size_t, std::size_t)>& function) {
   const std::size_t slice_count = (size_bytes + kSliceBytes - 1) / kSliceBytes;
@@ -30,19 +34,18 @@ void process_slices(std::size_t size_bytes, const std::function<void(std::size_t
 }  // namespace
 
 MemoryRegion::MemoryRegion(std::size_t size_bytes) : size_bytes_(std::max<std::size_t>(size_bytes, 1)) {
-  const bool is_large = size_bytes_ >= kHugePageBytes;
   // The kernel aligns a mapping to the huge page size only if its length is a multiple of it.
-  if (is_large) size_bytes_ = (size_bytes_ + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+  if (size_bytes_ >= kHugePageBytes) size_bytes_ = round_up_to_huge_page(size_bytes_);
   void* address =
       mmap(nullptr, size_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) check_system_call(-1, fmt::format("mmap of {} bytes", size_bytes_));
   data_ = static_cast<std::uint8_t*>(address);
-  if (is_large) madvise(data_, size_bytes_, MADV_HUGEPAGE);  // Advice only: small pages work too.
 }
 
 MemoryRegion::~MemoryRegion() { munmap(data_, size_bytes_); }
 
 void MemoryRegion::prefault(std::size_t size_bytes) const {
+  if (size_bytes >= kHugePageBytes) madvise(data_, round_up_to_huge_page(size_bytes), MADV_HUGEPAGE);
   process_slices(size_bytes, [this](std::size_t offset, std::size_t length) {
     madvise(data_ + offset, length, MADV_POPULATE_WRITE);  // On failure the first touch commits the page.
   });

@@ -17,7 +17,8 @@ class MemoryRegion {
 
   [[nodiscard]] std::uint8_t* data() const { return data_; }
   [[nodiscard]] std::size_t size() const { return size_bytes_; }
-  // Commits the first size_bytes without changing their contents. Uses several threads on a large range.
+  // Commits the first size_bytes, on huge pages if the kernel has them, without changing their contents.
+  // Uses several threads on a large range.
   void prefault(std::size_t size_bytes) const;
   // Zeroes the first size_bytes. Uses several threads on a large range.
   void clear(std::size_t size_bytes) const;

@@ -4,25 +4,50 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+#include <shared_mutex>
 #include <vector>
 
 namespace ftnat {
 
-void configure_thread(const std::string& name, std::span<const int> cpus) {
-  constexpr std::size_t kMaxNameLength = 15;
-  pthread_setname_np(pthread_self(), name.substr(0, kMaxNameLength).c_str());
-  if (cpus.empty()) return;
+namespace {
+
+bool pin_thread(pthread_t thread, std::span<const int> cpus) {
   cpu_set_t cpu_set;
   CPU_ZERO(&cpu_set);
   for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
-  if (sched_setaffinity(0, sizeof cpu_set, &cpu_set) != 0) {
+  return pthread_setaffinity_np(thread, sizeof cpu_set, &cpu_set) == 0;
+}
+
+}  // namespace
+
+void configure_thread(const std::string& name, std::span<const int> cpus) {
+  constexpr std::size_t kMaxNameLength = 15;
+  pthread_setname_np(pthread_self(), name.substr(0, kMaxNameLength).c_str());
+  if (!cpus.empty() && !pin_thread(pthread_self(), cpus)) {
     spdlog::warn("thread {} is not pinned: CPUs {} are not available", name, fmt::join(cpus, ","));
   }
 }
 
 void run_on_threads(std::size_t thread_count, const std::function<void(std::size_t)>& function) {
+  run_on_threads(thread_count, {}, function);
+}
+
+void run_on_threads(std::size_t thread_count, std::span<const int> cpus,
+                    const std::function<void(std::size_t)>& function) {
+  // The caller pins each thread, since a new one would wait for the caller's busy CPU before it could pin
+  // itself. The mutex keeps it alive until then: the affinity of an exited thread's handle is the caller's.
+  std::shared_mutex pinning_mutex;
   std::vector<std::jthread> threads;
-  for (std::size_t index = 1; index < thread_count; ++index) threads.emplace_back(function, index);
+  std::unique_lock pinning_lock(pinning_mutex);
+  for (std::size_t index = 1; index < thread_count; ++index) {
+    threads.emplace_back([&, index] {
+      function(index);
+      const std::shared_lock lock(pinning_mutex);
+    });
+    if (!cpus.empty()) pin_thread(threads.back().native_handle(), cpus.subspan(index % cpus.size(), 1));
+  }
+  pinning_lock.unlock();
   function(0);
 }
 

@@ -16,6 +16,9 @@ void configure_thread(const std::string& name, std::span<const int> cpus);
 
 // Calls function(0) to function(thread_count - 1), each on its own thread, the first on the caller's.
 void run_on_threads(std::size_t thread_count, const std::function<void(std::size_t)>& function);
+// The same, with each thread but the caller's pinned to one of `cpus`, if there are any.
+void run_on_threads(std::size_t thread_count, std::span<const int> cpus,
+                    const std::function<void(std::size_t)>& function);
 
 // One wait loop's state: spins at first, then yields, so that a preempted thread on this CPU can finish.
 class SpinWait {
@@ -51,15 +54,20 @@ class SpinLock {
   std::atomic<bool> is_locked_{false};
 };
 
-// A statistic with one writing thread and any number of readers. Relaxed: it orders nothing.
-class Counter {
+// A value with one writer at a time, which other threads read as a statistic or a hint. Relaxed: it orders
+// nothing.
+template <class Value>
+class Relaxed {
  public:
-  void add(std::uint64_t amount = 1) { set(get() + amount); }
-  void set(std::uint64_t value) { value_.store(value, std::memory_order_relaxed); }
-  [[nodiscard]] std::uint64_t get() const { return value_.load(std::memory_order_relaxed); }
+  void add(Value amount = 1) { set(get() + amount); }
+  void subtract(Value amount = 1) { set(get() - amount); }
+  void set(Value value) { value_.store(value, std::memory_order_relaxed); }
+  [[nodiscard]] Value get() const { return value_.load(std::memory_order_relaxed); }
 
  private:
-  std::atomic<std::uint64_t> value_{0};
+  std::atomic<Value> value_{};
 };
+
+using Counter = Relaxed<std::uint64_t>;
 
 }  // namespace ftnat

@@ -37,6 +37,9 @@ struct LogPosition {
 // The interface that a frame arrived on or leaves by. A frame from the inside is outbound.
 enum class Side : std::uint8_t { kInside = 0, kOutside = 1 };
 
+constexpr std::uint32_t to_index(Side side) { return static_cast<std::uint32_t>(side); }
+constexpr Side get_opposite(Side side) { return static_cast<Side>(to_index(side) ^ 1); }
+
 template <class Value>
 Bytes get_object_bytes(const Value& value) {
   static_assert(std::is_trivially_copyable_v<Value>);

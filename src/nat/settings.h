@@ -11,7 +11,7 @@ namespace ftnat {
 constexpr std::uint32_t kMaxSubscriberCount = 1U << 26;       // Addresses in inside_prefixes.
 constexpr std::uint32_t kMaxExternalAddressCount = 1U << 18;  // Addresses in external_prefixes.
 constexpr std::uint32_t kMaxConnectionCount = 1U << 30;
-constexpr std::uint32_t kMaxConnectionsPerSubscriber = 1U << 20;
+constexpr std::uint32_t kMaxConnectionsPerSubscriber = 500'000;
 constexpr std::uint32_t kMaxFirewallRuleCount = 1U << 15;
 constexpr std::uint32_t kMaxStaticMappingCount = 1U << 16;
 constexpr std::uint32_t kFirstDynamicPort = 1024;

@@ -1,0 +1,122 @@
+// An array of rows of logged state. Each slot carries the batch of its last change, which tells a reader
+// whether to wait for output commit and a snapshot whether the row has changed.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "log/snapshot_capture.h"
+
+namespace ftnat {
+
+struct NoDerivedState {};
+
+// Row is what snapshots store; all-zero bytes are an unused row. Derived is what is rebuilt after a load,
+// such as locks and counts; it shares the row's cache line. One thread at a time writes a slot, under a lock
+// of the caller's. Any thread may read it at any time.
+template <class Row, class Derived = NoDerivedState>
+class RowTable {
+  static_assert(sizeof(Row) % 8 == 0 && sizeof(Row) <= kMaxRowBytes);
+  using Words = std::array<std::uint64_t, sizeof(Row) / 8>;
+
+ public:
+  using RowType = Row;
+  struct Version {
+    Row row;
+    BatchIndex batch;
+  };
+
+  RowTable(std::uint32_t table_index, std::size_t slot_count, CaptureSet& captures)
+      : table_index_(table_index), slots_(slot_count), captures_(captures) {}
+
+  // Reads the row and its batch together, under the slot's sequence lock.
+  [[nodiscard, gnu::always_inline]] Version load(std::uint32_t index) const {
+    const Slot& slot = slots_[index];
+    Version version;
+    for (SpinWait wait;; wait.pause()) {
+      const std::uint64_t stamp = slot.stamp.load(std::memory_order_acquire);  // Acquire: the words.
+      copy_row(slot, version.row);
+      version.batch = stamp >> kBatchShift;
+      // Relaxed: the acquire loads of the words precede it.
+      if ((stamp & kWritingBit) == 0 && slot.stamp.load(std::memory_order_relaxed) == stamp) return version;
+    }
+  }
+
+  // `writer` identifies the calling thread to the snapshot captures.
+  void store(std::uint32_t index, const Row& row, BatchIndex batch, std::size_t writer) {
+    const BatchIndex old_batch = get_batch(index);
+    if (old_batch < batch) {
+      Row old_row;
+      copy_row(slots_[index], old_row);
+      for (SnapshotCapture& capture : captures_) {
+        capture.preserve_row(writer, get_address(index), get_object_bytes(old_row), old_batch, batch);
+      }
+    }
+    // Parallel replay can reuse a slot in an earlier batch than the one that freed it.
+    restore(index, row, std::max(batch, old_batch));
+  }
+
+  // Stores without saving a pre-image: for loading a snapshot.
+  void restore(std::uint32_t index, const Row& row, BatchIndex batch) {
+    Slot& slot = slots_[index];
+    const std::uint64_t stamp = slot.stamp.load(std::memory_order_relaxed);  // Relaxed: the only writer.
+    slot.stamp.store(stamp | kWritingBit, std::memory_order_relaxed);  // Relaxed: the words are releases.
+    const auto words = std::bit_cast<Words>(row);
+#pragma GCC unroll 8
+    for (std::size_t word = 0; word < words.size(); ++word) {
+      slot.words[word].store(words[word], std::memory_order_release);  // Release: see load().
+    }
+    // Release: the words.
+    slot.stamp.store(batch << kBatchShift | ((stamp + 2) & kCountMask), std::memory_order_release);
+  }
+
+  // Acquire: a pre-image that was saved before the change.
+  [[nodiscard]] BatchIndex get_batch(std::uint32_t index) const {
+    return slots_[index].stamp.load(std::memory_order_acquire) >> kBatchShift;
+  }
+  [[nodiscard]] Derived& get_derived(std::uint32_t index) const { return slots_[index].derived; }
+  [[nodiscard]] RowAddress get_address(std::uint32_t index) const {
+    return make_row_address(table_index_, index);
+  }
+  [[nodiscard]] std::size_t get_slot_count() const { return slots_.size(); }
+  [[nodiscard]] static constexpr std::size_t get_slot_bytes() { return sizeof(Slot); }
+
+  void prefetch_row(std::uint32_t index) const { prefetch_for_read(&slots_[index]); }
+  void prefetch_slot(std::uint32_t index) const { prefetch_for_write(&slots_[index]); }
+  void prefault(std::size_t slot_count) const { slots_.prefault(slot_count); }
+  void clear(std::size_t slot_count) const { slots_.clear(slot_count); }
+
+ private:
+  // The stamp is the batch, a count of writes, and a bit that is set during a write.
+  static constexpr unsigned kBatchShift = 18;
+  static constexpr std::uint64_t kWritingBit = 1;
+  static constexpr std::uint64_t kCountMask = (1U << kBatchShift) - 2;
+
+  struct alignas(std::bit_ceil(8 + sizeof(Row) + (std::is_empty_v<Derived> ? 0 : sizeof(Derived)))) Slot {
+    std::atomic<std::uint64_t> stamp;
+    std::array<std::atomic<std::uint64_t>, sizeof(Row) / 8> words;
+    [[no_unique_address]] Derived derived;
+  };
+  static_assert(sizeof(Slot) <= kCacheLineBytes);
+
+  [[gnu::always_inline]] static void copy_row(const Slot& slot, Row& row) {
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < slot.words.size(); ++index) {
+      // Acquire: a word of a later write implies that write's stamp.
+      const std::uint64_t word = slot.words[index].load(std::memory_order_acquire);
+      std::memcpy(reinterpret_cast<std::uint8_t*>(&row) + index * sizeof word, &word, sizeof word);
+    }
+  }
+
+  std::uint32_t table_index_;
+  LargeArray<Slot> slots_;
+  CaptureSet& captures_;
+};
+
+template <class Row>
+bool is_unused_row(const Row& row) {
+  return std::ranges::all_of(std::bit_cast<std::array<std::uint64_t, sizeof(Row) / 8>>(row),
+                             [](std::uint64_t word) { return word == 0; });
+}
+
+}  // namespace ftnat

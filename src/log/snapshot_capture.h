@@ -1,0 +1,100 @@
+// The copy-on-write half of a snapshot that does not stop the writers. A capture is armed with a cut (a batch
+// index). A writer that is about to overwrite a row's value as of the cut first saves that pre-image, unless
+// the scan has already passed the row. The scan copies the rows that have not changed since the cut.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "base/memory.h"
+#include "base/threads.h"
+
+namespace ftnat {
+
+constexpr std::size_t kMaxRowBytes = 48;
+
+// A row's table in the high half and its slot in the low half. A scan visits rows in this order.
+using RowAddress = std::uint64_t;
+constexpr RowAddress make_row_address(std::uint32_t table, std::uint32_t slot) {
+  return RowAddress{table} << 32 | slot;
+}
+
+struct PreImage {
+  BatchIndex cut = 0;  // Identifies the pre-image of an abandoned snapshot that a delayed writer saved.
+  RowAddress address = 0;
+  std::array<std::uint8_t, kMaxRowBytes> row{};
+};
+
+// One snapshot at a time: one scanning thread, and a bounded queue of pre-images from each writer.
+class SnapshotCapture {
+ public:
+  SnapshotCapture(std::size_t writer_count, std::size_t pre_images_per_writer);
+  void prefault() const { pre_images_.prefault(); }
+
+  // Captures the rows that changed in (base, cut]. Must happen before any write in a batch after `cut`.
+  void arm(BatchIndex base, BatchIndex cut);
+  void disarm() { cut_ = 0; }
+  // Rows before `address` need no pre-image. Release: the scan has read them.
+  void set_scan_position(RowAddress address) { scan_position_.store(address, std::memory_order_release); }
+  // Whether a pre-image was lost, which makes the snapshot unusable.
+  [[nodiscard]] bool has_overflowed() const { return overflowed_cut_ == cut_; }
+  // Calls visit(const PreImage&) for up to max_count waiting pre-images. Returns whether none is left.
+  template <class Visitor>
+  bool drain_pre_images(std::size_t max_count, Visitor visit) {
+    const BatchIndex cut = cut_;
+    for (std::size_t step = 0; step < queues_.size(); ++step) {
+      drain_writer_ = (drain_writer_ + 1) % queues_.size();
+      Queue& queue = queues_[drain_writer_];
+      const std::uint64_t head = queue.head.load(std::memory_order_acquire);  // Acquire: the elements.
+      std::uint64_t tail = queue.tail.load(std::memory_order_relaxed);        // Relaxed: written only here.
+      for (; tail < head && max_count > 0; ++tail, --max_count) {
+        const PreImage& pre_image = get_element(drain_writer_, tail);
+        if (pre_image.cut == cut) visit(pre_image);
+      }
+      queue.tail.store(tail, std::memory_order_release);  // Release: the elements may be overwritten.
+      if (tail < head) return false;
+    }
+    return true;
+  }
+
+  // Writers call this before `row`, which last changed in old_batch, is changed in new_batch.
+  void preserve_row(std::size_t writer, RowAddress address, Bytes row, BatchIndex old_batch,
+                    BatchIndex new_batch) {
+    const BatchIndex cut = cut_.load(std::memory_order_acquire);  // Acquire: base_ and scan_position_.
+    if (cut != 0 && new_batch > cut && old_batch <= cut && old_batch > base_.get() &&
+        address >= scan_position_.load(std::memory_order_acquire)) {  // Acquire: see set_scan_position().
+      save_pre_image(writer, address, row, cut);
+    }
+  }
+  // The longest time that one save_pre_image() took.
+  [[nodiscard]] MonotonicNs get_max_stall_ns() const;
+
+ private:
+  struct Queue {
+    alignas(kCacheLineBytes) std::atomic<std::uint64_t> head{0};
+    Relaxed<MonotonicNs> max_stall_ns;
+    alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail{0};
+  };
+
+  void save_pre_image(std::size_t writer, RowAddress address, Bytes row, BatchIndex cut);
+  [[nodiscard]] PreImage& get_element(std::size_t writer, std::uint64_t index) const {
+    return pre_images_[writer * queue_capacity_ + index % queue_capacity_];
+  }
+
+  alignas(kCacheLineBytes) std::atomic<BatchIndex> cut_{0};  // 0: not armed.
+  Relaxed<BatchIndex> base_;
+  std::atomic<RowAddress> scan_position_{0};
+  std::atomic<BatchIndex> overflowed_cut_{0};
+  std::size_t queue_capacity_;
+  std::vector<Queue> queues_;
+  LargeArray<PreImage> pre_images_;
+  alignas(kCacheLineBytes) std::size_t drain_writer_ = 0;
+};
+
+// One capture for each consumer of snapshots, so that a slow one delays no other: element i serves node i,
+// and a node's own element serves its disk.
+using CaptureSet = std::array<SnapshotCapture, kGroupSize>;
+
+}  // namespace ftnat

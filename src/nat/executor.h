@@ -1,0 +1,57 @@
+// One thread's access to the state for live traffic. A packet that changes nothing is judged without a lock.
+// Any other input runs as a Transaction, whose record enters the thread's stream before the locks are
+// released.
+#pragma once
+
+#include "log/sequencer.h"
+#include "nat/transaction.h"
+
+namespace ftnat {
+
+class Executor {
+ public:
+  Executor(NatState& state, Stream& stream, std::size_t writer)
+      : state_(state), stream_(stream), writer_(writer) {}
+
+  [[nodiscard]] NatState& get_state() const { return state_; }
+  [[nodiscard]] Stream& get_stream() const { return stream_; }
+  [[nodiscard]] const Policy& get_policy() const { return state_.get_policy(); }
+  [[nodiscard]] std::uint64_t get_created_count() const { return created_count_.get(); }
+
+  // Judges a packet. With may_create false, one that would open a connection is dropped as overload.
+  Decision process(const FlowInput& input, GroupTimeMs now, bool may_create);
+  // The translation of a live connection, for an ICMP error. Changes nothing (RFC 5508 REQ-6).
+  [[nodiscard]] Decision find(const FlowKey& key, GroupTimeMs now) const;
+  // Runs an input that is not a packet. Returns its batch, or 0 if it changed nothing or the stream is full.
+  BatchIndex execute(StateRecord record);
+
+  void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) {
+    add_traffic_entry(get_traffic_counter(subscriber, side), ip_length);
+  }
+  // Logs the counts since the last call in a batch at or after `dependency`, and returns a batch that is at
+  // or after both. Counts for which the stream has no space are lost.
+  BatchIndex flush_traffic(BatchIndex dependency = 0);
+
+ private:
+  void add_traffic_entry(std::uint32_t counter, std::uint16_t ip_length) {
+    std::uint8_t* entry = &traffic_record_[sizeof(TrafficHeader) + traffic_entry_count_ * kTrafficEntryBytes];
+    std::memcpy(entry, &counter, sizeof counter);
+    std::memcpy(entry + sizeof counter, &ip_length, sizeof ip_length);
+    if (++traffic_entry_count_ == kMaxTrafficEntryCount) flush_traffic();
+  }
+  // The subscriber that could own the connection of a key that has none, or a reason to drop.
+  [[nodiscard]] Decision locate_subscriber(const FlowKey& key) const;
+  Decision process_locked(StateRecord record, bool may_create);
+  BatchIndex commit(Transaction& transaction, const StateRecord& record);
+  void report_refusal(DropReason reason, const StateRecord& record);
+
+  NatState& state_;
+  Stream& stream_;
+  std::size_t writer_;
+  std::size_t traffic_entry_count_ = 0;
+  GroupTimeMs next_notice_ms_ = 0;
+  Counter created_count_;
+  std::array<std::uint8_t, kMaxRecordBytes> traffic_record_{};
+};
+
+}  // namespace ftnat

@@ -1,0 +1,81 @@
+#include "nat/records.h"
+
+#include "nat/policy.h"
+
+namespace ftnat {
+namespace {
+
+void extract_static_mapping_events(BatchView batch, std::vector<NatEvent>& events) {
+  const auto policy = decode_policy(batch.get_body());
+  if (!policy) return;
+  const auto add_events = [&](const std::vector<StaticMapping>& mappings, NatEventKind kind) {
+    for (const auto& [protocol, inside, external] : mappings) {
+      events.push_back({batch.get_header().wall_time_ms, inside.address, external.address, external.port,
+                        external.port, kind, protocol});
+    }
+  };
+  add_events(policy->removed_mappings, NatEventKind::kPortsReleased);
+  add_events(policy->added_mappings, NatEventKind::kPortsAllocated);
+}
+
+}  // namespace
+
+bool StateRecord::decode(Bytes bytes) {
+  if (bytes.size() == sizeof *this) {
+    *this = load_unaligned<StateRecord>(bytes.data());
+  } else if (bytes.size() == offsetof(StateRecord, pool)) {
+    std::memcpy(static_cast<void*>(this), bytes.data(), offsetof(StateRecord, pool));
+    pool = {};
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void extract_events(BatchView batch, std::vector<NatEvent>& events) {
+  const BatchHeader header = batch.get_header();
+  if (header.kind == BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
+  const std::size_t first_event = events.size();
+  batch.visit_segments([&](Bytes segment) {
+    visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
+      if (is_state_record(type) && bytes.size() == sizeof(StateRecord)) {
+        const auto record = load_unaligned<StateRecord>(bytes.data());
+        const auto kind = record.type == RecordType::kBlockRelease ? NatEventKind::kPortsReleased
+                                                                   : NatEventKind::kPortsAllocated;
+        events.push_back({header.wall_time_ms, record.pool.inside_address, record.pool.external_address,
+                          record.pool.first_port, record.pool.last_port, kind});
+      } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
+        const auto notice = load_unaligned<NoticeRecord>(bytes.data());
+        events.push_back({.wall_time_ms = header.wall_time_ms,
+                          .inside_address = notice.inside_address,
+                          .kind = notice.kind});
+      }
+    });
+  });
+  // Streams are not ordered inside a batch. A block that it both releases and allocates was released first,
+  // since a release follows a quarantine.
+  if (events.size() - first_event < 2) return;
+  std::stable_partition(events.begin() + first_event, events.end(),
+                        [](const NatEvent& event) { return event.kind == NatEventKind::kPortsReleased; });
+}
+
+void append_state_records(BatchView batch, std::vector<std::uint8_t>& output) {
+  const auto append = [&output](Bytes bytes) { output.insert(output.end(), bytes.begin(), bytes.end()); };
+  if (batch.get_header().kind == BatchKind::kBarrier) return append(batch.get_bytes());
+  const std::size_t batch_offset = output.size();
+  output.resize(batch_offset + sizeof(BatchHeader));
+  batch.visit_segments([&](Bytes segment) {
+    const std::size_t segment_offset = output.size();
+    auto header = load_unaligned<SegmentHeader>(segment.data() - sizeof(SegmentHeader));
+    append(get_object_bytes(header));
+    visit_records(segment, [&](std::uint8_t type, Bytes record) {
+      if (is_state_record(type)) append(record);
+    });
+    header.size_bytes = output.size() - segment_offset - sizeof header;
+    std::memcpy(&output[segment_offset], &header, sizeof header);
+    if (header.size_bytes == 0) output.resize(segment_offset);
+  });
+  finish_batch(batch.get_header(), MutableBytes(output).subspan(batch_offset));
+}
+
+}  // namespace ftnat

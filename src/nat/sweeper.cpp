@@ -1,0 +1,135 @@
+#include "nat/sweeper.h"
+
+namespace ftnat {
+namespace {
+
+constexpr GroupTimeMs kCycleMs = 1000;
+constexpr std::size_t kGroupSlots = 24;  // Prefetched together.
+constexpr std::size_t kMaxPagesPerStep = 16;
+
+}  // namespace
+
+Sweeper::Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms)
+    : executor_(executor),
+      state_(executor.get_state()),
+      share_index_(share_index),
+      share_count_(share_count),
+      grace_ms_(grace_ms) {
+  due_connections_.reserve(kGroupSlots + ExpirySchedule::kPageSlots);
+  due_blocks_.reserve(kGroupSlots + ExpirySchedule::kPageSlots);
+}
+
+std::size_t Sweeper::count_pages(std::size_t slot_count) const {
+  return (ExpirySchedule::count_pages(slot_count) + share_count_ - 1 - share_index_) / share_count_;
+}
+
+std::size_t Sweeper::count_all_pages() const {
+  return count_pages(state_.slots.get_end_slot()) + count_pages(state_.pool.get_block_count());
+}
+
+bool Sweeper::sweep_step(GroupTimeMs now) {
+  if (now != paced_time_ms_) {
+    const auto page_count = static_cast<double>(count_all_pages());
+    const auto elapsed_ms = static_cast<double>(now - std::exchange(paced_time_ms_, now));
+    page_credit_ = std::min(page_count, page_credit_ + page_count * elapsed_ms / kCycleMs);
+  }
+  for (std::size_t step = 0; step < kMaxPagesPerStep && page_credit_ >= 1 &&
+                             due_connections_.size() + due_blocks_.size() < kGroupSlots;
+       ++step) {
+    page_credit_ -= 1;
+    collect_next_page(now);
+  }
+  process_due_slots(now);
+  return page_credit_ >= 1 || !due_connections_.empty() || !due_blocks_.empty();
+}
+
+bool Sweeper::sweep_all(GroupTimeMs now) {
+  has_failed_ = false;
+  cursor_ = 0;
+  for (std::size_t count = count_all_pages(); count > 0; --count) {
+    collect_next_page(now);
+    while (!due_connections_.empty() || !due_blocks_.empty()) process_due_slots(now);
+  }
+  return !has_failed_;
+}
+
+void Sweeper::collect_next_page(GroupTimeMs now) {
+  if (cursor_ >= count_all_pages()) cursor_ = 0;
+  if (count_all_pages() == 0) return;
+  const std::size_t connection_page_count = count_pages(state_.slots.get_end_slot());
+  const std::size_t index = cursor_++;
+  if (index < connection_page_count) {
+    const Tick tick = get_current_tick(now - std::min(now, grace_ms_));
+    const std::size_t page = index * share_count_ + share_index_;
+    if (index + 1 < connection_page_count) state_.expiries.prefetch_page(page + share_count_, tick);
+    state_.expiries.collect_page(page, tick, due_connections_);
+  } else {
+    const std::size_t page = (index - connection_page_count) * share_count_ + share_index_;
+    state_.pool.quarantines.collect_page(page, get_current_tick(now), due_blocks_);
+  }
+}
+
+void Sweeper::process_due_slots(GroupTimeMs now) {
+  std::vector<DueSlot>& due_slots = due_connections_.empty() ? due_blocks_ : due_connections_;
+  const auto group = std::span(due_slots).last(std::min(due_slots.size(), kGroupSlots));
+  if (group.empty()) return;
+  executor_.get_stream().prefetch();
+  if (due_connections_.empty()) {
+    release_blocks(group, now);
+  } else {
+    expire_connections(group, now);
+  }
+  due_slots.resize(due_slots.size() - group.size());
+}
+
+void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now) {
+  const auto is_expired = [&](const Connection& connection) {
+    return connection.protocol != Protocol::kNone && connection.deadline_ms + grace_ms_ <= now;
+  };
+  for (const DueSlot due : due_slots) state_.connections.prefetch_row(due.slot);
+  for (const DueSlot due : due_slots) {
+    const Connection connection = state_.connections.load(due.slot).row;
+    if (!is_expired(connection)) continue;
+    state_.connections.prefetch_slot(due.slot);
+    state_.prefetch_links(connection);
+  }
+  for (const DueSlot due : due_slots) {
+    const Connection connection = state_.connections.load(due.slot).row;
+    Tick tick = connection.protocol == Protocol::kNone ? kNoTick : get_tick_after(connection.deadline_ms);
+    if (is_expired(connection)) {
+      // The transaction checks the deadline again, under the lock, against this earlier time.
+      const bool is_removed = executor_.execute({.type = RecordType::kExpiry,
+                                                 .subscriber = connection.subscriber,
+                                                 .input = {connection.get_key(Side::kInside)},
+                                                 .time_ms = now - grace_ms_}) != 0;
+      tick = is_removed ? kNoTick : due.tick;
+      has_failed_ |= !is_removed;
+    }
+    state_.expiries.reschedule(due, tick);
+  }
+}
+
+void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now) {
+  PortPool& pool = state_.pool;
+  for (const DueSlot due : due_slots) pool.blocks.prefetch_row(due.slot);
+  for (const DueSlot due : due_slots) {
+    const BlockRow row = pool.blocks.load(due.slot).row;
+    Tick tick = kNoTick;
+    // A block that is in use is scheduled again when its last port is freed.
+    if (row.owner != 0 && pool.blocks.get_derived(due.slot).port_count.get() == 0) {
+      const PoolAccess block{
+          .external_address = state_.get_policy().get_address(pool.get_address_index(due.slot)),
+          .first_port = pool.get_first_port(due.slot)};
+      if (executor_.execute({.type = RecordType::kBlockRelease,
+                             .subscriber = row.owner - 1,
+                             .time_ms = now,
+                             .pool = block}) == 0) {
+        tick = std::max(due.tick, row.quarantine_end_tick);
+        has_failed_ |= tick <= get_current_tick(now);
+      }
+    }
+    pool.quarantines.reschedule(due, tick);
+  }
+}
+
+}  // namespace ftnat

@@ -1,0 +1,41 @@
+// Turns passed deadlines into logged inputs: connection expiries and port block releases. A verdict never
+// waits for it, since packets compare the deadline themselves; it reclaims slots and ports.
+#pragma once
+
+#include "nat/executor.h"
+
+namespace ftnat {
+
+// Each of share_count sweepers owns the schedule pages p with p % share_count == share_index.
+class Sweeper {
+ public:
+  // A connection is removed, and its port freed, no sooner than grace_ms after its deadline.
+  Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms);
+
+  // Does some microseconds of work, paced to visit each page once a second. Returns whether more is due.
+  bool sweep_step(GroupTimeMs now);
+  // Visits every page once. Returns false if the stream had no space for all that is due.
+  bool sweep_all(GroupTimeMs now);
+
+ private:
+  [[nodiscard]] std::size_t count_pages(std::size_t slot_count) const;
+  [[nodiscard]] std::size_t count_all_pages() const;
+  void collect_next_page(GroupTimeMs now);
+  void process_due_slots(GroupTimeMs now);
+  void expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now);
+  void release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now);
+
+  Executor& executor_;
+  NatState& state_;
+  std::size_t share_index_;
+  std::size_t share_count_;
+  GroupTimeMs grace_ms_;
+  GroupTimeMs paced_time_ms_ = 0;
+  double page_credit_ = 0;
+  std::size_t cursor_ = 0;  // Over this sweeper's connection pages, then its block pages.
+  std::vector<DueSlot> due_connections_;
+  std::vector<DueSlot> due_blocks_;
+  bool has_failed_ = false;
+};
+
+}  // namespace ftnat
