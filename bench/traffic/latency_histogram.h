@@ -1,0 +1,50 @@
+// A mergeable histogram of latencies. A bucket is at most 1/64 of its lower bound wide.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstdint>
+#include <numeric>
+
+namespace ftnat::bench {
+
+struct LatencyHistogram {
+  static constexpr unsigned kMantissaBits = 6;
+  static constexpr std::uint64_t kLimitNs = (std::uint64_t{1} << 38) - 1;
+  static constexpr std::size_t kBucketCount = (39 - kMantissaBits) << kMantissaBits;
+
+  std::array<std::uint64_t, kBucketCount> counts{};
+  std::uint64_t max_ns = 0;
+
+  void record(std::uint64_t latency_ns) {
+    const std::uint64_t value = std::min(latency_ns, kLimitNs);
+    const unsigned shift = std::bit_width(value >> (kMantissaBits + 1));
+    ++counts[(shift << kMantissaBits) + (value >> shift)];
+    max_ns = std::max(max_ns, latency_ns);
+  }
+
+  void merge(const LatencyHistogram& other) {
+    for (std::size_t index = 0; index < kBucketCount; ++index) counts[index] += other.counts[index];
+    max_ns = std::max(max_ns, other.max_ns);
+  }
+
+  [[nodiscard]] std::uint64_t get_count() const {
+    return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
+  }
+
+  [[nodiscard]] double get_max_us() const { return static_cast<double>(max_ns) / 1e3; }
+
+  // The upper bound of the bucket that holds `quantile`, which is in (0, 1]. 0 if the histogram is empty.
+  [[nodiscard]] double get_quantile_us(double quantile) const {
+    const auto rank = static_cast<std::uint64_t>(std::ceil(quantile * static_cast<double>(get_count())));
+    std::size_t index = 0;
+    for (std::uint64_t count = counts[0]; count < rank; count += counts[index]) ++index;
+    const std::size_t shift = std::max<std::size_t>(index >> kMantissaBits, 1) - 1;
+    const std::uint64_t bound_ns = ((index - (shift << kMantissaBits) + 1) << shift) - 1;
+    return static_cast<double>(std::min(bound_ns, max_ns)) / 1e3;
+  }
+};
+
+}  // namespace ftnat::bench

@@ -1,0 +1,86 @@
+// What the checker measures, all of it from packets. docs/bench-checker.md has the exact definitions.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "bench/traffic/latency_histogram.h"
+
+namespace ftnat::bench {
+
+enum class Violation : std::uint8_t {
+  kBrokenConnections,
+  kChangedTranslations,
+  kWrongVerdicts,
+  kDoubleBoundPorts,
+  kDuplicatePackets,
+  kStaleEpochPackets,
+  kCorruptPackets,
+  kQuotaOverruns
+};
+
+// The report's keys, indexed by Violation.
+constexpr std::array kViolationNames = {"broken_connections", "changed_translations", "wrong_verdicts",
+                                        "double_bound_ports", "duplicate_packets",    "stale_epoch_packets",
+                                        "corrupt_packets",    "quota_overruns"};
+
+using ViolationCounts = std::array<std::uint64_t, kViolationNames.size()>;
+
+// One interval of the time series.
+struct TimeSample {
+  std::uint64_t offered_packets = 0;    // Scheduled in this interval.
+  std::uint64_t delivered_packets = 0;  // Emitted by the NAT in this interval.
+  std::uint64_t lost_packets = 0;       // Valid, scheduled in this interval and never emitted.
+  float mean_latency_us = 0;            // Of the delivered packets.
+  float max_latency_us = 0;
+};
+
+// An interval without full service. A marked fault that disturbed no packet has outage_ms = 0.
+struct Outage {
+  double start_s = 0;  // From the start of the period.
+  double outage_ms = 0;
+  std::uint64_t lost_packets = 0;
+  bool has_ended = true;  // False: service had not resumed at the end of the period.
+};
+
+// `subscriber` sent a packet that the NAT emitted from `external` at wall_time_ms.
+struct PortSample {
+  Endpoint external;
+  std::int64_t wall_time_ms = 0;
+  Ipv4Address subscriber;
+};
+
+struct PeriodResult {
+  double duration_s = 0;
+  double offered_pps = 0;  // Includes the packets that the NAT must drop.
+  double delivered_pps = 0;
+  double delivered_gbps = 0;
+  double connections_per_second = 0;      // Connections whose first packet was emitted.
+  std::uint64_t live_connections = 0;     // At the end of the period.
+  std::uint64_t valid_packets = 0;        // Offered packets that the NAT should emit.
+  std::uint64_t lost_packets = 0;         // Outside outages and refusals.
+  std::uint64_t outage_lost_packets = 0;  // The sum over `faults` and `unmarked_outages`.
+  std::uint64_t refusal_packets = 0;      // First packets of connections, not emitted, outside outages.
+  bool is_generator_behind = false;       // The generator could not offer the load. It fails the run.
+  double max_generator_lag_ms = 0;
+  LatencyHistogram latency_all;
+  LatencyHistogram latency_first_packet;
+  std::vector<Outage> faults;            // One for each call of mark_fault, in order.
+  std::vector<Outage> unmarked_outages;  // Seen in the packets, with no marked fault behind them.
+  double sample_interval_ms = 0;
+  std::vector<TimeSample> time_series;
+};
+
+// Totals of the whole run: the warm-up, every period and the final probe.
+struct RunResult {
+  ViolationCounts violations{};
+  std::vector<std::string> violation_examples;  // The first few of each kind, one line each.
+  std::uint64_t checked_packets = 0;
+  std::uint64_t probed_connections = 0;
+  std::uint64_t refused_connections = 0;
+  std::vector<PortSample> port_samples;
+};
+
+}  // namespace ftnat::bench

@@ -1,0 +1,130 @@
+// A workload file, validated. The defaults are the values of kenmare.toml. Rates are totals over both
+// directions. Shares are fractions of 1.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+namespace ftnat::bench {
+
+struct FrameSize {
+  std::uint32_t bytes = 0;  // Ethernet header included.
+  double weight = 0;
+};
+
+// [mix]
+struct ProtocolMix {
+  double tcp = 0.50;
+  double udp = 0.27;
+  double dns = 0.22;
+  double icmp_echo = 0.01;
+};
+
+// [tcp_close]
+struct TcpCloseMix {
+  double fin = 0.80;
+  double rst = 0.19;
+  double silent = 0.01;
+};
+
+// [connection_extras]
+struct ConnectionExtras {
+  double mapping_reuse = 0.02;
+  double hairpin = 0.001;
+  double denied = 0.002;
+};
+
+// [packet_extras]
+struct PacketExtras {
+  double unsolicited = 0.005;
+  double icmp_error = 0.0005;
+  double fragmented = 0.0005;
+  double malformed = 0.00001;
+};
+
+enum class FilteringMode : std::uint8_t { kAddressAndPortDependent, kAddressDependent, kEndpointIndependent };
+
+// [nat.timeouts], in seconds.
+struct WorkloadTimeouts {
+  double tcp_established = 1800;
+  double tcp_transitory = 240;
+  double tcp_closed = 10;
+  double udp = 120;
+  double dns = 10;
+  double icmp = 60;
+  double port_block_quarantine = 120;
+};
+
+// [nat]
+struct WorkloadNat {
+  std::uint32_t worker_count = 16;
+  std::uint32_t external_address_count = 16'384;
+  std::uint32_t max_ports_per_subscriber = 4096;
+  std::uint32_t port_block_size = 64;
+  FilteringMode filtering = FilteringMode::kAddressAndPortDependent;
+  WorkloadTimeouts timeouts;
+};
+
+enum class BurstKind : std::uint8_t { kPackets, kConnections, kSynFlood, kScan };
+
+// [[burst]]
+struct Burst {
+  double at_s = 0;
+  double duration_s = 0;
+  BurstKind kind = BurstKind::kPackets;
+  double rate = 0;
+  std::optional<std::uint32_t> subscriber_count;
+};
+
+enum class FaultTarget : std::uint8_t { kPrimary, kReplica };
+enum class FaultAction : std::uint8_t {
+  kKill,
+  kPause,
+  kPartition,
+  kPartitionOneWay,
+  kPartitionInbound,
+  kSlowLink,
+  kSwitchover
+};
+enum class FaultDisk : std::uint8_t { kKept, kEmpty, kStale };
+
+// [[fault]]
+struct Fault {
+  double at_s = 0;
+  FaultTarget target = FaultTarget::kPrimary;
+  FaultAction action = FaultAction::kKill;
+  std::optional<double> duration_s;
+  FaultDisk disk = FaultDisk::kKept;
+  double delay_ms = 0;  // With FaultAction::kSlowLink.
+};
+
+struct Workload {
+  std::uint64_t seed = 1;
+  double duration_s = 30;
+  std::uint32_t subscriber_count = 2'000'000;
+  std::uint32_t live_connections = 8'000'000;
+  bool prefill_waiting_entries = true;
+  double packets_per_second = 5'000'000;
+  double connections_per_second = 200'000;
+  double subscriber_skew = 0.7;
+  std::uint32_t max_connections_per_subscriber = 1000;
+  double flow_skew = 0.9;
+  std::uint32_t server_count = 50'000;
+  double server_skew = 1.0;
+  double inbound_share = 0.65;
+  std::vector<FrameSize> frame_sizes = {{64, 18}, {576, 4}, {1500, 78}};
+  double round_trip_ms = 20;
+  std::filesystem::path trace;  // Empty: synthetic connections.
+
+  ProtocolMix mix;
+  TcpCloseMix tcp_close;
+  ConnectionExtras connection_extras;
+  PacketExtras packet_extras;
+  WorkloadNat nat;
+  std::vector<Burst> bursts;
+  std::vector<Fault> faults;
+};
+
+}  // namespace ftnat::bench
