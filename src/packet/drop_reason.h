@@ -8,40 +8,40 @@
 namespace ftnat {
 
 // REASON(enumerator, name in status output and metrics)
-#define FTNAT_DROP_REASONS(REASON)                               \
-  REASON(kNone, "none")                                          \
-  REASON(kMalformed, "malformed")                                \
-  REASON(kIpv6, "ipv6")                                          \
-  REASON(kNotIp, "not_ip")                                       \
-  REASON(kUnsupportedProtocol, "unsupported_protocol")           \
-  REASON(kUnsupportedIcmp, "unsupported_icmp")                   \
-  REASON(kIcmpBadChecksum, "icmp_bad_checksum")                  \
-  REASON(kIcmpNoState, "icmp_no_state")                          \
-  REASON(kTtlExpired, "ttl_expired")                             \
-  REASON(kTooBig, "too_big")                                     \
-  REASON(kFragmentTimeout, "fragment_timeout")                   \
-  REASON(kFragmentCacheFull, "fragment_cache_full")              \
-  REASON(kFragmentRefused, "fragment_refused")                   \
-  REASON(kNoBuffer, "no_buffer")                                 \
-  REASON(kSourceNotInside, "source_not_inside")                  \
-  REASON(kInsideSourceFromOutside, "inside_source_from_outside") \
-  REASON(kInvalidDestination, "invalid_destination")             \
-  REASON(kUnsolicited, "unsolicited")                            \
-  REASON(kFirewallDenied, "firewall_denied")                     \
-  REASON(kTcpNoState, "tcp_no_state")                            \
-  REASON(kTcpOutOfWindow, "tcp_out_of_window")                   \
-  REASON(kTcpInvalidFlags, "tcp_invalid_flags")                  \
-  REASON(kPortQuota, "port_quota")                               \
-  REASON(kConnectionQuota, "connection_quota")                   \
-  REASON(kConnectionRate, "connection_rate")                     \
-  REASON(kAddressExhausted, "address_exhausted")                 \
-  REASON(kPoolExhausted, "pool_exhausted")                       \
-  REASON(kTableFull, "table_full")                               \
-  REASON(kOverload, "overload")                                  \
-  REASON(kLogFull, "log_full")                                   \
-  REASON(kHoldQueueFull, "hold_queue_full")                      \
-  REASON(kHoldTimeout, "hold_timeout")                           \
-  REASON(kNotPrimary, "not_primary")                             \
+#define FTNAT_DROP_REASONS(REASON)                                   \
+  REASON(kNone, "none")                                              \
+  REASON(kMalformed, "malformed")                                    \
+  REASON(kIpv6, "ipv6")                                              \
+  REASON(kNotIp, "not_ip")                                           \
+  REASON(kUnsupportedProtocol, "unsupported_protocol")               \
+  REASON(kUnsupportedIcmp, "unsupported_icmp")                       \
+  REASON(kIcmpBadChecksum, "icmp_bad_checksum")                      \
+  REASON(kIcmpNoState, "icmp_no_state")                              \
+  REASON(kTtlExpired, "ttl_expired")                                 \
+  REASON(kTooBig, "too_big")                                         \
+  REASON(kFragmentTimeout, "fragment_timeout")                       \
+  REASON(kFragmentCacheFull, "fragment_cache_full")                  \
+  REASON(kNoBuffer, "no_buffer")                                     \
+  REASON(kSourceNotInside, "source_not_inside")                      \
+  REASON(kInsideSourceFromOutside, "inside_source_from_outside")     \
+  REASON(kExternalSourceFromOutside, "external_source_from_outside") \
+  REASON(kInvalidDestination, "invalid_destination")                 \
+  REASON(kUnsolicited, "unsolicited")                                \
+  REASON(kFirewallDenied, "firewall_denied")                         \
+  REASON(kTcpNoState, "tcp_no_state")                                \
+  REASON(kTcpOutOfWindow, "tcp_out_of_window")                       \
+  REASON(kTcpInvalidFlags, "tcp_invalid_flags")                      \
+  REASON(kPortQuota, "port_quota")                                   \
+  REASON(kConnectionQuota, "connection_quota")                       \
+  REASON(kConnectionRate, "connection_rate")                         \
+  REASON(kAddressExhausted, "address_exhausted")                     \
+  REASON(kPoolExhausted, "pool_exhausted")                           \
+  REASON(kTableFull, "table_full")                                   \
+  REASON(kOverload, "overload")                                      \
+  REASON(kLogFull, "log_full")                                       \
+  REASON(kHoldQueueFull, "hold_queue_full")                          \
+  REASON(kHoldTimeout, "hold_timeout")                               \
+  REASON(kNotPrimary, "not_primary")                                 \
   REASON(kTransmitFailed, "transmit_failed")
 
 enum class DropReason : std::uint8_t {

@@ -72,14 +72,9 @@ DropReason parse_icmp_or_fragment(const Frame& frame, Packet& packet) {
 }
 
 std::uint8_t find_window_scale(Bytes tcp_options) {
-  constexpr std::uint8_t kEndOfOptions = 0;
-  constexpr std::uint8_t kNoOperation = 1;
   constexpr std::uint8_t kWindowScale = 3;
   constexpr std::uint8_t kMaxShiftCount = 14;  // RFC 7323, section 2.3.
-  while (tcp_options.size() >= 3 && tcp_options[0] != kEndOfOptions) {
-    const bool is_padding = tcp_options[0] == kNoOperation;
-    const std::size_t length = is_padding ? 1 : tcp_options[1];
-    if (length > tcp_options.size() || (!is_padding && length < 2)) break;
+  while (const std::size_t length = get_option_length(tcp_options)) {
     if (tcp_options[0] == kWindowScale && length == 3) return std::min(tcp_options[2], kMaxShiftCount);
     tcp_options = tcp_options.subspan(length);
   }

@@ -97,7 +97,7 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
   const std::uint8_t* ip = data + ip_offset;
   const std::size_t header_length = get_ip_header_length(ip);
   const std::size_t ip_length = load_be16(ip + kIpLengthOffset);
-  if (ip[0] < 0x45 || ip[0] > 0x4F || ip_length < header_length || ip_offset + ip_length > frame_length)
+  if (!is_ipv4_header_start(ip[0]) || ip_length < header_length || ip_offset + ip_length > frame_length)
       [[unlikely]] {
     return DropReason::kMalformed;
   }

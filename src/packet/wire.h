@@ -46,6 +46,11 @@ constexpr std::size_t kUdpChecksumOffset = 6;
 constexpr std::size_t kIcmpHeaderBytes = 8;
 constexpr std::size_t kIcmpChecksumOffset = 2;
 constexpr std::size_t kIcmpIdentifierOffset = 4;
+constexpr std::size_t kIcmpMtuOffset = 6;
+
+// IP and TCP options share this encoding.
+constexpr std::uint8_t kOptionEndOfList = 0;
+constexpr std::uint8_t kOptionNoOperation = 1;
 
 inline std::uint16_t load_be16(const std::uint8_t* data) {
   return __builtin_bswap16(load_unaligned<std::uint16_t>(data));
@@ -66,6 +71,16 @@ inline void store_be16(std::uint8_t* data, std::uint16_t value) {
 }
 inline void store_be32(std::uint8_t* data, std::uint32_t value) {
   store_unaligned(data, __builtin_bswap32(value));
+}
+
+// Version 4 and a header length of at least kIpHeaderBytes.
+inline bool is_ipv4_header_start(std::uint8_t first_byte) { return first_byte >= 0x45 && first_byte <= 0x4F; }
+
+// The length of the first IP or TCP option in `options`; 0 at the end of the list or if it is inconsistent.
+inline std::size_t get_option_length(Bytes options) {
+  if (options.empty() || options[0] == kOptionEndOfList) return 0;
+  if (options[0] == kOptionNoOperation) return 1;
+  return options.size() >= 2 && options[1] >= 2 && options[1] <= options.size() ? options[1] : 0;
 }
 
 // The length of the IPv4 header at `ip`, options included.

@@ -1,0 +1,110 @@
+#include "nat/fragment_cache.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace ftnat {
+
+bool FragmentCache::Datagram::add_range(FragmentRange range) {
+  if (total_bytes != 0 && range.end > total_bytes) return false;
+  FragmentRange* adjacent = nullptr;
+  for (FragmentRange& seen : std::span(ranges).first(range_count)) {
+    if (range.begin < seen.end && (seen.begin < range.end || range.is_last)) return false;
+    if (range.begin == seen.end || range.end == seen.begin) adjacent = &seen;
+  }
+  if (adjacent != nullptr) {
+    *adjacent = {std::min(adjacent->begin, range.begin), std::max(adjacent->end, range.end)};
+  } else if (range_count < kMaxRangeCount) {
+    ranges[range_count++] = range;
+  } else {
+    return false;
+  }
+  received_bytes += range.end - range.begin;
+  if (range.is_last) total_bytes = range.end;
+  return true;
+}
+
+FragmentCache::Shard::Shard() {
+  for (std::size_t index = 0; index < slots.size(); ++index) slots[index].datagram_index = index;
+}
+
+std::size_t FragmentCache::Shard::remove_slot(std::size_t position) {
+  Datagram& datagram = get_datagram(position);
+  const std::size_t fragment_count = datagram.held.size();
+  held_bytes -= datagram.held_bytes;
+  datagram = {};
+  std::rotate(slots.begin() + position, slots.begin() + position + 1, slots.begin() + used_count);
+  --used_count;
+  return fragment_count;
+}
+
+FragmentCache::FragmentCache(std::uint64_t seed) : seed_(seed) {
+  // Random starts make it unlikely that a new primary repeats its predecessor's identifications.
+  std::mt19937_64 random(seed);
+  for (auto& counter : identifications_) counter = random();
+}
+
+FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const Packet& packet,
+                                                  const std::optional<Route>& first_route, GroupTimeMs now) {
+  FlowKey key = packet.flow.key;
+  key.local_port = load_be16(frame.data + packet.ip_offset + kIpIdentificationOffset);
+  key.remote_port = 0;
+  const FragmentRange range = get_fragment_range(frame, packet);
+  Shard& shard = shards_[XXH3_64bits_withSeed(&key, sizeof key, seed_) % kShardCount];
+  Result result;
+
+  const std::scoped_lock lock(shard.mutex);
+  while (shard.used_count > 0 && shard.slots[0].deadline <= now) result.expired_count += shard.remove_slot(0);
+  const auto used_slots = std::span(shard.slots).first(shard.used_count);
+  std::size_t position = std::ranges::find(used_slots, key, &Slot::key) - used_slots.begin();
+  // An overlap may mean that the sender has reused the identification for another subscriber, so the
+  // fragment starts a new datagram and does not take the old route.
+  if (position < shard.used_count && !shard.get_datagram(position).add_range(range)) {
+    result.evicted_count += shard.remove_slot(position);
+    position = shard.used_count;
+  }
+  if (position == shard.used_count) {
+    if (shard.used_count == kDatagramsPerShard) result.evicted_count += shard.remove_slot(0);
+    position = shard.used_count++;
+    shard.slots[position].key = key;
+    shard.slots[position].deadline = now + kTimeoutMs;
+    shard.get_datagram(position).add_range(range);
+  }
+
+  Datagram& datagram = shard.get_datagram(position);
+  if (first_route) {
+    datagram.route = first_route;
+    result.released.swap(datagram.held);
+    shard.held_bytes -= std::exchange(datagram.held_bytes, 0);
+  }
+  result.route = datagram.route;
+  if (!datagram.route) {
+    datagram.held.push_back({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}});
+    const std::size_t size_bytes = sizeof(HeldFragment) + datagram.held.back().bytes.size();
+    datagram.held_bytes += size_bytes;
+    shard.held_bytes += size_bytes;
+    while (shard.held_bytes > kHeldBytesPerShard) result.evicted_count += shard.remove_slot(0);
+  } else if (datagram.received_bytes == datagram.total_bytes) {
+    shard.remove_slot(position);
+  }
+  return result;
+}
+
+std::uint16_t FragmentCache::allocate_identification(Ipv4Address source, Ipv4Address destination) {
+  const std::array addresses = {source, destination};
+  const std::size_t index = XXH3_64bits_withSeed(&addresses, sizeof addresses, seed_) % kCounterCount;
+  return identifications_[index].fetch_add(1, std::memory_order_relaxed);  // Only uniqueness matters.
+}
+
+std::size_t FragmentCache::clear() {
+  std::size_t fragment_count = 0;
+  for (Shard& shard : shards_) {
+    const std::scoped_lock lock(shard.mutex);
+    while (shard.used_count > 0) fragment_count += shard.remove_slot(shard.used_count - 1);
+  }
+  return fragment_count;
+}
+
+}  // namespace ftnat

@@ -1,0 +1,98 @@
+// Matches later IP fragments, which have no ports, with the route of their first fragment.
+//
+// With the order 2, 3, 1 the cache copies 2 and 3, returns them when 1 arrives, and forgets the datagram.
+// The cache is the only unlogged state: losing it drops fragments and misdelivers none. It is bounded, and a
+// full shard evicts its oldest datagram. The fragments of a real datagram arrive close together, so they
+// pass even during a flood of fragments that never complete (RFC 4787 REQ-14).
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "nat/route.h"
+#include "packet/fragment.h"
+
+namespace ftnat {
+
+// One for each node. Thread-safe.
+class FragmentCache {
+ public:
+  static constexpr GroupTimeMs kTimeoutMs = 5000;  // From a datagram's first arrival.
+  static constexpr std::size_t kShardCount = 512;
+  static constexpr std::size_t kDatagramsPerShard = 32;
+  static constexpr std::size_t kHeldBytesPerShard = 128 << 10;
+
+  struct HeldFragment {
+    Packet packet;
+    std::vector<std::uint8_t> bytes;
+  };
+
+  struct Result {
+    std::optional<Route> route;          // Empty: the cache has copied the fragment.
+    std::vector<HeldFragment> released;  // Earlier fragments of this datagram, which take `route`.
+    std::size_t expired_count = 0;       // Held fragments of any datagram that this call deleted ...
+    std::size_t evicted_count = 0;       // ... after kTimeoutMs, or for space.
+  };
+
+  // `seed` keys the hash and the identifications.
+  explicit FragmentCache(std::uint64_t seed = std::random_device{}());
+
+  // Records an untranslated fragment. `first_route` is set exactly for a first fragment.
+  Result add_fragment(const Frame& frame, const Packet& packet, const std::optional<Route>& first_route,
+                      GroupTimeMs now);
+
+  // The next IP identification for fragments from the external address `source`. All subscribers draw from
+  // one counter, so it repeats only after 65,536 datagrams that hash alike (RFC 7857, section 10).
+  std::uint16_t allocate_identification(Ipv4Address source, Ipv4Address destination);
+
+  // Forgets every datagram and returns the number of held fragments deleted. Call it when the epoch changes.
+  std::size_t clear();
+
+ private:
+  static constexpr std::size_t kCounterCount = 4096;
+  // Adjacent fragments share a range, so 64 KiB in random order at MTU 1500 needs at most 23.
+  static constexpr std::size_t kMaxRangeCount = 48;
+
+  struct Datagram {
+    // Returns false, and changes nothing, if `range` contradicts the fragments seen or needs a range too
+    // many.
+    bool add_range(FragmentRange range);
+
+    std::optional<Route> route;
+    std::vector<HeldFragment> held;
+    std::size_t held_bytes = 0;
+    std::uint32_t received_bytes = 0;
+    std::uint32_t total_bytes = 0;  // 0 until the last fragment arrives.
+    std::size_t range_count = 0;
+    std::array<FragmentRange, kMaxRangeCount> ranges;
+  };
+
+  struct Slot {
+    FlowKey key;  // The identification is its local port.
+    GroupTimeMs deadline = 0;
+    std::size_t datagram_index = 0;
+  };
+
+  // `slots` has the datagrams in use first, oldest first. The rest name the free elements of `datagrams`.
+  struct alignas(kCacheLineBytes) Shard {
+    Shard();
+    // Returns the number of held fragments deleted.
+    std::size_t remove_slot(std::size_t position);
+    Datagram& get_datagram(std::size_t position) { return datagrams[slots[position].datagram_index]; }
+
+    std::mutex mutex;
+    std::size_t used_count = 0;
+    std::size_t held_bytes = 0;
+    std::array<Slot, kDatagramsPerShard> slots;
+    std::array<Datagram, kDatagramsPerShard> datagrams;
+  };
+
+  std::uint64_t seed_;
+  std::vector<Shard> shards_{kShardCount};
+  std::array<std::atomic<std::uint16_t>, kCounterCount> identifications_;
+};
+
+}  // namespace ftnat

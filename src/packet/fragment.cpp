@@ -1,0 +1,54 @@
+#include "packet/fragment.h"
+
+#include <algorithm>
+
+#include "packet/checksum.h"
+
+namespace ftnat {
+namespace {
+
+// Only options with the "copied" flag appear in later fragments. The others become no-operation options.
+ChecksumDelta erase_uncopied_options(MutableBytes options) {
+  constexpr std::uint8_t kCopiedFlag = 0x80;
+  const ChecksumDelta removed = compute_checksum(options);
+  MutableBytes rest = options;
+  while (const std::size_t length = get_option_length(rest)) {
+    if (!(rest[0] & kCopiedFlag)) std::fill_n(rest.data(), length, kOptionNoOperation);
+    rest = rest.subspan(length);
+  }
+  return removed + (compute_checksum(options) ^ 0xFFFFU);
+}
+
+}  // namespace
+
+FragmentRange get_fragment_range(const Frame& frame, const Packet& packet) {
+  const std::uint16_t field = load_be16(frame.data + packet.ip_offset + kIpFragmentOffset);
+  const std::uint16_t begin = (field & kIpFragmentUnitsMask) * kFragmentUnitBytes;
+  return {begin, static_cast<std::uint16_t>(begin + packet.get_transport_length()),
+          !(field & kIpMoreFragments)};
+}
+
+std::size_t build_fragment(const Frame& frame, const Packet& packet, std::size_t payload_offset,
+                           std::size_t mtu, Frame& fragment) {
+  const std::size_t header_length = packet.transport_offset - packet.ip_offset;
+  const std::size_t room = std::min<std::size_t>(mtu, fragment.length - packet.ip_offset) - header_length;
+  const std::size_t remaining = packet.get_transport_length() - payload_offset;
+  const bool is_last = remaining <= room;
+  const std::size_t payload_length = is_last ? remaining : room - room % kFragmentUnitBytes;
+  fragment.length = packet.transport_offset + payload_length;
+  fragment.side = frame.side;
+  std::copy_n(frame.data, packet.transport_offset, fragment.data);
+  std::copy_n(frame.data + packet.transport_offset + payload_offset, payload_length,
+              fragment.data + packet.transport_offset);
+
+  std::uint8_t* ip = fragment.data + packet.ip_offset;
+  const std::uint16_t field = (load_be16(ip + kIpFragmentOffset) + payload_offset / kFragmentUnitBytes) |
+                              (is_last ? 0 : kIpMoreFragments);
+  ChecksumDelta delta = replace_be16(ip + kIpFragmentOffset, field) +
+                        replace_be16(ip + kIpLengthOffset, header_length + payload_length);
+  if (payload_offset != 0) delta += erase_uncopied_options({ip + kIpHeaderBytes, ip + header_length});
+  adjust_checksum(ip + kIpChecksumOffset, delta);
+  return payload_offset + payload_length;
+}
+
+}  // namespace ftnat

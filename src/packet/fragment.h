@@ -1,0 +1,23 @@
+// IPv4 fragmentation (RFC 791, section 3.2).
+#pragma once
+
+#include "packet/parse.h"
+
+namespace ftnat {
+
+// The bytes of its datagram's payload that a fragment carries.
+struct FragmentRange {
+  std::uint16_t begin = 0;
+  std::uint16_t end = 0;
+  bool is_last = false;
+};
+
+FragmentRange get_fragment_range(const Frame& frame, const Packet& packet);
+
+// Writes the fragment of `frame` that starts payload_offset bytes into its IP payload into `fragment`, whose
+// length is its capacity, and sets its length and side. `frame` may itself be a fragment. Returns the offset
+// of the next fragment. `mtu` and the capacity must leave room for the headers and 8 bytes.
+std::size_t build_fragment(const Frame& frame, const Packet& packet, std::size_t payload_offset,
+                           std::size_t mtu, Frame& fragment);
+
+}  // namespace ftnat

@@ -1,0 +1,107 @@
+#include "packet/icmp_error.h"
+
+#include <algorithm>
+
+#include "packet/rewrite.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kMinQuotedPayloadBytes = 8;  // RFC 792.
+constexpr std::size_t kMaxErrorBytes = 576;        // RFC 1812, section 4.3.2.3.
+
+MutableBytes get_icmp_bytes(const Frame& frame, const Packet& packet) {
+  return {frame.data + packet.transport_offset, packet.get_transport_length()};
+}
+
+}  // namespace
+
+DropReason parse_icmp_error(const Frame& frame, const Packet& packet, FlowKey& key) {
+  const Bytes icmp = get_icmp_bytes(frame, packet);
+  const Bytes quote = icmp.subspan(kIcmpHeaderBytes);
+  if (quote.size() < kIpHeaderBytes || !is_ipv4_header_start(quote[0])) return DropReason::kMalformed;
+  const std::size_t header_length = get_ip_header_length(quote.data());
+  if (quote.size() < header_length + kMinQuotedPayloadBytes) return DropReason::kMalformed;
+  if (compute_checksum(icmp) != 0 || compute_checksum(quote.first(header_length)) != 0) {
+    return DropReason::kIcmpBadChecksum;
+  }
+  if (load_be32(&quote[kIpSourceOffset]) != load_be32(frame.data + packet.ip_offset + kIpDestinationOffset)) {
+    return DropReason::kMalformed;
+  }
+  if (load_be16(&quote[kIpFragmentOffset]) & kIpFragmentUnitsMask) return DropReason::kIcmpNoState;
+
+  const std::uint8_t* transport = &quote[header_length];
+  const bool is_outbound = frame.side == Side::kInside;
+  parse_detail::store_key(key, quote.data(), load_be32(transport), get_opposite(frame.side));
+  key.side = frame.side;
+  if (key.protocol == Protocol::kTcp || key.protocol == Protocol::kUdp) return DropReason::kNone;
+  const IcmpRole expected_role = is_outbound ? IcmpRole::kReply : IcmpRole::kRequest;
+  if (key.protocol != Protocol::kIcmp || get_icmp_role(transport[0]) != expected_role) {
+    return DropReason::kIcmpNoState;
+  }
+  key.local_port = load_be16(transport + kIcmpIdentifierOffset);
+  key.remote_port = 0;
+  return DropReason::kNone;
+}
+
+void rewrite_icmp_error(const Frame& frame, const Packet& packet, Side side, Endpoint translated) {
+  std::uint8_t* ip = frame.data + packet.ip_offset;
+  adjust_checksum(ip + kIpChecksumOffset, replace_address(ip, get_local_end(side), translated.address));
+
+  const MutableBytes icmp = get_icmp_bytes(frame, packet);
+  std::uint8_t* quoted_ip = &icmp[kIcmpHeaderBytes];
+  const MutableBytes transport = icmp.subspan(kIcmpHeaderBytes + get_ip_header_length(quoted_ip));
+  const auto protocol = static_cast<Protocol>(quoted_ip[kIpProtocolOffset]);
+  const PacketEnd end = get_local_end(get_opposite(side));
+  const ChecksumDelta address_delta = replace_address(quoted_ip, end, translated.address);
+  const ChecksumDelta port_delta = replace_port(transport.data(), protocol, end, translated.port);
+  // A short quote ends before the TCP checksum.
+  if (protocol != Protocol::kTcp || transport.size() >= kTcpChecksumOffset + 2) {
+    adjust_transport_checksum(transport.data(), protocol, address_delta, port_delta);
+  }
+  adjust_checksum(quoted_ip + kIpChecksumOffset, address_delta);
+  fill_checksum(icmp, kIcmpChecksumOffset);
+}
+
+bool may_cause_icmp_error(const Frame& frame, const Packet& packet) {
+  const bool is_link_multicast = frame.data[0] & 1;
+  return packet.kind != PacketKind::kIcmpError && packet.kind != PacketKind::kLaterFragment &&
+         !is_link_multicast && is_unicast(packet.flow.key.local_address) &&
+         is_unicast(packet.flow.key.remote_address);
+}
+
+void build_icmp_error(const Frame& frame, const Packet& packet, IcmpMessage message, Ipv4Address source,
+                      Frame& reply) {
+  constexpr std::size_t kHeaderBytes = kIpHeaderBytes + kIcmpHeaderBytes;
+  constexpr std::uint8_t kInternetworkControl = 0xC0;  // RFC 1812, section 4.3.2.5.
+  constexpr std::uint8_t kInitialTtl = 64;
+  const std::uint8_t* quoted_ip = frame.data + packet.ip_offset;
+  const std::size_t ip_length = std::min(
+      {kHeaderBytes + packet.ip_length, kMaxErrorBytes, std::size_t{reply.length} - packet.ip_offset});
+  reply.length = packet.ip_offset + ip_length;
+  reply.side = frame.side;
+
+  std::copy_n(frame.data, packet.ip_offset, reply.data);
+  std::swap_ranges(reply.data, reply.data + kMacAddressBytes, reply.data + kMacAddressBytes);
+
+  const MutableBytes ip(reply.data + packet.ip_offset, ip_length);
+  std::fill_n(ip.data(), kHeaderBytes, 0);
+  ip[0] = 0x45;
+  ip[1] = kInternetworkControl;
+  store_be16(&ip[kIpLengthOffset], ip_length);
+  store_be16(&ip[kIpFragmentOffset], kIpDontFragment);  // So the identification may be 0 (RFC 6864).
+  ip[kIpTtlOffset] = kInitialTtl;
+  ip[kIpProtocolOffset] = static_cast<std::uint8_t>(Protocol::kIcmp);
+  store_be32(&ip[kIpSourceOffset], source.value);
+  store_be32(&ip[kIpDestinationOffset], load_be32(quoted_ip + kIpSourceOffset));
+  fill_checksum(ip.first(kIpHeaderBytes), kIpChecksumOffset);
+
+  const MutableBytes icmp = ip.subspan(kIpHeaderBytes);
+  icmp[0] = message.type;
+  icmp[1] = message.code;
+  store_be16(&icmp[kIcmpMtuOffset], message.next_hop_mtu);
+  std::copy_n(quoted_ip, ip_length - kHeaderBytes, icmp.data() + kIcmpHeaderBytes);
+  fill_checksum(icmp, kIcmpChecksumOffset);
+}
+
+}  // namespace ftnat

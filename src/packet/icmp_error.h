@@ -1,0 +1,38 @@
+// ICMP errors: parsing and translating one that passes through, and building one about a dropped packet.
+//
+// An error travels against the packet that it quotes. An inbound error about the translated packet
+// 203.0.113.1:2000 -> 192.0.2.9:53 is addressed to 203.0.113.1, and its key is that of an inbound reply:
+// local 203.0.113.1:2000, remote 192.0.2.9:53.
+#pragma once
+
+#include "packet/icmp_type.h"
+#include "packet/parse.h"
+
+namespace ftnat {
+
+// Verifies a kIcmpError packet (RFC 5508 REQ-3) and sets `key` to the key of its connection for packets that
+// arrive on frame.side.
+DropReason parse_icmp_error(const Frame& frame, const Packet& packet, FlowKey& key);
+
+// Replaces the local endpoint, as seen from `side`, in the quoted packet and in the outer header of an error
+// that parse_icmp_error() accepted (RFC 5508 REQ-4, REQ-5). Leaves the TTL alone.
+void rewrite_icmp_error(const Frame& frame, const Packet& packet, Side side, Endpoint translated);
+
+struct IcmpMessage {
+  std::uint8_t type = 0;
+  std::uint8_t code = 0;
+  std::uint16_t next_hop_mtu = 0;
+};
+constexpr IcmpMessage kHostUnreachable = {kIcmpUnreachable, 1};
+constexpr IcmpMessage kTtlExceeded = {kIcmpTimeExceeded, 0};
+constexpr IcmpMessage make_fragmentation_needed(std::uint16_t mtu) { return {kIcmpUnreachable, 4, mtu}; }
+
+// RFC 1812, section 4.3.2.7: false for an error, a later fragment, and anything but unicast.
+bool may_cause_icmp_error(const Frame& frame, const Packet& packet);
+
+// Writes `message` from `source` to the sender of `frame` into `reply`, whose length is its capacity, and
+// sets its length and egress side. Quotes as much of the packet as fits in 576 bytes and in the capacity.
+void build_icmp_error(const Frame& frame, const Packet& packet, IcmpMessage message, Ipv4Address source,
+                      Frame& reply);
+
+}  // namespace ftnat
