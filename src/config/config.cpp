@@ -27,13 +27,17 @@ void bind_node(TomlTable& table, NodeConfig& node) {
   bind_node_resources(table, node);
 }
 
-void bind_config(TomlTable& root, Config& config) {
-  bind_group_keys(root, config);
-  root.bind_table("nat").require_keys({"inside_prefixes", "external_prefixes"});
+void bind_nodes(TomlTable& root, Config& config) {
   root.bind_tables("node", config.nodes, [&, index = 0U](TomlTable& table, NodeConfig& node) mutable {
     if (!table.is_writing()) node.metrics_address = get_default_metrics_address(index++);
     bind_node(table, node);
   });
+}
+
+void bind_config(TomlTable& root, Config& config) {
+  bind_group_keys(root, config);
+  root.bind_table("nat").require_keys({"inside_prefixes", "external_prefixes"});
+  bind_nodes(root, config);
 }
 
 // The default files of "dir/ftnat.toml" are dir/ftnat.key, dir/ftnat.ring and dir/ftnat-data/NODE.
@@ -115,6 +119,16 @@ Config load_nat_config(const std::filesystem::path& path) {
   bind_config(document.get_root(), config);
   document.check_keys();
   validate_nat(document.get_root(), config.layout, config.nat);
+  return config;
+}
+
+Config load_node_list(const std::filesystem::path& path) {
+  TomlDocument document(path);
+  Config config;
+  config.path = std::filesystem::absolute(path).lexically_normal();
+  document.get_root().bind_table("replication").bind_bool("enabled", config.replication.enabled);
+  bind_nodes(document.get_root(), config);
+  apply_defaults(config);
   return config;
 }
 

@@ -7,6 +7,11 @@ namespace ftnat {
 
 enum class Protocol : std::uint8_t { kNone = 0, kIcmp = 1, kTcp = 6, kUdp = 17 };
 
+constexpr std::string_view get_name(Protocol protocol) {
+  if (protocol == Protocol::kNone) return "any";
+  return protocol == Protocol::kTcp ? "tcp" : protocol == Protocol::kUdp ? "udp" : "icmp";
+}
+
 constexpr bool is_translated_protocol(Protocol protocol) {
   return protocol == Protocol::kTcp || protocol == Protocol::kUdp || protocol == Protocol::kIcmp;
 }

@@ -1,0 +1,58 @@
+# Prometheus alert rules. They expect the three nodes of a group to share one `job` that starts with "ftnat".
+groups:
+  - name: ftnat
+    rules:
+      - alert: FtnatNotServing
+        expr: max by (job) (ftnat_serving) == 0 or max by (job) (up{job=~"ftnat.*"}) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of {{ $labels.job }} serves traffic. `ftnat status` gives the reason."
+      - alert: FtnatNodeDown
+        expr: up{job=~"ftnat.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: FtnatDegraded
+        expr: ftnat_serving == 1 and ftnat_protected == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} lacks a replica. One more failure stops the service."
+      - alert: FtnatFrequentTakeovers
+        expr: sum by (job) (increase(ftnat_takeovers_total[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} changes its primary often. replication.lease_ms may be too short."
+      - alert: FtnatPoolNearlyFull
+        expr: ftnat_pool_used_blocks / ftnat_pool_blocks > 0.9 and ftnat_serving == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 90% of the port blocks of {{ $labels.job }} are in use. Add external prefixes."
+      - alert: FtnatTableNearlyFull
+        expr: ftnat_table_entries / ftnat_table_capacity > 0.9 and ftnat_serving == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The connection table of {{ $labels.job }} is over 90% full. Raise nat.max_connections."
+      - alert: FtnatCapacityDrops
+        expr: >-
+          rate(ftnat_dropped_packets_total{reason=~"pool_exhausted|address_exhausted|table_full|overload|log_full|hold_queue_full"}[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops packets: {{ $labels.reason }}."
+      - alert: FtnatAuditIncomplete
+        expr: ftnat_audit_gaps > 0 or rate(ftnat_audit_write_errors_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The audit trail on {{ $labels.instance }} has a gap or cannot be written."
+      - alert: FtnatIpfixFailing
+        expr: rate(ftnat_ipfix_errors_total[2m]) > 0 or rate(ftnat_ipfix_dropped_events_total[5m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver events to the IPFIX collector."

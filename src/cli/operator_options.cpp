@@ -1,0 +1,110 @@
+#include "cli/operator_options.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/threads.h"
+#include "node/admin_client.h"
+
+namespace ftnat {
+
+void add_node_options(CLI::App& command, OperatorOptions& options) {
+  command.add_option("-c,--config", options.config_path, "The group's configuration file")
+      ->envname("FTNAT_CONFIG")
+      ->default_str(options.config_path);
+  command.add_option("--node", options.node_name, "Use only this node");
+  command.add_flag("--json", options.is_json, "Print JSON");
+}
+
+void add_admin_options(CLI::App& command, OperatorOptions& options) {
+  add_node_options(command, options);
+  command.add_option("--socket", options.socket_path, "A node's admin socket, instead of --config")
+      ->excludes("--node");
+}
+
+void add_protocol_option(CLI::App& command, Protocol& protocol) {
+  const auto set_protocol = [&protocol](const std::string& name) {
+    protocol = name == "tcp" ? Protocol::kTcp : name == "udp" ? Protocol::kUdp : Protocol::kIcmp;
+  };
+  command.add_option_function<std::string>("--protocol", set_protocol, "Only this protocol")
+      ->transform(CLI::IsMember({"tcp", "udp", "icmp"}, CLI::ignore_case));
+}
+
+std::vector<NodeConfig> select_nodes(const OperatorOptions& options) {
+  if (!options.socket_path.empty())
+    return {{.name = options.socket_path, .admin_socket = options.socket_path}};
+  const Config config = load_node_list(options.config_path);
+  return options.node_name.empty() ? config.nodes
+                                   : std::vector{config.nodes[find_node(config, options.node_name)]};
+}
+
+std::vector<NodeStatus> query_nodes(const OperatorOptions& options) {
+  std::vector<NodeStatus> nodes;
+  for (const NodeConfig& node : select_nodes(options)) nodes.push_back({node});
+  run_on_threads(nodes.size(), [&](std::size_t index) {
+    NodeStatus& entry = nodes[index];
+    try {
+      entry.status = send_admin_request(entry.node.admin_socket, {{"command", "status"}});
+    } catch (const std::exception& error) {
+      entry.error = error.what();
+    }
+    // Nodes on different hosts may have the same socket path.
+    if (entry.status.is_null() || !options.socket_path.empty() || entry.status["node"] == entry.node.name)
+      return;
+    entry.error = fmt::format("{} belongs to node {}", entry.node.admin_socket.string(),
+                              format_cell(entry.status["node"]));
+    entry.status = nullptr;
+  });
+  std::string errors;
+  for (const NodeStatus& entry : nodes) {
+    if (!entry.status.is_null()) return nodes;
+    errors += fmt::format("\n  {}: {}", entry.node.name, entry.error);
+  }
+  throw std::runtime_error("no node answers on this host:" + errors);
+}
+
+std::filesystem::path find_primary_socket(const std::vector<NodeStatus>& nodes) {
+  const NodeStatus* newest = nullptr;
+  const auto get_rank = [](const NodeStatus& entry) {
+    return std::pair(entry.status.at("epoch").get<Epoch>(), entry.status.at("role") == "primary");
+  };
+  for (const NodeStatus& entry : nodes) {
+    if (!entry.status.is_null() && (!newest || get_rank(entry) > get_rank(*newest))) newest = &entry;
+  }
+  if (!newest) throw std::runtime_error("no node answers on this host");
+  const nlohmann::json& status = newest->status;
+  if (status.at("role") == "primary") return newest->node.admin_socket;
+  if (!status.contains("primary")) {
+    throw std::runtime_error("the group has no primary: " + status.value("reason", "see `ftnat status`"));
+  }
+  throw std::runtime_error(fmt::format("the primary is node {} at {}; run this command there",
+                                       format_cell(status["primary"]["name"]),
+                                       format_cell(status["primary"]["address"])));
+}
+
+void print_json(const nlohmann::json& value) { fmt::print("{}\n", value.dump(2)); }
+
+std::string format_cell(const nlohmann::json& value) {
+  if (value.is_null()) return "-";
+  if (value.is_boolean()) return value == true ? "yes" : "no";
+  if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+void print_table(const nlohmann::json& rows, const std::vector<std::string>& keys) {
+  std::vector<std::string> lines(rows.size() + 1);
+  for (const std::string& key : keys) {
+    std::vector<std::string> cells{key};
+    std::ranges::transform(key, cells[0].begin(),
+                           [](unsigned char character) { return std::toupper(character); });
+    for (const nlohmann::json& row : rows) cells.push_back(format_cell(row.value(key, nlohmann::json())));
+    const std::size_t width =
+        &key == &keys.back() ? 0 : std::ranges::max(cells, {}, &std::string::size).size() + 2;
+    for (std::size_t index = 0; index < lines.size(); ++index)
+      lines[index] += fmt::format("{:{}}", cells[index], width);
+  }
+  fmt::print("{}\n", fmt::join(lines, "\n"));
+}
+
+}  // namespace ftnat

@@ -1,0 +1,44 @@
+// What the operator's subcommands share: the options that select a node, and the output formats.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "config/config.h"
+
+namespace ftnat {
+
+struct OperatorOptions {
+  std::filesystem::path config_path = "/etc/ftnat/ftnat.toml";
+  std::string node_name;
+  std::filesystem::path socket_path;
+  bool is_json = false;
+};
+
+// --config, --node and --json.
+void add_node_options(CLI::App& command, OperatorOptions& options);
+// The same and --socket.
+void add_admin_options(CLI::App& command, OperatorOptions& options);
+void add_protocol_option(CLI::App& command, Protocol& protocol);
+
+// The node of --socket or --node, or else every node of the file.
+std::vector<NodeConfig> select_nodes(const OperatorOptions& options);
+
+struct NodeStatus {
+  NodeConfig node;
+  nlohmann::json status;  // Null if the node did not answer.
+  std::string error;      // Why it did not.
+};
+
+// Asks the selected nodes at once. Throws std::runtime_error if none answers.
+std::vector<NodeStatus> query_nodes(const OperatorOptions& options);
+// The admin socket of the primary. Throws std::runtime_error, which names the primary if it is on another
+// host.
+std::filesystem::path find_primary_socket(const std::vector<NodeStatus>& nodes);
+
+void print_json(const nlohmann::json& value);
+std::string format_cell(const nlohmann::json& value);
+// Prints the members `keys` of each object, under headings made from the keys.
+void print_table(const nlohmann::json& rows, const std::vector<std::string>& keys);
+
+}  // namespace ftnat

@@ -1,0 +1,42 @@
+// The files of an audit directory. Each holds one epoch's spans and their records; files may overlap.
+//
+// A file starts as a journal: blocks in log order, of which the last may be torn. Sealing replaces it, under
+// the same name, by an index block and pages of records that are stably sorted by external address.
+#pragma once
+
+#include <filesystem>
+
+#include "telemetry/audit_coverage.h"
+
+namespace ftnat {
+
+constexpr std::string_view kAuditDirectoryName = "audit";  // In a node's data directory.
+
+struct AuditFile {
+  std::filesystem::path path;
+  std::vector<AuditSpan> spans;  // Empty if the file is damaged or gone.
+  std::vector<AuditRecord> records;
+  bool is_sealed = false;
+};
+
+// The records to read: those whose external address is from `first` to `last`.
+struct AddressRange {
+  Ipv4Address first;
+  Ipv4Address last;
+};
+constexpr AddressRange kAllAddresses{{0}, {UINT32_MAX}};
+constexpr AddressRange kNoAddresses{{1}, {0}};
+
+// Verifies only the blocks that it needs. A journal ends at its first invalid block.
+AuditFile read_audit_file(const std::filesystem::path& path, AddressRange addresses);
+// In the order of their names. A missing directory has no files.
+std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory);
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressRange addresses);
+AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
+
+// An unused path for a file that starts with `span`. Creates the directory.
+std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span);
+// Creates or replaces file.path atomically and durably.
+void write_sealed_audit_file(AuditFile file);
+
+}  // namespace ftnat

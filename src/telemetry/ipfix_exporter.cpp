@@ -1,0 +1,141 @@
+#include "telemetry/ipfix_exporter.h"
+
+#include <netdb.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "base/file_descriptor.h"
+#include "telemetry/ipfix_encoder.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval(50);
+constexpr std::chrono::milliseconds kRetryInterval(500);
+// UDP has no flow control. This pause after each message limits it to 160,000 events a second.
+constexpr std::chrono::microseconds kDatagramInterval(200);
+constexpr MonotonicNs kUdpTemplateIntervalNs = 10'000'000'000;
+constexpr timeval kSocketTimeout{.tv_sec = 2};
+
+FileDescriptor connect_to_collector(const TelemetryConfig& config) {
+  const auto [host, port] = parse_host_port(config.ipfix_collector).value();
+  const addrinfo hints{
+      .ai_family = AF_INET,
+      .ai_socktype = config.ipfix_transport == IpfixTransport::kTcp ? SOCK_STREAM : SOCK_DGRAM};
+  addrinfo* result = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &result)) {
+    throw std::runtime_error(gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> address(result, freeaddrinfo);
+  FileDescriptor connection(
+      check_system_call(socket(AF_INET, hints.ai_socktype | SOCK_CLOEXEC, 0), "socket"));
+  check_system_call(
+      setsockopt(connection.get(), SOL_SOCKET, SO_SNDTIMEO, &kSocketTimeout, sizeof kSocketTimeout),
+      "setsockopt");
+  check_system_call(connect(connection.get(), address->ai_addr, address->ai_addrlen), "connect");
+  return connection;
+}
+
+// A collector that is slow is waited for, until the node stops.
+void send_message(const FileDescriptor& connection, Bytes message, const std::stop_token& stop_token) {
+  while (!message.empty()) {
+    const ssize_t length = send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL);
+    if (length < 0 && (errno == EAGAIN || errno == EINTR) && !stop_token.stop_requested()) continue;
+    message = message.subspan(check_system_call(length, "send"));
+  }
+}
+
+// A collector sends nothing, so a readable socket means that it has closed or refused the connection.
+void check_connection(const FileDescriptor& connection) {
+  char byte = 0;
+  const ssize_t length = recv(connection.get(), &byte, 1, MSG_DONTWAIT);
+  if (length == 0) throw std::runtime_error("the collector closed the connection");
+  if (length < 0 && errno != EAGAIN) check_system_call(length, "recv");
+}
+
+}  // namespace
+
+IpfixExporter::IpfixExporter(TelemetryConfig config, std::function<bool()> is_primary)
+    : config_(std::move(config)),
+      is_primary_(std::move(is_primary)),
+      thread_([this](const std::stop_token& stop_token) { run_sender(stop_token); }) {}
+
+void IpfixExporter::append(GroupTimeMs time_ms, std::span<const NatEvent> events) {
+  const std::scoped_lock lock(mutex_);
+  for (const NatEvent& event : events) window_.push_back({time_ms, event});
+  for (; !window_.empty(); window_.pop_front(), ++first_number_) {
+    const bool is_due = first_number_ >= next_number_ && first_number_ < end_number_;
+    if (window_.size() <= kMaxWindowEventCount && (is_due || window_.front().time_ms + kWindowMs > time_ms))
+      break;
+    if (is_due) statistics_.dropped_event_count.add();
+  }
+}
+
+bool IpfixExporter::update_send_range() {
+  const bool is_primary = is_primary_();
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t window_end = first_number_ + window_.size();
+  end_number_ = is_primary ? UINT64_MAX : std::min(end_number_, window_end);
+  return std::max(next_number_, first_number_) < std::min(end_number_, window_end);
+}
+
+std::vector<NatEvent> IpfixExporter::take_events() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<NatEvent> events;
+  const std::uint64_t end = std::min(end_number_, first_number_ + window_.size());
+  next_number_ = std::max(next_number_, first_number_);
+  for (; next_number_ < end && events.size() < IpfixEncoder::kMaxEventCount; ++next_number_) {
+    events.push_back(window_[next_number_ - first_number_].event);
+  }
+  return events;
+}
+
+void IpfixExporter::run_sender(const std::stop_token& stop_token) {
+  configure_thread("ipfix", {});
+  while (!stop_token.stop_requested()) {
+    std::this_thread::sleep_for(kPollInterval);
+    try {
+      if (update_send_range()) run_session(stop_token);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("IPFIX export to {} failed: {}", config_.ipfix_collector, error.what());
+      statistics_.error_count.add();
+      {
+        const std::scoped_lock lock(mutex_);
+        next_number_ = 0;
+      }
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+}
+
+// At a stop it goes on for one socket timeout, to send what is due.
+void IpfixExporter::run_session(const std::stop_token& stop_token) {
+  const FileDescriptor connection = connect_to_collector(config_);
+  IpfixEncoder encoder(config_.ipfix_observation_domain);
+  const bool is_udp = config_.ipfix_transport == IpfixTransport::kUdp;
+  MonotonicNs template_time_ns = 0;
+  MonotonicNs deadline_ns = INT64_MAX;
+  for (MonotonicNs now_ns = get_monotonic_ns(); now_ns < deadline_ns; now_ns = get_monotonic_ns()) {
+    const bool is_stopping = stop_token.stop_requested();
+    if (is_stopping) deadline_ns = std::min(deadline_ns, now_ns + kSocketTimeout.tv_sec * 1'000'000'000);
+    update_send_range();
+    const std::vector<NatEvent> events = take_events();
+    if (events.empty()) {
+      if (is_stopping) return;
+      std::this_thread::sleep_for(kPollInterval);
+      check_connection(connection);
+      continue;
+    }
+    if (now_ns >= template_time_ns) {
+      send_message(connection, encoder.encode_templates(), stop_token);
+      template_time_ns = is_udp ? now_ns + kUdpTemplateIntervalNs : INT64_MAX;
+    }
+    send_message(connection, encoder.encode_events(events), stop_token);
+    statistics_.sent_event_count.add(events.size());
+    if (is_udp) std::this_thread::sleep_for(kDatagramInterval);
+  }
+}
+
+}  // namespace ftnat
