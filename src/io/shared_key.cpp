@@ -49,13 +49,17 @@ SharedKey load_shared_key(const std::filesystem::path& path) {
   return key;
 }
 
+std::string format_shared_key(const SharedKey& key) {
+  return fmt::format("{:02x}\n", fmt::join(key.bytes, ""));
+}
+
 void create_shared_key_file(const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.is_open()) {
     throw InputError(fmt::format("cannot create the key file {}: {}", path.string(),
                                  std::generic_category().message(errno)));
   }
-  const std::string text = fmt::format("{:02x}\n", fmt::join(generate_shared_key().bytes, ""));
+  const std::string text = format_shared_key(generate_shared_key());
   check_system_call(write(file.get(), text.data(), text.size()), "write " + path.string());
   check_system_call(fsync(file.get()), "fsync " + path.string());
 }

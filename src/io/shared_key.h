@@ -18,6 +18,8 @@ SharedKey generate_shared_key();
 
 // The file holds 64 hexadecimal digits; white space and a byte order mark are ignored. Throws InputError.
 SharedKey load_shared_key(const std::filesystem::path& path);
+// The contents of a key file.
+std::string format_shared_key(const SharedKey& key);
 // Writes a new random key with mode 0600. Throws InputError if `path` exists or cannot be created.
 void create_shared_key_file(const std::filesystem::path& path);
 

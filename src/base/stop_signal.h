@@ -1,0 +1,15 @@
+// SIGTERM and SIGINT as an event that a command's main thread waits for.
+#pragma once
+
+#include <cstdint>
+
+namespace ftnat {
+
+// Blocks both signals and ignores SIGPIPE. Call it before starting any thread, so that each inherits the
+// mask.
+void block_stop_signals();
+
+// Returns whether one of the signals arrived within timeout_ms, and consumes it.
+bool wait_for_stop_signal(std::uint32_t timeout_ms);
+
+}  // namespace ftnat

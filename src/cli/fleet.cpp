@@ -1,0 +1,159 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "cli/command.h"
+#include "fleet/agent.h"
+#include "fleet/fleet_file.h"
+#include "fleet/local_fleet.h"
+#include "fleet/status.h"
+#include "fleet/store.h"
+
+namespace ftnat {
+namespace {
+
+using nlohmann::json;
+
+struct FleetArguments {
+  std::filesystem::path path;
+  std::string machine;
+  bool is_json = false;
+  bool is_forced = false;
+  std::uint32_t wait_s = 0;
+};
+
+json read_fleet_status(FleetStore& store) {
+  store.refresh();
+  return make_fleet_status(store.get_fleet(), store.read_state(), store.read_controller().machine);
+}
+
+// Returns the first status that satisfies is_done, or the last one after wait_s.
+json wait_for_status(FleetStore& store, std::uint32_t wait_s,
+                     const std::function<bool(const json&)>& is_done) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + wait_s * MonotonicNs{1'000'000'000};
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+    const bool is_last_attempt = get_monotonic_ns() >= deadline_ns;
+    try {
+      if (json status = read_fleet_status(store); is_last_attempt || is_done(status)) return status;
+    } catch (const std::runtime_error&) {
+      if (is_last_attempt) throw;
+    }
+  }
+}
+
+void print_fleet_status(const json& status) {
+  const auto get_text = [](const json& object, const char* key) { return object.at(key).get<std::string>(); };
+  const std::string controller = get_text(status, "controller");
+  fmt::print("Fleet {}: {}, controller {}\n\n", get_text(status, "name"),
+             status.at("is_protected") ? "protected" : "NOT PROTECTED",
+             controller.empty() ? "none" : controller);
+  constexpr auto kMachineRow = "{:<15} {:<9} {:<15} {:<15} {:>7} {:>5} {:>9}\n";
+  fmt::print(kMachineRow, "MACHINE", "STATE", "HOST", "FAILURE DOMAIN", "MEMBERS", "SLOTS", "PRIMARIES");
+  for (const auto& [name, machine] : status.at("machines").items()) {
+    fmt::print(kMachineRow, name, get_text(machine, "state"), get_text(machine, "host"),
+               get_text(machine, "failure_domain"), machine.at("member_count").dump(),
+               machine.at("slot_count").dump(), machine.at("primary_count").dump());
+  }
+  constexpr auto kShardRow = "{:<15} {:<10} {:>5} {:<15} {:<30} {}\n";
+  fmt::print("\n");
+  fmt::print(kShardRow, "SHARD", "STATE", "EPOCH", "PRIMARY", "MEMBERS", "REASON");
+  for (const auto& [name, shard] : status.at("shards").items()) {
+    std::vector<std::string> machines;
+    for (const json& member : shard.at("members")) machines.push_back(get_text(member, "machine"));
+    fmt::print(kShardRow, name, get_text(shard, "state"), shard.at("epoch").dump(),
+               get_text(shard, "primary"), fmt::format("{}", fmt::join(machines, " ")),
+               get_text(shard, "reason"));
+  }
+}
+
+void show_status(const Fleet& fleet, const FleetArguments& arguments) {
+  FleetStore store(fleet);
+  const auto is_protected = [](const json& status) -> bool { return status.at("is_protected"); };
+  const json status = wait_for_status(store, arguments.wait_s, is_protected);
+  arguments.is_json ? fmt::print("{}\n", status.dump(2)) : print_fleet_status(status);
+  if (arguments.wait_s != 0 && !is_protected(status)) throw CLI::RuntimeError(1);
+}
+
+void check_fleet(const Fleet& fleet, const FleetArguments& /*arguments*/) {
+  std::size_t slot_count = 0;
+  for (const auto& [name, machine] : fleet.machines) slot_count += machine.slot_count;
+  fmt::print("{}: {} machines, {} shards, {} spare slots\n", fleet.path.string(), fleet.machines.size(),
+             fleet.shards.size(), slot_count - kGroupSize * fleet.shards.size());
+}
+
+void apply_fleet(const Fleet& fleet, const FleetArguments& arguments) {
+  FleetStore store(fleet);
+  do {
+    store.refresh();
+    const DesiredState& current = store.get_desired_state();
+    if (current.fleet) check_fleet_change(*current.fleet, current.placement, fleet);
+  } while (!store.write_file(fleet));
+  check_fleet(fleet, arguments);
+}
+
+void write_drain(FleetStore& store, const std::string& machine, std::optional<Drain> drain) {
+  store.refresh();
+  get_machine(store.get_fleet(), machine);
+  store.set_drain(machine, drain);
+}
+
+void drain_machine(const Fleet& fleet, const FleetArguments& arguments) {
+  FleetStore store(fleet);
+  write_drain(store, arguments.machine, arguments.is_forced ? Drain::kForced : Drain::kSafe);
+  const auto get_state = [&](const json& status) -> std::string {
+    return status.at("machines").at(arguments.machine).at("state");
+  };
+  const std::string state = get_state(wait_for_status(
+      store, arguments.wait_s, [&](const json& status) { return get_state(status) == "drained"; }));
+  fmt::print("Machine {} is {}.\n", arguments.machine, state);
+  if (arguments.wait_s != 0 && state != "drained") {
+    throw std::runtime_error(
+        "a member moves only if its shard is protected and a machine outside the other two "
+        "members' failure domains has a free slot; the drain continues");
+  }
+}
+
+void undrain_machine(const Fleet& fleet, const FleetArguments& arguments) {
+  FleetStore store(fleet);
+  write_drain(store, arguments.machine, std::nullopt);
+}
+
+void add_fleet_command(CLI::App& app) {
+  CLI::App& parent =
+      *app.add_subcommand("fleet", "Run many groups on shared machines")->require_subcommand(1);
+  const auto arguments = std::make_shared<FleetArguments>();
+  const auto add_command = [&](const char* name, const char* description,
+                               void (*run)(const Fleet&, const FleetArguments&)) {
+    CLI::App* command = parent.add_subcommand(name, description);
+    command->add_option("--config", arguments->path, "The fleet file")->required();
+    return command->callback([=] { run(load_fleet(arguments->path), *arguments); });
+  };
+  add_command("check", "Validate the fleet file", check_fleet);
+  add_command("up", "Run etcd and every machine's agent on this host",
+              [](const Fleet& fleet, const FleetArguments&) { run_local_fleet(fleet); });
+  add_command("agent", "Run the members that are placed on one machine",
+              [](const Fleet& fleet, const FleetArguments& given) { run_agent(fleet, given.machine); })
+      ->add_option("--machine", arguments->machine, "This machine's name")
+      ->required();
+  add_command("apply", "Store the fleet file in etcd: add or remove machines and shards, change settings",
+              apply_fleet);
+  CLI::App* status = add_command("status", "Show the machines and the shards", show_status);
+  status->add_flag("--json", arguments->is_json, "Print JSON");
+  status->add_option("--wait", arguments->wait_s,
+                     "Seconds to wait until every shard is protected; exits 1 if not");
+  CLI::App* drain = add_command("drain", "Move every member off a machine", drain_machine);
+  drain->add_option("machine", arguments->machine, "The machine's name")->required();
+  drain->add_option("--wait", arguments->wait_s, "Seconds to wait until it is empty; exits 1 if not");
+  drain->add_flag("--force", arguments->is_forced,
+                  "Replace a lost machine's members even in groups that have lost another member");
+  add_command("undrain", "Allow members on a drained machine again", undrain_machine)
+      ->add_option("machine", arguments->machine, "The machine's name")
+      ->required();
+}
+
+const CommandRegistration kRegistration(add_fleet_command);
+
+}  // namespace
+}  // namespace ftnat

@@ -1,0 +1,120 @@
+#include "fleet/allocator.h"
+
+#include <numeric>
+
+#include "base/errors.h"
+
+namespace ftnat {
+
+std::size_t get_shard_capacity(const std::map<std::string, std::size_t>& free_slots_by_domain) {
+  std::vector<std::size_t> counts(kGroupSize);
+  for (const auto& [domain, count] : free_slots_by_domain) counts.push_back(count);
+  std::ranges::partial_sort(counts, counts.begin() + kGroupSize, std::greater());
+  // A shard has at most k members in the k largest domains, so the other domains hold its other 3 - k.
+  std::size_t slot_count = std::reduce(counts.begin(), counts.end());
+  std::size_t capacity = slot_count;
+  for (std::size_t k = 0; k < kGroupSize; ++k) {
+    capacity = std::min(capacity, slot_count / (kGroupSize - k));
+    slot_count -= counts[k];
+  }
+  return capacity;
+}
+
+SlotAllocator::SlotAllocator(const Fleet& fleet, Placement& placement,
+                             const std::set<std::string>& available_machines)
+    : fleet_(fleet), placement_(placement), available_machines_(available_machines) {
+  for (const auto& [name, machine] : fleet.machines) used_slots_[name] = {};
+  for (const auto& [name, shard] : placement.shards) {
+    for (const MemberPlacement& member : shard.members) used_slots_[member.machine][member.slot] = name;
+  }
+}
+
+void SlotAllocator::add_shards(std::span<const std::string> shards) {
+  std::size_t remaining_count = std::min(shards.size(), get_shard_capacity(get_free_slots_by_domain()));
+  for (const std::string& shard : shards.first(remaining_count)) {
+    --remaining_count;
+    std::vector<std::string> machines;
+    while (machines.size() < kGroupSize) {
+      const std::vector<std::string> candidates = rank_machines(machines);
+      machines.emplace_back();
+      const bool is_found = std::ranges::any_of(candidates, [&](const std::string& candidate) {
+        machines.back() = candidate;
+        return leaves_capacity(machines, remaining_count);
+      });
+      FTNAT_ASSERT(is_found);
+    }
+    for (NodeIndex index = 0; index < kGroupSize; ++index) replace_member(shard, index, machines[index]);
+  }
+}
+
+std::vector<std::string> SlotAllocator::find_replacements(const std::string& shard, NodeIndex index) const {
+  const auto& members = placement_.shards.at(shard).members;
+  std::vector<std::string> machines =
+      rank_machines({members[(index + 1) % kGroupSize].machine, members[(index + 2) % kGroupSize].machine});
+  std::erase(machines, members[index].machine);
+  return machines;
+}
+
+void SlotAllocator::replace_member(const std::string& shard, NodeIndex index, const std::string& machine) {
+  MemberPlacement& member = placement_.shards[shard].members[index];
+  const bool is_first = member.id == 0;
+  if (!is_first) used_slots_.at(member.machine).erase(member.slot);
+  std::uint32_t slot = 0;
+  while (!used_slots_.at(machine).try_emplace(slot, shard).second) ++slot;
+  member = {.id = ++placement_.last_member_id, .machine = machine, .slot = slot, .may_bootstrap = is_first};
+}
+
+std::size_t SlotAllocator::get_member_count(const std::string& machine) const {
+  return used_slots_.at(machine).size();
+}
+
+// The machines with a free slot outside the failure domains of peer_machines, best first.
+std::vector<std::string> SlotAllocator::rank_machines(const std::vector<std::string>& peer_machines) const {
+  std::set<std::string> used_domains;
+  std::map<std::string, std::size_t> shared_shard_counts;
+  for (const std::string& peer : peer_machines) {
+    used_domains.insert(fleet_.machines.at(peer).failure_domain);
+    for (const auto& [slot, shard] : used_slots_.at(peer)) {
+      for (const auto& member : placement_.shards.at(shard).members) ++shared_shard_counts[member.machine];
+    }
+  }
+  std::vector<std::tuple<double, std::size_t, std::string_view>> ranks;
+  for (const std::string& name : available_machines_) {
+    const Machine& machine = fleet_.machines.at(name);
+    const double load = static_cast<double>(get_member_count(name)) / machine.slot_count;
+    if (load < 1 && !used_domains.contains(machine.failure_domain)) {
+      ranks.emplace_back(load, shared_shard_counts[name], name);
+    }
+  }
+  std::ranges::sort(ranks);
+  std::vector<std::string> machines;
+  machines.reserve(ranks.size());
+  for (const auto& [load, shared_shard_count, name] : ranks) machines.emplace_back(name);
+  return machines;
+}
+
+std::map<std::string, std::size_t> SlotAllocator::get_free_slots_by_domain() const {
+  std::map<std::string, std::size_t> free_slots;
+  for (const std::string& name : available_machines_) {
+    const Machine& machine = fleet_.machines.at(name);
+    free_slots[machine.failure_domain] += machine.slot_count - get_member_count(name);
+  }
+  return free_slots;
+}
+
+// Whether a shard whose first members are on `machines` can be completed so that shard_count more still fit.
+// The best completion takes the domains with the most free slots.
+bool SlotAllocator::leaves_capacity(const std::vector<std::string>& machines, std::size_t shard_count) const {
+  std::map<std::string, std::size_t> unused = get_free_slots_by_domain();
+  std::map<std::string, std::size_t> used;
+  for (const std::string& name : machines)
+    used.insert(unused.extract(fleet_.machines.at(name).failure_domain));
+  while (used.size() < kGroupSize) {
+    const auto largest = std::ranges::max_element(unused, {}, [](const auto& entry) { return entry.second; });
+    used.insert(unused.extract(largest));
+  }
+  for (const auto& [domain, count] : used) unused[domain] = count - 1;
+  return get_shard_capacity(unused) >= shard_count;
+}
+
+}  // namespace ftnat

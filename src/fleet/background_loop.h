@@ -1,0 +1,74 @@
+// What the agent's threads are built from.
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+namespace ftnat {
+
+// A value that one thread sets and another copies.
+template <class Value>
+class SharedValue {
+ public:
+  explicit SharedValue(Value value = {}) : value_(std::move(value)) {}
+
+  [[nodiscard]] Value get() const {
+    const std::scoped_lock lock(mutex_);
+    return value_;
+  }
+  void set(Value value) {
+    const std::scoped_lock lock(mutex_);
+    value_ = std::move(value);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  Value value_;
+};
+
+// Runs a step that its caller repeats anyway, and logs only when the outcome changes.
+class RetriedStep {
+ public:
+  explicit RetriedStep(std::string name) : name_(std::move(name)) {}
+
+  // Returns false if `step` threw.
+  bool run(const std::function<void()>& step) {
+    std::string error;
+    try {
+      step();
+    } catch (const std::exception& exception) {
+      error = exception.what();
+    }
+    if (error != error_) {
+      spdlog::log(error.empty() ? spdlog::level::info : spdlog::level::warn, "{}: {}", name_,
+                  error.empty() ? "succeeded" : error);
+    }
+    error_ = std::move(error);
+    return error_.empty();
+  }
+  // Of the last run. Empty if it succeeded.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
+
+ private:
+  std::string name_;
+  std::string error_;
+};
+
+// Calls `step` on a new thread, with interval_ms between calls, until the thread is asked to stop.
+inline std::jthread start_background_loop(std::uint32_t interval_ms, std::function<void()> step) {
+  return std::jthread([interval_ms, step = std::move(step)](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any never_notified;
+    while (!stop.stop_requested()) {
+      step();
+      never_notified.wait_for(lock, stop, std::chrono::milliseconds(interval_ms), [] { return false; });
+    }
+  });
+}
+
+}  // namespace ftnat

@@ -1,0 +1,74 @@
+#include "fleet/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/clock.h"
+
+namespace ftnat {
+namespace {
+
+constexpr MonotonicNs kNsPerSecond = 1'000'000'000;
+
+// True if etcd has lost data. The agent that knows the newer placement is about to restore it.
+bool is_placement_outdated(const FleetState& state) {
+  for (const auto& [machine, report] : state.reports) {
+    for (const auto& [shard, member] : report) {
+      if (std::max(member.id, member.generation) > state.placement.last_member_id) return true;
+    }
+  }
+  return false;
+}
+
+void log_changes(const Placement& before, const Placement& after) {
+  for (const auto& [name, shard] : after.shards) {
+    const ShardPlacement previous = before.shards.contains(name) ? before.shards.at(name) : ShardPlacement{};
+    for (NodeIndex index = 0; index < kGroupSize; ++index) {
+      if (shard.members[index] == previous.members[index]) continue;
+      spdlog::info("controller: member {} of shard {} is now on machine {}", index, name,
+                   shard.members[index].machine);
+    }
+    if (shard.switchover_epoch > previous.switchover_epoch) {
+      spdlog::info("controller: shard {} switches over to machine {}", name,
+                   shard.members[shard.switchover_target].machine);
+    }
+  }
+}
+
+}  // namespace
+
+ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& state, MonotonicNs now) {
+  ExpiredTimers timers;
+  const bool is_shard_unplaced = std::ranges::any_of(
+      fleet.shards, [&](const auto& entry) { return !state.placement.shards.contains(entry.first); });
+  const MonotonicNs unplaced_since = unplaced_since_.value_or(now);
+  unplaced_since_ = is_shard_unplaced ? std::optional(unplaced_since) : std::nullopt;
+  timers.may_place_without_lost_machines =
+      now - unplaced_since >= fleet.local.machine_timeout_s * kNsPerSecond;
+
+  std::map<MemberId, MonotonicNs> behind_since;
+  for (const auto& [name, shard] : state.placement.shards) {
+    const ShardHealth health = get_shard_health(state, name);
+    for (NodeIndex index = 0; health.primary && index < kGroupSize; ++index) {
+      if (health.is_caught_up[index]) continue;
+      const MemberId id = shard.members[index].id;
+      behind_since[id] = behind_since_.try_emplace(id, now).first->second;
+      if (now - behind_since[id] >= fleet.controller.member_timeout_s * kNsPerSecond) {
+        timers.stalled_members.insert(id);
+      }
+    }
+  }
+  behind_since_ = std::move(behind_since);
+  return timers;
+}
+
+void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers) {
+  const Fleet& fleet = store.get_fleet();
+  const FleetState state = store.read_state();
+  if (is_placement_outdated(state)) return;
+  const Placement placement = plan_placement(fleet, state, timers.update(fleet, state, get_monotonic_ns()));
+  if (placement != state.placement && store.write_placement(placement, term)) {
+    log_changes(state.placement, placement);
+  }
+}
+
+}  // namespace ftnat

@@ -1,0 +1,22 @@
+// The elected agent's loop: reads etcd, keeps the timers, and stores what plan_placement() decides.
+#pragma once
+
+#include "fleet/planner.h"
+#include "fleet/store.h"
+
+namespace ftnat {
+
+// Measures how long each condition of ExpiredTimers has lasted. A new controller starts them again.
+class ControllerTimers {
+ public:
+  ExpiredTimers update(const Fleet& fleet, const FleetState& state, MonotonicNs now);
+
+ private:
+  std::optional<MonotonicNs> unplaced_since_;
+  std::map<MemberId, MonotonicNs> behind_since_;
+};
+
+// One round of decisions, from the desired state of the store's last refresh().
+void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers);
+
+}  // namespace ftnat

@@ -1,0 +1,65 @@
+// The fleet file, validated. docs/fleet.md describes each key.
+//
+// A shard is a set of subscriber prefixes with its own external addresses, served by one group. A member is
+// one of the group's three nodes. A machine has slots; each slot runs at most one member.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+
+namespace ftnat {
+
+constexpr std::uint32_t kMaxMachineCount = 2000;
+constexpr std::uint32_t kMaxShardCount = 2000;
+constexpr std::uint32_t kMaxSlotCount = 64;
+// A slot's peer port, then its tunnel port.
+constexpr std::uint32_t kPortsPerSlot = 2;
+
+struct Machine {
+  std::string host;
+  std::string failure_domain;
+  std::uint16_t first_port = 7000;
+  std::uint32_t slot_count = 4;
+  std::vector<NodeConfig> slots;  // CPUs, interfaces and metrics address of each slot. Empty: none.
+};
+
+struct Shard {
+  std::uint16_t vlan = 0;  // 0: untagged.
+  Config config;           // Without nodes and paths, which follow from the placement.
+};
+
+// [fleet]. Each process takes these from its own copy of the file, never from etcd.
+struct LocalSettings {
+  std::string name = "ftnat";
+  std::vector<std::string> etcd_endpoints;  // URLs.
+  std::filesystem::path etcd_ca_file;
+  std::filesystem::path etcd_certificate_file;
+  std::filesystem::path etcd_key_file;
+  std::filesystem::path key_file;
+  std::filesystem::path data_directory;
+  std::vector<std::string> route_hook;  // A program and its first arguments.
+  std::uint32_t machine_timeout_s = 10;
+  std::uint32_t poll_interval_ms = 200;
+};
+
+// [controller]
+struct ControllerSettings {
+  std::uint32_t member_timeout_s = 300;
+  std::uint32_t max_concurrent_copies = 4;
+  bool rebalance_members = true;
+};
+
+struct Fleet {
+  std::filesystem::path path;
+  std::string text;  // The file's contents, as etcd stores them.
+  LocalSettings local;
+  ControllerSettings controller;
+  std::map<std::string, Machine> machines;
+  std::map<std::string, Shard> shards;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,273 @@
+#include "fleet/fleet_file.h"
+
+#include <regex>
+
+#include "base/errors.h"
+#include "base/files.h"
+#include "config/group_keys.h"
+#include "config/nat_config.h"
+#include "fleet/allocator.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;  // etcd refuses a request above 1.5 MiB.
+constexpr std::uint16_t kMaxVlan = 4094;
+
+// An element of [[machine]] or [[shard]], with its table for error messages.
+template <class Value>
+struct Entry {
+  std::string name;
+  Value value;
+  TomlTable* table = nullptr;
+};
+
+// Addresses or ports, first to last, that no other range of the same scope may overlap.
+struct ExclusiveRange {
+  std::string scope;
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  std::string description;
+  const TomlTable* table = nullptr;
+};
+
+TomlType<std::string> make_pattern_type(const std::string& description, const char* pattern) {
+  constexpr std::size_t kMaxLength = 300;
+  const auto parse = [expression = std::regex(pattern)](const std::string& text) {
+    return text.size() <= kMaxLength && std::regex_match(text, expression) ? std::optional(text)
+                                                                           : std::nullopt;
+  };
+  return make_text_type<std::string>(description, parse, std::identity());
+}
+
+void bind_local_settings(TomlTable& table, LocalSettings& settings) {
+  table.bind("name", settings.name, make_name_type());
+  table.bind_list("etcd_endpoints", settings.etcd_endpoints,
+                  make_pattern_type(R"(a URL such as "http://192.0.2.1:2379" or "https://etcd1:2379")",
+                                    R"(https?://[-\w.]+:\d{1,5})"));
+  table.bind_path("etcd_ca_file", settings.etcd_ca_file);
+  table.bind_path("etcd_certificate_file", settings.etcd_certificate_file);
+  table.bind_path("etcd_key_file", settings.etcd_key_file);
+  table.bind_path("key_file", settings.key_file);
+  table.bind_path("data_directory", settings.data_directory);
+  table.bind_list("route_hook", settings.route_hook, make_string_type());
+  table.bind_integer("machine_timeout_s", settings.machine_timeout_s, 2, 3600);
+  table.bind_integer("poll_interval_ms", settings.poll_interval_ms, 10, 60'000);
+  if (settings.etcd_endpoints.empty()) table.reject("etcd_endpoints", "expected at least one URL");
+  if (settings.poll_interval_ms * 4 > settings.machine_timeout_s * 1000) {
+    table.reject("poll_interval_ms", "expected at most a quarter of machine_timeout_s");
+  }
+}
+
+void bind_controller_settings(TomlTable& table, ControllerSettings& settings) {
+  table.bind_integer("member_timeout_s", settings.member_timeout_s, 1, 86'400);
+  table.bind_integer("max_concurrent_copies", settings.max_concurrent_copies, 1, kMaxShardCount);
+  table.bind_bool("rebalance_members", settings.rebalance_members);
+}
+
+void bind_machine(TomlTable& table, Entry<Machine>& entry) {
+  static const TomlType<std::string> host_type =
+      make_pattern_type("a host name or an IPv4 address, without a port", R"([-\w.]+)");
+  Machine& machine = entry.value;
+  entry.table = &table;
+  table.require_keys({"name", "host"});
+  table.bind("name", entry.name, make_name_type());
+  table.bind("host", machine.host, host_type);
+  machine.failure_domain = entry.name;
+  table.bind("failure_domain", machine.failure_domain, make_name_type());
+  table.bind_tables("slot", machine.slots, bind_node_resources);
+  if (!machine.slots.empty()) machine.slot_count = machine.slots.size();
+  table.bind_integer("slot_count", machine.slot_count, 1, kMaxSlotCount);
+  if (!machine.slots.empty() && machine.slots.size() != machine.slot_count) {
+    table.reject("slot_count",
+                 fmt::format("expected {}, the number of [[machine.slot]]", machine.slots.size()));
+  }
+  if (machine.slot_count > kMaxSlotCount)
+    table.reject("slot", fmt::format("expected at most {}", kMaxSlotCount));
+  table.bind_integer("first_port", machine.first_port, 1, 65536 - machine.slot_count * kPortsPerSlot);
+}
+
+void bind_shard(TomlTable& table, Entry<Shard>& entry, const Config& defaults) {
+  entry.table = &table;
+  entry.value.config = defaults;
+  table.require_keys({"name"});
+  table.bind("name", entry.name, make_name_type());
+  table.bind_integer("vlan", entry.value.vlan, 1, kMaxVlan);
+  bind_group_keys(table, entry.value.config);
+}
+
+// Rejects the keys of a group's file that have no meaning in a fleet.
+void check_group_keys(TomlTable& table, const Config& config) {
+  if (!config.replication.enabled) table.reject("replication.enabled", "a fleet needs true");
+  if (!config.replication.key_file.empty()) {
+    table.reject("replication.key_file", "each shard's key is derived from fleet.key_file");
+  }
+}
+
+void check_disjoint(std::vector<ExclusiveRange> ranges, const std::string& key, const std::string& rule) {
+  std::ranges::stable_sort(ranges, {}, [](const auto& range) { return std::tie(range.scope, range.first); });
+  for (std::size_t index = 1; index < ranges.size(); ++index) {
+    const ExclusiveRange& previous = ranges[index - 1];
+    const ExclusiveRange& range = ranges[index];
+    if (previous.scope == range.scope && range.first <= previous.last) {
+      range.table->reject(key,
+                          fmt::format("{} overlaps {}; {}", range.description, previous.description, rule));
+    }
+  }
+}
+
+void check_prefixes(const std::vector<Entry<Shard>>& shards) {
+  std::vector<ExclusiveRange> inside;
+  std::vector<ExclusiveRange> external;
+  for (const auto& [name, shard, table] : shards) {
+    const auto make_range = [&name = name, table = table](const Ipv4Prefix& prefix, std::uint16_t vlan) {
+      return ExclusiveRange{std::to_string(vlan), prefix.address.value,
+                            prefix.address.value + prefix.get_address_count() - 1,
+                            fmt::format("{} of shard {}", to_string(prefix), name), table};
+    };
+    for (const auto& prefix : shard.config.layout.inside_prefixes) {
+      inside.push_back(make_range(prefix, shard.vlan));
+    }
+    for (const auto& prefix : shard.config.nat.external_prefixes) external.push_back(make_range(prefix, 0));
+  }
+  check_disjoint(inside, "nat.inside_prefixes",
+                 "shards that share subscriber addresses need different VLANs");
+  check_disjoint(external, "nat.external_prefixes", "an external address belongs to one shard");
+}
+
+void check_machines(const TomlTable& root, const std::vector<Entry<Machine>>& machines,
+                    std::size_t shard_count) {
+  std::vector<ExclusiveRange> ports;
+  std::map<std::string, std::size_t> slots_by_domain;
+  for (const auto& [name, machine, table] : machines) {
+    const std::uint32_t last_port = machine.first_port + machine.slot_count * kPortsPerSlot - 1;
+    ports.push_back({machine.host, machine.first_port, last_port,
+                     fmt::format("{}:{}-{} of machine {}", machine.host, machine.first_port, last_port, name),
+                     table});
+    slots_by_domain[machine.failure_domain] += machine.slot_count;
+  }
+  check_disjoint(ports, "first_port", "machines on one host need different ports");
+  const std::size_t capacity = get_shard_capacity(slots_by_domain);
+  if (capacity < shard_count) {
+    root.reject(
+        "machine",
+        fmt::format("the slots in {} failure domains fit {} of the {} shards; each shard needs a slot in "
+                    "each of 3 different failure domains",
+                    slots_by_domain.size(), capacity, shard_count));
+  }
+}
+
+template <class Value>
+std::map<std::string, Value> index_by_name(const std::vector<Entry<Value>>& entries, std::size_t max_count) {
+  std::map<std::string, Value> values;
+  for (const auto& [name, value, table] : entries) {
+    if (!values.emplace(name, value).second) table->reject("name", fmt::format("\"{}\" is used twice", name));
+    if (values.size() > max_count)
+      table->reject("name", fmt::format("the limit is {} such tables", max_count));
+  }
+  return values;
+}
+
+void check_machine_change(const std::string& name, const Machine& current, std::uint32_t used_slot,
+                          const Fleet& next) {
+  const auto machine = next.machines.find(name);
+  if (machine == next.machines.end() || machine->second.host != current.host ||
+      machine->second.first_port != current.first_port ||
+      machine->second.failure_domain != current.failure_domain || machine->second.slot_count <= used_slot) {
+    throw InputError(
+        fmt::format("{0}: machine {1} runs a member in slot {2}, so it must stay with that slot and the same "
+                    "host, first_port and failure_domain; run `ftnat fleet drain {1}` first",
+                    next.path.string(), name, used_slot));
+  }
+}
+
+// The two groups would apply the change at different times, and both could use an address in between.
+void check_address_handover(const std::string& name, const Shard& shard, const Fleet& current) {
+  for (const auto& [owner_name, owner] : current.shards) {
+    for (const Ipv4Prefix& prefix : shard.config.nat.external_prefixes) {
+      const auto overlaps = [&](const Ipv4Prefix& other) { return other.overlaps(prefix); };
+      if (owner_name == name || std::ranges::none_of(owner.config.nat.external_prefixes, overlaps)) continue;
+      throw InputError(
+          fmt::format("external prefix {} of shard {} is still used by shard {}; remove it there, "
+                      "apply, and wait until its connections have ended",
+                      to_string(prefix), name, owner_name));
+    }
+  }
+}
+
+template <class Value>
+const Value& get_named_value(const std::map<std::string, Value>& values, const std::string& name,
+                             std::string_view kind) {
+  if (!values.contains(name)) throw InputError(fmt::format("the fleet has no {} \"{}\"", kind, name));
+  return values.at(name);
+}
+
+}  // namespace
+
+Fleet load_fleet(const std::filesystem::path& path) {
+  return parse_fleet(read_input_file(path, kMaxFileBytes), path);
+}
+
+Fleet parse_fleet(std::string text, const std::filesystem::path& path) {
+  TomlDocument document(text, path, {});
+  TomlTable& root = document.get_root();
+  Fleet fleet{.path = std::filesystem::absolute(path).lexically_normal(), .text = std::move(text)};
+  const std::string stem = std::filesystem::path(fleet.path).replace_extension();
+  fleet.local = {.etcd_endpoints = {"http://127.0.0.1:2379"},
+                 .key_file = stem + ".key",
+                 .data_directory = stem + "-data"};
+  bind_local_settings(root.bind_table("fleet"), fleet.local);
+  bind_controller_settings(root.bind_table("controller"), fleet.controller);
+  Config defaults;
+  defaults.datapath.port = PortKind::kTunnel;
+  bind_group_keys(root, defaults);
+  std::vector<Entry<Machine>> machines;
+  std::vector<Entry<Shard>> shards;
+  root.bind_tables("machine", machines, bind_machine);
+  root.bind_tables("shard", shards,
+                   [&](TomlTable& table, auto& entry) { bind_shard(table, entry, defaults); });
+  root.require_keys({"machine"});
+  document.check_keys();
+
+  check_group_keys(root, defaults);
+  for (auto& [name, shard, table] : shards) {
+    check_group_keys(*table, shard.config);
+    validate_nat(*table, shard.config.layout, shard.config.nat);
+  }
+  fleet.machines = index_by_name(machines, kMaxMachineCount);
+  fleet.shards = index_by_name(shards, kMaxShardCount);
+  check_prefixes(shards);
+  check_machines(root, machines, shards.size());
+  return fleet;
+}
+
+void check_fleet_change(const Fleet& current, const Placement& placement, const Fleet& next) {
+  for (const auto& [name, shard] : placement.shards) {
+    if (!next.shards.contains(name)) continue;
+    if (!current.shards.contains(name)) {
+      throw InputError(fmt::format("shard {} is still being removed; repeat the command", name));
+    }
+    for (const MemberPlacement& member : shard.members) {
+      check_machine_change(member.machine, current.machines.at(member.machine), member.slot, next);
+    }
+    const Shard& before = current.shards.at(name);
+    const Shard& after = next.shards.at(name);
+    if (before.config.layout != after.config.layout || before.vlan != after.vlan) {
+      throw InputError(
+          fmt::format("{}: shard {} is running, so its vlan, inside_prefixes, port_block_size, "
+                      "max_connections and filtering cannot change",
+                      next.path.string(), name));
+    }
+  }
+  for (const auto& [name, shard] : next.shards) check_address_handover(name, shard, current);
+}
+
+const Machine& get_machine(const Fleet& fleet, const std::string& name) {
+  return get_named_value(fleet.machines, name, "machine");
+}
+
+const Shard& get_shard(const Fleet& fleet, const std::string& name) {
+  return get_named_value(fleet.shards, name, "shard");
+}
+
+}  // namespace ftnat

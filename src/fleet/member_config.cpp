@@ -1,0 +1,35 @@
+#include "fleet/member_config.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+namespace ftnat {
+
+Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
+                         const ShardPlacement& placement) {
+  Config config = fleet.shards.at(shard).config;
+  config.replication.key_file = "ftnat.key";
+  for (const MemberPlacement& member : placement.members) {
+    const Machine& machine = fleet.machines.at(member.machine);
+    const std::filesystem::path directory = local.data_directory / member.machine / shard;
+    NodeConfig node = machine.slots.empty() ? NodeConfig() : machine.slots.at(member.slot);
+    node.name = static_cast<char>('a' + config.nodes.size());
+    node.host = machine.host;
+    node.port = machine.first_port + member.slot * kPortsPerSlot;
+    node.data_directory = directory / fmt::format("member-{}", member.id);
+    node.admin_socket = directory / "admin.sock";
+    config.nodes.push_back(std::move(node));
+  }
+  return config;
+}
+
+SharedKey derive_shard_key(const SharedKey& fleet_key, const std::string& shard) {
+  const std::string message = "ftnat shard key 1 " + shard;
+  SharedKey key;
+  crypto_generichash(key.bytes.data(), key.bytes.size(),
+                     reinterpret_cast<const std::uint8_t*>(message.data()), message.size(),
+                     fleet_key.bytes.data(), fleet_key.bytes.size());
+  return key;
+}
+
+}  // namespace ftnat

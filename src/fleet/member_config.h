@@ -1,0 +1,20 @@
+// Derives a shard's group configuration and key from the fleet file and the placement.
+//
+// An agent keeps a shard's files in <data_directory>/<machine>/<shard>/: ftnat.toml, ftnat.key, admin.sock,
+// node.log, the node's data directory member-<id>/, and retired/, that of the last member removed from there.
+#pragma once
+
+#include "fleet/fleet.h"
+#include "fleet/state.h"
+#include "io/shared_key.h"
+
+namespace ftnat {
+
+// `local` is from this process's copy of the file; `fleet` is the one in etcd.
+Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
+                         const ShardPlacement& placement);
+
+// A slot passes from one shard to another, so each shard has its own key: stale peers are refused.
+SharedKey derive_shard_key(const SharedKey& fleet_key, const std::string& shard);
+
+}  // namespace ftnat

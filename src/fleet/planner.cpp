@@ -1,0 +1,227 @@
+#include "fleet/planner.h"
+
+#include <deque>
+
+#include "fleet/allocator.h"
+
+namespace ftnat {
+namespace {
+
+std::set<std::string> get_available_machines(const Fleet& fleet, const FleetState& state) {
+  std::set<std::string> machines;
+  for (const auto& [name, machine] : fleet.machines) {
+    if (state.reports.contains(name) && !state.drains.contains(name)) machines.insert(name);
+  }
+  return machines;
+}
+
+Placement remove_deleted_shards(const Fleet& fleet, Placement placement) {
+  std::erase_if(placement.shards, [&](const auto& entry) { return !fleet.shards.contains(entry.first); });
+  return placement;
+}
+
+class Planner {
+ public:
+  Planner(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers)
+      : fleet_(fleet),
+        state_(state),
+        timers_(timers),
+        available_machines_(get_available_machines(fleet, state)),
+        placement_(remove_deleted_shards(fleet, state.placement)),
+        allocator_(fleet, placement_, available_machines_) {
+    for (auto& [name, shard] : placement_.shards) {
+      const ShardHealth health = get_shard_health(state, name);
+      if (!health.is_protected() || health.epoch != shard.switchover_epoch) shard.switchover_epoch = 0;
+      groups_.push_back({name, shard, health});
+      count_running_copies(groups_.back());
+    }
+  }
+
+  Placement plan() {
+    add_new_shards();
+    for_each_member(&Planner::replace_failed_member);
+    if (!is_repair_waiting_) for_each_member(&Planner::move_drained_member);
+    if (fleet_.controller.rebalance_members && is_fleet_idle()) for_each_member(&Planner::move_excess_member);
+    balance_primaries();
+    return placement_;
+  }
+
+ private:
+  // A shard that was already placed.
+  struct Group {
+    const std::string& name;
+    ShardPlacement& placement;
+    ShardHealth health;
+    bool is_changed = false;  // This plan replaces one of its members.
+
+    [[nodiscard]] const std::string& get_machine(NodeIndex index) const {
+      return placement.members[index].machine;
+    }
+    // The primary once a pending switchover has finished.
+    [[nodiscard]] NodeIndex get_next_primary() const {
+      return placement.switchover_epoch != 0 ? placement.switchover_target : health.epoch % kGroupSize;
+    }
+    [[nodiscard]] bool is_idle() const {
+      return health.is_protected() && !is_changed && placement.switchover_epoch == 0;
+    }
+    [[nodiscard]] bool can_move(NodeIndex index) const { return is_idle() && health.primary != index; }
+  };
+
+  void for_each_member(void (Planner::*visit)(Group&, NodeIndex)) {
+    for (Group& group : groups_) {
+      for (NodeIndex index = 0; index < kGroupSize; ++index) (this->*visit)(group, index);
+    }
+  }
+
+  [[nodiscard]] bool is_lost(const std::string& machine) const { return !state_.reports.contains(machine); }
+
+  // A member that still acknowledges its primary has not failed, even if etcd has lost its machine.
+  [[nodiscard]] bool has_failed(const Group& group, NodeIndex index) const {
+    const MemberPlacement& member = group.placement.members[index];
+    return !group.health.is_caught_up[index] &&
+           (is_lost(member.machine) || timers_.stalled_members.contains(member.id));
+  }
+
+  [[nodiscard]] bool is_fleet_idle() const {
+    return placement_ == state_.placement && std::ranges::all_of(groups_, &Group::is_idle);
+  }
+
+  void count_copy(const Group& group, NodeIndex index) {
+    ++copy_count_;
+    copying_machines_.insert({group.get_machine(group.get_next_primary()), group.get_machine(index)});
+  }
+
+  // A restarted node's catch-up loads the network as a replacement does, so it counts too.
+  void count_running_copies(const Group& group) {
+    for (NodeIndex index = 0; group.health.primary && index < kGroupSize; ++index) {
+      if (!group.health.is_caught_up[index] && !has_failed(group, index)) count_copy(group, index);
+    }
+  }
+
+  // Moves the member to the first of `machines` for which the limits on copies allow it. A machine sends or
+  // receives one copy at a time.
+  bool start_copy(Group& group, NodeIndex index, const std::vector<std::string>& machines) {
+    const auto is_copying = [&](const std::string& machine) { return copying_machines_.contains(machine); };
+    const auto target = std::ranges::find_if_not(machines, is_copying);
+    if (target == machines.end() || copy_count_ >= fleet_.controller.max_concurrent_copies ||
+        is_copying(group.get_machine(group.get_next_primary()))) {
+      return false;
+    }
+    allocator_.replace_member(group.name, index, *target);
+    group.is_changed = true;
+    count_copy(group, index);
+    return true;
+  }
+
+  void add_new_shards() {
+    const bool is_machine_missing = std::ranges::any_of(fleet_.machines, [&](const auto& entry) {
+      return is_lost(entry.first) && !state_.drains.contains(entry.first);
+    });
+    if (is_machine_missing && !timers_.may_place_without_lost_machines) return;
+    std::vector<std::string> shards;
+    for (const auto& [name, shard] : fleet_.shards) {
+      if (!placement_.shards.contains(name)) shards.push_back(name);
+    }
+    allocator_.add_shards(shards);
+  }
+
+  void replace_failed_member(Group& group, NodeIndex index) {
+    if (!has_failed(group, index)) return;
+    const std::vector<std::string> machines = allocator_.find_replacements(group.name, index);
+    if (machines.empty()) return;
+    const auto drain = state_.drains.find(group.get_machine(index));
+    if (std::ranges::count(group.health.is_confirmed, true) == kGroupSize - 1) {
+      if (!start_copy(group, index, machines)) is_repair_waiting_ = true;
+    } else if (drain != state_.drains.end() && drain->second == Drain::kForced) {
+      allocator_.replace_member(group.name, index, machines.front());
+    }
+  }
+
+  void move_drained_member(Group& group, NodeIndex index) {
+    if (group.can_move(index) && state_.drains.contains(group.get_machine(index))) {
+      start_copy(group, index, allocator_.find_replacements(group.name, index));
+    }
+  }
+
+  // One move at a time in the whole fleet, since a move leaves its group without a spare copy.
+  void move_excess_member(Group& group, NodeIndex index) {
+    if (copy_count_ != 0 || !group.can_move(index)) return;
+    const std::string& source = group.get_machine(index);
+    const auto is_excess_for = [&](const std::string& target) {
+      return !is_less_loaded(allocator_.get_member_count(source) - 1, fleet_.machines.at(source),
+                             allocator_.get_member_count(target) + 1, fleet_.machines.at(target));
+    };
+    // Ranking is the expensive step, and a balanced fleet needs none.
+    if (std::ranges::none_of(available_machines_, is_excess_for)) return;
+    std::vector<std::string> machines = allocator_.find_replacements(group.name, index);
+    std::erase_if(machines, std::not_fn(is_excess_for));
+    start_copy(group, index, machines);
+  }
+
+  void request_switchover(Group& group, NodeIndex target) {
+    std::erase(primaries_[group.get_machine(group.get_next_primary())], &group);
+    primaries_[group.get_machine(target)].push_back(&group);
+    group.placement.switchover_epoch = group.health.epoch;
+    group.placement.switchover_target = target;
+  }
+
+  // Searches breadth first for a chain of switchovers that takes one primary from `source` and adds one to a
+  // machine that can better afford it. The machines in between keep their counts.
+  bool shed_primary(const std::string& source) {
+    std::map<std::string, std::pair<Group*, NodeIndex>> reached_by{{source, {}}};
+    for (std::deque<std::string> queue{source}; !queue.empty(); queue.pop_front()) {
+      const std::string& machine = queue.front();
+      if (machine != source &&
+          (state_.drains.contains(source) ||
+           !is_less_loaded(primaries_[source].size() - 1, fleet_.machines.at(source),
+                           primaries_[machine].size() + 1, fleet_.machines.at(machine)))) {
+        for (std::string link = machine; link != source;) {
+          const auto [group, target] = reached_by.at(link);
+          link = group->get_machine(group->get_next_primary());
+          request_switchover(*group, target);
+        }
+        return true;
+      }
+      for (Group* group : primaries_[machine]) {
+        for (NodeIndex index = 0; group->is_idle() && index < kGroupSize; ++index) {
+          const std::string& target = group->get_machine(index);
+          if (available_machines_.contains(target) && reached_by.try_emplace(target, group, index).second) {
+            queue.push_back(target);
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  void balance_primaries() {
+    for (Group& group : groups_) {
+      if (group.health.primary) primaries_[group.get_machine(group.get_next_primary())].push_back(&group);
+    }
+    for (const auto& [name, machine] : fleet_.machines) {
+      const std::size_t kept_count = state_.drains.contains(name) ? 0 : 1;
+      while (primaries_[name].size() > kept_count && shed_primary(name)) {
+      }
+    }
+  }
+
+  const Fleet& fleet_;
+  const FleetState& state_;
+  const ExpiredTimers& timers_;
+  const std::set<std::string> available_machines_;
+  Placement placement_;
+  SlotAllocator allocator_;
+  std::vector<Group> groups_;
+  std::size_t copy_count_ = 0;
+  std::set<std::string> copying_machines_;
+  bool is_repair_waiting_ = false;
+  std::map<std::string, std::vector<Group*>> primaries_;  // By machine, after the pending switchovers.
+};
+
+}  // namespace
+
+Placement plan_placement(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers) {
+  return Planner(fleet, state, timers).plan();
+}
+
+}  // namespace ftnat

@@ -1,0 +1,25 @@
+// The controller's decisions, as a pure function of the fleet file and the contents of etcd.
+//
+// In order of priority, it places new shards, replaces failed members, empties drained machines, evens out
+// the members, and evens out the primaries. It changes a member only while the other two are confirmed, so
+// no group has two members changing at once. Only a forced drain overrides that.
+#pragma once
+
+#include <set>
+
+#include "fleet/fleet.h"
+#include "fleet/state.h"
+
+namespace ftnat {
+
+// What the controller derives from the passage of time.
+struct ExpiredTimers {
+  bool may_place_without_lost_machines = false;  // New shards have waited machine_timeout_s for them.
+  std::set<MemberId> stalled_members;            // Not caught up for member_timeout_s.
+};
+
+// The next placement. Every member of state.placement is in a slot of a machine of `fleet`, unless its shard
+// has been removed from `fleet`.
+Placement plan_placement(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers);
+
+}  // namespace ftnat

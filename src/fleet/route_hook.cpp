@@ -1,0 +1,44 @@
+#include "fleet/route_hook.h"
+
+#include <fmt/format.h>
+
+#include "base/child_process.h"
+#include "base/clock.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::uint32_t kHookTimeoutMs = 5000;
+constexpr MonotonicNs kRetryIntervalNs = 1'000'000'000;
+
+std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
+  std::string text;
+  for (const Ipv4Prefix& prefix : prefixes) text += (text.empty() ? "" : ",") + to_string(prefix);
+  return text;
+}
+
+}  // namespace
+
+RouteHook::RouteHook(std::vector<std::string> command, const std::string& shard_name)
+    : command_(std::move(command)), shard_name_(shard_name), step_("route_hook of shard " + shard_name) {}
+
+void RouteHook::update_routes(const Shard& shard, Epoch epoch) {
+  if (command_.empty()) return;
+  std::vector<std::string> arguments = command_;
+  arguments.insert(arguments.end(),
+                   {epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch),
+                    std::to_string(shard.vlan), join_prefixes(shard.config.layout.inside_prefixes),
+                    join_prefixes(shard.config.nat.external_prefixes)});
+  const bool is_retry_due =
+      !step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kRetryIntervalNs;
+  if (arguments == last_arguments_ && !is_retry_due) return;
+  step_.run([&] {
+    const std::optional<int> exit_code = ChildProcess(arguments).wait_for_exit(kHookTimeoutMs);
+    if (!exit_code) throw std::runtime_error(fmt::format("killed after {} ms", kHookTimeoutMs));
+    if (*exit_code != 0) throw std::runtime_error(fmt::format("exit code {}", *exit_code));
+  });
+  last_arguments_ = std::move(arguments);
+  last_run_ns_ = get_monotonic_ns();
+}
+
+}  // namespace ftnat

@@ -1,0 +1,28 @@
+// Tells the operator's routing daemon whether this machine is a shard's primary:
+//
+//   PROGRAM [ARGUMENT]... announce|withdraw SHARD EPOCH VLAN INSIDE_PREFIX[,...] EXTERNAL_PREFIX[,...]
+#pragma once
+
+#include "fleet/background_loop.h"
+#include "fleet/fleet.h"
+
+namespace ftnat {
+
+class RouteHook {
+ public:
+  // An empty `command` does nothing.
+  RouteHook(std::vector<std::string> command, const std::string& shard_name);
+
+  // Runs the program unless its last run succeeded with the same arguments. `epoch` is 0 to withdraw. The
+  // first call always runs it, which removes the routes of an agent that crashed.
+  void update_routes(const Shard& shard, Epoch epoch);
+
+ private:
+  const std::vector<std::string> command_;
+  const std::string shard_name_;
+  RetriedStep step_;
+  std::vector<std::string> last_arguments_;
+  MonotonicNs last_run_ns_ = 0;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,91 @@
+// What etcd holds about a running fleet, and the health of a shard as it follows from that.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+
+namespace ftnat {
+
+// Numbers every assignment of a member to a slot. Never reused within a fleet.
+using MemberId = std::uint64_t;
+
+struct MemberPlacement {
+  MemberId id = 0;
+  std::string machine;
+  std::uint32_t slot = 0;
+  bool may_bootstrap = false;  // It is one of the shard's first three members.
+  bool operator==(const MemberPlacement&) const = default;
+};
+
+struct ShardPlacement {
+  std::array<MemberPlacement, kGroupSize> members;
+  Epoch switchover_epoch = 0;  // If not 0, the primary of this epoch hands over to switchover_target.
+  NodeIndex switchover_target = 0;
+
+  // Grows with each replacement of a member.
+  [[nodiscard]] MemberId get_generation() const {
+    return std::ranges::max(members, {}, &MemberPlacement::id).id;
+  }
+  bool operator==(const ShardPlacement&) const = default;
+};
+
+// Written only by the controller.
+struct Placement {
+  MemberId last_member_id = 0;
+  std::map<std::string, ShardPlacement> shards;
+  bool operator==(const Placement&) const = default;
+};
+
+// The part of a node's status that changes only with an event, so that a steady fleet writes nothing to etcd.
+struct MemberReport {
+  MemberId id = 0;
+  MemberId generation = 0;  // Of the placement whose addresses the node uses.
+  std::string role = "stopped";
+  Epoch epoch = 0;
+  bool is_serving = false;
+  bool is_protected = false;
+  std::array<bool, kGroupSize> is_peer_caught_up{};  // On a primary.
+  std::string error;                                 // Why the agent could not start or reload the node.
+  bool operator==(const MemberReport&) const = default;
+};
+
+// By shard name. Written by the machine's agent, and removed by etcd when the agent's lease expires.
+using MachineReport = std::map<std::string, MemberReport>;
+
+// kForced also replaces the members of a lost machine whose groups have no primary.
+enum class Drain : std::uint8_t { kSafe, kForced };
+
+struct FleetState {
+  Placement placement;
+  std::map<std::string, MachineReport> reports;  // By machine name. A machine without one is lost.
+  std::map<std::string, Drain> drains;           // By machine name.
+};
+
+struct ShardHealth {
+  std::array<const MemberReport*, kGroupSize> reports{};  // Null if the machine does not report this member.
+  std::optional<NodeIndex> primary;
+  Epoch epoch = 0;  // The primary's.
+  // The member is the primary, or the primary considers it caught up and its own report does not disagree.
+  std::array<bool, kGroupSize> is_caught_up{};
+  // The member is caught up, and its agent reports that it uses the current placement.
+  std::array<bool, kGroupSize> is_confirmed{};
+
+  [[nodiscard]] bool is_protected() const { return std::ranges::count(is_confirmed, true) == kGroupSize; }
+};
+
+// `shard` is in state.placement. The result points into state.reports.
+ShardHealth get_shard_health(const FleetState& state, const std::string& shard);
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberPlacement, id, machine, slot, may_bootstrap)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardPlacement, members, switchover_epoch, switchover_target)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, last_member_id, shards)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, id, generation, role, epoch, is_serving, is_protected,
+                                   is_peer_caught_up, error)
+
+}  // namespace ftnat

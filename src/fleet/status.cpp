@@ -1,0 +1,94 @@
+#include "fleet/status.h"
+
+#include <fmt/format.h>
+
+namespace ftnat {
+namespace {
+
+using nlohmann::json;
+
+std::string describe_member_problem(const FleetState& state, const std::string& machine,
+                                    const MemberReport* report, bool is_confirmed) {
+  if (!state.reports.contains(machine)) return fmt::format("machine {} is lost", machine);
+  if (report && !report->error.empty()) return fmt::format("on {}: {}", machine, report->error);
+  if (is_confirmed) return "";
+  const bool is_following = report && (report->role == "replica" || report->role == "primary");
+  return fmt::format("the member on {} is {}", machine,
+                     is_following ? "not caught up"
+                     : report     ? report->role
+                                  : "starting");
+}
+
+json make_shard_status(const FleetState& state, const std::string& name) {
+  if (!state.placement.shards.contains(name)) {
+    return {{"state", "unplaced"},
+            {"epoch", 0},
+            {"primary", ""},
+            {"members", json::array()},
+            {"reason", "waiting for free slots in 3 failure domains"}};
+  }
+  const ShardPlacement& placement = state.placement.shards.at(name);
+  const ShardHealth health = get_shard_health(state, name);
+  json members = json::array();
+  std::vector<std::string> problems;
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    const MemberPlacement& member = placement.members[index];
+    const MemberReport* report = health.reports[index];
+    members.push_back({{"id", member.id},
+                       {"machine", member.machine},
+                       {"slot", member.slot},
+                       {"role", report ? report->role : "unknown"},
+                       {"is_caught_up", health.is_caught_up[index]}});
+    problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index]));
+  }
+  if (placement.switchover_epoch != 0) {
+    problems.push_back("switching over to " + placement.members[placement.switchover_target].machine);
+  }
+  std::erase(problems, "");
+  return {{"state", health.is_protected() ? "protected"
+                    : health.primary      ? "degraded"
+                                          : "no_primary"},
+          {"epoch", health.epoch},
+          {"primary", health.primary ? placement.members[*health.primary].machine : ""},
+          {"members", members},
+          {"reason", fmt::format("{}", fmt::join(problems, "; "))}};
+}
+
+std::string get_machine_state(const FleetState& state, const std::string& name, std::size_t member_count) {
+  const auto report = state.reports.find(name);
+  if (!state.drains.contains(name)) return report != state.reports.end() ? "up" : "lost";
+  const bool is_empty = member_count == 0 && (report == state.reports.end() || report->second.empty());
+  return is_empty ? "drained" : "draining";
+}
+
+}  // namespace
+
+json make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller) {
+  json shards = json::object();
+  std::map<std::string, std::size_t> member_counts;
+  std::map<std::string, std::size_t> primary_counts;
+  bool is_protected = true;
+  for (const auto& [name, shard] : fleet.shards) {
+    json& status = shards[name] = make_shard_status(state, name);
+    status["vlan"] = shard.vlan;
+    for (const json& member : status["members"]) ++member_counts[member["machine"]];
+    ++primary_counts[status["primary"]];
+    is_protected = is_protected && status["state"] == "protected";
+  }
+  json machines = json::object();
+  for (const auto& [name, machine] : fleet.machines) {
+    machines[name] = {{"state", get_machine_state(state, name, member_counts[name])},
+                      {"host", machine.host},
+                      {"failure_domain", machine.failure_domain},
+                      {"slot_count", machine.slot_count},
+                      {"member_count", member_counts[name]},
+                      {"primary_count", primary_counts[name]}};
+  }
+  return {{"name", fleet.local.name},
+          {"controller", controller},
+          {"is_protected", is_protected},
+          {"machines", machines},
+          {"shards", shards}};
+}
+
+}  // namespace ftnat

@@ -1,0 +1,74 @@
+// The fleet's keys in etcd, under /ftnat/<fleet name>/v1/:
+//
+//   desired/file            The text of the fleet file.
+//   desired/placement       Placement, as JSON.
+//   live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease.
+//   live/drains/<name>      "safe" or "forced".
+//   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
+//   bootstraps/<member id>  Exists once that member has been given --bootstrap.
+#pragma once
+
+#include "fleet/etcd_client.h"
+#include "fleet/state.h"
+
+namespace ftnat {
+
+// What the agents carry out.
+struct DesiredState {
+  std::shared_ptr<const Fleet> fleet;  // Null until a file is stored.
+  Placement placement;
+};
+
+struct ControllerTerm {
+  std::string machine;  // Empty if there is no controller.
+  EtcdRevision revision = 0;
+};
+
+// Not thread-safe. Every call may throw EtcdError.
+class FleetStore {
+ public:
+  // Uses the [fleet] table and the path of local_fleet.
+  explicit FleetStore(const Fleet& local_fleet);
+
+  // Reads the file and the placement again if either has changed, and returns whether it did.
+  bool refresh();
+  [[nodiscard]] const DesiredState& get_desired_state() const { return desired_; }
+  // Throws InputError if no file is stored.
+  [[nodiscard]] const Fleet& get_fleet() const;
+  // The placement of the last refresh(), with the current reports and drains.
+  FleetState read_state();
+  ControllerTerm read_controller();
+
+  // These three return false, having changed nothing, if the file or the placement has changed since the last
+  // refresh(), or if `term` has ended.
+  bool write_file(const Fleet& fleet);
+  bool write_placement(const Placement& placement, const ControllerTerm& term);
+  bool restore_desired_state(const DesiredState& desired);
+
+  void set_drain(const std::string& machine, std::optional<Drain> drain);
+
+  // An agent's lease. Returns false if it had to grant a new one: the report must be written again.
+  bool renew_lease();
+  void write_report(const std::string& machine, const MachineReport& report);
+  // Makes `machine` the controller if there is none. Returns the term if this store's lease holds it.
+  std::optional<ControllerTerm> campaign(const std::string& machine);
+  // True for one FleetStore object only, however many ask.
+  bool claim_bootstrap(MemberId member);
+
+ private:
+  bool commit_desired_state(EtcdTransaction transaction);
+  EtcdEntry read_entry(const std::string& key);
+  EtcdEntry create_entry(const std::string& key, const std::string& value, EtcdLease lease);
+
+  const std::filesystem::path path_;
+  const std::string prefix_;
+  const std::uint32_t lease_timeout_s_;
+  const std::string claim_token_;
+  EtcdClient client_;
+  DesiredState desired_;
+  EtcdRevision file_revision_ = 0;
+  EtcdRevision placement_revision_ = 0;
+  EtcdLease lease_ = 0;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,1 @@
+add_layer_tests(fleet ftnat_fleet rapidcheck)

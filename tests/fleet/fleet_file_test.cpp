@@ -1,0 +1,127 @@
+#include "fleet/fleet_file.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+#include "fleet/member_config.h"
+
+namespace ftnat {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::string_view kFile = R"([nat]
+port_block_size = 128
+[[machine]]
+name = "m1"
+host = "192.0.2.1"
+[[machine]]
+name = "m2"
+host = "192.0.2.2"
+[[machine]]
+name = "m3"
+host = "192.0.2.3"
+slot = [{worker_cpus = [1]}, {worker_cpus = [2]}]
+[[shard]]
+name = "north"
+nat.inside_prefixes = ["100.64.0.0/16"]
+nat.external_prefixes = ["198.18.0.0/24"]
+[[shard]]
+name = "south"
+nat.inside_prefixes = ["100.65.0.0/16"]
+nat.external_prefixes = ["198.18.1.0/24"]
+nat.port_block_size = 32
+)";
+
+Fleet parse_edited_file(std::string_view original, std::string_view replacement) {
+  std::string text(kFile);
+  text.replace(text.find(original), original.size(), replacement);
+  return parse_fleet(text, "/etc/ftnat/fleet.toml");
+}
+
+Fleet parse_original_file() { return parse_edited_file("", ""); }
+
+ShardPlacement make_shard_placement() { return {.members = {{{1, "m2", 0}, {2, "m3", 1}, {7, "m1", 3}}}}; }
+
+struct RejectedEdit {
+  std::string_view original;
+  std::string_view replacement;
+  std::string_view message;
+};
+
+TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
+  const std::vector<RejectedEdit> edits = {
+      {"100.65.0.0/16", "100.64.128.0/17",
+       ":19: shard[1].nat.inside_prefixes: 100.64.128.0/17 of shard south overlaps 100.64.0.0/16 of shard "
+       "north"},
+      {"198.18.1.0/24\"]", "198.18.0.255\"]\nvlan = 7",
+       ":20: shard[1].nat.external_prefixes: 198.18.0.255/32"},
+      {"name = \"m2\"", "name = \"m2\"\nfailure_domain = \"m1\"", "2 failure domains fit 0 of the 2 shards"},
+      {"name = \"m2\"", "name = \"m2\"\nslot_count = 1", "3 failure domains fit 1 of the 2 shards"},
+      {"192.0.2.2", "192.0.2.1", "machine[1].first_port: 192.0.2.1:7000-7007 of machine m2 overlaps"},
+      {"192.0.2.2", "192.0.2.2:7000", ":8: machine[1].host: expected a host name"},
+      {"\"m2\"", "\"m1\"", ":7: machine[1].name: \"m1\" is used twice"},
+      {"\"south\"", "\"../south\"", ":18: shard[1].name: expected a name"},
+      {"nat.port_block_size", "nat.block_size", ":21: shard[1].nat.block_size: unknown key"},
+      {"nat.port_block_size = 32", "vlan = 4095", ":21: shard[1].vlan: expected an integer from 1 to 4094"},
+      {"nat.port_block_size = 32", "replication.enabled = false", ":21: shard[1].replication.enabled"},
+      {"nat.inside_prefixes = [\"100.65.0.0/16\"]", "", "shard[1].nat.inside_prefixes: expected 1 to"},
+      {"slot =", "slot_count = 3\nslot =", ":12: machine[2].slot_count: expected 2"},
+      {"[nat]", "[fleet]\netcd_endpoints = [\"etcd:2379\"]\n[nat]",
+       ":2: fleet.etcd_endpoints[0]: expected a URL"},
+  };
+  for (const RejectedEdit& edit : edits) {
+    EXPECT_THAT([&] { parse_edited_file(edit.original, edit.replacement); },
+                ThrowsMessage<InputError>(HasSubstr(edit.message)));
+  }
+}
+
+TEST(FleetFile, AllowsTheSameSubscriberAddressesOnAnotherVlan) {
+  EXPECT_EQ(parse_edited_file("100.65.0.0/16\"]", "100.64.0.0/16\"]\nvlan = 7").shards.at("south").vlan, 7);
+}
+
+TEST(FleetFile, GeneratesAGroupFileFromDefaultsOverridesAndSlots) {
+  const Fleet fleet = parse_original_file();
+  const auto generate = [&](const std::string& shard) {
+    return parse_config(format_config(make_group_config(fleet.local, fleet, shard, make_shard_placement())),
+                        "/group/ftnat.toml");
+  };
+  EXPECT_EQ(generate("north").layout.port_block_size, 128);
+  const Config config = generate("south");
+  EXPECT_EQ(config.layout.port_block_size, 32);
+  EXPECT_EQ(config.replication.key_file, "/group/ftnat.key");
+  EXPECT_EQ(config.nodes[1].worker_cpus, std::vector{2});
+  EXPECT_EQ(fmt::format("{}:{}", config.nodes[2].host, config.nodes[2].port), "192.0.2.1:7006");
+  EXPECT_EQ(config.nodes[2].data_directory, "/etc/ftnat/fleet-data/m1/south/member-7");
+}
+
+TEST(FleetFile, RejectsChangesThatRunningMembersCannotFollow) {
+  const Fleet current = parse_original_file();
+  const Placement placement{.shards = {{"south", make_shard_placement()}}};
+  const std::vector<RejectedEdit> edits = {
+      {"\"m2\"", "\"m4\"", "run `ftnat fleet drain m2` first"},
+      {"192.0.2.1", "192.0.2.9", "machine m1 runs a member in slot 3"},
+      {"name = \"m1\"", "name = \"m1\"\nslot_count = 3", "machine m1 runs a member in slot 3"},
+      {"port_block_size = 32", "port_block_size = 16", "shard south is running"},
+      {"\"north\"", "\"east\"", "198.18.0.0/24 of shard east is still used by shard north"},
+  };
+  for (const RejectedEdit& edit : edits) {
+    const Fleet next = parse_edited_file(edit.original, edit.replacement);
+    EXPECT_THAT([&] { check_fleet_change(current, placement, next); },
+                ThrowsMessage<InputError>(HasSubstr(edit.message)));
+  }
+  const Fleet grown = parse_edited_file("[[shard]]", "[[machine]]\nname = \"m4\"\nhost = \"h4\"\n[[shard]]");
+  EXPECT_NO_THROW(check_fleet_change(current, placement, grown));
+}
+
+TEST(FleetKeys, DependOnTheShardAndTheFleetKey) {
+  const SharedKey fleet_key = generate_shared_key();
+  EXPECT_EQ(derive_shard_key(fleet_key, "north"), derive_shard_key(fleet_key, "north"));
+  EXPECT_NE(derive_shard_key(fleet_key, "north"), derive_shard_key(fleet_key, "south"));
+  EXPECT_NE(derive_shard_key(fleet_key, "north"), derive_shard_key(generate_shared_key(), "north"));
+}
+
+}  // namespace
+}  // namespace ftnat

@@ -1,0 +1,100 @@
+// FleetStore and EtcdClient against a real etcd.
+#include "fleet/store.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "base/child_process.h"
+#include "fleet/fleet_file.h"
+#include "io/socket.h"
+
+namespace ftnat {
+namespace {
+
+std::string get_url(const FileDescriptor& socket) {
+  return "http://" + to_string(get_local_endpoint(socket));
+}
+
+FileDescriptor reserve_port() { return create_bound_socket(SOCK_STREAM, *parse_endpoint("127.0.0.1:0")); }
+
+// Returns false after 20 s. An EtcdError counts as not yet.
+bool wait_until(const std::function<bool()>& condition) {
+  for (int attempt = 0; attempt < 400; ++attempt) {
+    try {
+      if (condition()) return true;
+    } catch (const EtcdError&) {
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return false;
+}
+
+class FleetStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directories(directory_);
+    const std::string url = get_url(reserve_port());
+    const std::string peer_url = get_url(reserve_port());
+    etcd_.emplace(std::vector<std::string>{"etcd", "--data-dir=" + (directory_ / "data").string(),
+                                           "--heartbeat-interval=20", "--election-timeout=200",
+                                           "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
+                                           "--listen-peer-urls=" + peer_url},
+                  directory_ / "etcd.log");
+    // Every client starts with an endpoint that refuses connections.
+    fleet_ = parse_fleet(fmt::format("machine = [{{name = 'm1', host = 'h1'}}]\n"
+                                     "[fleet]\nmachine_timeout_s = 2\netcd_endpoints = ['{}', '{}']",
+                                     get_url(unused_port_), url),
+                         "fleet.toml");
+    ASSERT_TRUE(wait_until([&] { return FleetStore(fleet_).write_file(fleet_); }));
+  }
+  void TearDown() override {
+    etcd_.reset();
+    std::filesystem::remove_all(directory_);
+  }
+
+  const std::filesystem::path directory_ = testing::TempDir() + fmt::format("ftnat-etcd-{}", getpid());
+  const FileDescriptor unused_port_ = reserve_port();
+  std::optional<ChildProcess> etcd_;
+  Fleet fleet_;
+};
+
+TEST_F(FleetStoreTest, RefusesAControllerWhoseLeaseHasExpired) {
+  FleetStore first(fleet_);
+  FleetStore second(fleet_);
+  first.refresh();
+  second.refresh();
+  first.renew_lease();
+  first.write_report("m1", {{"north", {.id = 4}}});
+  const std::optional<ControllerTerm> first_term = first.campaign("m1");
+  ASSERT_TRUE(first_term);
+  second.renew_lease();
+  EXPECT_FALSE(second.campaign("m2"));
+  EXPECT_EQ(second.read_state().reports.at("m1").at("north").id, 4);
+
+  std::optional<ControllerTerm> second_term;
+  ASSERT_TRUE(wait_until([&] { return second.renew_lease() && (second_term = second.campaign("m2")); }));
+  EXPECT_TRUE(second.read_state().reports.empty());
+  EXPECT_FALSE(first.renew_lease());
+  EXPECT_FALSE(first.write_placement({.last_member_id = 1}, *first_term));
+  EXPECT_TRUE(second.write_placement({.last_member_id = 2}, *second_term));
+  EXPECT_FALSE(first.write_file(fleet_)) << "it was validated against an older placement";
+  EXPECT_TRUE(first.refresh());
+  EXPECT_FALSE(first.refresh());
+  EXPECT_EQ(first.get_desired_state().placement.last_member_id, 2);
+}
+
+TEST_F(FleetStoreTest, GivesEachBootstrapToOneAgentProcess) {
+  FleetStore first(fleet_);
+  FleetStore restarted(fleet_);
+  EXPECT_TRUE(first.claim_bootstrap(10));
+  EXPECT_FALSE(restarted.claim_bootstrap(10));
+  EXPECT_TRUE(first.claim_bootstrap(10)) << "a retry after a lost reply";
+  EXPECT_TRUE(restarted.claim_bootstrap(1)) << "its key is a prefix of the other";
+  etcd_.reset();
+  EXPECT_THROW(first.claim_bootstrap(2), EtcdError);
+}
+
+}  // namespace
+}  // namespace ftnat
