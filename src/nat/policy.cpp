@@ -61,6 +61,12 @@ Policy::Policy(const NatLayout& layout, PolicyData data)
     address_states_.resize(addresses_.size(), range.state);
   }
   std::ranges::sort(sorted_ranges_, {}, &IndexedRange::first_address);
+  const auto is_overlap = [](const IndexedRange& range, const IndexedRange& next) {
+    return next.first_address - range.first_address < range.count;
+  };
+  if (std::ranges::adjacent_find(sorted_ranges_, is_overlap) != sorted_ranges_.end()) {
+    throw InputError("nat.external_prefixes: an address is listed twice");
+  }
   for (const StaticMapping& mapping : data_.settings.static_mappings) {
     static_mappings_[pack_static_key(Side::kInside, mapping.protocol, mapping.inside)] = &mapping;
     static_mappings_[pack_static_key(Side::kOutside, mapping.protocol, mapping.external)] = &mapping;

@@ -79,6 +79,12 @@ bool has_drained_address(const NatState& state, const Policy& policy) {
 }
 
 void check_policy_conflicts(const NatState& state, const Policy& policy) {
+  const auto previous = state.share_policy();
+  for (std::uint32_t index = 0; previous && index < previous->get_address_count(); ++index) {
+    if (index >= policy.get_address_count() || policy.get_address(index) != previous->get_address(index)) {
+      throw InputError("the policy renumbers the external addresses");
+    }
+  }
   const PolicyData& data = policy.get_data();
   for (const auto* mappings : {&data.added_mappings, &data.removed_mappings}) {
     for (const auto& [protocol, inside, external] : *mappings) {

@@ -76,7 +76,7 @@ class NatState {
   const NatLayout layout;
   const AddressNumbering numbering;
   CaptureSet captures;
-  RowTable<CounterRow> counters;  // Written only by fold_counters().
+  RowTable<CounterRow> counters;  // Written only by CounterFolder.
   SubscriberTable subscribers;
   RowTable<Connection> connections;
   PortPool pool;

@@ -1,0 +1,1 @@
+add_layer(recovery ftnat_nat)

@@ -1,0 +1,222 @@
+#include "recovery/disk_store.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <regex>
+
+#include "base/errors.h"
+#include "recovery/counter_folder.h"
+#include "recovery/snapshot_loader.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::uint64_t kMaxLogFileBytes = std::uint64_t{128} << 20;
+constexpr std::size_t kMaxIncrementCount = 16;
+constexpr const char* kUnfinishedSnapshotName = "snapshot.tmp";
+constexpr const char* kCleanStopName = "clean-stop";
+
+}  // namespace
+
+DiskStore::DiskStore(FileSystem& files) : files_(files) {
+  static const std::regex name_pattern(R"((\d{1,18})-([0-9a-f]{16})\.(log|snapshot))");
+  for (const std::string& name : files_.list_files()) {
+    std::smatch match;
+    if (!std::regex_match(name, match, name_pattern)) continue;
+    stored_files_.push_back(
+        {name, std::stoull(match[1]), std::stoull(match[2], nullptr, 16), match[3] == "log"});
+    next_sequence_ = std::max(next_sequence_, stored_files_.back().sequence + 1);
+  }
+  std::ranges::sort(stored_files_, {}, &StoredFile::sequence);
+}
+
+DiskStore::StoredFile DiskStore::create_name(std::uint64_t history, bool is_log) {
+  const std::uint64_t sequence = next_sequence_++;
+  return {fmt::format("{:010}-{:016x}.{}", sequence, history, is_log ? "log" : "snapshot"), sequence, history,
+          is_log};
+}
+
+std::vector<std::pair<DiskStore::StoredFile, SnapshotInfo>> DiskStore::find_snapshot_chain() {
+  std::vector<std::pair<StoredFile, SnapshotInfo>> chain;
+  for (const StoredFile& file : stored_files_) {
+    if (file.is_log) continue;
+    std::optional<SnapshotInfo> info;
+    try {
+      files_.read_file(file.name, [&](Bytes bytes) { info = parse_snapshot_info(bytes); });
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}", error.what());
+    }
+    if (!info) {
+      spdlog::warn("ignoring {}: it is corrupt or of another format version", file.name);
+      continue;
+    }
+    if (info->base_batch == 0) chain.clear();
+    if (info->base_batch == 0 || (!chain.empty() && chain.back().first.history == file.history &&
+                                  chain.back().second.lineage == info->lineage &&
+                                  chain.back().second.position.batch == info->base_batch)) {
+      chain.emplace_back(file, *info);
+    }
+  }
+  return chain;
+}
+
+StatePosition DiskStore::load(NatState& state, const ReplayOptions& options,
+                              const std::function<void(BatchView)>& visit_batch) {
+  auto chain = find_snapshot_chain();
+  if (!chain.empty() && (chain[0].second.layout_hash != compute_layout_hash(state.layout) ||
+                         chain[0].second.max_connections > state.layout.max_connections)) {
+    throw InputError(
+        fmt::format("the saved state {} has other nat.inside_prefixes or nat.port_block_size, or a larger "
+                    "nat.max_connections; restore those keys, or remove the directory \"state\" in the data "
+                    "directory to start without its connections",
+                    chain[0].first.name));
+  }
+  // After a failure the state is unusable, so each attempt starts again, with less.
+  for (bool uses_log = true; !chain.empty();) {
+    std::size_t index = 0;
+    try {
+      for (; index < chain.size(); ++index) {
+        files_.read_file(chain[index].first.name, [&](Bytes bytes) {
+          SnapshotLoader(state).load_snapshot(bytes, options.thread_count, options.cpus);
+        });
+      }
+      --index;
+      if (!state.rebuild_derived_state(options.thread_count, options.cpus))
+        throw SnapshotError("its rows contradict each other");
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("ignoring {}: {}", chain[index].first.name, error.what());
+      chain.resize(index);
+      continue;
+    }
+    StatePosition end{chain.back().second.position, chain.back().second.group_time_ms};
+    if (!uses_log || replay_log(state, chain.back().first.history, options, visit_batch, end)) return end;
+    spdlog::warn("ignoring the log on disk: it does not replay after {}", chain.back().first.name);
+    uses_log = false;
+  }
+  state.clear();
+  return {};
+}
+
+bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
+                           const std::function<void(BatchView)>& visit_batch, StatePosition& end) {
+  Replayer replayer(state);
+  bool is_consistent = true;
+  const auto replay_file = [&](Bytes bytes) {
+    std::vector<BatchView> batches;
+    // A file ends at its first torn or corrupt batch. Batches after a gap never follow `end`.
+    for (auto batch = BatchView::parse(bytes); batch; batch = BatchView::parse(bytes)) {
+      const BatchHeader header = batch->get_header();
+      bytes = bytes.subspan(header.size_bytes);
+      if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
+        continue;
+      batches.push_back(*batch);
+      end = {header.position, header.group_time_ms};
+    }
+    is_consistent = replayer.replay(batches, options);
+    if (!is_consistent) return;
+    CounterFolder(state, 0).fold(batches);
+    if (visit_batch) std::ranges::for_each(batches, visit_batch);
+  };
+  for (const StoredFile& file : stored_files_) {
+    try {
+      if (is_consistent && file.is_log && file.history == history) files_.read_file(file.name, replay_file);
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+  return is_consistent;
+}
+
+void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last_batch) {
+  const auto find_last_log = [this] {
+    return std::find_if(stored_files_.rbegin(), stored_files_.rend(), std::mem_fn(&StoredFile::is_log));
+  };
+  // Owned here until the write has succeeded, so that nothing is appended behind a torn batch.
+  std::unique_ptr<OutputFile> file = std::move(log_file_);
+  if (!file || log_bytes_ >= kMaxLogFileBytes || find_last_log()->history != history) {
+    const StoredFile stored = create_name(history, true);
+    file = files_.create_file(stored.name);
+    stored_files_.push_back(stored);
+    log_bytes_ = 0;
+  }
+  find_last_log()->last_batch = last_batch;
+  file->append(batches);
+  file->sync();
+  log_bytes_ += batches.size();
+  log_file_ = std::move(file);
+}
+
+void DiskStore::remove_log() {
+  log_file_.reset();
+  remove_files_if([](const StoredFile& file) { return file.is_log; });
+}
+
+BatchIndex DiskStore::get_snapshot_base(std::uint64_t history, std::uint64_t lineage) const {
+  const bool extends_chain = history == chain_history_ && lineage == chain_end_.lineage &&
+                             increment_bytes_ < full_bytes_ && increment_count_ < kMaxIncrementCount;
+  return extends_chain ? chain_end_.position.batch : 0;
+}
+
+void DiskStore::begin_snapshot() {
+  snapshot_file_ = files_.create_file(kUnfinishedSnapshotName);
+  snapshot_bytes_ = 0;
+}
+
+void DiskStore::append_snapshot_chunk(Bytes chunk) {
+  snapshot_file_->append(chunk);
+  snapshot_bytes_ += chunk.size();
+}
+
+void DiskStore::abandon_snapshot() {
+  snapshot_file_.reset();
+  files_.remove_files(std::array{std::string(kUnfinishedSnapshotName)});
+}
+
+void DiskStore::finish_snapshot(std::uint64_t history, const SnapshotInfo& info) {
+  std::exchange(snapshot_file_, nullptr)->sync();
+  const StoredFile snapshot = create_name(history, false);
+  files_.rename_file(kUnfinishedSnapshotName, snapshot.name);
+  stored_files_.push_back(snapshot);
+  const bool is_full = info.base_batch == 0;
+  chain_history_ = history;
+  chain_end_ = info;
+  if (is_full) full_bytes_ = snapshot_bytes_;
+  increment_bytes_ = is_full ? 0 : increment_bytes_ + snapshot_bytes_;
+  increment_count_ = is_full ? 0 : increment_count_ + 1;
+  log_file_.reset();
+  remove_files_if([&](const StoredFile& file) {
+    if (file.is_log) return file.history != history || file.last_batch <= info.position.batch;
+    return is_full && file.sequence < snapshot.sequence;
+  });
+}
+
+void DiskStore::remove_files_if(const std::function<bool(const StoredFile&)>& is_obsolete) {
+  std::vector<std::string> names;
+  for (const StoredFile& file : stored_files_) {
+    if (is_obsolete(file)) names.push_back(file.name);
+  }
+  files_.remove_files(names);
+  std::erase_if(stored_files_, is_obsolete);
+}
+
+void DiskStore::save_clean_stop(Bytes contents) {
+  std::vector<std::uint8_t> chunk(sizeof(ChunkHeader) + contents.size());
+  std::ranges::copy(contents, chunk.begin() + sizeof(ChunkHeader));
+  finish_chunk(ChunkKind::kEnd, 0, chunk);
+  const auto file = files_.create_file(kCleanStopName);
+  file->append(chunk);
+  file->sync();
+}
+
+std::vector<std::uint8_t> DiskStore::take_clean_stop() {
+  std::vector<std::uint8_t> contents;
+  if (std::ranges::count(files_.list_files(), kCleanStopName) == 0) return contents;
+  files_.read_file(kCleanStopName, [&](Bytes bytes) {
+    if (const auto chunk = parse_chunk(bytes)) contents.assign(chunk->payload.begin(), chunk->payload.end());
+  });
+  files_.remove_files(std::array{std::string(kCleanStopName)});
+  return contents;
+}
+
+}  // namespace ftnat

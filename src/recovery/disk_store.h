@@ -1,0 +1,81 @@
+// A node's state on disk: a full snapshot, its increments, and the committed log since the last of them. It
+// serves a clean restart and `ftnat recover`; a takeover never reads it.
+//
+// Files are named <sequence>-<history>.snapshot and <sequence>-<history>.log. A history identifies one
+// unbroken log: it changes when the node starts or discards its state. A log file is a concatenation of
+// batches.
+#pragma once
+
+#include "recovery/file_system.h"
+#include "recovery/replayer.h"
+#include "recovery/snapshot_format.h"
+
+namespace ftnat {
+
+struct StatePosition {
+  LogPosition position;
+  GroupTimeMs group_time_ms = 0;
+};
+
+// One thread uses it. Every function that writes throws std::system_error on a disk error, after which the
+// store remains usable and what was on disk remains loadable.
+class DiskStore {
+ public:
+  explicit DiskStore(FileSystem& files);
+
+  // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch
+  // replayed. Stops at corrupt data; position (0, 0) means that nothing was usable. Throws InputError if the
+  // state is of another layout.
+  StatePosition load(NatState& state, const ReplayOptions& options = {},
+                     const std::function<void(BatchView)>& visit_batch = {});
+
+  // `batches` ends with last_batch. They are durable on return.
+  void append_log(std::uint64_t history, Bytes batches, BatchIndex last_batch);
+  // Frees the space of the log, when the disk is too full for the snapshot that would supersede it.
+  void remove_log();
+
+  // The cut on which the next snapshot of this lineage should build, or 0 for a full snapshot.
+  [[nodiscard]] BatchIndex get_snapshot_base(std::uint64_t history, std::uint64_t lineage) const;
+  // Abandons any unfinished snapshot.
+  void begin_snapshot();
+  void append_snapshot_chunk(Bytes chunk);
+  // Call it once the cut is committed. Removes the files that the snapshot supersedes.
+  void finish_snapshot(std::uint64_t history, const SnapshotInfo& info);
+  void abandon_snapshot();
+
+  void save_clean_stop(Bytes contents);
+  // Returns what save_clean_stop() stored, or nothing, and removes it durably.
+  std::vector<std::uint8_t> take_clean_stop();
+
+ private:
+  struct StoredFile {
+    std::string name;
+    std::uint64_t sequence = 0;
+    std::uint64_t history = 0;
+    bool is_log = false;
+    BatchIndex last_batch = 0;  // Of a log that this process wrote.
+  };
+
+  StoredFile create_name(std::uint64_t history, bool is_log);
+  // The newest full snapshot and its consecutive increments.
+  std::vector<std::pair<StoredFile, SnapshotInfo>> find_snapshot_chain();
+  bool replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
+                  const std::function<void(BatchView)>& visit_batch, StatePosition& end);
+  void remove_files_if(const std::function<bool(const StoredFile&)>& is_obsolete);
+
+  FileSystem& files_;
+  std::vector<StoredFile> stored_files_;  // By sequence.
+  std::uint64_t next_sequence_ = 1;
+  std::unique_ptr<OutputFile> log_file_;  // The last log in stored_files_.
+  std::uint64_t log_bytes_ = 0;
+  std::unique_ptr<OutputFile> snapshot_file_;
+  std::uint64_t snapshot_bytes_ = 0;
+  // The chain that this process wrote.
+  std::uint64_t chain_history_ = 0;
+  SnapshotInfo chain_end_;
+  std::uint64_t full_bytes_ = 0;
+  std::uint64_t increment_bytes_ = 0;
+  std::size_t increment_count_ = 0;
+};
+
+}  // namespace ftnat

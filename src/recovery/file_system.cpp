@@ -1,0 +1,94 @@
+#include "recovery/file_system.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "base/errors.h"
+#include "base/files.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kWritebackBytes = std::size_t{4} << 20;
+
+// Starts writeback early and drops written pages from the page cache, so that a gigabyte of snapshot neither
+// accumulates as dirty memory nor makes sync() wait for all of it.
+class PosixFile : public OutputFile {
+ public:
+  explicit PosixFile(std::filesystem::path path)
+      : path_(std::move(path)), file_(open_file(path_, O_WRONLY | O_CREAT | O_TRUNC, 0600)) {}
+
+  void append(Bytes bytes) override {
+    write_all(file_, bytes, path_);
+    pending_bytes_ += bytes.size();
+    if (pending_bytes_ >= kWritebackBytes) release_cache();
+  }
+  void sync() override {
+    check_system_call(fdatasync(file_.get()), "fdatasync of " + path_.string());
+    release_cache();
+  }
+
+ private:
+  void release_cache() {
+    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    pending_bytes_ = 0;
+  }
+
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  std::size_t pending_bytes_ = 0;
+};
+
+class PosixFileSystem : public FileSystem {
+ public:
+  explicit PosixFileSystem(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  std::vector<std::string> list_files() override {
+    std::vector<std::string> names;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_))
+      names.push_back(entry.path().filename());
+    return names;
+  }
+  void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
+    const std::size_t size_bytes = std::filesystem::file_size(directory_ / name);
+    if (size_bytes == 0) return consume({});
+    const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
+    // Populated, so that a read error is reported here and not by SIGBUS.
+    void* address = mmap(nullptr, size_bytes, PROT_READ, MAP_PRIVATE, file.get(), 0);
+    if (address == MAP_FAILED) check_system_call(-1, "mmap of " + name);
+    const std::shared_ptr<void> mapping(address, [size_bytes](void* start) { munmap(start, size_bytes); });
+    check_system_call(madvise(address, size_bytes, MADV_POPULATE_READ), "read of " + name);
+    consume({static_cast<const std::uint8_t*>(address), size_bytes});
+  }
+  std::unique_ptr<OutputFile> create_file(const std::string& name) override {
+    auto file = std::make_unique<PosixFile>(directory_ / name);
+    sync_directory();
+    return file;
+  }
+  void rename_file(const std::string& name, const std::string& new_name) override {
+    std::filesystem::rename(directory_ / name, directory_ / new_name);
+    sync_directory();
+  }
+  void remove_files(std::span<const std::string> names) override {
+    for (const std::string& name : names) std::filesystem::remove(directory_ / name);
+    sync_directory();
+  }
+
+ private:
+  void sync_directory() const {
+    check_system_call(fsync(open_file(directory_, O_RDONLY | O_DIRECTORY).get()),
+                      "fsync of " + directory_.string());
+  }
+
+  std::filesystem::path directory_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory) {
+  if (std::filesystem::create_directories(directory))
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  return std::make_unique<PosixFileSystem>(directory);
+}
+
+}  // namespace ftnat

@@ -1,0 +1,187 @@
+#include "recovery/replayer.h"
+
+#include "base/errors.h"
+#include "base/mutation.h"
+#include "nat/policy_change.h"
+#include "nat/transaction.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kMaxRoundBytes = std::size_t{8} << 20;
+constexpr std::size_t kMinBytesPerThread = std::size_t{64} << 10;
+constexpr std::size_t kPrefetchDistance = 6;  // Records between two levels.
+// Waits for another thread before replay concludes that the recorded order has a cycle: many seconds.
+constexpr std::uint64_t kMaxWaitCount = 30'000'000;
+
+bool is_valid(const StateRecord& record, const NatState& state) {
+  const FlowKey& key = record.input.key;
+  const bool has_valid_key = record.type == RecordType::kBlockRelease || is_translated_protocol(key.protocol);
+  return has_valid_key && to_index(key.side) <= 1 && key.reserved == 0 &&
+         record.subscriber < state.numbering.get_count();
+}
+
+}  // namespace
+
+bool Replayer::replay(std::span<const BatchView> batches, const ReplayOptions& options) {
+  ignores_order_ = is_mutation_enabled("ignore_recorded_order");
+  // Threads run apart within a round, so its creations must fit the slots beyond the table's limit.
+  const std::size_t spare_slot_count = state_.get_replay_slot_limit() - state_.layout.max_connections;
+  const std::size_t max_round_bytes =
+      std::min(kMaxRoundBytes, spare_slot_count / 2 * offsetof(StateRecord, pool));
+  while (!batches.empty()) {
+    std::size_t count = 1;
+    if (batches[0].get_header().kind == BatchKind::kBarrier) {
+      if (!replay_barrier(batches[0], options)) return false;
+    } else {
+      std::size_t size_bytes = batches[0].get_bytes().size();
+      for (; count < batches.size(); ++count) {
+        const BatchHeader header = batches[count].get_header();
+        if (header.kind == BatchKind::kBarrier || size_bytes + header.size_bytes > max_round_bytes) break;
+        size_bytes += header.size_bytes;
+      }
+      if (!replay_round(batches.first(count), size_bytes, options)) return false;
+    }
+    batches = batches.subspan(count);
+  }
+  return true;
+}
+
+bool Replayer::replay_barrier(BatchView batch, const ReplayOptions& options) {
+  auto data = decode_policy(batch.get_body());
+  if (!data) return false;
+  try {
+    const auto policy = std::make_shared<Policy>(state_.layout, std::move(*data));
+    check_policy_conflicts(state_, *policy);
+    if (options.prefaults_pool) state_.pool.prefault(*policy);
+    policy->set_batch(batch.get_header().position.batch);
+    state_.install_policy(policy);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+bool Replayer::replay_round(std::span<const BatchView> batches, std::size_t size_bytes,
+                            const ReplayOptions& options) {
+  if (state_.share_policy() == nullptr) return false;
+  const std::size_t thread_count =
+      std::min({options.thread_count, lanes_.size(), size_bytes / kMinBytesPerThread + 1});
+  has_diverged_ = false;
+  round_thread_count_ = thread_count;
+  run_on_threads(thread_count, options.cpus, [&](std::size_t index) {
+    Lane& lane = lanes_[index];
+    lane.index = index;
+    if (!collect_records(lane, batches, thread_count) || !execute_records(lane)) has_diverged_ = true;
+  });
+  for (const Lane& lane : std::span(lanes_).first(thread_count)) record_count_ += lane.records.size();
+  return !has_diverged_;
+}
+
+bool Replayer::collect_records(Lane& lane, std::span<const BatchView> batches,
+                               std::size_t thread_count) const {
+  lane.records.clear();
+  lane.batch_ends.clear();
+  bool is_well_formed = true;
+  for (const BatchView batch : batches) {
+    batch.visit_segments([&](Bytes segment) {
+      visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
+        prefetch_for_read(bytes.data() + 16 * kCacheLineBytes);
+        if (!is_state_record(type)) return;
+        const auto subscriber = load_unaligned<std::uint32_t>(&bytes[offsetof(StateRecord, subscriber)]);
+        if (reduce_hash(subscriber * 0x9E3779B97F4A7C15ULL, thread_count) != lane.index) return;
+        StateRecord& record = lane.records.emplace_back();
+        is_well_formed &= record.decode(bytes) && is_valid(record, state_);
+      });
+    });
+    lane.batch_ends.emplace_back(lane.records.size(), batch.get_header().position.batch);
+  }
+  return is_well_formed;
+}
+
+bool Replayer::execute_records(Lane& lane) {
+  std::array<TransactionPrefetch, 32> prefetches;
+  static_assert(3 * kPrefetchDistance < prefetches.size());
+  // Starts record `index` and advances the two before it in the pipeline. An index below 0 wraps out of
+  // range.
+  const auto advance_prefetches = [&](std::size_t index) {
+    const auto get_prefetch = [&](std::size_t distance) {
+      return index - distance < lane.records.size() ? &prefetches[(index - distance) % prefetches.size()]
+                                                    : nullptr;
+    };
+    if (auto* prefetch = get_prefetch(0)) {
+      const StateRecord& record = lane.records[index];
+      *prefetch = TransactionPrefetch(state_, record.type, record.input.key, record.subscriber);
+    }
+    if (auto* prefetch = get_prefetch(kPrefetchDistance)) prefetch->prefetch_level_2(state_);
+    if (auto* prefetch = get_prefetch(2 * kPrefetchDistance)) prefetch->prefetch_level_3(state_);
+  };
+  for (std::size_t index = 0; index < 3 * kPrefetchDistance; ++index) advance_prefetches(index);
+  std::size_t index = 0;
+  for (const auto& [end, batch] : lane.batch_ends) {
+    lane.waiting.clear();
+    for (; index < end; ++index) {
+      advance_prefetches(index + 3 * kPrefetchDistance);
+      const StateRecord& record = lane.records[index];
+      if (get_readiness(record) != Readiness::kReady) {
+        lane.waiting.push_back(&record);
+      } else if (!execute_record(lane, record, batch)) {
+        return false;
+      }
+    }
+    if (!lane.waiting.empty() && !execute_waiting_records(lane, batch)) return false;
+  }
+  return true;
+}
+
+// Everything that these records depend on is in this batch or an earlier one.
+bool Replayer::execute_waiting_records(Lane& lane, BatchIndex batch) {
+  std::ranges::sort(lane.waiting, {}, [this](const StateRecord* record) {
+    return std::pair(record->subscriber,
+                     record->subscriber_sequence - state_.subscribers.load(record->subscriber).row.sequence);
+  });
+  std::vector<std::span<const StateRecord*>> queues;  // One for each subscriber.
+  for (auto begin = lane.waiting.begin(), end = begin; begin != lane.waiting.end(); begin = end) {
+    while (end != lane.waiting.end() && (*end)->subscriber == (*begin)->subscriber) ++end;
+    queues.emplace_back(begin, end);
+  }
+  SpinWait wait;
+  for (std::uint64_t wait_count = 0; !queues.empty();) {
+    bool has_progressed = false;
+    for (auto& queue : queues) {
+      for (; !queue.empty(); queue = queue.subspan(1), has_progressed = true) {
+        const Readiness readiness = get_readiness(*queue.front());
+        if (readiness == Readiness::kWaitsForAddress) break;
+        if (readiness != Readiness::kReady || !execute_record(lane, *queue.front(), batch)) return false;
+      }
+    }
+    std::erase_if(queues, [](auto queue) { return queue.empty(); });
+    if (has_progressed) continue;
+    if (has_diverged_ || round_thread_count_ == 1 || ++wait_count > kMaxWaitCount) return false;
+    wait.pause();
+  }
+  return true;
+}
+
+Replayer::Readiness Replayer::get_readiness(const StateRecord& record) const {
+  if (ignores_order_) return Readiness::kReady;
+  if (state_.subscribers.load(record.subscriber).row.sequence != record.subscriber_sequence)
+    return Readiness::kWaitsForSubscriber;
+  if (!record.has_pool_access()) return Readiness::kReady;
+  // An unknown address, or a sequence number that has passed, fails when the record runs.
+  const auto address_index = state_.get_policy().find_address_index(record.pool.external_address);
+  const bool is_early =
+      address_index && static_cast<std::int32_t>(record.pool.address_sequence -
+                                                 state_.pool.addresses.load(*address_index).row.sequence) > 0;
+  return is_early ? Readiness::kWaitsForAddress : Readiness::kReady;
+}
+
+bool Replayer::execute_record(const Lane& lane, const StateRecord& logged, BatchIndex batch) {
+  StateRecord record = logged;
+  Transaction transaction(state_, lane.index, record);
+  if (!transaction.plan(CreationMode::kReplay)) return ignores_order_;
+  transaction.apply(batch);
+  return ignores_order_ || std::ranges::equal(get_object_bytes(record), get_object_bytes(logged));
+}
+
+}  // namespace ftnat

@@ -1,0 +1,55 @@
+// Replay: runs logged inputs through the same Transaction as live traffic, in the recorded order, on any
+// number of threads. It has no access to a traffic port, so it emits nothing.
+//
+// Subscribers are divided among the threads. A record runs when its subscriber, and its address if it has a
+// pool access, have reached the recorded sequence numbers; so threads wait for each other only at the port
+// pool.
+#pragma once
+
+#include "nat/prefetch.h"
+
+namespace ftnat {
+
+struct ReplayOptions {
+  std::size_t thread_count = 1;  // At most; a short log uses fewer. They take the writer indexes from 0.
+  std::vector<int> cpus;         // For the threads other than the caller's. Empty: not pinned.
+  bool prefaults_pool = false;   // Whether to commit the memory of addresses that a policy adds.
+};
+
+class Replayer {
+ public:
+  explicit Replayer(NatState& state) : state_(state), lanes_(state.get_writer_count()) {}
+
+  // `batches` are consecutive and follow the state. Returns false if replay diverged from a logged decision
+  // or a record is invalid; the state is then unusable. Traffic counters are left to CounterFolder.
+  bool replay(std::span<const BatchView> batches, const ReplayOptions& options = {});
+  // The state records executed since construction.
+  [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
+
+ private:
+  // One thread's share of a round.
+  struct alignas(kCacheLineBytes) Lane {
+    std::size_t index = 0;
+    std::vector<StateRecord> records;
+    std::vector<std::pair<std::size_t, BatchIndex>> batch_ends;  // Indexes into `records`.
+    std::vector<const StateRecord*> waiting;
+  };
+  enum class Readiness : std::uint8_t { kReady, kWaitsForSubscriber, kWaitsForAddress };
+
+  bool replay_barrier(BatchView batch, const ReplayOptions& options);
+  bool replay_round(std::span<const BatchView> batches, std::size_t size_bytes, const ReplayOptions& options);
+  bool collect_records(Lane& lane, std::span<const BatchView> batches, std::size_t thread_count) const;
+  bool execute_records(Lane& lane);
+  bool execute_waiting_records(Lane& lane, BatchIndex batch);
+  [[nodiscard]] Readiness get_readiness(const StateRecord& record) const;
+  bool execute_record(const Lane& lane, const StateRecord& logged, BatchIndex batch);
+
+  NatState& state_;
+  std::vector<Lane> lanes_;
+  std::atomic<bool> has_diverged_{false};
+  std::size_t round_thread_count_ = 1;
+  bool ignores_order_ = false;
+  std::uint64_t record_count_ = 0;
+};
+
+}  // namespace ftnat

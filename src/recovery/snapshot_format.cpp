@@ -1,0 +1,50 @@
+#include "recovery/snapshot_format.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace ftnat {
+namespace {
+
+std::uint64_t compute_checksum(Bytes chunk) {
+  return XXH3_64bits(chunk.data() + sizeof(ChunkHeader::checksum),
+                     chunk.size() - sizeof(ChunkHeader::checksum));
+}
+
+}  // namespace
+
+std::optional<Chunk> parse_chunk(Bytes bytes) {
+  if (bytes.size() < sizeof(ChunkHeader)) return std::nullopt;
+  const auto header = load_unaligned<ChunkHeader>(bytes.data());
+  if (header.version != kSnapshotFormatVersion || header.size_bytes < sizeof header ||
+      header.size_bytes > bytes.size() ||
+      header.checksum != compute_checksum(bytes.first(header.size_bytes))) {
+    return std::nullopt;
+  }
+  return Chunk{header, bytes.first(header.size_bytes).subspan(sizeof header)};
+}
+
+void finish_chunk(ChunkKind kind, std::uint64_t index, MutableBytes chunk) {
+  const ChunkHeader header{
+      .size_bytes = static_cast<std::uint32_t>(chunk.size()), .kind = kind, .index = index};
+  std::ranges::copy(get_object_bytes(header), chunk.begin());
+  std::ranges::copy(get_object_bytes(compute_checksum(chunk)), chunk.begin());
+}
+
+std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes) {
+  const auto chunk = parse_chunk(bytes);
+  if (!chunk || chunk->header.kind != ChunkKind::kStart || chunk->payload.size() < sizeof(SnapshotInfo))
+    return std::nullopt;
+  return load_unaligned<SnapshotInfo>(chunk->payload.data());
+}
+
+std::uint64_t compute_layout_hash(const NatLayout& layout) {
+  auto prefixes = layout.inside_prefixes;
+  std::ranges::sort(prefixes);
+  std::vector<std::uint32_t> words{layout.port_block_size};
+  for (const Ipv4Prefix& prefix : prefixes) words.insert(words.end(), {prefix.address.value, prefix.length});
+  return XXH3_64bits(words.data(), words.size() * sizeof words[0]);
+}
+
+}  // namespace ftnat

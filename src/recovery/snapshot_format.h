@@ -1,0 +1,59 @@
+// The snapshot format, on disk and between nodes: a sequence of checksummed chunks.
+//
+//   start (SnapshotInfo, then the encoded policy) | rows | rows | ... | end
+//
+// A rows chunk holds entries of a table index (1 byte), a slot (4 bytes) and that table's row. An entry may
+// appear twice, with the same row. An incremental snapshot has the rows that changed after base_batch, unused
+// ones included. Indexes are not stored. All integers are little-endian.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "nat/settings.h"
+
+namespace ftnat {
+
+constexpr std::uint16_t kSnapshotFormatVersion = 1;
+
+enum class ChunkKind : std::uint16_t { kStart = 1, kRows = 2, kEnd = 3 };
+
+struct ChunkHeader {
+  std::uint64_t checksum = 0;    // XXH3 of the rest of the chunk.
+  std::uint32_t size_bytes = 0;  // Header included.
+  std::uint16_t version = kSnapshotFormatVersion;
+  ChunkKind kind = ChunkKind::kRows;
+  std::uint64_t index = 0;  // Counts the snapshot's chunks from 0, so that a missing one is noticed.
+};
+static_assert(sizeof(ChunkHeader) == 24);
+
+struct SnapshotInfo {
+  LogPosition position;  // The cut.
+  GroupTimeMs group_time_ms = 0;
+  BatchIndex base_batch = 0;  // 0: a full snapshot.
+  // Identifies the assignment of connections to slots. An increment applies only to its own lineage.
+  std::uint64_t lineage = 0;
+  // The scanner fills in the rest.
+  std::uint64_t layout_hash = 0;
+  BatchIndex policy_batch = 0;
+  std::uint32_t connection_end_slot = 0;
+  std::uint32_t max_connections = 0;
+};
+static_assert(sizeof(SnapshotInfo) == 64);
+
+struct Chunk {
+  ChunkHeader header;
+  Bytes payload;
+};
+
+// Checks the version, the size and the checksum of the chunk at the front of `bytes`.
+std::optional<Chunk> parse_chunk(Bytes bytes);
+// Writes the header over the front of `chunk`, whose payload is in place.
+void finish_chunk(ChunkKind kind, std::uint64_t index, MutableBytes chunk);
+// The SnapshotInfo of the start chunk at the front of `bytes`.
+std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes);
+
+// Covers the parts of the layout that give the rows their meaning: the inside prefixes and the block size.
+std::uint64_t compute_layout_hash(const NatLayout& layout);
+
+}  // namespace ftnat

@@ -1,0 +1,32 @@
+// Stores a snapshot's rows in a state. The state then needs rebuild_derived_state() before anything runs on
+// it.
+#pragma once
+
+#include "recovery/snapshot_scanner.h"
+
+namespace ftnat {
+
+// The caller has exclusive access to the state. A full snapshot clears it first. An increment needs the rows
+// of its base, with no derived state. After a SnapshotError the state is unusable until the next full
+// snapshot.
+class SnapshotLoader {
+ public:
+  explicit SnapshotLoader(NatState& state) : state_(state) {}
+
+  // Loads the next chunk. Returns true if it was the last.
+  bool load_chunk(Bytes bytes);
+  // Loads a whole snapshot, the concatenation of its chunks.
+  void load_snapshot(Bytes bytes, std::size_t thread_count = 1, std::span<const int> cpus = {});
+  // Valid after the first chunk.
+  [[nodiscard]] const SnapshotInfo& get_info() const { return info_; }
+
+ private:
+  void load_start(Bytes bytes, Bytes payload);
+  [[nodiscard]] bool load_rows(Bytes payload) const;
+
+  NatState& state_;
+  SnapshotInfo info_;
+  std::uint64_t chunk_index_ = 0;
+};
+
+}  // namespace ftnat

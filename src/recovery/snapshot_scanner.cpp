@@ -1,0 +1,91 @@
+#include "recovery/snapshot_scanner.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kMaxEntryBytes = 1 + sizeof(std::uint32_t) + kMaxRowBytes;
+constexpr std::size_t kMaxEntryCount = 4096;  // Of one chunk, from the pre-images and again from the scan.
+constexpr std::uint32_t kMaxScannedSlots = 1U << 16;  // For one chunk.
+constexpr std::uint32_t kPrefetchDistance = 48;
+
+}  // namespace
+
+SnapshotScanner::SnapshotScanner(NatState& state, std::size_t capture_index, SnapshotInfo info)
+    : state_(state), capture_(state.captures[capture_index]), info_(info), policy_(state.share_policy()) {
+  capture_.arm(info_.base_batch, info_.position.batch);
+}
+
+Bytes SnapshotScanner::scan_chunk() {
+  if (is_finished_) return {};
+  const ChunkKind kind = next_kind_;
+  size_bytes_ = sizeof(ChunkHeader);
+  if (kind == ChunkKind::kStart) write_start();
+  if (kind == ChunkKind::kRows) write_rows();
+  is_finished_ = kind == ChunkKind::kEnd;
+  const MutableBytes chunk(buffer_.data(), size_bytes_);
+  finish_chunk(kind, chunk_index_++, chunk);
+  return chunk;
+}
+
+void SnapshotScanner::write_start() {
+  info_.layout_hash = compute_layout_hash(state_.layout);
+  info_.policy_batch = policy_->get_batch();
+  info_.connection_end_slot = state_.get_connection_end_slot();
+  info_.max_connections = state_.layout.max_connections;
+  const auto policy = encode_policy(policy_->get_data());
+  size_bytes_ += sizeof info_ + policy.size();
+  buffer_.resize(std::max(size_bytes_, sizeof(ChunkHeader) + 2 * kMaxEntryCount * kMaxEntryBytes));
+  std::ranges::copy(policy, std::ranges::copy(get_object_bytes(info_), &buffer_[sizeof(ChunkHeader)]).out);
+  next_kind_ = ChunkKind::kRows;
+}
+
+template <class Row>
+void SnapshotScanner::write_entry(RowAddress address, const Row& row) {
+  if (info_.base_batch == 0 && is_unused_row(row)) return;
+  const auto slot = static_cast<std::uint32_t>(address);
+  std::uint8_t* entry = &buffer_[size_bytes_];
+  entry[0] = address >> 32;
+  std::memcpy(entry + 1, &slot, sizeof slot);
+  std::memcpy(entry + 1 + sizeof slot, &row, sizeof row);
+  size_bytes_ += 1 + sizeof slot + sizeof row;
+}
+
+// Pre-images come first: their queues are bounded, and the scan can wait.
+void SnapshotScanner::write_rows() {
+  const bool is_drained = capture_.drain_pre_images(kMaxEntryCount, [this](const PreImage& pre_image) {
+    state_.visit_table(pre_image.address >> 32, [&]<class Table>(const Table&, std::uint32_t) {
+      write_entry(pre_image.address, load_unaligned<typename Table::RowType>(pre_image.row.data()));
+    });
+  });
+  if (capture_.has_overflowed())
+    throw SnapshotError("the state changes faster than the snapshot is consumed");
+  if (!is_drained) return;
+  if (table_index_ > kBlockTable) {
+    next_kind_ = ChunkKind::kEnd;
+    return;
+  }
+  state_.visit_table(table_index_,
+                     [this](const auto& table, std::uint32_t end_slot) { scan_table(table, end_slot); });
+  capture_.set_scan_position(make_row_address(table_index_, slot_));
+}
+
+template <class Table>
+void SnapshotScanner::scan_table(const Table& table, std::uint32_t end_slot) {
+  const std::uint32_t chunk_end_slot = std::min(end_slot, slot_ + kMaxScannedSlots);
+  const BatchIndex base = info_.base_batch;
+  const BatchIndex cut = info_.position.batch;
+  std::uint32_t slot = slot_;
+  for (std::size_t entry_count = 0; slot < chunk_end_slot && entry_count < kMaxEntryCount; ++slot) {
+    table.prefetch_row(std::min(slot + kPrefetchDistance, end_slot - 1));
+    if (table.get_batch(slot) <= base) continue;
+    // The writer of a row that has changed since the cut has saved its pre-image.
+    const auto [row, batch] = table.load(slot);
+    if (batch > cut) continue;
+    write_entry(table.get_address(slot), row);
+    ++entry_count;
+  }
+  slot_ = slot < end_slot ? slot : 0;
+  if (slot_ == 0) ++table_index_;
+}
+
+}  // namespace ftnat

@@ -1,0 +1,52 @@
+// Takes a snapshot while the writers run (see log/snapshot_capture.h).
+#pragma once
+
+#include <stdexcept>
+
+#include "nat/state.h"
+#include "recovery/snapshot_format.h"
+
+namespace ftnat {
+
+// A snapshot cannot be completed, or is not valid.
+class SnapshotError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class SnapshotScanner {
+ public:
+  // Arms capture capture_index at info.position. The state has the policy of that position, and no writer has
+  // yet written in a later batch: on a primary, the cut is the open batch.
+  SnapshotScanner(NatState& state, std::size_t capture_index, SnapshotInfo info);
+  SnapshotScanner(const SnapshotScanner&) = delete;
+  SnapshotScanner& operator=(const SnapshotScanner&) = delete;
+  ~SnapshotScanner() { capture_.disarm(); }
+
+  // The next chunk, valid until the next call; empty after the last. Before the first call, every record up
+  // to the cut must have been applied and folded. Throws SnapshotError if the writers outran the scan.
+  Bytes scan_chunk();
+  [[nodiscard]] const SnapshotInfo& get_info() const { return info_; }
+
+ private:
+  void write_start();
+  void write_rows();
+  template <class Table>
+  void scan_table(const Table& table, std::uint32_t end_slot);
+  template <class Row>
+  void write_entry(RowAddress address, const Row& row);
+
+  NatState& state_;
+  SnapshotCapture& capture_;
+  SnapshotInfo info_;
+  std::shared_ptr<const Policy> policy_;
+  std::vector<std::uint8_t> buffer_;
+  std::size_t size_bytes_ = 0;
+  std::uint64_t chunk_index_ = 0;
+  std::uint32_t table_index_ = 0;
+  std::uint32_t slot_ = 0;
+  ChunkKind next_kind_ = ChunkKind::kStart;
+  bool is_finished_ = false;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,130 @@
+// A primary without a network: worker threads run seeded random inputs against one state, while the test's
+// thread seals batches. The pool and the subscribers are few, so that the workers contend for them.
+#pragma once
+
+#include <random>
+
+#include "nat/policy_change.h"
+#include "nat/sweeper.h"
+#include "recovery/snapshot_scanner.h"
+
+namespace ftnat {
+
+class ConcurrentNat {
+ public:
+  static constexpr std::size_t kWorkerCount = 16;
+  static constexpr std::size_t kWriterCount = kWorkerCount + 1;  // The last folds counters.
+
+  static NatLayout create_layout(Filtering filtering) {
+    return {{{Ipv4Address{0x64400000}, 27}}, /*port_block_size=*/2500, /*max_connections=*/60'000, filtering};
+  }
+
+  // 32 subscribers share the 25 blocks of one address, and each block is released soon after it is idle.
+  explicit ConcurrentNat(Filtering filtering) : state(create_layout(filtering), kWriterCount) {
+    NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+                         .max_ports_per_subscriber = 40};
+    settings.timeouts = {400, 300, 100, 300, 100, 100, 50};
+    sequencer.open_batch(1);
+    const auto policy = derive_policy(state, settings, {1, 2, 3});
+    append_policy(state, sequencer, log, {.position = {1, 0}}, policy, encode_policy(policy->get_data()));
+  }
+
+  // Runs input_count inputs on each worker. Calls before_seal() on this thread before each batch is sealed.
+  void run_workers(
+      std::uint64_t seed, std::size_t input_count, const std::function<void()>& before_seal = [] {}) {
+    std::atomic<std::size_t> running_count = kWorkerCount;
+    std::vector<std::jthread> threads;
+    for (std::size_t index = 0; index < kWorkerCount; ++index) {
+      threads.emplace_back([&, index] {
+        run_worker(index, seed + index, input_count);
+        --running_count;
+      });
+    }
+    while (running_count > 0 || sequencer.has_records()) {
+      before_seal();
+      seal_batch();
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+  }
+
+  void seal_batch() { sequencer.seal_batch({.position = {1, 0}}, log); }
+
+  // Returns once every input that was running at the call has been applied.
+  void wait_for_running_inputs() {
+    for (std::mutex& gate : gates_) const std::lock_guard guard(gate);
+  }
+
+  [[nodiscard]] std::vector<BatchView> get_batches(BatchIndex after, BatchIndex last) const {
+    std::vector<BatchView> batches;
+    for (BatchIndex index = after + 1; index <= last; ++index) batches.push_back(log.get_batch(index));
+    return batches;
+  }
+
+  NatState state;
+  BatchLog log{std::size_t{256} << 20};
+  Sequencer sequencer{kWorkerCount, Stream::kMaxCapacityBytes};
+  std::atomic<std::uint64_t> passed_count{0};
+
+ private:
+  void run_worker(std::size_t index, std::uint64_t seed, std::size_t input_count) {
+    std::mt19937_64 random(seed);
+    Executor executor(state, sequencer.get_stream(index), index);
+    Sweeper sweeper(executor, index, kWorkerCount, 0);
+    for (std::size_t step = 0; step < input_count; ++step) {
+      std::this_thread::yield();
+      const std::lock_guard guard(gates_[index]);
+      const GroupTimeMs now = clock_++ / 8;
+      sweeper.sweep_step(now);
+      // The active subscribers change over time, so that blocks fall idle and change hands.
+      const std::uint32_t subscriber = (now / 200 + random() % 12) % 32;
+      const bool is_tcp = random() % 2 == 0;
+      FlowInput input{{Ipv4Address{0x64400000 + subscriber},
+                       Ipv4Address{0xC6130000 + static_cast<std::uint32_t>(random() % 3)},
+                       static_cast<std::uint16_t>(random() % 50), 80,
+                       is_tcp ? Protocol::kTcp : Protocol::kUdp}};
+      if (is_tcp) input.tcp = {.sequence = 7, .flags = kTcpSyn};
+      const Decision decision = process(executor, input, now);
+      if (decision.drop_reason != DropReason::kNone || random() % 2 == 0) continue;
+      input.key.side = Side::kOutside;
+      input.key.local_address = decision.translated.address;
+      input.key.local_port = decision.translated.port;
+      input.key.remote_port += random() % 2;
+      if (is_tcp)
+        input.tcp = {
+            .sequence = 9,
+            .acknowledgment = 8,
+            .flags = random() % 4 == 0 ? std::uint8_t{kTcpRst | kTcpAck} : std::uint8_t{kTcpSyn | kTcpAck}};
+      process(executor, input, now);
+    }
+    executor.flush_traffic();
+  }
+
+  Decision process(Executor& executor, const FlowInput& input, GroupTimeMs now) {
+    const Decision decision = executor.process(input, now, true);
+    if (decision.drop_reason == DropReason::kNone) {
+      executor.count_traffic(decision.subscriber, input.key.side, 100);
+      ++passed_count;
+    }
+    return decision;
+  }
+
+  std::atomic<std::uint64_t> clock_{0};
+  std::array<std::mutex, kWorkerCount> gates_;
+};
+
+inline std::vector<std::uint8_t> scan_snapshot(SnapshotScanner& scanner) {
+  std::vector<std::uint8_t> snapshot;
+  for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk()) {
+    snapshot.insert(snapshot.end(), chunk.begin(), chunk.end());
+  }
+  return snapshot;
+}
+
+inline std::uint64_t count_packets(const NatState& state) {
+  std::uint64_t count = 0;
+  for (std::uint32_t index = 0; index < state.counters.get_slot_count(); ++index)
+    count += state.counters.load(index).row.packet_count;
+  return count;
+}
+
+}  // namespace ftnat

@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include "recovery/counter_folder.h"
+#include "recovery/replayer.h"
+#include "tests/recovery/concurrent_nat.h"
+
+namespace ftnat {
+
+std::string_view enabled_mutation;
+bool is_mutation_enabled(std::string_view name) { return name == enabled_mutation; }
+
+namespace {
+
+class ReplayTest : public testing::TestWithParam<Filtering> {
+ protected:
+  void SetUp() override {
+    primary_.run_workers(1, 5000);
+    batches_ = primary_.get_batches(0, primary_.log.get_last_batch());
+  }
+  void TearDown() override { enabled_mutation = {}; }
+
+  // Merges the record batches into one, as a log that was sealed late would be. Replay then needs the
+  // recorded order throughout, and the log is long enough for every thread.
+  std::vector<std::uint8_t> merge_batches() {
+    std::vector<std::uint8_t> body;
+    for (const BatchView batch : batches_) {
+      if (batch.get_header().kind == BatchKind::kRecords)
+        body.insert(body.end(), batch.get_body().begin(), batch.get_body().end());
+    }
+    return build_batch({.position = {1, 2}}, body);
+  }
+
+  ConcurrentNat primary_{GetParam()};
+  std::vector<BatchView> batches_;
+};
+
+TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
+  std::vector<NatEvent> events;
+  for (const BatchView batch : batches_) extract_events(batch, events);
+  ASSERT_GT(std::ranges::count(events, NatEventKind::kPortsReleased, &NatEvent::kind), 10);
+  const auto merged = merge_batches();
+  ASSERT_GT(merged.size(), std::size_t{16} * 65536);
+  for (const auto& log : {batches_, std::vector{batches_[0], BatchView(merged.data())}}) {
+    for (const std::size_t thread_count : {1, 4, 16}) {
+      NatState replica(primary_.state.layout, ConcurrentNat::kWriterCount);
+      ASSERT_TRUE(Replayer(replica).replay(log, {.thread_count = thread_count}));
+      EXPECT_EQ(replica.compute_digest(), primary_.state.compute_digest()) << thread_count << " threads";
+      CounterFolder(replica, 0).fold(log);
+      EXPECT_EQ(count_packets(replica), primary_.passed_count);
+    }
+  }
+}
+
+TEST_P(ReplayTest, GivesAnotherDigestIfTheOrderIsIgnored) {
+  enabled_mutation = "ignore_recorded_order";
+  NatState replica(primary_.state.layout, ConcurrentNat::kWriterCount);
+  const auto merged = merge_batches();
+  ASSERT_TRUE(
+      Replayer(replica).replay(std::vector{batches_[0], BatchView(merged.data())}, {.thread_count = 4}));
+  EXPECT_NE(replica.compute_digest(), primary_.state.compute_digest());
+}
+
+TEST_P(ReplayTest, ReportsADecisionThatDiffersFromTheLog) {
+  auto data = primary_.state.get_policy().get_data();
+  data.hash_key[0] ^= 1;
+  const auto barrier = build_batch(batches_[0].get_header(), encode_policy(data));
+  batches_[0] = BatchView(barrier.data());
+  NatState replica(primary_.state.layout, ConcurrentNat::kWriterCount);
+  EXPECT_FALSE(Replayer(replica).replay(batches_, {.thread_count = 4}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Concurrent, ReplayTest,
+                         testing::Values(Filtering::kAddressAndPortDependent, Filtering::kAddressDependent,
+                                         Filtering::kEndpointIndependent));
+
+}  // namespace
+}  // namespace ftnat
