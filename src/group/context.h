@@ -1,0 +1,68 @@
+// What the parts of a Member share: its environment, its durations, the time of this step and the next timer.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+
+#include "group/member_options.h"
+#include "group/peer_network.h"
+#include "group/state_host.h"
+#include "log/batch_log.h"
+
+namespace ftnat {
+
+constexpr MonotonicNs kMicrosecondNs = 1'000;
+constexpr MonotonicNs kMillisecondNs = 1'000'000;
+constexpr MonotonicNs kNeverNs = std::numeric_limits<MonotonicNs>::max();
+
+struct GroupContext {
+  MemberOptions options;
+  PeerNetwork& network;
+  BatchLog& log;
+  StateHost& host;
+
+  const NodeIndex self = options.self;
+  const std::array<NodeIndex, 2> peers = {(self + 1) % kGroupSize, (self + 2) % kGroupSize};
+  const MonotonicNs lease_ns = options.lease_ms * kMillisecondNs;
+  const MonotonicNs heartbeat_interval_ns = lease_ns / 8;
+  // Bounds a switchover's drain, and a message connection that makes no progress.
+  const MonotonicNs stall_timeout_ns = std::max(500 * kMillisecondNs, 4 * lease_ns);
+
+  // The thread may be paused between any two statements, so each step reads the clock twice.
+  MonotonicNs polled_ns = 0;  // Before the poll: what had arrived by then has been read. For expiry.
+  MonotonicNs now_ns = 0;     // After the poll: not before any receipt, and not after any send.
+
+  MonotonicNs control_timer_ns = 0;  // When leases and elections must be looked at again.
+  MonotonicNs log_timer_ns = 0;      // When a batch is due to be sealed or sent.
+  BatchIndex committed_batch = 0;
+  std::uint64_t last_id = options.nonce;
+
+  // Whether `deadline` has passed. If not, the control timer fires when it does.
+  bool has_passed(MonotonicNs deadline) {
+    if (deadline > polled_ns) control_timer_ns = std::min(control_timer_ns, deadline);
+    return deadline <= polled_ns;
+  }
+  // Returns is_done, the result of a StateHost call that must be repeated, and schedules the repetition.
+  bool repeat_unless(bool is_done) {
+    if (!is_done) control_timer_ns = std::min(control_timer_ns, now_ns + 100 * kMicrosecondNs);
+    return is_done;
+  }
+  void request_control_step() { control_timer_ns = 0; }
+  void set_log_timer(MonotonicNs time) { log_timer_ns = std::min(log_timer_ns, time); }
+
+  // Returns whether `batch` was not committed before.
+  bool commit_batch(BatchIndex batch) {
+    if (batch <= committed_batch) return false;
+    committed_batch = batch;
+    host.set_committed_batch(batch);
+    return true;
+  }
+  // Not 0, and different from the identifiers of other incarnations, since the nonce is random.
+  std::uint64_t create_id() { return ++last_id == 0 ? ++last_id : last_id; }
+  // The first epoch above `epoch` that this node owns.
+  [[nodiscard]] Epoch get_next_epoch(Epoch epoch) const {
+    return epoch + 1 + (self + kGroupSize - (epoch + 1) % kGroupSize) % kGroupSize;
+  }
+};
+
+}  // namespace ftnat

@@ -1,0 +1,219 @@
+#include "group/election.h"
+
+#include <tuple>
+
+#include "base/mutation.h"
+
+namespace ftnat {
+namespace {
+
+// A recovery skips this many epochs, since its nodes may have forgotten some that were used.
+constexpr Epoch kRecoveryEpochGap = 1000;
+
+// Among equal logs, the node that wrote the last batch is preferred: it has nothing to replay.
+auto get_rank(NodeIndex node, LogPosition position) {
+  return std::tuple(position, position.epoch % kGroupSize == node, kGroupSize - node);
+}
+
+bool is_electing(const Announcement& state) {
+  return state.activity == Activity::kElecting || state.activity == Activity::kCandidate;
+}
+
+}  // namespace
+
+std::optional<Epoch> Election::advance(bool is_recovering) {
+  can_stand_ = receiver_.is_ready() && context_.host.is_healthy() && !has_other_successor();
+  if (activity_ == Activity::kCandidate && can_stand_ && has_vote()) return win_election();
+  release_grant();
+  follow_primary();
+  const Standing standing = membership_.get_standing();
+  if (!context_.has_passed(grant_.end_ns) && !(is_mutation_enabled("vote_during_grant") &&
+                                               grant_.end_ns - context_.now_ns < context_.lease_ns / 2)) {
+    activity_ = Activity::kGranting;
+  } else if ((standing != Standing::kVoter && !is_recovering) ||
+             !context_.has_passed(membership_.get_first_vote_ns())) {
+    activity_ = Activity::kIdle;
+  } else {
+    if (activity_ != Activity::kCandidate) activity_ = Activity::kElecting;
+    cast_vote(is_recovering);
+    if (activity_ != Activity::kGranting) update_candidacy(is_recovering);
+  }
+  // A candidate that fetched a snapshot would no longer have the log that its voter compared.
+  if (activity_ != Activity::kCandidate) receiver_.advance_session();
+  attract_traffic();
+  return std::nullopt;
+}
+
+void Election::grant_lease(NodeIndex peer) {
+  const Heartbeat& request = membership_.get_heartbeat(peer);
+  grant_ = {.holder = peer,
+            .nonce = request.state.incarnations[peer].nonce,
+            .epoch = request.state.claimed_epoch,
+            .request_sequence = request.sequence,
+            .request_ns = request.sent_ns,
+            .end_ns = context_.now_ns + context_.lease_ns};
+}
+
+// A holder that no longer claims the epoch has stopped emitting.
+void Election::release_grant() {
+  if (grant_.holder == kNoNode) return;
+  const Heartbeat& heartbeat = membership_.get_heartbeat(grant_.holder);
+  if (heartbeat.state.incarnations[grant_.holder].nonce == grant_.nonce &&
+      heartbeat.sequence > grant_.request_sequence && heartbeat.state.claimed_epoch != grant_.epoch) {
+    grant_.end_ns = 0;
+  }
+}
+
+void Election::handle_pause(MonotonicNs start_ns) {
+  if (grant_.end_ns > start_ns && !std::exchange(grant_.is_extended, true)) {
+    grant_.end_ns = std::max(grant_.end_ns, context_.now_ns + context_.lease_ns / 2);
+  }
+}
+
+void Election::follow_primary() {
+  std::optional<NodeIndex> primary;
+  for (const NodeIndex peer : context_.peers) {
+    const Announcement& state = membership_.get_heartbeat(peer).state;
+    const bool is_current = state.claimed_epoch >= membership_.get_promised_epoch() ||
+                            (is_mutation_enabled("catch_up_from_old_primary") &&
+                             membership_.get_standing() == Standing::kJoining);
+    if (!membership_.is_admitted() || !membership_.is_accepted(peer) ||
+        state.activity != Activity::kPrimary || !is_current) {
+      continue;
+    }
+    if (state.claimed_epoch > membership_.get_promised_epoch())
+      activity_ = Activity::kIdle;  // Ends a candidacy.
+    membership_.promise_epoch(state.claimed_epoch);
+    primary = peer;
+  }
+  receiver_.follow_primary(primary);
+  if (!primary) return;
+  successor_ = kNoNode;
+  const Heartbeat& request = membership_.get_heartbeat(*primary);
+  const bool is_answered =
+      grant_.epoch == request.state.claimed_epoch && grant_.request_sequence >= request.sequence;
+  // A candidate's vote for itself may take effect at any moment.
+  if (request.state.requests_lease && !is_answered && activity_ != Activity::kCandidate)
+    grant_lease(*primary);
+}
+
+void Election::attract_traffic() {
+  const std::optional<NodeIndex> primary = receiver_.get_primary();
+  if (!primary) return;
+  const Announcement& state = membership_.get_heartbeat(*primary).state;
+  if (state.switchover_id != 0 && state.switchover_id != switchover_id_ && membership_.is_timely(*primary) &&
+      context_.repeat_unless(context_.host.attract_traffic(state.claimed_epoch))) {
+    switchover_id_ = state.switchover_id;
+  }
+}
+
+void Election::name_successor(NodeIndex successor) {
+  successor_ = successor;
+  successor_end_ns_ = context_.now_ns + context_.lease_ns;
+}
+
+bool Election::has_other_successor() {
+  if (successor_ != kNoNode && context_.has_passed(successor_end_ns_)) successor_ = kNoNode;
+  return successor_ != kNoNode || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+           const NodeIndex successor = membership_.get_heartbeat(peer).state.successor;
+           return successor != kNoNode && successor != context_.self && membership_.is_usable(peer);
+         });
+}
+
+bool Election::has_vote() const {
+  return is_mutation_enabled("win_without_vote") || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+           return membership_.is_accepted(peer) &&
+                  membership_.get_heartbeat(peer).state.granted_epoch == candidate_epoch_;
+         });
+}
+
+Epoch Election::win_election() {
+  membership_.promise_epoch(candidate_epoch_);
+  receiver_.follow_primary(std::nullopt);
+  if (is_forced_) {
+    membership_.set_standing(Standing::kVoter);
+    membership_.trust_log();
+    membership_.retire_absent_peers(candidate_epoch_);
+  }
+  activity_ = Activity::kIdle;
+  return candidate_epoch_;
+}
+
+void Election::cast_vote(bool is_recovering) {
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& request = membership_.get_heartbeat(peer);
+    if (!membership_.is_usable(peer) || request.state.activity != Activity::kCandidate ||
+        request.state.claimed_epoch <= membership_.get_promised_epoch() ||
+        (activity_ == Activity::kCandidate && !is_outranked_by(peer))) {
+      continue;
+    }
+    const bool is_voter = membership_.get_standing() == Standing::kVoter;
+    const bool is_complete =
+        request.position >= receiver_.get_vote_position() || is_mutation_enabled("vote_for_older_log");
+    if (request.state.is_forced ? !is_recovering || (!is_complete && can_stand_) : !is_voter || !is_complete)
+      continue;
+    if (!is_voter || !is_complete) membership_.set_standing(Standing::kJoining);
+    membership_.promise_epoch(request.state.claimed_epoch);
+    receiver_.follow_primary(std::nullopt);
+    grant_lease(peer);
+    activity_ = Activity::kGranting;
+    return;
+  }
+}
+
+bool Election::is_outranked_by(NodeIndex peer) const {
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  return heartbeat.state.can_stand &&
+         get_rank(peer, heartbeat.position) > get_rank(context_.self, receiver_.get_vote_position());
+}
+
+bool Election::should_stand(bool is_forced) const {
+  if (!can_stand_ || (!is_forced && membership_.get_standing() != Standing::kVoter)) return false;
+  const LogPosition position = receiver_.get_vote_position();
+  std::size_t voter_count = 0;
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    if (!membership_.is_usable(peer) || !is_electing(heartbeat.state)) {
+      if (is_forced && membership_.is_timely(peer)) return false;  // A recovery compares every reachable log.
+    } else if (is_forced || heartbeat.state.standing == Standing::kVoter) {
+      if (is_outranked_by(peer) && !is_mutation_enabled("vote_for_older_log")) return false;
+      voter_count += is_forced || heartbeat.position <= position || is_mutation_enabled("vote_for_older_log");
+    }
+  }
+  const bool is_bootstrap = is_forced && position == LogPosition();
+  return voter_count >= (is_bootstrap ? context_.peers.size() : 1) ||
+         (!is_forced && is_mutation_enabled("win_without_vote"));
+}
+
+void Election::update_candidacy(bool is_recovering) {
+  const bool is_forced = !should_stand(false);
+  if (is_forced && !(is_recovering && should_stand(true))) {
+    activity_ = Activity::kElecting;
+    return;
+  }
+  const Epoch highest_epoch = membership_.get_highest_epoch();
+  if (activity_ == Activity::kCandidate && is_forced == is_forced_ && candidate_epoch_ > highest_epoch)
+    return;
+  const bool has_history = is_forced && receiver_.get_vote_position() != LogPosition();
+  candidate_epoch_ = context_.get_next_epoch(
+      std::max(highest_epoch + (has_history ? kRecoveryEpochGap : 0), candidate_epoch_));
+  is_forced_ = is_forced;
+  activity_ = Activity::kCandidate;
+}
+
+void Election::describe(NodeIndex peer, Announcement& state) const {
+  state.activity = activity_;
+  state.can_stand = can_stand_;
+  state.successor = successor_;
+  state.switchover_id = switchover_id_;
+  if (activity_ == Activity::kCandidate) {
+    state.claimed_epoch = candidate_epoch_;
+    state.is_forced = is_forced_;
+  }
+  if (grant_.holder == peer && membership_.is_current(peer, grant_.nonce)) {
+    state.granted_epoch = grant_.epoch;
+    state.granted_request_ns = grant_.request_ns;
+  }
+}
+
+}  // namespace ftnat

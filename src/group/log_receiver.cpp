@@ -1,0 +1,121 @@
+#include "group/log_receiver.h"
+
+#include "base/mutation.h"
+
+namespace ftnat {
+
+void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
+  const Epoch epoch = primary ? membership_.get_promised_epoch() : 0;
+  if (primary == primary_ && epoch == epoch_) return;
+  if (!primary && is_mutation_enabled("store_after_promise") && membership_.is_admitted()) return;
+  primary_ = primary;
+  epoch_ = epoch;
+  catch_up_position_.reset();
+  start_session();
+}
+
+void LogReceiver::start_session() {
+  session_ = context_.create_id();
+  is_snapshot_requested_ = needs_snapshot();
+  is_session_broken_ = false;
+  is_ack_due_ = true;
+  next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
+}
+
+bool LogReceiver::needs_snapshot() const {
+  // A snapshot from an earlier primary may hold batches that this one does not have.
+  return !membership_.is_log_trusted() || context_.host.get_state_status() == StateStatus::kMissing ||
+         (is_fetching() && fetch_epoch_ != epoch_);
+}
+
+SessionState LogReceiver::get_session_state() const {
+  if (!primary_) return SessionState::kNone;
+  const Announcement& state = membership_.get_heartbeat(*primary_).state;
+  return state.session == session_ ? state.session_state : SessionState::kNone;
+}
+
+void LogReceiver::advance_session() {
+  if (is_fetching() && context_.host.get_state_status() == StateStatus::kReady) discarded_position_.reset();
+  if (!primary_) return;
+  const NodeIndex primary = *primary_;
+  const SessionState state = get_session_state();
+  if (state == SessionState::kNeedsSnapshot) return fetch_snapshot(primary);
+  if (needs_snapshot() != is_snapshot_requested_) return start_session();
+  if ((is_session_broken_ || state == SessionState::kNone) && context_.has_passed(next_request_ns_)) {
+    if (is_session_broken_) return start_session();
+    is_ack_due_ = true;
+    next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
+  }
+  if (state == SessionState::kNone) return;
+
+  // This heartbeat answers this incarnation, so it was sent after every Ack of the earlier ones had counted.
+  const Heartbeat& heartbeat = membership_.get_heartbeat(primary);
+  if (!catch_up_position_) catch_up_position_ = heartbeat.position;
+  const LogPosition position = context_.log.get_position();
+  if (membership_.get_standing() == Standing::kJoining && position >= *catch_up_position_ && is_ready()) {
+    membership_.set_standing(Standing::kVoter);
+  }
+  context_.commit_batch(std::min(heartbeat.committed_batch, position.batch));
+  is_ack_due_ |= is_storing() != was_storing_;
+}
+
+void LogReceiver::fetch_snapshot(NodeIndex primary) {
+  if (!context_.has_passed(next_fetch_ns_)) return;
+  const LogPosition position = get_vote_position();
+  if (!context_.repeat_unless(
+          context_.host.fetch_state(primary, membership_.get_heartbeat(primary).position))) {
+    return;
+  }
+  discarded_position_ = position;
+  fetch_epoch_ = epoch_;
+  next_fetch_ns_ = context_.now_ns + context_.lease_ns;
+  context_.committed_batch = 0;
+  membership_.trust_log();
+  start_session();
+}
+
+void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches) {
+  if (peer != primary_ || header.session != session_ || is_session_broken_) return;
+  while (!batches.empty()) {
+    const std::optional<BatchView> batch = BatchView::parse(batches);
+    const LogPosition end = context_.log.get_position();
+    const LogPosition position = batch ? batch->get_header().position : LogPosition();
+    const bool is_next =
+        position.batch == end.batch + 1 && position.epoch >= end.epoch && position.epoch <= epoch_;
+    // After a lost connection the primary repeats the batches whose Ack it did not get.
+    if (!batch || (position.batch > end.batch && !(is_next && context_.log.append(*batch)))) {
+      is_session_broken_ = true;
+      context_.request_control_step();
+      break;
+    }
+    has_stored_batches_ = true;
+    batches = batches.subspan(batch->get_bytes().size());
+  }
+  context_.commit_batch(std::min(header.committed_batch, context_.log.get_position().batch));
+}
+
+bool LogReceiver::is_storing() const { return membership_.get_standing() == Standing::kVoter && is_ready(); }
+
+bool LogReceiver::acknowledge_batches() {
+  const bool has_stored_batches = std::exchange(has_stored_batches_, false);
+  if (primary_ && (has_stored_batches || is_ack_due_)) {
+    was_storing_ = is_storing();
+    const Ack ack{.nonce = membership_.get_incarnation().nonce,
+                  .session = session_,
+                  .epoch = epoch_,
+                  .position = context_.log.get_position(),
+                  .is_stored = was_storing_,
+                  .needs_snapshot = is_snapshot_requested_};
+    is_ack_due_ = !context_.network.send_message(*primary_, get_object_bytes(ack), {});
+  }
+  return has_stored_batches;
+}
+
+LogPosition LogReceiver::get_vote_position() const {
+  LogPosition position = discarded_position_.value_or(context_.log.get_position());
+  if (is_fetching() && is_mutation_enabled("vote_with_empty_log_during_fetch")) return {};
+  if (is_mutation_enabled("take_epoch_before_cut")) position.epoch = std::max(position.epoch, epoch_);
+  return position;
+}
+
+}  // namespace ftnat

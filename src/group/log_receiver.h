@@ -1,0 +1,57 @@
+// The replica's end of log replication: stores and acknowledges batches, and fetches a snapshot if the
+// primary cannot extend the log.
+//
+// A session is one unbroken run of batches. The replica starts one whenever it has a new primary or has
+// missed a batch. The primary's heartbeat answers whether it streams from the replica's position.
+#pragma once
+
+#include "group/membership.h"
+
+namespace ftnat {
+
+class LogReceiver {
+ public:
+  LogReceiver(GroupContext& context, Membership& membership) : context_(context), membership_(membership) {}
+
+  // Follows `primary` in the promised epoch, or nobody. Must be called as soon as that epoch rises.
+  void follow_primary(std::optional<NodeIndex> primary);
+  // Acts on the primary's heartbeat and on the state's status.
+  void advance_session();
+  void handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches);
+  // Sends one Ack for all that was stored since the last call. Returns whether there was any.
+  bool acknowledge_batches();
+
+  [[nodiscard]] std::optional<NodeIndex> get_primary() const { return primary_; }
+  // The end of the log, or, until a fetch completes, of the log that it replaces.
+  [[nodiscard]] LogPosition get_vote_position() const;
+  [[nodiscard]] bool is_fetching() const { return discarded_position_.has_value(); }
+  [[nodiscard]] bool is_ready() const {
+    return !is_fetching() && context_.host.get_state_status() == StateStatus::kReady;
+  }
+  // The primary's answer to the current session.
+  [[nodiscard]] SessionState get_session_state() const;
+
+ private:
+  void start_session();
+  void fetch_snapshot(NodeIndex primary);
+  [[nodiscard]] bool needs_snapshot() const;
+  [[nodiscard]] bool is_storing() const;
+
+  GroupContext& context_;
+  Membership& membership_;
+  std::optional<NodeIndex> primary_;
+  Epoch epoch_ = 0;
+  std::uint64_t session_ = 0;
+  bool is_snapshot_requested_ = false;  // In this session.
+  bool is_session_broken_ = false;      // A batch was missing, malformed or too large for the free space.
+  bool is_ack_due_ = false;
+  bool has_stored_batches_ = false;
+  bool was_storing_ = false;                      // As of the last Ack.
+  MonotonicNs next_request_ns_ = 0;               // When an unanswered or broken session is requested again.
+  std::optional<LogPosition> catch_up_position_;  // A joining node is a voter once it has stored this.
+  std::optional<LogPosition> discarded_position_;
+  Epoch fetch_epoch_ = 0;
+  MonotonicNs next_fetch_ns_ = 0;
+};
+
+}  // namespace ftnat

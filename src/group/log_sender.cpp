@@ -1,0 +1,161 @@
+#include "group/log_sender.h"
+
+#include "base/mutation.h"
+
+namespace ftnat {
+namespace {
+
+// While batches are in flight, the next is sealed after this time, and after as much again for every
+// kBatchesPerIntervalStep of them. A long round trip is thus pipelined, and an outage seals few batches.
+constexpr MonotonicNs kSealIntervalNs = 50 * kMicrosecondNs;
+constexpr BatchIndex kBatchesPerIntervalStep = 8;
+constexpr MonotonicNs kMaxSealIntervalNs = 10 * kMillisecondNs;
+// While a message to the slower replica is in flight, its next batches are collected for this long.
+constexpr MonotonicNs kCoalesceIntervalNs = 100 * kMicrosecondNs;
+constexpr MonotonicNs kBlockedRetryNs = kMillisecondNs;
+// Bounds the time that a lagging replica takes from one step. A larger batch is sent by itself.
+constexpr std::size_t kMaxCoalescedBytes = std::size_t{256} << 10;
+
+}  // namespace
+
+bool LogSender::can_extend(const Ack& ack) const {
+  const BatchLog& log = context_.log;
+  if (ack.needs_snapshot != 0) return false;
+  if (is_mutation_enabled("extend_log_by_length")) {
+    return ack.position.batch + 1 >= log.get_first_batch() && ack.position.batch <= log.get_position().batch;
+  }
+  return log.can_extend(ack.position);
+}
+
+void LogSender::handle_ack(NodeIndex peer, const Ack& ack) {
+  if (ack.epoch != epoch_ || !membership_.is_current(peer, ack.nonce)) return;
+  Stream& stream = streams_[peer];
+  if (ack.session != stream.session) {
+    stream = {.session = ack.session, .nonce = ack.nonce, .state = SessionState::kNeedsSnapshot};
+    context_.request_control_step();
+    if (!can_extend(ack)) return;
+    stream.state = SessionState::kStreaming;
+    stream.sent_batch = ack.position.batch;
+  }
+  if (stream.state != SessionState::kStreaming) return;
+  // Batches that were sent on an earlier connection may arrive after the session was requested again.
+  if (ack.position.batch > stream.sent_batch && !context_.log.can_extend(ack.position)) return;
+  stream.sent_batch = std::max(stream.sent_batch, ack.position.batch);
+  stream.received_batch = ack.position.batch;
+  stream.stalled_since_ns = 0;
+  // A batch of an earlier epoch can still lose an election, even if two nodes have it (Raft, section 5.4.2).
+  stream.is_stored =
+      ack.is_stored != 0 && (ack.position.epoch == epoch_ || is_mutation_enabled("commit_earlier_epoch"));
+  if (!stream.is_stored) return;
+  if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
+  if (context_.commit_batch(ack.position.batch)) fastest_peer_index_ = peer == context_.peers[0] ? 0 : 1;
+}
+
+bool LogSender::seal_batch_if_due() {
+  const LogPosition position = context_.log.get_position();
+  const BatchIndex pending_count = position.batch - std::min(position.batch, context_.committed_batch);
+  const bool has_first_batch = position.epoch == epoch_;
+  if (has_first_batch && pending_count > 0) {
+    const MonotonicNs due_ns =
+        sealed_ns_ + std::min<MonotonicNs>(kSealIntervalNs * (1 + pending_count / kBatchesPerIntervalStep),
+                                           kMaxSealIntervalNs);
+    if (context_.now_ns < due_ns) {
+      context_.set_log_timer(due_ns);
+      return false;
+    }
+  }
+  if (!context_.host.seal_batch()) {
+    if (!has_first_batch) context_.set_log_timer(context_.now_ns + kCoalesceIntervalNs);
+    return false;
+  }
+  sealed_ns_ = context_.now_ns;
+  if (!context_.options.is_replicated || is_mutation_enabled("commit_without_ack")) {
+    if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
+    context_.commit_batch(context_.log.get_position().batch);
+  }
+  return true;
+}
+
+bool LogSender::send_batches() {
+  const bool has_sent = send_batches(context_.peers[fastest_peer_index_], true);
+  return send_batches(context_.peers[1 - fastest_peer_index_], false) || has_sent;
+}
+
+bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
+  Stream& stream = streams_[peer];
+  const BatchIndex end_batch = context_.log.get_position().batch;
+  if (stream.state != SessionState::kStreaming || stream.sent_batch == end_batch) return false;
+  if (stream.sent_batch + 1 < context_.log.get_first_batch()) {
+    stream = {.session = stream.session, .nonce = stream.nonce, .state = SessionState::kNeedsSnapshot};
+    return false;
+  }
+  const bool may_skip_wait = !stream.is_blocked && (is_urgent || stream.received_batch == stream.sent_batch);
+  if (!may_skip_wait && context_.now_ns < stream.next_send_ns) {
+    context_.set_log_timer(stream.next_send_ns);
+    return false;
+  }
+  BatchIndex last_batch = stream.sent_batch + 1;
+  const Bytes batches = get_adjacent_batches(last_batch);
+  const BatchesHeader header{.session = stream.session, .committed_batch = context_.committed_batch};
+  stream.is_blocked = !context_.network.send_message(peer, get_object_bytes(header), batches);
+  if (stream.is_blocked) {
+    stream.next_send_ns = context_.now_ns + kBlockedRetryNs;
+  } else {
+    stream.sent_batch = last_batch;
+    stream.next_send_ns = context_.now_ns + (last_batch == end_batch ? kCoalesceIntervalNs : 0);
+  }
+  if (stream.sent_batch != end_batch) context_.set_log_timer(stream.next_send_ns);
+  return !stream.is_blocked;
+}
+
+// The batch `last_batch` and those that follow it in memory. Advances last_batch to the last of them.
+Bytes LogSender::get_adjacent_batches(BatchIndex& last_batch) const {
+  Bytes batches = context_.log.get_batch(last_batch).get_bytes();
+  for (; last_batch < context_.log.get_position().batch; ++last_batch) {
+    const Bytes next = context_.log.get_batch(last_batch + 1).get_bytes();
+    if (next.data() != batches.data() + batches.size() || batches.size() + next.size() > kMaxCoalescedBytes)
+      break;
+    batches = {batches.data(), batches.size() + next.size()};
+  }
+  return batches;
+}
+
+void LogSender::check_streams() {
+  if (context_.now_ns >= next_sample_ns_) {
+    overdue_batch_ = std::exchange(sampled_batch_, context_.log.get_position().batch);
+    next_sample_ns_ = context_.now_ns + context_.lease_ns;
+  }
+  for (const NodeIndex peer : context_.peers) {
+    Stream& stream = streams_[peer];
+    if (stream.session != 0 && !membership_.is_current(peer, stream.nonce)) stream = {};
+    const bool is_waiting = stream.state == SessionState::kStreaming
+                                ? count_missing_batches(peer) > 0
+                                : membership_.get_heartbeat(peer).state.granted_epoch == epoch_;
+    if (!is_waiting) {
+      stream.stalled_since_ns = 0;
+    } else if (stream.stalled_since_ns == 0) {
+      stream.stalled_since_ns = context_.now_ns;
+    } else if (context_.now_ns - stream.stalled_since_ns > context_.stall_timeout_ns &&
+               membership_.is_usable(peer)) {
+      // Datagrams pass but messages do not: TCP is backing off after an outage, or a message was lost.
+      context_.network.reset_connection(peer);
+      stream = {};
+    }
+  }
+}
+
+void LogSender::describe(NodeIndex peer, Announcement& state) const {
+  state.session = streams_[peer].session;
+  state.session_state = is_caught_up(peer) ? SessionState::kCaughtUp : streams_[peer].state;
+}
+
+bool LogSender::is_caught_up(NodeIndex peer) const {
+  return streams_[peer].is_stored && streams_[peer].received_batch >= overdue_batch_ &&
+         membership_.is_usable(peer);
+}
+
+bool LogSender::has_stored_log(NodeIndex peer) const {
+  return streams_[peer].is_stored && count_missing_batches(peer) == 0;
+}
+
+}  // namespace ftnat

@@ -1,0 +1,61 @@
+// The primary's end of log replication: group commit, one stream of batches for each replica, and the commit
+// index. A batch of this epoch, and with it every earlier batch, is committed once either replica stores it.
+#pragma once
+
+#include "group/membership.h"
+
+namespace ftnat {
+
+class LogSender {
+ public:
+  LogSender(GroupContext& context, const Membership& membership, Epoch epoch)
+      : context_(context), membership_(membership), epoch_(epoch) {}
+
+  void handle_ack(NodeIndex peer, const Ack& ack);
+  void handle_connection_reset(NodeIndex peer) { streams_[peer] = {}; }
+  // Each returns whether it did anything.
+  bool seal_batch_if_due();
+  bool send_batches();
+  // Finds the replicas that lag, and resets the connections that are stalled.
+  void check_streams();
+  void describe(NodeIndex peer, Announcement& state) const;
+
+  // Whether a batch of this epoch is committed.
+  [[nodiscard]] bool is_epoch_committed() const { return is_epoch_committed_; }
+  // Whether `peer` is reachable and has stored all that was sealed a lease or two ago.
+  [[nodiscard]] bool is_caught_up(NodeIndex peer) const;
+  [[nodiscard]] bool has_stored_log(NodeIndex peer) const;
+  [[nodiscard]] std::uint64_t count_missing_batches(NodeIndex peer) const {
+    return context_.log.get_position().batch - streams_[peer].received_batch;
+  }
+
+ private:
+  struct Stream {
+    std::uint64_t session = 0;
+    std::uint64_t nonce = 0;
+    SessionState state = SessionState::kNone;
+    bool is_stored = false;  // The last Ack counts toward commit.
+    BatchIndex sent_batch = 0;
+    BatchIndex received_batch = 0;
+    MonotonicNs next_send_ns = 0;
+    bool is_blocked = false;           // The last send failed.
+    MonotonicNs stalled_since_ns = 0;  // 0 after progress.
+  };
+
+  [[nodiscard]] bool can_extend(const Ack& ack) const;
+  bool send_batches(NodeIndex peer, bool is_urgent);
+  [[nodiscard]] Bytes get_adjacent_batches(BatchIndex& last_batch) const;
+
+  GroupContext& context_;
+  const Membership& membership_;
+  const Epoch epoch_;
+  std::array<Stream, kGroupSize> streams_;
+  std::size_t fastest_peer_index_ = 0;  // In context_.peers: the replica whose Ack committed last.
+  bool is_epoch_committed_ = false;
+  MonotonicNs sealed_ns_ = 0;
+  MonotonicNs next_sample_ns_ = 0;
+  BatchIndex sampled_batch_ = 0;  // The last batch at the last sample,
+  BatchIndex overdue_batch_ = 0;  // and at the one before.
+};
+
+}  // namespace ftnat

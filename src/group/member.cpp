@@ -1,0 +1,169 @@
+#include "group/member.h"
+
+#include "group/protocol.h"
+
+namespace ftnat {
+
+Member::Protocol::Protocol(MemberOptions options, PeerNetwork& network, BatchLog& log, StateHost& host)
+    : context_{std::move(options), network, log, host} {
+  context_.now_ns = context_.options.read_clock();
+}
+
+void Member::Protocol::handle_datagram(NodeIndex peer, Bytes payload) {
+  if (const auto heartbeat = parse_heartbeat(payload)) {
+    membership_.handle_heartbeat(peer, *heartbeat, context_.polled_ns);
+  }
+}
+
+void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
+  if (primary_) {
+    if (const auto ack = parse_ack(payload)) primary_->get_sender().handle_ack(peer, *ack);
+  } else if (const auto header = parse_batches_header(payload)) {
+    receiver_.handle_batches(peer, *header, payload.subspan(sizeof *header));
+  }
+}
+
+// A replica needs no action: it repeats its Ack when the primary's heartbeat no longer names its session.
+void Member::Protocol::handle_connection_reset(NodeIndex peer) {
+  if (primary_) primary_->get_sender().handle_connection_reset(peer);
+  context_.request_control_step();
+}
+
+bool Member::Protocol::step(std::uint32_t max_wait_us) {
+  if (membership_.get_standing() == Standing::kStopped) return false;
+  const MonotonicNs previous_ns = context_.now_ns;
+  const BatchIndex committed_batch = context_.committed_batch;
+  context_.polled_ns = context_.options.read_clock();
+  const MonotonicNs wait_ns = std::min(context_.control_timer_ns, context_.log_timer_ns) - context_.polled_ns;
+  context_.network.poll(
+      *this, std::clamp<MonotonicNs>((wait_ns + kMicrosecondNs - 1) / kMicrosecondNs, 0, max_wait_us));
+  context_.now_ns = context_.options.read_clock();
+  if (context_.now_ns - previous_ns > context_.lease_ns / 2) {
+    election_.handle_pause(previous_ns);
+    if (primary_) primary_->handle_pause();
+  }
+  // Batches go first, since packets wait for them.
+  bool has_worked = advance_log();
+  if (context_.now_ns >= context_.control_timer_ns) {
+    advance_control();
+    has_worked |= advance_log();
+  }
+  return has_worked || context_.committed_batch != committed_batch;
+}
+
+bool Member::Protocol::advance_log() {
+  context_.log_timer_ns = kNeverNs;
+  return primary_ ? primary_->advance_log() : receiver_.acknowledge_batches();
+}
+
+void Member::Protocol::advance_control() {
+  context_.control_timer_ns = context_.now_ns + context_.heartbeat_interval_ns;
+  const bool is_in_recovery = is_recovering();
+  membership_.advance(is_in_recovery);
+  if (primary_) advance_primary(*primary_, is_in_recovery);
+  if (!primary_) advance_follower(is_in_recovery);
+  if (membership_.get_standing() == Standing::kVoter) is_bootstrap_pending_ = false;
+  advance_operation();
+  if (context_.options.is_replicated) send_heartbeats();
+}
+
+void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
+  if (membership_.is_superseded() || membership_.is_retired()) primary.step_down();
+  if (is_stop_requested_) primary.request_stop();
+  primary.advance_term(is_recovering);
+  if (!primary.is_finished()) return;
+  if (const auto successor = primary.get_successor()) election_.name_successor(*successor);
+  primary_.reset();
+}
+
+void Member::Protocol::advance_follower(bool is_recovering) {
+  if (is_stop_requested_ || membership_.is_superseded()) {
+    if (!receiver_.is_fetching() && context_.host.get_state_status() != StateStatus::kMissing) {
+      clean_stop_state_ = membership_.get_clean_stop_state();
+    }
+    membership_.set_standing(Standing::kStopped);
+    receiver_.follow_primary(std::nullopt);
+    return;
+  }
+  if (membership_.is_retired()) membership_.restart_incarnation();
+  std::optional<Epoch> epoch;
+  if (context_.options.is_replicated) {
+    epoch = election_.advance(is_recovering);
+  } else if (receiver_.is_ready()) {
+    epoch = context_.get_next_epoch(membership_.get_highest_epoch());
+    membership_.promise_epoch(*epoch);
+  }
+  if (!epoch) return;
+  ++takeover_count_;
+  primary_.emplace(context_, membership_, *epoch).advance_term(false);
+}
+
+bool Member::Protocol::is_group_empty() const {
+  return receiver_.get_vote_position() == LogPosition() &&
+         std::ranges::all_of(context_.peers, [&](NodeIndex peer) {
+           const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+           return membership_.is_timely(peer) && heartbeat.position == LogPosition() &&
+                  heartbeat.state.activity != Activity::kPrimary;
+         });
+}
+
+bool Member::Protocol::requests_recovery() const {
+  return (operation_.state == OperationStatus::State::kRunning && !switchover_target_) ||
+         (is_bootstrap_pending_ && is_group_empty());
+}
+
+bool Member::Protocol::is_recovering() const {
+  return requests_recovery() || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+           return membership_.get_heartbeat(peer).state.requests_recovery && membership_.is_timely(peer);
+         });
+}
+
+void Member::Protocol::send_heartbeats() {
+  for (const NodeIndex peer : context_.peers) {
+    Heartbeat heartbeat{.sent_ns = context_.now_ns,
+                        .position = receiver_.get_vote_position(),
+                        .committed_batch = context_.committed_batch};
+    membership_.describe(peer, heartbeat);
+    if (primary_) {
+      primary_->describe(peer, heartbeat.state);
+    } else {
+      election_.describe(peer, heartbeat.state);
+    }
+    heartbeat.state.requests_recovery = requests_recovery();
+    SentHeartbeat& sent = sent_heartbeats_[peer];
+    if (heartbeat.state != sent.state || context_.now_ns >= sent.due_ns) {
+      heartbeat.sequence = ++heartbeat_count_;
+      context_.network.send_datagram(peer, get_object_bytes(heartbeat));
+      sent = {heartbeat.state, context_.now_ns + context_.heartbeat_interval_ns};
+    }
+    context_.has_passed(sent.due_ns);
+  }
+}
+
+Member::Member(MemberOptions options, PeerNetwork& network, BatchLog& log, StateHost& host)
+    : protocol_(std::make_unique<Protocol>(std::move(options), network, log, host)) {}
+
+Member::~Member() = default;
+
+bool Member::step(std::uint32_t max_wait_us) { return protocol_->step(max_wait_us); }
+
+std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> target) {
+  return protocol_->request_switchover(target);
+}
+
+std::optional<std::string> Member::request_recover() { return protocol_->request_recover(); }
+
+void Member::request_stop() {
+  protocol_->is_stop_requested_ = true;
+  protocol_->context_.request_control_step();
+}
+
+bool Member::has_stopped() const { return protocol_->membership_.get_standing() == Standing::kStopped; }
+
+std::optional<CleanStopState> Member::get_clean_stop_state() const { return protocol_->clean_stop_state_; }
+
+Epoch Member::get_promised_epoch() const { return protocol_->membership_.get_promised_epoch(); }
+
+MemberStatus Member::get_status() const { return protocol_->get_status(); }
+
+}  // namespace ftnat

@@ -1,0 +1,187 @@
+// The operator's view of a Member: its status, switchover and recovery.
+#include "group/member_status.h"
+
+#include <fmt/format.h>
+
+#include "group/protocol.h"
+
+namespace ftnat {
+
+std::string_view get_role_name(Role role) {
+  constexpr std::array kNames = {"waiting", "joining", "replica",   "candidate",
+                                 "primary", "stopped", "superseded"};
+  return kNames.at(static_cast<std::size_t>(role));
+}
+
+std::optional<std::string> Member::Protocol::request_switchover(std::optional<NodeIndex> target) {
+  if (!context_.options.is_replicated) return "replication is disabled";
+  if (!primary_) return "this node is not the primary";
+  if (operation_.state == OperationStatus::State::kRunning) return "another switchover is running";
+  if (auto refusal = primary_->start_switchover(target)) return refusal;
+  start_operation(primary_->get_successor());
+  return std::nullopt;
+}
+
+std::optional<std::string> Member::Protocol::request_recover() {
+  if (!context_.options.is_replicated) return "replication is disabled";
+  if (operation_.state == OperationStatus::State::kRunning) return "a switchover or a recovery is running";
+  bool has_lease = primary_ ? primary_->has_lease() : election_.get_activity() == Activity::kGranting;
+  bool has_state = receiver_.is_ready() && receiver_.get_vote_position() != LogPosition();
+  bool has_peer = false;
+  for (const NodeIndex peer : context_.peers) {
+    if (!membership_.is_timely(peer)) continue;
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    has_peer = true;
+    has_lease |= heartbeat.state.activity == Activity::kGranting;
+    has_state |= heartbeat.position != LogPosition();
+  }
+  if (has_lease) return "the group has a primary with a lease, so there is nothing to recover";
+  if (!has_peer) return "no peer is reachable; a recovery needs two running nodes";
+  if (!has_state && !is_group_empty()) {
+    return "no reachable node has any state; a new group starts only if all three nodes are reachable and "
+           "empty";
+  }
+  start_operation(std::nullopt);
+  return std::nullopt;
+}
+
+void Member::Protocol::start_operation(std::optional<NodeIndex> switchover_target) {
+  operation_ = {.state = OperationStatus::State::kRunning};
+  switchover_target_ = switchover_target;
+  operation_deadline_ns_ = context_.now_ns + 2 * context_.stall_timeout_ns;
+  context_.request_control_step();
+}
+
+void Member::Protocol::advance_operation() {
+  if (operation_.state != OperationStatus::State::kRunning) return;
+  const bool is_overdue = context_.has_passed(operation_deadline_ns_);
+  const auto leader =
+      election_.get_activity() == Activity::kGranting ? receiver_.get_primary() : std::nullopt;
+  const auto finish_operation = [&](bool has_succeeded, const char* error) {
+    operation_ = has_succeeded ? OperationStatus{OperationStatus::State::kSucceeded}
+                               : OperationStatus{OperationStatus::State::kFailed, error};
+  };
+  if (!switchover_target_) {
+    const bool has_primary = leader || (primary_ && primary_->has_lease());
+    if (has_primary || is_overdue) {
+      finish_operation(has_primary, "no reachable node with a usable state was elected in time");
+    }
+  } else if (primary_) {
+    if (!primary_->get_successor())
+      finish_operation(false, "the switchover was abandoned before the handover");
+  } else if (leader || is_overdue) {
+    finish_operation(leader == switchover_target_,
+                     "the primary stepped down, but the target was not elected");
+  }
+}
+
+Role Member::Protocol::get_role() const {
+  if (membership_.get_standing() == Standing::kStopped) {
+    return membership_.is_superseded() ? Role::kSuperseded : Role::kStopped;
+  }
+  if (primary_) return Role::kPrimary;
+  if (election_.get_activity() == Activity::kCandidate) return Role::kCandidate;
+  if (!receiver_.get_primary() || election_.get_activity() != Activity::kGranting) return Role::kWaiting;
+  return membership_.get_standing() == Standing::kVoter && receiver_.is_ready() ? Role::kReplica
+                                                                                : Role::kJoining;
+}
+
+MemberStatus Member::Protocol::get_status() const {
+  const std::optional<NodeIndex> leader = receiver_.get_primary();
+  MemberStatus status{
+      .role = get_role(),
+      .epoch = primary_ || leader ? membership_.get_promised_epoch() : context_.log.get_position().epoch,
+      .promised_epoch = membership_.get_promised_epoch(),
+      .incarnation = membership_.get_incarnation().number,
+      .position = context_.log.get_position(),
+      .committed_batch = context_.committed_batch,
+      .is_serving = primary_ && primary_->is_serving(),
+      .takeover_count = takeover_count_,
+      .operation = operation_};
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    const BatchIndex lag = status.position.batch - std::min(status.position.batch, heartbeat.position.batch);
+    status.peers[peer] =
+        primary_ ? PeerStatus{membership_.is_timely(peer), primary_->get_sender().is_caught_up(peer),
+                              primary_->get_sender().count_missing_batches(peer)}
+                 : PeerStatus{membership_.is_timely(peer),
+                              membership_.is_usable(peer) && (peer == leader || heartbeat.state.can_stand) &&
+                                  heartbeat.state.standing == Standing::kVoter,
+                              lag};
+  }
+  if (status.role == Role::kSuperseded) {
+    status.reason = "the peers have accepted a later incarnation of this node, and refuse this one";
+  } else if (status.role == Role::kStopped) {
+    status.reason = "the node has stopped";
+  } else if (!context_.options.is_replicated) {
+    status.reason = "replication is disabled";
+  } else if (primary_) {
+    status.reason = explain_primary(*primary_);
+  } else {
+    const bool is_following = status.role == Role::kReplica || status.role == Role::kJoining;
+    status.reason = leader && is_following ? explain_replica(*leader) : explain_waiting();
+  }
+  status.is_protected = status.reason.empty();
+  return status;
+}
+
+std::string Member::Protocol::explain_unreachable(NodeIndex peer) const {
+  const std::string& name = context_.options.node_names[peer];
+  if (const auto refusal = context_.network.get_refusal(peer))
+    return fmt::format("{} is refused: {}", name, *refusal);
+  return fmt::format("{} does not answer within the lease of {} ms", name, context_.options.lease_ms);
+}
+
+std::string Member::Protocol::explain_primary(const Primary& primary) const {
+  std::vector<std::string> reasons;
+  if (!context_.host.is_healthy()) {
+    reasons.emplace_back("a worker is stalled");
+  } else if (!primary.has_lease()) {
+    reasons.emplace_back("the primary has no lease");
+  }
+  for (const NodeIndex peer : context_.peers) {
+    if (primary.get_sender().is_caught_up(peer)) continue;
+    const bool has_restarted = membership_.get_heartbeat(peer).state.standing < Standing::kJoining;
+    reasons.push_back(!membership_.is_timely(peer)
+                          ? explain_unreachable(peer)
+                          : fmt::format("{} {}", context_.options.node_names[peer],
+                                        has_restarted ? "has restarted and needs answers from both peers"
+                                                      : "is catching up"));
+  }
+  if (!primary.has_lease() &&
+      membership_.is_timely(context_.peers[0]) + membership_.is_timely(context_.peers[1]) > 0) {
+    reasons.emplace_back("if two nodes have lost their memory, run `ftnat recover`");
+  }
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+std::string Member::Protocol::explain_replica(NodeIndex primary) const {
+  if (!membership_.is_timely(primary)) return explain_unreachable(primary);
+  if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) return "";
+  return fmt::format("{} from {}", receiver_.is_fetching() ? "fetching a snapshot" : "catching up",
+                     context_.options.node_names[primary]);
+}
+
+std::string Member::Protocol::explain_waiting() const {
+  if (is_group_empty())
+    return "all three nodes are empty: start one with --bootstrap, or run `ftnat recover`";
+  std::vector<std::string> reasons = {"the group has no primary that this node can follow"};
+  std::size_t voter_count = membership_.get_standing() == Standing::kVoter;
+  std::size_t reachable_count = 1;
+  for (const NodeIndex peer : context_.peers) {
+    if (membership_.is_timely(peer)) {
+      ++reachable_count;
+      voter_count += membership_.get_heartbeat(peer).state.standing == Standing::kVoter;
+    } else {
+      reasons.push_back(explain_unreachable(peer));
+    }
+  }
+  if (voter_count < 2 && reachable_count >= 2) {
+    reasons.emplace_back(
+        "fewer than two reachable nodes can prove that they have every committed record; if that lasts, run "
+        "`ftnat recover` to resume from the newest state");
+  }
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+}  // namespace ftnat

@@ -1,0 +1,87 @@
+// Who the peers are, what they said last, and how a restarted node is admitted.
+//
+// A restarted node may have forgotten votes and acknowledgements, so it becomes a new incarnation:
+//   1. kAsking. It waits for both peers to echo its nonce, and learns its last incarnation's number from
+//   them.
+//      A clean disk that is not from that incarnation is a stale copy, and counts as unclean.
+//   2. kClaimed. It takes the next number. A peer that accepts it refuses every earlier incarnation, votes
+//      and acknowledgements in flight included.
+//   3. With a clean disk it is now a voter. Otherwise both peers must know their own promises, and it adopts
+//      the higher one (kJoining). LogReceiver makes it a voter once it has caught up from a primary.
+#pragma once
+
+#include "group/context.h"
+#include "group/messages.h"
+
+namespace ftnat {
+
+class Membership {
+ public:
+  explicit Membership(GroupContext& context);
+
+  void handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat, MonotonicNs received_ns);
+  // In a recovery, one peer's answer is enough to claim a number.
+  void advance(bool is_recovering);
+  void describe(NodeIndex peer, Heartbeat& heartbeat) const;
+
+  // The last heartbeat from any incarnation of `peer` that was not refused. Zeroes if there was none.
+  [[nodiscard]] const Heartbeat& get_heartbeat(NodeIndex peer) const { return records_[peer].heartbeat; }
+  // Whether that heartbeat's sender and this node have accepted each other's incarnation.
+  [[nodiscard]] bool is_accepted(NodeIndex peer) const;
+  // Whether that heartbeat answers one that this node sent less than three quarters of a lease ago.
+  [[nodiscard]] bool is_timely(NodeIndex peer) const;
+  [[nodiscard]] bool is_usable(NodeIndex peer) const { return is_accepted(peer) && is_timely(peer); }
+  [[nodiscard]] bool is_current(NodeIndex node, std::uint64_t nonce) const {
+    return incarnations_[node].nonce == nonce;
+  }
+  // The highest epoch in this node's promise and log, in the peers' heartbeats and at the egress fence.
+  [[nodiscard]] Epoch get_highest_epoch() const;
+
+  [[nodiscard]] Standing get_standing() const { return standing_; }
+  void set_standing(Standing standing) { standing_ = standing; }
+  [[nodiscard]] bool is_admitted() const {
+    return standing_ == Standing::kJoining || standing_ == Standing::kVoter;
+  }
+  [[nodiscard]] Epoch get_promised_epoch() const { return promised_epoch_; }
+  void promise_epoch(Epoch epoch) { promised_epoch_ = std::max(promised_epoch_, epoch); }
+  // By this time every lease that an earlier incarnation granted or held has ended.
+  [[nodiscard]] MonotonicNs get_first_vote_ns() const { return first_vote_ns_; }
+  [[nodiscard]] const Incarnation& get_incarnation() const { return incarnations_[context_.self]; }
+  [[nodiscard]] bool is_superseded() const { return is_superseded_; }
+
+  // Whether the log is known to belong to the group's history. A primary extends only such a log.
+  [[nodiscard]] bool is_log_trusted() const { return is_log_trusted_; }
+  void trust_log() { is_log_trusted_ = true; }
+  [[nodiscard]] std::optional<CleanStopState> get_clean_stop_state() const;
+
+  // After a recovery into `epoch`: the nodes that took no part must forget their state and ask again.
+  void retire_absent_peers(Epoch epoch);
+  [[nodiscard]] bool is_retired() const { return is_retired_; }
+  void restart_incarnation();
+
+ private:
+  struct Record {
+    Heartbeat heartbeat;
+    MonotonicNs received_ns = 0;
+  };
+
+  void merge_incarnations(const Incarnations& incarnations);
+  void handle_conflict(const Incarnation& rival);
+  void claim_number(bool is_recovering);
+  [[nodiscard]] bool is_clean_disk_current() const;
+  void forget_clean_disk();
+  void complete_admission();
+
+  GroupContext& context_;
+  std::array<Record, kGroupSize> records_;
+  Incarnations incarnations_;
+  std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.
+  Standing standing_ = Standing::kAsking;
+  Epoch promised_epoch_ = 0;
+  MonotonicNs first_vote_ns_ = kNeverNs;
+  bool is_log_trusted_ = true;
+  bool is_superseded_ = false;
+  bool is_retired_ = false;
+};
+
+}  // namespace ftnat

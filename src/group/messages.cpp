@@ -1,0 +1,61 @@
+#include "group/messages.h"
+
+#include <algorithm>
+
+namespace ftnat {
+namespace {
+
+// These bounds keep the protocol's arithmetic from overflowing.
+constexpr Epoch kMaxEpoch = Epoch{1} << 40;
+constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
+
+// The greatest value of each one-byte field of an Announcement, in order.
+constexpr std::array<std::uint8_t, 8> kMaxByteValues = {static_cast<std::uint8_t>(Standing::kStopped),
+                                                        static_cast<std::uint8_t>(Activity::kPrimary),
+                                                        static_cast<std::uint8_t>(SessionState::kCaughtUp),
+                                                        kNoNode,
+                                                        1,
+                                                        1,
+                                                        1,
+                                                        1};
+static_assert(offsetof(Announcement, standing) + kMaxByteValues.size() == sizeof(Announcement));
+
+bool is_in_range(const Heartbeat& heartbeat) {
+  const Announcement& state = heartbeat.state;
+  const auto counter = std::max<std::uint64_t>(
+      {static_cast<std::uint64_t>(heartbeat.sent_ns), static_cast<std::uint64_t>(heartbeat.echo_sent_ns),
+       static_cast<std::uint64_t>(state.granted_request_ns), heartbeat.position.batch,
+       std::ranges::max(state.incarnations, {}, &Incarnation::number).number});
+  return counter < kMaxCounter &&
+         std::max({state.promised_epoch, state.claimed_epoch, heartbeat.position.epoch}) < kMaxEpoch;
+}
+
+template <class Message>
+std::optional<Message> parse_message(Bytes payload) {
+  if (payload.size() < sizeof(Message)) return std::nullopt;
+  const auto message = load_unaligned<Message>(payload.data());
+  if (message.version != kGroupProtocolVersion || message.kind != Message().kind) return std::nullopt;
+  return message;
+}
+
+}  // namespace
+
+std::optional<Heartbeat> parse_heartbeat(Bytes payload) {
+  if (payload.size() != sizeof(Heartbeat)) return std::nullopt;
+  if (!std::ranges::equal(payload.last(kMaxByteValues.size()), kMaxByteValues, std::less_equal())) {
+    return std::nullopt;
+  }
+  const auto heartbeat = load_unaligned<Heartbeat>(payload.data());
+  if (heartbeat.version != kGroupProtocolVersion || !is_in_range(heartbeat)) return std::nullopt;
+  return heartbeat;
+}
+
+std::optional<BatchesHeader> parse_batches_header(Bytes payload) {
+  return parse_message<BatchesHeader>(payload);
+}
+
+std::optional<Ack> parse_ack(Bytes payload) {
+  return payload.size() == sizeof(Ack) ? parse_message<Ack>(payload) : std::nullopt;
+}
+
+}  // namespace ftnat

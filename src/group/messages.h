@@ -1,0 +1,99 @@
+// The messages of the group protocol. Integers are little-endian, and no structure has implicit padding.
+//
+// Every control decision is made from one datagram, the Heartbeat, which holds the sender's whole state as it
+// concerns the receiver. A lost, repeated or late heartbeat therefore needs no handling of its own. The log
+// travels on the message connection: a BatchesHeader and batches one way, an Ack the other.
+#pragma once
+
+#include <optional>
+
+#include "group/member_options.h"
+
+namespace ftnat {
+
+constexpr std::uint32_t kGroupProtocolVersion = 1;
+constexpr std::uint8_t kNoNode = kGroupSize;
+
+// How much of its past a node knows, in the order in which a restarted node passes through.
+enum class Standing : std::uint8_t {
+  kAsking,   // Has no incarnation number yet.
+  kClaimed,  // Has chosen one, and waits for both peers to accept it.
+  kJoining,  // Knows the highest epoch that it may have promised, but may lack batches that it acknowledged.
+  kVoter,    // Knows both.
+  kStopped,
+};
+
+enum class Activity : std::uint8_t {
+  kIdle,       // May not vote.
+  kGranting,   // Has granted a lease that has not ended.
+  kElecting,   // Would vote now. This is the pre-vote.
+  kCandidate,  // Asks for a vote for claimed_epoch. The vote is also its first lease.
+  kPrimary,    // Owns claimed_epoch.
+};
+
+// The primary's answer to the first Ack of a session.
+enum class SessionState : std::uint8_t { kNone, kStreaming, kNeedsSnapshot, kCaughtUp };
+
+// The part of a heartbeat whose change is sent at once.
+struct Announcement {
+  Incarnations incarnations;  // The newest known. The sender's own is its identity; number 0 while kAsking.
+  Epoch promised_epoch = 0;
+  Epoch claimed_epoch = 0;             // 0 unless the sender is a candidate or the primary.
+  std::uint64_t echo_nonce = 0;        // Of the last heartbeat from the receiver.
+  Epoch granted_epoch = 0;             // The sender's last vote or lease, if it went to the receiver,
+  MonotonicNs granted_request_ns = 0;  // and the sent_ns of the heartbeat that asked for it.
+  std::uint64_t session = 0;           // From the primary: the session that session_state answers.
+  std::uint64_t switchover_id = 0;     // From the primary: attract traffic. From the target: done.
+  Standing standing = Standing::kAsking;
+  Activity activity = Activity::kIdle;
+  SessionState session_state = SessionState::kNone;
+  std::uint8_t successor = kNoNode;  // After a switchover: the only node that should stand.
+  bool can_stand = false;
+  bool requests_lease = false;
+  bool requests_recovery = false;  // A bootstrap or `ftnat recover`.
+  bool is_forced = false;          // The candidate stands in a recovery.
+  bool operator==(const Announcement&) const = default;
+};
+
+struct Heartbeat {
+  std::uint32_t version = kGroupProtocolVersion;
+  std::uint32_t reserved = 0;
+  std::uint64_t sequence = 0;
+  MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
+  MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.
+  LogPosition position;          // The position that the sender votes by.
+  BatchIndex committed_batch = 0;
+  Announcement state;
+};
+static_assert(sizeof(Heartbeat) == 168 && std::has_unique_object_representations_v<Heartbeat>);
+
+enum class MessageKind : std::uint32_t { kBatches = 1, kAck = 2 };
+
+// From the primary. Whole batches with consecutive indexes follow.
+struct BatchesHeader {
+  std::uint32_t version = kGroupProtocolVersion;
+  MessageKind kind = MessageKind::kBatches;
+  std::uint64_t session = 0;
+  BatchIndex committed_batch = 0;
+};
+static_assert(sizeof(BatchesHeader) == 24);
+
+// From a replica. An Ack with a new session asks for the batches after `position`.
+struct Ack {
+  std::uint32_t version = kGroupProtocolVersion;
+  MessageKind kind = MessageKind::kAck;
+  std::uint64_t nonce = 0;
+  std::uint64_t session = 0;
+  Epoch epoch = 0;  // Of the primary.
+  LogPosition position;
+  std::uint32_t is_stored = 0;  // Not 0: the replica is a voter with a ready state, so `position` may commit.
+  std::uint32_t needs_snapshot = 0;
+};
+static_assert(sizeof(Ack) == 56);
+
+// Each returns nothing for another kind, version or size, or for a field that is out of range.
+std::optional<Heartbeat> parse_heartbeat(Bytes payload);
+std::optional<BatchesHeader> parse_batches_header(Bytes payload);
+std::optional<Ack> parse_ack(Bytes payload);
+
+}  // namespace ftnat

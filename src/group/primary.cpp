@@ -1,0 +1,160 @@
+#include "group/primary.h"
+
+#include <fmt/format.h>
+
+#include "base/mutation.h"
+
+namespace ftnat {
+namespace {
+
+// Two clocks that each drift by 1% disagree by 2%, so the holder counts on less than the replica granted.
+constexpr MonotonicNs kUsableLeasePercent = 97;
+constexpr MonotonicNs kProbationLeaseCount = 20;
+constexpr MonotonicNs kQuietLeaseCount = 2;
+
+}  // namespace
+
+Primary::Primary(GroupContext& context, const Membership& membership, Epoch epoch)
+    : context_(context), membership_(membership), epoch_(epoch), sender_(context, membership, epoch) {
+  if (!context_.options.is_replicated) lease_end_ns_ = kNeverNs;
+  context_.host.start_primary(epoch_);
+}
+
+void Primary::advance_term(bool is_recovering) {
+  if (context_.options.is_replicated) renew_lease();
+  if (has_newer_epoch() || (is_recovering && !has_lease()) ||
+      context_.host.get_state_status() == StateStatus::kMissing) {
+    step_down();
+  }
+  sender_.check_streams();
+  if (successor_ && phase_ < Phase::kStopping) advance_switchover(*successor_);
+  if (phase_ == Phase::kServing && is_stop_requested_) phase_ = Phase::kStopping;
+  if (phase_ < Phase::kStopping &&
+      (sender_.is_epoch_committed() || is_mutation_enabled("emit_before_epoch_commit"))) {
+    set_emit_deadline(lease_end_ns_);
+  }
+  if (phase_ == Phase::kStopping) stop_workers();
+  if (phase_ != Phase::kFlushing) return;
+  if (is_deposed_ || context_.has_passed(phase_deadline_ns_)) {
+    successor_.reset();
+    phase_ = Phase::kFinished;
+  } else if (context_.repeat_unless(is_log_flushed())) {
+    phase_ = Phase::kFinished;
+  }
+}
+
+bool Primary::advance_log() {
+  const bool has_sealed = phase_ < Phase::kStopping && sender_.seal_batch_if_due();
+  return sender_.send_batches() || has_sealed;
+}
+
+void Primary::renew_lease() {
+  const MonotonicNs usable_ns =
+      context_.lease_ns / 100 * (is_mutation_enabled("ignore_clock_drift") ? 100 : kUsableLeasePercent);
+  bool has_timely_peer = false;
+  for (const NodeIndex peer : context_.peers) {
+    if (!membership_.is_accepted(peer)) continue;
+    has_timely_peer |= membership_.is_timely(peer);
+    const Announcement& state = membership_.get_heartbeat(peer).state;
+    if (state.granted_epoch != epoch_ || state.granted_request_ns + usable_ns <= lease_end_ns_) continue;
+    lease_end_ns_ =
+        (is_mutation_enabled("count_lease_from_receipt") ? context_.now_ns : state.granted_request_ns) +
+        usable_ns;
+    if (has_lease()) has_lapsed_ = has_used_grace_ = false;
+  }
+  const bool is_in_grace = context_.polled_ns < grace_end_ns_;
+  if (!is_in_grace && context_.polled_ns >= lease_end_ns_ && !std::exchange(has_lapsed_, true)) {
+    // On a link that only just carries a lease, service would be intermittent for ever.
+    if (context_.now_ns < probation_end_ns_)
+      quiet_end_ns_ = context_.now_ns + kQuietLeaseCount * context_.lease_ns;
+    probation_end_ns_ = context_.now_ns + kProbationLeaseCount * context_.lease_ns;
+  }
+  // A request whose answer cannot arrive in time would only keep the replicas from taking over.
+  const bool expects_answer = (has_timely_peer || is_in_grace) && context_.now_ns >= quiet_end_ns_;
+  requests_lease_ = !is_deposed_ && context_.host.is_healthy() &&
+                    (expects_answer || is_mutation_enabled("request_unanswered_lease"));
+}
+
+void Primary::handle_pause() {
+  if (!std::exchange(has_used_grace_, true)) grace_end_ns_ = context_.now_ns + context_.lease_ns / 2;
+}
+
+// A reachable peer with a higher promise cannot store this epoch, so it needs an election to rejoin.
+bool Primary::has_newer_epoch() const {
+  return context_.host.get_fence_epoch() > epoch_ || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+           const Announcement& state = membership_.get_heartbeat(peer).state;
+           return membership_.is_accepted(peer) && state.promised_epoch > epoch_ &&
+                  (state.activity == Activity::kPrimary || membership_.is_timely(peer));
+         });
+}
+
+void Primary::step_down() {
+  is_deposed_ = true;
+  requests_lease_ = false;
+  successor_.reset();
+  phase_ = std::max(phase_, Phase::kStopping);
+}
+
+bool Primary::can_take_over(NodeIndex peer) const {
+  return sender_.is_caught_up(peer) && membership_.get_heartbeat(peer).state.can_stand;
+}
+
+std::optional<std::string> Primary::start_switchover(std::optional<NodeIndex> target) {
+  if (phase_ != Phase::kServing || !is_serving()) return "the primary is not serving";
+  if (target == context_.self) {
+    return fmt::format("{} is the primary already", context_.options.node_names[context_.self]);
+  }
+  const auto* successor = std::ranges::find_if(
+      context_.peers, [&](NodeIndex peer) { return peer == target.value_or(peer) && can_take_over(peer); });
+  if (successor == context_.peers.end()) {
+    return target ? "the target is not a caught-up replica" : "no replica is caught up";
+  }
+  successor_ = *successor;
+  switchover_id_ = context_.create_id();
+  phase_ = Phase::kAttracting;
+  phase_deadline_ns_ = context_.now_ns + context_.stall_timeout_ns;
+  return std::nullopt;
+}
+
+void Primary::advance_switchover(NodeIndex target) {
+  if (!can_take_over(target) || context_.has_passed(phase_deadline_ns_)) {
+    context_.host.cancel_drain();
+    successor_.reset();
+    phase_ = Phase::kServing;
+    return;
+  }
+  if (membership_.get_heartbeat(target).state.switchover_id == switchover_id_) phase_ = Phase::kDraining;
+  if (phase_ == Phase::kDraining && context_.repeat_unless(context_.host.drain_traffic())) {
+    phase_ = Phase::kStopping;
+  }
+}
+
+void Primary::stop_workers() {
+  set_emit_deadline(0);
+  if (!context_.repeat_unless(context_.host.stop_primary())) return;
+  phase_ = Phase::kFlushing;
+  phase_deadline_ns_ = context_.now_ns + context_.lease_ns;
+  if (!context_.options.is_replicated) context_.commit_batch(context_.log.get_position().batch);
+}
+
+// If the next primary lacked the last batches, this node would need a snapshot to follow it.
+bool Primary::is_log_flushed() const {
+  if (successor_) return sender_.has_stored_log(*successor_);
+  return std::ranges::all_of(context_.peers, [&](NodeIndex peer) {
+    return sender_.has_stored_log(peer) || !sender_.is_caught_up(peer);
+  });
+}
+
+void Primary::set_emit_deadline(MonotonicNs deadline) {
+  if (std::exchange(emit_deadline_ns_, deadline) != deadline) context_.host.set_emit_deadline(deadline);
+}
+
+void Primary::describe(NodeIndex peer, Announcement& state) const {
+  state.activity = Activity::kPrimary;
+  state.claimed_epoch = epoch_;
+  state.requests_lease = requests_lease_;
+  if (peer == successor_) state.switchover_id = switchover_id_;
+  sender_.describe(peer, state);
+}
+
+}  // namespace ftnat

@@ -1,0 +1,73 @@
+// One term as the primary: its lease, when it may emit, and how it ends.
+//
+//   kServing -> kAttracting -> kDraining -> kStopping -> kFlushing -> kFinished   a switchover
+//   kServing ------------------------------> kStopping -> kFlushing -> kFinished   a clean stop
+//   any phase -----------------------------> kStopping --------------> kFinished   a newer epoch exists
+#pragma once
+
+#include "group/log_sender.h"
+
+namespace ftnat {
+
+class Primary {
+ public:
+  // Starts `epoch` on the host.
+  Primary(GroupContext& context, const Membership& membership, Epoch epoch);
+
+  // Renews the lease and advances the phase.
+  void advance_term(bool is_recovering);
+  // Seals and sends batches. Returns whether it did.
+  bool advance_log();
+  // This node's thread did not run for a long time, so its peers could not have answered.
+  void handle_pause();
+  void describe(NodeIndex peer, Announcement& state) const;
+
+  // Returns why it refuses.
+  std::optional<std::string> start_switchover(std::optional<NodeIndex> target);
+  // Ends the term once no switchover is running.
+  void request_stop() { is_stop_requested_ = true; }
+  // Ends the term at once.
+  void step_down();
+
+  [[nodiscard]] LogSender& get_sender() { return sender_; }
+  [[nodiscard]] const LogSender& get_sender() const { return sender_; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] bool has_lease() const { return context_.now_ns < lease_end_ns_; }
+  [[nodiscard]] bool is_serving() const { return context_.now_ns < emit_deadline_ns_; }
+  [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }
+  // The target of the switchover that is running or that ended the term.
+  [[nodiscard]] std::optional<NodeIndex> get_successor() const { return successor_; }
+
+ private:
+  enum class Phase : std::uint8_t { kServing, kAttracting, kDraining, kStopping, kFlushing, kFinished };
+
+  void renew_lease();
+  [[nodiscard]] bool has_newer_epoch() const;
+  void advance_switchover(NodeIndex target);
+  void stop_workers();
+  [[nodiscard]] bool is_log_flushed() const;
+  [[nodiscard]] bool can_take_over(NodeIndex peer) const;
+  void set_emit_deadline(MonotonicNs deadline);
+
+  GroupContext& context_;
+  const Membership& membership_;
+  const Epoch epoch_;
+  LogSender sender_;
+  Phase phase_ = Phase::kServing;
+  MonotonicNs phase_deadline_ns_ = 0;
+  bool is_stop_requested_ = false;
+  bool is_deposed_ = false;
+  std::optional<NodeIndex> successor_;
+  std::uint64_t switchover_id_ = 0;
+
+  MonotonicNs lease_end_ns_ = 0;
+  MonotonicNs emit_deadline_ns_ = 0;
+  bool requests_lease_ = true;
+  bool has_lapsed_ = false;           // Since the last renewal.
+  bool has_used_grace_ = false;       // Since the last renewal.
+  MonotonicNs grace_end_ns_ = 0;      // Until then, silence is explained by this node's own pause.
+  MonotonicNs probation_end_ns_ = 0;  // A lapse before then is a repeated one.
+  MonotonicNs quiet_end_ns_ = 0;      // Until then, it lets the replicas' grants run out.
+};
+
+}  // namespace ftnat

@@ -1,0 +1,65 @@
+// The implementation of Member: routes messages to the protocol's parts and sends their heartbeats.
+// member.cpp has the steps, and member_status.cpp the operator's view.
+#pragma once
+
+#include "group/election.h"
+#include "group/member.h"
+#include "group/primary.h"
+
+namespace ftnat {
+
+class Member::Protocol final : public PeerListener {
+ public:
+  Protocol(MemberOptions options, PeerNetwork& network, BatchLog& log, StateHost& host);
+
+  void handle_datagram(NodeIndex peer, Bytes payload) override;
+  void handle_message(NodeIndex peer, Bytes payload) override;
+  void handle_connection_reset(NodeIndex peer) override;
+
+ private:
+  friend class Member;
+
+  struct SentHeartbeat {
+    Announcement state;
+    MonotonicNs due_ns = 0;
+  };
+
+  bool step(std::uint32_t max_wait_us);
+  bool advance_log();
+  void advance_control();
+  void advance_primary(Primary& primary, bool is_recovering);
+  void advance_follower(bool is_recovering);
+  void advance_operation();
+  void send_heartbeats();
+  [[nodiscard]] bool requests_recovery() const;
+  [[nodiscard]] bool is_recovering() const;
+  [[nodiscard]] bool is_group_empty() const;
+
+  std::optional<std::string> request_switchover(std::optional<NodeIndex> target);
+  std::optional<std::string> request_recover();
+  void start_operation(std::optional<NodeIndex> switchover_target);
+  [[nodiscard]] MemberStatus get_status() const;
+  [[nodiscard]] Role get_role() const;
+  [[nodiscard]] std::string explain_primary(const Primary& primary) const;
+  [[nodiscard]] std::string explain_replica(NodeIndex primary) const;
+  [[nodiscard]] std::string explain_waiting() const;
+  [[nodiscard]] std::string explain_unreachable(NodeIndex peer) const;
+
+  GroupContext context_;
+  Membership membership_{context_};
+  LogReceiver receiver_{context_, membership_};
+  Election election_{context_, membership_, receiver_};
+  std::optional<Primary> primary_;
+  std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;
+  std::uint64_t heartbeat_count_ = 0;
+  std::uint64_t takeover_count_ = 0;
+  bool is_bootstrap_pending_ = context_.options.bootstrap;
+  bool is_stop_requested_ = false;
+  std::optional<CleanStopState> clean_stop_state_;
+
+  OperationStatus operation_;
+  std::optional<NodeIndex> switchover_target_;  // Empty if the operation is a recovery.
+  MonotonicNs operation_deadline_ns_ = 0;
+};
+
+}  // namespace ftnat
