@@ -1,0 +1,176 @@
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "cli/command.h"
+#include "config/config.h"
+#include "io/capture/capture_file.h"
+#include "nat/offline_translator.h"
+#include "packet/rewrite.h"
+
+namespace ftnat {
+namespace {
+
+struct Options {
+  std::string config_path;
+  std::string input_path;
+  std::string output_path;
+  std::uint64_t seed = 0;
+  bool should_readdress_replies = false;
+  bool is_json = false;
+};
+
+struct Summary {
+  std::uint64_t read = 0;
+  std::uint64_t emitted_outside = 0;
+  std::uint64_t emitted_inside = 0;
+  std::uint64_t generated_icmp = 0;
+  std::uint64_t dropped = 0;
+  std::map<std::string, std::uint64_t> drops;
+
+  void count_drops(std::string_view reason, std::uint64_t count = 1) {
+    dropped += count;
+    if (count > 0) drops[std::string(reason)] += count;
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, read, emitted_outside, emitted_inside, generated_icmp, dropped,
+                                   drops)
+
+class CaptureTranslator {
+ public:
+  CaptureTranslator(const Options& options, const Config& config, CaptureWriter& writer)
+      : options_(options),
+        writer_(writer),
+        nat_(config.layout, config.nat, options.seed),
+        translator_(nat_, options.seed) {}
+
+  void translate_frame(CapturedFrame captured) {
+    ++summary_.read;
+    advance_clock(captured.time);
+    if (captured.wire_length > UINT16_MAX) return summary_.count_drops("oversized_frame");
+    // The NAT reads only headers, so zeros can stand in for a payload that was not captured.
+    const std::size_t captured_length = captured.bytes.size();
+    const bool is_truncated = captured_length < captured.wire_length;
+    captured.bytes.resize(captured.wire_length);
+    Frame frame{.data = captured.bytes.data(),
+                .length = static_cast<std::uint16_t>(captured.wire_length),
+                .side = Side::kOutside};
+    Packet packet;
+    DropReason reason = parse_packet(frame, packet);
+    if (reason == DropReason::kNone &&
+        nat_.get_state().get_policy().is_inside(packet.flow.key.remote_address)) {
+      frame.side = Side::kInside;
+      reason = parse_packet(frame, packet);
+    }
+    if (is_truncated && !has_needed_bytes(reason, packet, captured_length))
+      return summary_.count_drops("truncated_capture");
+    if (reason == DropReason::kNone && options_.should_readdress_replies) readdress_reply(frame, packet);
+
+    const TranslationResult result = translator_.translate(captured.bytes, frame.side);
+    for (const DropReason drop : result.drops) summary_.count_drops(get_name(drop));
+    std::size_t known_length = is_truncated ? captured_length : SIZE_MAX;
+    for (const EmittedFrame& emitted : result.frames) {
+      ++(emitted.is_generated            ? summary_.generated_icmp
+         : emitted.side == Side::kInside ? summary_.emitted_inside
+                                         : summary_.emitted_outside);
+      writer_.write_frame(captured.time,
+                          Bytes(emitted.bytes).first(std::min(known_length, emitted.bytes.size())),
+                          emitted.bytes.size());
+      if (is_truncated) known_length = packet.transport_offset;
+    }
+  }
+
+  const Summary& finish() {
+    summary_.count_drops(get_name(DropReason::kFragmentTimeout), translator_.flush_fragments());
+    writer_.flush();
+    return summary_;
+  }
+
+ private:
+  static bool has_needed_bytes(DropReason reason, const Packet& packet, std::size_t captured_length) {
+    if (reason != DropReason::kNone) return reason != DropReason::kMalformed;
+    const bool is_tcp = packet.flow.key.protocol == Protocol::kTcp;
+    const std::size_t header_length =
+        is_tcp ? packet.get_transport_length() - packet.flow.tcp.payload_length : kUdpHeaderBytes;
+    return packet.kind == PacketKind::kFlow && captured_length >= packet.transport_offset + header_length;
+  }
+
+  // The clock stands still while timestamps go backward. A gap is cut to more than the longest timeout.
+  void advance_clock(CaptureTime time) {
+    constexpr GroupTimeMs kMaxGapMs = GroupTimeMs{3} << 32;
+    const GroupTimeMs time_ms = static_cast<GroupTimeMs>(time.seconds) * 1000 + time.nanoseconds / 1'000'000;
+    if (latest_time_ms_ && time_ms <= *latest_time_ms_) return;
+    translator_.advance_time(std::min(kMaxGapMs, time_ms - latest_time_ms_.value_or(time_ms)));
+    latest_time_ms_ = time_ms;
+  }
+
+  // Gives a reply that was captured on the inside the destination that it would have had on the outside.
+  void readdress_reply(const Frame& frame, const Packet& packet) {
+    if (frame.side != Side::kOutside || packet.kind != PacketKind::kFlow) return;
+    FlowKey key = packet.flow.key;
+    key.side = Side::kInside;
+    const Decision decision = nat_.get_executor().find(key, translator_.get_time());
+    if (decision.drop_reason != DropReason::kNone) return;
+    std::uint8_t* ip = frame.data + packet.ip_offset;
+    adjust_checksum(ip + kIpChecksumOffset,
+                    replace_endpoint(ip, frame.data + packet.transport_offset, key.protocol,
+                                     PacketEnd::kDestination, decision.translated));
+  }
+
+  const Options& options_;
+  CaptureWriter& writer_;
+  StandaloneNat nat_;
+  OfflineTranslator translator_;
+  std::optional<GroupTimeMs> latest_time_ms_;
+  Summary summary_;
+};
+
+void print_summary(const Summary& summary) {
+  const auto print_row = [](std::string_view label, std::uint64_t count) {
+    fmt::print("{:<32}{:>12}\n", label, count);
+  };
+  print_row("read", summary.read);
+  print_row("emitted to the outside", summary.emitted_outside);
+  print_row("emitted to the inside", summary.emitted_inside);
+  print_row("generated ICMP errors", summary.generated_icmp);
+  print_row("dropped", summary.dropped);
+  for (const auto& [reason, count] : summary.drops) print_row("  " + reason, count);
+}
+
+void run_translate(const Options& options) {
+  const Config config = load_nat_config(options.config_path);
+  CaptureReader reader(options.input_path);
+  std::error_code error;
+  if (options.output_path == "-" ||
+      std::filesystem::equivalent(options.input_path, options.output_path, error)) {
+    throw InputError(fmt::format("OUTPUT is {}; expected a file other than INPUT and standard output",
+                                 options.output_path));
+  }
+  CaptureWriter writer(options.output_path, reader.has_nanoseconds());
+  CaptureTranslator translator(options, config, writer);
+  while (auto frame = reader.read_frame()) translator.translate_frame(std::move(*frame));
+  const Summary& summary = translator.finish();
+  if (options.is_json) return fmt::print("{}\n", nlohmann::json(summary).dump(2));
+  print_summary(summary);
+}
+
+const CommandRegistration registration([](CLI::App& app) {
+  CLI::App* command = app.add_subcommand("translate", "Run a capture through the NAT offline");
+  const auto options = std::make_shared<Options>();
+  command->add_option("--config", options->config_path, "The configuration file; only [nat] is needed")
+      ->required();
+  command->add_option("--seed", options->seed, "Chooses the external ports")->capture_default_str();
+  command->add_flag(
+      "--readdress-replies", options->should_readdress_replies,
+      "INPUT was captured on the inside: address each reply to its connection's external endpoint");
+  command->add_flag("--json", options->is_json, "Print the summary as JSON");
+  command->add_option("INPUT", options->input_path, "A pcap or pcapng file, or - for standard input")
+      ->required();
+  command->add_option("OUTPUT", options->output_path, "The Ethernet pcap to write")->required();
+  command->callback([options] { run_translate(*options); });
+});
+
+}  // namespace
+}  // namespace ftnat
