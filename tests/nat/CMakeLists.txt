@@ -1,0 +1,1 @@
+add_layer_tests(nat ftnat_nat rapidcheck)
