@@ -83,8 +83,9 @@ RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& opti
 // One thread makes these calls. Between them the generator only keeps its connections alive.
 class TrafficRun {
  public:
-  // Allocates and touches all memory, and starts the threads. `ring` outlives the run.
-  TrafficRun(const Workload& workload, RingNetwork& ring, TrafficOptions options);
+  // Allocates and touches all memory, and starts the threads. `network` has thread_count links and outlives
+  // the run.
+  TrafficRun(const Workload& workload, NetworkEnd& network, TrafficOptions options);
   ~TrafficRun();
 
   // Opens the waiting entries and the live connections, in a closed loop.
