@@ -38,6 +38,21 @@ struct DatapathConfig {
   std::filesystem::path ring_file;  // With PortKind::kRing.
 };
 
+// [tunnel], with PortKind::kTunnel.
+struct TunnelConfig {
+  std::string gateway = "127.0.0.1:7470";  // "host:port"
+  std::uint16_t max_mtu = UINT16_MAX;
+  bool is_headers_only = false;
+};
+
+// [gateway], for `ftnat gateway`.
+struct GatewayConfig {
+  PortKind port = PortKind::kRing;  // Its network side.
+  std::uint32_t thread_count = 1;
+  std::uint32_t batch_us = 50;
+  std::vector<int> cpus;
+};
+
 // [telemetry]
 struct TelemetryConfig {
   bool is_audit_enabled = true;
@@ -66,6 +81,8 @@ struct Config {
   NatSettings nat;
   ReplicationConfig replication;
   DatapathConfig datapath;
+  TunnelConfig tunnel;
+  GatewayConfig gateway;
   TelemetryConfig telemetry;
   std::vector<NodeConfig> nodes;  // Three; at least one if replication is disabled.
 };

@@ -32,6 +32,19 @@ void bind_datapath(TomlTable& table, DatapathConfig& datapath) {
   table.bind_path("ring_file", datapath.ring_file);
 }
 
+void bind_tunnel(TomlTable& table, TunnelConfig& tunnel) {
+  table.bind("gateway", tunnel.gateway, make_host_port_type(false));
+  table.bind_integer("max_mtu", tunnel.max_mtu, 576, UINT16_MAX);
+  table.bind_bool("headers_only", tunnel.is_headers_only);
+}
+
+void bind_gateway(TomlTable& table, GatewayConfig& gateway) {
+  table.bind_enum("port", gateway.port, {{"ring", PortKind::kRing}, {"xdp", PortKind::kXdp}});
+  table.bind_integer("thread_count", gateway.thread_count, 1, kMaxWorkerCount);
+  table.bind_integer("batch_us", gateway.batch_us, 0, 10'000);
+  table.bind_list("cpus", gateway.cpus, make_integer_type<int>(0, CPU_SETSIZE - 1));
+}
+
 void bind_telemetry(TomlTable& table, TelemetryConfig& telemetry) {
   table.bind_bool("audit", telemetry.is_audit_enabled);
   table.bind_number("audit_retention_days", telemetry.audit_retention_days, 0.00001, 36'500);
@@ -69,6 +82,8 @@ void bind_group_keys(TomlTable& root, Config& config) {
   bind_nat_keys(root, config.layout, config.nat);
   bind_replication(root.bind_table("replication"), config.replication);
   bind_datapath(root.bind_table("datapath"), config.datapath);
+  bind_tunnel(root.bind_table("tunnel"), config.tunnel);
+  bind_gateway(root.bind_table("gateway"), config.gateway);
   bind_telemetry(root.bind_table("telemetry"), config.telemetry);
 }
 

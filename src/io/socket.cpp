@@ -61,6 +61,21 @@ void set_socket_option(const FileDescriptor& socket, int level, int name, int va
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+void send_datagram_to(const FileDescriptor& socket, Bytes datagram, const Endpoint& destination) {
+  const sockaddr_in address = to_socket_address(destination);
+  sendto(socket.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+         sizeof address);
+}
+
+std::optional<ReceivedDatagram> receive_datagram(const FileDescriptor& socket, MutableBytes buffer) {
+  sockaddr_in address{};
+  socklen_t address_size = sizeof address;
+  const ssize_t size = recvfrom(socket.get(), buffer.data(), buffer.size(), 0,
+                                reinterpret_cast<sockaddr*>(&address), &address_size);
+  if (size < 0) return std::nullopt;
+  return ReceivedDatagram{buffer.first(size), to_endpoint(address)};
+}
+
 bool wait_for_events(std::span<pollfd> descriptors, MonotonicNs timeout_ns) {
   constexpr MonotonicNs kNsPerSecond = 1'000'000'000;
   timeout_ns = std::max<MonotonicNs>(timeout_ns, 0);

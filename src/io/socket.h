@@ -9,6 +9,9 @@
 
 namespace ftnat {
 
+// The least time between two log messages about one cause that the network can repeat.
+constexpr MonotonicNs kSocketLogIntervalNs = 10'000'000'000;
+
 // An address as configured: a host name or an IPv4 address, and a port.
 struct HostPort {
   std::string host;
@@ -33,6 +36,15 @@ FileDescriptor create_bound_socket(int type, const Endpoint& endpoint);
 Endpoint get_local_endpoint(const FileDescriptor& socket);
 // Ignores failure.
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value);
+
+// Ignores failure.
+void send_datagram_to(const FileDescriptor& socket, Bytes datagram, const Endpoint& destination);
+
+struct ReceivedDatagram {
+  Bytes bytes;  // In the caller's buffer; cut to its size.
+  Endpoint source;
+};
+std::optional<ReceivedDatagram> receive_datagram(const FileDescriptor& socket, MutableBytes buffer);
 
 // Whether errno says that a non-blocking call should be repeated later.
 inline bool is_transient_error() { return errno == EAGAIN || errno == EINTR; }

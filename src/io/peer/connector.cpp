@@ -13,7 +13,6 @@ namespace {
 // long round trip delays a reconnection.
 constexpr MonotonicNs kDialIntervalNs = 50'000'000;
 constexpr MonotonicNs kResolveIntervalNs = kHandshakeTimeoutNs;
-constexpr MonotonicNs kLogIntervalNs = 10'000'000'000;
 constexpr std::size_t kMaxQueuedBulkCount = 16;
 
 // Each node states its own address. A replaced machine that returns states the old one, and is refused.
@@ -187,7 +186,7 @@ std::optional<Session> Connector::admit_connection(PendingConnection& connection
   }
   if (!peer.has_link) peer.refusal = refusal;
   if (now_ns >= peer.next_log_ns) {
-    peer.next_log_ns = now_ns + kLogIntervalNs;
+    peer.next_log_ns = now_ns + kSocketLogIntervalNs;
     spdlog::warn("refused a connection with node {}: {}", index, *refusal);
   }
   return std::nullopt;

@@ -66,7 +66,7 @@ struct Link {
   MonotonicNs last_send_ns = 0;
   // These outlive the connection, so that leases do not depend on TCP.
   std::optional<DatagramCodec> codec;
-  std::optional<sockaddr_in> address;
+  std::optional<Endpoint> address;
 };
 
 struct Datagram {
@@ -100,8 +100,9 @@ class SocketNetwork final : public PeerNetwork {
     Datagram datagram;
     datagram.header = link.codec->create_header(self_, payload);
     std::ranges::copy(payload, datagram.payload.begin());
-    sendto(datagram_socket_.get(), &datagram, sizeof datagram.header + payload.size(), 0,
-           reinterpret_cast<const sockaddr*>(&*link.address), sizeof *link.address);
+    send_datagram_to(datagram_socket_,
+                     get_object_bytes(datagram).first(sizeof datagram.header + payload.size()),
+                     *link.address);
   }
 
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
@@ -194,7 +195,7 @@ class SocketNetwork final : public PeerNetwork {
       link.codec.reset();
       link.address.reset();
     }
-    if (update.endpoint) link.address = to_socket_address(*update.endpoint);
+    if (update.endpoint) link.address = update.endpoint;
     if (!update.session) return false;
     link.codec.emplace(update.session->keys);
     link.silence_timeout_ns = kSilenceTimeoutNs + 2 * update.session->handshake_ns;
