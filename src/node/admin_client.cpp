@@ -6,12 +6,12 @@ nlohmann::json send_admin_request(const std::filesystem::path& socket_path, cons
                                   std::uint32_t timeout_ms, const AdminLineSink& handle_line) {
   constexpr std::size_t kMaxReplyLineBytes = std::size_t{64} << 20;
   AdminConnection connection = AdminConnection::connect(socket_path, timeout_ms);
-  connection.write_line(request);
   try {
+    connection.write_line(request);
     connection.flush();
   } catch (const std::system_error& error) {
     // A server that refuses the request closes the socket after it has written the reason.
-    if (error.code() != std::errc::broken_pipe) throw;
+    if (error.code() != std::errc::broken_pipe && error.code() != std::errc::connection_reset) throw;
   }
   while (true) {
     nlohmann::json line = connection.read_line(kMaxReplyLineBytes);

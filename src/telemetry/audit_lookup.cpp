@@ -41,7 +41,7 @@ class PortHistory {
   }
 
   [[nodiscard]] LookupResult look_up() const {
-    LookupResult result{.holdings = find_holdings(0)};
+    LookupResult result{.holdings = find_holdings(0, 0, 0)};
     check_ends(result);
     check_gaps(result);
     check_clock_steps(result);
@@ -49,28 +49,42 @@ class PortHistory {
   }
 
  private:
-  // The wall times that the clock showed during the holding, which a step can move outside its two ends.
-  [[nodiscard]] WallTimeRange get_time_range(const Holding& holding) const {
-    WallTimeRange range{holding.allocation.wall_time_ms, holding.end_ms};
-    const bool is_start_unknown = range.first_ms == INT64_MIN && holding.start != LogPosition();
-    if (is_start_unknown) range.first_ms = INT64_MAX;
-    for (const AuditSpan& span : coverage_.get_spans()) {
-      if (span.get_first() > holding.start && span.get_first() <= holding.end) {
-        range.first_ms = std::min(range.first_ms, span.first_time.wall_ms);
-      }
-      if (span.last >= holding.start && span.last < holding.end) {
-        range.last_ms = std::max(range.last_ms, span.last_time.wall_ms);
-      }
-    }
-    return {std::min(range.first_ms, range.last_ms), std::max(range.first_ms, range.last_ms)};
+  // The clock step between the span and its predecessor.
+  [[nodiscard]] std::int64_t get_step_ms(std::size_t index) const {
+    const std::vector<AuditSpan>& spans = coverage_.get_spans();
+    const std::int64_t step_ms = get_clock_step_ms(spans[index - 1].last_time, spans[index].first_time);
+    return step_ms > 0 && spans[index].has_flag(AuditSpan::kFollowsDowntime) ? 0 : step_ms;
   }
 
-  [[nodiscard]] std::vector<Holding> find_holdings(std::int64_t shift_ms) const {
+  // The time of the next span's first batch, by this span's clock.
+  [[nodiscard]] std::int64_t get_span_end_ms(std::size_t index) const {
+    const std::vector<AuditSpan>& spans = coverage_.get_spans();
+    if (index + 1 == spans.size()) return INT64_MAX;
+    return std::max(spans[index].last_time.wall_ms,
+                    spans[index + 1].first_time.wall_ms - get_step_ms(index + 1));
+  }
+
+  [[nodiscard]] bool is_held_in_span(const Holding& holding, std::size_t index, std::int64_t shift_ms) const {
+    const AuditSpan& span = coverage_.get_spans()[index];
+    if (holding.start > span.last || holding.end < span.get_first()) return false;
+    const bool starts_in_span = holding.start >= span.get_first() || span.has_flag(AuditSpan::kBaseline);
+    const auto [first_ms, last_ms] =
+        std::minmax({starts_in_span ? holding.allocation.wall_time_ms : span.first_time.wall_ms,
+                     holding.end <= span.last ? holding.end_ms : get_span_end_ms(index)});
+    return first_ms <= query_.time.last_ms + shift_ms && last_ms >= query_.time.first_ms + shift_ms;
+  }
+
+  // The holdings at the query's time, if the clock of the spans from first_span to before end_span was ahead
+  // by error_ms.
+  [[nodiscard]] std::vector<Holding> find_holdings(std::size_t first_span, std::size_t end_span,
+                                                   std::int64_t error_ms) const {
     std::vector<Holding> matches;
     std::ranges::copy_if(holdings_, std::back_inserter(matches), [&](const Holding& holding) {
-      const WallTimeRange range = get_time_range(holding);
-      return range.first_ms <= query_.time.last_ms + shift_ms &&
-             range.last_ms >= query_.time.first_ms + shift_ms;
+      for (std::size_t index = 0; index < coverage_.get_spans().size(); ++index) {
+        if (is_held_in_span(holding, index, index >= first_span && index < end_span ? error_ms : 0))
+          return true;
+      }
+      return false;
     });
     // A static mapping takes precedence over a block around its port.
     const auto is_block = [](const Holding& holding) {
@@ -118,25 +132,21 @@ class PortHistory {
   void check_clock_steps(LookupResult& result) const {
     const std::vector<AuditSpan>& spans = coverage_.get_spans();
     const std::set<std::string> recorded_subscribers = get_subscribers(result.holdings);
-    const WallTimeRange time = query_.time;
     for (std::size_t index = 1; index < spans.size(); ++index) {
       const AuditTime before = spans[index - 1].last_time;
-      const AuditTime after = spans[index].first_time;
-      const std::int64_t step_ms = get_clock_step_ms(before, after);
-      if (step_ms == 0 || (step_ms > 0 && spans[index].has_flag(AuditSpan::kFollowsDowntime)) ||
-          std::abs(time.first_ms - before.wall_ms) > std::abs(step_ms) + kClockStepHorizonMs) {
-        continue;
-      }
-      const auto check_shift = [&](std::int64_t shift_ms, std::string_view side) {
-        const std::set<std::string> subscribers = get_subscribers(find_holdings(shift_ms));
+      const std::int64_t step_ms = get_step_ms(index);
+      const std::int64_t distance_ms = std::abs(query_.time.first_ms - before.wall_ms);
+      if (step_ms == 0 || distance_ms > std::abs(step_ms) + kClockStepHorizonMs) continue;
+      const auto compare_holdings = [&](const std::vector<Holding>& holdings, std::string_view side) {
+        const std::set<std::string> subscribers = get_subscribers(holdings);
         if (subscribers == recorded_subscribers) return;
         result.warnings.push_back(fmt::format(
             "the recorded time stepped by {:+.3f} s at {}; if it was wrong {} the step, the holder was {}",
             step_ms / 1000.0, format_wall_time(before.wall_ms), side,
             subscribers.empty() ? "no subscriber" : fmt::format("{}", fmt::join(subscribers, " or "))));
       };
-      if (time.first_ms - step_ms <= before.wall_ms) check_shift(-step_ms, "before");
-      if (time.last_ms + step_ms >= after.wall_ms) check_shift(step_ms, "after");
+      compare_holdings(find_holdings(0, index, -step_ms), "before");
+      compare_holdings(find_holdings(index, spans.size(), step_ms), "after");
     }
   }
 

@@ -132,7 +132,6 @@ IpfixEncoder::IpfixEncoder(std::uint32_t observation_domain) : session_(std::mak
   fbSessionSetDomain(session_->session, observation_domain);
   for (int id = kBlock; id <= kInternal; ++id) session_->add_template(static_cast<TemplateId>(id));
   session_->buffer.reset(fBufAllocForExport(session_->session, session_->exporter));
-  fBufSetAutomaticMode(session_->buffer.get(), FALSE);
   session_->check_result(fBufSetInternalTemplate(session_->buffer.get(), kInternal, &session_->error));
 }
 
@@ -143,6 +142,7 @@ Bytes IpfixEncoder::encode_templates() {
   return session_->emit_message();
 }
 
+// The buffer's automatic mode emits a message by itself only when it is full, which kMaxEventCount prevents.
 Bytes IpfixEncoder::encode_events(std::span<const NatEvent> events) {
   FTNAT_ASSERT(events.size() <= kMaxEventCount);
   for (const NatEvent& event : events) {

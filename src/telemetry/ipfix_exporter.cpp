@@ -1,12 +1,11 @@
 #include "telemetry/ipfix_exporter.h"
 
-#include <netdb.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include "base/clock.h"
 #include "base/errors.h"
-#include "base/file_descriptor.h"
+#include "io/socket.h"
 #include "telemetry/ipfix_encoder.h"
 
 namespace ftnat {
@@ -17,24 +16,24 @@ constexpr std::chrono::milliseconds kRetryInterval(500);
 // UDP has no flow control. This pause after each message limits it to 160,000 events a second.
 constexpr std::chrono::microseconds kDatagramInterval(200);
 constexpr MonotonicNs kUdpTemplateIntervalNs = 10'000'000'000;
-constexpr timeval kSocketTimeout{.tv_sec = 2};
+constexpr MonotonicNs kSocketTimeoutNs = 2'000'000'000;
 
+bool wait_until_writable(const FileDescriptor& connection) {
+  pollfd descriptor{.fd = connection.get(), .events = POLLOUT};
+  return wait_for_events({&descriptor, 1}, kSocketTimeoutNs);
+}
+
+// The first send reports a refused connection.
 FileDescriptor connect_to_collector(const TelemetryConfig& config) {
   const auto [host, port] = parse_host_port(config.ipfix_collector).value();
-  const addrinfo hints{
-      .ai_family = AF_INET,
-      .ai_socktype = config.ipfix_transport == IpfixTransport::kTcp ? SOCK_STREAM : SOCK_DGRAM};
-  addrinfo* result = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &result)) {
-    throw std::runtime_error(gai_strerror(error));
-  }
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> address(result, freeaddrinfo);
-  FileDescriptor connection(
-      check_system_call(socket(AF_INET, hints.ai_socktype | SOCK_CLOEXEC, 0), "socket"));
-  check_system_call(
-      setsockopt(connection.get(), SOL_SOCKET, SO_SNDTIMEO, &kSocketTimeout, sizeof kSocketTimeout),
-      "setsockopt");
-  check_system_call(connect(connection.get(), address->ai_addr, address->ai_addrlen), "connect");
+  const std::optional<Endpoint> endpoint = resolve_endpoint({host, port});
+  if (!endpoint) throw std::runtime_error("cannot resolve " + host);
+  FileDescriptor connection =
+      create_socket(config.ipfix_transport == IpfixTransport::kTcp ? SOCK_STREAM : SOCK_DGRAM);
+  const sockaddr_in address = to_socket_address(*endpoint);
+  const int result = connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  if (errno != EINPROGRESS) check_system_call(result, "connect");
+  if (!wait_until_writable(connection)) throw std::runtime_error("connect timed out");
   return connection;
 }
 
@@ -42,7 +41,9 @@ FileDescriptor connect_to_collector(const TelemetryConfig& config) {
 void send_message(const FileDescriptor& connection, Bytes message, const std::stop_token& stop_token) {
   while (!message.empty()) {
     const ssize_t length = send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL);
-    if (length < 0 && (errno == EAGAIN || errno == EINTR) && !stop_token.stop_requested()) continue;
+    if (length < 0 && is_transient_error() &&
+        (wait_until_writable(connection) || !stop_token.stop_requested()))
+      continue;
     message = message.subspan(check_system_call(length, "send"));
   }
 }
@@ -52,7 +53,7 @@ void check_connection(const FileDescriptor& connection) {
   char byte = 0;
   const ssize_t length = recv(connection.get(), &byte, 1, MSG_DONTWAIT);
   if (length == 0) throw std::runtime_error("the collector closed the connection");
-  if (length < 0 && errno != EAGAIN) check_system_call(length, "recv");
+  if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
 }
 
 }  // namespace
@@ -119,7 +120,7 @@ void IpfixExporter::run_session(const std::stop_token& stop_token) {
   MonotonicNs deadline_ns = INT64_MAX;
   for (MonotonicNs now_ns = get_monotonic_ns(); now_ns < deadline_ns; now_ns = get_monotonic_ns()) {
     const bool is_stopping = stop_token.stop_requested();
-    if (is_stopping) deadline_ns = std::min(deadline_ns, now_ns + kSocketTimeout.tv_sec * 1'000'000'000);
+    if (is_stopping) deadline_ns = std::min(deadline_ns, now_ns + kSocketTimeoutNs);
     update_send_range();
     const std::vector<NatEvent> events = take_events();
     if (events.empty()) {

@@ -1,0 +1,41 @@
+// Helpers for tests that use files and threads.
+#pragma once
+
+#include <cstdlib>
+#include <filesystem>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/errors.h"
+
+namespace ftnat {
+
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() {
+    std::string pattern = std::filesystem::temp_directory_path() / "ftnat-test-XXXXXX";
+    if (mkdtemp(pattern.data()) == nullptr) check_system_call(-1, "mkdtemp");
+    path_ = pattern;
+  }
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+// Returns whether `condition` became true within timeout_s.
+template <class Condition>
+bool wait_until(Condition condition, std::int64_t timeout_s = 30) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_s * 1'000'000'000;
+  while (!condition()) {
+    if (get_monotonic_ns() > deadline_ns) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return true;
+}
+
+}  // namespace ftnat

@@ -1,0 +1,110 @@
+#include "config/config.h"
+
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+
+namespace ftnat {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kMinimalText = R"([nat]
+inside_prefixes = ["100.64.0.0/10"]
+external_prefixes = ["203.0.113.0/24"]
+)";
+
+std::string get_error(const std::string& text, const std::vector<std::string>& overrides = {}) {
+  try {
+    parse_config(text, "f.toml", overrides);
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return "no error";
+}
+
+TEST(Config, DefaultsToThreeLoopbackNodesBesideTheFile) {
+  const Config config = parse_config(kMinimalText, "/etc/x/group.toml");
+  ASSERT_EQ(config.nodes.size(), 3U);
+  EXPECT_EQ(config.nodes[2].admin_socket, "/etc/x/group-data/c/admin.sock");
+  EXPECT_NE(config.nodes[0].metrics_address, config.nodes[1].metrics_address);
+  EXPECT_EQ(config.replication.key_file, "/etc/x/group.key");
+}
+
+TEST(Config, ReadsBackWhatItWrites) {
+  const Config config = parse_config(kMinimalText + R"(filtering = "Endpoint_Independent"
+max_connections = 2e6
+timeouts.udp = 0.25
+static_mapping = [{protocol = "udp", inside = "100.64.0.1:53", external = "203.0.113.1:53"}]
+[[firewall.rule]]
+action = "deny"
+destinations = "192.0.2.0/24"
+destination_ports = [25, "135-139"]
+[replication]
+key_file = "keys/a \"b\"\\c"
+)",
+                                     "/etc/f.toml");
+  EXPECT_EQ(config.layout.filtering, Filtering::kEndpointIndependent);
+  EXPECT_EQ(config.layout.max_connections, 2'000'000U);
+  EXPECT_EQ(config.nat.timeouts.udp_ms, 250U);
+  EXPECT_EQ(config.nat.firewall_rules.at(0).destination_ports,
+            (std::vector<PortRange>{{25, 25}, {135, 139}}));
+  const Config copy = parse_config(format_config(config), "/other/g.toml");
+  EXPECT_EQ(copy.layout, config.layout);
+  EXPECT_EQ(copy.nat, config.nat);
+  EXPECT_EQ(copy.replication.key_file, R"(/etc/keys/a "b"\c)");
+  EXPECT_EQ(format_config(copy), format_config(config));
+}
+
+TEST(Config, NamesLineKeyAndAllowedValues) {
+  const std::string mapping = "[[nat.static_mapping]]\nprotocol = 'tcp'\nexternal = '203.0.113.1:80'\n";
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"port_block_size = 0", "f.toml:4: nat.port_block_size: expected an integer from 1 to 64512, found 0"},
+      {"port_block_size = 1.5", "expected an integer"},
+      {"port_block_size = true", "expected an integer"},
+      {"port_block_size = '64'", "expected an integer"},
+      {"\nfiltering = 'full'", R"(:5: nat.filtering: expected one of "address_and_port_dependent", )"},
+      {"port_bloc_size = 1", ":4: nat.port_bloc_size: unknown key; the allowed keys are exempt_destinations"},
+      {"[nat.timeouts]\nudp = nan", ":5: nat.timeouts.udp: expected seconds from 0.001"},
+      {"exempt_destinations = [\n'10.0.0.0/8',\n'10.0.0.1/8']", ":6: nat.exempt_destinations[1]: expected"},
+      {"udp = 5 minutes", ":4: invalid TOML in `udp = 5 minutes`"},
+      {"[firewall.rule]", ":4: firewall.rule: expected tables, each written [[firewall.rule]]"},
+      {"[[firewall.rule]]", R"(:4: firewall.rule[0].action: missing; expected one of "allow", "deny")"},
+      {"[[firewall.rule]]\naction = 'deny'\nsource_ports = ['9-1']", ":6: firewall.rule[0].source_ports[0]"},
+      {mapping + "inside = '10.0.0.1:80'", ":7: nat.static_mapping[0].inside: expected an address in"},
+      {mapping + "inside = '100.64.0.1:1'\n" + mapping + "inside = '100.64.0.1:2'",
+       ":10: nat.static_mapping[1].external: nat.static_mapping[0] already uses 203.0.113.1:80"},
+      {"[[node]]\nname = 'a'\naddress = '127.0.0.1:1'", ":4: node: expected 3 [[node]] tables"},
+      {"[[node]]\nname = '../a'", ":5: node[0].name: expected a name"},
+  };
+  for (const auto& [text, expected] : cases) EXPECT_THAT(get_error(kMinimalText + text), HasSubstr(expected));
+  EXPECT_THAT(get_error(""), HasSubstr("f.toml:1: nat.inside_prefixes: missing"));
+}
+
+TEST(Config, AppliesAndValidatesOverrides) {
+  const std::vector<std::string> overrides = {"replication.standby=hot", "nat.timeouts.dns = 2"};
+  const Config config = parse_config(kMinimalText, "f.toml", overrides);
+  EXPECT_EQ(config.replication.standby, Standby::kHot);
+  EXPECT_EQ(config.nat.timeouts.dns_ms, 2000U);
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"replication.standby=warm", "--set replication.standby: expected one of"},
+      {"replicaton.enabled=false", "--set replicaton: unknown key"},
+      {"standby", "expected table.key=value"},
+      {"nat.external_prefixes=['100.64.1.0/24']", "overlaps 100.64.0.0/10"},
+      {"nat.external_prefixes=['10.0.0.0/8']", "expected 1 to 262144 addresses"},
+      {"nat.inside_prefixes=[]", "expected 1 to 65536 prefixes"},
+  };
+  for (const auto& [text, expected] : cases)
+    EXPECT_THAT(get_error(kMinimalText, {text}), HasSubstr(expected));
+}
+
+TEST(Config, AcceptsBomAndCrlfAndNamesOtherEncodings) {
+  std::string text = "\xEF\xBB\xBF";
+  for (const char character : kMinimalText) text += character == '\n' ? "\r\n" : std::string(1, character);
+  EXPECT_EQ(parse_config(text, "f.toml").nat, parse_config(kMinimalText, "f.toml").nat);
+  EXPECT_THAT(get_error("\xFF\xFE["), HasSubstr("UTF-16"));
+  EXPECT_THAT(get_error("[nat]\r"), HasSubstr("lines end in CR"));
+}
+
+}  // namespace
+}  // namespace ftnat

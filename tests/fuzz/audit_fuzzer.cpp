@@ -1,0 +1,51 @@
+// Decodes an audit block, and derives coverage and holdings from spans and records that pass the decoder.
+#include <xxhash.h>
+
+#include "base/errors.h"
+#include "telemetry/audit_holdings.h"
+
+namespace ftnat {
+namespace {
+
+// Builds a block with a valid checksum and small field values, so that spans and records interact.
+std::vector<std::uint8_t> build_block(Bytes input) {
+  AuditBlock block;
+  for (; input.size() >= 6; input = input.subspan(6)) {
+    if (input[0] % 2 == 0) {
+      const LogPosition predecessor{input[1] % 4U, input[2]};
+      const LogPosition last{predecessor.epoch + input[3] % 2, predecessor.batch + input[4] + 1};
+      block.spans.push_back({predecessor, last, {input[5] * 100, 0}, {0, input[3]}, input[0] / 32U});
+    } else {
+      const auto kind = static_cast<NatEventKind>(1 + input[2] % 2);
+      block.records.push_back({input[1], {input[3], {input[4] % 4U}, {input[5] % 2U}, 0, 0, kind}});
+    }
+  }
+  std::vector<std::uint8_t> bytes;
+  encode_audit_block(block, bytes);
+  return bytes;
+}
+
+void process_block(Bytes bytes) {
+  const std::optional<AuditBlock> block = decode_audit_block(bytes);
+  if (!block) return;
+  const std::vector<AuditFile> files = {{.spans = block->spans, .records = block->records}};
+  const AuditCoverage coverage = compute_coverage(files);
+  for (const AuditSpan& span : block->spans) FTNAT_ASSERT(coverage.contains(span.last));
+  for (const Holding& holding : build_holdings(collect_events(files, coverage), coverage)) {
+    FTNAT_ASSERT(holding.allocation.kind == NatEventKind::kPortsAllocated);
+  }
+}
+
+}  // namespace
+}  // namespace ftnat
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  std::vector<std::uint8_t> bytes(data, data + size);
+  if (size >= ftnat::kAuditBlockHeaderBytes) {
+    const std::uint64_t checksum = XXH3_64bits(data + sizeof checksum, size - sizeof checksum);
+    std::memcpy(bytes.data(), &checksum, sizeof checksum);
+  }
+  ftnat::process_block(bytes);
+  ftnat::process_block(ftnat::build_block({data, size}));
+  return 0;
+}

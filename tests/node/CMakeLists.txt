@@ -1,0 +1,1 @@
+add_layer_tests(node ftnat_node)

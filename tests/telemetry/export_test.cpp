@@ -1,0 +1,104 @@
+#include <gmock/gmock.h>
+#include <spdlog/logger.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <sys/socket.h>
+
+#include <regex>
+
+#include "base/child_process.h"
+#include "base/files.h"
+#include "telemetry/ipfix_exporter.h"
+#include "telemetry/rate_limited_sink.h"
+#include "tests/base/test_support.h"
+#include "tests/io/free_port.h"
+
+namespace ftnat {
+namespace {
+
+using testing::HasSubstr;
+
+NatEvent make_event(NatEventKind kind, std::uint16_t first_port, Protocol protocol = Protocol::kNone) {
+  return {1'700'000'000'250, {0x64400001}, {0xCB007101}, first_port, 65535, kind, protocol};
+}
+
+// Receives over TCP and decodes with libfixbuf's ipfixDump.
+class IpfixTest : public testing::Test {
+ protected:
+  IpfixTest() { listen(listener_.get(), 1); }
+
+  // The next connection's data up to its end, as text with single spaces.
+  std::string decode_connection() {
+    FileDescriptor connection;
+    EXPECT_TRUE(wait_until(
+        [&] { return (connection = FileDescriptor(accept(listener_.get(), nullptr, nullptr))).is_open(); }));
+    std::string data(1 << 20, '\0');
+    data.resize(std::max<ssize_t>(0, recv(connection.get(), data.data(), data.size(), MSG_WAITALL)));
+    const TemporaryDirectory directory;
+    replace_file(directory.get_path() / "input", data);
+    ChildProcess decoder({"ipfixDump", "--data", "--in", directory.get_path() / "input"},
+                         directory.get_path() / "output");
+    EXPECT_EQ(decoder.wait_for_exit(30'000), 0);
+    return std::regex_replace(read_input_file(directory.get_path() / "output", 1 << 24),
+                              std::regex(R"((\s|\(\d+\))+)"), " ");
+  }
+
+  Endpoint address_ = resolve_endpoint(find_free_address()).value();
+  FileDescriptor listener_ = create_bound_socket(SOCK_STREAM, address_);
+  TelemetryConfig config_{.ipfix_collector = to_string(address_)};
+};
+
+TEST_F(IpfixTest, EveryEventKindDecodes) {
+  std::vector<NatEvent> events(100, make_event(NatEventKind::kPortsAllocated, 80, Protocol::kUdp));
+  for (int kind = 1; kind <= 7; ++kind) events.push_back(make_event(static_cast<NatEventKind>(kind), 1024));
+  {
+    IpfixExporter exporter(config_, [] { return true; });
+    exporter.append(0, events);
+    ASSERT_TRUE(
+        wait_until([&] { return exporter.get_statistics().sent_event_count.get() == events.size(); }));
+  }
+  const std::string text = decode_connection();
+  const std::string start =
+      "observationTimeMilliseconds : 2023-11-14 22:13:20.250 sourceIPv4Address : 100.64.0.1 "
+      "postNATSourceIPv4Address : 203.0.113.1 ";
+  for (const std::string& expected : std::vector<std::string>{
+           start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 16",
+           start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 17",
+           start + "postNAPTSourceTransportPort : 80 natEvent : 8 protocolIdentifier : 17",
+           "natPoolId : 0 natEvent : 3", "203.0.113.1 natEvent : 12",
+           "natQuotaExceededEvent : 1 natEvent : 13", "100.64.0.1 natQuotaExceededEvent : 3 natEvent : 13",
+           " 107 Data Records"}) {
+    EXPECT_THAT(text, HasSubstr(expected));
+  }
+}
+
+TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
+  {
+    std::atomic<bool> is_primary = false;
+    IpfixExporter exporter(config_, [&] { return is_primary.load(); });
+    exporter.append(0, std::array{make_event(NatEventKind::kPortsAllocated, 1111)});
+    exporter.append(IpfixExporter::kWindowMs, std::array{make_event(NatEventKind::kPortsAllocated, 2222)});
+    is_primary = true;
+    ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() == 1; }));
+    close(accept(listener_.get(), nullptr, nullptr));
+    ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() == 2; }));
+  }
+  EXPECT_THAT(decode_connection(),
+              testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
+}
+
+TEST(RateLimitedSink, SuppressesRepeatsButNotOtherMessages) {
+  const auto output = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
+  spdlog::logger logger("test", std::make_shared<RateLimitedSink>(output));
+  const auto start = spdlog::log_clock::now();
+  for (int index = 0; index < 500; ++index)
+    logger.log(start, {}, spdlog::level::warn, fmt::format("drop {}", index));
+  logger.log(start, {}, spdlog::level::info, "takeover");
+  logger.log(start + RateLimitedSink::kInterval, {}, spdlog::level::warn, "drop 0");
+  const std::vector<std::string> lines = output->last_formatted();
+  ASSERT_EQ(lines.size(), RateLimitedSink::kMaxSimilarMessageCount + 3);
+  EXPECT_THAT(lines[lines.size() - 3], HasSubstr("takeover"));
+  EXPECT_THAT(lines[lines.size() - 2], HasSubstr("480 log messages were suppressed"));
+}
+
+}  // namespace
+}  // namespace ftnat
