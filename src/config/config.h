@@ -42,7 +42,6 @@ struct DatapathConfig {
 struct TunnelConfig {
   std::string gateway = "127.0.0.1:7470";  // "host:port"
   std::uint16_t max_mtu = UINT16_MAX;
-  bool is_headers_only = false;
 };
 
 // [gateway], for `ftnat gateway`.

@@ -35,7 +35,6 @@ void bind_datapath(TomlTable& table, DatapathConfig& datapath) {
 void bind_tunnel(TomlTable& table, TunnelConfig& tunnel) {
   table.bind("gateway", tunnel.gateway, make_host_port_type(false));
   table.bind_integer("max_mtu", tunnel.max_mtu, 576, UINT16_MAX);
-  table.bind_bool("headers_only", tunnel.is_headers_only);
 }
 
 void bind_gateway(TomlTable& table, GatewayConfig& gateway) {

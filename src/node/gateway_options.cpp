@@ -7,8 +7,7 @@ TunnelOptions load_tunnel_options(const Config& config) {
   TunnelOptions options{.gateway = {host, port},
                         .key = load_shared_key(config.replication.key_file),
                         .queue_count = config.datapath.worker_count,
-                        .max_mtu = config.tunnel.max_mtu,
-                        .is_headers_only = config.tunnel.is_headers_only};
+                        .max_mtu = config.tunnel.max_mtu};
   for (const NodeConfig& node : config.nodes) options.nodes.push_back({node.host, node.port});
   if (!config.replication.enabled) options.nodes.resize(1);
   return options;

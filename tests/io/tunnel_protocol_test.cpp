@@ -28,7 +28,7 @@ TEST(FrameCodecTest, DeliversOnlyIntactFramesInOrderAtAnyMtuAndLossRate) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     const unsigned loss_percent = seed % 2 == 0 ? 0 : 30;
-    FrameEncoder encoder(false);
+    FrameEncoder encoder;
     encoder.set_mtu(576 + random() % (seed % 4 < 2 ? 1000 : 64960));
     MemoryQueue queue;
     FrameDecoder decoder(queue);

@@ -111,15 +111,6 @@ TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {
 
 INSTANTIATE_TEST_SUITE_P(Mtus, TunnelMtuTest, testing::Values(576, 1500, 9000, 65535));
 
-TEST_F(TunnelTest, RestoresTheLengthOfAHeadersOnlyFrame) {
-  options_.is_headers_only = true;
-  start_group();
-  transmit_frame(0, 1000, 3);
-  TestFrame expected = create_frame(1000, 3);
-  std::fill(expected.bytes.begin() + kHeadersOnlyBytes, expected.bytes.end(), 0);
-  EXPECT_THAT(wait_for_output(1), ElementsAre(expected));
-}
-
 TEST_F(TunnelTest, FencesAPrimaryThatPausedBetweenLeaseCheckAndTransmit) {
   start_group();
   network_.queues[0].add_input(create_frame(100));

@@ -18,7 +18,6 @@ constexpr int kSocketBufferBytes = 16 << 20;
 DataSocket::DataSocket(const TunnelOptions& options, PortQueue& buffers, HeaderFilter filter)
     : socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(options.gateway).address, 0})),
       filter_(std::move(filter)),
-      encoder_(options.is_headers_only),
       decoder_(buffers),
       slot_memory_(kSlotCount * kSlotBytes) {
   // net.core.rmem_max and wmem_max limit the first two. The others override them, given CAP_NET_ADMIN.

@@ -8,16 +8,15 @@ namespace ftnat {
 namespace {
 
 constexpr std::size_t kIpAndUdpHeaderBytes = 28;
-constexpr std::size_t kMaxSegmentCount = 64;  // UDP_MAX_SEGMENTS of Linux 6.1.
-constexpr std::size_t kMaxFrameBytes = (1 << 14) - 1;
+constexpr std::size_t kMaxSegmentCount = 64;                   // UDP_MAX_SEGMENTS of Linux 6.1.
+constexpr std::size_t kMaxFrameBytes = std::size_t{16} << 10;  // Fits in an empty train at any MTU.
 
 struct ChunkHeader {
-  std::uint32_t frame_length : 14;
-  std::uint32_t size : 14;
-  std::uint32_t is_outside : 1;
-  std::uint32_t is_first : 1;
-  std::uint32_t is_last : 1;
-  std::uint32_t reserved : 1;
+  std::uint16_t size;
+  std::uint16_t is_outside : 1;
+  std::uint16_t is_first : 1;
+  std::uint16_t is_last : 1;
+  std::uint16_t reserved : 13;
 };
 static_assert(sizeof(ChunkHeader) == 4);
 
@@ -31,8 +30,7 @@ void FrameEncoder::set_mtu(std::uint16_t mtu) {
 
 bool FrameEncoder::append_frame(const Frame& frame) {
   FTNAT_ASSERT(frame.length <= kMaxFrameBytes);
-  Bytes rest(frame.data,
-             is_headers_only_ ? std::min<std::size_t>(frame.length, kHeadersOnlyBytes) : frame.length);
+  Bytes rest(frame.data, frame.length);
   // At the smallest MTU, headers and padding add under an eighth.
   if (size_ + rest.size() + rest.size() / 8 + 4 * sizeof(DataHeader) > capacity_) return false;
   bool is_first = true;
@@ -43,9 +41,8 @@ bool FrameEncoder::append_frame(const Frame& frame) {
       datagram_end_ += datagram_bytes_;
     }
     const auto size =
-        static_cast<std::uint32_t>(std::min(rest.size(), datagram_end_ - size_ - sizeof(ChunkHeader)));
-    const ChunkHeader chunk{frame.length,        size, frame.side == Side::kOutside, is_first,
-                            size == rest.size(), 0};
+        static_cast<std::uint16_t>(std::min(rest.size(), datagram_end_ - size_ - sizeof(ChunkHeader)));
+    const ChunkHeader chunk{size, frame.side == Side::kOutside, is_first, size == rest.size(), 0};
     std::memcpy(&buffer_[size_], &chunk, sizeof chunk);
     std::memcpy(&buffer_[size_ + sizeof chunk], rest.data(), size);
     size_ += sizeof chunk + size;
@@ -93,15 +90,14 @@ std::size_t FrameDecoder::decode_frames(std::span<Frame> frames) {
     payload_ = payload_.subspan(sizeof chunk + chunk.size);
     if (!partial_frame_) continue;
     Frame& frame = *partial_frame_;  // Its length is the buffer's capacity until the last chunk.
-    if (chunk.frame_length > frame.length || partial_size_ + bytes.size() > chunk.frame_length) {
+    if (partial_size_ + bytes.size() > frame.length) {
       drop_partial_frame();
       continue;
     }
     std::memcpy(frame.data + partial_size_, bytes.data(), bytes.size());
     partial_size_ += bytes.size();
     if (!chunk.is_last) continue;
-    std::memset(frame.data + partial_size_, 0, chunk.frame_length - partial_size_);
-    frame.length = chunk.frame_length;
+    frame.length = partial_size_;
     frame.side = chunk.is_outside ? Side::kOutside : Side::kInside;
     frames[count++] = frame;
     partial_frame_.reset();

@@ -11,17 +11,13 @@
 namespace ftnat {
 
 constexpr std::size_t kMaxTrainBytes = 65'507;  // The largest UDP payload.
-constexpr std::size_t kHeadersOnlyBytes = 128;
 
 // Builds a train: consecutive datagrams in one buffer, for one system call.
 class FrameEncoder {
  public:
-  // With is_headers_only, only a frame's first kHeadersOnlyBytes are sent; the rest arrives as zero bytes.
-  explicit FrameEncoder(bool is_headers_only) : is_headers_only_(is_headers_only) {}
-
   // The train must be empty.
   void set_mtu(std::uint16_t mtu);
-  // False if the train is full. A frame longer than 16,383 bytes is a bug.
+  // False if the train is full. A frame longer than 16 KiB is a bug.
   bool append_frame(const Frame& frame);
   // Stamps each datagram with `header`, a sequence number and a tag, and starts a new train.
   Bytes finish_train(const SharedKey& key, DataHeader header);
@@ -29,7 +25,6 @@ class FrameEncoder {
   [[nodiscard]] std::size_t get_datagram_bytes() const { return datagram_bytes_; }
 
  private:
-  bool is_headers_only_;
   std::size_t datagram_bytes_ = 0;
   std::size_t capacity_ = 0;
   std::size_t size_ = 0;

@@ -24,7 +24,6 @@ struct TunnelOptions {
   std::vector<HostPort> nodes;
   std::size_t queue_count = 1;
   std::uint16_t max_mtu = UINT16_MAX;  // The smaller of this and the route's MTU is used.
-  bool is_headers_only = false;        // For benchmarks: see FrameSender.
 };
 
 enum class Request : std::uint8_t {
