@@ -78,7 +78,7 @@ struct Burst {
   std::optional<std::uint32_t> subscriber_count;
 };
 
-enum class FaultTarget : std::uint8_t { kPrimary, kReplica };
+enum class FaultTarget : std::uint8_t { kPrimary, kReplica, kAll };
 enum class FaultAction : std::uint8_t {
   kKill,
   kPause,
@@ -86,9 +86,16 @@ enum class FaultAction : std::uint8_t {
   kPartitionOneWay,
   kPartitionInbound,
   kSlowLink,
-  kSwitchover
+  kSwitchover,
+  kStop,
+  kFullDisk,
+  kSlowDisk,
+  kClockJump,
+  kStallWorker
 };
-enum class FaultDisk : std::uint8_t { kKept, kEmpty, kStale };
+enum class FaultDisk : std::uint8_t { kKept, kEmpty, kStale, kCorrupt };
+// What the target is doing at the instant of a kill or a pause.
+enum class FaultPhase : std::uint8_t { kAny, kTransmit, kSnapshot, kCatchUp, kTakeover };
 
 // [[fault]]
 struct Fault {
@@ -97,7 +104,17 @@ struct Fault {
   FaultAction action = FaultAction::kKill;
   std::optional<double> duration_s;
   FaultDisk disk = FaultDisk::kKept;
-  double delay_ms = 0;  // With FaultAction::kSlowLink.
+  FaultPhase during = FaultPhase::kAny;
+  double delay_ms = 0;  // With kSlowLink and kSlowDisk.
+  double offset_s = 0;  // With kClockJump.
+};
+
+// [random_faults]: one after another, each interval_s after the group is protected again.
+struct RandomFaults {
+  std::uint32_t count = 0;
+  std::optional<std::uint64_t> seed;  // Default: the workload's.
+  double interval_s = 1;
+  std::vector<FaultAction> actions;  // Empty: every action.
 };
 
 struct Workload {
@@ -125,6 +142,7 @@ struct Workload {
   WorkloadNat nat;
   std::vector<Burst> bursts;
   std::vector<Fault> faults;
+  RandomFaults random_faults;
 };
 
 }  // namespace ftnat::bench

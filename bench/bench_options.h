@@ -1,0 +1,39 @@
+// The options of `ftnat bench`, and the workload that they describe.
+#pragma once
+
+#include "bench/traffic/traffic_run.h"
+
+namespace ftnat::bench {
+
+struct BenchOptions {
+  std::filesystem::path workload_path;
+  double scale = 1;
+  std::optional<std::uint32_t> worker_count;
+  std::optional<double> duration_s;
+  // "table.key=value" for the nodes' configuration, or "workload.table.key=value" for the workload.
+  std::vector<std::string> overrides;
+  bool finds_max_rate = false;
+  bool holds_connection_rate = false;
+  bool is_pinning_disabled = false;
+  bool is_headers_only = false;
+  std::uint32_t generator_thread_count = 0;  // 0: as many as there are CPUs for.
+  std::filesystem::path directory;           // Empty: a temporary one.
+  bool keeps_directory = false;
+  std::filesystem::path report_path;
+  std::filesystem::path html_path;
+  std::filesystem::path samples_path;
+  std::uint32_t sample_count = 10'000;
+
+  [[nodiscard]] std::vector<std::string> get_config_overrides() const;
+};
+
+struct Scenario {
+  Workload workload;          // duration_s is the longest that the run may measure.
+  double min_duration_s = 0;  // Random faults extend the period beyond this.
+  TrafficOptions traffic;     // Without its threads and CPUs.
+};
+
+// Reads the workload and its trace, and applies the options. Throws InputError.
+Scenario load_scenario(const BenchOptions& options);
+
+}  // namespace ftnat::bench

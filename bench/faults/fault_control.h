@@ -1,0 +1,48 @@
+// The faults that act inside a node's process. The bench sets them in a small shared file, and the node's
+// decorators read them. All-zero bytes mean no fault.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+
+#include "base/types.h"
+
+namespace ftnat::bench {
+
+// A point in a node's execution at which it can be made to stop itself with SIGSTOP.
+enum class StopPoint : std::uint32_t {
+  kNone,
+  kBeforeTransmit,   // A worker has checked the lease and is about to transmit.
+  kAfterFence,       // The node has won an epoch and raised the egress fence, but has emitted nothing.
+  kSnapshotReceive,  // The node has received part of a snapshot.
+  // The node has sent or received part of a snapshot or, with intercepts_disk, has written one that it has
+  // yet to synchronize and rename.
+  kSnapshot,
+};
+
+// Every access is sequentially consistent: a load is a plain load on x86-64, and stores are rare.
+struct FaultControl {
+  std::atomic<bool> is_send_cut;      // The peers do not hear this node.
+  std::atomic<bool> is_receive_cut;   // This node does not hear its peers.
+  std::atomic<bool> intercepts_disk;  // Read when the node starts.
+  std::atomic<MonotonicNs> link_delay_ns;
+  std::atomic<MonotonicNs> disk_delay_ns;
+  std::atomic<std::int64_t> wall_clock_offset_ms;
+  std::atomic<std::uint64_t> stalled_worker_mask;
+  std::atomic<StopPoint> stop_point;
+  std::atomic<MonotonicNs> stopped_at_ns;  // Written by the node when it reaches stop_point.
+
+  // In the node: stops the whole process, once, if `point` is the armed stop_point.
+  void stop_if_armed(StopPoint point) {
+    if (stop_point == point) stop_once(point);
+  }
+
+ private:
+  void stop_once(StopPoint point);
+};
+
+// Maps the file, and creates it if it is missing.
+std::shared_ptr<FaultControl> map_fault_control(const std::filesystem::path& path);
+
+}  // namespace ftnat::bench

@@ -1,0 +1,70 @@
+#include "bench/faults/fault_plan.h"
+
+#include <random>
+
+namespace ftnat::bench {
+namespace {
+
+// A kill is listed once for each kind of disk.
+const std::vector<FaultAction> kDefaultActions = {FaultAction::kKill,
+                                                  FaultAction::kKill,
+                                                  FaultAction::kKill,
+                                                  FaultAction::kKill,
+                                                  FaultAction::kPause,
+                                                  FaultAction::kPause,
+                                                  FaultAction::kPartition,
+                                                  FaultAction::kPartitionOneWay,
+                                                  FaultAction::kPartitionInbound,
+                                                  FaultAction::kSlowLink,
+                                                  FaultAction::kSwitchover,
+                                                  FaultAction::kStop,
+                                                  FaultAction::kFullDisk,
+                                                  FaultAction::kSlowDisk,
+                                                  FaultAction::kClockJump,
+                                                  FaultAction::kStallWorker};
+
+template <class Value>
+Value draw_one(std::mt19937_64& random, const std::vector<Value>& values) {
+  return values[random() % values.size()];
+}
+
+Fault draw_fault(std::mt19937_64& random, FaultAction action) {
+  using enum FaultPhase;
+  const bool needs_primary = action == FaultAction::kSwitchover || action == FaultAction::kStallWorker;
+  const bool is_primary = random() % 3 != 0 || needs_primary;
+  // From well below the default lease to well above the longest one that the bench sets.
+  Fault fault{.target = is_primary ? FaultTarget::kPrimary : FaultTarget::kReplica,
+              .action = action,
+              .duration_s = draw_one<double>(random, {0.005, 0.02, 0.03, 0.1, 0.25, 0.6, 1.2})};
+  if (action == FaultAction::kKill) {
+    fault.disk = draw_one<FaultDisk>(
+        random, {FaultDisk::kKept, FaultDisk::kEmpty, FaultDisk::kStale, FaultDisk::kCorrupt});
+    fault.during = draw_one<FaultPhase>(random, {kAny, kAny, kAny, kCatchUp});
+  }
+  if (action == FaultAction::kPause && is_primary)
+    fault.during = draw_one<FaultPhase>(random, {kAny, kTransmit});
+  if (action == FaultAction::kSlowLink) fault.delay_ms = draw_one<double>(random, {1, 5, 12, 30, 150});
+  if (action == FaultAction::kSlowDisk) fault.delay_ms = draw_one<double>(random, {50, 500, 2000});
+  if (action == FaultAction::kClockJump) fault.offset_s = draw_one<double>(random, {-86'400, -5, 5, 86'400});
+  return fault;
+}
+
+}  // namespace
+
+std::vector<Fault> draw_random_faults(const Workload& workload) {
+  const RandomFaults& options = workload.random_faults;
+  std::mt19937_64 random(options.seed.value_or(workload.seed));
+  std::vector<Fault> faults(options.count);
+  for (Fault& fault : faults) {
+    fault = draw_fault(random, draw_one(random, options.actions.empty() ? kDefaultActions : options.actions));
+  }
+  return faults;
+}
+
+std::vector<Fault> list_all_faults(const Workload& workload) {
+  std::vector<Fault> faults = draw_random_faults(workload);
+  faults.insert(faults.begin(), workload.faults.begin(), workload.faults.end());
+  return faults;
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,235 @@
+#include "bench/faults/impaired_network.h"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <stdexcept>
+#include <thread>
+#include <utility>
+
+#include "base/clock.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr MonotonicNs kBulkTimeoutNs = 2'000'000'000;  // BulkChannel's contract.
+constexpr std::uint32_t kQueuePollIntervalUs = 50;
+// A shorter bulk message is a request or a header, not snapshot data.
+constexpr std::size_t kMinSnapshotChunkBytes = 4096;
+
+void wait_until_healed(const std::atomic<bool>& is_cut) {
+  const MonotonicNs deadline = get_monotonic_ns() + kBulkTimeoutNs;
+  while (is_cut) {
+    if (get_monotonic_ns() > deadline) throw std::runtime_error("bulk channel timed out in a partition");
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+class ImpairedBulkChannel : public BulkChannel {
+ public:
+  ImpairedBulkChannel(std::unique_ptr<BulkChannel> channel, FaultControl& control)
+      : channel_(std::move(channel)), control_(control) {}
+
+  void send(Bytes message) override {
+    cross_link(control_.is_send_cut);
+    channel_->send(message);
+    if (message.size() >= kMinSnapshotChunkBytes) control_.stop_if_armed(StopPoint::kSnapshot);
+  }
+
+  Bytes receive() override {
+    const Bytes message = channel_->receive();
+    cross_link(control_.is_receive_cut);
+    if (message.size() >= kMinSnapshotChunkBytes) {
+      control_.stop_if_armed(StopPoint::kSnapshotReceive);
+      control_.stop_if_armed(StopPoint::kSnapshot);
+    }
+    return message;
+  }
+
+ private:
+  // Consecutive messages in one direction are pipelined, so only a change of direction pays the delay.
+  void cross_link(const std::atomic<bool>& is_cut) {
+    if (std::exchange(last_direction_, &is_cut) != &is_cut) {
+      std::this_thread::sleep_for(std::chrono::nanoseconds(control_.link_delay_ns));
+    }
+    wait_until_healed(is_cut);
+  }
+
+  std::unique_ptr<BulkChannel> channel_;
+  FaultControl& control_;
+  const std::atomic<bool>* last_direction_ = nullptr;
+};
+
+// Payloads in flight in one direction, in order.
+class DelayQueue {
+ public:
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] bool is_full() const { return size_bytes_ >= kMaxStalledStreamBytes; }
+
+  void push(MonotonicNs delay_ns, Bytes header, Bytes body = {}) {
+    Entry& entry =
+        entries_.emplace_back(Entry{get_monotonic_ns() + delay_ns, {header.begin(), header.end()}});
+    entry.payload.insert(entry.payload.end(), body.begin(), body.end());
+    size_bytes_ += entry.payload.size();
+  }
+
+  // The payload at the front, if its delay has elapsed.
+  [[nodiscard]] std::optional<Bytes> peek_due(MonotonicNs now) const {
+    if (is_empty() || entries_.front().due_at > now) return std::nullopt;
+    return entries_.front().payload;
+  }
+
+  std::vector<std::uint8_t> pop() {
+    std::vector<std::uint8_t> payload = std::move(entries_.front().payload);
+    entries_.pop_front();
+    size_bytes_ -= payload.size();
+    return payload;
+  }
+
+ private:
+  struct Entry {
+    MonotonicNs due_at;
+    std::vector<std::uint8_t> payload;
+  };
+  std::deque<Entry> entries_;
+  std::size_t size_bytes_ = 0;
+};
+
+class ImpairedNetwork : public PeerNetwork, private PeerListener {
+ public:
+  ImpairedNetwork(std::unique_ptr<PeerNetwork> network, FaultControl& control)
+      : network_(std::move(network)), control_(control) {}
+
+  void send_datagram(NodeIndex peer, Bytes payload) override {
+    if (control_.is_send_cut) return;
+    if (control_.link_delay_ns == 0) return network_->send_datagram(peer, payload);
+    links_[peer].sent_datagrams.push(control_.link_delay_ns, payload);
+  }
+
+  bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
+    DelayQueue& queue = links_[peer].sent_messages;
+    if (can_bypass(queue, control_.is_send_cut)) return network_->send_message(peer, header, body);
+    if (queue.is_full()) return false;
+    queue.push(control_.link_delay_ns, header, body);
+    return true;
+  }
+
+  void reset_connection(NodeIndex peer) override {
+    discard_messages(peer);
+    network_->reset_connection(peer);
+  }
+
+  bool poll(PeerListener& listener, std::uint32_t timeout_us) override {
+    listener_ = &listener;
+    has_delivered_ = false;
+    if (!std::ranges::all_of(links_, &Link::is_empty)) {
+      for (NodeIndex peer = 0; peer < kGroupSize; ++peer) forward_due_payloads(peer);
+      timeout_us = has_delivered_ ? 0 : std::min(timeout_us, kQueuePollIntervalUs);
+    }
+    network_->poll(*this, timeout_us);
+    return has_delivered_;
+  }
+
+  void wake() override { network_->wake(); }
+
+  std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex peer) override {
+    wait_until_healed(control_.is_send_cut);
+    wait_until_healed(control_.is_receive_cut);
+    return std::make_unique<ImpairedBulkChannel>(network_->open_bulk_channel(peer), control_);
+  }
+
+  std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
+    std::unique_ptr<BulkChannel> channel = network_->accept_bulk_channel(timeout_ms);
+    return channel ? std::make_unique<ImpairedBulkChannel>(std::move(channel), control_) : nullptr;
+  }
+
+  [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex peer) const override {
+    return network_->get_refusal(peer);
+  }
+
+  void set_peer_address(NodeIndex peer, const std::string& host, std::uint16_t port) override {
+    network_->set_peer_address(peer, host, port);
+  }
+
+ private:
+  struct Link {
+    DelayQueue sent_datagrams, sent_messages, received_datagrams, received_messages;
+    bool has_overflowed = false;  // A received message was dropped; so is every later one, until the reset.
+
+    [[nodiscard]] bool is_empty() const {
+      return sent_datagrams.is_empty() && sent_messages.is_empty() && received_datagrams.is_empty() &&
+             received_messages.is_empty();
+    }
+  };
+
+  void handle_datagram(NodeIndex peer, Bytes payload) override {
+    if (control_.is_receive_cut) return;
+    if (control_.link_delay_ns == 0) return get_listener().handle_datagram(peer, payload);
+    links_[peer].received_datagrams.push(control_.link_delay_ns, payload);
+  }
+
+  void handle_message(NodeIndex peer, Bytes payload) override {
+    Link& link = links_[peer];
+    if (link.has_overflowed) return;
+    if (can_bypass(link.received_messages, control_.is_receive_cut)) {
+      get_listener().handle_message(peer, payload);
+    } else if (link.received_messages.is_full()) {
+      link.has_overflowed = true;
+      reset_connection(peer);
+    } else {
+      link.received_messages.push(control_.link_delay_ns, payload);
+    }
+  }
+
+  // Never delayed: what the listener sends from here on belongs to the new connection.
+  void handle_connection_reset(NodeIndex peer) override {
+    discard_messages(peer);
+    links_[peer].has_overflowed = false;
+    get_listener().handle_connection_reset(peer);
+  }
+
+  [[nodiscard]] bool can_bypass(const DelayQueue& queue, const std::atomic<bool>& is_cut) const {
+    return !is_cut && control_.link_delay_ns == 0 && queue.is_empty();
+  }
+
+  // For a delivery, which poll() reports.
+  PeerListener& get_listener() {
+    has_delivered_ = true;
+    return *listener_;
+  }
+
+  void discard_messages(NodeIndex peer) {
+    links_[peer].sent_messages = {};
+    links_[peer].received_messages = {};
+  }
+
+  void forward_due_payloads(NodeIndex peer) {
+    Link& link = links_[peer];
+    const MonotonicNs now = get_monotonic_ns();
+    while (link.sent_datagrams.peek_due(now)) network_->send_datagram(peer, link.sent_datagrams.pop());
+    while (const auto message = link.sent_messages.peek_due(now)) {
+      if (control_.is_send_cut || !network_->send_message(peer, {}, *message)) break;
+      link.sent_messages.pop();
+    }
+    while (link.received_datagrams.peek_due(now)) {
+      get_listener().handle_datagram(peer, link.received_datagrams.pop());
+    }
+    while (!control_.is_receive_cut && link.received_messages.peek_due(now)) {
+      get_listener().handle_message(peer, link.received_messages.pop());
+    }
+  }
+
+  std::unique_ptr<PeerNetwork> network_;
+  FaultControl& control_;
+  std::array<Link, kGroupSize> links_;
+  PeerListener* listener_ = nullptr;
+  bool has_delivered_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<PeerNetwork> impair_network(std::unique_ptr<PeerNetwork> network, FaultControl& control) {
+  return std::make_unique<ImpairedNetwork>(std::move(network), control);
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,13 @@
+// A decorator on one node's TrafficPort that stalls a worker, or stops the process at a StopPoint.
+#pragma once
+
+#include "bench/faults/fault_control.h"
+#include "io/traffic_port.h"
+
+namespace ftnat::bench {
+
+// `control` must outlive the result.
+std::unique_ptr<TrafficPort> impair_port(std::unique_ptr<TrafficPort> port, std::size_t worker_count,
+                                         FaultControl& control);
+
+}  // namespace ftnat::bench

@@ -1,0 +1,74 @@
+#include "bench/group/cpu_plan.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/types.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr std::size_t kMinServiceCpuCount = 2;
+constexpr std::size_t kMaxServiceCpuCount = 4;
+constexpr std::size_t kWorkersPerGeneratorThread = 4;  // At most, if pinned.
+constexpr std::size_t kMaxUnpinnedGeneratorThreadCount = 4;
+constexpr std::size_t kMaxGeneratorThreadCount = 32;
+
+std::string format_cpus(const std::vector<int>& cpus) {
+  const bool is_range = cpus.size() > 2 && cpus.back() - cpus.front() + 1 == std::ssize(cpus);
+  return is_range ? fmt::format("{}-{}", cpus.front(), cpus.back()) : fmt::to_string(fmt::join(cpus, ","));
+}
+
+}  // namespace
+
+std::vector<int> get_allowed_cpus() {
+  cpu_set_t allowed;
+  check_system_call(::sched_getaffinity(0, sizeof allowed, &allowed), "sched_getaffinity");
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand) {
+  const std::size_t requested_count = demand.generator_thread_count;
+  const std::size_t min_generator_count =
+      requested_count > 0 ? requested_count : 1 + (demand.worker_count - 1) / kWorkersPerGeneratorThread;
+  const std::size_t node_cpu_count = demand.worker_count + kGroupSize;
+  if (!demand.allows_pinning ||
+      allowed_cpus.size() < node_cpu_count + min_generator_count + kMinServiceCpuCount) {
+    const std::size_t default_count = std::clamp<std::size_t>(
+        std::min(allowed_cpus.size() / 4, demand.worker_count / 2), 1, kMaxUnpinnedGeneratorThreadCount);
+    return {.generator_thread_count = requested_count > 0 ? requested_count : default_count};
+  }
+
+  const std::size_t spare_count = allowed_cpus.size() - node_cpu_count;
+  const std::size_t service_count = std::clamp(std::min(spare_count / 3, spare_count - min_generator_count),
+                                               kMinServiceCpuCount, kMaxServiceCpuCount);
+  const std::size_t generator_count =
+      requested_count > 0 ? requested_count : std::min(spare_count - service_count, kMaxGeneratorThreadCount);
+  auto next_cpu = allowed_cpus.begin();
+  const auto take_cpus = [&](std::size_t count) {
+    const auto first = std::exchange(next_cpu, next_cpu + static_cast<std::ptrdiff_t>(count));
+    return std::vector<int>(first, next_cpu);
+  };
+  return {.service_cpus = take_cpus(spare_count - generator_count),
+          .link_cpus = take_cpus(kGroupSize),
+          .worker_cpus = take_cpus(demand.worker_count),
+          .generator_cpus = take_cpus(generator_count),
+          .generator_thread_count = generator_count};
+}
+
+std::string to_string(const CpuPlan& plan) {
+  if (!plan.is_pinned()) return fmt::format("not pinned, {} generator threads", plan.generator_thread_count);
+  return fmt::format("workers on {}, link threads on {}, other node threads on {}, generator on {}",
+                     format_cpus(plan.worker_cpus), format_cpus(plan.link_cpus),
+                     format_cpus(plan.service_cpus), format_cpus(plan.generator_cpus));
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,111 @@
+#include "bench/group/group_config.h"
+
+#include <bit>
+#include <cmath>
+#include <random>
+
+#include "io/socket.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr std::uint32_t kUnpinnedLeaseMs = 200;
+constexpr std::uint32_t kUnpinnedWorkerStallTimeoutMs = 500;
+constexpr Ipv4Address kLoopback{0x7F000001};
+// Below the ephemeral ports, so that no outgoing connection takes the port of a node that is down.
+constexpr std::uint16_t kFirstCandidatePort = 10'000;
+constexpr std::uint16_t kLastCandidatePort = 32'000;
+constexpr int kMaxPortAttemptCount = 100;
+
+std::uint32_t convert_to_ms(double seconds) { return std::lround(seconds * 1000); }
+
+Filtering convert_filtering(FilteringMode mode) {
+  if (mode == FilteringMode::kAddressDependent) return Filtering::kAddressDependent;
+  if (mode == FilteringMode::kEndpointIndependent) return Filtering::kEndpointIndependent;
+  return Filtering::kAddressAndPortDependent;
+}
+
+// Returns a port that is free for UDP and TCP. It stays reserved while `sockets` is not destroyed.
+std::uint16_t reserve_port(std::vector<FileDescriptor>& sockets) {
+  std::random_device random;
+  for (int attempt = 1;; ++attempt) {
+    const auto port = std::uniform_int_distribution(kFirstCandidatePort, kLastCandidatePort)(random);
+    try {
+      for (const int type : {SOCK_DGRAM, SOCK_STREAM}) {
+        sockets.push_back(create_bound_socket(type, {kLoopback, port}));
+      }
+      return port;
+    } catch (const std::system_error&) {
+      if (attempt == kMaxPortAttemptCount) throw;
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<Ipv4Prefix> cover_addresses(Ipv4Address first, std::uint32_t count) {
+  std::vector<Ipv4Prefix> prefixes;
+  while (count > 0) {
+    const int host_bit_count = std::countr_zero(first.value | std::bit_floor(count));
+    prefixes.push_back({first, static_cast<std::uint8_t>(32 - host_bit_count)});
+    first.value += 1U << host_bit_count;
+    count -= 1U << host_bit_count;
+  }
+  return prefixes;
+}
+
+Config build_workload_config(const Workload& workload, const TrafficOptions& traffic) {
+  const WorkloadNat& nat = workload.nat;
+  Config config;
+  config.layout = {
+      .inside_prefixes = cover_addresses(traffic.addresses.first_subscriber, workload.subscriber_count),
+      .port_block_size = nat.port_block_size,
+      .max_connections = static_cast<std::uint32_t>(
+          std::min<std::uint64_t>(estimate_table_entries(workload, traffic), kMaxConnectionCount)),
+      .filtering = convert_filtering(nat.filtering)};
+  config.nat.external_prefixes =
+      cover_addresses(traffic.addresses.first_external, nat.external_address_count);
+  config.nat.max_ports_per_subscriber = nat.max_ports_per_subscriber;
+  // The only quota that a workload sets is the one on ports.
+  config.nat.max_connections_per_subscriber = kMaxConnectionsPerSubscriber;
+  config.nat.timeouts = {.tcp_established_ms = convert_to_ms(nat.timeouts.tcp_established),
+                         .tcp_transitory_ms = convert_to_ms(nat.timeouts.tcp_transitory),
+                         .tcp_closed_ms = convert_to_ms(nat.timeouts.tcp_closed),
+                         .udp_ms = convert_to_ms(nat.timeouts.udp),
+                         .dns_ms = convert_to_ms(nat.timeouts.dns),
+                         .icmp_ms = convert_to_ms(nat.timeouts.icmp),
+                         .port_block_quarantine_ms = convert_to_ms(nat.timeouts.port_block_quarantine)};
+  config.nat.firewall_rules = {{.direction = RuleDirection::kOutbound,
+                                .protocol = Protocol::kTcp,
+                                .destination_ports = {{kDeniedTcpPort, kDeniedTcpPort}}}};
+  config.datapath.worker_count = nat.worker_count;
+  return config;
+}
+
+void add_local_nodes(Config& config, const std::filesystem::path& directory, const CpuPlan& cpus) {
+  config.path = directory / "ftnat.toml";
+  std::vector<FileDescriptor> sockets;
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    NodeConfig& node = config.nodes.emplace_back();
+    node.name = static_cast<char>('a' + index);
+    node.host = to_string(kLoopback);
+    node.port = reserve_port(sockets);
+    node.metrics_address = to_string(Endpoint{kLoopback, reserve_port(sockets)});
+    node.data_directory = directory / node.name;
+    node.worker_cpus = cpus.worker_cpus;
+    node.service_cpus = cpus.service_cpus;
+    if (cpus.is_pinned()) node.link_cpus = {cpus.link_cpus[index]};
+  }
+  if (cpus.is_pinned()) return;
+  config.datapath.busy_poll_us = 0;
+  config.replication.lease_ms = kUnpinnedLeaseMs;
+  config.replication.worker_stall_timeout_ms = kUnpinnedWorkerStallTimeoutMs;
+}
+
+Config override_config(const Config& config, std::span<const std::string> overrides) {
+  Config result = parse_config(format_config(config), config.path, overrides);
+  if (!result.replication.enabled) result.nodes.resize(1);
+  return result;
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,133 @@
+#include "bench/group/group_monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "bench/time_units.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval(50);
+
+std::uint64_t get_count(const nlohmann::json& object, const std::string& key) {
+  return object.value(key, std::uint64_t{0});
+}
+
+}  // namespace
+
+GroupMonitor::GroupMonitor(NodeIndex node_count, StatusSource source) : nodes_(node_count) {
+  for (NodeIndex index = 0; index < node_count; ++index) {
+    threads_.emplace_back([this, index, source](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        const MonotonicNs requested_at = get_monotonic_ns();
+        if (const auto status = source(index)) {
+          const std::scoped_lock lock(mutex_);
+          record_status(nodes_[index], *status, requested_at);
+        } else {
+          invalidate_status(index);
+        }
+        std::this_thread::sleep_for(kPollInterval);
+      }
+    });
+  }
+}
+
+void GroupMonitor::record_status(Node& node, const nlohmann::json& status, MonotonicNs requested_at) {
+  const bool is_same_process = node.status && node.status->at("pid") == status.at("pid");
+  const nlohmann::json previous = is_same_process ? *node.status : nlohmann::json::object();
+  const auto get_increase = [&](const std::string& key) {
+    return std::max(0.0, status.value(key, 0.0) - previous.value(key, 0.0));
+  };
+  epoch_start_times_.insert(epoch_start_times_.end(), std::llround(get_increase("takeover_count")),
+                            get_monotonic_ns());
+  if (is_same_process && node.is_valid()) {
+    const double interval_s = convert_to_s(requested_at - node.requested_at);
+    Rate& cpu_s = status.at("role") == "primary" ? primary_cpu_s_ : replica_cpu_s_;
+    cpu_s = {cpu_s.amount + get_increase("cpu_time_s"), cpu_s.duration_s + interval_s};
+    node.log_bytes = {node.log_bytes.amount + get_increase("log_bytes"),
+                      node.log_bytes.duration_s + interval_s};
+  }
+  const nlohmann::json previous_drops = previous.value("drops", nlohmann::json::object());
+  for (const auto& [reason, count] : status.at("drops").items()) {
+    const std::uint64_t previous_count = get_count(previous_drops, reason);
+    if (count > previous_count) usage_.drops[reason] += count.get<std::uint64_t>() - previous_count;
+  }
+  usage_.table_entries = std::max(usage_.table_entries, get_count(status, "table_entries"));
+  usage_.resident_bytes = std::max(usage_.resident_bytes, get_count(status, "resident_bytes"));
+  usage_.max_snapshot_stall_us =
+      std::max(usage_.max_snapshot_stall_us, get_count(status, "max_snapshot_stall_us"));
+  node.status = status;
+  node.requested_at = requested_at;
+}
+
+std::optional<nlohmann::json> GroupMonitor::get_status(NodeIndex node) const {
+  const std::scoped_lock lock(mutex_);
+  return nodes_[node].is_valid() ? nodes_[node].status : std::nullopt;
+}
+
+void GroupMonitor::invalidate_status(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  nodes_[node].invalidated_at = get_monotonic_ns();
+}
+
+std::optional<NodeIndex> GroupMonitor::find_primary() const {
+  std::optional<NodeIndex> primary;
+  Epoch highest_epoch = 0;
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    const auto status = get_status(index);
+    if (!status || status->at("is_serving") != true || get_count(*status, "epoch") < highest_epoch) continue;
+    highest_epoch = get_count(*status, "epoch");
+    primary = index;
+  }
+  return primary;
+}
+
+bool GroupMonitor::is_protected(MonotonicNs since) const {
+  if (!find_primary()) return false;
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::all_of(nodes_, [&](const Node& node) {
+    // A node that runs alone never reports protection.
+    return node.is_valid() && node.requested_at > since &&
+           (nodes_.size() == 1 || node.status.value().at("is_protected") == true);
+  });
+}
+
+std::string GroupMonitor::describe_nodes() const {
+  std::string text;
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    const auto status = get_status(index);
+    text += status ? fmt::format("\n  node {}: {} {}", status->value("node", ""), status->value("role", ""),
+                                 status->value("reason", ""))
+                   : fmt::format("\n  node {} of {}: no answer", index + 1, nodes_.size());
+  }
+  return text;
+}
+
+std::vector<MonotonicNs> GroupMonitor::get_takeover_times() const {
+  const std::scoped_lock lock(mutex_);
+  if (epoch_start_times_.empty()) return {};
+  return {epoch_start_times_.begin() + 1, epoch_start_times_.end()};
+}
+
+void GroupMonitor::reset_usage() {
+  const std::scoped_lock lock(mutex_);
+  primary_cpu_s_ = replica_cpu_s_ = {};
+  usage_ = {};
+  for (Node& node : nodes_) node.log_bytes = {};
+}
+
+GroupUsage GroupMonitor::get_usage() const {
+  const std::scoped_lock lock(mutex_);
+  GroupUsage usage = usage_;
+  usage.primary_cores = primary_cpu_s_.get_per_second();
+  usage.replica_cores = replica_cpu_s_.get_per_second();
+  for (const Node& node : nodes_) {
+    usage.log_bytes_per_second = std::max(usage.log_bytes_per_second, node.log_bytes.get_per_second());
+  }
+  return usage;
+}
+
+}  // namespace ftnat::bench

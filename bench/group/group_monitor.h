@@ -1,0 +1,75 @@
+// Polls the status of a group's nodes in the background, and accumulates what the report says about them.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/types.h"
+
+namespace ftnat::bench {
+
+// The reply to the admin command `status` with "cpu_time_s" added, or nothing if the node does not answer.
+// Called on one thread for each node.
+using StatusSource = std::function<std::optional<nlohmann::json>(NodeIndex)>;
+
+// Since GroupMonitor::reset_usage(). A figure other than the cores is the largest of the nodes'.
+struct GroupUsage {
+  double primary_cores = 0;
+  double replica_cores = 0;  // The mean of the other nodes.
+  double log_bytes_per_second = 0;
+  std::uint64_t table_entries = 0;
+  std::uint64_t resident_bytes = 0;
+  std::uint64_t max_snapshot_stall_us = 0;
+  std::map<std::string, std::uint64_t> drops;  // By reason, summed over the nodes.
+};
+
+// Any thread may call any method.
+class GroupMonitor {
+ public:
+  GroupMonitor(NodeIndex node_count, StatusSource source);
+
+  [[nodiscard]] std::optional<nlohmann::json> get_status(NodeIndex node) const;
+  // Ignores each status of `node` that was requested before now. For a node that has just been stopped.
+  void invalidate_status(NodeIndex node);
+  // The serving node with the highest epoch.
+  [[nodiscard]] std::optional<NodeIndex> find_primary() const;
+  // Whether, by statuses requested after `since`, one node serves and every node reports protection.
+  [[nodiscard]] bool is_protected(MonotonicNs since) const;
+  // One line for each node: its role and why it is not protected.
+  [[nodiscard]] std::string describe_nodes() const;
+
+  // When each takeover was observed. The group's first epoch is not one.
+  [[nodiscard]] std::vector<MonotonicNs> get_takeover_times() const;
+  void reset_usage();
+  [[nodiscard]] GroupUsage get_usage() const;
+
+ private:
+  struct Rate {
+    double amount = 0;
+    double duration_s = 0;
+    [[nodiscard]] double get_per_second() const { return duration_s > 0 ? amount / duration_s : 0; }
+  };
+  struct Node {
+    std::optional<nlohmann::json> status;  // The latest that the node gave.
+    MonotonicNs requested_at = 0;
+    MonotonicNs invalidated_at = 0;
+    Rate log_bytes;
+    [[nodiscard]] bool is_valid() const { return status && requested_at > invalidated_at; }
+  };
+
+  void record_status(Node& node, const nlohmann::json& status, MonotonicNs requested_at);
+
+  mutable std::mutex mutex_;
+  std::vector<Node> nodes_;
+  std::vector<MonotonicNs> epoch_start_times_;
+  Rate primary_cpu_s_;
+  Rate replica_cpu_s_;
+  GroupUsage usage_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace ftnat::bench

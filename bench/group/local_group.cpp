@@ -1,0 +1,151 @@
+#include "bench/group/local_group.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <ctime>
+#include <deque>
+#include <fstream>
+
+#include "base/clock.h"
+#include "base/files.h"
+#include "io/shared_key.h"
+#include "node/admin_client.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr std::uint32_t kStatusTimeoutMs = 500;
+constexpr std::uint32_t kStopTimeoutMs = 120'000;  // A clean stop writes the whole state to disk.
+constexpr MonotonicNs kProtectionTimeoutNs = 300'000'000'000;
+constexpr std::size_t kQuotedLogLineCount = 20;
+
+std::filesystem::path get_log_path(const Config& config, NodeIndex node) {
+  return config.path.parent_path() / (config.nodes[node].name + ".log");
+}
+
+std::string read_last_lines(const std::filesystem::path& path) {
+  std::deque<std::string> lines;
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back("  " + line);
+    if (lines.size() > kQuotedLogLineCount) lines.pop_front();
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+}  // namespace
+
+std::filesystem::path get_fault_control_path(const Config& config, NodeIndex node) {
+  return config.path.parent_path() / (config.nodes[node].name + ".faults");
+}
+
+LocalGroup::LocalGroup(Config config)
+    : config_(std::move(config)),
+      monitor_(get_node_count(), [this](NodeIndex node) { return read_status(node); }) {
+  replace_file(config_.path, format_config(config_));
+  if (!exists(config_.replication.key_file)) create_shared_key_file(config_.replication.key_file);
+  for (NodeIndex node = 0; node < get_node_count(); ++node) {
+    controls_.push_back(map_fault_control(get_fault_control_path(config_, node)));
+  }
+}
+
+void LocalGroup::bootstrap_nodes() {
+  for (NodeIndex node = 0; node < get_node_count(); ++node) start_node(node, /*is_bootstrap=*/true);
+}
+
+void LocalGroup::wait_until_protected() {
+  const MonotonicNs start = get_monotonic_ns();
+  while (!monitor_.is_protected(start)) {
+    check_processes();
+    if (get_monotonic_ns() > start + kProtectionTimeoutNs) {
+      throw std::runtime_error("the group did not become protected" + monitor_.describe_nodes());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+void LocalGroup::start_node(NodeIndex node, bool is_bootstrap) {
+  std::vector<std::string> arguments = {get_executable_path(), kNodeCommand, "--config",
+                                        config_.path,          "--node",     config_.nodes[node].name};
+  if (is_bootstrap) arguments.emplace_back("--bootstrap");
+  const std::scoped_lock lock(mutex_);
+  processes_[node] = std::make_unique<ChildProcess>(arguments, get_log_path(config_, node));
+}
+
+void LocalGroup::suspend_node(NodeIndex node) {
+  signal_node(node, SIGSTOP);
+  monitor_.invalidate_status(node);
+}
+
+void LocalGroup::wait_until_suspended(NodeIndex node) {
+  siginfo_t information;
+  ::waitid(P_PID, get_pid(node), &information, WSTOPPED | WEXITED | WNOWAIT);
+  monitor_.invalidate_status(node);
+}
+
+void LocalGroup::resume_node(NodeIndex node) { signal_node(node, SIGCONT); }
+
+void LocalGroup::kill_node(NodeIndex node) {
+  take_process(node).reset();
+  monitor_.invalidate_status(node);
+}
+
+void LocalGroup::stop_nodes(const std::vector<NodeIndex>& nodes) {
+  std::array<std::unique_ptr<ChildProcess>, kGroupSize> processes;
+  for (const NodeIndex node : nodes) {
+    processes[node] = take_process(node);
+    if (processes[node]) processes[node]->send_signal(SIGTERM);
+  }
+  for (const NodeIndex node : nodes) {
+    if (!processes[node]) continue;
+    const std::optional<int> exit_code = processes[node]->wait_for_exit(kStopTimeoutMs);
+    monitor_.invalidate_status(node);
+    if (exit_code != 0) throw make_exit_error(node, exit_code ? *exit_code : processes[node]->stop(0));
+  }
+}
+
+void LocalGroup::check_processes() {
+  const std::scoped_lock lock(mutex_);
+  for (NodeIndex node = 0; node < get_node_count(); ++node) {
+    if (!processes_[node]) continue;
+    if (const auto exit_code = processes_[node]->wait_for_exit(0)) throw make_exit_error(node, *exit_code);
+  }
+}
+
+pid_t LocalGroup::get_pid(NodeIndex node) const {
+  const std::scoped_lock lock(mutex_);
+  return processes_[node] ? processes_[node]->get_pid() : 0;
+}
+
+std::optional<nlohmann::json> LocalGroup::read_status(NodeIndex node) const {
+  const pid_t pid = get_pid(node);
+  clockid_t cpu_clock = 0;
+  timespec cpu_time{};
+  if (pid == 0 || ::clock_getcpuclockid(pid, &cpu_clock) != 0 || ::clock_gettime(cpu_clock, &cpu_time) != 0) {
+    return std::nullopt;
+  }
+  auto status = try_get_node_status(config_.nodes[node].admin_socket, kStatusTimeoutMs);
+  if (!status || status->at("pid") != pid) return std::nullopt;
+  (*status)["cpu_time_s"] =
+      static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9;
+  return status;
+}
+
+void LocalGroup::signal_node(NodeIndex node, int signal_number) {
+  const std::scoped_lock lock(mutex_);
+  if (processes_[node]) processes_[node]->send_signal(signal_number);
+}
+
+std::unique_ptr<ChildProcess> LocalGroup::take_process(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  return std::move(processes_[node]);
+}
+
+std::runtime_error LocalGroup::make_exit_error(NodeIndex node, int exit_code) const {
+  return std::runtime_error(fmt::format("node {} ended with exit code {}. Its last output:\n{}",
+                                        config_.nodes[node].name, exit_code,
+                                        read_last_lines(get_log_path(config_, node))));
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,60 @@
+// The nodes of one group as processes on this machine.
+#pragma once
+
+#include "base/child_process.h"
+#include "bench/faults/fault_control.h"
+#include "bench/group/group_monitor.h"
+#include "config/config.h"
+
+namespace ftnat::bench {
+
+// The hidden subcommand that runs a node with fault injection: --config FILE --node NAME [--bootstrap].
+constexpr const char* kNodeCommand = "bench-node";
+
+// Each node's FaultControl and output are in NAME.faults and NAME.log, beside the configuration file.
+std::filesystem::path get_fault_control_path(const Config& config, NodeIndex node);
+
+// Any thread may call any method. The destructor kills the nodes.
+class LocalGroup {
+ public:
+  // Writes config.path and the key file. Starts no node.
+  explicit LocalGroup(Config config);
+
+  // Starts every node with --bootstrap.
+  void bootstrap_nodes();
+  // Throws std::runtime_error if a node ends, or after five minutes.
+  void wait_until_protected();
+  // Starts a node that is not running.
+  void start_node(NodeIndex node, bool is_bootstrap = false);
+  // SIGSTOP: the node's sockets stay open, so its peers see only silence.
+  void suspend_node(NodeIndex node);
+  // For a node that is about to stop itself: a SIGCONT before its SIGSTOP would be lost.
+  void wait_until_suspended(NodeIndex node);
+  void resume_node(NodeIndex node);
+  // SIGKILL, or a clean stop with SIGTERM. Each returns once the processes have ended.
+  void kill_node(NodeIndex node);
+  void stop_nodes(const std::vector<NodeIndex>& nodes);
+  // Throws std::runtime_error with the end of its output if a node has ended by itself.
+  void check_processes();
+
+  [[nodiscard]] const Config& get_config() const { return config_; }
+  [[nodiscard]] NodeIndex get_node_count() const { return config_.nodes.size(); }
+  // 0 if the node is not running.
+  [[nodiscard]] pid_t get_pid(NodeIndex node) const;
+  [[nodiscard]] FaultControl& get_control(NodeIndex node) const { return *controls_[node]; }
+  GroupMonitor& get_monitor() { return monitor_; }
+
+ private:
+  [[nodiscard]] std::optional<nlohmann::json> read_status(NodeIndex node) const;
+  void signal_node(NodeIndex node, int signal_number);
+  std::unique_ptr<ChildProcess> take_process(NodeIndex node);
+  [[nodiscard]] std::runtime_error make_exit_error(NodeIndex node, int exit_code) const;
+
+  Config config_;
+  std::vector<std::shared_ptr<FaultControl>> controls_;
+  mutable std::mutex mutex_;  // Guards processes_.
+  std::array<std::unique_ptr<ChildProcess>, kGroupSize> processes_;
+  GroupMonitor monitor_;
+};
+
+}  // namespace ftnat::bench

@@ -1,0 +1,18 @@
+// A quick refusal of a run that does not fit into this machine's memory.
+#pragma once
+
+#include "bench/traffic/traffic_run.h"
+#include "config/config.h"
+
+namespace ftnat::bench {
+
+// What the kernel, and this process's control group, can still give without swapping.
+std::uint64_t get_available_memory_bytes();
+
+// The resident memory of one node. An estimate, within about a third.
+std::uint64_t estimate_node_bytes(const Config& config);
+
+// Throws InputError that says how much smaller --scale must be.
+void check_memory(const Config& config, const Workload& workload, const RingLayout& ring);
+
+}  // namespace ftnat::bench

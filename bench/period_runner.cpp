@@ -1,0 +1,84 @@
+#include "bench/period_runner.h"
+
+#include <fmt/format.h>
+
+#include "base/clock.h"
+#include "bench/faults/fault_injector.h"
+#include "bench/progress.h"
+#include "bench/time_units.h"
+#include "bench/workload_file.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr MonotonicNs kProgressIntervalNs = 2'500'000'000;
+constexpr std::chrono::milliseconds kPollInterval(5);
+constexpr double kMinSearchRatePps = 10'000;
+
+}  // namespace
+
+Measurement PeriodRunner::run_workload() {
+  const Workload& workload = scenario_.workload;
+  FaultInjector injector(workload, group_, [this](const FaultRecord& record) {
+    traffic_.mark_fault(record.started_at);
+    print_progress(fmt::format("fault: {} {} (node {})", get_name(record.fault.action),
+                               get_name(record.fault.target), record.node));
+  });
+  const MonotonicNs start =
+      start_period({workload.duration_s, workload.packets_per_second, workload.connections_per_second});
+  injector.start(start);
+  wait_while(start, [&](double elapsed_s) {
+    return (injector.has_pending_random_faults() || elapsed_s < scenario_.min_duration_s) &&
+           elapsed_s < workload.duration_s;
+  });
+  std::vector<FaultRecord> records = injector.finish();
+  if (workload.random_faults.count > 0) traffic_.stop_period();
+  Measurement measurement = finish_period();
+  measurement.faults = std::move(records);
+  return measurement;
+}
+
+MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate) {
+  const Workload& workload = scenario_.workload;
+  return search_max_rate(std::max(workload.packets_per_second, kMinSearchRatePps), [&](double rate_pps) {
+    const double factor = holds_connection_rate ? 1 : rate_pps / workload.packets_per_second;
+    wait_while(start_period({kTrialDurationS, rate_pps, workload.connections_per_second * factor}),
+               [](double elapsed_s) { return elapsed_s < kTrialDurationS; });
+    Measurement measurement = finish_period();
+    const RateLimit limit = find_rate_limit(measurement.period);
+    print_progress(
+        fmt::format("{} packets/s: {}", format_count(rate_pps),
+                    limit == RateLimit::kNone ? "sustained" : "too high for the " + get_name(limit)));
+    return measurement;
+  });
+}
+
+MonotonicNs PeriodRunner::start_period(const PeriodSpec& spec) {
+  const MonotonicNs start = traffic_.start_period(spec);
+  group_.get_monitor().reset_usage();
+  return start;
+}
+
+void PeriodRunner::wait_while(MonotonicNs start, const std::function<bool(double)>& is_running) {
+  MonotonicNs printed_at = start;
+  std::uint64_t printed_count = traffic_.get_delivered_count();
+  for (MonotonicNs now = start; is_running(convert_to_s(now - start)); now = get_monotonic_ns()) {
+    group_.check_processes();
+    if (now >= printed_at + kProgressIntervalNs) {
+      const std::uint64_t count = traffic_.get_delivered_count();
+      const double rate_pps = static_cast<double>(count - printed_count) / convert_to_s(now - printed_at);
+      print_progress(fmt::format("measuring, {:.1f} s: {} packets/s delivered", convert_to_s(now - start),
+                                 format_count(rate_pps)));
+      printed_at = now;
+      printed_count = count;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+Measurement PeriodRunner::finish_period() {
+  GroupUsage usage = group_.get_monitor().get_usage();
+  return {.period = traffic_.finish_period(), .usage = std::move(usage)};
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,133 @@
+#include "bench/report/report.h"
+
+#include <fmt/format.h>
+
+#include "bench/time_units.h"
+#include "bench/workload_file.h"
+
+namespace ftnat::bench {
+namespace {
+
+// Three decimals keep a long time series short.
+double round_figure(double value) { return std::round(value * 1000) / 1000; }
+
+Report get_interval_s(const std::optional<MonotonicNs>& start, const std::optional<MonotonicNs>& end) {
+  return start && end ? Report(round_figure(convert_to_s(*end - *start))) : Report();
+}
+
+Report describe_latency(const LatencyHistogram& histogram) {
+  return {{"p50", histogram.get_quantile_us(0.5)},
+          {"p99", histogram.get_quantile_us(0.99)},
+          {"p999", histogram.get_quantile_us(0.999)},
+          {"max", histogram.get_max_us()}};
+}
+
+Report describe_outage(const Outage& outage) {
+  return {{"at_s", round_figure(outage.start_s)},
+          {"outage_ms", round_figure(outage.outage_ms)},
+          {"lost_packets", outage.lost_packets},
+          {"has_service_resumed", outage.has_ended}};
+}
+
+Report describe_fault(const FaultRecord& record, const Outage& outage) {
+  const Fault& fault = record.fault;
+  Report result = {
+      {"action", get_name(fault.action)}, {"target", get_name(fault.target)}, {"node", record.node}};
+  if (fault.duration_s && fault.action != FaultAction::kSwitchover) result["duration_s"] = *fault.duration_s;
+  if (fault.disk != FaultDisk::kKept) result["disk"] = get_name(fault.disk);
+  if (fault.during != FaultPhase::kAny) result["during"] = get_name(fault.during);
+  if (fault.delay_ms != 0) result["delay_ms"] = fault.delay_ms;
+  if (fault.offset_s != 0) result["offset_s"] = fault.offset_s;
+  result.update(describe_outage(outage));
+  result["redundancy_restored_s"] = get_interval_s(record.started_at, record.protected_at);
+  result["catch_up_s"] = get_interval_s(record.healed_at, record.protected_at);
+  if (!record.error.empty()) result["error"] = record.error;
+  return result;
+}
+
+Report describe_nodes(const Measurement& measurement) {
+  const GroupUsage& usage = measurement.usage;
+  return {{"takeovers", measurement.takeover_count},
+          {"unplanned_takeovers", measurement.unplanned_takeover_count},
+          {"primary_cores", round_figure(usage.primary_cores)},
+          {"replica_cores", round_figure(usage.replica_cores)},
+          {"table_entries", usage.table_entries},
+          {"resident_bytes", usage.resident_bytes},
+          {"log_bytes_per_second", std::llround(usage.log_bytes_per_second)},
+          {"max_snapshot_stall_us", usage.max_snapshot_stall_us},
+          {"drops", usage.drops}};
+}
+
+Report describe_time_series(const PeriodResult& period) {
+  const auto get_column = [&](auto TimeSample::*member) {
+    Report column = Report::array();
+    for (const TimeSample& sample : period.time_series) {
+      if constexpr (std::is_same_v<decltype(member), float TimeSample::*>) {
+        column.push_back(round_figure(sample.*member));
+      } else {
+        column.push_back(sample.*member);
+      }
+    }
+    return column;
+  };
+  return {{"interval_ms", period.sample_interval_ms},
+          {"offered_packets", get_column(&TimeSample::offered_packets)},
+          {"delivered_packets", get_column(&TimeSample::delivered_packets)},
+          {"lost_packets", get_column(&TimeSample::lost_packets)},
+          {"mean_latency_us", get_column(&TimeSample::mean_latency_us)},
+          {"max_latency_us", get_column(&TimeSample::max_latency_us)}};
+}
+
+}  // namespace
+
+Report build_report(const Measurement& measurement, const RunResult& totals) {
+  const PeriodResult& period = measurement.period;
+  Report report = {{"format_version", kReportFormatVersion},
+                   {"passed", true},
+                   {"failures", Report::array()},
+                   {"setup", Report::object()},
+                   {"violations", Report::object()},
+                   {"violation_examples", totals.violation_examples},
+                   {"duration_s", round_figure(period.duration_s)},
+                   {"offered_pps", round_figure(period.offered_pps)},
+                   {"delivered_pps", round_figure(period.delivered_pps)},
+                   {"delivered_gbps", period.delivered_gbps},
+                   {"connections_per_second", round_figure(period.connections_per_second)},
+                   {"live_connections", period.live_connections},
+                   {"checked_packets", totals.checked_packets},
+                   {"probed_connections", totals.probed_connections},
+                   {"lost_packets", period.lost_packets},
+                   {"refused_connections", totals.refused_connections},
+                   {"is_generator_behind", period.is_generator_behind},
+                   {"max_generator_lag_ms", round_figure(period.max_generator_lag_ms)},
+                   {"latency_us",
+                    {{"all", describe_latency(period.latency_all)},
+                     {"first_packet", describe_latency(period.latency_first_packet)}}},
+                   {"faults", Report::array()},
+                   {"unplanned_outages", Report::array()},
+                   {"nodes", describe_nodes(measurement)},
+                   {"time_series", describe_time_series(period)}};
+  for (std::size_t index = 0; index < kViolationNames.size(); ++index) {
+    const std::uint64_t count = totals.violations[index];
+    report["violations"][kViolationNames[index]] = count;
+    if (count > 0) add_failure(report, fmt::format("{} = {}", kViolationNames[index], count));
+  }
+  if (period.is_generator_behind) {
+    add_failure(report, fmt::format("the generator fell {:.0f} ms behind; lower --scale or give it more CPUs",
+                                    period.max_generator_lag_ms));
+  }
+  for (std::size_t index = 0; index < measurement.faults.size(); ++index) {
+    report["faults"].push_back(describe_fault(measurement.faults[index], period.faults.at(index)));
+  }
+  for (const Outage& outage : period.unmarked_outages) {
+    report["unplanned_outages"].push_back(describe_outage(outage));
+  }
+  return report;
+}
+
+void add_failure(Report& report, const std::string& reason) {
+  report["passed"] = false;
+  report["failures"].push_back(reason);
+}
+
+}  // namespace ftnat::bench

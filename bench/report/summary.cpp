@@ -1,0 +1,134 @@
+// The report as tables of text.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "bench/report/report.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr std::size_t kMaxListedOutageCount = 10;
+
+// A count, a figure with three significant digits, text, or "-" for null.
+std::string format_value(const Report& value) {
+  if (value.is_null()) return "-";
+  if (value.is_string()) return value;
+  if (!value.is_number()) return value.dump();
+  const auto number = value.get<double>();
+  return value.is_number_integer() || number >= 100 ? format_count(number) : fmt::format("{:.3g}", number);
+}
+
+// One row for each key of `keys` that `object` has.
+ReportTable tabulate_keys(const std::string& title, const Report& object,
+                          const std::vector<std::string>& keys) {
+  ReportTable table{title, {{title, ""}}};
+  for (const std::string& key : keys) {
+    if (object.contains(key)) table.rows.push_back({key, format_value(object[key])});
+  }
+  return table;
+}
+
+ReportTable tabulate_scalars(const std::string& title, const Report& object) {
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : object.items()) {
+    if (!value.is_structured()) keys.push_back(key);
+  }
+  return tabulate_keys(title, object, keys);
+}
+
+// One row for each element of `objects`, labelled by get_label(key, element).
+template <class GetLabel>
+ReportTable tabulate_objects(const std::string& title, const Report& objects,
+                             const std::vector<std::string>& columns, GetLabel get_label) {
+  ReportTable table{title, {{title}}};
+  table.rows[0].insert(table.rows[0].end(), columns.begin(), columns.end());
+  for (const auto& [key, object] : objects.items()) {
+    std::vector<std::string>& row = table.rows.emplace_back(1, get_label(key, object));
+    for (const std::string& column : columns) row.push_back(format_value(object.value(column, Report())));
+  }
+  return table;
+}
+
+std::string get_outage_label(const std::string& index, const Report& outage) {
+  std::string label = fmt::format("{}.", std::stoul(index) + 1);
+  for (const char* key : {"action", "target", "node"}) {
+    if (outage.contains(key)) label += " " + format_value(outage[key]);
+  }
+  for (const char* key : {"during", "disk", "delay_ms", "offset_s", "duration_s", "error"}) {
+    if (outage.contains(key)) label += fmt::format(", {} {}", key, format_value(outage[key]));
+  }
+  return outage["has_service_resumed"] == true ? label : label + " (service did not resume)";
+}
+
+std::string format_table(const ReportTable& table) {
+  std::vector<std::size_t> widths(table.rows.front().size());
+  for (const auto& row : table.rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  constexpr std::size_t kMinLabelWidth = 28;
+  std::string text;
+  for (const auto& row : table.rows) {
+    const bool is_header = &row == &table.rows.front();
+    text += fmt::format("{:<{}}", (is_header ? "" : "  ") + row[0], std::max(widths[0] + 2, kMinLabelWidth));
+    for (std::size_t column = 1; column < row.size(); ++column) {
+      text += fmt::format("  {:>{}}", row[column], widths[column]);
+    }
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_count(double count) {
+  return fmt::to_string(fmt::group_digits(std::llround(std::max(count, 0.0))));
+}
+
+std::vector<ReportTable> build_tables(const Report& report) {
+  const auto get_key = [](const std::string& key, const Report& /*object*/) { return key; };
+  const Report& outages = report["unplanned_outages"];
+  const auto listed_outage_count = static_cast<int>(std::min(outages.size(), kMaxListedOutageCount));
+  std::vector<ReportTable> tables = {
+      tabulate_keys("Traffic", report,
+                    {"max_rate_pps", "max_rate_limit", "offered_pps", "delivered_pps", "delivered_gbps",
+                     "connections_per_second", "live_connections", "checked_packets", "probed_connections",
+                     "lost_packets", "refused_connections"}),
+      tabulate_objects("Latency (us)", report["latency_us"], {"p50", "p99", "p999", "max"}, get_key),
+      tabulate_scalars("Nodes", report["nodes"]),
+      tabulate_scalars("Drops by reason", report["nodes"]["drops"]),
+      tabulate_objects("Faults", report["faults"],
+                       {"at_s", "outage_ms", "lost_packets", "redundancy_restored_s"}, get_outage_label),
+      tabulate_objects(fmt::format("Outages without a fault: {}", outages.size()),
+                       Report(outages.begin(), outages.begin() + listed_outage_count),
+                       {"at_s", "outage_ms", "lost_packets"}, get_outage_label),
+      tabulate_scalars("Violations", report["violations"])};
+  std::erase_if(tables, [](const ReportTable& table) { return table.rows.size() == 1; });
+  return tables;
+}
+
+std::string format_verdict(const Report& report) {
+  std::string text = fmt::format("{} broken connections of {} probed",
+                                 format_value(report["violations"]["broken_connections"]),
+                                 format_value(report["probed_connections"]));
+  double longest_outage_ms = 0;
+  for (const Report& fault : report["faults"]) {
+    longest_outage_ms = std::max(longest_outage_ms, fault["outage_ms"].get<double>());
+  }
+  if (!report["faults"].empty()) text += fmt::format(", longest outage {:.1f} ms", longest_outage_ms);
+  if (report["passed"] == true) return "PASSED: no violations, " + text;
+  const std::vector<std::string> failures = report["failures"];
+  return fmt::format("FAILED: {} ({})", fmt::join(failures, "; "), text);
+}
+
+std::string format_summary(const Report& report) {
+  std::string text;
+  for (const ReportTable& table : build_tables(report)) text += "\n" + format_table(table);
+  for (const Report& example : report["violation_examples"]) text += "  " + format_value(example) + "\n";
+  return text + "\n" + format_verdict(report) + "\n";
+}
+
+}  // namespace ftnat::bench
