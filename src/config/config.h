@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "io/xdp/xdp_settings.h"
 #include "nat/settings.h"
 
 namespace ftnat {
@@ -36,6 +37,7 @@ struct DatapathConfig {
   std::uint32_t busy_poll_us = 200;  // How long a worker or the link thread polls after its last work.
   PortKind port = PortKind::kRing;
   std::filesystem::path ring_file;  // With PortKind::kRing.
+  XdpSettings xdp;                  // With PortKind::kXdp.
 };
 
 // [tunnel], with PortKind::kTunnel.
@@ -67,11 +69,12 @@ struct NodeConfig {
   std::string host;  // `address = "host:port"`: UDP and TCP for the peers.
   std::uint16_t port = 0;
   std::filesystem::path data_directory;
-  std::filesystem::path admin_socket;  // Default: admin.sock in data_directory.
-  std::vector<int> worker_cpus;        // Worker i runs on element i modulo the size. Empty: not pinned.
-  std::vector<int> link_cpus;          // The link thread.
-  std::vector<int> service_cpus;       // Every other thread.
-  std::string metrics_address;         // "host:port" of the HTTP endpoint. Empty: none.
+  std::filesystem::path admin_socket;     // Default: admin.sock in data_directory.
+  std::vector<int> worker_cpus;           // Worker i runs on element i modulo the size. Empty: not pinned.
+  std::vector<int> link_cpus;             // The link thread.
+  std::vector<int> service_cpus;          // Every other thread.
+  std::string metrics_address;            // "host:port" of the HTTP endpoint. Empty: none.
+  std::array<std::string, 2> interfaces;  // Indexed by Side. Empty: the name in DatapathConfig::xdp.
 };
 
 struct Config {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/nat_config.h"
+#include "config/xdp_config.h"
 
 namespace ftnat {
 namespace {
@@ -30,6 +31,7 @@ void bind_datapath(TomlTable& table, DatapathConfig& datapath) {
   table.bind_enum("port", datapath.port,
                   {{"ring", PortKind::kRing}, {"tunnel", PortKind::kTunnel}, {"xdp", PortKind::kXdp}});
   table.bind_path("ring_file", datapath.ring_file);
+  bind_xdp_keys(table.bind_table("xdp"), datapath.xdp, datapath.port == PortKind::kXdp);
 }
 
 void bind_tunnel(TomlTable& table, TunnelConfig& tunnel) {
@@ -92,6 +94,7 @@ void bind_node_resources(TomlTable& table, NodeConfig& node) {
   table.bind_list("worker_cpus", node.worker_cpus, cpu_type);
   table.bind_list("link_cpus", node.link_cpus, cpu_type);
   table.bind_list("service_cpus", node.service_cpus, cpu_type);
+  bind_interface_keys(table, node);
 }
 
 }  // namespace ftnat

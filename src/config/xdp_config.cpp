@@ -1,0 +1,102 @@
+#include "config/xdp_config.h"
+
+#include <net/if.h>
+
+namespace ftnat {
+namespace {
+
+constexpr int kMaxVlanId = 4094;
+constexpr std::size_t kMaxVlanCount = 256;
+constexpr std::uint32_t kVlanIdMask = 0xFFFF;
+
+// "" is the default: for a node, the name in [datapath.xdp].
+TomlType<std::string> make_interface_type() {
+  const auto parse = [](const std::string& name) {
+    return name.size() < IFNAMSIZ ? std::optional(name) : std::nullopt;
+  };
+  return make_text_type<std::string>("an interface name of at most 15 characters", parse, std::identity());
+}
+
+// An address with the length of its subnet, as `ip address` writes it.
+TomlType<Ipv4Prefix> make_interface_address_type() {
+  const auto parse = [](std::string_view text) -> std::optional<Ipv4Prefix> {
+    const std::size_t slash = text.find('/');
+    if (slash == std::string_view::npos) return std::nullopt;
+    const auto address = parse_address(text.substr(0, slash));
+    const auto mask = parse_prefix("0.0.0.0" + std::string(text.substr(slash)));
+    if (!address || !mask || mask->length == 0 || mask->length == 32) return std::nullopt;
+    return Ipv4Prefix{*address, mask->length};
+  };
+  return make_text_type<Ipv4Prefix>(
+      R"(an IPv4 address and a subnet length from 1 to 31, such as "192.0.2.1/29")", parse,
+      [](const Ipv4Prefix& value) { return fmt::format("{}/{}", to_string(value.address), value.length); });
+}
+
+TomlType<VlanTags> make_vlan_type() {
+  const auto parse = [](const toml::node& node) -> std::optional<VlanTags> {
+    if (!node.is_array()) {
+      const auto id = make_integer_type<std::uint16_t>(0, kMaxVlanId).parse(node);
+      if (!id) return std::nullopt;
+      return *id == 0 ? VlanTags{} : VlanTags{make_vlan_tag(kEtherTypeVlan, *id)};
+    }
+    const toml::array& ids = *node.as_array();
+    if (ids.size() != 2) return std::nullopt;
+    const TomlType<std::uint16_t> id_type = make_integer_type<std::uint16_t>(1, kMaxVlanId);
+    const auto outer_id = id_type.parse(ids[0]);
+    const auto inner_id = id_type.parse(ids[1]);
+    if (!outer_id || !inner_id) return std::nullopt;
+    return VlanTags{make_vlan_tag(kEtherTypeServiceVlan, *outer_id),
+                    make_vlan_tag(kEtherTypeVlan, *inner_id)};
+  };
+  const auto format = [](const VlanTags& tags) {
+    return tags[1] == 0 ? fmt::to_string(tags[0] & kVlanIdMask)
+                        : fmt::format("[{}, {}]", tags[0] & kVlanIdMask, tags[1] & kVlanIdMask);
+  };
+  return {"0 for untagged, a VLAN ID from 1 to 4094, or [outer ID, inner ID] for QinQ", parse, format};
+}
+
+void bind_segment(TomlTable& table, SegmentSettings& segment, bool is_used) {
+  if (is_used) table.require_keys({"interface", "address"});
+  table.bind("interface", segment.interface, make_interface_type());
+  Ipv4Prefix address{segment.address, segment.subnet.length};
+  table.bind("address", address, make_interface_address_type());
+  const std::uint32_t host_mask = address.get_address_count() - 1;
+  segment.address = address.address;
+  segment.subnet = {{address.address.value & ~host_mask}, address.length};
+
+  if (table.is_writing() && !segment.gateway) return;
+  Ipv4Address gateway = segment.gateway.value_or(Ipv4Address{});
+  table.bind("gateway", gateway, make_address_type());
+  if (!table.has_key("gateway")) return;
+  if (!segment.subnet.contains(gateway) || gateway == segment.address) {
+    table.reject("gateway", fmt::format("expected an address in {} other than {}", to_string(segment.subnet),
+                                        to_string(segment.address)));
+  }
+  segment.gateway = gateway;
+}
+
+}  // namespace
+
+void bind_xdp_keys(TomlTable& table, XdpSettings& settings, bool is_used) {
+  table.bind_integer("group_id", settings.group_id, 1, UINT8_MAX);
+  table.bind_list("vlans", settings.vlans, make_vlan_type());
+  if (settings.vlans.empty() || settings.vlans.size() > kMaxVlanCount) {
+    table.reject("vlans", fmt::format("expected 1 to {} elements", kMaxVlanCount));
+  }
+  table.bind_bool("switch_filter", settings.requires_switch_filter);
+  table.bind_bool("zero_copy", settings.allows_zero_copy);
+  if (table.is_writing() && !is_used) return;
+  auto& [inside, outside] = settings.segments;
+  bind_segment(table.bind_table("inside"), inside, is_used);
+  bind_segment(table.bind_table("outside"), outside, is_used);
+  if (!outside.interface.empty() && outside.interface == inside.interface) {
+    table.bind_table("outside").reject("interface", "expected another interface than the inside one");
+  }
+}
+
+void bind_interface_keys(TomlTable& table, NodeConfig& node) {
+  table.bind("inside_interface", node.interfaces[0], make_interface_type());
+  table.bind("outside_interface", node.interfaces[1], make_interface_type());
+}
+
+}  // namespace ftnat

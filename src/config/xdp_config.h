@@ -1,0 +1,14 @@
+// The keys of [datapath.xdp].
+#pragma once
+
+#include "config/config.h"
+#include "config/toml_table.h"
+
+namespace ftnat {
+
+// `is_used`: datapath.port is "xdp", so the segments are required.
+void bind_xdp_keys(TomlTable& table, XdpSettings& settings, bool is_used);
+// The keys with which one node overrides the interface names.
+void bind_interface_keys(TomlTable& table, NodeConfig& node);
+
+}  // namespace ftnat
