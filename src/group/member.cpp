@@ -10,9 +10,7 @@ Member::Protocol::Protocol(MemberOptions options, PeerNetwork& network, BatchLog
 }
 
 void Member::Protocol::handle_datagram(NodeIndex peer, Bytes payload) {
-  if (const auto heartbeat = parse_heartbeat(payload)) {
-    membership_.handle_heartbeat(peer, *heartbeat, context_.polled_ns);
-  }
+  if (const auto heartbeat = parse_heartbeat(payload)) membership_.handle_heartbeat(peer, *heartbeat);
 }
 
 void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {

@@ -166,12 +166,13 @@ std::string Member::Protocol::explain_waiting() const {
   if (is_group_empty())
     return "all three nodes are empty: start one with --bootstrap, or run `ftnat recover`";
   std::vector<std::string> reasons = {"the group has no primary that this node can follow"};
-  std::size_t voter_count = membership_.get_standing() == Standing::kVoter;
+  std::size_t voter_count = membership_.get_standing() == Standing::kVoter && receiver_.is_ready();
   std::size_t reachable_count = 1;
   for (const NodeIndex peer : context_.peers) {
     if (membership_.is_timely(peer)) {
       ++reachable_count;
-      voter_count += membership_.get_heartbeat(peer).state.standing == Standing::kVoter;
+      const Announcement& state = membership_.get_heartbeat(peer).state;
+      voter_count += state.standing == Standing::kVoter && state.can_stand;
     } else {
       reasons.push_back(explain_unreachable(peer));
     }

@@ -26,25 +26,23 @@ Membership::Membership(GroupContext& context) : context_(context), clean_disk_(c
   if (!clean_disk_ || clean_disk_->position != context_.log.get_position()) forget_clean_disk();
 }
 
-void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat, MonotonicNs received_ns) {
+void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
   const Incarnation& sender = heartbeat.state.incarnations[peer];
-  Record& record = records_[peer];
-  const bool is_same_sender = record.heartbeat.state.incarnations[peer].nonce == sender.nonce;
-  if (is_same_sender && heartbeat.sequence <= record.heartbeat.sequence) return;
+  Heartbeat& last = heartbeats_[peer];
+  const bool is_same_sender = last.state.incarnations[peer].nonce == sender.nonce;
+  if (is_same_sender && heartbeat.sequence <= last.sequence) return;
   if (sender.number == 0) {
-    // A process that has no number yet does not displace one that is running.
-    const bool is_running =
-        record.heartbeat.sequence != 0 && received_ns - record.received_ns < context_.lease_ns / 2;
-    if (is_current(peer, sender.nonce) || (!is_same_sender && is_running)) return;
+    // A process that has no number yet does not displace one that answers.
+    if (is_current(peer, sender.nonce) || (!is_same_sender && is_timely(peer))) return;
   } else if (is_mutation_enabled("accept_old_incarnation")) {
     incarnations_[peer] = sender;
-  } else {
+  } else if (standing_ != Standing::kAsking) {
     if (displaces(incarnations_[peer], sender)) return;  // Our heartbeats tell it so.
     merge_incarnations(heartbeat.state.incarnations);
     const Incarnation& rival = heartbeat.state.incarnations[context_.self];
-    if (standing_ != Standing::kAsking && displaces(rival, get_incarnation())) handle_conflict(rival);
+    if (displaces(rival, get_incarnation())) handle_conflict(rival);
   }
-  record = {heartbeat, received_ns};
+  last = heartbeat;
   context_.request_control_step();
 }
 

@@ -19,13 +19,13 @@ class Membership {
  public:
   explicit Membership(GroupContext& context);
 
-  void handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat, MonotonicNs received_ns);
+  void handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat);
   // In a recovery, one peer's answer is enough to claim a number.
   void advance(bool is_recovering);
   void describe(NodeIndex peer, Heartbeat& heartbeat) const;
 
   // The last heartbeat from any incarnation of `peer` that was not refused. Zeroes if there was none.
-  [[nodiscard]] const Heartbeat& get_heartbeat(NodeIndex peer) const { return records_[peer].heartbeat; }
+  [[nodiscard]] const Heartbeat& get_heartbeat(NodeIndex peer) const { return heartbeats_[peer]; }
   // Whether that heartbeat's sender and this node have accepted each other's incarnation.
   [[nodiscard]] bool is_accepted(NodeIndex peer) const;
   // Whether that heartbeat answers one that this node sent less than three quarters of a lease ago.
@@ -60,11 +60,6 @@ class Membership {
   void restart_incarnation();
 
  private:
-  struct Record {
-    Heartbeat heartbeat;
-    MonotonicNs received_ns = 0;
-  };
-
   void merge_incarnations(const Incarnations& incarnations);
   void handle_conflict(const Incarnation& rival);
   void claim_number(bool is_recovering);
@@ -73,7 +68,7 @@ class Membership {
   void complete_admission();
 
   GroupContext& context_;
-  std::array<Record, kGroupSize> records_;
+  std::array<Heartbeat, kGroupSize> heartbeats_;
   Incarnations incarnations_;
   std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.
   Standing standing_ = Standing::kAsking;
