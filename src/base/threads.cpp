@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <mutex>
 #include <shared_mutex>
@@ -28,6 +29,9 @@ void configure_thread(const std::string& name, std::span<const int> cpus) {
     spdlog::warn("thread {} is not pinned: CPUs {} are not available", name, fmt::join(cpus, ","));
   }
 }
+
+// On Linux the nice value belongs to the thread.
+void lower_thread_priority() { setpriority(PRIO_PROCESS, 0, 19); }
 
 void run_on_threads(std::size_t thread_count, const std::function<void(std::size_t)>& function) {
   run_on_threads(thread_count, {}, function);

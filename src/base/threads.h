@@ -14,6 +14,9 @@ namespace ftnat {
 // Names the calling thread and restricts it to `cpus`. An empty list leaves its affinity alone.
 void configure_thread(const std::string& name, std::span<const int> cpus);
 
+// Lets other threads on the same CPUs run before the calling one.
+void lower_thread_priority();
+
 // Calls function(0) to function(thread_count - 1), each on its own thread, the first on the caller's.
 void run_on_threads(std::size_t thread_count, const std::function<void(std::size_t)>& function);
 // The same, with each thread but the caller's pinned to one of `cpus`, if there are any.

@@ -48,7 +48,7 @@ Policy::Policy(const NatLayout& layout, PolicyData data)
       timeouts_(build_timeout_table(data_.settings.timeouts)),
       subscribers_(layout.inside_prefixes),
       firewall_(data_.settings.firewall_rules) {
-  for (const AddressRange& range : data_.address_ranges) {
+  for (const PoolRange& range : data_.address_ranges) {
     if (addresses_.size() + range.count > get_max_address_count(layout)) {
       throw InputError(
           fmt::format("nat.external_prefixes: with port_block_size = {}, the pool can have at most {} "

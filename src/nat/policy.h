@@ -17,7 +17,7 @@ using HashKey = std::array<std::uint8_t, 16>;
 // An address keeps its index for ever. One that a reload removed drains until it has no port block.
 enum class AddressState : std::uint8_t { kActive, kDraining, kRetired };
 
-struct AddressRange {
+struct PoolRange {
   Ipv4Address first;
   std::uint32_t count = 0;
   AddressState state = AddressState::kActive;
@@ -27,7 +27,7 @@ struct AddressRange {
 struct PolicyData {
   HashKey hash_key{};
   NatSettings settings;
-  std::vector<AddressRange> address_ranges;  // In index order.
+  std::vector<PoolRange> address_ranges;  // In index order.
   // The differences from the previous policy.
   bool resets_rule_counters = false;
   std::vector<StaticMapping> added_mappings;

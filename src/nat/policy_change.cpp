@@ -7,7 +7,7 @@
 namespace ftnat {
 namespace {
 
-void append_address(std::vector<AddressRange>& ranges, Ipv4Address address, AddressState state) {
+void append_address(std::vector<PoolRange>& ranges, Ipv4Address address, AddressState state) {
   if (!ranges.empty() && ranges.back().state == state &&
       ranges.back().first.value + ranges.back().count == address.value) {
     ++ranges.back().count;
@@ -21,10 +21,10 @@ bool is_drained(const NatState& state, const Policy& policy, std::uint32_t addre
          state.pool.addresses.get_derived(address_index).owned_block_count.get() == 0;
 }
 
-std::vector<AddressRange> number_addresses(const NatState& state, const Policy* previous,
-                                           const NatSettings& settings) {
+std::vector<PoolRange> number_addresses(const NatState& state, const Policy* previous,
+                                        const NatSettings& settings) {
   const AddressNumbering configured(settings.external_prefixes);
-  std::vector<AddressRange> ranges;
+  std::vector<PoolRange> ranges;
   for (std::uint32_t index = 0; previous != nullptr && index < previous->get_address_count(); ++index) {
     const Ipv4Address address = previous->get_address(index);
     const auto removed_state =

@@ -15,7 +15,7 @@ void from_json(const nlohmann::json& json, Ipv4Prefix& prefix) {
 }
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortRange, first, last)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddressRange, first, count, state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolRange, first, count, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StaticMapping, protocol, inside, external)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FirewallRule, is_allowed, direction, protocol, sources, destinations,
                                    source_ports, destination_ports)

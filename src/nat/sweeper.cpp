@@ -27,7 +27,7 @@ std::size_t Sweeper::count_all_pages() const {
   return count_pages(state_.slots.get_end_slot()) + count_pages(state_.pool.get_block_count());
 }
 
-bool Sweeper::sweep_step(GroupTimeMs now) {
+void Sweeper::sweep_step(GroupTimeMs now) {
   if (now != paced_time_ms_) {
     const auto page_count = static_cast<double>(count_all_pages());
     const auto elapsed_ms = static_cast<double>(now - std::exchange(paced_time_ms_, now));
@@ -40,7 +40,13 @@ bool Sweeper::sweep_step(GroupTimeMs now) {
     collect_next_page(now);
   }
   process_due_slots(now);
-  return page_credit_ >= 1 || !due_connections_.empty() || !due_blocks_.empty();
+}
+
+void Sweeper::return_due_slots() {
+  for (const DueSlot due : due_connections_) state_.expiries.reschedule(due, due.tick);
+  for (const DueSlot due : due_blocks_) state_.pool.quarantines.reschedule(due, due.tick);
+  due_connections_.clear();
+  due_blocks_.clear();
 }
 
 bool Sweeper::sweep_all(GroupTimeMs now) {

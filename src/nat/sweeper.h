@@ -12,8 +12,13 @@ class Sweeper {
   // A connection is removed, and its port freed, no sooner than grace_ms after its deadline.
   Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms);
 
-  // Does some microseconds of work, paced to visit each page once a second. Returns whether more is due.
-  bool sweep_step(GroupTimeMs now);
+  // Does some microseconds of work, paced to visit each page once a second.
+  void sweep_step(GroupTimeMs now);
+  [[nodiscard]] bool is_due(GroupTimeMs now) const {
+    return now != paced_time_ms_ || page_credit_ >= 1 || !due_connections_.empty() || !due_blocks_.empty();
+  }
+  // Puts the slots that it has collected back into the schedules, when the node stops being the primary.
+  void return_due_slots();
   // Visits every page once. Returns false if the stream had no space for all that is due.
   bool sweep_all(GroupTimeMs now);
 

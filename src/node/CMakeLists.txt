@@ -1,1 +1,1 @@
-add_layer(node ftnat_base ftnat_io ftnat_config nlohmann_json::nlohmann_json)
+add_layer(node ftnat_recovery ftnat_group ftnat_io ftnat_config ftnat_telemetry)

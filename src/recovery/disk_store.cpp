@@ -135,6 +135,7 @@ void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last
   // Owned here until the write has succeeded, so that nothing is appended behind a torn batch.
   std::unique_ptr<OutputFile> file = std::move(log_file_);
   if (!file || log_bytes_ >= kMaxLogFileBytes || find_last_log()->history != history) {
+    if (file) file->sync();
     const StoredFile stored = create_name(history, true);
     file = files_.create_file(stored.name);
     stored_files_.push_back(stored);
@@ -142,9 +143,12 @@ void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last
   }
   find_last_log()->last_batch = last_batch;
   file->append(batches);
-  file->sync();
   log_bytes_ += batches.size();
   log_file_ = std::move(file);
+}
+
+void DiskStore::sync_log() {
+  if (log_file_) log_file_->sync();
 }
 
 void DiskStore::remove_log() {
@@ -184,6 +188,7 @@ void DiskStore::finish_snapshot(std::uint64_t history, const SnapshotInfo& info)
   if (is_full) full_bytes_ = snapshot_bytes_;
   increment_bytes_ = is_full ? 0 : increment_bytes_ + snapshot_bytes_;
   increment_count_ = is_full ? 0 : increment_count_ + 1;
+  sync_log();
   log_file_.reset();
   remove_files_if([&](const StoredFile& file) {
     if (file.is_log) return file.history != history || file.last_batch <= info.position.batch;

@@ -29,8 +29,9 @@ class DiskStore {
   StatePosition load(NatState& state, const ReplayOptions& options = {},
                      const std::function<void(BatchView)>& visit_batch = {});
 
-  // `batches` ends with last_batch. They are durable on return.
+  // `batches` ends with last_batch. They are durable after sync_log().
   void append_log(std::uint64_t history, Bytes batches, BatchIndex last_batch);
+  void sync_log();
   // Frees the space of the log, when the disk is too full for the snapshot that would supersede it.
   void remove_log();
 

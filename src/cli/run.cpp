@@ -1,0 +1,27 @@
+#include "cli/command.h"
+#include "node/run_node.h"
+
+namespace ftnat {
+namespace {
+
+struct RunArguments {
+  std::string config_path;
+  std::string node_name;
+  NodeOptions options;
+};
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto arguments = std::make_shared<RunArguments>();
+  CLI::App* command = app.add_subcommand("run", "Run one node of a group");
+  command->add_option("--config", arguments->config_path, "The group's configuration file")->required();
+  command->add_option("--node", arguments->node_name, "The name of this node in the file")->required();
+  command->add_flag("--bootstrap", arguments->options.bootstrap,
+                    "Start a new group if all three nodes are empty");
+  command->callback([arguments] {
+    const Config config = load_config(arguments->config_path);
+    run_node(config, find_node(config, arguments->node_name), arguments->options);
+  });
+});
+
+}  // namespace
+}  // namespace ftnat

@@ -1,0 +1,62 @@
+// The packet path for one burst.
+//
+// A packet needs three cache lines that each depend on the one before: its header, its index bucket and its
+// connection. The burst moves through them as a pipeline, each stage a few packets behind the prefetch that
+// it needs. A packet that only reads its connection is rewritten at the last stage, with no lock and no
+// shared write. Any other is deferred to the end of the burst, where the Translator runs it after more
+// prefetching.
+#pragma once
+
+#include <bitset>
+
+#include "nat/executor.h"
+#include "nat/prefetch.h"
+#include "node/output_queue.h"
+
+namespace ftnat {
+
+constexpr std::size_t kMaxBurstSize = 256;
+
+class BurstProcessor {
+ public:
+  BurstProcessor(Executor& executor, FragmentCache& fragments, OutputQueue& output);
+
+  // Passes each of at most kMaxBurstSize frames to the output queue.
+  void process_burst(std::span<const Frame> frames, GroupTimeMs now, bool may_create);
+
+ private:
+  struct Item {
+    Packet packet;
+    std::uint64_t hash;
+    std::uint32_t slot;
+    DropReason parse_error;
+  };
+  struct DeferredItem {
+    std::uint32_t index;
+    TransactionPrefetch prefetch;
+  };
+
+  void parse_item(const Frame& frame, Item& item) const;
+  void locate_item(Item& item) const;
+  // Returns false if the packet needs the Translator.
+  bool forward_item(Frame frame, const Item& item, GroupTimeMs now);
+  void defer_item(std::uint32_t index, Frame frame);
+  void translate_deferred_items(std::span<const Frame> frames, GroupTimeMs now, bool may_create);
+
+  Executor& executor_;
+  NatState& state_;
+  OutputQueue& output_;
+  Translator translator_;
+  // From the policy, for the current burst.
+  TimeoutTable timeouts_{};
+  std::array<std::uint16_t, 2> egress_mtus_{};  // By the side that a packet arrived on.
+  BatchIndex policy_batch_ = 0;
+
+  // The hashes of the deferred packets, so that later packets of their flows are deferred too and stay in
+  // order.
+  std::bitset<2048> deferred_flows_;
+  std::vector<DeferredItem> deferred_items_;
+  std::array<Item, kMaxBurstSize> items_{};
+};
+
+}  // namespace ftnat

@@ -1,0 +1,85 @@
+#include "node/host.h"
+
+#include "base/clock.h"
+#include "base/mutation.h"
+
+namespace ftnat {
+namespace {
+
+// The target of a switchover that has not become the primary after this long discards what it has queued.
+constexpr MonotonicNs kMaxBufferingNs = 1'000'000'000;
+
+}  // namespace
+
+Host::Host(const ReplicationConfig& config, LogFollower& follower, WorkerPool& workers, LogWriter& writer,
+           PortController& port, SnapshotFetcher& fetcher)
+    : follower_(follower),
+      workers_(workers),
+      writer_(writer),
+      port_(port),
+      fetcher_(fetcher),
+      waits_for_commit_(config.enabled && !is_mutation_enabled("release_before_commit")) {}
+
+void Host::maintain(MonotonicNs now_ns, Epoch promised_epoch) {
+  is_healthy_ = workers_.check_progress(now_ns);
+  port_.set_promised_epoch(promised_epoch);
+  if (epoch_ == 0 && now_ns >= buffering_end_ns_) workers_.set_mode(WorkerMode::kStandby);
+}
+
+bool Host::fetch_state(NodeIndex primary, LogPosition position) {
+  const auto history = follower_.try_reset(position);
+  if (history) fetcher_.request_state(primary, *history);
+  return history.has_value();
+}
+
+void Host::set_committed_batch(BatchIndex batch) {
+  if (epoch_ != 0 && waits_for_commit_) workers_.signals.committed_batch = batch;
+  follower_.set_committed_batch(batch);
+}
+
+void Host::start_primary(Epoch epoch) {
+  epoch_ = epoch;
+  workers_.signals.committed_batch = waits_for_commit_ ? 0 : UINT64_MAX;
+  writer_.start(epoch);
+  workers_.set_mode(WorkerMode::kBuffer);
+  workers_.fragments.clear();
+}
+
+void Host::set_emit_deadline(MonotonicNs deadline) {
+  workers_.signals.emit_deadline_ns = deadline;
+  if (deadline == 0 || epoch_ == 0 || std::exchange(has_started_workers_, true)) return;
+  port_.serve_epoch(epoch_);
+  workers_.set_mode(WorkerMode::kRun);
+}
+
+bool Host::stop_primary() {
+  if (epoch_ == 0) return true;
+  workers_.signals.emit_deadline_ns = 0;
+  if (workers_.get_mode() != WorkerMode::kStandby) port_.withdraw();
+  workers_.set_mode(WorkerMode::kStandby);
+  if (!workers_.have_stopped() || !writer_.stop()) return false;
+  epoch_ = 0;
+  has_started_workers_ = false;
+  return true;
+}
+
+bool Host::attract_traffic(Epoch epoch) {
+  buffering_end_ns_ = get_monotonic_ns() + kMaxBufferingNs;
+  workers_.set_mode(WorkerMode::kBuffer);
+  return workers_.have_stopped() && port_.attract_traffic(epoch);
+}
+
+bool Host::drain_traffic() {
+  if (!has_started_workers_) return false;
+  port_.yield_steering();
+  workers_.set_mode(WorkerMode::kDrain);
+  return workers_.have_stopped() && writer_.is_flushed();
+}
+
+void Host::cancel_drain() {
+  if (!has_started_workers_) return;
+  port_.serve_epoch(epoch_);
+  workers_.set_mode(WorkerMode::kRun);
+}
+
+}  // namespace ftnat

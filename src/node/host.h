@@ -1,0 +1,43 @@
+// The StateHost of a real node: turns the group protocol's requests into work for the node's threads.
+#pragma once
+
+#include "node/port_controller.h"
+#include "node/snapshot_transfer.h"
+
+namespace ftnat {
+
+class Host final : public StateHost {
+ public:
+  Host(const ReplicationConfig& config, LogFollower& follower, WorkerPool& workers, LogWriter& writer,
+       PortController& port, SnapshotFetcher& fetcher);
+
+  // The link thread calls it between steps of the protocol.
+  void maintain(MonotonicNs now_ns, Epoch promised_epoch);
+
+  [[nodiscard]] StateStatus get_state_status() const override { return follower_.get_status(); }
+  bool fetch_state(NodeIndex primary, LogPosition position) override;
+  [[nodiscard]] bool is_healthy() const override { return is_healthy_; }
+  void set_committed_batch(BatchIndex batch) override;
+  void start_primary(Epoch epoch) override;
+  bool seal_batch() override { return writer_.seal_batch(); }
+  void set_emit_deadline(MonotonicNs deadline) override;
+  bool stop_primary() override;
+  bool attract_traffic(Epoch epoch) override;
+  bool drain_traffic() override;
+  void cancel_drain() override;
+  [[nodiscard]] Epoch get_fence_epoch() const override { return port_.get_fence_epoch(); }
+
+ private:
+  LogFollower& follower_;
+  WorkerPool& workers_;
+  LogWriter& writer_;
+  PortController& port_;
+  SnapshotFetcher& fetcher_;
+  bool waits_for_commit_;
+  bool is_healthy_ = true;
+  Epoch epoch_ = 0;  // 0 unless this node is the primary.
+  bool has_started_workers_ = false;
+  MonotonicNs buffering_end_ns_ = 0;
+};
+
+}  // namespace ftnat

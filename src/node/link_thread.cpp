@@ -1,0 +1,49 @@
+#include "node/link_thread.h"
+
+#include "base/clock.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::uint32_t kIdleWaitUs = 5000;
+
+}  // namespace
+
+LinkThread::LinkThread(MemberOptions options, const WorkerEnvironment& environment, std::span<const int> cpus,
+                       BatchLog& log, Host& host, WorkerSignals& signals)
+    : member_(std::move(options), environment.network, log, host),
+      network_(environment.network),
+      host_(host),
+      signals_(signals),
+      busy_poll_ns_(MonotonicNs{environment.config.datapath.busy_poll_us} * 1000),
+      thread_([this, cpus](const std::stop_token& stop_token) {
+        configure_thread("link", cpus);
+        run(stop_token);
+      }) {}
+
+void LinkThread::run(const std::stop_token& stop_token) {
+  MonotonicNs last_work_ns = 0;
+  while (!stop_token.stop_requested()) {
+    const MonotonicNs now_ns = get_monotonic_ns();
+    host_.maintain(now_ns, member_.get_promised_epoch());
+    if (const auto* task = task_.load()) {
+      (*task)();
+      task_ = nullptr;
+      task_.notify_one();
+    }
+    // A worker wakes this thread only if the flag is set, so one step after setting it must not wait.
+    const bool is_idle = now_ns - last_work_ns >= busy_poll_ns_;
+    const bool was_asleep = signals_.is_link_asleep;
+    if (was_asleep != is_idle) signals_.is_link_asleep = is_idle;
+    if (member_.step(is_idle && was_asleep ? kIdleWaitUs : 0)) last_work_ns = get_monotonic_ns();
+  }
+}
+
+void LinkThread::run_task(const std::function<void()>& task) {
+  const std::lock_guard guard(caller_mutex_);
+  task_ = &task;
+  network_.wake();
+  task_.wait(&task);
+}
+
+}  // namespace ftnat

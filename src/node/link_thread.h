@@ -1,0 +1,39 @@
+// The thread that runs the group protocol: it seals and ships batches, and keeps the lease.
+#pragma once
+
+#include <future>
+
+#include "group/member.h"
+#include "node/host.h"
+
+namespace ftnat {
+
+class LinkThread {
+ public:
+  LinkThread(MemberOptions options, const WorkerEnvironment& environment, std::span<const int> cpus,
+             BatchLog& log, Host& host, WorkerSignals& signals);
+
+  // Runs function(member) on the link thread and returns its result. Any other thread may call it.
+  template <class Function>
+  auto call_member(Function function) {
+    std::packaged_task<decltype(function(member_))()> task([&] { return function(member_); });
+    auto result = task.get_future();
+    run_task(std::ref(task));
+    return result.get();
+  }
+
+ private:
+  void run(const std::stop_token& stop_token);
+  void run_task(const std::function<void()>& task);
+
+  Member member_;
+  PeerNetwork& network_;
+  Host& host_;
+  WorkerSignals& signals_;
+  MonotonicNs busy_poll_ns_;
+  std::mutex caller_mutex_;
+  std::atomic<const std::function<void()>*> task_{nullptr};
+  std::jthread thread_;
+};
+
+}  // namespace ftnat

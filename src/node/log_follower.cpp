@@ -1,0 +1,243 @@
+#include "node/log_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/clock.h"
+#include "recovery/snapshot_loader.h"
+
+namespace ftnat {
+namespace {
+
+// A takeover waits for the running round, so each stage of a round is short.
+constexpr std::size_t kStageBytes = std::size_t{256} << 10;
+// A replica this far behind replays in long, parallel rounds.
+constexpr std::size_t kLargeDebtBytes = std::size_t{4} << 20;
+constexpr std::chrono::microseconds kBusyInterval(1000);
+constexpr std::chrono::microseconds kIdleInterval(10'000);
+
+}  // namespace
+
+LogFollower::LogFollower(NatState& state, BatchLog& log, StatePosition start, CommitListener& listener,
+                         Options options)
+    : state_(state),
+      log_(log),
+      listener_(listener),
+      options_(std::move(options)),
+      replayer_(state),
+      folder_(state, options_.counter_writer),
+      applied_(start),
+      delivered_batch_(start.position.batch),
+      folded_batch_(start.position.batch) {}
+
+void LogFollower::start_thread() {
+  thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    configure_thread("follower", {});
+    while (!stop_token.stop_requested()) {
+      const std::size_t size_bytes = run_round();
+      // Also between full rounds, or a thread that waits for round_mutex_ might never get it.
+      wakeup_.wait_for(size_bytes == 0            ? kIdleInterval
+                       : size_bytes < kStageBytes ? kBusyInterval
+                                                  : std::chrono::microseconds(waiter_count_ > 0 ? 100 : 0));
+    }
+  });
+}
+
+void LogFollower::finish() {
+  stop_thread();
+  const std::lock_guard guard(round_mutex_);
+  const BatchIndex last_batch = log_.get_last_batch();
+  if (status_ != StateStatus::kReady || !catch_up(last_batch)) return;
+  // A clean restart may commit these batches without reading them again, and the audit trail must have them.
+  while (fold_batches(last_batch) + deliver_batches(last_batch) > 0) {
+  }
+}
+
+std::size_t LogFollower::run_round() {
+  const std::lock_guard guard(round_mutex_);
+  const BatchIndex last_batch = log_.get_last_batch();  // Before the role: a writer's state covers it.
+  std::uint64_t role = role_;
+  if (role % kRoleCount == kPromoting && catch_up(role / kRoleCount) &&
+      role_.compare_exchange_strong(role, role - kPromoting + kWriting)) {
+    options_.on_promotion();
+    return 1;
+  }
+  std::size_t size_bytes = 0;
+  const bool is_hot = options_.standby == Standby::kHot;
+  if (role == kFollowing && is_hot && content_ == Content::kRunnable) {
+    const bool is_far_behind = log_.count_bytes_after(applied_.position.batch) > kLargeDebtBytes;
+    size_bytes += is_far_behind ? replay_batches(last_batch, kLargeDebtBytes, options_.background_replay)
+                                : replay_batches(last_batch, kStageBytes, {.prefaults_pool = true});
+  }
+  const BatchIndex applied_batch = role % kRoleCount == kWriting ? last_batch : applied_.position.batch;
+  if (content_ == Content::kRunnable) size_bytes += fold_batches(applied_batch);
+  size_bytes += deliver_batches(std::min(last_batch, committed_batch_.load()));
+
+  replay_debt_bytes_.set(log_.count_bytes_after(applied_batch));
+  if (content_ != Content::kNone && (!is_hot || replay_debt_bytes_.get() < kLargeDebtBytes)) {
+    auto expected = StateStatus::kLoading;
+    status_.compare_exchange_strong(expected, StateStatus::kReady);
+  }
+  if (last_batch > log_.get_released_batch())
+    log_epoch_.set(log_.get_batch(last_batch).get_header().position.epoch);
+  log_.release_batches(std::min({applied_batch, folded_batch_.load(), delivered_batch_}));
+  return size_bytes;
+}
+
+bool LogFollower::catch_up(BatchIndex last_batch) {
+  const MonotonicNs start_ns = get_monotonic_ns();
+  const std::uint64_t start_count = replayer_.get_record_count();
+  const ReplayOptions& options = options_.takeover_replay;
+  if (content_ == Content::kRowsOnly) {
+    held_snapshot_.reset();
+    content_ = Content::kRunnable;
+    if (!state_.rebuild_derived_state(options.thread_count, options.cpus))
+      discard_state("its snapshot is inconsistent");
+  }
+  const MonotonicNs replay_start_ns = get_monotonic_ns();
+  const GroupTimeMs start_time_ms = applied_.group_time_ms;
+  if (content_ == Content::kRunnable) replay_batches(last_batch, SIZE_MAX, options);
+  if (content_ != Content::kRunnable) return false;
+  spdlog::info("caught up: indexes rebuilt in {:.1f} ms, {} records covering {} ms replayed in {:.1f} ms",
+               (replay_start_ns - start_ns) / 1e6, replayer_.get_record_count() - start_count,
+               applied_.group_time_ms - start_time_ms, (get_monotonic_ns() - replay_start_ns) / 1e6);
+  return true;
+}
+
+std::size_t LogFollower::collect_batches(BatchIndex after, BatchIndex last, std::size_t max_bytes) {
+  batches_.clear();
+  std::size_t size_bytes = 0;
+  for (BatchIndex index = after + 1; index <= last && size_bytes < max_bytes; ++index) {
+    batches_.push_back(log_.get_batch(index));
+    size_bytes += batches_.back().get_bytes().size();
+  }
+  return size_bytes;
+}
+
+std::size_t LogFollower::replay_batches(BatchIndex last_batch, std::size_t max_bytes,
+                                        const ReplayOptions& options) {
+  const std::size_t size_bytes = collect_batches(applied_.position.batch, last_batch, max_bytes);
+  if (batches_.empty()) return 0;
+  if (!replayer_.replay(batches_, options)) {
+    discard_state("replay diverged from the log");
+    return 0;
+  }
+  const BatchHeader header = batches_.back().get_header();
+  applied_ = {header.position, header.group_time_ms};
+  replayed_record_count_.set(replayer_.get_record_count());
+  return size_bytes;
+}
+
+// The later stages take as much as replay can, so that they keep up with it.
+std::size_t LogFollower::fold_batches(BatchIndex last_batch) {
+  const std::size_t size_bytes = collect_batches(folded_batch_, last_batch, 2 * kStageBytes);
+  folder_.fold(batches_);
+  folded_batch_ += batches_.size();
+  return size_bytes;
+}
+
+std::size_t LogFollower::deliver_batches(BatchIndex last_batch) {
+  const std::size_t size_bytes = collect_batches(delivered_batch_, last_batch, 2 * kStageBytes);
+  if (!batches_.empty()) listener_.handle_committed_batches(batches_, history_);
+  delivered_batch_ += batches_.size();
+  return size_bytes;
+}
+
+void LogFollower::discard_state(std::string_view reason) {
+  spdlog::error("discarding the state: {}", reason);
+  content_ = Content::kNone;
+  held_snapshot_.reset();
+  status_ = StateStatus::kMissing;
+}
+
+std::optional<std::uint64_t> LogFollower::try_reset(LogPosition position) {
+  const std::unique_lock lock(round_mutex_, std::try_to_lock);
+  if (!lock) return std::nullopt;
+  content_ = Content::kNone;
+  held_snapshot_.reset();
+  status_ = StateStatus::kLoading;
+  ++history_;
+  log_.reset(position);
+  applied_ = {position};
+  folded_batch_ = delivered_batch_ = position.batch;
+  committed_batch_ = 0;
+  listener_.handle_log_reset(position);
+  return history_;
+}
+
+void LogFollower::request_promotion() {
+  role_ = log_.get_last_batch() * kRoleCount + kPromoting;
+  wakeup_.signal();
+}
+
+void LogFollower::demote(std::optional<StatePosition> end) {
+  if (end) applied_ = *end;
+  role_ = kFollowing;
+}
+
+std::unique_lock<std::mutex> LogFollower::lock_between_rounds() {
+  ++waiter_count_;
+  std::unique_lock lock(round_mutex_);
+  --waiter_count_;
+  return lock;
+}
+
+void LogFollower::run_between_rounds(const std::function<void(std::optional<StatePosition>)>& function) {
+  const auto lock = lock_between_rounds();
+  const bool has_position = is_following() && content_ != Content::kNone && applied_.position.batch > 0;
+  function(has_position ? std::optional(applied_) : std::nullopt);
+}
+
+bool LogFollower::read_rows(const StateIdentity& identity, const std::function<void()>& function) const {
+  if (identity != get_identity()) return false;  // Before the lock too, so that readers cannot starve a load.
+  const std::shared_lock lock(rows_mutex_);
+  if (identity != get_identity() || content_ == Content::kNone) return false;
+  function();
+  return true;
+}
+
+bool LogFollower::write_rows(std::uint64_t history, const std::function<void()>& function) {
+  const std::unique_lock lock(rows_mutex_);
+  if (history != history_) return false;
+  function();
+  return true;
+}
+
+bool LogFollower::adopt_snapshot(std::uint64_t history, const SnapshotInfo& info, Bytes snapshot) {
+  const auto lock = lock_between_rounds();
+  const BatchIndex cut = info.position.batch;
+  if (history != history_ || !is_following() || cut <= applied_.position.batch ||
+      cut > log_.get_last_batch() || log_.get_batch(cut).get_header().position != info.position) {
+    return false;
+  }
+  const bool extends_held = held_snapshot_ && held_snapshot_->lineage == info.lineage &&
+                            held_snapshot_->position.batch == info.base_batch;
+  if (info.base_batch != 0 && !extends_held) return false;
+  ++load_count_;
+  const std::unique_lock rows_lock(rows_mutex_);
+  if (info.base_batch == 0) lineage_ = generate_random_word();
+  try {
+    if (!snapshot.empty())
+      SnapshotLoader(state_).load_snapshot(snapshot, options_.background_replay.thread_count);
+  } catch (const SnapshotError& error) {
+    discard_state(error.what());
+    return false;
+  }
+  const bool is_hot = options_.standby == Standby::kHot;
+  content_ = is_hot ? Content::kRunnable : Content::kRowsOnly;
+  if (!is_hot) held_snapshot_ = info;
+  applied_ = {info.position, info.group_time_ms};
+  folded_batch_ = cut;
+  return true;
+}
+
+void LogFollower::report_failed_fetch(std::uint64_t history) {
+  const auto lock = lock_between_rounds();
+  if (history == history_) status_ = StateStatus::kMissing;
+}
+
+std::optional<SnapshotInfo> LogFollower::get_held_snapshot() {
+  const auto lock = lock_between_rounds();
+  return held_snapshot_;
+}
+
+}  // namespace ftnat

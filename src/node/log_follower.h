@@ -1,0 +1,142 @@
+// The thread that consumes a node's log, and the owner of the relation between the log and the state.
+//
+// It replays on a hot replica and at a takeover, folds the traffic counters, hands committed batches to the
+// audit trail and the disk, and releases what all of those have finished with.
+#pragma once
+
+#include <shared_mutex>
+
+#include "base/event.h"
+#include "config/config.h"
+#include "group/state_host.h"
+#include "log/batch_log.h"
+#include "recovery/counter_folder.h"
+#include "recovery/disk_store.h"
+
+namespace ftnat {
+
+// Called by one thread at a time.
+class CommitListener {
+ public:
+  virtual ~CommitListener() = default;
+  // The next committed batches. `history` changes whenever the log is reset.
+  virtual void handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) = 0;
+  // The next batch follows `position`.
+  virtual void handle_log_reset(LogPosition position) = 0;
+};
+
+// Tells whether work that spans several locks still concerns the same rows.
+struct StateIdentity {
+  std::uint64_t history = 0;     // Changes when the log is reset.
+  std::uint64_t lineage = 0;     // Changes when a full snapshot is loaded.
+  std::uint64_t load_count = 0;  // Changes before any snapshot is loaded.
+  bool operator==(const StateIdentity&) const = default;
+};
+
+class LogFollower {
+ public:
+  struct Options {
+    Standby standby;
+    ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle then.
+    ReplayOptions background_replay;
+    std::size_t counter_writer;
+    std::function<void()> on_promotion;
+  };
+
+  // `state` is at `start`, where `log` ends.
+  LogFollower(NatState& state, BatchLog& log, StatePosition start, CommitListener& listener, Options options);
+  void start_thread();
+  void stop_thread() { thread_ = {}; }
+  // Stops the thread, then brings a ready state to the end of the log and reports every batch as committed.
+  void finish();
+
+  // Only the link thread calls these six. None blocks.
+  // Discards the state and resets the log. Returns the new history, or nothing if the state is busy.
+  std::optional<std::uint64_t> try_reset(LogPosition position);
+  void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
+  // Replays to the end of the log. The workers then own the state, once is_writing() is true.
+  void request_promotion();
+  // The state is at `end`; or, if the promotion produced no batch, where replay left it.
+  void demote(std::optional<StatePosition> end);
+  void mark_missing() { status_ = StateStatus::kMissing; }
+  [[nodiscard]] StatePosition get_promoted_position() const { return applied_; }
+
+  [[nodiscard]] bool is_writing() const { return role_ % kRoleCount == kWriting; }
+  [[nodiscard]] bool is_following() const { return role_ == kFollowing; }
+  [[nodiscard]] StateStatus get_status() const { return status_; }
+  [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
+  [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
+  [[nodiscard]] std::uint64_t get_replay_debt_bytes() const { return replay_debt_bytes_.get(); }
+  [[nodiscard]] std::uint64_t get_replayed_record_count() const { return replayed_record_count_.get(); }
+  [[nodiscard]] StateIdentity get_identity() const { return {history_, lineage_, load_count_}; }
+  // The epoch of the log's last batch, as of the last round.
+  [[nodiscard]] Epoch get_log_epoch() const { return log_epoch_.get(); }
+
+  // Calls function(position) between two rounds of replay. `position` is that of the state on a replica that
+  // has one, and empty otherwise.
+  void run_between_rounds(const std::function<void(std::optional<StatePosition>)>& function);
+  // Calls function() while no snapshot is being loaded. Returns false, without the call, if there is no state
+  // or its identity is no longer `identity`.
+  bool read_rows(const StateIdentity& identity, const std::function<void()>& function) const;
+
+  // For a fetch after try_reset(): calls function() with exclusive access to the rows, unless `history` is
+  // past.
+  bool write_rows(std::uint64_t history, const std::function<void()>& function);
+  // Makes a snapshot the state, once the log has reached it. `snapshot` is empty if write_rows() has loaded
+  // its rows already. Returns false if it does not fit the log or the node's role any more.
+  bool adopt_snapshot(std::uint64_t history, const SnapshotInfo& info, Bytes snapshot);
+  void report_failed_fetch(std::uint64_t history);
+  // The info of the primary's snapshot whose rows a cold replica holds, on which the next one can build.
+  [[nodiscard]] std::optional<SnapshotInfo> get_held_snapshot();
+
+ private:
+  enum class Content : std::uint8_t { kNone, kRowsOnly, kRunnable };
+  // role_ is one of these, plus kRoleCount times the log's last batch at the request for promotion.
+  static constexpr std::uint64_t kFollowing = 0;
+  static constexpr std::uint64_t kPromoting = 1;
+  static constexpr std::uint64_t kWriting = 2;
+  static constexpr std::uint64_t kRoleCount = 4;
+
+  std::unique_lock<std::mutex> lock_between_rounds();
+  // Returns the bytes of log that it consumed.
+  std::size_t run_round();
+  bool catch_up(BatchIndex last_batch);
+  std::size_t replay_batches(BatchIndex last_batch, std::size_t max_bytes, const ReplayOptions& options);
+  std::size_t fold_batches(BatchIndex last_batch);
+  std::size_t deliver_batches(BatchIndex last_batch);
+  // Fills batches_ with the batches in (after, last], up to about max_bytes, and returns their size.
+  std::size_t collect_batches(BatchIndex after, BatchIndex last, std::size_t max_bytes);
+  void discard_state(std::string_view reason);
+
+  NatState& state_;
+  BatchLog& log_;
+  CommitListener& listener_;
+  const Options options_;
+  Replayer replayer_;
+  CounterFolder folder_;
+
+  // Held for each round. It covers the log's readers and the fields below, and comes before rows_mutex_.
+  std::mutex round_mutex_;
+  std::atomic<int> waiter_count_{0};
+  mutable std::shared_mutex rows_mutex_;
+  std::atomic<Content> content_{Content::kRunnable};
+  StatePosition applied_;  // The link thread's while the role is kWriting.
+  BatchIndex delivered_batch_;
+  std::optional<SnapshotInfo> held_snapshot_;
+  std::vector<BatchView> batches_;
+
+  std::atomic<std::uint64_t> history_{generate_random_word()};
+  std::atomic<std::uint64_t> lineage_{generate_random_word()};
+  std::atomic<std::uint64_t> load_count_{0};
+  std::atomic<BatchIndex> folded_batch_;
+  Counter replay_debt_bytes_;
+  Counter replayed_record_count_;
+  Relaxed<Epoch> log_epoch_;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> role_{kFollowing};
+  std::atomic<StateStatus> status_{StateStatus::kReady};
+  alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch_{0};
+  Event wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,76 @@
+// The primary's end of the log: starts an epoch, seals batches, and orders the operator's changes and the
+// snapshot cuts among them.
+#pragma once
+
+#include "node/log_follower.h"
+#include "node/worker_pool.h"
+
+namespace ftnat {
+
+class LogWriter {
+ public:
+  // initial_policy starts a new group. The operator's inputs use the stream and writer index after the
+  // workers'.
+  LogWriter(const WorkerEnvironment& environment, BatchLog& log, LogFollower& follower, WorkerPool& workers,
+            std::shared_ptr<Policy> initial_policy);
+
+  // Only the link thread calls these; see StateHost.
+  void start(Epoch epoch);
+  bool seal_batch();
+  // Whether every record and requested cut is in the log.
+  [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
+  // The workers have stopped. Returns false, and must be repeated, while an operator command is running.
+  bool stop();
+
+  // Any thread calls the rest.
+  // Calls arm(cut) so that no record after the cut exists yet, and has the cut sealed. Returns false if this
+  // node is not writing. Once the cut is in the log, wait_for_running_inputs() makes it complete in the
+  // state.
+  bool arm_cut(const std::function<void(const StatePosition&)>& arm);
+  void wait_for_running_inputs();
+
+  // These three throw std::runtime_error if this node is not the primary, or stops being it.
+  // Changes the policy, all or nothing, and returns once that is committed. Throws InputError on a conflict.
+  // Without `settings` it only retires the addresses that have drained.
+  void change_settings(const std::optional<NatSettings>& settings);
+  // Ends the live connections with these outbound keys. Returns their number once that is committed.
+  std::size_t terminate_connections(std::span<const FlowKey> keys);
+  void wait_for_commit(BatchIndex batch) const;
+
+ private:
+  struct Barrier {
+    std::shared_ptr<Policy> policy;
+    std::vector<std::uint8_t> body;
+  };
+
+  void begin_epoch();
+  bool append_batch(MonotonicNs now_ns);
+  // The epoch in which this node accepts the operator's changes. Throws if there is none.
+  [[nodiscard]] Epoch get_open_epoch() const;
+  void append_barrier(Barrier barrier);
+  void wait_for_commit(Epoch epoch, BatchIndex batch) const;
+
+  NatState& state_;
+  Sequencer& sequencer_;
+  PeerNetwork& network_;
+  BatchLog& log_;
+  LogFollower& follower_;
+  WorkerPool& workers_;
+  const std::shared_ptr<Policy> initial_policy_;
+
+  std::mutex settings_mutex_;  // One change of settings at a time.
+  std::mutex operator_mutex_;  // Held while an operator command uses the state. Before seal_mutex_.
+  Executor operator_executor_;
+  std::atomic<Epoch> open_epoch_{0};
+
+  std::mutex seal_mutex_;  // Covers the sequencer and the fields below. The link thread never waits for it.
+  Epoch epoch_ = 0;
+  bool is_writing_ = false;
+  std::atomic<bool> needs_batch_{false};
+  BatchIndex requested_cut_ = 0;
+  std::optional<Barrier> barrier_;
+  StatePosition end_;
+  MonotonicNs last_batch_ns_ = 0;
+};
+
+}  // namespace ftnat

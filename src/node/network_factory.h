@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/config.h"
+#include "group/peer_network.h"
+
+namespace ftnat {
+
+// The sockets to the peers; or, if replication is disabled, a network without peers that only waits.
+std::unique_ptr<PeerNetwork> create_peer_network(const Config& config, NodeIndex self);
+
+}  // namespace ftnat

@@ -1,0 +1,261 @@
+#include "node/node.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "base/files.h"
+#include "io/shared_key.h"
+#include "nat/policy_change.h"
+#include "node/network_factory.h"
+#include "node/port_factory.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kMinLogBytes = std::size_t{64} << 20;
+constexpr std::size_t kMaxBackgroundThreadCount = 4;
+
+FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw InputError(fmt::format("another ftnat process uses the data directory {}", directory.string()));
+  }
+  return lock;
+}
+
+template <class Component, class Wrapper>
+std::unique_ptr<Component> apply_wrapper(std::unique_ptr<Component> component, const Wrapper& wrapper) {
+  return wrapper ? wrapper(std::move(component)) : std::move(component);
+}
+
+// The log must cover a snapshot transfer, whose duration and log rate both grow with the table. A cold
+// replica also keeps the log of the interval before.
+std::size_t get_log_bytes(const Config& config) {
+  if (config.replication.log_buffer_mb != 0) return std::size_t{config.replication.log_buffer_mb} << 20;
+  const std::size_t bytes_per_connection = config.replication.standby == Standby::kCold ? 64 : 24;
+  return std::max(kMinLogBytes, bytes_per_connection * config.layout.max_connections);
+}
+
+// A batch holds at most all of every stream, and must leave most of the log to others.
+std::size_t get_stream_bytes(const Config& config) {
+  const std::size_t max_batch_bytes = std::min(get_log_bytes(config) / 3, kMaxMessageBytes * 3 / 4);
+  return std::min(Stream::kMaxCapacityBytes,
+                  std::bit_floor(max_batch_bytes / (config.datapath.worker_count + 1)));
+}
+
+std::size_t count_available_cpus() {
+  cpu_set_t cpus;
+  check_system_call(sched_getaffinity(0, sizeof cpus, &cpus), "sched_getaffinity");
+  return CPU_COUNT(&cpus);
+}
+
+ReplayOptions get_takeover_replay(const Config& config, const NodeConfig& node) {
+  const std::size_t cpu_count = node.worker_cpus.empty() ? count_available_cpus() : node.worker_cpus.size();
+  return {std::min<std::size_t>(config.datapath.worker_count, cpu_count), node.worker_cpus, true};
+}
+
+ReplayOptions get_background_replay() {
+  return {std::min(kMaxBackgroundThreadCount, count_available_cpus()), {}, true};
+}
+
+}  // namespace
+
+// Writer indexes: the workers or the replay threads, then the operator, then the counter folder.
+Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
+    : config_(config),
+      self_(self),
+      node_config_(config_.nodes[self]),
+      directory_lock_(lock_directory(node_config_.data_directory)),
+      network_(apply_wrapper(create_peer_network(config_, self), options.wrap_network)),
+      port_(apply_wrapper(create_traffic_port(config_, self), options.wrap_port)),
+      state_(config_.layout, config_.datapath.worker_count + 2),
+      log_(get_log_bytes(config_)),
+      sequencer_(config_.datapath.worker_count + 1, get_stream_bytes(config_)),
+      initial_policy_(prepare_memory()),
+      audit_trail_(create_audit_trail()),
+      files_(open_directory(node_config_.data_directory / "state")),
+      disk_store_(*files_),
+      workers_(environment_, node_config_.worker_cpus),
+      follower_(state_, log_, load_state(), *this,
+                {config_.replication.standby, get_takeover_replay(config_, node_config_),
+                 get_background_replay(), config_.datapath.worker_count + 1, [this] { network_->wake(); }}),
+      writer_(environment_, log_, follower_, workers_, initial_policy_),
+      snapshot_source_(state_, follower_, writer_),
+      disk_writer_(disk_store_, snapshot_source_, follower_, self,
+                   config_.replication.disk_snapshot_interval_s),
+      fetcher_(environment_, self, log_, follower_, get_background_replay(),
+               [this] { return disk_writer_.is_snapshot_running(); }),
+      port_controller_(*port_, workers_.signals),
+      host_(config_.replication, follower_, workers_, writer_, port_controller_, fetcher_),
+      bulk_server_(*network_, std::bind_front(&Node::serve_channel, this)),
+      link_(create_member_options(options.bootstrap), environment_, node_config_.link_cpus, log_, host_,
+            workers_.signals) {
+  follower_.start_thread();
+}
+
+Node::~Node() { follower_.stop_thread(); }
+
+std::shared_ptr<Policy> Node::prepare_memory() {
+  HashKey hash_key;
+  fill_random_bytes(hash_key);
+  auto policy = derive_policy(state_, config_.nat, hash_key);
+  const std::size_t required_bytes =
+      state_.estimate_size_bytes(policy->get_address_count()) + log_.get_capacity_bytes();
+  const std::size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  if (required_bytes > physical_bytes) {
+    throw InputError(
+        fmt::format("the tables need {} MiB and this machine has {} MiB; reduce nat.max_connections, "
+                    "nat.inside_prefixes or nat.external_prefixes, or raise nat.port_block_size",
+                    required_bytes >> 20, physical_bytes >> 20));
+  }
+  spdlog::info("committing {} MiB of tables and log", required_bytes >> 20);
+  state_.prefault();
+  state_.pool.prefault(*policy);
+  log_.prefault();
+  sequencer_.prefault();
+  return policy;
+}
+
+std::unique_ptr<AuditTrail> Node::create_audit_trail() {
+  if (!config_.telemetry.is_audit_enabled) return nullptr;
+  AuditOptions options{
+      .directory = node_config_.data_directory / "audit",
+      .retention_ms = static_cast<std::int64_t>(config_.telemetry.audit_retention_days * 86'400'000),
+      .open_channel = [this](NodeIndex peer) { return network_->open_bulk_channel(peer); }};
+  if (config_.replication.enabled) options.peers = {(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize};
+  return std::make_unique<AuditTrail>(std::move(options));
+}
+
+StatePosition Node::load_state() {
+  bool is_first_batch = true;
+  const StatePosition loaded = disk_store_.load(state_, get_background_replay(), [&](BatchView batch) {
+    const LogPosition position = batch.get_header().position;
+    if (std::exchange(is_first_batch, false)) handle_log_reset({position.epoch, position.batch - 1});
+    audit_batch(batch);
+  });
+  log_.reset(loaded.position);
+  handle_log_reset(loaded.position);
+  if (const auto policy = state_.share_policy()) {
+    spdlog::info("loaded {} connections at batch {} of epoch {}", state_.slots.get_used_count(),
+                 loaded.position.batch, loaded.position.epoch);
+    state_.pool.prefault(*policy);
+    if (policy->get_settings() != config_.nat)
+      spdlog::warn("the file's settings differ from the group's; `ftnat reload` applies them");
+  }
+  return loaded;
+}
+
+MemberOptions Node::create_member_options(bool bootstrap) {
+  MemberOptions options{.self = self_,
+                        .lease_ms = config_.replication.lease_ms,
+                        .is_replicated = config_.replication.enabled,
+                        .bootstrap = bootstrap,
+                        .nonce = generate_random_word(),
+                        .read_clock = get_monotonic_ns};
+  if (saved_clean_stop_.size() == sizeof(CleanStopState))
+    options.clean_stop = load_unaligned<CleanStopState>(saved_clean_stop_.data());
+  for (NodeIndex index = 0; index < std::min<std::size_t>(config_.nodes.size(), kGroupSize); ++index) {
+    options.node_names[index] = config_.nodes[index].name;
+  }
+  return options;
+}
+
+void Node::stop() {
+  if (const MemberStatus status = get_member_status(); status.role == Role::kPrimary && status.is_protected) {
+    try {
+      switch_over(std::nullopt);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("stopping without a switchover: {}", error.what());
+    }
+  }
+  link_.call_member([](Member& member) { member.request_stop(); });
+  while (!link_.call_member([](Member& member) { return member.has_stopped(); })) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  const auto clean_stop = link_.call_member([](Member& member) { return member.get_clean_stop_state(); });
+  if (!clean_stop || clean_stop->position.batch == 0) return;
+  follower_.finish();
+  disk_writer_.write_final_snapshot();
+  disk_store_.save_clean_stop(get_object_bytes(*clean_stop));
+  spdlog::info("saved the state at batch {}", clean_stop->position.batch);
+}
+
+void Node::handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) {
+  for (const BatchView batch : batches) audit_batch(batch);
+  disk_writer_.queue_batches(batches, history);
+}
+
+void Node::audit_batch(BatchView batch) {
+  events_.clear();
+  extract_events(batch, events_);
+  if (audit_trail_) audit_trail_->append(batch.get_header(), events_);
+}
+
+void Node::handle_log_reset(LogPosition position) {
+  if (audit_trail_) audit_trail_->skip_to(position);
+}
+
+void Node::serve_channel(BulkChannel& channel, Bytes request, const std::stop_token& stop_token) {
+  if (request[0] == kSnapshotChannelTag)
+    serve_snapshot(snapshot_source_, channel, request, stop_token);
+  else if (request[0] == kAuditChannelTag && audit_trail_)
+    audit_trail_->serve_backfill(channel, request);
+}
+
+MemberStatus Node::get_member_status() {
+  return link_.call_member([](Member& member) { return member.get_status(); });
+}
+
+NodeStatistics Node::get_statistics() const {
+  NodeStatistics statistics{.packets = workers_.get_statistics(),
+                            .is_fenced = workers_.signals.fenced_epoch == workers_.signals.epoch,
+                            .table_entry_count = state_.slots.get_used_count(),
+                            .log_bytes = log_.get_appended_bytes(),
+                            .replay_debt_bytes = follower_.get_replay_debt_bytes(),
+                            .replayed_record_count = follower_.get_replayed_record_count(),
+                            .disk_error = disk_writer_.get_error()};
+  if (const MonotonicNs time_ns = disk_writer_.get_last_snapshot_ns())
+    statistics.snapshot_age_s = (get_monotonic_ns() - time_ns) / 1e9;
+  for (const SnapshotCapture& capture : state_.captures) {
+    statistics.max_snapshot_stall_us =
+        std::max(statistics.max_snapshot_stall_us, capture.get_max_stall_ns() / 1e3);
+  }
+  return statistics;
+}
+
+GroupTimeMs Node::get_group_time() const { return workers_.signals.get_group_time(get_monotonic_ns()); }
+
+void Node::switch_over(std::optional<NodeIndex> target) {
+  run_operation([target](Member& member) { return member.request_switchover(target); });
+}
+
+void Node::recover() {
+  run_operation([](Member& member) { return member.request_recover(); });
+}
+
+void Node::run_operation(const std::function<std::optional<std::string>(Member&)>& request) {
+  if (const auto refusal = link_.call_member(request)) throw std::runtime_error(*refusal);
+  OperationStatus operation;
+  do {
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    operation = get_member_status().operation;
+  } while (operation.state == OperationStatus::State::kRunning);
+  if (operation.state == OperationStatus::State::kFailed) throw std::runtime_error(operation.error);
+}
+
+void Node::read_state(const std::function<void(const NatState&, const Policy&)>& function) const {
+  bool has_state = false;
+  follower_.read_rows(follower_.get_identity(), [&] {
+    const auto policy = state_.share_policy();
+    has_state = policy != nullptr;
+    if (has_state) function(state_, *policy);
+  });
+  if (!has_state) throw std::runtime_error("this node has no state yet");
+}
+
+}  // namespace ftnat

@@ -1,0 +1,95 @@
+// One node of a group: owns the state, the log and every thread, and wires them together.
+//
+//   workers --records--> LogWriter --batches--> BatchLog <--> LinkThread (Member) <--> peers
+//                                                  |
+//                                             LogFollower --> replay, counters, audit trail, DiskWriter
+#pragma once
+
+#include "base/file_descriptor.h"
+#include "node/bulk_server.h"
+#include "node/disk_writer.h"
+#include "node/link_thread.h"
+#include "node/run_node.h"
+#include "telemetry/audit_trail.h"
+
+namespace ftnat {
+
+struct NodeStatistics {
+  PacketStatistics packets;
+  bool is_fenced = false;  // The port's far end has accepted this node's last epoch.
+  std::uint64_t table_entry_count = 0;
+  std::uint64_t log_bytes = 0;
+  std::uint64_t replay_debt_bytes = 0;
+  std::uint64_t replayed_record_count = 0;
+  std::optional<double> snapshot_age_s;  // Of the last snapshot written to disk.
+  double max_snapshot_stall_us = 0;
+  std::string disk_error;
+};
+
+// Any thread may call its functions.
+class Node final : private CommitListener {
+ public:
+  // Commits all memory, loads the state from disk and joins the group.
+  Node(const Config& config, NodeIndex self, const NodeOptions& options);
+  ~Node() override;
+  // Hands over if this node is the primary, leaves the group and saves the state for a clean restart.
+  void stop();
+
+  [[nodiscard]] const Config& get_config() const { return config_; }
+  [[nodiscard]] NodeIndex get_index() const { return self_; }
+  [[nodiscard]] PeerNetwork& get_network() const { return *network_; }
+  [[nodiscard]] LogWriter& get_log_writer() { return writer_; }
+  [[nodiscard]] MemberStatus get_member_status();
+  [[nodiscard]] NodeStatistics get_statistics() const;
+  // The group clock. Meaningful on the primary.
+  [[nodiscard]] GroupTimeMs get_group_time() const;
+
+  // These two return once the operation has ended. They throw std::runtime_error with the reason if it
+  // failed.
+  void switch_over(std::optional<NodeIndex> target);
+  void recover();
+
+  // Calls function(state, policy), which may read rows and counts but takes no lock, and must be brief: a
+  // snapshot load waits for it. Throws std::runtime_error if the node has no state.
+  void read_state(const std::function<void(const NatState&, const Policy&)>& function) const;
+
+ private:
+  void handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) override;
+  void handle_log_reset(LogPosition position) override;
+  void audit_batch(BatchView batch);
+  std::shared_ptr<Policy> prepare_memory();
+  std::unique_ptr<AuditTrail> create_audit_trail();
+  StatePosition load_state();
+  MemberOptions create_member_options(bool bootstrap);
+  void serve_channel(BulkChannel& channel, Bytes request, const std::stop_token& stop_token);
+  void run_operation(const std::function<std::optional<std::string>(Member&)>& request);
+
+  const Config config_;
+  const NodeIndex self_;
+  const NodeConfig& node_config_;
+  FileDescriptor directory_lock_;
+  std::unique_ptr<PeerNetwork> network_;
+  std::unique_ptr<TrafficPort> port_;
+  NatState state_;
+  BatchLog log_;
+  Sequencer sequencer_;
+  const WorkerEnvironment environment_{config_, state_, sequencer_, *port_, *network_};
+  std::shared_ptr<Policy> initial_policy_;
+  std::unique_ptr<AuditTrail> audit_trail_;  // Null if disabled.
+  std::vector<NatEvent> events_;
+  std::unique_ptr<FileSystem> files_;
+  DiskStore disk_store_;
+  std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
+  WorkerPool workers_;
+  LogFollower follower_;
+  LogWriter writer_;
+  SnapshotSource snapshot_source_;
+  DiskWriter disk_writer_;
+  SnapshotFetcher fetcher_;
+  PortController port_controller_;
+  Host host_;
+  BulkServer bulk_server_;
+  LinkThread link_;
+};
+
+}  // namespace ftnat

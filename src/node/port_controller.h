@@ -1,0 +1,42 @@
+// The thread that makes a node's control calls to its traffic port, which may block for milliseconds.
+#pragma once
+
+#include "node/worker.h"
+
+namespace ftnat {
+
+// The link thread makes every call. None blocks.
+class PortController {
+ public:
+  PortController(TrafficPort& port, WorkerSignals& signals);
+
+  void set_promised_epoch(Epoch epoch) { promised_epoch_.set(epoch); }
+  // Raises the fence to `epoch`, reports that in WorkerSignals::fenced_epoch, and keeps the traffic steered
+  // here.
+  void serve_epoch(Epoch epoch);
+  // Stops renewing the steering, so that a switchover can move it.
+  void yield_steering() { serving_epoch_ = 0; }
+  void withdraw();
+  // Steers the traffic here while the primary of `epoch` still emits. Returns whether that is confirmed.
+  bool attract_traffic(Epoch epoch);
+  [[nodiscard]] Epoch get_fence_epoch() const { return fence_epoch_.get(); }
+
+ private:
+  // Returns whether a request is still unconfirmed.
+  bool control_port();
+
+  TrafficPort& port_;
+  WorkerSignals& signals_;
+  Relaxed<Epoch> promised_epoch_;
+  Relaxed<Epoch> fence_epoch_;
+  std::atomic<Epoch> serving_epoch_{0};
+  std::atomic<MonotonicNs> next_fence_ns_{0};
+  std::atomic<bool> needs_withdrawal_{false};
+  std::atomic<Epoch> attracting_epoch_{0};
+  std::atomic<MonotonicNs> attract_until_ns_{0};
+  std::atomic<bool> is_attraction_confirmed_{false};
+  Event wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace ftnat

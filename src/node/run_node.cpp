@@ -1,0 +1,57 @@
+#include "node/run_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/stop_signal.h"
+#include "nat/policy_change.h"
+#include "node/admin_commands.h"
+#include "node/admin_server.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::uint32_t kSupervisionIntervalMs = 100;
+
+void retire_drained_addresses(Node& node) {
+  try {
+    bool has_drained = false;
+    node.read_state([&](const NatState& state, const Policy& policy) {
+      has_drained = has_drained_address(state, policy);
+    });
+    if (has_drained) node.get_log_writer().change_settings(std::nullopt);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("a drained address is not retired yet: {}", error.what());
+  }
+}
+
+// Logs changes of role and protection until a stop signal.
+void supervise_node(Node& node) {
+  std::string last_description;
+  for (std::uint64_t round = 0; !wait_for_stop_signal(kSupervisionIntervalMs); ++round) {
+    const MemberStatus status = node.get_member_status();
+    if (status.role == Role::kSuperseded) throw std::runtime_error(status.reason);
+    const std::string description =
+        fmt::format("{} in epoch {}, {}", get_role_name(status.role), status.epoch,
+                    status.is_protected ? "protected" : "not protected: " + status.reason);
+    if (std::exchange(last_description, description) != description) spdlog::info("{}", description);
+    if (status.is_serving && round % 10 == 0) retire_drained_addresses(node);
+  }
+}
+
+}  // namespace
+
+void run_node(const Config& config, NodeIndex self, const NodeOptions& options) {
+  block_stop_signals();
+  configure_thread("ftnat", config.nodes[self].service_cpus);
+  Node node(config, self, options);
+  {
+    const AdminServer admin(config.nodes[self].admin_socket,
+                            [&node](const nlohmann::json& request, const AdminLineSink& write_line) {
+                              return handle_admin_request(node, request, write_line);
+                            });
+    supervise_node(node);
+  }
+  node.stop();
+}
+
+}  // namespace ftnat

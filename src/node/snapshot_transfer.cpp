@@ -1,0 +1,182 @@
+#include "node/snapshot_transfer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/clock.h"
+#include "recovery/snapshot_loader.h"
+
+namespace ftnat {
+namespace {
+
+constexpr MonotonicNs kWaitTimeoutNs = 10'000'000'000;
+constexpr std::chrono::milliseconds kRetryDelay(50);
+
+struct SnapshotRequest {
+  std::uint8_t tag = kSnapshotChannelTag;
+  std::uint8_t reserved = 0;
+  std::uint16_t version = kSnapshotFormatVersion;
+  NodeIndex receiver = 0;
+  // The snapshot that the receiver holds; base_batch is 0 if it has none.
+  std::uint64_t lineage = 0;
+  BatchIndex base_batch = 0;
+};
+
+// A full snapshot of full tables, if each subscriber has sent and received and has one port block.
+std::size_t estimate_snapshot_bytes(const NatState& state) {
+  return std::size_t{state.layout.max_connections} * (5 + sizeof(Connection)) +
+         std::min<std::size_t>(state.numbering.get_count(), state.layout.max_connections) * 80;
+}
+
+}  // namespace
+
+void serve_snapshot(SnapshotSource& source, BulkChannel& channel, Bytes request_bytes,
+                    const std::stop_token& stop_token) {
+  if (request_bytes.size() != sizeof(SnapshotRequest)) throw SnapshotError("invalid snapshot request");
+  const auto request = load_unaligned<SnapshotRequest>(request_bytes.data());
+  if (request.version != kSnapshotFormatVersion || request.receiver >= kGroupSize)
+    throw SnapshotError("invalid snapshot request");
+  const auto send = [&](Bytes chunk) {
+    if (stop_token.stop_requested()) throw SnapshotError("the node is stopping");
+    channel.send(chunk);
+  };
+  const auto get_base = [&](const StateIdentity& identity) {
+    return identity.lineage == request.lineage ? request.base_batch : 0;
+  };
+  // A new primary may still be replaying, and the receiver's previous transfer may not have timed out yet.
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kWaitTimeoutNs / 2;
+  while (!source.take_snapshot({request.receiver, get_base, send, /*needs_primary=*/true})) {
+    if (get_monotonic_ns() >= deadline_ns) throw SnapshotError("this node is not the primary");
+    send({});
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
+SnapshotFetcher::SnapshotFetcher(const WorkerEnvironment& environment, NodeIndex self, const BatchLog& log,
+                                 LogFollower& follower, ReplayOptions rebuild_options,
+                                 std::function<bool()> is_disk_snapshot_running)
+    : config_(environment.config.replication),
+      state_(environment.state),
+      network_(environment.network),
+      self_(self),
+      log_(log),
+      follower_(follower),
+      rebuild_options_(std::move(rebuild_options)),
+      is_disk_snapshot_running_(std::move(is_disk_snapshot_running)),
+      // Only address space: the margin is for duplicate entries, port blocks and the policy.
+      staging_(3 * estimate_snapshot_bytes(state_) + (std::size_t{1} << 32)) {
+  if (config_.enabled && config_.standby == Standby::kCold)
+    staging_.prefault(estimate_snapshot_bytes(state_));
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
+}
+
+void SnapshotFetcher::request_state(NodeIndex primary, std::uint64_t history) {
+  {
+    const std::lock_guard guard(job_mutex_);
+    job_ = {primary, history};
+  }
+  wakeup_.signal();
+}
+
+void SnapshotFetcher::run(const std::stop_token& stop_token) {
+  configure_thread("fetch", {});
+  stop_token_ = stop_token;
+  while (!stop_token.stop_requested()) {
+    wakeup_.wait_for(kRetryDelay);
+    std::unique_lock lock(job_mutex_);
+    const std::optional<Job> job = std::exchange(job_, std::nullopt);
+    lock.unlock();
+    try {
+      if (job) {
+        fetch_state(*job);
+      } else if (is_increment_due()) {
+        fetch_increment({static_cast<NodeIndex>(follower_.get_log_epoch() % kGroupSize),
+                         follower_.get_identity().history});
+      }
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("fetching a snapshot failed: {}", error.what());
+      std::this_thread::sleep_for(kRetryDelay);
+      if (job) follower_.report_failed_fetch(job->history);
+    }
+  }
+}
+
+bool SnapshotFetcher::is_increment_due() const {
+  const std::uint64_t debt_bytes = follower_.get_replay_debt_bytes();
+  if (config_.standby != Standby::kCold || !follower_.is_following() ||
+      follower_.get_status() != StateStatus::kReady || debt_bytes == 0 ||
+      follower_.get_log_epoch() % kGroupSize == self_) {
+    return false;
+  }
+  const MonotonicNs interval_ns = MonotonicNs{config_.cold_snapshot_interval_ms} * 1'000'000;
+  return debt_bytes > log_.get_capacity_bytes() / 4 ||
+         get_monotonic_ns() - get_last_fetch_ns() >= interval_ns * (is_disk_snapshot_running_() ? 3 : 1);
+}
+
+void SnapshotFetcher::check_job(const Job& job) const {
+  if (stop_token_.stop_requested() || follower_.get_identity().history != job.history ||
+      !follower_.is_following()) {
+    throw SnapshotError("it is no longer needed");
+  }
+}
+
+void SnapshotFetcher::receive_chunks(const Job& job, const std::optional<SnapshotInfo>& base,
+                                     const std::function<bool(Bytes)>& consume) {
+  const auto channel = network_.open_bulk_channel(job.primary);
+  channel->send(get_object_bytes(SnapshotRequest{.receiver = self_,
+                                                 .lineage = base ? base->lineage : 0,
+                                                 .base_batch = base ? base->position.batch : 0}));
+  for (Bytes chunk; chunk.empty() || !consume(chunk); chunk = channel->receive()) check_job(job);
+}
+
+void SnapshotFetcher::fetch_state(const Job& job) {
+  const MonotonicNs start_ns = get_monotonic_ns();
+  const auto write_rows = [&](const std::function<void()>& function) {
+    if (!follower_.write_rows(job.history, function)) throw SnapshotError("it is no longer needed");
+  };
+  write_rows([this] { state_.clear(); });  // Before the primary starts to queue pre-images.
+  SnapshotLoader loader(state_);
+  receive_chunks(job, std::nullopt, [&](Bytes chunk) {
+    bool is_last = false;
+    write_rows([&] { is_last = loader.load_chunk(chunk); });
+    return is_last;
+  });
+  const MonotonicNs rebuild_start_ns = get_monotonic_ns();
+  write_rows([this] {
+    state_.pool.prefault(state_.get_policy());
+    if (config_.standby == Standby::kHot && !state_.rebuild_derived_state(rebuild_options_.thread_count)) {
+      throw SnapshotError("its rows contradict each other");
+    }
+  });
+  adopt_snapshot(job, loader.get_info(), {});
+  spdlog::info("fetched the state at batch {} in {} ms and rebuilt its indexes in {} ms",
+               loader.get_info().position.batch, (rebuild_start_ns - start_ns) / 1'000'000,
+               (get_monotonic_ns() - rebuild_start_ns) / 1'000'000);
+}
+
+void SnapshotFetcher::fetch_increment(const Job& job) {
+  std::size_t size_bytes = 0;
+  receive_chunks(job, follower_.get_held_snapshot(), [&](Bytes bytes) {
+    const auto chunk = parse_chunk(bytes);
+    if (!chunk || size_bytes + bytes.size() > staging_.size()) throw SnapshotError("a chunk is corrupt");
+    std::ranges::copy(bytes, &staging_[size_bytes]);
+    size_bytes += bytes.size();
+    return chunk->header.kind == ChunkKind::kEnd;
+  });
+  const Bytes snapshot(staging_.data(), size_bytes);
+  const auto info = parse_snapshot_info(snapshot);
+  if (!info) throw SnapshotError("its first chunk is missing");
+  adopt_snapshot(job, *info, snapshot);
+}
+
+void SnapshotFetcher::adopt_snapshot(const Job& job, const SnapshotInfo& info, Bytes snapshot) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kWaitTimeoutNs / 5;
+  while (log_.get_last_batch() < info.position.batch && get_monotonic_ns() < deadline_ns) {
+    check_job(job);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  if (!follower_.adopt_snapshot(job.history, info, snapshot))
+    throw SnapshotError("its cut is not in this node's log");
+  last_fetch_ns_.set(get_monotonic_ns());
+}
+
+}  // namespace ftnat

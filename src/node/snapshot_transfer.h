@@ -1,0 +1,63 @@
+// Snapshots between nodes. The receiver opens a bulk channel to the primary and sends a SnapshotRequest; the
+// primary answers with the chunks, and with empty messages while it has none ready.
+#pragma once
+
+#include "node/snapshot_source.h"
+
+namespace ftnat {
+
+constexpr std::uint8_t kSnapshotChannelTag = 1;
+
+// Answers `request`, a channel's first message, which starts with kSnapshotChannelTag. Throws
+// std::runtime_error.
+void serve_snapshot(SnapshotSource& source, BulkChannel& channel, Bytes request,
+                    const std::stop_token& stop_token);
+
+// The thread that fetches a joining node's state, and a cold replica's periodic increments.
+class SnapshotFetcher {
+ public:
+  // A cold replica postpones an increment, within limits, while is_disk_snapshot_running() is true.
+  SnapshotFetcher(const WorkerEnvironment& environment, NodeIndex self, const BatchLog& log,
+                  LogFollower& follower, ReplayOptions rebuild_options,
+                  std::function<bool()> is_disk_snapshot_running);
+
+  // Fetches the state for the log that was reset to `history`. Does not block.
+  void request_state(NodeIndex primary, std::uint64_t history);
+  // When the last snapshot was adopted, or 0.
+  [[nodiscard]] MonotonicNs get_last_fetch_ns() const { return last_fetch_ns_.get(); }
+
+ private:
+  struct Job {
+    NodeIndex primary;
+    std::uint64_t history;
+  };
+
+  void run(const std::stop_token& stop_token);
+  [[nodiscard]] bool is_increment_due() const;
+  void fetch_state(const Job& job);
+  void fetch_increment(const Job& job);
+  // Calls consume(chunk) until it returns true.
+  void receive_chunks(const Job& job, const std::optional<SnapshotInfo>& base,
+                      const std::function<bool(Bytes)>& consume);
+  void adopt_snapshot(const Job& job, const SnapshotInfo& info, Bytes snapshot);
+  void check_job(const Job& job) const;
+
+  const ReplicationConfig& config_;
+  NatState& state_;
+  PeerNetwork& network_;
+  NodeIndex self_;
+  const BatchLog& log_;
+  LogFollower& follower_;
+  ReplayOptions rebuild_options_;
+  std::function<bool()> is_disk_snapshot_running_;
+  // A cold replica keeps its last snapshot usable until the next one is complete.
+  LargeArray<std::uint8_t> staging_;
+  std::mutex job_mutex_;
+  std::optional<Job> job_;
+  Relaxed<MonotonicNs> last_fetch_ns_;
+  std::stop_token stop_token_;
+  Event wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace ftnat

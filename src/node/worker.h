@@ -1,0 +1,97 @@
+// One worker thread: receives a burst, translates it, and transmits what output commit and the lease allow.
+#pragma once
+
+#include "base/event.h"
+#include "config/config.h"
+#include "group/peer_network.h"
+#include "nat/sweeper.h"
+#include "node/burst_processor.h"
+
+namespace ftnat {
+
+enum class WorkerMode : std::uint8_t {
+  kStandby,  // Discards what arrives.
+  kBuffer,   // Leaves what arrives in the port, for a switchover to this node.
+  kRun,
+  kDrain,  // Runs until its queue has been empty for a while and no frame is held; then like kBuffer.
+  kExit,
+};
+
+// What the other threads tell all workers. Each cache line has fields that change at a similar rate.
+struct WorkerSignals {
+  struct Command {
+    WorkerMode mode = WorkerMode::kStandby;
+    std::uint8_t reserved[3] = {};
+    std::uint32_t number = 0;
+  };
+
+  [[nodiscard]] GroupTimeMs get_group_time(MonotonicNs now_ns) const {
+    return (now_ns + clock_offset_ns) / 1'000'000;
+  }
+
+  alignas(kCacheLineBytes) std::atomic<Command> command{Command{}};
+  std::atomic<bool> is_pause_requested{false};
+  std::atomic<Epoch> epoch{0};
+  std::atomic<Epoch> fenced_epoch{0};  // The port's far end has confirmed the fence at this epoch.
+  std::atomic<MonotonicNs> clock_offset_ns{0};
+  std::atomic<MonotonicNs> emit_deadline_ns{0};
+  alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch{0};
+  alignas(kCacheLineBytes) std::atomic<bool> is_link_asleep{false};
+};
+
+struct WorkerEnvironment {
+  const Config& config;
+  NatState& state;
+  Sequencer& sequencer;
+  TrafficPort& port;
+  PeerNetwork& network;
+};
+
+class Worker {
+ public:
+  Worker(const WorkerEnvironment& environment, WorkerSignals& signals, FragmentCache& fragments,
+         std::size_t index);
+
+  // Returns in WorkerMode::kExit.
+  void run();
+
+  // Other threads use the rest.
+  [[nodiscard]] const PacketCounters& get_counters() const { return counters_; }
+  [[nodiscard]] std::uint64_t get_created_count() const { return executor_.get_created_count(); }
+
+  Event command_event;
+  // The last command under which this worker has stopped, with all of its records in its stream.
+  alignas(kCacheLineBytes) std::atomic<std::uint32_t> stopped_command{0};
+  // Held while the worker uses the state.
+  alignas(kCacheLineBytes) std::mutex gate;
+  // Advances at least every 20 ms unless the worker is stalled, and never while it holds the gate.
+  std::atomic<std::uint64_t> iteration_count{0};
+
+ private:
+  void stand_by(WorkerSignals::Command command);
+  // One iteration as the primary. Returns whether a drain is complete.
+  bool serve(bool is_draining);
+  [[nodiscard]] bool may_emit(MonotonicNs now_ns) const;
+  [[nodiscard]] bool may_receive();
+  // Returns whether there was work.
+  bool process_input(MonotonicNs now_ns);
+  void flush_output();
+  void wake_link_thread();
+
+  WorkerSignals& signals_;
+  PortQueue& port_;
+  PeerNetwork& network_;
+  const bool holds_all_;
+  const MonotonicNs busy_poll_ns_;
+  PacketCounters counters_;
+  Executor executor_;
+  Sweeper sweeper_;
+  OutputQueue output_;
+  BurstProcessor processor_;
+  std::array<Frame, kMaxBurstSize> frames_;
+  MonotonicNs last_frame_ns_ = 0;
+  GroupTimeMs traffic_flush_ms_ = 0;
+  std::uint64_t announced_bytes_ = 0;
+};
+
+}  // namespace ftnat
