@@ -8,20 +8,16 @@
 #include "base/files.h"
 #include "base/stop_signal.h"
 #include "fleet/controller.h"
+#include "fleet/desired_state.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_runner.h"
 
 namespace ftnat {
 namespace {
 
-using nlohmann::json;
-
-constexpr int kCacheVersion = 1;
-constexpr std::size_t kMaxCacheBytes = std::size_t{16} << 20;
-
 // What the etcd thread hands to the main thread.
 struct Instructions {
-  std::shared_ptr<const DesiredState> desired = std::make_shared<DesiredState>();
+  std::shared_ptr<const DesiredState> desired;
   std::set<MemberId> bootstrap_members;
   bool is_current = false;
 };
@@ -31,7 +27,7 @@ std::map<std::string, NodeIndex> find_local_members(const DesiredState& desired,
   std::map<std::string, NodeIndex> members;
   for (const auto& [name, shard] : desired.placement.shards) {
     const auto* member = std::ranges::find(shard.members, machine, &MemberPlacement::machine);
-    if (member != shard.members.end() && desired.fleet->shards.contains(name)) {
+    if (member != shard.members.end() && desired.is_placed(name)) {
       members[name] = member - shard.members.begin();
     }
   }
@@ -46,7 +42,7 @@ class EtcdSession {
         machine_(std::move(machine)),
         cache_path_(cache_path),
         store_(local_fleet) {
-    if (std::filesystem::exists(cache_path)) load_cache();
+    instructions_.desired = std::make_shared<DesiredState>(load_desired_state(cache_path, local_fleet.path));
   }
 
   void run_step(const MachineReport& report) {
@@ -63,15 +59,6 @@ class EtcdSession {
   [[nodiscard]] const Instructions& get_instructions() const { return instructions_; }
 
  private:
-  void load_cache() {
-    const json cache = json::parse(read_input_file(cache_path_, kMaxCacheBytes), nullptr, false);
-    if (!cache.is_object() || cache.value("version", 0) != kCacheVersion) {
-      return spdlog::warn("ignoring {}: not a cache of version {}", cache_path_.string(), kCacheVersion);
-    }
-    instructions_.desired = std::make_shared<DesiredState>(DesiredState{
-        std::make_shared<Fleet>(parse_fleet(cache.at("file"), local_fleet_.path)), cache.at("placement")});
-  }
-
   void renew_lease() {
     const MonotonicNs start_ns = get_monotonic_ns();
     if (!store_.renew_lease()) written_report_.reset();
@@ -101,9 +88,7 @@ class EtcdSession {
         instructions_.bootstrap_members.insert(member.id);
       }
     }
-    const json cache = {
-        {"version", kCacheVersion}, {"file", stored.fleet->text}, {"placement", stored.placement}};
-    replace_file(cache_path_, cache.dump());
+    save_desired_state(cache_path_, stored);
     instructions_.desired = std::make_shared<DesiredState>(stored);
     is_adopted_ = true;
   }

@@ -16,13 +16,11 @@ namespace ftnat {
 constexpr std::uint32_t kMaxMachineCount = 2000;
 constexpr std::uint32_t kMaxShardCount = 2000;
 constexpr std::uint32_t kMaxSlotCount = 64;
-// A slot's peer port, then its tunnel port.
-constexpr std::uint32_t kPortsPerSlot = 2;
 
 struct Machine {
   std::string host;
   std::string failure_domain;
-  std::uint16_t first_port = 7000;
+  std::uint16_t first_port = 7000;  // The peer port of slot 0. Slot i has first_port + i.
   std::uint32_t slot_count = 4;
   std::vector<NodeConfig> slots;  // CPUs, interfaces and metrics address of each slot. Empty: none.
 };

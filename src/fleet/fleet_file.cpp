@@ -84,7 +84,7 @@ void bind_machine(TomlTable& table, Entry<Machine>& entry) {
   }
   if (machine.slot_count > kMaxSlotCount)
     table.reject("slot", fmt::format("expected at most {}", kMaxSlotCount));
-  table.bind_integer("first_port", machine.first_port, 1, 65536 - machine.slot_count * kPortsPerSlot);
+  table.bind_integer("first_port", machine.first_port, 1, 65536 - machine.slot_count);
 }
 
 void bind_shard(TomlTable& table, Entry<Shard>& entry, const Config& defaults) {
@@ -116,9 +116,10 @@ void check_disjoint(std::vector<ExclusiveRange> ranges, const std::string& key, 
   }
 }
 
-void check_prefixes(const std::vector<Entry<Shard>>& shards) {
+void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
   std::vector<ExclusiveRange> inside;
   std::vector<ExclusiveRange> external;
+  std::vector<ExclusiveRange> gateways;
   for (const auto& [name, shard, table] : shards) {
     const auto make_range = [&name = name, table = table](const Ipv4Prefix& prefix, std::uint16_t vlan) {
       return ExclusiveRange{std::to_string(vlan), prefix.address.value,
@@ -129,7 +130,12 @@ void check_prefixes(const std::vector<Entry<Shard>>& shards) {
       inside.push_back(make_range(prefix, shard.vlan));
     }
     for (const auto& prefix : shard.config.nat.external_prefixes) external.push_back(make_range(prefix, 0));
+    if (shard.config.datapath.port == PortKind::kTunnel) {
+      const std::string& gateway = shard.config.tunnel.gateway;
+      gateways.push_back({gateway, 0, 0, fmt::format("gateway {} of shard {}", gateway, name), table});
+    }
   }
+  check_disjoint(gateways, "tunnel.gateway", "each shard has its own gateway");
   check_disjoint(inside, "nat.inside_prefixes",
                  "shards that share subscriber addresses need different VLANs");
   check_disjoint(external, "nat.external_prefixes", "an external address belongs to one shard");
@@ -140,7 +146,7 @@ void check_machines(const TomlTable& root, const std::vector<Entry<Machine>>& ma
   std::vector<ExclusiveRange> ports;
   std::map<std::string, std::size_t> slots_by_domain;
   for (const auto& [name, machine, table] : machines) {
-    const std::uint32_t last_port = machine.first_port + machine.slot_count * kPortsPerSlot - 1;
+    const std::uint32_t last_port = machine.first_port + machine.slot_count - 1;
     ports.push_back({machine.host, machine.first_port, last_port,
                      fmt::format("{}:{}-{} of machine {}", machine.host, machine.first_port, last_port, name),
                      table});
@@ -236,7 +242,7 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path) {
   }
   fleet.machines = index_by_name(machines, kMaxMachineCount);
   fleet.shards = index_by_name(shards, kMaxShardCount);
-  check_prefixes(shards);
+  check_shard_overlaps(shards);
   check_machines(root, machines, shards.size());
   return fleet;
 }

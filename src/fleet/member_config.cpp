@@ -15,7 +15,7 @@ Config make_group_config(const LocalSettings& local, const Fleet& fleet, const s
     NodeConfig node = machine.slots.empty() ? NodeConfig() : machine.slots.at(member.slot);
     node.name = static_cast<char>('a' + config.nodes.size());
     node.host = machine.host;
-    node.port = machine.first_port + member.slot * kPortsPerSlot;
+    node.port = machine.first_port + member.slot;
     node.data_directory = directory / fmt::format("member-{}", member.id);
     node.admin_socket = directory / "admin.sock";
     config.nodes.push_back(std::move(node));

@@ -5,7 +5,6 @@
 #include "base/child_process.h"
 #include "fleet/member_config.h"
 #include "fleet/route_hook.h"
-#include "fleet/store.h"
 
 namespace ftnat {
 

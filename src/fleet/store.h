@@ -8,16 +8,10 @@
 //   bootstraps/<member id>  Exists once that member has been given --bootstrap.
 #pragma once
 
+#include "fleet/desired_state.h"
 #include "fleet/etcd_client.h"
-#include "fleet/state.h"
 
 namespace ftnat {
-
-// What the agents carry out.
-struct DesiredState {
-  std::shared_ptr<const Fleet> fleet;  // Null until a file is stored.
-  Placement placement;
-};
 
 struct ControllerTerm {
   std::string machine;  // Empty if there is no controller.

@@ -2,20 +2,21 @@
 
 namespace ftnat {
 
-TunnelOptions load_tunnel_options(const Config& config) {
+GatewayOptions make_gateway_options(const Config& config, const SharedKey& key) {
   const auto [host, port] = parse_host_port(config.tunnel.gateway).value();
   TunnelOptions options{.gateway = {host, port},
-                        .key = load_shared_key(config.replication.key_file),
+                        .key = key,
                         .queue_count = config.datapath.worker_count,
                         .max_mtu = config.tunnel.max_mtu};
   for (const NodeConfig& node : config.nodes) options.nodes.push_back({node.host, node.port});
   if (!config.replication.enabled) options.nodes.resize(1);
-  return options;
+  return {options, config.gateway.thread_count, config.gateway.batch_us, config.datapath.busy_poll_us};
 }
 
 GatewayOptions load_gateway_options(const Config& config) {
-  return {load_tunnel_options(config), config.gateway.thread_count, config.gateway.batch_us,
-          config.datapath.busy_poll_us};
+  return make_gateway_options(config, load_shared_key(config.replication.key_file));
 }
+
+TunnelOptions load_tunnel_options(const Config& config) { return load_gateway_options(config).tunnel; }
 
 }  // namespace ftnat

@@ -1,4 +1,4 @@
-// The tunnel's and the gateway's options for a configuration. Each function reads the key file.
+// The tunnel's and the gateway's options for a configuration. Each load function reads the key file.
 #pragma once
 
 #include "config/config.h"
@@ -8,5 +8,6 @@ namespace ftnat {
 
 TunnelOptions load_tunnel_options(const Config& config);
 GatewayOptions load_gateway_options(const Config& config);
+GatewayOptions make_gateway_options(const Config& config, const SharedKey& key);
 
 }  // namespace ftnat

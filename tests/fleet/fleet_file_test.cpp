@@ -33,6 +33,7 @@ name = "south"
 nat.inside_prefixes = ["100.65.0.0/16"]
 nat.external_prefixes = ["198.18.1.0/24"]
 nat.port_block_size = 32
+tunnel.gateway = "192.0.2.9:7471"
 )";
 
 Fleet parse_edited_file(std::string_view original, std::string_view replacement) {
@@ -60,7 +61,7 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
        ":20: shard[1].nat.external_prefixes: 198.18.0.255/32"},
       {"name = \"m2\"", "name = \"m2\"\nfailure_domain = \"m1\"", "2 failure domains fit 0 of the 2 shards"},
       {"name = \"m2\"", "name = \"m2\"\nslot_count = 1", "3 failure domains fit 1 of the 2 shards"},
-      {"192.0.2.2", "192.0.2.1", "machine[1].first_port: 192.0.2.1:7000-7007 of machine m2 overlaps"},
+      {"192.0.2.2", "192.0.2.1", "machine[1].first_port: 192.0.2.1:7000-7003 of machine m2 overlaps"},
       {"192.0.2.2", "192.0.2.2:7000", ":8: machine[1].host: expected a host name"},
       {"\"m2\"", "\"m1\"", ":7: machine[1].name: \"m1\" is used twice"},
       {"\"south\"", "\"../south\"", ":18: shard[1].name: expected a name"},
@@ -68,6 +69,7 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
       {"nat.port_block_size = 32", "vlan = 4095", ":21: shard[1].vlan: expected an integer from 1 to 4094"},
       {"nat.port_block_size = 32", "replication.enabled = false", ":21: shard[1].replication.enabled"},
       {"nat.inside_prefixes = [\"100.65.0.0/16\"]", "", "shard[1].nat.inside_prefixes: expected 1 to"},
+      {"192.0.2.9:7471", "127.0.0.1:7470", "gateway 127.0.0.1:7470 of shard south overlaps"},
       {"slot =", "slot_count = 3\nslot =", ":12: machine[2].slot_count: expected 2"},
       {"[nat]", "[fleet]\netcd_endpoints = [\"etcd:2379\"]\n[nat]",
        ":2: fleet.etcd_endpoints[0]: expected a URL"},
@@ -93,7 +95,7 @@ TEST(FleetFile, GeneratesAGroupFileFromDefaultsOverridesAndSlots) {
   EXPECT_EQ(config.layout.port_block_size, 32);
   EXPECT_EQ(config.replication.key_file, "/group/ftnat.key");
   EXPECT_EQ(config.nodes[1].worker_cpus, std::vector{2});
-  EXPECT_EQ(fmt::format("{}:{}", config.nodes[2].host, config.nodes[2].port), "192.0.2.1:7006");
+  EXPECT_EQ(fmt::format("{}:{}", config.nodes[2].host, config.nodes[2].port), "192.0.2.1:7003");
   EXPECT_EQ(config.nodes[2].data_directory, "/etc/ftnat/fleet-data/m1/south/member-7");
 }
 

@@ -1,0 +1,51 @@
+#include "fleet/shard_gateway.h"
+
+#include "base/stop_signal.h"
+#include "fleet/fleet_file.h"
+#include "fleet/member_config.h"
+#include "node/gateway_options.h"
+
+namespace ftnat {
+
+ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port)
+    : local_(local_fleet.local),
+      shard_(shard),
+      copy_path_(local_.data_directory / ".gateways" / (shard + ".json")),
+      store_(local_fleet),
+      step_("placement of shard " + shard) {
+  get_shard(local_fleet, shard);
+  const SharedKey key = derive_shard_key(load_shared_key(local_.key_file), shard);
+  desired_ = load_desired_state(copy_path_, local_fleet.path);
+  for (follow_placement(); !desired_.is_placed(shard); follow_placement()) {
+    if (wait_for_stop_signal(local_.poll_interval_ms)) throw std::runtime_error("stopped by a signal");
+  }
+  const Config config = make_config();
+  port_ = create_port(config);
+  threads_ = gateway_.emplace(make_gateway_options(config, key), *port_).start_threads(config.gateway.cpus);
+  threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(); }));
+}
+
+Config ShardGateway::make_config() const {
+  return make_group_config(local_, *desired_.fleet, shard_, desired_.placement.shards.at(shard_));
+}
+
+void ShardGateway::follow_placement() {
+  step_.run([&] {
+    store_.refresh();
+    const DesiredState& stored = store_.get_desired_state();
+    if (!stored.is_placed(shard_)) throw std::runtime_error("etcd has none");
+    const MemberId known_generation =
+        desired_.is_placed(shard_) ? desired_.placement.shards.at(shard_).get_generation() : 0;
+    // A lower generation means that etcd has lost data, which an agent is about to restore.
+    const MemberId generation = stored.placement.shards.at(shard_).get_generation();
+    if (generation < known_generation || (generation == known_generation && stored.fleet == desired_.fleet)) return;
+    desired_ = stored;
+    const Config config = make_config();
+    for (NodeIndex index = 0; gateway_ && index < kGroupSize; ++index) {
+      gateway_->set_node_address(index, {config.nodes[index].host, config.nodes[index].port});
+    }
+    save_desired_state(copy_path_, desired_);
+  });
+}
+
+}  // namespace ftnat
