@@ -4,7 +4,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
-#include "cli/command.h"
+#include "cli/operator_options.h"
 #include "fleet/agent.h"
 #include "fleet/fleet_file.h"
 #include "fleet/local_fleet.h"
@@ -43,36 +43,27 @@ json wait_for_status(FleetStore& store, std::uint32_t wait_s,
   }
 }
 
-void print_fleet_status(const json& status) {
-  const auto get_text = [](const json& object, const char* key) { return object.at(key).get<std::string>(); };
-  const std::string controller = get_text(status, "controller");
-  fmt::print("Fleet {}: {}, controller {}\n\n", get_text(status, "name"),
-             status.at("is_protected") ? "protected" : "NOT PROTECTED",
-             controller.empty() ? "none" : controller);
-  constexpr auto kMachineRow = "{:<15} {:<9} {:<15} {:<15} {:>7} {:>5} {:>9}\n";
-  fmt::print(kMachineRow, "MACHINE", "STATE", "HOST", "FAILURE DOMAIN", "MEMBERS", "SLOTS", "PRIMARIES");
-  for (const auto& [name, machine] : status.at("machines").items()) {
-    fmt::print(kMachineRow, name, get_text(machine, "state"), get_text(machine, "host"),
-               get_text(machine, "failure_domain"), machine.at("member_count").dump(),
-               machine.at("slot_count").dump(), machine.at("primary_count").dump());
-  }
-  constexpr auto kShardRow = "{:<15} {:<10} {:>5} {:<15} {:<30} {}\n";
-  fmt::print("\n");
-  fmt::print(kShardRow, "SHARD", "STATE", "EPOCH", "PRIMARY", "MEMBERS", "REASON");
-  for (const auto& [name, shard] : status.at("shards").items()) {
+void print_fleet_status(json status) {
+  fmt::print("Fleet {}: {}, controller {}\n\n", format_cell(status["name"]),
+             status["is_protected"] ? "protected" : "NOT PROTECTED",
+             status["controller"] == "" ? "none" : format_cell(status["controller"]));
+  for (const auto& [name, machine] : status["machines"].items()) machine["machine"] = name;
+  print_table(status["machines"], {"machine", "state", "host", "failure_domain", "slot_count", "member_count", "primary_count"});
+  for (const auto& [name, shard] : status["shards"].items()) {
     std::vector<std::string> machines;
-    for (const json& member : shard.at("members")) machines.push_back(get_text(member, "machine"));
-    fmt::print(kShardRow, name, get_text(shard, "state"), shard.at("epoch").dump(),
-               get_text(shard, "primary"), fmt::format("{}", fmt::join(machines, " ")),
-               get_text(shard, "reason"));
+    for (const json& member : shard["members"]) machines.push_back(member["machine"]);
+    shard["shard"] = name;
+    shard["members"] = fmt::format("{}", fmt::join(machines, " "));
   }
+  fmt::print("\n");
+  print_table(status["shards"], {"shard", "state", "epoch", "primary", "members", "reason"});
 }
 
 void show_status(const Fleet& fleet, const FleetArguments& arguments) {
   FleetStore store(fleet);
   const auto is_protected = [](const json& status) -> bool { return status.at("is_protected"); };
   const json status = wait_for_status(store, arguments.wait_s, is_protected);
-  arguments.is_json ? fmt::print("{}\n", status.dump(2)) : print_fleet_status(status);
+  arguments.is_json ? print_json(status) : print_fleet_status(status);
   if (arguments.wait_s != 0 && !is_protected(status)) throw CLI::RuntimeError(1);
 }
 

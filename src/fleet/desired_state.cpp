@@ -16,7 +16,8 @@ constexpr std::size_t kMaxFileBytes = std::size_t{16} << 20;
 }  // namespace
 
 void save_desired_state(const std::filesystem::path& path, const DesiredState& desired) {
-  const json copy = {{"version", kFormatVersion}, {"file", desired.fleet->text}, {"placement", desired.placement}};
+  const json copy = {
+      {"version", kFormatVersion}, {"file", desired.fleet->text}, {"placement", desired.placement}};
   std::filesystem::create_directories(path.parent_path());
   replace_file(path, copy.dump());
 }

@@ -38,7 +38,8 @@ void ShardGateway::follow_placement() {
         desired_.is_placed(shard_) ? desired_.placement.shards.at(shard_).get_generation() : 0;
     // A lower generation means that etcd has lost data, which an agent is about to restore.
     const MemberId generation = stored.placement.shards.at(shard_).get_generation();
-    if (generation < known_generation || (generation == known_generation && stored.fleet == desired_.fleet)) return;
+    if (generation < known_generation || (generation == known_generation && stored.fleet == desired_.fleet))
+      return;
     desired_ = stored;
     const Config config = make_config();
     for (NodeIndex index = 0; gateway_ && index < kGroupSize; ++index) {
