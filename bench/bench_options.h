@@ -23,6 +23,10 @@ struct BenchOptions {
   std::filesystem::path html_path;
   std::filesystem::path samples_path;
   std::uint32_t sample_count = 10'000;
+  // For nodes on other machines: see tunnel/remote_group.h.
+  std::filesystem::path group_path;
+  std::vector<std::string> node_addresses;
+  std::string gateway_address;
 
   [[nodiscard]] std::vector<std::string> get_config_overrides() const;
 };

@@ -17,9 +17,9 @@ constexpr double kMinSearchRatePps = 10'000;
 
 }  // namespace
 
-Measurement PeriodRunner::run_workload() {
+Measurement PeriodRunner::run_workload(LocalGroup& group) {
   const Workload& workload = scenario_.workload;
-  FaultInjector injector(workload, group_, [this](const FaultRecord& record) {
+  FaultInjector injector(workload, group, [this](const FaultRecord& record) {
     traffic_.mark_fault(record.started_at);
     print_progress(fmt::format("fault: {} {} (node {})", get_name(record.fault.action),
                                get_name(record.fault.target), record.node));
@@ -36,6 +36,14 @@ Measurement PeriodRunner::run_workload() {
   Measurement measurement = finish_period();
   measurement.faults = std::move(records);
   return measurement;
+}
+
+Measurement PeriodRunner::run_load() {
+  const Workload& workload = scenario_.workload;
+  wait_while(
+      start_period({workload.duration_s, workload.packets_per_second, workload.connections_per_second}),
+      [&](double elapsed_s) { return elapsed_s < workload.duration_s; });
+  return finish_period();
 }
 
 MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate) {
@@ -55,7 +63,7 @@ MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate) {
 
 MonotonicNs PeriodRunner::start_period(const PeriodSpec& spec) {
   const MonotonicNs start = traffic_.start_period(spec);
-  group_.get_monitor().reset_usage();
+  if (monitor_ != nullptr) monitor_->reset_usage();
   return start;
 }
 
@@ -63,7 +71,7 @@ void PeriodRunner::wait_while(MonotonicNs start, const std::function<bool(double
   MonotonicNs printed_at = start;
   std::uint64_t printed_count = traffic_.get_delivered_count();
   for (MonotonicNs now = start; is_running(convert_to_s(now - start)); now = get_monotonic_ns()) {
-    group_.check_processes();
+    check_health_();
     if (now >= printed_at + kProgressIntervalNs) {
       const std::uint64_t count = traffic_.get_delivered_count();
       const double rate_pps = static_cast<double>(count - printed_count) / convert_to_s(now - printed_at);
@@ -77,7 +85,7 @@ void PeriodRunner::wait_while(MonotonicNs start, const std::function<bool(double
 }
 
 Measurement PeriodRunner::finish_period() {
-  GroupUsage usage = group_.get_monitor().get_usage();
+  GroupUsage usage = monitor_ != nullptr ? monitor_->get_usage() : GroupUsage();
   return {.period = traffic_.finish_period(), .usage = std::move(usage)};
 }
 

@@ -9,11 +9,15 @@ namespace ftnat::bench {
 
 class PeriodRunner {
  public:
-  PeriodRunner(const Scenario& scenario, TrafficRun& traffic, LocalGroup& group)
-      : scenario_(scenario), traffic_(traffic), group_(group) {}
+  // check_health() is called every few milliseconds and may throw. Without `monitor`, usage is not measured.
+  PeriodRunner(const Scenario& scenario, TrafficRun& traffic, std::function<void()> check_health,
+               GroupMonitor* monitor = nullptr)
+      : scenario_(scenario), traffic_(traffic), check_health_(std::move(check_health)), monitor_(monitor) {}
 
-  // The workload's period, with its bursts and faults.
-  Measurement run_workload();
+  // The workload's period, with its bursts, and its faults applied to `group`.
+  Measurement run_workload(LocalGroup& group);
+  // The same without faults.
+  Measurement run_load();
   MaxRateResult find_max_rate(bool holds_connection_rate);
 
  private:
@@ -24,7 +28,8 @@ class PeriodRunner {
 
   const Scenario& scenario_;
   TrafficRun& traffic_;
-  LocalGroup& group_;
+  std::function<void()> check_health_;
+  GroupMonitor* monitor_;
 };
 
 }  // namespace ftnat::bench

@@ -34,11 +34,13 @@ RunSetup plan_setup(const BenchOptions& options, Scenario scenario, const RunDir
   TrafficOptions& traffic = setup.scenario.traffic;
   const std::vector<std::string> overrides = options.get_config_overrides();
   // The CPU plan and the ring depend on the worker count, which an override may set.
-  workload.nat.worker_count =
-      override_config(build_workload_config(workload, traffic), overrides).datapath.worker_count;
-  setup.cpus = plan_cpus(get_allowed_cpus(), {.worker_count = workload.nat.worker_count,
-                                              .generator_thread_count = options.generator_thread_count,
-                                              .allows_pinning = !options.is_pinning_disabled});
+  const DatapathConfig datapath =
+      override_config(build_workload_config(workload, traffic), overrides).datapath;
+  workload.nat.worker_count = datapath.worker_count;
+  const auto plan = datapath.port == PortKind::kTunnel ? plan_tunnel_cpus : plan_cpus;
+  setup.cpus = plan(get_allowed_cpus(), {.worker_count = workload.nat.worker_count,
+                                         .generator_thread_count = options.generator_thread_count,
+                                         .allows_pinning = !options.is_pinning_disabled});
   traffic.thread_count = setup.cpus.generator_thread_count;
   traffic.cpus = setup.cpus.generator_cpus;
   traffic.is_busy_polling = setup.cpus.is_pinned();
@@ -69,6 +71,7 @@ Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
           {"output_commit", replication.output_commit == OutputCommit::kAll ? "all" : "dependency"},
           {"standby", replication.standby == Standby::kCold ? "cold" : "hot"},
           {"lease_ms", replication.lease_ms},
+          {"port", config.datapath.port == PortKind::kTunnel ? "tunnel" : "ring"},
           {"is_headers_only", options.is_headers_only},
           {"is_pinned", setup.cpus.is_pinned()},
           {"cpus", to_string(setup.cpus)},

@@ -44,10 +44,10 @@ BenchResult measure_group(const BenchOptions& options, const Scenario& scenario,
   traffic.warm_up(make_progress_printer("warming up", check_processes));
   group.wait_until_protected();
 
-  PeriodRunner runner(scenario, traffic, group);
+  PeriodRunner runner(scenario, traffic, check_processes, &group.get_monitor());
   std::optional<MaxRateResult> search;
   if (options.finds_max_rate) search = runner.find_max_rate(options.holds_connection_rate);
-  Measurement measurement = search ? search->measurement : runner.run_workload();
+  Measurement measurement = search ? search->measurement : runner.run_workload(group);
   RunResult totals = traffic.finish_run(make_progress_printer("probing", check_processes));
   count_takeovers(measurement, group);
 
@@ -64,7 +64,8 @@ BenchResult run_bench(const BenchOptions& options) {
   const RunDirectory directory(options.directory, options.keeps_directory);
   const RunSetup setup = plan_setup(options, std::move(loaded_scenario), directory);
   const Scenario& scenario = setup.scenario;
-  const RingLayout layout = plan_ring_layout(scenario.workload, scenario.traffic);
+  RingLayout layout = plan_ring_layout(scenario.workload, scenario.traffic);
+  if (setup.config.datapath.port == PortKind::kTunnel) layout = adapt_ring_layout(layout);
   check_memory(setup.config, scenario.workload, layout);
   print_setup(options, setup);
 

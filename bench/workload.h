@@ -78,7 +78,7 @@ struct Burst {
   std::optional<std::uint32_t> subscriber_count;
 };
 
-enum class FaultTarget : std::uint8_t { kPrimary, kReplica, kAll };
+enum class FaultTarget : std::uint8_t { kPrimary, kReplica, kAll, kGateway };
 enum class FaultAction : std::uint8_t {
   kKill,
   kPause,

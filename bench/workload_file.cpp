@@ -34,8 +34,10 @@ const EnumNames<FaultAction> kActionNames = {{"kill", FaultAction::kKill},
                                              {"slow_disk", FaultAction::kSlowDisk},
                                              {"clock_jump", FaultAction::kClockJump},
                                              {"stall_worker", FaultAction::kStallWorker}};
-const EnumNames<FaultTarget> kTargetNames = {
-    {"primary", FaultTarget::kPrimary}, {"replica", FaultTarget::kReplica}, {"all", FaultTarget::kAll}};
+const EnumNames<FaultTarget> kTargetNames = {{"primary", FaultTarget::kPrimary},
+                                             {"replica", FaultTarget::kReplica},
+                                             {"all", FaultTarget::kAll},
+                                             {"gateway", FaultTarget::kGateway}};
 const EnumNames<FaultDisk> kDiskNames = {{"kept", FaultDisk::kKept},
                                          {"empty", FaultDisk::kEmpty},
                                          {"stale", FaultDisk::kStale},
@@ -175,6 +177,10 @@ void bind_fault(TomlTable& table, Fault& fault) {
   const bool needs_primary = fault.during == FaultPhase::kTransmit || fault.during == FaultPhase::kTakeover;
   if (needs_primary && fault.target != FaultTarget::kPrimary) {
     table.reject("target", fmt::format(R"(expected "primary" with during = "{}")", get_name(fault.during)));
+  }
+  if (fault.target == FaultTarget::kGateway &&
+      (fault.action != FaultAction::kKill || fault.during != FaultPhase::kAny)) {
+    table.reject("action", R"(expected "kill", without `during`, with target = "gateway")");
   }
   if (fault.target == FaultTarget::kAll &&
       (fault.during != FaultPhase::kAny || fault.action == FaultAction::kSwitchover)) {

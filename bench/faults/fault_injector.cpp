@@ -42,6 +42,9 @@ bool is_finished(const std::future<void>& task) {
 
 void prepare_group(const std::vector<Fault>& faults, LocalGroup& group) {
   for (const Fault& fault : faults) {
+    if (fault.target == FaultTarget::kGateway && group.get_config().datapath.port != PortKind::kTunnel) {
+      throw InputError("the workload's fault on the gateway needs --port tunnel");
+    }
     const bool needs_replica = fault.target == FaultTarget::kReplica ||
                                fault.during == FaultPhase::kCatchUp || fault.during == FaultPhase::kTakeover;
     if (needs_replica && group.get_node_count() == 1) {
@@ -138,7 +141,7 @@ void FaultInjector::wait_until_protected(const std::string& context) const {
 }
 
 void FaultInjector::run_fault(const Fault& fault, std::mt19937_64& random) {
-  Nodes nodes = choose_nodes(fault.target, random);
+  Nodes nodes = fault.target == FaultTarget::kGateway ? Nodes() : choose_nodes(fault.target, random);
   const std::size_t index = inject(fault, nodes, random);
   if (fault.action != FaultAction::kSwitchover) {
     if (!fault.duration_s) return;
@@ -179,7 +182,8 @@ std::size_t FaultInjector::record_start(const Fault& fault, const Nodes& nodes, 
   records_.push_back({.fault = fault,
                       .node = fmt::to_string(fmt::join(names, ",")),
                       .started_at = time,
-                      .can_cause_takeover = fault.target != FaultTarget::kReplica ||
+                      .can_cause_takeover = fault.target == FaultTarget::kPrimary ||
+                                            fault.target == FaultTarget::kAll ||
                                             fault.action == FaultAction::kSwitchover || !is_only_fault});
   report_fault_(records_.back());
   return records_.size() - 1;
@@ -191,6 +195,11 @@ void FaultInjector::update_record(std::size_t index, const std::function<void(Fa
 }
 
 std::size_t FaultInjector::inject(const Fault& fault, Nodes& nodes, std::mt19937_64& random) {
+  if (fault.target == FaultTarget::kGateway) {
+    const std::size_t index = record_start(fault, nodes, get_monotonic_ns());
+    group_.get_gateway().kill_process();
+    return index;
+  }
   const NodeIndex first_node = nodes.front();
   if (fault.during == FaultPhase::kTransmit || fault.during == FaultPhase::kSnapshot) {
     const bool is_transmit = fault.during == FaultPhase::kTransmit;
@@ -275,6 +284,7 @@ void FaultInjector::set_impairment(const Fault& fault, NodeIndex node, bool is_a
 }
 
 void FaultInjector::heal(const Fault& fault, const Nodes& nodes, std::mt19937_64& random) {
+  if (fault.target == FaultTarget::kGateway) return group_.get_gateway().start_process();
   if (fault.action == FaultAction::kKill || fault.action == FaultAction::kStop) {
     for (const NodeIndex node : nodes) group_.kill_node(node);
     for (const NodeIndex node : nodes) replace_process(node, fault.disk, random);

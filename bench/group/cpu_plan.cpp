@@ -64,11 +64,26 @@ CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand)
           .generator_thread_count = generator_count};
 }
 
+CpuPlan plan_tunnel_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand) {
+  const std::size_t default_count = plan_cpus(allowed_cpus, demand).generator_thread_count / 2;
+  const std::size_t count = demand.generator_thread_count > 0
+                                ? demand.generator_thread_count
+                                : std::clamp<std::size_t>(default_count, 1, demand.worker_count);
+  CpuPlan plan = plan_cpus(allowed_cpus, {demand.worker_count, 2 * count, demand.allows_pinning});
+  plan.generator_thread_count = plan.gateway_thread_count = count;
+  if (!plan.is_pinned()) return plan;
+  plan.gateway_cpus.assign(plan.generator_cpus.begin() + static_cast<std::ptrdiff_t>(count),
+                           plan.generator_cpus.end());
+  plan.generator_cpus.resize(count);
+  return plan;
+}
+
 std::string to_string(const CpuPlan& plan) {
   if (!plan.is_pinned()) return fmt::format("not pinned, {} generator threads", plan.generator_thread_count);
-  return fmt::format("workers on {}, link threads on {}, other node threads on {}, generator on {}",
+  return fmt::format("workers on {}, link threads on {}, other node threads on {}, generator on {}{}",
                      format_cpus(plan.worker_cpus), format_cpus(plan.link_cpus),
-                     format_cpus(plan.service_cpus), format_cpus(plan.generator_cpus));
+                     format_cpus(plan.service_cpus), format_cpus(plan.generator_cpus),
+                     plan.gateway_cpus.empty() ? "" : ", gateway on " + format_cpus(plan.gateway_cpus));
 }
 
 }  // namespace ftnat::bench

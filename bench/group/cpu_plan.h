@@ -16,6 +16,8 @@ struct CpuPlan {
   std::vector<int> worker_cpus;
   std::vector<int> generator_cpus;
   std::size_t generator_thread_count = 1;
+  std::vector<int> gateway_cpus;
+  std::size_t gateway_thread_count = 0;
 
   [[nodiscard]] bool is_pinned() const { return !worker_cpus.empty(); }
 };
@@ -31,6 +33,9 @@ std::vector<int> get_allowed_cpus();
 
 // Pins only if every worker, link thread and generator thread can have a CPU of its own.
 CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand);
+
+// The same with a gateway, which gets as many CPUs as the generator.
+CpuPlan plan_tunnel_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand);
 
 std::string to_string(const CpuPlan& plan);
 

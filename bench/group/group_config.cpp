@@ -96,6 +96,9 @@ void add_local_nodes(Config& config, const std::filesystem::path& directory, con
     node.service_cpus = cpus.service_cpus;
     if (cpus.is_pinned()) node.link_cpus = {cpus.link_cpus[index]};
   }
+  config.tunnel.gateway = to_string(Endpoint{kLoopback, reserve_port(sockets)});
+  config.gateway.thread_count = std::max<std::size_t>(cpus.gateway_thread_count, 1);
+  config.gateway.cpus = cpus.gateway_cpus;
   if (cpus.is_pinned()) return;
   config.datapath.busy_poll_us = 0;
   config.replication.lease_ms = kUnpinnedLeaseMs;

@@ -51,6 +51,7 @@ LocalGroup::LocalGroup(Config config)
 }
 
 void LocalGroup::bootstrap_nodes() {
+  if (config_.datapath.port == PortKind::kTunnel) gateway_.start_process();
   for (NodeIndex node = 0; node < get_node_count(); ++node) start_node(node, /*is_bootstrap=*/true);
 }
 
@@ -106,6 +107,7 @@ void LocalGroup::stop_nodes(const std::vector<NodeIndex>& nodes) {
 }
 
 void LocalGroup::check_processes() {
+  gateway_.check_process();
   const std::scoped_lock lock(mutex_);
   for (NodeIndex node = 0; node < get_node_count(); ++node) {
     if (!processes_[node]) continue;

@@ -4,6 +4,7 @@
 #include "base/child_process.h"
 #include "bench/faults/fault_control.h"
 #include "bench/group/group_monitor.h"
+#include "bench/tunnel/gateway_process.h"
 #include "config/config.h"
 
 namespace ftnat::bench {
@@ -20,7 +21,7 @@ class LocalGroup {
   // Writes config.path and the key file. Starts no node.
   explicit LocalGroup(Config config);
 
-  // Starts every node with --bootstrap.
+  // Starts every node with --bootstrap, and the gateway if they use the tunnel.
   void bootstrap_nodes();
   // Throws std::runtime_error if a node ends, or after five minutes.
   void wait_until_protected();
@@ -42,6 +43,7 @@ class LocalGroup {
   // 0 if the node is not running.
   [[nodiscard]] pid_t get_pid(NodeIndex node) const;
   [[nodiscard]] FaultControl& get_control(NodeIndex node) const { return *controls_[node]; }
+  GatewayProcess& get_gateway() { return gateway_; }
   GroupMonitor& get_monitor() { return monitor_; }
 
  private:
@@ -51,6 +53,7 @@ class LocalGroup {
   [[nodiscard]] std::runtime_error make_exit_error(NodeIndex node, int exit_code) const;
 
   Config config_;
+  GatewayProcess gateway_{config_.path};
   std::vector<std::shared_ptr<FaultControl>> controls_;
   mutable std::mutex mutex_;  // Guards processes_.
   std::array<std::unique_ptr<ChildProcess>, kGroupSize> processes_;

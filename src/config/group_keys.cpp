@@ -25,13 +25,14 @@ void bind_replication(TomlTable& table, ReplicationConfig& replication) {
   table.bind_path("key_file", replication.key_file);
 }
 
-void bind_datapath(TomlTable& table, DatapathConfig& datapath) {
+void bind_datapath(TomlTable& table, DatapathConfig& datapath, PortKind gateway_port) {
   table.bind_integer("worker_count", datapath.worker_count, 1, kMaxWorkerCount);
   table.bind_integer("busy_poll_us", datapath.busy_poll_us, 0, 1'000'000'000);
   table.bind_enum("port", datapath.port,
                   {{"ring", PortKind::kRing}, {"tunnel", PortKind::kTunnel}, {"xdp", PortKind::kXdp}});
   table.bind_path("ring_file", datapath.ring_file);
-  bind_xdp_keys(table.bind_table("xdp"), datapath.xdp, datapath.port == PortKind::kXdp);
+  bind_xdp_keys(table.bind_table("xdp"), datapath.xdp,
+                datapath.port == PortKind::kXdp || gateway_port == PortKind::kXdp);
 }
 
 void bind_tunnel(TomlTable& table, TunnelConfig& tunnel) {
@@ -82,9 +83,9 @@ TomlType<std::string> make_host_port_type(bool is_empty_allowed) {
 void bind_group_keys(TomlTable& root, Config& config) {
   bind_nat_keys(root, config.layout, config.nat);
   bind_replication(root.bind_table("replication"), config.replication);
-  bind_datapath(root.bind_table("datapath"), config.datapath);
-  bind_tunnel(root.bind_table("tunnel"), config.tunnel);
   bind_gateway(root.bind_table("gateway"), config.gateway);
+  bind_datapath(root.bind_table("datapath"), config.datapath, config.gateway.port);
+  bind_tunnel(root.bind_table("tunnel"), config.tunnel);
   bind_telemetry(root.bind_table("telemetry"), config.telemetry);
 }
 

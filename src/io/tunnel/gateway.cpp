@@ -79,7 +79,8 @@ std::vector<std::jthread> Gateway::start_threads(const std::vector<int>& cpus) {
   std::vector<std::jthread> threads;
   for (std::size_t index = 0; index < threads_.size(); ++index) {
     threads.emplace_back([this, index, cpus](const std::stop_token& stop) {
-      configure_thread(fmt::format("gateway-{}", index), cpus);
+      configure_thread(fmt::format("gateway-{}", index),
+                       cpus.empty() ? cpus : std::vector{cpus[index % cpus.size()]});
       MonotonicNs idle_ns = 0;
       MonotonicNs last_traffic_ns = 0;
       while (!stop.stop_requested()) {

@@ -1,0 +1,33 @@
+// `ftnat gateway` between the generator's ring and the nodes, for a run with datapath.port = "tunnel".
+#pragma once
+
+#include <mutex>
+
+#include "base/child_process.h"
+#include "config/config.h"
+#include "io/ring/ring_file.h"
+
+namespace ftnat::bench {
+
+// A gateway copies each frame into a buffer of its own, so it needs more of those than a node, and two lanes.
+RingLayout adapt_ring_layout(RingLayout layout);
+
+// Any thread may call any method. The gateway logs to this process's standard error.
+class GatewayProcess {
+ public:
+  explicit GatewayProcess(std::filesystem::path config_path) : config_path_(std::move(config_path)) {}
+  // Stops the gateway cleanly, so that it logs its counters.
+  ~GatewayProcess();
+
+  void start_process();
+  void kill_process();
+  // Throws std::runtime_error if the gateway has ended by itself.
+  void check_process();
+
+ private:
+  const std::filesystem::path config_path_;
+  std::mutex mutex_;
+  std::optional<ChildProcess> process_;
+};
+
+}  // namespace ftnat::bench
