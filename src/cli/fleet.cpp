@@ -48,7 +48,8 @@ void print_fleet_status(json status) {
              status["is_protected"] ? "protected" : "NOT PROTECTED",
              status["controller"] == "" ? "none" : format_cell(status["controller"]));
   for (const auto& [name, machine] : status["machines"].items()) machine["machine"] = name;
-  print_table(status["machines"], {"machine", "state", "host", "failure_domain", "slot_count", "member_count", "primary_count"});
+  print_table(status["machines"],
+              {"machine", "state", "host", "failure_domain", "slot_count", "member_count", "primary_count"});
   for (const auto& [name, shard] : status["shards"].items()) {
     std::vector<std::string> machines;
     for (const json& member : shard["members"]) machines.push_back(member["machine"]);

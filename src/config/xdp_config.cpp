@@ -56,7 +56,9 @@ TomlType<VlanTags> make_vlan_type() {
 }
 
 void bind_segment(TomlTable& table, SegmentSettings& segment, bool is_used) {
-  if (is_used) table.require_keys({"interface", "address"});
+  // A shard of a fleet inherits values.
+  if (is_used && segment.interface.empty()) table.require_keys({"interface"});
+  if (is_used && segment.subnet.length == 0) table.require_keys({"address"});
   table.bind("interface", segment.interface, make_interface_type());
   Ipv4Prefix address{segment.address, segment.subnet.length};
   table.bind("address", address, make_interface_address_type());

@@ -93,7 +93,13 @@ void bind_shard(TomlTable& table, Entry<Shard>& entry, const Config& defaults) {
   table.require_keys({"name"});
   table.bind("name", entry.name, make_name_type());
   table.bind_integer("vlan", entry.value.vlan, 1, kMaxVlan);
+  std::vector<VlanTags>& vlans = entry.value.config.datapath.xdp.vlans;
+  if (entry.value.vlan != 0) vlans = {{make_vlan_tag(kEtherTypeVlan, entry.value.vlan)}};
+  const std::vector<VlanTags> expected_vlans = vlans;
   bind_group_keys(table, entry.value.config);
+  if (entry.value.vlan != 0 && vlans != expected_vlans) {
+    table.reject("datapath.xdp.vlans", "conflicts with the shard's vlan; set only one of them");
+  }
 }
 
 // Rejects the keys of a group's file that have no meaning in a fleet.
@@ -116,29 +122,58 @@ void check_disjoint(std::vector<ExclusiveRange> ranges, const std::string& key, 
   }
 }
 
+bool uses_xdp(const Config& config) {
+  return (config.datapath.port == PortKind::kTunnel ? config.gateway.port : config.datapath.port) ==
+         PortKind::kXdp;
+}
+
 void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
   std::vector<ExclusiveRange> inside;
   std::vector<ExclusiveRange> external;
   std::vector<ExclusiveRange> gateways;
-  for (const auto& [name, shard, table] : shards) {
-    const auto make_range = [&name = name, table = table](const Ipv4Prefix& prefix, std::uint16_t vlan) {
-      return ExclusiveRange{std::to_string(vlan), prefix.address.value,
-                            prefix.address.value + prefix.get_address_count() - 1,
-                            fmt::format("{} of shard {}", to_string(prefix), name), table};
+  std::vector<ExclusiveRange> group_ids;
+  for (const Entry<Shard>& shard : shards) {
+    const Config& config = shard.value.config;
+    const auto make_range = [&](std::string scope, std::uint64_t first, std::uint64_t count,
+                                const auto& label) {
+      return ExclusiveRange{std::move(scope), first, first + count - 1,
+                            fmt::format("{} of shard {}", label, shard.name), shard.table};
     };
-    for (const auto& prefix : shard.config.layout.inside_prefixes) {
-      inside.push_back(make_range(prefix, shard.vlan));
+    const auto make_prefix_range = [&](const std::string& scope, const Ipv4Prefix& prefix) {
+      return make_range(scope, prefix.address.value, prefix.get_address_count(), to_string(prefix));
+    };
+    const XdpSettings& xdp = config.datapath.xdp;
+    for (const VlanTags& tags : xdp.vlans) {
+      const std::string scope = fmt::format("{}", fmt::join(tags, " "));
+      for (const auto& prefix : config.layout.inside_prefixes)
+        inside.push_back(make_prefix_range(scope, prefix));
     }
-    for (const auto& prefix : shard.config.nat.external_prefixes) external.push_back(make_range(prefix, 0));
-    if (shard.config.datapath.port == PortKind::kTunnel) {
-      const std::string& gateway = shard.config.tunnel.gateway;
-      gateways.push_back({gateway, 0, 0, fmt::format("gateway {} of shard {}", gateway, name), table});
+    for (const auto& prefix : config.nat.external_prefixes) external.push_back(make_prefix_range("", prefix));
+    if (config.datapath.port == PortKind::kTunnel) {
+      gateways.push_back(make_range(config.tunnel.gateway, 0, 1, config.tunnel.gateway));
+    }
+    if (uses_xdp(config)) {
+      group_ids.push_back(make_range("", xdp.group_id, 1, xdp.group_id));
     }
   }
-  check_disjoint(gateways, "tunnel.gateway", "each shard has its own gateway");
   check_disjoint(inside, "nat.inside_prefixes",
                  "shards that share subscriber addresses need different VLANs");
   check_disjoint(external, "nat.external_prefixes", "an external address belongs to one shard");
+  check_disjoint(gateways, "tunnel.gateway", "each shard has its own gateway");
+  check_disjoint(group_ids, "datapath.xdp.group_id", "the switch filter has one fence for each group_id");
+}
+
+// An interface carries one node's XDP program, and any shard may be placed in any slot.
+void check_slot_interfaces(const Entry<Machine>& machine) {
+  std::set<std::string> interfaces;
+  for (const NodeConfig& slot : machine.value.slots)
+    interfaces.insert(slot.interfaces.begin(), slot.interfaces.end());
+  interfaces.erase("");
+  if (machine.value.slot_count > 1 && interfaces.size() != 2 * machine.value.slot_count) {
+    machine.table->reject("slot",
+                          "datapath.port = \"xdp\" needs its own inside_interface and outside_interface in "
+                          "each [[machine.slot]]");
+  }
 }
 
 void check_machines(const TomlTable& root, const std::vector<Entry<Machine>>& machines,
@@ -244,6 +279,10 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path) {
   fleet.shards = index_by_name(shards, kMaxShardCount);
   check_shard_overlaps(shards);
   check_machines(root, machines, shards.size());
+  if (std::ranges::any_of(
+          shards, [](const auto& shard) { return shard.value.config.datapath.port == PortKind::kXdp; })) {
+    std::ranges::for_each(machines, check_slot_interfaces);
+  }
   return fleet;
 }
 

@@ -69,7 +69,13 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
       {"nat.port_block_size = 32", "vlan = 4095", ":21: shard[1].vlan: expected an integer from 1 to 4094"},
       {"nat.port_block_size = 32", "replication.enabled = false", ":21: shard[1].replication.enabled"},
       {"nat.inside_prefixes = [\"100.65.0.0/16\"]", "", "shard[1].nat.inside_prefixes: expected 1 to"},
-      {"192.0.2.9:7471", "127.0.0.1:7470", "gateway 127.0.0.1:7470 of shard south overlaps"},
+      {"192.0.2.9:7471", "127.0.0.1:7470", "tunnel.gateway: 127.0.0.1:7470 of shard south overlaps"},
+      {"nat.port_block_size = 32", "vlan = 5\ndatapath.xdp.vlans = [6]", "conflicts with the shard's vlan"},
+      {"[nat]", "[gateway]\nport = 'xdp'\n[nat]", "group_id: 1 of shard south overlaps 1 of shard north"},
+      {"nat.port_block_size = 32",
+       "datapath.port = 'xdp'\ndatapath.xdp.inside = {interface = 'a', address = "
+       "'10.0.0.1/24'}\ndatapath.xdp.outside = {interface = 'b', address = '10.0.1.1/24'}",
+       "machine[0].slot: datapath.port"},
       {"slot =", "slot_count = 3\nslot =", ":12: machine[2].slot_count: expected 2"},
       {"[nat]", "[fleet]\netcd_endpoints = [\"etcd:2379\"]\n[nat]",
        ":2: fleet.etcd_endpoints[0]: expected a URL"},
@@ -81,7 +87,8 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
 }
 
 TEST(FleetFile, AllowsTheSameSubscriberAddressesOnAnotherVlan) {
-  EXPECT_EQ(parse_edited_file("100.65.0.0/16\"]", "100.64.0.0/16\"]\nvlan = 7").shards.at("south").vlan, 7);
+  const Fleet fleet = parse_edited_file("100.65.0.0/16\"]", "100.64.0.0/16\"]\nvlan = 7");
+  EXPECT_EQ(fleet.shards.at("south").config.datapath.xdp.vlans, std::vector{VlanTags{0x8100'0007}});
 }
 
 TEST(FleetFile, GeneratesAGroupFileFromDefaultsOverridesAndSlots) {
