@@ -1,0 +1,93 @@
+// Edits a valid snapshot and the log after it, repairs their checksums, and loads, replays and runs the
+// result. The input is a list of edits: a 16-bit offset and a byte.
+#include "base/errors.h"
+#include "recovery/counter_folder.h"
+#include "recovery/replayer.h"
+#include "recovery/snapshot_loader.h"
+#include "tests/recovery/sample_history.h"
+
+namespace ftnat {
+namespace {
+
+using Buffer = std::vector<std::uint8_t>;
+
+struct Sample {
+  std::vector<Buffer> chunks;
+  std::vector<Buffer> batches;
+};
+
+Sample create_sample() {
+  Sample sample;
+  SampleHistory history;
+  history.run_batch();
+  const Buffer snapshot = history.take_snapshot(0);
+  for (Bytes rest = snapshot; !rest.empty(); rest = rest.subspan(sample.chunks.back().size())) {
+    sample.chunks.emplace_back(rest.begin(),
+                               rest.begin() + load_unaligned<ChunkHeader>(rest.data()).size_bytes);
+  }
+  const auto add_batch = [&](BatchView batch) {
+    sample.batches.emplace_back(batch.get_bytes().begin(), batch.get_bytes().end());
+  };
+  add_batch(history.run_batch());
+  history.nat.reload(history.nat.get_state().get_policy().get_settings());
+  BatchLog& log = history.nat.get_log();
+  for (const BatchIndex index : {log.get_last_batch() - 1, log.get_last_batch()})
+    add_batch(log.get_batch(index));
+  add_batch(history.run_batch());
+  return sample;
+}
+
+void edit_sample(Sample& sample, Bytes edits) {
+  std::vector<std::uint8_t*> bytes;
+  for (Buffer& chunk : sample.chunks) {
+    for (std::uint8_t& byte : std::span(chunk).subspan(sizeof(ChunkHeader))) bytes.push_back(&byte);
+  }
+  for (Buffer& batch : sample.batches) {
+    for (std::uint8_t& byte : std::span(batch).subspan(sizeof(BatchHeader))) bytes.push_back(&byte);
+  }
+  constexpr std::size_t kMaxEditCount = 8;
+  for (std::size_t offset = 0; offset + 3 <= std::min(edits.size(), 3 * kMaxEditCount); offset += 3) {
+    *bytes[load_unaligned<std::uint16_t>(&edits[offset]) % bytes.size()] = edits[offset + 2];
+  }
+  for (Buffer& chunk : sample.chunks) {
+    const auto header = load_unaligned<ChunkHeader>(chunk.data());
+    finish_chunk(header.kind, header.index, chunk);
+  }
+  for (Buffer& batch : sample.batches) finish_batch(load_unaligned<BatchHeader>(batch.data()), batch);
+}
+
+void recover_from(const Sample& sample) {
+  StandaloneNat nat(SampleHistory::get_layout());
+  NatState& state = nat.get_state();
+  SnapshotLoader loader(state);
+  try {
+    for (const Buffer& chunk : sample.chunks) loader.load_chunk(chunk);
+  } catch (const SnapshotError&) {
+    return;
+  }
+  if (!state.rebuild_derived_state(1)) return;
+  for (const Buffer& bytes : sample.batches) {
+    const auto batch = BatchView::parse(bytes);
+    if (!batch) return;
+    std::vector<NatEvent> events;
+    extract_events(*batch, events);
+    Buffer stripped;
+    append_state_records(*batch, stripped);
+    FTNAT_ASSERT(BatchView::parse(stripped));
+    CounterFolder(state, 0).fold({&*batch, 1});
+    if (!Replayer(state).replay({&*batch, 1})) return;
+  }
+  nat.resume({1, BatchIndex{1} << 45});
+  for (const GroupTimeMs now : {10'000, 20'000}) nat.advance_time(now);
+}
+
+}  // namespace
+}  // namespace ftnat
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  static const ftnat::Sample original = ftnat::create_sample();
+  ftnat::Sample sample = original;
+  ftnat::edit_sample(sample, {data, size});
+  ftnat::recover_from(sample);
+  return 0;
+}

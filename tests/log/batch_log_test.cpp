@@ -1,0 +1,62 @@
+#include "log/batch_log.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace ftnat {
+namespace {
+
+std::vector<std::uint8_t> build_filled_batch(LogPosition position, std::size_t body_bytes) {
+  return build_batch({.kind = BatchKind::kBarrier, .position = position},
+                     std::vector<std::uint8_t>(body_bytes, position.batch));
+}
+
+TEST(BatchLogTest, KeepsEveryUnreleasedBatchWhileItWraps) {
+  BatchLog log(16384);
+  std::mt19937 random(1);
+  std::vector<std::vector<std::uint8_t>> batches(1);
+  std::size_t refusal_count = 0;
+  for (int step = 0; step < 5000; ++step) {
+    auto batch = build_filled_batch({1, batches.size()}, random() % 2 == 0 ? 0 : random() % 3000);
+    if (log.append(BatchView(batch.data()))) {
+      batches.push_back(std::move(batch));
+    } else {
+      ++refusal_count;
+      log.release_batches(
+          std::min<BatchIndex>(log.get_released_batch() + random() % 8, log.get_last_batch()));
+    }
+    ASSERT_LE(log.get_first_batch(), log.get_released_batch() + 1);
+    for (BatchIndex index = log.get_first_batch(); index <= log.get_last_batch(); ++index) {
+      ASSERT_TRUE(std::ranges::equal(log.get_batch(index).get_bytes(), batches[index]));
+    }
+  }
+  EXPECT_GT(refusal_count, 100);
+  EXPECT_GT(log.get_first_batch(), 1000);
+}
+
+TEST(BatchLogTest, ExtendsOnlyARetainedPrefix) {
+  BatchLog log(4096);
+  log.reset({1, 10});
+  ASSERT_TRUE(log.append(BatchView(build_filled_batch({2, 11}, 8).data())));
+  EXPECT_TRUE(log.can_extend({1, 10}));
+  EXPECT_TRUE(log.can_extend({2, 11}));
+  EXPECT_FALSE(log.can_extend({1, 11}));
+  EXPECT_FALSE(log.can_extend({1, 9}));
+  EXPECT_FALSE(log.can_extend({2, 12}));
+}
+
+TEST(BatchViewTest, RejectsEveryBitFlipAndTruncation) {
+  const auto batch = build_filled_batch({1, 1}, 24);
+  ASSERT_TRUE(BatchView::parse(batch));
+  for (std::size_t bit = 0; bit < batch.size() * 8; ++bit) {
+    auto corrupt = batch;
+    corrupt[bit / 8] ^= 1U << (bit % 8);
+    EXPECT_FALSE(BatchView::parse(corrupt)) << bit;
+    EXPECT_FALSE(BatchView::parse(Bytes(batch).first(bit / 8)));
+  }
+}
+
+}  // namespace
+}  // namespace ftnat

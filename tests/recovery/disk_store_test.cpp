@@ -1,0 +1,100 @@
+#include "recovery/disk_store.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <map>
+
+#include "base/errors.h"
+#include "tests/base/test_support.h"
+#include "tests/recovery/sample_history.h"
+
+namespace ftnat {
+namespace {
+
+class DiskStoreTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kHistory = 7;
+
+  void write_batches(int count) {
+    for (; count > 0; --count) {
+      std::vector<std::uint8_t> bytes;
+      append_state_records(history_.run_batch(), bytes);
+      store_.append_log(kHistory, bytes, get_last_batch());
+      digests_[get_last_batch()] = history_.nat.get_state().compute_digest();
+    }
+    store_.sync_log();
+  }
+  void write_snapshot() {
+    const auto snapshot = history_.take_snapshot(store_.get_snapshot_base(kHistory, 0));
+    store_.begin_snapshot();
+    store_.append_snapshot_chunk(snapshot);
+    store_.finish_snapshot(kHistory, parse_snapshot_info(snapshot).value());
+  }
+  // Loads the directory as a restart would, checks the state against the history, and returns its batch.
+  BatchIndex load_and_check() {
+    NatState state(SampleHistory::get_layout(), 1);
+    const BatchIndex batch = DiskStore(*files_).load(state).position.batch;
+    EXPECT_EQ(state.compute_digest(), digests_.at(batch));
+    return batch;
+  }
+  BatchIndex get_last_batch() { return history_.nat.get_log().get_last_batch(); }
+
+  TemporaryDirectory directory_;
+  std::unique_ptr<FileSystem> files_ = open_directory(directory_.get_path());
+  DiskStore store_{*files_};
+  SampleHistory history_;
+  std::map<BatchIndex, std::uint64_t> digests_{{0, 0}};
+};
+
+TEST_F(DiskStoreTest, LoadsSnapshotsAndLogAndTruncatesBehindThem) {
+  EXPECT_EQ(load_and_check(), 0);
+  for (int round = 0; round < 12; ++round) {
+    write_batches(2);
+    write_snapshot();
+    write_batches(2);
+    EXPECT_EQ(load_and_check(), get_last_batch());
+    EXPECT_LE(files_->list_files().size(), 5);
+  }
+}
+
+TEST_F(DiskStoreTest, LoadsAnEarlierStateAfterCorruptionAndNeverAWrongOne) {
+  for (int round = 0; round < 2; ++round) {
+    write_batches(3);
+    write_snapshot();
+  }
+  write_batches(3);
+  ASSERT_EQ(files_->list_files().size(), 3);
+  for (const std::string& name : files_->list_files()) {
+    const auto path = directory_.get_path() / name;
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const auto flip_bit = [&](std::size_t offset) {
+      const int byte = file.seekg(offset).get();
+      file.seekp(offset).put(static_cast<char>(byte ^ 1)).flush();
+    };
+    for (std::size_t offset = 0; offset < file_size(path); offset += file_size(path) / 7) {
+      flip_bit(offset);
+      EXPECT_LT(load_and_check(), get_last_batch()) << name << " at " << offset;
+      flip_bit(offset);
+    }
+  }
+}
+
+TEST_F(DiskStoreTest, RefusesAStateOfAnotherLayout) {
+  write_batches(1);
+  write_snapshot();
+  NatLayout layout = SampleHistory::get_layout();
+  layout.port_block_size = 64;
+  NatState state(layout, 1);
+  EXPECT_THROW(DiskStore(*files_).load(state), InputError);
+}
+
+TEST_F(DiskStoreTest, ReturnsTheCleanStopOnlyOnce) {
+  const std::vector<std::uint8_t> contents{1, 2, 3};
+  store_.save_clean_stop(contents);
+  EXPECT_EQ(DiskStore(*files_).take_clean_stop(), contents);
+  EXPECT_TRUE(DiskStore(*files_).take_clean_stop().empty());
+}
+
+}  // namespace
+}  // namespace ftnat
