@@ -91,7 +91,8 @@ bool Policy::is_external(Ipv4Address address) const {
 
 bool Policy::is_exempt(Ipv4Address address) const {
   return std::ranges::any_of(data_.settings.exempt_destinations,
-                             [&](const Ipv4Prefix& prefix) { return prefix.contains(address); });
+                             [&](const Ipv4Prefix& prefix) { return prefix.contains(address); }) &&
+         !is_external(address);
 }
 
 Ipv4Address Policy::get_first_external_address() const {

@@ -41,8 +41,14 @@ void TcpTracker::track_syn(Side side, const TcpSegment& segment) {
     record_syn(side, segment);
   } else if ((segment.flags & kTcpAck) != 0) {
     // A server that has forgotten its first SYN-ACK, as with SYN cookies, answers with a new sequence number.
-    const bool is_answer = has_flag(kSyn, other) && acknowledges_syn(segment, watermarks_[to_index(other)]);
-    if (is_answer && phase != TcpPhase::kClosed) record_syn(side, segment);
+    // Once established that needs the exact acknowledgment and unmoved watermarks, or a forged or delayed
+    // SYN-ACK would put the rest of the connection out of the window.
+    const std::uint32_t syn_sequence = watermarks_[to_index(other)];
+    const bool is_first =
+        phase == TcpPhase::kOpening && has_flag(kSyn, other) && acknowledges_syn(segment, syn_sequence);
+    const bool is_repeated = phase == TcpPhase::kEstablished && (flags_ & kAdvanced) == 0 &&
+                             segment.acknowledgment == syn_sequence + 1;
+    if (is_first || is_repeated) record_syn(side, segment);
   } else if (phase == TcpPhase::kOpening) {
     record_syn(side, segment);  // A retry, or a simultaneous open (RFC 5382 REQ-2).
   } else if (phase == TcpPhase::kClosed && side == Side::kInside) {
@@ -93,6 +99,7 @@ DropReason TcpTracker::track(Side side, const TcpSegment& segment) {
   if (static_cast<std::int32_t>(segment.sequence - watermark) >
       static_cast<std::int32_t>(get_window(side) / 2)) {
     watermark = segment.sequence;
+    flags_ |= kAdvanced;
   }
   return DropReason::kNone;
 }

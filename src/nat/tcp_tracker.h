@@ -44,6 +44,7 @@ class TcpTracker {
   static constexpr std::uint8_t kFin = 0x04;
   static constexpr std::uint8_t kPendingSyn = 0x10;
   static constexpr std::uint8_t kReset = 0x40;
+  static constexpr std::uint8_t kAdvanced = 0x80;  // A watermark has moved past its SYN.
   static constexpr std::uint8_t kBothSyns = 3 * kSyn;
   static constexpr std::uint8_t kBothFins = 3 * kFin;
 
