@@ -75,13 +75,16 @@ struct PacketSpec {
   [[nodiscard]] std::size_t get_ip_offset() const { return 14 + 4 * vlan_ether_types.size(); }
 };
 
+inline bool is_icmp_reply(const PacketSpec& spec) {
+  return spec.icmp_type == 0 || spec.icmp_type == 14 || spec.icmp_type == 18;
+}
+
 inline ByteVector build_transport(const PacketSpec& spec) {
   ByteVector bytes;
   std::size_t checksum_offset = 2;
   if (spec.protocol == Protocol::kIcmp) {
-    const bool is_reply = spec.icmp_type == 0 || spec.icmp_type == 14 || spec.icmp_type == 18;
     append_be(bytes, spec.icmp_type << 8 | spec.icmp_code, 2);
-    append_be(bytes, is_reply ? spec.destination.port : spec.source.port, 4);
+    append_be(bytes, is_icmp_reply(spec) ? spec.destination.port : spec.source.port, 4);
     append_be(bytes, spec.icmp_sequence_or_mtu, 2);
   } else {
     append_be(bytes, spec.source.port, 2);
@@ -133,6 +136,22 @@ inline ByteVector build_fragment_frame(const PacketSpec& spec, std::size_t begin
 }
 
 inline ByteVector build_frame(const PacketSpec& spec) { return build_fragment_frame(spec, 0, SIZE_MAX); }
+
+// `spec` with the endpoints of `frame`, after one hop.
+inline PacketSpec read_translation(PacketSpec spec, Bytes frame) {
+  const Bytes ip = frame.subspan(spec.get_ip_offset());
+  const Bytes transport = ip.subspan(20 + spec.ip_options.size());
+  spec.source.address = {read_be(ip, 12, 4)};
+  spec.destination.address = {read_be(ip, 16, 4)};
+  if (spec.protocol == Protocol::kIcmp) {
+    (is_icmp_reply(spec) ? spec.destination : spec.source).port = read_be(transport, 4, 2);
+  } else {
+    spec.source.port = read_be(transport, 0, 2);
+    spec.destination.port = read_be(transport, 2, 2);
+  }
+  --spec.ttl;
+  return spec;
+}
 
 // An ICMP error from `reporter` to the source of `quoted`, with at most quoted_bytes of its IP packet.
 inline PacketSpec make_icmp_error(Ipv4Address reporter, std::uint8_t type, std::uint8_t code,

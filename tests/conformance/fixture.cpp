@@ -1,0 +1,176 @@
+#include "tests/conformance/fixture.h"
+
+#include <sys/prctl.h>
+
+#include "recovery/counter_folder.h"
+#include "recovery/replayer.h"
+#include "recovery/snapshot_loader.h"
+
+namespace ftnat::test {
+namespace {
+
+testing::AssertionResult has_only_frame(const TranslationResult& result, const ByteVector& expected,
+                                        Side side) {
+  if (result.frames.size() == 1 && result.frames[0].bytes == expected && result.frames[0].side == side) {
+    return testing::AssertionSuccess();
+  }
+  auto failure = testing::AssertionFailure() << "\nexpected " << testing::PrintToString(expected);
+  for (const EmittedFrame& frame : result.frames)
+    failure << "\nemitted  " << testing::PrintToString(frame.bytes);
+  for (const DropReason reason : result.drops) failure << "\ndropped  " << get_name(reason);
+  return failure;
+}
+
+}  // namespace
+
+FTNAT_INSTANTIATE_STATEFUL(Stateful);
+
+PacketSpec make_request(Protocol protocol, Endpoint source, Endpoint destination) {
+  if (protocol == Protocol::kIcmp) destination.port = 0;
+  return {.protocol = protocol,
+          .source = source,
+          .destination = destination,
+          .payload = make_payload(protocol == Protocol::kTcp ? 0 : 21)};
+}
+
+PacketSpec make_reply(const PacketSpec& request) {
+  PacketSpec reply = request;
+  std::swap(reply.source, reply.destination);
+  reply.ttl = 64;
+  reply.tcp_flags = kTcpSynAck;
+  reply.sequence = 5000;
+  reply.acknowledgment = request.sequence + 1;
+  reply.icmp_type = request.icmp_type == 8 ? 0 : request.icmp_type + 1;
+  return reply;
+}
+
+// Each takeover creates an engine, whose sparse tables would each fault in a huge page.
+Conformance::Conformance() { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
+
+void Conformance::start_nat(std::uint64_t seed) {
+  nat_ = std::make_unique<StandaloneNat>(layout, settings, seed);
+  translator_ = std::make_unique<OfflineTranslator>(*nat_, seed);
+  batches_.clear();
+  folded_batch_count_ = 0;
+}
+
+void Conformance::reload_settings() { nat_->reload(settings); }
+
+void Conformance::advance_seconds(double seconds) {
+  translator_->advance_time(static_cast<GroupTimeMs>(seconds * 1000));
+}
+
+void Conformance::collect_batches() {
+  nat_->seal_batch();
+  while (batches_.size() < nat_->get_log().get_last_batch()) {
+    const Bytes bytes = nat_->get_log().get_batch(batches_.size() + 1).get_bytes();
+    batches_.emplace_back(bytes.begin(), bytes.end());
+  }
+}
+
+std::vector<BatchView> Conformance::get_batches() const {
+  std::vector<BatchView> views;
+  views.reserve(batches_.size());
+  for (const ByteVector& batch : batches_) views.emplace_back(batch.data());
+  return views;
+}
+
+void Conformance::take_over() {
+  if (nat_ == nullptr) start_nat();
+  if (takeover == Takeover::kNone) return;
+  collect_batches();
+  const LogPosition position = nat_->get_log().get_position();
+  auto successor = std::make_unique<StandaloneNat>(layout);
+  if (takeover == Takeover::kReplay) {
+    ASSERT_TRUE(Replayer(successor->get_state()).replay(get_batches()));
+    folded_batch_count_ = 0;
+  } else {
+    SnapshotScanner scanner(nat_->get_state(), 0, {.position = position});
+    SnapshotLoader loader(successor->get_state());
+    while (!loader.load_chunk(scanner.scan_chunk())) continue;
+    ASSERT_TRUE(successor->get_state().rebuild_derived_state(1));
+  }
+  EXPECT_EQ(successor->get_state().compute_digest(), nat_->get_state().compute_digest());
+  successor->resume(position);
+  translator_ = std::make_unique<OfflineTranslator>(*successor, position.epoch + 1, translator_->get_time());
+  nat_ = std::move(successor);
+}
+
+void Conformance::end_connection(const FlowKey& outbound_key) {
+  EXPECT_NE(nat_->get_executor().execute(
+                {.type = RecordType::kTermination,
+                 .subscriber = get_state().find_connection(outbound_key).version.row.subscriber,
+                 .input = {outbound_key},
+                 .time_ms = translator_->get_time()}),
+            0U);
+}
+
+std::vector<NatEvent> Conformance::get_events() {
+  collect_batches();
+  std::vector<NatEvent> events;
+  for (const BatchView batch : get_batches()) extract_events(batch, events);
+  return events;
+}
+
+CounterRow Conformance::get_counter(std::uint32_t index) {
+  collect_batches();
+  const std::vector<BatchView> batches = get_batches();
+  CounterFolder(get_state(), 0)
+      .fold(std::span(batches).subspan(std::exchange(folded_batch_count_, batches.size())));
+  return get_state().counters.load(index).row;
+}
+
+Side Conformance::get_ingress(const PacketSpec& spec) const {
+  return layout.inside_prefixes[0].contains(spec.source.address) ? Side::kInside : Side::kOutside;
+}
+
+void Conformance::send_frame(const ByteVector& frame, Side side) {
+  if (nat_ == nullptr) start_nat();
+  result = translator_->translate(frame, side);
+  collect_batches();  // One batch for each packet makes required_batch exact.
+}
+
+std::string Conformance::send(const PacketSpec& spec, Side side) {
+  take_over();
+  send_frame(build_frame(spec), side);
+  if (result.drops.size() == 1) {
+    return std::string(get_name(result.drops[0])) + (result.frames.empty() ? "" : "+icmp");
+  }
+  if (result.frames.size() != 1 || !result.drops.empty()) return "not exactly one output";
+  received = read_translation(spec, result.frames[0].bytes);
+  const bool is_hairpin =
+      side == Side::kInside && get_state().get_policy().is_external(spec.destination.address);
+  const bool keeps_remote_end =
+      side == Side::kInside ? received.destination == spec.destination : received.source == spec.source;
+  if (!is_hairpin && !keeps_remote_end) return "remote endpoint changed";
+  const auto comparison =
+      has_only_frame(result, build_frame(received), is_hairpin ? side : get_opposite(side));
+  return comparison ? "pass" : comparison.message();
+}
+
+PacketSpec Conformance::deliver(const PacketSpec& spec) {
+  EXPECT_EQ(send(spec), "pass") << to_string(spec.source) << " -> " << to_string(spec.destination);
+  return received;
+}
+
+testing::AssertionResult Conformance::is_translated_to(const PacketSpec& spec, const PacketSpec& expected) {
+  take_over();
+  send_frame(build_frame(spec), get_ingress(spec));
+  const bool is_inbound = layout.inside_prefixes[0].contains(expected.destination.address);
+  return has_only_frame(result, build_frame(expected.with(&PacketSpec::ttl, spec.ttl - 1)),
+                        is_inbound ? Side::kInside : Side::kOutside);
+}
+
+testing::AssertionResult Conformance::has_sent_error(Ipv4Address reporter, IcmpMessage message,
+                                                     const PacketSpec& quoted) {
+  PacketSpec error = make_icmp_error(reporter, message.type, message.code, quoted);
+  error.icmp_sequence_or_mtu = message.next_hop_mtu;
+  error.type_of_service = 0xC0;
+  error.identification = 0;
+  error.dont_fragment = true;
+  ByteVector expected = build_frame(error);
+  std::swap_ranges(&expected[0], &expected[6], &expected[6]);  // The MAC addresses.
+  return has_only_frame(result, expected, get_ingress(quoted));
+}
+
+}  // namespace ftnat::test

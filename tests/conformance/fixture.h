@@ -1,0 +1,97 @@
+// Sends built frames through the whole packet path and describes what comes out.
+//
+// A Stateful test runs three times: undisturbed, and with a takeover before every packet, in which a fresh
+// engine gets the state from the replayed log or from a snapshot.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "nat/offline_translator.h"
+#include "tests/packet/packet_builder.h"
+
+namespace ftnat::test {
+
+inline Ipv4Address make_address(std::string_view text) { return parse_address(text).value_or(Ipv4Address{}); }
+inline Ipv4Prefix make_prefix(std::string_view text) { return parse_prefix(text).value_or(Ipv4Prefix{}); }
+
+constexpr Endpoint kSubscriberA = {{0x64400001}, 40000};  // 100.64.0.1
+constexpr Endpoint kSubscriberB = {{0x64400002}, 40000};
+constexpr Endpoint kServer = {{0xC0000201}, 443};  // 192.0.2.1
+constexpr Endpoint kServerOtherPort = {kServer.address, 8443};
+constexpr Endpoint kOtherServer = {{0xC0000202}, 443};
+constexpr Ipv4Address kRouter = {0xC00002FE};
+constexpr Ipv4Address kFirstExternal = {0xCB007100};  // 203.0.113.0
+inline constexpr std::array kProtocols = {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp};
+constexpr std::uint8_t kTcpSynAck = kTcpSyn | kTcpAck;
+
+// A connection's first packet: a SYN, a UDP datagram or an echo request.
+PacketSpec make_request(Protocol protocol, Endpoint source, Endpoint destination);
+inline PacketSpec make_udp(Endpoint source, Endpoint destination) {
+  return make_request(Protocol::kUdp, source, destination);
+}
+// The answer of the host that received `request`: a SYN-ACK, a UDP datagram or an echo reply.
+PacketSpec make_reply(const PacketSpec& request);
+
+enum class Takeover : std::uint8_t { kNone, kReplay, kSnapshot };
+inline void PrintTo(Takeover takeover, std::ostream* stream) {
+  *stream << std::array{"undisturbed", "replay", "snapshot"}[static_cast<std::size_t>(takeover)];
+}
+
+class Conformance : public testing::Test {
+ protected:
+  Conformance();
+
+  // Starts an empty NAT from `layout` and `settings`. The first packet does so too.
+  void start_nat(std::uint64_t seed = 1);
+  void reload_settings();
+  void advance_seconds(double seconds);
+  // Replaces the engine now, as `takeover` says.
+  void take_over();
+  NatState& get_state() { return nat_->get_state(); }
+  void end_connection(const FlowKey& outbound_key);
+  std::vector<NatEvent> get_events();
+  // Returns the counter table's row after adding the whole log to it.
+  CounterRow get_counter(std::uint32_t index);
+
+  // Leaves the outputs in `result`. Without a takeover first, since fragments do not survive one.
+  void send_frame(const ByteVector& frame, Side side);
+  // "pass" if exactly `spec` came out on the right side, with only its translated endpoints and TTL changed;
+  // `received` is then that packet. Otherwise the drop reason, followed by "+icmp" if an error was generated.
+  std::string send(const PacketSpec& spec, Side side);
+  std::string send(const PacketSpec& spec) { return send(spec, get_ingress(spec)); }
+  // Sends a packet that must pass, and returns it as received.
+  PacketSpec deliver(const PacketSpec& spec);
+  // Sends an ICMP error or any other packet, and compares the only output with `expected`.
+  testing::AssertionResult is_translated_to(const PacketSpec& spec, const PacketSpec& expected);
+  // Whether the last packet caused only this error from `reporter`, quoting `quoted` unchanged.
+  testing::AssertionResult has_sent_error(Ipv4Address reporter, IcmpMessage message,
+                                          const PacketSpec& quoted);
+  [[nodiscard]] Side get_ingress(const PacketSpec& spec) const;
+
+  NatLayout layout = {.inside_prefixes = {make_prefix("100.64.0.0/24")}, .max_connections = 1000};
+  NatSettings settings = {.external_prefixes = {make_prefix("203.0.113.0/30")}};
+  Takeover takeover = Takeover::kNone;
+  TranslationResult result;
+  PacketSpec received;
+
+ private:
+  void collect_batches();
+  [[nodiscard]] std::vector<BatchView> get_batches() const;
+
+  std::unique_ptr<StandaloneNat> nat_;
+  std::unique_ptr<OfflineTranslator> translator_;
+  std::vector<ByteVector> batches_;  // Of all epochs.
+  std::size_t folded_batch_count_ = 0;
+};
+
+class Stateful : public Conformance, public testing::WithParamInterface<Takeover> {
+ protected:
+  Stateful() { takeover = GetParam(); }
+};
+
+#define FTNAT_INSTANTIATE_STATEFUL(Suite)                                                            \
+  INSTANTIATE_TEST_SUITE_P(Conformance, Suite,                                                       \
+                           testing::Values(Takeover::kNone, Takeover::kReplay, Takeover::kSnapshot), \
+                           testing::PrintToStringParamName())
+
+}  // namespace ftnat::test

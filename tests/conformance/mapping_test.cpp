@@ -1,0 +1,194 @@
+// Mapping, filtering, hairpin and idle timers: RFC 4787, and RFC 6598 addresses.
+#include <set>
+
+#include "tests/conformance/fixture.h"
+
+namespace ftnat::test {
+namespace {
+
+TEST_P(Stateful, MappingIsEndpointIndependent) {
+  for (const Protocol protocol : kProtocols) {
+    const PacketSpec first = deliver(make_request(protocol, kSubscriberA, kServer));
+    EXPECT_TRUE(settings.external_prefixes[0].contains(first.source.address));
+    for (const Endpoint server : {kServerOtherPort, kOtherServer}) {
+      EXPECT_EQ(deliver(make_request(protocol, kSubscriberA, server)).source, first.source);
+    }
+    EXPECT_EQ(deliver(make_reply(first)).destination, kSubscriberA);
+  }
+}
+
+TEST_P(Stateful, SubscriberKeepsOneAddressAcrossProtocolsAndBlocks) {
+  layout.port_block_size = 2;
+  std::set<Ipv4Address> addresses;
+  for (std::uint16_t port = 1; port <= 4; ++port) {
+    for (const Protocol protocol : kProtocols) {
+      addresses.insert(deliver(make_request(protocol, {kSubscriberA.address, port}, kServer)).source.address);
+    }
+  }
+  EXPECT_EQ(addresses.size(), 1U);
+}
+
+TEST_P(Stateful, PortsAreNotOverloaded) {
+  layout.port_block_size = 4;
+  settings.external_prefixes = {make_prefix("203.0.113.0/32")};
+  std::set<Endpoint> endpoints;
+  for (std::uint16_t index = 0; index < 16; ++index) {
+    const Endpoint source = {{kSubscriberA.address.value + index % 2},
+                             static_cast<std::uint16_t>(index / 2 + 1)};
+    endpoints.insert(deliver(make_udp(source, {{kServer.address.value + index}, 443})).source);
+  }
+  EXPECT_EQ(endpoints.size(), 16U);
+}
+
+TEST_P(Stateful, TwoSubscribersShareASourcePortAndOneSocketSendsTwoQueries) {
+  constexpr Endpoint kResolver = {kServer.address, 53};
+  settings.external_prefixes = {make_prefix("203.0.113.0/32")};
+  const PacketSpec from_a = deliver(make_udp(kSubscriberA, kResolver));
+  const PacketSpec from_b = deliver(make_udp(kSubscriberB, kResolver));
+  EXPECT_EQ(deliver(make_udp(kSubscriberA, kResolver)).source, from_a.source);
+  EXPECT_EQ(deliver(make_reply(from_a)).destination, kSubscriberA);
+  EXPECT_EQ(deliver(make_reply(from_b)).destination, kSubscriberB);
+  EXPECT_EQ(deliver(make_reply(from_a)).destination, kSubscriberA);
+}
+
+TEST_P(Stateful, FilteringIsSelectable) {
+  const std::tuple<Filtering, const char*, const char*> cases[] = {
+      // The verdicts for another port of the same server, and for another server.
+      {Filtering::kAddressAndPortDependent, "unsolicited", "unsolicited"},
+      {Filtering::kAddressDependent, "pass", "unsolicited"},
+      {Filtering::kEndpointIndependent, "pass", "pass"}};
+  for (const auto& [filtering, other_port_verdict, other_server_verdict] : cases) {
+    for (const Protocol protocol : {Protocol::kUdp, Protocol::kTcp}) {
+      layout.filtering = filtering;
+      start_nat();
+      const PacketSpec request = deliver(make_request(protocol, kSubscriberA, kServer));
+      EXPECT_EQ(deliver(make_reply(request)).destination, kSubscriberA);
+      EXPECT_EQ(send(make_request(protocol, kServerOtherPort, request.source)), other_port_verdict);
+      EXPECT_EQ(send(make_request(protocol, kOtherServer, request.source)), other_server_verdict);
+      EXPECT_EQ(received.destination, kSubscriberA);
+      // RFC 7857 section 6: a mapping admits only its own protocol.
+      const Protocol other_protocol = protocol == Protocol::kUdp ? Protocol::kTcp : Protocol::kUdp;
+      EXPECT_EQ(send(make_request(other_protocol, kServer, request.source)), "unsolicited");
+    }
+  }
+}
+
+TEST_P(Stateful, IdleEntriesExpireNeverEarlyAndAtMostAnEighthLate) {
+  const std::tuple<Protocol, std::uint16_t, double> default_timeouts[] = {
+      {Protocol::kUdp, 443, 300}, {Protocol::kUdp, 53, 30}, {Protocol::kIcmp, 0, 60}};
+  for (const auto& [protocol, port, timeout_s] : default_timeouts) {
+    const PacketSpec reply =
+        make_reply(deliver(make_request(protocol, kSubscriberA, {kServer.address, port})));
+    advance_seconds(timeout_s);
+    EXPECT_EQ(send(reply), "pass");  // An inbound packet does not refresh.
+    advance_seconds(timeout_s / 8);
+    EXPECT_EQ(send(reply), "unsolicited");
+  }
+}
+
+TEST_P(Stateful, OutboundPacketsRefresh) {
+  const PacketSpec request = deliver(make_udp(kSubscriberA, kServer));
+  for (const double interval_s : {10, 30, 299, 300, 37, 1}) {
+    advance_seconds(interval_s);
+    EXPECT_EQ(deliver(make_udp(kSubscriberA, kServer)).source, request.source);
+  }
+  advance_seconds(300);
+  EXPECT_EQ(send(make_reply(request)), "pass");
+}
+
+TEST_P(Stateful, RemoteHostsCannotKeepAMappingOpen) {
+  layout.filtering = Filtering::kEndpointIndependent;
+  const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
+  advance_seconds(300);
+  EXPECT_EQ(send(make_udp(kOtherServer, external)), "pass");
+  advance_seconds(300);
+  EXPECT_EQ(send(make_udp(kServerOtherPort, external)), "unsolicited");
+  advance_seconds(40);
+  EXPECT_EQ(send(make_udp(kOtherServer, external)), "unsolicited");
+}
+
+TEST_P(Stateful, LoweredTimeoutAppliesFromTheNextRefresh) {
+  const PacketSpec idle = deliver(make_udp(kSubscriberA, kServer));
+  const PacketSpec active = deliver(make_udp(kSubscriberB, kServer));
+  settings.timeouts.udp_ms = 120'000;
+  reload_settings();
+  advance_seconds(300);
+  EXPECT_EQ(send(make_reply(idle)), "pass");
+  deliver(make_udp(kSubscriberB, kServer));
+  advance_seconds(120);
+  EXPECT_EQ(send(make_reply(idle)), "unsolicited");
+  EXPECT_EQ(send(make_reply(active)), "pass");
+  advance_seconds(15);
+  EXPECT_EQ(send(make_reply(active)), "unsolicited");
+}
+
+TEST_P(Stateful, HairpinShowsEachSubscriberTheOthersExternalEndpoint) {
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kTcp}) {
+    const Endpoint external_a = deliver(make_request(protocol, kSubscriberA, kServer)).source;
+    const Endpoint external_b = deliver(make_request(protocol, kSubscriberB, kServer)).source;
+    // As in hole punching, the first packet is filtered and opens the sender's own filter.
+    EXPECT_EQ(send(make_request(protocol, kSubscriberB, external_a)), "unsolicited");
+    const PacketSpec request = deliver(make_request(protocol, kSubscriberA, external_b));
+    EXPECT_EQ(std::pair(request.source, request.destination), std::pair(external_a, kSubscriberB));
+    const PacketSpec reply = deliver(make_reply(request));
+    EXPECT_EQ(std::pair(reply.source, reply.destination), std::pair(external_b, kSubscriberA));
+    EXPECT_EQ(send(make_request(protocol, external_a, external_b)), "external_source_from_outside");
+  }
+}
+
+TEST_P(Stateful, HairpinReachesTheSendersOwnMapping) {
+  const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
+  const PacketSpec packet = deliver(make_udp(kSubscriberA, external));
+  EXPECT_EQ(std::pair(packet.source, packet.destination), std::pair(external, kSubscriberA));
+}
+
+TEST_F(Conformance, HairpinWaitsForBothLegsAndAReplyForItsConnection) {
+  layout.filtering = Filtering::kEndpointIndependent;
+  const auto get_required_batch = [&](const PacketSpec& spec) {
+    deliver(spec);
+    return result.frames.at(0).required_batch;
+  };
+  const BatchIndex first_batch = get_required_batch(make_udp(kSubscriberB, kServer));
+  const PacketSpec request = received;
+  const BatchIndex hairpin_batch = get_required_batch(make_udp(kSubscriberA, request.source));
+  EXPECT_GT(hairpin_batch, first_batch);
+  // B's answer changes only the connection of its outbound leg, which is the inbound leg of A's next packet.
+  const BatchIndex answer_batch = get_required_batch(make_reply(received));
+  EXPECT_GT(answer_batch, hairpin_batch);
+  EXPECT_EQ(get_required_batch(make_udp(kSubscriberA, request.source)), answer_batch);
+  EXPECT_EQ(get_required_batch(make_reply(request)), first_batch);
+}
+
+TEST_P(Stateful, StaticMappingAdmitsAnyRemoteAndTranslatesBothWays) {
+  constexpr Endpoint kExternal = {kFirstExternal, 80};
+  settings.static_mappings = {{Protocol::kTcp, kSubscriberA, kExternal}};
+  const PacketSpec request = deliver(make_request(Protocol::kTcp, kServer, kExternal));
+  EXPECT_EQ(request.destination, kSubscriberA);
+  EXPECT_EQ(deliver(make_reply(request)).source, kExternal);
+  EXPECT_EQ(deliver(make_request(Protocol::kTcp, kSubscriberA, kOtherServer)).source, kExternal);
+  EXPECT_EQ(deliver(make_request(Protocol::kTcp, kSubscriberB, kExternal)).destination, kSubscriberA);
+  EXPECT_EQ(send(make_udp(kServer, kExternal)), "unsolicited");
+  EXPECT_EQ(deliver(make_udp(kSubscriberA, kServer)).source.address, kExternal.address);
+}
+
+TEST_F(Conformance, InsideAddressesNeitherLeaveNorEnter) {
+  layout.filtering = Filtering::kEndpointIndependent;
+  const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
+  const std::tuple<Endpoint, Endpoint, Side, const char*> cases[] = {
+      {kOtherServer, kServer, Side::kInside, "source_not_inside"},
+      {kSubscriberA, kSubscriberB, Side::kInside, "invalid_destination"},
+      {kSubscriberA, {make_address("224.0.0.251"), 5353}, Side::kInside, "invalid_destination"},
+      {kSubscriberA, {make_address("255.255.255.255"), 67}, Side::kInside, "invalid_destination"},
+      {kSubscriberB, external, Side::kOutside, "inside_source_from_outside"},
+      {kServer, kSubscriberA, Side::kOutside, "invalid_destination"}};
+  for (const auto& [source, destination, side, verdict] : cases) {
+    const PacketSpec spec = make_udp(source, destination);
+    EXPECT_EQ(send(spec, side), verdict);
+    EXPECT_EQ(send(spec.with(&PacketSpec::ttl, 1), side), verdict);
+    send_frame(build_fragment_frame(spec, 16, 32), side);
+    EXPECT_EQ(get_name(result.drops.at(0)), verdict);
+  }
+}
+
+}  // namespace
+}  // namespace ftnat::test
