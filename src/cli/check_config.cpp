@@ -11,7 +11,7 @@ struct Options {
   bool should_print = false;
 };
 
-const CommandRegistration registration([](CLI::App& app) {
+const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("check-config", "Validate a configuration file");
   const auto options = std::make_shared<Options>();
   command->add_option("FILE", options->config_path, "The configuration file")->required();

@@ -101,7 +101,7 @@ void run_lookup(const Options& options) {
   if (result.holdings.empty()) throw CLI::RuntimeError(kNoHolderExitCode);
 }
 
-const CommandRegistration registration([](CLI::App& app) {
+const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("lookup", "Find the subscriber that held an external port at a time");
   const auto options = std::make_shared<Options>();

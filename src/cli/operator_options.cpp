@@ -64,7 +64,7 @@ std::vector<NodeStatus> query_nodes(const OperatorOptions& options) {
   throw std::runtime_error("no node answers on this host:" + errors);
 }
 
-std::filesystem::path find_primary_socket(const std::vector<NodeStatus>& nodes) {
+const NodeStatus& find_newest_node(const std::vector<NodeStatus>& nodes) {
   const NodeStatus* newest = nullptr;
   const auto get_rank = [](const NodeStatus& entry) {
     return std::pair(entry.status.at("epoch").get<Epoch>(), entry.status.at("role") == "primary");
@@ -73,14 +73,19 @@ std::filesystem::path find_primary_socket(const std::vector<NodeStatus>& nodes) 
     if (!entry.status.is_null() && (!newest || get_rank(entry) > get_rank(*newest))) newest = &entry;
   }
   if (!newest) throw std::runtime_error("no node answers on this host");
-  const nlohmann::json& status = newest->status;
-  if (status.at("role") == "primary") return newest->node.admin_socket;
-  if (!status.contains("primary")) {
-    throw std::runtime_error("the group has no primary: " + status.value("reason", "see `ftnat status`"));
-  }
-  throw std::runtime_error(fmt::format("the primary is node {} at {}; run this command there",
-                                       format_cell(status["primary"]["name"]),
-                                       format_cell(status["primary"]["address"])));
+  return *newest;
+}
+
+std::string describe_primary_location(const nlohmann::json& status) {
+  if (!status.contains("primary")) return "the group has no primary: " + status.value("reason", "");
+  return fmt::format("the primary is node {} at {}; run this command there",
+                     format_cell(status["primary"]["name"]), format_cell(status["primary"]["address"]));
+}
+
+std::filesystem::path find_primary_socket(const std::vector<NodeStatus>& nodes) {
+  const NodeStatus& newest = find_newest_node(nodes);
+  if (newest.status["role"] != "primary") throw std::runtime_error(describe_primary_location(newest.status));
+  return newest.node.admin_socket;
 }
 
 void print_json(const nlohmann::json& value) { fmt::print("{}\n", value.dump(2)); }

@@ -8,6 +8,9 @@
 
 namespace ftnat {
 
+// How long a node may be silent during a command that does more than report its status.
+constexpr std::uint32_t kOperationTimeoutMs = 120'000;
+
 struct OperatorOptions {
   std::filesystem::path config_path = "/etc/ftnat/ftnat.toml";
   std::string node_name;
@@ -32,6 +35,10 @@ struct NodeStatus {
 
 // Asks the selected nodes at once. Throws std::runtime_error if none answers.
 std::vector<NodeStatus> query_nodes(const OperatorOptions& options);
+// The primary, or else a node with the highest epoch.
+const NodeStatus& find_newest_node(const std::vector<NodeStatus>& nodes);
+// For an error message, from the status of a node that is not the primary.
+std::string describe_primary_location(const nlohmann::json& status);
 // The admin socket of the primary. Throws std::runtime_error, which names the primary if it is on another
 // host.
 std::filesystem::path find_primary_socket(const std::vector<NodeStatus>& nodes);

@@ -53,7 +53,7 @@ class BlockReader {
 
 Ipv4Address get_external_address(const AuditRecord& record) { return record.event.external_address; }
 
-void add_block(const AuditBlock& block, AddressRange addresses, AuditFile& file) {
+void add_block(const AuditBlock& block, AddressFilter addresses, AuditFile& file) {
   file.spans.insert(file.spans.end(), block.spans.begin(), block.spans.end());
   std::ranges::copy_if(block.records, std::back_inserter(file.records), [&](const AuditRecord& record) {
     return get_external_address(record) >= addresses.first && get_external_address(record) <= addresses.last;
@@ -61,7 +61,7 @@ void add_block(const AuditBlock& block, AddressRange addresses, AuditFile& file)
 }
 
 // page_addresses holds the first address of each page. Returns false if a page is damaged.
-bool read_pages(BlockReader& reader, const std::vector<Ipv4Address>& page_addresses, AddressRange addresses,
+bool read_pages(BlockReader& reader, const std::vector<Ipv4Address>& page_addresses, AddressFilter addresses,
                 AuditFile& file) {
   if (addresses.first > addresses.last) return true;
   auto page = std::ranges::lower_bound(page_addresses, addresses.first);
@@ -77,7 +77,7 @@ bool read_pages(BlockReader& reader, const std::vector<Ipv4Address>& page_addres
 
 }  // namespace
 
-AuditFile read_audit_file(const std::filesystem::path& path, AddressRange addresses) {
+AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses) {
   BlockReader reader(path);
   AuditFile file{.path = path};
   while (const auto block = reader.read_block()) {
@@ -100,7 +100,7 @@ std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path&
   return paths;
 }
 
-std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressRange addresses) {
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses) {
   std::vector<AuditFile> files;
   for (const auto& path : list_audit_files(directory)) files.push_back(read_audit_file(path, addresses));
   return files;

@@ -20,18 +20,18 @@ struct AuditFile {
 };
 
 // The records to read: those whose external address is from `first` to `last`.
-struct AddressRange {
+struct AddressFilter {
   Ipv4Address first;
   Ipv4Address last;
 };
-constexpr AddressRange kAllAddresses{{0}, {UINT32_MAX}};
-constexpr AddressRange kNoAddresses{{1}, {0}};
+constexpr AddressFilter kAllAddresses{{0}, {UINT32_MAX}};
+constexpr AddressFilter kNoAddresses{{1}, {0}};
 
 // Verifies only the blocks that it needs. A journal ends at its first invalid block.
-AuditFile read_audit_file(const std::filesystem::path& path, AddressRange addresses);
+AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses);
 // In the order of their names. A missing directory has no files.
 std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory);
-std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressRange addresses);
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses);
 AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
 
 // An unused path for a file that starts with `span`. Creates the directory.

@@ -1,0 +1,71 @@
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "cli/operator_options.h"
+#include "node/admin_client.h"
+#include "node/admin_queries.h"
+
+namespace ftnat {
+namespace {
+
+struct Options {
+  OperatorOptions common;
+  std::string inside;
+  std::string external;
+  std::string remote;
+  Protocol protocol = Protocol::kNone;
+  std::uint64_t limit = UINT64_MAX;
+  bool should_end = false;
+  bool is_all = false;
+};
+
+constexpr std::string_view kRowFormat = "{:9}{:22}{:22}{:22}{:12}{}\n";
+
+void print_connection(const nlohmann::json& row) {
+  fmt::print(kRowFormat, format_cell(row["protocol"]), format_cell(row["inside"]),
+             format_cell(row["external"]), format_cell(row["remote"]), format_cell(row["state"]),
+             format_cell(row["expires_in_s"]));
+}
+
+void list_connections(const Options& options) {
+  const std::string_view protocol = options.protocol == Protocol::kNone ? "" : get_name(options.protocol);
+  const nlohmann::json request = {{"command", "connections"},     {"inside", options.inside},
+                                  {"external", options.external}, {"remote", options.remote},
+                                  {"protocol", protocol},         {"limit", options.limit},
+                                  {"end", options.should_end}};
+  ConnectionFilter::parse(request);
+  if (options.should_end && !options.is_all && (options.inside + options.external + options.remote).empty()) {
+    throw InputError("--end needs --inside, --external, --remote or --all");
+  }
+  const std::filesystem::path socket_path = find_primary_socket(query_nodes(options.common));
+  if (options.common.is_json) {
+    send_admin_request(socket_path, request, kOperationTimeoutMs,
+                       [](const nlohmann::json& row) { fmt::print("{}\n", row.dump()); });
+    return;
+  }
+  fmt::print(kRowFormat, "PROTOCOL", "INSIDE", "EXTERNAL", "REMOTE", "STATE", "EXPIRES_IN_S");
+  const nlohmann::json reply =
+      send_admin_request(socket_path, request, kOperationTimeoutMs, print_connection);
+  fmt::print("{}: {}\n", options.should_end ? "Connections ended" : "Connections",
+             format_cell(reply["count"]));
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  CLI::App* command = app.add_subcommand("connections", "List connections, or end them");
+  const auto options = std::make_shared<Options>();
+  command->add_option("--inside", options->inside, "The subscriber's end")->type_name("FILTER");
+  command->add_option("--external", options->external, "The translated end")->type_name("FILTER");
+  command->add_option("--remote", options->remote, "The server's end")->type_name("FILTER");
+  add_protocol_option(*command, options->protocol);
+  command->add_option("--limit", options->limit, "Stop after this many connections")
+      ->check(CLI::NonNegativeNumber);
+  command->add_flag("--end", options->should_end, "End the connections that are listed");
+  command->add_flag("--all", options->is_all, "Allow --end without an address filter");
+  add_admin_options(*command, options->common);
+  command->footer(
+      "A FILTER is ADDRESS, PREFIX/LENGTH, either with :PORT, or :PORT. --json prints one object a line.");
+  command->callback([options] { list_connections(*options); });
+});
+
+}  // namespace
+}  // namespace ftnat

@@ -1,0 +1,50 @@
+#include <fmt/format.h>
+
+#include "cli/operator_options.h"
+#include "node/admin_client.h"
+
+namespace ftnat {
+namespace {
+
+void print_reply(const nlohmann::json& reply) {
+  const std::string outcome = reply["is_applied"] == true
+                                  ? "applied to the group"
+                                  : "read; only the primary applies [nat] and [firewall]";
+  fmt::print("{}: {} {}\n", format_cell(reply["node"]), format_cell(reply["path"]), outcome);
+  if (reply["restart_keys"].empty()) return;
+  fmt::print("  These changes take effect when the node restarts: {}\n",
+             fmt::join(reply["restart_keys"].get<std::vector<std::string>>(), ", "));
+}
+
+void reload_nodes(const OperatorOptions& options) {
+  if (options.socket_path.empty()) load_config(options.config_path);
+  std::vector<NodeStatus> nodes = query_nodes(options);
+  std::erase_if(nodes, [](const NodeStatus& entry) { return entry.status.is_null(); });
+  // The primary goes first, so that no other node changes if it refuses.
+  std::ranges::stable_partition(nodes,
+                                [](const NodeStatus& entry) { return entry.status["role"] == "primary"; });
+  nlohmann::json replies;
+  for (const NodeStatus& entry : nodes) {
+    replies.push_back(
+        send_admin_request(entry.node.admin_socket, {{"command", "reload"}}, kOperationTimeoutMs));
+    if (!options.is_json) print_reply(replies.back());
+  }
+  if (options.is_json) print_json(replies);
+  const auto is_pending = [](const nlohmann::json& reply) { return reply["is_pending"] == true; };
+  if (replies[0]["is_applied"] == false && std::ranges::any_of(replies, is_pending)) {
+    throw std::runtime_error("[nat] or [firewall] differs from the group's and is not applied: " +
+                             describe_primary_location(find_newest_node(nodes).status));
+  }
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  CLI::App* command =
+      app.add_subcommand("reload", "Apply the configuration file to the running group, all or nothing");
+  const auto options = std::make_shared<OperatorOptions>();
+  add_admin_options(*command, *options);
+  command->footer("Each node reads the file that it was started with.");
+  command->callback([options] { reload_nodes(*options); });
+});
+
+}  // namespace
+}  // namespace ftnat

@@ -1,0 +1,39 @@
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "cli/operator_options.h"
+#include "node/admin_client.h"
+
+namespace ftnat {
+namespace {
+
+void show_subscriber(const OperatorOptions& options, const std::string& address) {
+  if (!parse_address(address))
+    throw InputError(fmt::format("expected an IPv4 address, found \"{}\"", address));
+  const nlohmann::json reply =
+      send_admin_request(find_primary_socket(query_nodes(options)),
+                         {{"command", "subscriber"}, {"address", address}}, kOperationTimeoutMs);
+  if (options.is_json) return print_json(reply);
+  fmt::print("Subscriber   {}\nConnections  {} of {}\nPorts        {} of {}\n", address,
+             format_cell(reply["connections"]), format_cell(reply["max_connections"]),
+             format_cell(reply["ports"]), format_cell(reply["max_ports"]));
+  for (const auto& [heading, key] : {std::pair("Outbound", "outbound"), {"Inbound", "inbound"}}) {
+    fmt::print("{:13}{} packets, {} bytes\n", heading, format_cell(reply[key]["packets"]),
+               format_cell(reply[key]["bytes"]));
+  }
+  if (reply["blocks"].empty()) return;
+  fmt::print("\n");
+  print_table(reply["blocks"],
+              {"external_address", "first_port", "last_port", "used_ports", "released_in_s"});
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  CLI::App* command = app.add_subcommand("subscriber", "Show a subscriber's counters, port blocks and quota");
+  const auto options = std::make_shared<OperatorOptions>();
+  const CLI::Option* address = command->add_option("ADDRESS", "The subscriber's inside address")->required();
+  add_admin_options(*command, *options);
+  command->callback([options, address] { show_subscriber(*options, address->as<std::string>()); });
+});
+
+}  // namespace
+}  // namespace ftnat

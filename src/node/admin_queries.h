@@ -1,0 +1,53 @@
+// Reads the NAT's state for the operator, without locks and while the workers run. Each result carries the
+// newest batch that it depends on, which must be committed before the result is shown.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "nat/state.h"
+
+namespace ftnat {
+
+// "192.0.2.1", "192.0.2.0/24", either followed by ":80", or ":80" alone.
+struct EndpointFilter {
+  Ipv4Prefix prefix;
+  std::optional<std::uint16_t> port;
+
+  // Throws InputError. An empty text matches everything.
+  static EndpointFilter parse(std::string_view text);
+  [[nodiscard]] bool matches(Endpoint endpoint) const {
+    return prefix.contains(endpoint.address) && port.value_or(endpoint.port) == endpoint.port;
+  }
+};
+
+struct ConnectionFilter {
+  EndpointFilter inside;
+  EndpointFilter external;
+  EndpointFilter remote;
+  std::string protocol;  // Empty: any.
+
+  // From the request's members of these names.
+  static ConnectionFilter parse(const nlohmann::json& request);
+  [[nodiscard]] bool matches(const Connection& connection) const;
+};
+
+template <class Value>
+struct QueryResult {
+  Value value;
+  BatchIndex batch = 0;
+};
+
+// The live connections that match, in slot_count slots from first_slot.
+QueryResult<std::vector<Connection>> find_connections(const NatState& state, const ConnectionFilter& filter,
+                                                      GroupTimeMs now, std::uint32_t first_slot,
+                                                      std::uint32_t slot_count);
+nlohmann::json describe_connection(const Connection& connection, GroupTimeMs now);
+
+// Throws InputError if `address` is not a subscriber's.
+QueryResult<nlohmann::json> describe_subscriber(const NatState& state, const Policy& policy,
+                                                Ipv4Address address, GroupTimeMs now);
+nlohmann::json describe_pool(const NatState& state, const Policy& policy);
+// By rule index, for the rules that have matched.
+nlohmann::json get_firewall_hits(const NatState& state, const Policy& policy);
+
+}  // namespace ftnat
