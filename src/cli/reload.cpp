@@ -32,7 +32,7 @@ void reload_nodes(const OperatorOptions& options) {
   if (options.is_json) print_json(replies);
   const auto is_pending = [](const nlohmann::json& reply) { return reply["is_pending"] == true; };
   if (replies[0]["is_applied"] == false && std::ranges::any_of(replies, is_pending)) {
-    throw std::runtime_error("[nat] or [firewall] differs from the group's and is not applied: " +
+    throw std::runtime_error("[nat] and [firewall] were not applied: " +
                              describe_primary_location(find_newest_node(nodes).status));
   }
 }

@@ -1,6 +1,7 @@
 #include "config/config.h"
 
 #include <algorithm>
+#include <sstream>
 
 #include "base/errors.h"
 #include "config/group_keys.h"
@@ -99,6 +100,23 @@ Config read_config(TomlDocument& document, const std::filesystem::path& path) {
   return config;
 }
 
+void collect_changed_keys(toml::node_view<const toml::node> before, toml::node_view<const toml::node> after,
+                          const std::string& path, std::vector<std::string>& keys) {
+  if (before.is_table() && after.is_table()) {
+    for (const auto& [key, node] : *after.as_table()) {
+      collect_changed_keys(before[key], after[key], path + (path.empty() ? "" : ".") + std::string(key),
+                           keys);
+    }
+  } else if (before.is_array_of_tables() && after.is_array() &&
+             before.as_array()->size() == after.as_array()->size()) {
+    for (std::size_t index = 0; index < after.as_array()->size(); ++index) {
+      collect_changed_keys(before[index], after[index], fmt::format("{}[{}]", path, index), keys);
+    }
+  } else if ((std::ostringstream() << before).str() != (std::ostringstream() << after).str()) {
+    keys.push_back(path);
+  }
+}
+
 }  // namespace
 
 Config load_config(const std::filesystem::path& path, std::span<const std::string> overrides) {
@@ -147,6 +165,15 @@ std::string format_config(const Config& config) {
   TomlDocument document;
   bind_config(document.get_root(), copy);
   return document.format();
+}
+
+std::vector<std::string> find_changed_keys(const Config& before, const Config& after) {
+  const toml::table before_table = toml::parse(format_config(before));
+  const toml::table after_table = toml::parse(format_config(after));
+  std::vector<std::string> keys;
+  collect_changed_keys(toml::node_view<const toml::node>(before_table),
+                       toml::node_view<const toml::node>(after_table), "", keys);
+  return keys;
 }
 
 }  // namespace ftnat

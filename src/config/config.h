@@ -103,5 +103,7 @@ NodeIndex find_node(const Config& config, std::string_view name);
 
 // TOML that parse_config() reads back as `config`. An empty path is left out, and so takes its default.
 std::string format_config(const Config& config);
+// The keys, such as "datapath.worker_count", whose values differ.
+std::vector<std::string> find_changed_keys(const Config& before, const Config& after);
 
 }  // namespace ftnat

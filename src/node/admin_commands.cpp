@@ -1,77 +1,137 @@
 #include "node/admin_commands.h"
 
-#include <fstream>
+#include <spdlog/spdlog.h>
 
 #include "base/errors.h"
+#include "config/toml_table.h"
+#include "node/admin_queries.h"
 
 namespace ftnat {
 namespace {
 
-std::uint64_t read_resident_bytes() {
-  std::uint64_t virtual_page_count = 0;
-  std::uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
+// The slots that one read of the state scans.
+constexpr std::uint32_t kScanSlotCount = 16384;
 
-nlohmann::json get_status(Node& node) {
-  const Config& config = node.get_config();
-  const MemberStatus member = node.get_member_status();
-  const NodeStatistics statistics = node.get_statistics();
-  auto peers = nlohmann::json::array();
-  for (NodeIndex index = 0; config.replication.enabled && index < kGroupSize; ++index) {
-    if (index == node.get_index()) continue;
-    peers.push_back({{"name", config.nodes[index].name},
-                     {"is_reachable", member.peers[index].is_reachable},
-                     {"is_caught_up", member.peers[index].is_caught_up},
-                     {"lag_batches", member.peers[index].lag_batches},
-                     {"refusal", node.get_network().get_refusal(index).value_or("")}});
+// Returns the changed keys that take effect at this node's next start. Throws InputError for a key that all
+// nodes must agree on.
+std::vector<std::string> find_restart_keys(const Config& running, Config next, NodeIndex self) {
+  Config current = running;
+  current.nat = next.nat = {};
+  for (NodeIndex index = 0; index < std::min(current.nodes.size(), next.nodes.size()); ++index) {
+    if (index == self) continue;
+    const std::string name = std::exchange(next.nodes[index], current.nodes[index]).name;
+    next.nodes[index].name = name;
   }
-  auto drops = nlohmann::json::object();
-  for (std::size_t reason = 1; reason < kDropReasonCount; ++reason) {
-    drops[std::string(kDropReasonNames[reason])] = statistics.packets.drop_counts[reason];
+  std::vector<std::string> keys = find_changed_keys(current, next);
+  for (const std::string& key : keys) {
+    if (key.starts_with("nat.") || key == "replication.enabled" || key == "replication.lease_ms" ||
+        key == "node" || key.ends_with("].name")) {
+      TomlDocument(running.path).reject(key, "cannot change while the group runs; nothing was applied");
+    }
   }
-  return {{"node", config.nodes[node.get_index()].name},
-          {"pid", getpid()},
-          {"role", get_role_name(member.role)},
-          {"epoch", member.epoch},
-          {"is_serving", member.is_serving && statistics.is_fenced},
-          {"is_protected", member.is_protected},
-          {"reason", member.reason},
-          {"peers", peers},
-          {"takeover_count", member.takeover_count},
-          {"last_batch", member.position.batch},
-          {"table_entries", statistics.table_entry_count},
-          {"resident_bytes", read_resident_bytes()},
-          {"log_bytes", statistics.log_bytes},
-          {"replay_debt_bytes", statistics.replay_debt_bytes},
-          {"replayed_records", statistics.replayed_record_count},
-          {"snapshot_age_s",
-           statistics.snapshot_age_s ? nlohmann::json(*statistics.snapshot_age_s) : nlohmann::json()},
-          {"max_snapshot_stall_us", statistics.max_snapshot_stall_us},
-          {"disk_error", statistics.disk_error},
-          {"received_packets", statistics.packets.received_count},
-          {"emitted_packets", statistics.packets.emitted_count},
-          {"created_connections", statistics.packets.created_connection_count},
-          {"drops", drops}};
+  return keys;
 }
 
 }  // namespace
 
-nlohmann::json handle_admin_request(Node& node, const nlohmann::json& request,
-                                    const AdminLineSink& /*write_line*/) {
+nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
   const std::string command = request.at("command");
-  if (command == "status") return get_status(node);
+  if (command == "status") return get_status();
+  if (command == "connections") return list_connections(request, write_line);
+  if (command == "subscriber") return show_subscriber(request);
+  if (command == "reload") return reload_config();
+  const Epoch old_epoch = node_.get_member_status().epoch;
   if (command == "switchover") {
-    node.switch_over(request.contains("target")
-                         ? std::optional(find_node(node.get_config(), request["target"].get<std::string>()))
-                         : std::nullopt);
+    const std::string target = request.value("target", "");
+    node_.switch_over(target.empty() ? std::nullopt : std::optional(find_node(node_.get_config(), target)));
   } else if (command == "recover") {
-    node.recover();
+    node_.recover();
   } else {
     throw InputError("unknown command: " + command);
   }
-  return nullptr;
+  return wait_for_new_primary(old_epoch);
+}
+
+nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
+  constexpr int kMaxWaitMs = 2000;
+  Epoch epoch = node_.get_member_status().epoch;
+  for (int waited_ms = 0; epoch <= old_epoch && waited_ms < kMaxWaitMs; ++waited_ms) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    epoch = node_.get_member_status().epoch;
+  }
+  if (epoch <= old_epoch)
+    throw std::runtime_error("this node has not heard from the new primary; see `ftnat status`");
+  const NodeIndex primary = node_.get_config().replication.enabled ? epoch % kGroupSize : node_.get_index();
+  return {{"primary", node_.get_config().nodes[primary].name}, {"epoch", epoch}};
+}
+
+// Not a snapshot: a connection that opens or ends during the scan may or may not be listed.
+nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
+                                               const AdminLineSink& write_line) {
+  const ConnectionFilter filter = ConnectionFilter::parse(request);
+  const std::uint64_t limit = request.value("limit", UINT64_MAX);
+  const bool should_end = request.value("end", false);
+  LogWriter& writer = node_.get_log_writer();
+  const Epoch epoch = writer.get_open_epoch();
+  std::uint64_t count = 0;
+  for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit; slot += kScanSlotCount) {
+    const GroupTimeMs now = node_.get_group_time();
+    QueryResult<std::vector<Connection>> found;
+    node_.read_state([&](const NatState& state, const Policy& /*policy*/) {
+      found = find_connections(state, filter, now, slot, kScanSlotCount);
+      end_slot = state.get_connection_end_slot();
+    });
+    found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
+    count += found.value.size();
+    writer.wait_for_commit(epoch, found.batch);
+    if (should_end && !found.value.empty()) {
+      std::vector<FlowKey> keys;
+      for (const Connection& connection : found.value) keys.push_back(connection.get_key(Side::kInside));
+      writer.terminate_connections(keys);
+    }
+    for (const Connection& connection : found.value) write_line(describe_connection(connection, now));
+  }
+  if (should_end) spdlog::info("the operator ended {} connections", count);
+  return {{"count", count}};
+}
+
+nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
+  const std::optional<Ipv4Address> address = parse_address(request.value("address", ""));
+  if (!address) throw InputError(R"("address" is not an IPv4 address)");
+  const Epoch epoch = node_.get_log_writer().get_open_epoch();
+  QueryResult<nlohmann::json> result;
+  node_.read_state([&](const NatState& state, const Policy& policy) {
+    result = describe_subscriber(state, policy, *address, node_.get_group_time());
+  });
+  node_.get_log_writer().wait_for_commit(epoch, result.batch);
+  return result.value;
+}
+
+nlohmann::json AdminCommands::reload_config() {
+  const std::scoped_lock reload_lock(reload_mutex_);
+  const Config& running = node_.get_config();
+  const Config next = load_config(running.path);
+  const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
+  const MemberStatus member = node_.get_member_status();
+  bool is_different = false;
+  if (member.is_serving || member.role == Role::kReplica) {
+    node_.read_state([&](const NatState& /*state*/, const Policy& policy) {
+      is_different = policy.get_settings() != next.nat;
+    });
+  }
+  if (member.is_serving && is_different) node_.get_log_writer().change_settings(next.nat);
+  for (NodeIndex index = 0; running.replication.enabled && index < kGroupSize; ++index) {
+    if (index == node_.get_index()) continue;
+    node_.get_network().set_peer_address(index, next.nodes[index].host, next.nodes[index].port);
+    const std::scoped_lock lock(nodes_mutex_);
+    nodes_[index] = next.nodes[index];
+  }
+  spdlog::info("reloaded {}", running.path.string());
+  return {{"node", running.nodes[node_.get_index()].name},
+          {"path", running.path.string()},
+          {"is_applied", member.is_serving},
+          {"is_pending", !member.is_serving && (is_different || member.role != Role::kReplica)},
+          {"restart_keys", restart_keys}};
 }
 
 }  // namespace ftnat

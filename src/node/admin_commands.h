@@ -1,4 +1,4 @@
-// The requests of the admin socket.
+// The requests of the admin socket. docs/operations.md lists them.
 #pragma once
 
 #include "node/admin_socket.h"
@@ -6,8 +6,26 @@
 
 namespace ftnat {
 
-// An AdminHandler for `node`.
-nlohmann::json handle_admin_request(Node& node, const nlohmann::json& request,
-                                    const AdminLineSink& write_line);
+// Any thread may call its functions.
+class AdminCommands {
+ public:
+  explicit AdminCommands(Node& node) : node_(node), nodes_(node.get_config().nodes) {}
+
+  // An AdminHandler.
+  nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
+  nlohmann::json get_status();
+
+ private:
+  nlohmann::json list_connections(const nlohmann::json& request, const AdminLineSink& write_line);
+  nlohmann::json show_subscriber(const nlohmann::json& request);
+  nlohmann::json reload_config();
+  // Waits until the node knows a primary of an epoch after old_epoch, and names it.
+  nlohmann::json wait_for_new_primary(Epoch old_epoch);
+
+  Node& node_;
+  std::mutex reload_mutex_;  // One reload at a time.
+  std::mutex nodes_mutex_;
+  std::vector<NodeConfig> nodes_;  // With the peer addresses of the last reload.
+};
 
 }  // namespace ftnat

@@ -183,8 +183,6 @@ std::size_t LogWriter::terminate_connections(std::span<const FlowKey> keys) {
   return count;
 }
 
-void LogWriter::wait_for_commit(BatchIndex batch) const { wait_for_commit(get_open_epoch(), batch); }
-
 void LogWriter::wait_for_commit(Epoch epoch, BatchIndex batch) const {
   const MonotonicNs deadline_ns = get_monotonic_ns() + kCommitTimeoutNs;
   // The epoch is read second: a commit index that it confirms is of this epoch's log.

@@ -35,7 +35,9 @@ class LogWriter {
   void change_settings(const std::optional<NatSettings>& settings);
   // Ends the live connections with these outbound keys. Returns their number once that is committed.
   std::size_t terminate_connections(std::span<const FlowKey> keys);
-  void wait_for_commit(BatchIndex batch) const;
+  void wait_for_commit(Epoch epoch, BatchIndex batch) const;
+  // The epoch in which this node accepts the operator's changes. Throws if there is none.
+  [[nodiscard]] Epoch get_open_epoch() const;
 
  private:
   struct Barrier {
@@ -45,10 +47,7 @@ class LogWriter {
 
   void begin_epoch();
   bool append_batch(MonotonicNs now_ns);
-  // The epoch in which this node accepts the operator's changes. Throws if there is none.
-  [[nodiscard]] Epoch get_open_epoch() const;
   void append_barrier(Barrier barrier);
-  void wait_for_commit(Epoch epoch, BatchIndex batch) const;
 
   NatState& state_;
   Sequencer& sequencer_;

@@ -12,6 +12,7 @@
 #include "nat/policy_change.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
+#include "telemetry/audit_retention.h"
 
 namespace ftnat {
 namespace {
@@ -124,7 +125,7 @@ std::shared_ptr<Policy> Node::prepare_memory() {
 std::unique_ptr<AuditTrail> Node::create_audit_trail() {
   if (!config_.telemetry.is_audit_enabled) return nullptr;
   AuditOptions options{
-      .directory = node_config_.data_directory / "audit",
+      .directory = node_config_.data_directory / kAuditDirectoryName,
       .retention_ms = static_cast<std::int64_t>(config_.telemetry.audit_retention_days * 86'400'000),
       .open_channel = [this](NodeIndex peer) { return network_->open_bulk_channel(peer); }};
   if (config_.replication.enabled) options.peers = {(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize};
@@ -139,6 +140,12 @@ StatePosition Node::load_state() {
     audit_batch(batch);
   });
   log_.reset(loaded.position);
+  if (loaded.position.batch == 0 && audit_trail_) {
+    // Without a state this node may join a new group. If it is the old one, the peers supply the trail again.
+    audit_trail_.reset();
+    archive_audit_files(node_config_.data_directory / kAuditDirectoryName);
+    audit_trail_ = create_audit_trail();
+  }
   handle_log_reset(loaded.position);
   if (const auto policy = state_.share_policy()) {
     spdlog::info("loaded {} connections at batch {} of epoch {}", state_.slots.get_used_count(),
@@ -186,6 +193,7 @@ void Node::stop() {
 }
 
 void Node::handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) {
+  if (ipfix_exporter_) ipfix_exporter_->set_primary(!follower_.is_following());
   for (const BatchView batch : batches) audit_batch(batch);
   disk_writer_.queue_batches(batches, history);
 }
@@ -194,6 +202,7 @@ void Node::audit_batch(BatchView batch) {
   events_.clear();
   extract_events(batch, events_);
   if (audit_trail_) audit_trail_->append(batch.get_header(), events_);
+  if (ipfix_exporter_) ipfix_exporter_->append(batch.get_header().group_time_ms, events_);
 }
 
 void Node::handle_log_reset(LogPosition position) {

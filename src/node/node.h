@@ -11,6 +11,7 @@
 #include "node/link_thread.h"
 #include "node/run_node.h"
 #include "telemetry/audit_trail.h"
+#include "telemetry/ipfix_exporter.h"
 
 namespace ftnat {
 
@@ -39,6 +40,9 @@ class Node final : private CommitListener {
   [[nodiscard]] NodeIndex get_index() const { return self_; }
   [[nodiscard]] PeerNetwork& get_network() const { return *network_; }
   [[nodiscard]] LogWriter& get_log_writer() { return writer_; }
+  // These two are null if disabled.
+  [[nodiscard]] const AuditTrail* get_audit_trail() const { return audit_trail_.get(); }
+  [[nodiscard]] const IpfixExporter* get_ipfix_exporter() const { return ipfix_exporter_.get(); }
   [[nodiscard]] MemberStatus get_member_status();
   [[nodiscard]] NodeStatistics get_statistics() const;
   // The group clock. Meaningful on the primary.
@@ -76,6 +80,7 @@ class Node final : private CommitListener {
   const WorkerEnvironment environment_{config_, state_, sequencer_, *port_, *network_};
   std::shared_ptr<Policy> initial_policy_;
   std::unique_ptr<AuditTrail> audit_trail_;  // Null if disabled.
+  std::unique_ptr<IpfixExporter> ipfix_exporter_ = create_ipfix_exporter(config_.telemetry);
   std::vector<NatEvent> events_;
   std::unique_ptr<FileSystem> files_;
   DiskStore disk_store_;

@@ -6,6 +6,8 @@
 #include "nat/policy_change.h"
 #include "node/admin_commands.h"
 #include "node/admin_server.h"
+#include "telemetry/metrics.h"
+#include "telemetry/rate_limited_sink.h"
 
 namespace ftnat {
 namespace {
@@ -42,13 +44,17 @@ void supervise_node(Node& node) {
 
 void run_node(const Config& config, NodeIndex self, const NodeOptions& options) {
   block_stop_signals();
+  install_rate_limited_logger(config.nodes[self].name);
   configure_thread("ftnat", config.nodes[self].service_cpus);
   Node node(config, self, options);
   {
+    AdminCommands commands(node);
     const AdminServer admin(config.nodes[self].admin_socket,
-                            [&node](const nlohmann::json& request, const AdminLineSink& write_line) {
-                              return handle_admin_request(node, request, write_line);
-                            });
+                            std::bind_front(&AdminCommands::handle_request, &commands));
+    std::optional<MetricsServer> metrics;
+    if (const std::string& address = config.nodes[self].metrics_address; !address.empty()) {
+      metrics.emplace(address, [&commands] { return commands.get_status(); });
+    }
     supervise_node(node);
   }
   node.stop();

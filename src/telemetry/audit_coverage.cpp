@@ -31,7 +31,7 @@ AuditCoverage::AuditCoverage(std::vector<AuditSpan> spans) {
   std::erase_if(spans, [this](const AuditSpan& span) { return span.last <= get_end(); });
   // Of two copies of a span, one without kFollowsDowntime wins: its writer saw the group serving.
   std::ranges::sort(spans, {}, [](const AuditSpan& span) {
-    return std::tuple(span.get_first(), span.flags, span.predecessor);
+    return std::tuple(span.get_first(), span.predecessor, span.flags);
   });
   for (const AuditSpan& span : spans) {
     if (spans_.empty() || !try_merge_spans(spans_.back(), span)) spans_.push_back(span);

@@ -58,9 +58,8 @@ void check_connection(const FileDescriptor& connection) {
 
 }  // namespace
 
-IpfixExporter::IpfixExporter(TelemetryConfig config, std::function<bool()> is_primary)
+IpfixExporter::IpfixExporter(TelemetryConfig config)
     : config_(std::move(config)),
-      is_primary_(std::move(is_primary)),
       thread_([this](const std::stop_token& stop_token) { run_sender(stop_token); }) {}
 
 void IpfixExporter::append(GroupTimeMs time_ms, std::span<const NatEvent> events) {
@@ -74,12 +73,14 @@ void IpfixExporter::append(GroupTimeMs time_ms, std::span<const NatEvent> events
   }
 }
 
-bool IpfixExporter::update_send_range() {
-  const bool is_primary = is_primary_();
+void IpfixExporter::set_primary(bool is_primary) {
   const std::scoped_lock lock(mutex_);
-  const std::uint64_t window_end = first_number_ + window_.size();
-  end_number_ = is_primary ? UINT64_MAX : std::min(end_number_, window_end);
-  return std::max(next_number_, first_number_) < std::min(end_number_, window_end);
+  end_number_ = is_primary ? UINT64_MAX : std::min(end_number_, first_number_ + window_.size());
+}
+
+bool IpfixExporter::has_due_events() {
+  const std::scoped_lock lock(mutex_);
+  return std::max(next_number_, first_number_) < std::min(end_number_, first_number_ + window_.size());
 }
 
 std::vector<NatEvent> IpfixExporter::take_events() {
@@ -98,7 +99,7 @@ void IpfixExporter::run_sender(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     std::this_thread::sleep_for(kPollInterval);
     try {
-      if (update_send_range()) run_session(stop_token);
+      if (has_due_events()) run_session(stop_token);
     } catch (const std::runtime_error& error) {
       spdlog::warn("IPFIX export to {} failed: {}", config_.ipfix_collector, error.what());
       statistics_.error_count.add();
@@ -121,7 +122,6 @@ void IpfixExporter::run_session(const std::stop_token& stop_token) {
   for (MonotonicNs now_ns = get_monotonic_ns(); now_ns < deadline_ns; now_ns = get_monotonic_ns()) {
     const bool is_stopping = stop_token.stop_requested();
     if (is_stopping) deadline_ns = std::min(deadline_ns, now_ns + kSocketTimeoutNs);
-    update_send_range();
     const std::vector<NatEvent> events = take_events();
     if (events.empty()) {
       if (is_stopping) return;
@@ -137,6 +137,10 @@ void IpfixExporter::run_session(const std::stop_token& stop_token) {
     statistics_.sent_event_count.add(events.size());
     if (is_udp) std::this_thread::sleep_for(kDatagramInterval);
   }
+}
+
+std::unique_ptr<IpfixExporter> create_ipfix_exporter(const TelemetryConfig& config) {
+  return config.ipfix_collector.empty() ? nullptr : std::make_unique<IpfixExporter>(config);
 }
 
 }  // namespace ftnat

@@ -25,9 +25,10 @@ class IpfixExporter {
   static constexpr std::size_t kMaxWindowEventCount = std::size_t{1} << 22;
   static constexpr GroupTimeMs kWindowMs = 60'000;
 
-  // Starts a thread, which calls is_primary.
-  IpfixExporter(TelemetryConfig config, std::function<bool()> is_primary);
+  // Starts a thread.
+  explicit IpfixExporter(TelemetryConfig config);
 
+  void set_primary(bool is_primary);
   // One thread reports each committed batch's events, on every node. It never waits for the network.
   void append(GroupTimeMs time_ms, std::span<const NatEvent> events);
   [[nodiscard]] const IpfixStatistics& get_statistics() const { return statistics_; }
@@ -40,12 +41,10 @@ class IpfixExporter {
 
   void run_sender(const std::stop_token& stop_token);
   void run_session(const std::stop_token& stop_token);
-  // Follows the node's role. Returns whether events are due.
-  bool update_send_range();
+  bool has_due_events();
   std::vector<NatEvent> take_events();
 
   const TelemetryConfig config_;
-  const std::function<bool()> is_primary_;
   IpfixStatistics statistics_;
 
   std::mutex mutex_;
@@ -57,5 +56,8 @@ class IpfixExporter {
 
   std::jthread thread_;
 };
+
+// Null if no collector is configured.
+std::unique_ptr<IpfixExporter> create_ipfix_exporter(const TelemetryConfig& config);
 
 }  // namespace ftnat

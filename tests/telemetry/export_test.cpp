@@ -51,7 +51,8 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
   std::vector<NatEvent> events(100, make_event(NatEventKind::kPortsAllocated, 80, Protocol::kUdp));
   for (int kind = 1; kind <= 7; ++kind) events.push_back(make_event(static_cast<NatEventKind>(kind), 1024));
   {
-    IpfixExporter exporter(config_, [] { return true; });
+    IpfixExporter exporter(config_);
+    exporter.set_primary(true);
     exporter.append(0, events);
     ASSERT_TRUE(
         wait_until([&] { return exporter.get_statistics().sent_event_count.get() == events.size(); }));
@@ -73,11 +74,10 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
 
 TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
   {
-    std::atomic<bool> is_primary = false;
-    IpfixExporter exporter(config_, [&] { return is_primary.load(); });
+    IpfixExporter exporter(config_);
     exporter.append(0, std::array{make_event(NatEventKind::kPortsAllocated, 1111)});
     exporter.append(IpfixExporter::kWindowMs, std::array{make_event(NatEventKind::kPortsAllocated, 2222)});
-    is_primary = true;
+    exporter.set_primary(true);
     ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() == 1; }));
     close(accept(listener_.get(), nullptr, nullptr));
     ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() == 2; }));

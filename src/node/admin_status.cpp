@@ -1,0 +1,102 @@
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "node/admin_commands.h"
+#include "node/admin_queries.h"
+
+namespace ftnat {
+namespace {
+
+std::uint64_t read_resident_bytes() {
+  std::uint64_t virtual_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+nlohmann::json describe_node(Node& node, const MemberStatus& member) {
+  const Config& config = node.get_config();
+  const NodeStatistics statistics = node.get_statistics();
+  auto peers = nlohmann::json::array();
+  for (NodeIndex index = 0; config.replication.enabled && index < kGroupSize; ++index) {
+    if (index == node.get_index()) continue;
+    peers.push_back({{"name", config.nodes[index].name},
+                     {"is_reachable", member.peers[index].is_reachable},
+                     {"is_caught_up", member.peers[index].is_caught_up},
+                     {"lag_batches", member.peers[index].lag_batches},
+                     {"refusal", node.get_network().get_refusal(index).value_or("")}});
+  }
+  auto drops = nlohmann::json::object();
+  for (std::size_t reason = 1; reason < kDropReasonCount; ++reason) {
+    drops[std::string(kDropReasonNames[reason])] = statistics.packets.drop_counts[reason];
+  }
+  return {{"node", config.nodes[node.get_index()].name},
+          {"pid", getpid()},
+          {"role", get_role_name(member.role)},
+          {"epoch", member.epoch},
+          {"is_serving", member.is_serving && statistics.is_fenced},
+          {"is_protected", member.is_protected},
+          {"reason", member.reason},
+          {"peers", peers},
+          {"takeover_count", member.takeover_count},
+          {"last_batch", member.position.batch},
+          {"table_entries", statistics.table_entry_count},
+          {"table_capacity", config.layout.max_connections},
+          {"version", FTNAT_VERSION},
+          {"resident_bytes", read_resident_bytes()},
+          {"log_bytes", statistics.log_bytes},
+          {"replay_debt_bytes", statistics.replay_debt_bytes},
+          {"replayed_records", statistics.replayed_record_count},
+          {"snapshot_age_s",
+           statistics.snapshot_age_s ? nlohmann::json(*statistics.snapshot_age_s) : nlohmann::json()},
+          {"max_snapshot_stall_us", statistics.max_snapshot_stall_us},
+          {"disk_error", statistics.disk_error},
+          {"received_packets", statistics.packets.received_count},
+          {"emitted_packets", statistics.packets.emitted_count},
+          {"created_connections", statistics.packets.created_connection_count},
+          {"drops", drops}};
+}
+
+void add_telemetry_status(const Node& node, nlohmann::json& status) {
+  if (const AuditTrail* trail = node.get_audit_trail()) {
+    const AuditStatistics& audit = trail->get_statistics();
+    status["audit"] = {{"written_records", audit.written_record_count.get()},
+                       {"dropped_records", audit.dropped_record_count.get()},
+                       {"write_errors", audit.write_error_count.get()},
+                       {"gaps", audit.gap_count.get()}};
+  }
+  if (const IpfixExporter* exporter = node.get_ipfix_exporter()) {
+    const IpfixStatistics& ipfix = exporter->get_statistics();
+    status["ipfix"] = {{"sent_events", ipfix.sent_event_count.get()},
+                       {"dropped_events", ipfix.dropped_event_count.get()},
+                       {"errors", ipfix.error_count.get()}};
+  }
+}
+
+}  // namespace
+
+nlohmann::json AdminCommands::get_status() {
+  const MemberStatus member = node_.get_member_status();
+  nlohmann::json status = describe_node(node_, member);
+  add_telemetry_status(node_, status);
+  if (member.role == Role::kPrimary || member.role == Role::kReplica || member.role == Role::kJoining) {
+    const std::scoped_lock lock(nodes_mutex_);
+    const NodeConfig& primary =
+        nodes_[member.role == Role::kPrimary ? node_.get_index() : member.epoch % kGroupSize];
+    status["primary"] = {{"name", primary.name},
+                         {"address", fmt::format("{}:{}", primary.host, primary.port)}};
+  }
+  if (member.role != Role::kPrimary) return status;
+  try {
+    node_.read_state([&](const NatState& state, const Policy& policy) {
+      status["pool"] = describe_pool(state, policy);
+      status["firewall_hits"] = get_firewall_hits(state, policy);
+    });
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("the status has no pool: {}", error.what());
+  }
+  return status;
+}
+
+}  // namespace ftnat
