@@ -4,12 +4,15 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/stop_signal.h"
 #include "cli/operator_options.h"
 #include "fleet/agent.h"
 #include "fleet/fleet_file.h"
 #include "fleet/local_fleet.h"
+#include "fleet/shard_gateway.h"
 #include "fleet/status.h"
-#include "fleet/store.h"
+#include "node/gateway_service.h"
+#include "telemetry/rate_limited_sink.h"
 
 namespace ftnat {
 namespace {
@@ -19,6 +22,7 @@ using nlohmann::json;
 struct FleetArguments {
   std::filesystem::path path;
   std::string machine;
+  std::string shard;
   bool is_json = false;
   bool is_forced = false;
   std::uint32_t wait_s = 0;
@@ -112,6 +116,12 @@ void undrain_machine(const Fleet& fleet, const FleetArguments& arguments) {
   write_drain(store, arguments.machine, std::nullopt);
 }
 
+void run_shard_gateway(const Fleet& fleet, const FleetArguments& arguments) {
+  block_stop_signals();
+  install_rate_limited_logger("gateway");
+  log_counters_until_stopped(ShardGateway(fleet, arguments.shard, create_gateway_port).get_gateway());
+}
+
 void add_fleet_command(CLI::App& app) {
   CLI::App& parent =
       *app.add_subcommand("fleet", "Run many groups on shared machines")->require_subcommand(1);
@@ -128,6 +138,9 @@ void add_fleet_command(CLI::App& app) {
   add_command("agent", "Run the members that are placed on one machine",
               [](const Fleet& fleet, const FleetArguments& given) { run_agent(fleet, given.machine); })
       ->add_option("--machine", arguments->machine, "This machine's name")
+      ->required();
+  add_command("gateway", "Run one shard's gateway, following its members", run_shard_gateway)
+      ->add_option("--shard", arguments->shard, "The shard's name")
       ->required();
   add_command("apply", "Store the fleet file in etcd: add or remove machines and shards, change settings",
               apply_fleet);

@@ -94,6 +94,12 @@ void run_local_fleet(const Fleet& fleet) {
     agents.start_process("agent-" + name, {get_executable_path(), "fleet", "agent", "--config", fleet.path,
                                            "--machine", name});
   }
+  for (const auto& [name, shard] : fleet.shards) {
+    if (shard.config.datapath.port != PortKind::kTunnel || shard.config.gateway.port != PortKind::kXdp)
+      continue;
+    agents.start_process("gateway-" + name, {get_executable_path(), "fleet", "gateway", "--config",
+                                             fleet.path, "--shard", name});
+  }
   spdlog::info("`ftnat fleet status --config {}` shows the fleet; Ctrl-C stops it", fleet.path.string());
   while (!wait_for_stop_signal(kPollIntervalMs)) {
     etcd_members.report_exits();

@@ -8,6 +8,7 @@ namespace ftnat {
 Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
                          const ShardPlacement& placement) {
   Config config = fleet.shards.at(shard).config;
+  config.path = fleet.path;
   config.replication.key_file = "ftnat.key";
   for (const MemberPlacement& member : placement.members) {
     const Machine& machine = fleet.machines.at(member.machine);

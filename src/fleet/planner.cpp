@@ -183,7 +183,8 @@ class Planner {
         return true;
       }
       for (Group* group : primaries_[machine]) {
-        for (NodeIndex index = 0; group->is_idle() && index < kGroupSize; ++index) {
+        for (NodeIndex index = 0; group->is_idle() && group->health.is_serving && index < kGroupSize;
+             ++index) {
           const std::string& target = group->get_machine(index);
           if (available_machines_.contains(target) && reached_by.try_emplace(target, group, index).second) {
             queue.push_back(target);

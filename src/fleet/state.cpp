@@ -24,10 +24,11 @@ ShardHealth get_shard_health(const FleetState& state, const std::string& shard) 
   // A crashed primary's report stays until its lease expires, so only the highest epoch counts.
   const auto primary_index = static_cast<NodeIndex>(highest_epoch % kGroupSize);
   const MemberReport* primary = health.reports[primary_index];
-  if (!primary || !primary->is_serving || primary->epoch != highest_epoch) return health;
+  if (!primary || primary->role != "primary" || primary->epoch != highest_epoch) return health;
 
   health.primary = primary_index;
   health.epoch = highest_epoch;
+  health.is_serving = primary->is_serving;
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
     const MemberReport* report = health.reports[index];
     health.is_caught_up[index] =

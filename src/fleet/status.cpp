@@ -41,13 +41,16 @@ json make_shard_status(const FleetState& state, const std::string& name) {
                        {"is_caught_up", health.is_caught_up[index]}});
     problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index]));
   }
+  if (health.is_protected() && !health.is_serving) {
+    problems.emplace_back("the primary waits for its gateway or switch filter");
+  }
   if (placement.switchover_epoch != 0) {
     problems.push_back("switching over to " + placement.members[placement.switchover_target].machine);
   }
   std::erase(problems, "");
-  return {{"state", health.is_protected() ? "protected"
-                    : health.primary      ? "degraded"
-                                          : "no_primary"},
+  return {{"state", !health.is_serving      ? "not_serving"
+                    : health.is_protected() ? "protected"
+                                            : "degraded"},
           {"epoch", health.epoch},
           {"primary", health.primary ? placement.members[*health.primary].machine : ""},
           {"members", members},

@@ -48,11 +48,14 @@ ShardPlacement make_shard_placement() { return {.members = {{{1, "m2", 0}, {2, "
 
 struct RejectedEdit {
   std::string_view original;
-  std::string_view replacement;
+  std::string replacement;
   std::string_view message;
 };
 
 TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
+  const std::string xdp_segments =
+      "datapath.xdp.inside = {interface = 'a', address = '10.0.0.1/24'}\n"
+      "datapath.xdp.outside = {interface = 'b', address = '10.0.1.1/24'}\n";
   const std::vector<RejectedEdit> edits = {
       {"100.65.0.0/16", "100.64.128.0/17",
        ":19: shard[1].nat.inside_prefixes: 100.64.128.0/17 of shard south overlaps 100.64.0.0/16 of shard "
@@ -71,11 +74,9 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
       {"nat.inside_prefixes = [\"100.65.0.0/16\"]", "", "shard[1].nat.inside_prefixes: expected 1 to"},
       {"192.0.2.9:7471", "127.0.0.1:7470", "tunnel.gateway: 127.0.0.1:7470 of shard south overlaps"},
       {"nat.port_block_size = 32", "vlan = 5\ndatapath.xdp.vlans = [6]", "conflicts with the shard's vlan"},
-      {"[nat]", "[gateway]\nport = 'xdp'\n[nat]", "group_id: 1 of shard south overlaps 1 of shard north"},
-      {"nat.port_block_size = 32",
-       "datapath.port = 'xdp'\ndatapath.xdp.inside = {interface = 'a', address = "
-       "'10.0.0.1/24'}\ndatapath.xdp.outside = {interface = 'b', address = '10.0.1.1/24'}",
-       "machine[0].slot: datapath.port"},
+      {"[nat]", "gateway.port = 'xdp'\n" + xdp_segments + "[nat]",
+       "group_id: 1 of shard south overlaps 1 of shard north"},
+      {"nat.port_block_size = 32", xdp_segments + "datapath.port = 'xdp'", "machine[0].slot: datapath.port"},
       {"slot =", "slot_count = 3\nslot =", ":12: machine[2].slot_count: expected 2"},
       {"[nat]", "[fleet]\netcd_endpoints = [\"etcd:2379\"]\n[nat]",
        ":2: fleet.etcd_endpoints[0]: expected a URL"},

@@ -120,6 +120,7 @@ class FleetModel {
         state.reports[member.machine][name] = {
             .id = member.id,
             .generation = shard.get_generation(),
+            .role = is_working(member) && epochs_[name] % 3 == index ? "primary" : "replica",
             .epoch = epochs_[name],
             .is_serving = is_working(member) && epochs_[name] % 3 == index && get_working_count(shard) >= 2,
             .is_protected = is_working(member),

@@ -1,0 +1,32 @@
+#include "node/gateway_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+#include "base/stop_signal.h"
+#include "io/ring/ring_port.h"
+#include "io/xdp/xdp_port.h"
+
+namespace ftnat {
+
+std::unique_ptr<TrafficPort> create_gateway_port(const Config& config) {
+  const DatapathConfig& datapath = config.datapath;
+  if (datapath.port != PortKind::kTunnel) {
+    throw InputError(fmt::format(R"({}: a gateway needs datapath.port = "tunnel")", config.path.string()));
+  }
+  return config.gateway.port == PortKind::kXdp
+             ? open_xdp_port(datapath.xdp, config.nat, datapath.worker_count)
+             : create_ring_port(datapath.ring_file, datapath.worker_count);
+}
+
+void log_counters_until_stopped(const Gateway& gateway) {
+  constexpr std::uint32_t kCounterIntervalMs = 60'000;
+  for (bool is_stopped = false; !is_stopped;) {
+    is_stopped = wait_for_stop_signal(kCounterIntervalMs);
+    std::string text;
+    for (const auto& [name, value] : gateway.get_counters()) text += fmt::format(" {}={}", name, value);
+    spdlog::info("counters:{}", text);
+  }
+}
+
+}  // namespace ftnat
