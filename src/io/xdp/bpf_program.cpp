@@ -30,7 +30,7 @@ BpfProgram::BpfProgram(Kind kind, Bytes constants) : object_(open_object(kind), 
   check_system_call(bpf_map__set_initial_value(read_only_data, constants.data(), constants.size()),
                     "setting the constants of a BPF program");
   check_system_call(bpf_object__load(object_.get()),
-                    "loading a BPF program, which needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
+                    "loading a BPF program, which needs CAP_BPF and CAP_NET_ADMIN");
 }
 
 bpf_program* BpfProgram::get() const { return bpf_object__next_program(object_.get(), nullptr); }

@@ -1,0 +1,15 @@
+from typing import Iterator
+
+import pytest
+
+from network import Network
+
+
+@pytest.fixture
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    # A short name, because the path of an admin socket is limited to 107 bytes.
+    log_directory = tmp_path_factory.mktemp("net")
+    with Network(log_directory) as created_network:
+        yield created_network
+    for path in sorted(log_directory.glob("node-*.log")):
+        print(f"{path}:\n{path.read_text()}")  # pytest shows it if the test failed.

@@ -1,0 +1,152 @@
+"""The test network: namespaces for the subscribers, two routers, a switch, three nodes and the servers.
+
+    far --- access ---+                 +-- a --+                  +---- border ---- server
+                      +- inside bridge -+-- b --+- outside bridge -+
+    near -------------+                 +-- c --+
+
+The bridges are in the namespace `switch`, with a third one for the nodes' own traffic. No namespace has a
+link to the host.
+"""
+import contextlib
+import ctypes
+import itertools
+import os
+import shlex
+import subprocess
+import time
+from pathlib import Path
+from typing import Callable, Iterator, Optional, TypeVar
+
+NODE_NAMES = ("a", "b", "c")
+NODE_PORTS = [f"{name}-{side}" for name in NODE_NAMES for side in ("inside", "outside")]
+INSIDE_ADDRESS = "100.64.0.1"
+ACCESS_ADDRESS = "100.64.0.2"
+NEAR_ADDRESSES = [f"100.64.0.{host}" for host in range(10, 20)]  # On-link subscribers.
+FAR_ADDRESS = "100.64.1.10"  # A subscriber behind the access router.
+FAR_SMALL_MTU_ADDRESS = "100.64.1.11"
+OUTSIDE_ADDRESS = "198.51.100.1"
+BORDER_ADDRESS = "198.51.100.2"
+EXTERNAL_PREFIX = "203.0.113.0/29"
+SERVER_ADDRESS = "192.0.2.10"
+SERVER_ALTERNATE_ADDRESS = "192.0.2.11"
+SERVER_SMALL_MTU_ADDRESS = "192.0.2.12"
+SMALL_MTU = 1300
+CLONE_NEWNET = 0x40000000
+
+Result = TypeVar("Result")
+_network_numbers = itertools.count()
+
+
+def wait_until(get_result: Callable[[], Optional[Result]], description: str, timeout_s: float = 20) -> Result:
+    """Returns the first true result of get_result."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no {description} within {timeout_s} s")
+        time.sleep(0.02)
+    return result
+
+
+def get_peer_address(node_name: str) -> str:
+    return f"198.18.0.{NODE_NAMES.index(node_name) + 1}"
+
+
+def enter_namespace(descriptor: int) -> None:
+    if ctypes.CDLL(None, use_errno=True).setns(descriptor, CLONE_NEWNET) != 0:
+        raise OSError(ctypes.get_errno(), "setns")
+
+
+class Network(contextlib.ExitStack):
+    """Owns the namespaces and the processes in them. Each process logs to log_directory."""
+
+    def __init__(self, log_directory: Path, queue_count: int = 2) -> None:
+        super().__init__()
+        self.log_directory = log_directory
+        self._prefix = f"ftnat-{os.getpid()}-{next(_network_numbers)}-"
+        self._queue_count = queue_count
+
+    def __enter__(self) -> "Network":
+        for host in ("switch", "near", "far", "access", "border", "server", *NODE_NAMES):
+            subprocess.check_call(["ip", "netns", "add", self._prefix + host])
+            self.callback(subprocess.check_call, ["ip", "netns", "delete", self._prefix + host])
+            self.run(host, "sysctl --quiet --ignore net.ipv6.conf.default.disable_ipv6=1"
+                           " net.ipv4.icmp_ratelimit=0 net.bridge.bridge-nf-call-iptables=0"
+                           f" net.ipv4.ip_forward={int(host in ('access', 'border'))}")
+        self._create_links()
+        self._assign_addresses()
+        wait_until(lambda: "disabled" not in self.run("switch", "bridge link"), "forwarding bridge ports")
+        return self
+
+    def _create_links(self) -> None:
+        queues = f"numrxqueues {self._queue_count} numtxqueues {self._queue_count}"
+        bridges = ("inside", "outside", "peers")
+        ports = [("near", "inside"), ("access", "inside"), ("border", "outside"),
+                 *itertools.product(NODE_NAMES, bridges)]
+        self.configure("switch", *(f"link add {name} up type bridge mcast_snooping 0" for name in bridges),
+                       *(f"link add {host}-{bridge} up master {bridge} {queues} type veth"
+                         f" peer name {bridge} {queues} netns {self._prefix}{host}"
+                         for host, bridge in ports))
+        for router, host in (("access", "far"), ("border", "server")):
+            self.configure(router, f"link add lan up type veth peer name lan netns {self._prefix}{host}")
+        for host, link in [*ports, ("far", "lan"), ("server", "lan")]:
+            self.configure(host, "link set lo up", f"link set {link} up")
+        # A veth passes on frames with unfinished checksums, which no wire carries.
+        for port in NODE_PORTS:
+            self.run("switch", f"ethtool -K {port} tx off")
+
+    def _assign_addresses(self) -> None:
+        def add_addresses(link: str, *addresses: str) -> list[str]:
+            return [f"address add {address}/24 dev {link}" for address in addresses]
+
+        self.configure("near", *add_addresses("inside", *NEAR_ADDRESSES),
+                       f"route add default via {INSIDE_ADDRESS}")
+        self.configure("far", *add_addresses("lan", FAR_ADDRESS, FAR_SMALL_MTU_ADDRESS),
+                       "route add default via 100.64.1.1")
+        self.configure("access", *add_addresses("inside", ACCESS_ADDRESS),
+                       *add_addresses("lan", "100.64.1.1"), f"route add default via {INSIDE_ADDRESS}",
+                       f"route add {FAR_SMALL_MTU_ADDRESS} dev lan mtu lock {SMALL_MTU}")
+        self.configure("border", *add_addresses("outside", BORDER_ADDRESS),
+                       *add_addresses("lan", "192.0.2.1"),
+                       f"route add {EXTERNAL_PREFIX} via {OUTSIDE_ADDRESS}",
+                       f"route add {SERVER_SMALL_MTU_ADDRESS} dev lan mtu lock {SMALL_MTU}")
+        self.configure("server", *add_addresses("lan", SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS),
+                       *add_addresses("lan", SERVER_SMALL_MTU_ADDRESS), "route add default via 192.0.2.1")
+        for name in NODE_NAMES:
+            self.configure(name, *add_addresses("peers", get_peer_address(name)))
+
+    def configure(self, host: str, *ip_commands: str) -> None:
+        self.run(host, "ip -batch -", "\n".join(ip_commands) + "\n")
+
+    def run(self, host: str, command: str, input_text: str = "") -> str:
+        """Returns the standard output of the command, which must succeed."""
+        with self.enter(host):
+            result = subprocess.run(shlex.split(command), input=input_text, capture_output=True, text=True,
+                                    timeout=60)
+        if result.returncode != 0:
+            raise RuntimeError(f"`{command}` on {host} exited with {result.returncode}:\n"
+                               f"{result.stdout}{result.stderr}")
+        return result.stdout
+
+    def start(self, host: str, command: str, log_name: str) -> "subprocess.Popen[bytes]":
+        with self.enter(host), open(self.log_directory / f"{log_name}.log", "ab") as log:
+            process = subprocess.Popen(shlex.split(command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self.callback(process.wait)
+        self.callback(process.kill)
+        return process
+
+    def start_server(self, command: str, port: int, log_name: str) -> None:
+        self.start("server", command, log_name)
+        wait_until(lambda: self.run("server", f"ss -Hltun sport = {port}"), f"listener on port {port}")
+
+    def read_log(self, log_name: str) -> str:
+        return (self.log_directory / f"{log_name}.log").read_text()
+
+    @contextlib.contextmanager
+    def enter(self, host: str) -> Iterator[None]:
+        """The sockets and processes that the calling thread creates in this context belong to the host."""
+        with open("/proc/thread-self/ns/net") as origin, open(f"/run/netns/{self._prefix}{host}") as target:
+            enter_namespace(target.fileno())
+            try:
+                yield
+            finally:
+                enter_namespace(origin.fileno())

@@ -1,0 +1,181 @@
+"""Unmodified Linux clients through two silent crashes of the primary, and through a switchover."""
+import contextlib
+import hashlib
+import ipaddress
+import json
+import re
+import signal
+import socket
+import time
+from typing import Iterator
+
+from group import Group, GroupOptions
+from network import (EXTERNAL_PREFIX, FAR_ADDRESS, FAR_SMALL_MTU_ADDRESS, NEAR_ADDRESSES, SERVER_ADDRESS,
+                     SERVER_SMALL_MTU_ADDRESS, SMALL_MTU, BORDER_ADDRESS, Network, wait_until)
+from servers import ECHO_PORT, FILE_CONTENTS, WebServer, raise_descriptor_limit, start_echo_server
+
+IDLE_CONNECTION_COUNT = 10_000
+CONNECT_BATCH_SIZE = 250
+SOCKET_TIMEOUT_S = 20
+MAX_OUTAGE_S = 1.0
+IPERF_DURATION_S = 4
+IPERF_PORTS = {"upload": 5201, "download": 5202}
+CURL = "curl --silent --show-error --fail --noproxy * --max-time 55"
+SUBSCRIBER_HOSTS = ("near", "far")
+
+
+def get_digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def check_echo(connections: list[socket.socket]) -> None:
+    for start in range(0, len(connections), CONNECT_BATCH_SIZE):
+        batch = list(enumerate(connections[start:start + CONNECT_BATCH_SIZE], start))
+        for index, connection in batch:
+            connection.sendall(index.to_bytes(4))
+        for index, connection in batch:
+            assert connection.recv(4) == index.to_bytes(4), f"connection {index}"
+
+
+def open_idle_connections(network: Network) -> list[socket.socket]:
+    raise_descriptor_limit()
+    start_echo_server(network)
+    with network.enter("near"):
+        connections = [network.enter_context(socket.socket()) for _ in range(IDLE_CONNECTION_COUNT)]
+    for start in range(0, IDLE_CONNECTION_COUNT, CONNECT_BATCH_SIZE):
+        batch = connections[start:start + CONNECT_BATCH_SIZE]
+        for index, connection in enumerate(batch):
+            connection.bind((NEAR_ADDRESSES[index % len(NEAR_ADDRESSES)], 0))
+            connection.setblocking(False)
+            connection.connect_ex((SERVER_ADDRESS, ECHO_PORT))
+            connection.settimeout(SOCKET_TIMEOUT_S)
+        check_echo(batch)
+    return connections
+
+
+def get_tcp_counter(network: Network, host: str, name: str) -> int:
+    output = network.run(host, f"nstat --json --ignore --noupdate --zeros {name}")
+    return int(json.loads(output)["kernel"][name])
+
+
+@contextlib.contextmanager
+def run_downloads(network: Network, web_server: WebServer) -> Iterator[None]:
+    """One curl download for each subscriber host lasts as long as the context."""
+    paths = {host: network.log_directory / f"{host}.download" for host in SUBSCRIBER_HOSTS}
+    processes = {host: network.start(host, f"{CURL} --output {path} http://{SERVER_ADDRESS}/stream/{host}",
+                                     f"curl-{host}") for host, path in paths.items()}
+    wait_until(lambda: all(path.exists() for path in paths.values()), "first downloaded bytes")
+    yield
+    web_server.end_of_streams.set()
+    for host, path in paths.items():
+        assert processes[host].wait(SOCKET_TIMEOUT_S) == 0, network.read_log(f"curl-{host}")
+        assert get_digest(path.read_bytes()) == web_server.stream_digests[host].hexdigest()
+        path.unlink()
+
+
+@contextlib.contextmanager
+def run_ping(network: Network) -> Iterator[None]:
+    process = network.start("far", f"ping -n -D -i 0.01 -w 120 {SERVER_ADDRESS}", "ping")
+    wait_until(lambda: "icmp_seq" in network.read_log("ping"), "echo reply")
+    yield
+    end_time = time.time()
+    process.send_signal(signal.SIGINT)
+    process.wait()
+    output = network.read_log("ping")
+    assert "DUP!" not in output and "errors" not in output and "wrong data" not in output
+    times = [float(text) for text in re.findall(r"\[([\d.]+)\] \d+ bytes from", output)] + [end_time]
+    outage_s = max(later - earlier for earlier, later in zip(times, times[1:]))
+    print(f"longest gap between echo replies: {outage_s * 1000:.0f} ms")
+    assert outage_s < MAX_OUTAGE_S
+
+
+@contextlib.contextmanager
+def run_iperf(network: Network, run_name: str) -> Iterator[None]:
+    """Unpaced TCP in both directions. The context's body must take less than IPERF_DURATION_S - 1."""
+    processes = {
+        direction: network.start("far", f"iperf3 --json --client {SERVER_ADDRESS} --port {port} --time"
+                                        f" {IPERF_DURATION_S}{' --reverse' * (direction == 'download')}",
+                                 f"iperf-{run_name}-{direction}") for direction, port in IPERF_PORTS.items()}
+    start_time = time.monotonic()
+    for port in IPERF_PORTS.values():  # The control connection and the data connection.
+        wait_until(lambda: network.run("far", f"ss -Htn state established dport = {port}").count("\n") == 2,
+                   "iperf3 connections")
+    time.sleep(0.3)
+    yield
+    assert time.monotonic() - start_time < IPERF_DURATION_S - 1
+    for direction, process in processes.items():
+        exit_code = process.wait(SOCKET_TIMEOUT_S)
+        report = json.loads(network.read_log(f"iperf-{run_name}-{direction}"))
+        assert exit_code == 0 and "error" not in report, report.get("error")
+        assert report["intervals"][IPERF_DURATION_S - 1]["sum"]["bytes"] > 0, f"{direction} did not resume"
+        print(f"iperf3 {direction}: {report['end']['sum_received']['bits_per_second'] / 1e6:.0f} Mbit/s")
+
+
+def check_traceroute(network: Network) -> None:
+    for method in ("", "--icmp", "--tcp"):
+        output = network.run("far", f"traceroute -n -q 1 -w 3 -m 4 {method} {SERVER_ADDRESS}")
+        access_hop, nat_hop, *outside_hops = [line.split()[1] for line in output.splitlines()[1:]]
+        assert (access_hop, outside_hops) == ("100.64.1.1", [BORDER_ADDRESS, SERVER_ADDRESS]), output
+        assert ipaddress.ip_address(nat_hop) in ipaddress.ip_network(EXTERNAL_PREFIX), output
+
+
+def check_path_mtu(network: Network) -> None:
+    """Each sender learns a router's smaller MTU from an ICMP error that the NAT has to translate."""
+    path = network.log_directory / "file"
+    network.run("far", f"{CURL} --interface {FAR_SMALL_MTU_ADDRESS} --output {path}"
+                       f" http://{SERVER_ADDRESS}/file")
+    assert get_digest(path.read_bytes()) == get_digest(FILE_CONTENTS)
+    assert f"mtu {SMALL_MTU}" in network.run("server", "ip route show cache")
+    # The server's cached MTU would lower its MSS, because two subscribers may share an external address.
+    network.configure("server", "route flush cache")
+    answer = network.run("far", f"{CURL} --interface {FAR_ADDRESS} --upload-file {path}"
+                                f" http://{SERVER_SMALL_MTU_ADDRESS}/")
+    assert answer == get_digest(FILE_CONTENTS)
+    assert f"mtu {SMALL_MTU}" in network.run("far", f"ip route get {SERVER_SMALL_MTU_ADDRESS}")
+    network.configure("far", "route flush cache")
+
+
+def check_new_connections(network: Network) -> None:
+    check_traceroute(network)
+    check_path_mtu(network)
+    network.run("near", f"ping -n -c 1 -W 3 -s 5000 {SERVER_ADDRESS}")  # Four fragments each way.
+
+
+def test_clients_survive_two_crashes(network: Network) -> None:
+    group = Group(network, GroupOptions())
+    web_server = WebServer(network)
+    for direction, port in IPERF_PORTS.items():
+        network.start_server(f"iperf3 --server --port {port}", port, f"iperf-server-{direction}")
+    connections = open_idle_connections(network)
+    check_new_connections(network)
+    with run_ping(network), run_downloads(network, web_server):
+        for crash_name in ("first", "second"):
+            group.wait_for_protection()
+            with run_iperf(network, crash_name):
+                crashed_name = group.crash_primary()
+            check_new_connections(network)
+            group.rejoin(crashed_name)
+    check_echo(connections)
+    # iperf3 and traceroute reset their own connections; `near` runs neither.
+    assert get_tcp_counter(network, "near", "TcpEstabResets") == 0
+    assert get_tcp_counter(network, "near", "TcpOutRsts") == 0
+    for host in (*SUBSCRIBER_HOSTS, "server"):
+        assert get_tcp_counter(network, host, "TcpInCsumErrors") == 0
+
+
+def test_switchover_loses_no_packet(network: Network) -> None:
+    group = Group(network, GroupOptions())
+    network.start_server("iperf3 --server", IPERF_PORTS["upload"], "iperf-server")
+    # 2,000 packets a second in each direction.
+    process = network.start("far", f"iperf3 --json --client {SERVER_ADDRESS} --udp --bidir --length 100"
+                                   " --bitrate 1600K --window 2M --time 3", "iperf")
+    wait_until(lambda: int(group.get_status(group.wait_for_primary())["emitted_packets"]) > 500, "traffic")
+    for _ in range(2):
+        old_name = group.wait_for_protection()
+        group.run_command("switchover")
+        assert group.wait_for_primary() != old_name
+    assert process.poll() is None, "the load ended before the last switchover"
+    assert process.wait(SOCKET_TIMEOUT_S) == 0
+    totals = json.loads(network.read_log("iperf"))["end"]
+    for name in ("sum_received", "sum_received_bidir_reverse"):
+        assert totals[name]["packets"] > 5000 and totals[name]["lost_packets"] == 0, totals[name]

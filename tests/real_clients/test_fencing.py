@@ -1,0 +1,55 @@
+"""A primary stops between its lease check and its transmit, and resumes after another node has taken over."""
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+from group import BUILD_DIRECTORY, Group, GroupOptions
+from network import OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, wait_until
+
+PAUSE_MARKER = b"pause before transmit"  # See pausing_node.cpp.
+SERVER_ENDPOINT = (SERVER_ADDRESS, 9000)
+
+
+def is_stopped(pid: int) -> bool:
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+
+
+def open_socket(network: Network, host: str) -> socket.socket:
+    with network.enter(host):
+        datagram_socket = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    datagram_socket.settimeout(5)
+    return datagram_socket
+
+
+# Without the filter the same packet arrives, which shows that the filter is what stops it.
+@pytest.mark.parametrize("has_switch_filter", [True, False])
+def test_only_the_filter_stops_a_resumed_primary(network: Network, has_switch_filter: bool) -> None:
+    group = Group(network, GroupOptions(has_switch_filter=has_switch_filter,
+                                        run_command=str(BUILD_DIRECTORY / "tests/real_clients/pausing_node")))
+    client, server = open_socket(network, "far"), open_socket(network, "server")
+    server.bind(SERVER_ENDPOINT)
+    client.sendto(b"open", SERVER_ENDPOINT)
+    _, external_endpoint = server.recvfrom(100)
+    server.sendto(b"reply", external_endpoint)
+    assert client.recv(100) == b"reply"
+
+    directions = ((client, server, SERVER_ENDPOINT), (server, client, external_endpoint))
+    for sender, receiver, destination in directions:
+        old_name = group.wait_for_protection()
+        old_process = group.processes[old_name]
+        transmit_count = network.read_log(f"node-{old_name}").count("transmitted after the pause")
+        sender.sendto(PAUSE_MARKER, destination)
+        wait_until(lambda: is_stopped(old_process.pid), "pause")
+        new_name = group.wait_for_primary(excluded_name=old_name)
+        old_process.send_signal(signal.SIGCONT)
+        wait_until(lambda: network.read_log(f"node-{old_name}").count("transmitted after the pause")
+                   > transmit_count, "transmit of the old primary")
+        assert group.wait_for_protection() == new_name
+
+        new_mac = network.run(new_name, "ip -brief link show outside").split()[2]
+        assert new_mac in network.run("border", f"ip neighbour show {OUTSIDE_ADDRESS}")
+        sender.sendto(b"last", destination)
+        payloads = list(iter(lambda: receiver.recv(100), b"last"))
+        assert payloads == ([] if has_switch_filter else [PAUSE_MARKER])

@@ -1,0 +1,45 @@
+"""coturn's RFC 5780 client and server classify the NAT, before and after a takeover."""
+import re
+
+import pytest
+
+from group import Group, GroupOptions
+from network import FAR_ADDRESS, SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS, Network
+
+STUN_PORT = 3478
+MAPPING_TEST_PORT = 40000
+FILTERING_NAMES = {
+    "endpoint_independent": "Endpoint Independent",
+    "address_dependent": "Address Dependent",
+    "address_and_port_dependent": "Address and Port Dependent",
+}
+
+
+def discover_mapping(network: Network) -> str:
+    """Returns the external endpoint of MAPPING_TEST_PORT."""
+    output = network.run("far", f"turnutils_natdiscovery -m -L {FAR_ADDRESS} -l {MAPPING_TEST_PORT}"
+                                f" {SERVER_ADDRESS}")
+    assert "NAT with Endpoint Independent Mapping" in output, output
+    endpoints = set(re.findall(r"reflexive addr: (\S+)", output))
+    assert len(endpoints) == 1, output
+    return str(endpoints.pop())
+
+
+@pytest.mark.parametrize("filtering", FILTERING_NAMES)
+def test_stun_reports_the_configured_behavior(network: Network, filtering: str) -> None:
+    group = Group(network, GroupOptions(filtering=filtering))
+    network.start_server(
+        "turnserver -n --stun-only --no-cli --no-tcp --no-tls --no-dtls --relay-threads 0 --log-file stdout"
+        f" --pidfile {network.log_directory}/turnserver.pid --userdb {network.log_directory}/turnserver.db"
+        f" --listening-ip {SERVER_ADDRESS} --listening-ip {SERVER_ALTERNATE_ADDRESS}",
+        STUN_PORT, "turnserver")
+
+    def check_filtering() -> None:
+        output = network.run("far", f"turnutils_natdiscovery -f {SERVER_ADDRESS}")
+        assert f"NAT with {FILTERING_NAMES[filtering]} Filtering" in output, output
+
+    endpoint = discover_mapping(network)
+    check_filtering()
+    group.crash_primary()
+    assert discover_mapping(network) == endpoint
+    check_filtering()
