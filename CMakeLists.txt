@@ -42,6 +42,8 @@ foreach(directory src/base src/packet src/log src/nat src/recovery src/group src
   endif()
 endforeach()
 
+include(cmake/install.cmake)
+
 if(FTNAT_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

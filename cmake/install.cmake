@@ -1,0 +1,40 @@
+# Install rules, and the Debian package that CPack makes from them.
+include(GNUInstallDirs)
+
+set(data_directory ${CMAKE_INSTALL_DATADIR}/ftnat)
+set(man_page ${PROJECT_BINARY_DIR}/ftnat.1.gz)
+add_custom_command(
+  OUTPUT ${man_page}
+  COMMAND gzip -9 --no-name --stdout ${PROJECT_SOURCE_DIR}/packaging/ftnat.1 > ${man_page}
+  DEPENDS packaging/ftnat.1)
+add_custom_target(man_page DEPENDS ${man_page})
+add_dependencies(ftnat man_page)
+
+install(TARGETS ftnat)
+install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES packaging/ftnat@.service DESTINATION lib/systemd/system)
+install(FILES packaging/ftnat.sysusers DESTINATION lib/sysusers.d RENAME ftnat.conf)
+install(FILES packaging/ftnat.toml packaging/alerts.yml DESTINATION ${data_directory})
+install(DIRECTORY workloads DESTINATION ${data_directory})
+install(FILES README.md CHANGELOG.md TYPE DOC)
+install(DIRECTORY docs TYPE DOC)
+install(FILES packaging/debian/copyright TYPE DOC)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The ftnat project <ftnat@example.invalid>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "carrier-grade NAT and firewall that survives a machine crash")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Three nodes replicate the NAT's state before a packet that depends on it\n"
+    "leaves, so a takeover breaks no connection. Includes a traffic generator\n"
+    "that checks this.")
+string(JOIN "" CPACK_PACKAGE_DESCRIPTION ${CPACK_PACKAGE_DESCRIPTION})
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, ethtool")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
+    ${PROJECT_SOURCE_DIR}/packaging/debian/postinst ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
+include(CPack)
