@@ -29,9 +29,9 @@ AuditCoverage::AuditCoverage(std::vector<AuditSpan> spans) {
     if (span.has_flag(AuditSpan::kBaseline) && span.last > get_end()) spans_ = {span};
   }
   std::erase_if(spans, [this](const AuditSpan& span) { return span.last <= get_end(); });
-  // Of two copies of a span, one without kFollowsDowntime wins: its writer saw the group serving.
+  // Of two copies of a span, one with kFollowsDowntime wins: a later replay of the log cannot set it.
   std::ranges::sort(spans, {}, [](const AuditSpan& span) {
-    return std::tuple(span.get_first(), span.predecessor, span.flags);
+    return std::tuple(span.get_first(), span.predecessor, ~span.flags);
   });
   for (const AuditSpan& span : spans) {
     if (spans_.empty() || !try_merge_spans(spans_.back(), span)) spans_.push_back(span);

@@ -67,10 +67,11 @@ class PortHistory {
   [[nodiscard]] bool is_held_in_span(const Holding& holding, std::size_t index, std::int64_t shift_ms) const {
     const AuditSpan& span = coverage_.get_spans()[index];
     if (holding.start > span.last || holding.end < span.get_first()) return false;
+    // The millisecond of a release belongs to the next holder.
     const bool starts_in_span = holding.start >= span.get_first() || span.has_flag(AuditSpan::kBaseline);
     const auto [first_ms, last_ms] =
         std::minmax({starts_in_span ? holding.allocation.wall_time_ms : span.first_time.wall_ms,
-                     holding.end <= span.last ? holding.end_ms : get_span_end_ms(index)});
+                     holding.end <= span.last ? holding.end_ms - 1 : get_span_end_ms(index)});
     return first_ms <= query_.time.last_ms + shift_ms && last_ms >= query_.time.first_ms + shift_ms;
   }
 

@@ -52,13 +52,13 @@ void time_lookups(const std::filesystem::path& directory, std::uint64_t record_c
   std::vector<double> durations_ms;
   while (durations_ms.size() < 21) {
     const NatEvent event = make_event(random() % record_count);
+    const std::int64_t time_ms = event.wall_time_ms - (event.kind == NatEventKind::kPortsReleased ? 1 : 0);
     for (const auto& path : list_audit_files(directory)) {
       if (is_cache_cold) posix_fadvise(open_file(path, O_RDONLY).get(), 0, 0, POSIX_FADV_DONTNEED);
     }
     const MonotonicNs start_ns = get_monotonic_ns();
-    const LookupResult result = look_up_port(directory, {{event.external_address, event.last_port},
-                                                         Protocol::kNone,
-                                                         {event.wall_time_ms, event.wall_time_ms}});
+    const LookupResult result = look_up_port(
+        directory, {{event.external_address, event.last_port}, Protocol::kNone, {time_ms, time_ms}});
     durations_ms.push_back((get_monotonic_ns() - start_ns) / 1e6);
     FTNAT_ASSERT(result.warnings.empty() &&
                  result.holdings.at(0).allocation.inside_address == event.inside_address);

@@ -1,0 +1,6 @@
+# Tests of the operator's commands on real node processes.
+add_layer_tests(operations ftnat_node)
+add_dependencies(operations_tests ftnat)
+target_compile_definitions(operations_tests PRIVATE FTNAT_PROGRAM="$<TARGET_FILE:ftnat>"
+                                                    FTNAT_ALERTS_FILE="${PROJECT_SOURCE_DIR}/packaging/alerts.yml")
+target_sources(operations_tests PRIVATE running_group.cpp)

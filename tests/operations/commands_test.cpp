@@ -1,0 +1,170 @@
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "tests/io/free_port.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+using nlohmann::json;
+using testing::AllOf;
+using testing::HasSubstr;
+
+class Operations : public RunningGroup {
+ protected:
+  void expect_output(const std::vector<std::string>& arguments, int exit_code,
+                     const std::string& text) const {
+    const CommandResult result = run_command(arguments);
+    EXPECT_EQ(result.exit_code, exit_code) << result.output;
+    EXPECT_THAT(result.output, HasSubstr(text));
+  }
+
+  [[nodiscard]] CommandResult fetch_url(NodeIndex node, const std::string& path) const {
+    return run_program(
+        {"curl", "--silent", "--fail", "--noproxy", "*", config_.nodes[node].metrics_address + path});
+  }
+
+  void expect_valid_metrics(NodeIndex node) const {
+    const CommandResult metrics = fetch_url(node, "/metrics");
+    EXPECT_THAT(metrics.output, HasSubstr("\nftnat_protected 1\n"));
+    const std::filesystem::path path = directory_.get_path() / "metrics";
+    replace_file(path, metrics.output);
+    const CommandResult check = run_program({"sh", "-c", R"(promtool check metrics < "$0")", path});
+    EXPECT_EQ(check.exit_code, 0) << check.output;
+  }
+};
+
+TEST_F(Operations, RollingRestartLosesNoPacket) {
+  start_group();
+  run_under_load([&] {
+    for (NodeIndex index = 0; index < kGroupSize; ++index) {
+      const std::string target = config_.nodes[(index + 1) % kGroupSize].name;
+      if (wait_until_protected() == index) {
+        EXPECT_EQ(run_json_command({"switchover", "--to", target})["primary"], target);
+      }
+      EXPECT_EQ(nodes_[index]->stop(60'000), 0);
+      start_node(index);
+    }
+    wait_until_protected();
+  });
+}
+
+TEST_F(Operations, ListingReloadAndScrapeLoseNoPacket) {
+  start_group();
+  run_under_load([&] {
+    for (std::uint32_t index = 0; index < 10'000; ++index) {
+      config_.nat.firewall_rules.push_back({.destinations = {{{0x0A000000 + index}, 32}}});
+    }
+    write_config();
+    expect_output({"reload"}, 0, "applied to the group");
+    expect_output({"connections", "--inside", "100.64.0.0/24"}, 0, "Connections: 200\n");
+    for (NodeIndex node = 0; node < kGroupSize; ++node) expect_valid_metrics(node);
+  });
+  EXPECT_THAT(send_datagrams({{make_requests(0, 1)[0].source, {{0x0A000000 + 9999}, 1}}}, Side::kInside, 100),
+              testing::IsEmpty());
+  EXPECT_TRUE(wait_until([&] { return run_json_command({"status"})["firewall_hits"] == json{{"9999", 1}}; }));
+  EXPECT_THAT(run_command({"status"}).output,
+              AllOf(HasSubstr(": protected"), HasSubstr("firewall_denied  1")));
+}
+
+TEST_F(Operations, ListsAndEndsChosenConnections) {
+  start_group();
+  const std::vector<Datagram> requests = make_requests(1, 2);
+  const auto emitted = send_datagrams(requests, Side::kInside);
+  const Endpoint external = emitted.at(0).source;
+  const json connection = run_json_command({"connections", "--external", to_string(external)});
+  EXPECT_EQ(connection["inside"], "100.64.0.1:5000");
+  EXPECT_EQ(connection["remote"], "198.19.0.1:443");
+  EXPECT_TRUE(wait_until([&] {
+    return run_json_command({"subscriber", "100.64.0.1"})["outbound"]["packets"] == 1;
+  }));
+  EXPECT_EQ(run_json_command({"subscriber", "100.64.0.1"})["blocks"].at(0)["first_port"],
+            external.port / 64 * 64);
+  expect_output({"connections", "--remote", ":443", "--limit", "1"}, 0, "Connections: 1\n");
+  expect_output({"connections", "--protocol", "TCP"}, 0, "Connections: 0\n");
+  expect_output({"connections", "--end"}, 2, "--end needs");
+  expect_output({"connections", "--inside", "100.64.0.1/8"}, 2, "invalid filter");
+  expect_output({"subscriber", "10.0.0.1"}, 1, "not in nat.inside_prefixes");
+  expect_output({"connections", "--node", config_.nodes[(wait_until_protected() + 1) % kGroupSize].name}, 1,
+                "the primary is node");
+
+  expect_output({"connections", "--inside", "100.64.0.1", "--end"}, 0, "Connections ended: 1\n");
+  expect_output({"switchover"}, 0, "is the primary");
+  const auto replies =
+      send_datagrams({{kServer, external}, {kServer, emitted.at(1).source}}, Side::kOutside, 1000);
+  EXPECT_THAT(replies, testing::ElementsAre(testing::Key(1)));
+}
+
+TEST_F(Operations, ReloadIsAllOrNothingAndDrainsRemovedAddresses) {
+  config_.nat.timeouts.port_block_quarantine_ms = 100;
+  start_group();
+  const Endpoint old_external = send_datagrams(make_requests(1, 1), Side::kInside).at(0).source;
+  const Ipv4Prefix new_prefix = parse_prefix("198.18.0.0/30").value();
+  config_.nat.external_prefixes = {new_prefix};
+  replace_file(config_.path, format_config(config_) + "[[firewall.rule]]\naction = 'drop'\n");
+  expect_output({"reload"}, 2, "firewall.rule[0].action: expected one of");
+  config_.layout.port_block_size = 32;
+  write_config();
+  expect_output({"reload"}, 1, "ftnat.toml:5: nat.port_block_size: cannot change");
+  EXPECT_EQ(run_json_command({"status"})["pool"]["addresses"], 64);
+
+  config_.layout.port_block_size = 64;
+  config_.datapath.busy_poll_us = 1;
+  write_config();
+  expect_output({"reload"}, 0, "when the node restarts: datapath.busy_poll_us\n");
+  expect_output({"switchover"}, 0, "is the primary");
+  EXPECT_TRUE(new_prefix.contains(send_datagrams(make_requests(2, 1), Side::kInside).at(0).source.address));
+  EXPECT_EQ(send_datagrams({{kServer, old_external}}, Side::kOutside).size(), 1U);
+  expect_output({"status"}, 0, "Draining     1 port blocks on 1 addresses");
+  expect_output({"connections", "--external", "203.0.113.0/24", "--end"}, 0, "ended: 1");
+  EXPECT_TRUE(wait_until([&] { return run_json_command({"status"})["pool"]["draining_addresses"] == 0; }));
+}
+
+TEST_F(Operations, ReloadAdmitsReplacementAtNewAddress) {
+  start_group();
+  const NodeIndex replaced = (wait_until_protected() + 1) % kGroupSize;
+  nodes_[replaced].reset();
+  std::filesystem::remove_all(config_.nodes[replaced].data_directory);
+  EXPECT_TRUE(
+      wait_until([&] { return run_command({"status"}).output.find(": degraded: ") != std::string::npos; }));
+  config_.nodes[replaced].host = find_free_address().host;
+  write_config();
+  expect_output({"reload"}, 0, "applied to the group");
+  start_node(replaced);
+  wait_until_protected();
+}
+
+TEST_F(Operations, RecoverResumesAfterLossOfTwoNodes) {
+  start_group();
+  const Endpoint external = send_datagrams(make_requests(1, 1), Side::kInside).at(0).source;
+  expect_output({"recover"}, 1, "nothing to recover");
+  const NodeIndex survivor = wait_until_protected();
+  for (const NodeIndex offset : {1, 2}) nodes_[(survivor + offset) % kGroupSize].reset();
+  EXPECT_TRUE(wait_until([&] { return fetch_url(survivor, "/health").exit_code != 0; }));
+  for (const NodeIndex offset : {1, 2}) start_node((survivor + offset) % kGroupSize);
+  EXPECT_TRUE(wait_until([&] { return run_command({"recover"}).exit_code == 0; }));
+  wait_until_protected();
+  EXPECT_EQ(fetch_url(survivor, "/health").exit_code, 0);
+  EXPECT_EQ(send_datagrams({{kServer, external}}, Side::kOutside).size(), 1U);
+}
+
+TEST_F(Operations, UpStartsStopsAndResumesGroup) {
+  write_config();
+  expect_output({"status"}, 1, "no node answers");
+  for (int run = 0; run < 2; ++run) {
+    ChildProcess up({FTNAT_PROGRAM, "up", "--config", config_.path}, directory_.get_path() / "nodes.log");
+    wait_until_protected();
+    expect_output({"up"}, 2, "already running");
+    EXPECT_EQ(up.stop(60'000), 0);
+    EXPECT_FALSE(std::filesystem::exists(config_.nodes[0].admin_socket));
+  }
+}
+
+TEST(AlertRules, PromtoolAcceptsThem) {
+  const CommandResult result = run_program({"promtool", "check", "rules", FTNAT_ALERTS_FILE});
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+}
+
+}  // namespace
+}  // namespace ftnat

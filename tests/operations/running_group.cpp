@@ -1,0 +1,159 @@
+#include "tests/operations/running_group.h"
+
+#include <future>
+
+#include "base/files.h"
+#include "io/shared_key.h"
+#include "tests/io/free_port.h"
+#include "tests/packet/packet_builder.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kMaxOutputBytes = std::size_t{1} << 30;
+constexpr std::size_t kIpSourceOffset = 26;
+constexpr std::size_t kUdpOffset = 34;
+
+Datagram parse_datagram(Bytes frame) {
+  const auto read_endpoint = [&](std::size_t index) {
+    return Endpoint{{test::read_be(frame, kIpSourceOffset + 4 * index, 4)},
+                    static_cast<std::uint16_t>(test::read_be(frame, kUdpOffset + 2 * index, 2))};
+  };
+  return {read_endpoint(0), read_endpoint(1)};
+}
+
+}  // namespace
+
+CommandResult run_program(const std::vector<std::string>& arguments) {
+  const TemporaryDirectory directory;
+  ChildProcess process(arguments, directory.get_path() / "output");
+  return {process.wait_for_exit(120'000).value_or(-1),
+          read_input_file(directory.get_path() / "output", kMaxOutputBytes)};
+}
+
+std::vector<Datagram> make_requests(std::uint32_t first_subscriber, std::uint32_t count) {
+  std::vector<Datagram> requests(count);
+  for (std::uint32_t index = 0; index < count; ++index)
+    requests[index] = {{{0x64400000 + first_subscriber + index}, 5000}, kServer};
+  return requests;
+}
+
+RunningGroup::RunningGroup()
+    : config_(parse_config(R"(
+nat = {inside_prefixes = "100.64.0.0/16", external_prefixes = "203.0.113.0/26", max_connections = 200000}
+replication = {lease_ms = 200, worker_stall_timeout_ms = 5000}
+datapath.busy_poll_us = 0
+)",
+                           directory_.get_path() / "ftnat.toml")) {
+  for (NodeConfig& node : config_.nodes) {
+    const HostPort address = find_free_address();
+    node.host = address.host;
+    node.port = address.port;
+    node.metrics_address = to_string(find_free_address());
+  }
+}
+
+void RunningGroup::TearDown() {
+  const std::filesystem::path log_path = directory_.get_path() / "nodes.log";
+  if (HasFailure() && std::filesystem::exists(log_path))
+    std::cerr << read_input_file(log_path, kMaxOutputBytes);
+}
+
+void RunningGroup::write_config() const { replace_file(config_.path, format_config(config_)); }
+
+void RunningGroup::start_group() {
+  write_config();
+  create_shared_key_file(config_.replication.key_file);
+  network_.emplace(config_.datapath.ring_file,
+                   RingLayout{.queue_count = config_.datapath.worker_count, .buffer_count = 4096});
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  wait_until_protected();
+}
+
+void RunningGroup::start_node(NodeIndex index) {
+  nodes_[index] = std::make_unique<ChildProcess>(
+      std::vector<std::string>{FTNAT_PROGRAM, "run", "--config", config_.path, "--node",
+                               config_.nodes[index].name, "--bootstrap"},
+      directory_.get_path() / "nodes.log");
+}
+
+NodeIndex RunningGroup::wait_until_protected() {
+  NodeIndex primary = kGroupSize;
+  const auto is_protected = [&] {
+    primary = kGroupSize;
+    for (NodeIndex index = 0; index < kGroupSize; ++index) {
+      const auto status = try_get_node_status(config_.nodes[index].admin_socket);
+      if (!status || status->at("is_protected") == false) return false;
+      if (status->at("is_serving") == true) primary = index;
+    }
+    return primary != kGroupSize;
+  };
+  if (!wait_until(is_protected)) throw std::runtime_error("the group did not become protected");
+  return primary;
+}
+
+CommandResult RunningGroup::run_command(std::vector<std::string> arguments) const {
+  arguments.insert(arguments.begin(), FTNAT_PROGRAM);
+  arguments.insert(arguments.end(), {"--config", config_.path});
+  return run_program(arguments);
+}
+
+nlohmann::json RunningGroup::run_json_command(std::vector<std::string> arguments) const {
+  arguments.emplace_back("--json");
+  const CommandResult result = run_command(arguments);
+  if (result.exit_code != 0) throw std::runtime_error(arguments[0] + " failed: " + result.output);
+  return nlohmann::json::parse(result.output);
+}
+
+std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<Datagram>& datagrams,
+                                                             Side side, std::int64_t timeout_ms) {
+  NetworkLink& link = network_.value().get_link(0);
+  const std::uint32_t first_tag = next_tag_;
+  for (const Datagram& datagram : datagrams) {
+    test::PacketSpec packet{.source = datagram.source, .destination = datagram.destination};
+    test::append_be(packet.payload, next_tag_++, 4);
+    const test::ByteVector bytes = test::build_frame(packet);
+    OfferedFrame offered{
+        {.length = static_cast<std::uint16_t>(bytes.size()), .side = side},
+        (datagram.source.address.value + datagram.destination.port) % config_.datapath.worker_count};
+    link.acquire({&offered, 1});
+    if (offered.frame.data != nullptr) std::ranges::copy(bytes, offered.frame.data);
+    link.send({&offered, 1});
+  }
+  std::map<std::size_t, Datagram> emitted;
+  const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_ms * 1'000'000;
+  while (emitted.size() < datagrams.size() && get_monotonic_ns() < deadline_ns) {
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+    for (const EmittedFrame& output : link.receive()) {
+      const Bytes frame(output.frame.data, output.frame.length);
+      const std::uint32_t index = test::read_be(frame, kUdpOffset + 8, 4) - first_tag;
+      if (output.frame.side != side && index < datagrams.size()) emitted[index] = parse_datagram(frame);
+    }
+  }
+  return emitted;
+}
+
+void RunningGroup::run_under_load(const std::function<void()>& action) {
+  const std::vector<Datagram> requests = make_requests(0, 200);
+  std::vector<Datagram> replies;
+  for (const auto& [index, datagram] : send_datagrams(requests, Side::kInside))
+    replies.push_back({kServer, datagram.source});
+  ASSERT_EQ(replies.size(), requests.size());
+  std::future<void> task = std::async(std::launch::async, action);
+  std::uint32_t round = 0;
+  for (bool is_finished = false; !is_finished; ++round) {
+    is_finished = task.wait_for(std::chrono::milliseconds(2)) == std::future_status::ready;
+    // Inbound first: an outbound packet would open a lost connection again.
+    const auto inbound = send_datagrams(replies, Side::kOutside);
+    ASSERT_EQ(inbound.size(), replies.size()) << "round " << round;
+    for (const auto& [index, datagram] : inbound) ASSERT_EQ(datagram.destination, requests[index].source);
+    const auto outbound = send_datagrams(requests, Side::kInside);
+    ASSERT_EQ(outbound.size(), requests.size()) << "round " << round;
+    for (const auto& [index, datagram] : outbound) ASSERT_EQ(datagram.source, replies[index].destination);
+    ASSERT_EQ(send_datagrams(make_requests(1000 + round * 4 % 40'000, 4), Side::kInside).size(), 4U)
+        << "round " << round;
+  }
+  task.get();
+}
+
+}  // namespace ftnat

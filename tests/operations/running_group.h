@@ -1,0 +1,64 @@
+// A fixture with three node processes on a ring port, UDP traffic, and the command line.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "base/child_process.h"
+#include "config/config.h"
+#include "io/ring/ring_network.h"
+#include "node/admin_client.h"
+#include "tests/base/test_support.h"
+
+namespace ftnat {
+
+struct CommandResult {
+  int exit_code = 0;
+  std::string output;  // Standard output and error.
+};
+
+CommandResult run_program(const std::vector<std::string>& arguments);
+
+struct Datagram {
+  Endpoint source;
+  Endpoint destination;
+};
+
+constexpr Endpoint kServer{{0xC6130001}, 443};  // 198.19.0.1
+
+// A datagram from port 5000 of each of `count` consecutive subscribers, the first of which is 100.64.0.0 plus
+// first_subscriber.
+std::vector<Datagram> make_requests(std::uint32_t first_subscriber, std::uint32_t count);
+
+class RunningGroup : public testing::Test {
+ protected:
+  RunningGroup();
+  void TearDown() override;
+
+  void write_config() const;
+  void start_group();
+  void start_node(NodeIndex index);
+  // Returns the primary, once both replicas are caught up.
+  NodeIndex wait_until_protected();
+  // Runs `ftnat ARGUMENTS --config FILE`.
+  [[nodiscard]] CommandResult run_command(std::vector<std::string> arguments) const;
+  // The output of a command that must succeed.
+  [[nodiscard]] nlohmann::json run_json_command(std::vector<std::string> arguments) const;
+  // Sends at most 256 datagrams, and returns those emitted within timeout_ms, by their index.
+  std::map<std::size_t, Datagram> send_datagrams(const std::vector<Datagram>& datagrams, Side side,
+                                                 std::int64_t timeout_ms = 10'000);
+  // Calls `action` while old connections carry traffic both ways and new ones open. Expects no lost packet
+  // and no changed translation.
+  void run_under_load(const std::function<void()>& action);
+
+  TemporaryDirectory directory_;
+  Config config_;
+  std::optional<RingNetwork> network_;
+  std::array<std::unique_ptr<ChildProcess>, kGroupSize> nodes_;
+
+ private:
+  std::uint32_t next_tag_ = 0;
+};
+
+}  // namespace ftnat
