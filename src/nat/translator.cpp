@@ -13,8 +13,7 @@ bool is_limit(DropReason reason) {
 }
 
 bool is_fragment(const Frame& frame, const Packet& packet) {
-  return load_be16(frame.data + packet.ip_offset + kIpFragmentOffset) &
-         (kIpMoreFragments | kIpFragmentUnitsMask);
+  return is_ip_fragment(frame.data + packet.ip_offset);
 }
 
 // These two name the fault of a packet that the state machine does not judge, as it would (RFC 6598).

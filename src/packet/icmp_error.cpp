@@ -51,13 +51,13 @@ void rewrite_icmp_error(const Frame& frame, const Packet& packet, Side side, End
   const MutableBytes icmp = get_icmp_bytes(frame, packet);
   std::uint8_t* quoted_ip = &icmp[kIcmpHeaderBytes];
   const MutableBytes transport = icmp.subspan(kIcmpHeaderBytes + get_ip_header_length(quoted_ip));
-  const auto protocol = static_cast<Protocol>(quoted_ip[kIpProtocolOffset]);
+  const TransportLayout& layout = get_transport_layout(static_cast<Protocol>(quoted_ip[kIpProtocolOffset]));
   const PacketEnd end = get_local_end(get_opposite(side));
   const ChecksumDelta address_delta = replace_address(quoted_ip, end, translated.address);
-  const ChecksumDelta port_delta = replace_port(transport.data(), protocol, end, translated.port);
+  const ChecksumDelta port_delta = replace_port(transport.data(), layout, end, translated.port);
   // A short quote ends before the TCP checksum.
-  if (protocol != Protocol::kTcp || transport.size() >= kTcpChecksumOffset + 2) {
-    adjust_transport_checksum(transport.data(), protocol, address_delta, port_delta);
+  if (transport.size() >= layout.checksum_offset + 2U) {
+    adjust_transport_checksum(transport.data(), layout, address_delta, port_delta);
   }
   adjust_checksum(quoted_ip + kIpChecksumOffset, address_delta);
   fill_checksum(icmp, kIcmpChecksumOffset);

@@ -28,8 +28,7 @@ DropReason parse_icmp(Bytes icmp, Packet& packet) {
   return DropReason::kNone;
 }
 
-}  // namespace
-
+// Skips VLAN tags and sets ip_offset to an IPv4 header of which at least kIpHeaderBytes are present.
 DropReason find_ip_header(const Frame& frame, std::uint16_t& ip_offset) {
   for (std::size_t tag_count = 0; tag_count <= kMaxVlanTagCount; ++tag_count) {
     ip_offset = kEthernetHeaderBytes + tag_count * kVlanTagBytes;
@@ -44,7 +43,7 @@ DropReason find_ip_header(const Frame& frame, std::uint16_t& ip_offset) {
   return DropReason::kNotIp;
 }
 
-DropReason parse_icmp_or_fragment(const Frame& frame, Packet& packet) {
+DropReason parse_transport(const Frame& frame, Packet& packet) {
   const std::uint8_t* ip = frame.data + packet.ip_offset;
   const Bytes transport(frame.data + packet.transport_offset, packet.get_transport_length());
   const auto protocol = static_cast<Protocol>(ip[kIpProtocolOffset]);
@@ -68,7 +67,32 @@ DropReason parse_icmp_or_fragment(const Frame& frame, Packet& packet) {
     return transport.empty() || overlaps_header || is_oversized ? DropReason::kMalformed : DropReason::kNone;
   }
   if (protocol == Protocol::kIcmp) return parse_icmp(transport, packet);
-  return parse_tcp_or_udp(ip, transport, frame.side, UINT16_MAX, packet);
+  if (transport.size() < kUdpHeaderBytes) return DropReason::kMalformed;
+  // A short UDP packet may end less than kTcpHeaderBytes before the end of the frame.
+  std::array<std::uint8_t, kTcpHeaderBytes> padded_header{};
+  const bool is_short = transport.size() < padded_header.size();
+  if (is_short) std::ranges::copy(transport, padded_header.begin());
+  const int length = static_cast<int>(transport.size());
+  return parse_tcp_or_udp(ip, is_short ? padded_header.data() : transport.data(), length,
+                          packet.kind == PacketKind::kFirstFragment ? UINT16_MAX : length, frame.side,
+                          packet);
+}
+
+}  // namespace
+
+DropReason parse_any_packet(const Frame& frame, Packet& packet) {
+  if (const DropReason reason = find_ip_header(frame, packet.ip_offset); reason != DropReason::kNone)
+    return reason;
+  const std::uint8_t* ip = frame.data + packet.ip_offset;
+  packet.kind = PacketKind::kFlow;
+  packet.ttl = ip[kIpTtlOffset];
+  packet.transport_offset = packet.ip_offset + get_ip_header_length(ip);
+  packet.ip_length = load_be16(ip + kIpLengthOffset);
+  if (!is_ipv4_header_start(ip[0]) || packet.ip_length < get_ip_header_length(ip) ||
+      packet.ip_offset + packet.ip_length > frame.length) {
+    return DropReason::kMalformed;
+  }
+  return parse_transport(frame, packet);
 }
 
 std::uint8_t find_window_scale(Bytes tcp_options) {

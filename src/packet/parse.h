@@ -32,10 +32,8 @@ struct alignas(8) Packet {
 
 namespace parse_detail {
 
-// Skips VLAN tags and sets ip_offset to an IPv4 header of which at least kIpHeaderBytes are present.
-DropReason find_ip_header(const Frame& frame, std::uint16_t& ip_offset);
-// Completes `packet` for everything but unfragmented TCP and UDP.
-DropReason parse_icmp_or_fragment(const Frame& frame, Packet& packet);
+// Handles every frame. parse_packet() calls it for all but the common ones.
+DropReason parse_any_packet(const Frame& frame, Packet& packet);
 std::uint8_t find_window_scale(Bytes tcp_options);
 
 // `ports` is source << 16 | destination. Stores the key as the two words that the flow table loads.
@@ -49,33 +47,31 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
   store_unaligned(bytes + sizeof addresses, rest);
 }
 
-// Fills `packet.flow`. The UDP length field may be at most udp_length_limit.
-[[gnu::always_inline]] inline DropReason parse_tcp_or_udp(const std::uint8_t* ip, Bytes transport, Side side,
-                                                          std::size_t udp_length_limit, Packet& packet) {
-  static constexpr std::uint8_t kZeroHeader[kTcpHeaderBytes] = {};
-  const std::size_t is_tcp = ip[kIpProtocolOffset] == static_cast<std::uint8_t>(Protocol::kTcp);
-  const std::size_t tcp_mask = -is_tcp;
-  const std::size_t minimum_length = kUdpHeaderBytes + (tcp_mask & (kTcpHeaderBytes - kUdpHeaderBytes));
-  if (transport.size() < minimum_length) [[unlikely]] {
+// Fills `packet.flow`. kTcpHeaderBytes are readable at `header`, even if transport_length is less. The UDP
+// length field may be at most udp_length_limit.
+[[gnu::always_inline]] inline DropReason parse_tcp_or_udp(const std::uint8_t* ip, const std::uint8_t* header,
+                                                          int transport_length, int udp_length_limit,
+                                                          Side side, Packet& packet) {
+  const int tcp_mask = (ip[kIpProtocolOffset] & 1) - 1;  // TCP is even and UDP odd.
+  const auto select = [tcp_mask](int tcp_value, int udp_value) {
+    return udp_value ^ ((tcp_value ^ udp_value) & tcp_mask);
+  };
+  const int tcp_header_length = (header[kTcpDataOffsetOffset] >> 4) * 4;
+  const int stated_length = select(tcp_header_length, load_be16(header + kUdpLengthOffset));
+  if (stated_length < select(kTcpHeaderBytes, kUdpHeaderBytes) ||
+      stated_length > select(transport_length, udp_length_limit)) [[unlikely]] {
     return DropReason::kMalformed;
   }
-  // UDP reads its TCP fields from zeros.
-  const std::uint8_t* const tcp_sources[] = {kZeroHeader, transport.data()};
-  const std::uint8_t* tcp = tcp_sources[is_tcp];
-  const std::size_t tcp_header_length = (tcp[kTcpDataOffsetOffset] >> 4) * 4;
-  const std::size_t stated_length = tcp_header_length | (~tcp_mask & load_be16(&transport[kUdpLengthOffset]));
-  const std::size_t length_limit = (tcp_mask & transport.size()) | (~tcp_mask & udp_length_limit);
-  if (stated_length < minimum_length || stated_length > length_limit) [[unlikely]] {
-    return DropReason::kMalformed;
-  }
-  store_key(packet.flow.key, ip, load_be32(transport.data()), side);
-  TcpSegment& segment = packet.flow.tcp;
-  segment = {.sequence = load_be32(tcp + kTcpSequenceOffset),
-             .acknowledgment = load_be32(tcp + kTcpAcknowledgmentOffset),
-             .payload_length = static_cast<std::uint16_t>(tcp_mask & (transport.size() - tcp_header_length)),
-             .flags = tcp[kTcpFlagsOffset]};
-  if (segment.flags & kTcpSyn) [[unlikely]] {
-    segment.window_scale = find_window_scale({tcp + kTcpHeaderBytes, tcp + tcp_header_length});
+  const std::uint64_t numbers =
+      std::rotl(load_be64(header + kTcpSequenceOffset), 32) & std::int64_t{tcp_mask};
+  const std::uint32_t length_and_flags =
+      ((transport_length - tcp_header_length) | header[kTcpFlagsOffset] << 16) & tcp_mask;
+  store_key(packet.flow.key, ip, load_be32(header), side);
+  auto* segment = reinterpret_cast<std::uint8_t*>(&packet.flow.tcp);
+  store_unaligned(segment + offsetof(TcpSegment, sequence), numbers);
+  store_unaligned(segment + offsetof(TcpSegment, payload_length), length_and_flags);
+  if (length_and_flags & kTcpSyn << 16) [[unlikely]] {
+    packet.flow.tcp.window_scale = find_window_scale({header + kTcpHeaderBytes, header + tcp_header_length});
   }
   return DropReason::kNone;
 }
@@ -84,38 +80,32 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
 
 // `packet` is valid only if the result is DropReason::kNone. The direction is frame.side.
 [[gnu::always_inline]] inline DropReason parse_packet(const Frame& frame, Packet& packet) {
-  const std::uint8_t* const data = frame.data;
-  const std::size_t frame_length = frame.length;
-  const Side side = frame.side;
-  std::size_t ip_offset = kEthernetHeaderBytes;
-  if (frame_length < ip_offset + kIpHeaderBytes || load_be16(data + ip_offset - 2) != kEtherTypeIpv4)
-      [[unlikely]] {
-    const DropReason reason = parse_detail::find_ip_header(frame, packet.ip_offset);
-    if (reason != DropReason::kNone) return reason;
-    ip_offset = packet.ip_offset;
+  // The common frame is untagged and unfragmented TCP or UDP without IP options.
+  constexpr std::size_t kTransportOffset = kEthernetHeaderBytes + kIpHeaderBytes;
+  constexpr std::uint32_t kEtherTypeAndVersion = kEtherTypeIpv4 << 8 | 0x45;
+  if (frame.length < kTransportOffset + kTcpHeaderBytes) [[unlikely]] {
+    return parse_detail::parse_any_packet(frame, packet);
   }
-  const std::uint8_t* ip = data + ip_offset;
-  const std::size_t header_length = get_ip_header_length(ip);
-  const std::size_t ip_length = load_be16(ip + kIpLengthOffset);
-  if (!is_ipv4_header_start(ip[0]) || ip_length < header_length || ip_offset + ip_length > frame_length)
-      [[unlikely]] {
-    return DropReason::kMalformed;
-  }
-  packet.kind = PacketKind::kFlow;
-  packet.ttl = ip[kIpTtlOffset];
-  packet.ip_offset = ip_offset;
-  packet.transport_offset = ip_offset + header_length;
-  packet.ip_length = ip_length;
-  // The product is zero only for TCP and UDP; one test keeps the compiler from branching between them.
+  const std::uint8_t* ip = frame.data + kEthernetHeaderBytes;
+  const int ip_length = load_be16(ip + kIpLengthOffset);
   const int protocol = ip[kIpProtocolOffset];
+  // The product is zero only for TCP and UDP; one test keeps the compiler from branching between them.
   const int is_other =
       (protocol - static_cast<int>(Protocol::kTcp)) * (protocol - static_cast<int>(Protocol::kUdp));
-  if (is_other | (load_be16(ip + kIpFragmentOffset) & (kIpMoreFragments | kIpFragmentUnitsMask)))
-      [[unlikely]] {
-    return parse_detail::parse_icmp_or_fragment(frame, packet);
+  if (load_be32(ip - 2) >> 8 != kEtherTypeAndVersion || is_other != 0 || is_ip_fragment(ip) ||
+      kEthernetHeaderBytes + ip_length > frame.length) [[unlikely]] {
+    return parse_detail::parse_any_packet(frame, packet);
   }
-  const Bytes transport(ip + header_length, ip_length - header_length);
-  return parse_detail::parse_tcp_or_udp(ip, transport, side, transport.size(), packet);
+  const std::uint8_t ttl = ip[kIpTtlOffset];
+  const int transport_length = ip_length - static_cast<int>(kIpHeaderBytes);
+  const DropReason reason = parse_detail::parse_tcp_or_udp(ip, ip + kIpHeaderBytes, transport_length,
+                                                           transport_length, frame.side, packet);
+  packet.kind = PacketKind::kFlow;
+  packet.ttl = ttl;
+  packet.ip_offset = kEthernetHeaderBytes;
+  packet.transport_offset = kTransportOffset;
+  packet.ip_length = ip_length;
+  return reason;
 }
 
 }  // namespace ftnat

@@ -22,31 +22,45 @@ inline ChecksumDelta replace_address(std::uint8_t* ip, PacketEnd end, Ipv4Addres
   return replace_be32(ip + kIpSourceOffset + 4 * static_cast<std::size_t>(end), address.value);
 }
 
-// Replaces a TCP or UDP port, or the identifier of an ICMP query.
-inline ChecksumDelta replace_port(std::uint8_t* transport, Protocol protocol, PacketEnd end,
+// Where a transport header has its fields. A table costs fewer instructions than arithmetic on the protocol.
+struct TransportLayout {
+  std::array<std::uint8_t, 2> port_offsets;  // By PacketEnd. An ICMP query has its identifier instead.
+  std::uint8_t checksum_offset;
+  std::uint8_t requires_checksum;  // 0 for UDP, where a checksum of 0 means none (RFC 768).
+  std::int32_t address_mask;       // 0 for ICMP, whose checksum covers no pseudo-header; otherwise -1.
+};
+
+// `protocol` is TCP, UDP or ICMP.
+inline const TransportLayout& get_transport_layout(Protocol protocol) {
+  static constexpr auto kLayouts = [] {
+    std::array<TransportLayout, static_cast<std::size_t>(Protocol::kUdp) + 1> layouts{};
+    layouts[static_cast<std::size_t>(Protocol::kTcp)] = {{0, 2}, kTcpChecksumOffset, 1, -1};
+    layouts[static_cast<std::size_t>(Protocol::kUdp)] = {{0, 2}, kUdpChecksumOffset, 0, -1};
+    layouts[static_cast<std::size_t>(Protocol::kIcmp)] = {
+        {kIcmpIdentifierOffset, kIcmpIdentifierOffset}, kIcmpChecksumOffset, 1, 0};
+    return layouts;
+  }();
+  return kLayouts[static_cast<std::size_t>(protocol)];
+}
+
+inline ChecksumDelta replace_port(std::uint8_t* transport, const TransportLayout& layout, PacketEnd end,
                                   std::uint16_t port) {
-  const std::size_t is_icmp = protocol == Protocol::kIcmp;
-  const std::size_t offset = is_icmp * kIcmpIdentifierOffset + (static_cast<std::size_t>(end) & ~is_icmp) * 2;
-  return replace_be16(transport + offset, port);
+  return replace_be16(transport + layout.port_offsets[static_cast<std::size_t>(end)], port);
 }
 
 // Updates the checksum of a whole transport header for a change of address and port.
-inline void adjust_transport_checksum(std::uint8_t* transport, Protocol protocol, ChecksumDelta address_delta,
-                                      ChecksumDelta port_delta) {
-  const std::size_t is_tcp = protocol == Protocol::kTcp;
-  const std::size_t is_udp = protocol == Protocol::kUdp;
-  std::uint8_t* field = transport + kIcmpChecksumOffset +
-                        is_tcp * (kTcpChecksumOffset - kIcmpChecksumOffset) +
-                        is_udp * (kUdpChecksumOffset - kIcmpChecksumOffset);
-  // RFC 768: a UDP checksum of 0 means none.
-  if ((load_unaligned<std::uint16_t>(field) | (is_udp ^ 1)) == 0) [[unlikely]] {
+inline void adjust_transport_checksum(std::uint8_t* transport, const TransportLayout& layout,
+                                      ChecksumDelta address_delta, ChecksumDelta port_delta) {
+  std::uint8_t* field = transport + layout.checksum_offset;
+  if ((load_unaligned<std::uint16_t>(field) | layout.requires_checksum) == 0) [[unlikely]] {
     return;
   }
-  // The ICMP checksum covers no pseudo-header.
-  if (adjust_checksum(field, port_delta + (address_delta & -(is_tcp | is_udp))) == 0) [[unlikely]] {
+  if (adjust_checksum(field, port_delta + (address_delta & std::int64_t{layout.address_mask})) == 0)
+      [[unlikely]] {
     // UDP sends a computed 0 as 0xFFFF. An all-zero ICMP echo reply verifies only with 0xFFFF.
-    if (is_udp || load_unaligned<std::uint64_t>(transport) == 0)
+    if (!layout.requires_checksum || load_unaligned<std::uint64_t>(transport) == 0) {
       store_unaligned<std::uint16_t>(field, 0xFFFF);
+    }
   }
 }
 
@@ -54,9 +68,10 @@ inline void adjust_transport_checksum(std::uint8_t* transport, Protocol protocol
 // apply to the IP header checksum.
 inline ChecksumDelta replace_endpoint(std::uint8_t* ip, std::uint8_t* transport, Protocol protocol,
                                       PacketEnd end, Endpoint endpoint) {
+  const TransportLayout& layout = get_transport_layout(protocol);
   const ChecksumDelta address_delta = replace_address(ip, end, endpoint.address);
-  adjust_transport_checksum(transport, protocol, address_delta,
-                            replace_port(transport, protocol, end, endpoint.port));
+  adjust_transport_checksum(transport, layout, address_delta,
+                            replace_port(transport, layout, end, endpoint.port));
   return address_delta;
 }
 

@@ -76,6 +76,10 @@ inline void store_be32(std::uint8_t* data, std::uint32_t value) {
 // Version 4 and a header length of at least kIpHeaderBytes.
 inline bool is_ipv4_header_start(std::uint8_t first_byte) { return first_byte >= 0x45 && first_byte <= 0x4F; }
 
+inline bool is_ip_fragment(const std::uint8_t* ip) {
+  return (load_be16(ip + kIpFragmentOffset) & (kIpMoreFragments | kIpFragmentUnitsMask)) != 0;
+}
+
 // The length of the first IP or TCP option in `options`; 0 at the end of the list or if it is inconsistent.
 inline std::size_t get_option_length(Bytes options) {
   if (options.empty() || options[0] == kOptionEndOfList) return 0;
