@@ -90,6 +90,7 @@ class CaptureTranslator {
 
  private:
   static bool has_needed_bytes(DropReason reason, const Packet& packet, std::size_t captured_length) {
+    if (captured_length < kEthernetHeaderBytes + kIpHeaderBytes) return false;
     if (reason != DropReason::kNone) return reason != DropReason::kMalformed;
     const bool is_tcp = packet.flow.key.protocol == Protocol::kTcp;
     const std::size_t header_length =
