@@ -36,7 +36,7 @@ endfunction()
 
 # Includes point only toward the front of this list.
 foreach(directory src/base src/packet src/log src/nat src/recovery src/group src/io src/config src/telemetry
-                  src/node src/fleet bench src/cli)
+                  src/node src/fleet bench/traffic bench src/cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

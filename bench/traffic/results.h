@@ -60,15 +60,15 @@ struct PeriodResult {
   double connections_per_second = 0;      // Connections whose first packet was emitted.
   std::uint64_t live_connections = 0;     // At the end of the period.
   std::uint64_t valid_packets = 0;        // Offered packets that the NAT should emit.
-  std::uint64_t lost_packets = 0;         // Outside outages and refusals.
-  std::uint64_t outage_lost_packets = 0;  // The sum over `faults` and `unmarked_outages`.
+  std::uint64_t lost_packets = 0;         // Outside marked faults' outages, and not refusals.
+  std::uint64_t outage_lost_packets = 0;  // The sum over `faults`.
   std::uint64_t refusal_packets = 0;      // First packets of connections, not emitted, outside outages.
   bool is_generator_behind = false;       // The generator could not offer the load. It fails the run.
   double max_generator_lag_ms = 0;
   LatencyHistogram latency_all;
   LatencyHistogram latency_first_packet;
   std::vector<Outage> faults;            // One for each call of mark_fault, in order.
-  std::vector<Outage> unmarked_outages;  // Seen in the packets, with no marked fault behind them.
+  std::vector<Outage> unmarked_outages;  // No marked fault is behind them. Part of lost_packets.
   double sample_interval_ms = 0;
   std::vector<TimeSample> time_series;
 };
@@ -81,6 +81,7 @@ struct RunResult {
   std::uint64_t probed_connections = 0;
   std::uint64_t refused_connections = 0;
   std::vector<PortSample> port_samples;
+  std::vector<Ipv4Address> external_addresses;  // Those that were seen in a binding, in order.
 };
 
 }  // namespace ftnat::bench

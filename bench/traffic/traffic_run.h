@@ -75,8 +75,11 @@ struct Progress {
 // Called about ten times a second, on the caller's thread. It may throw to abandon the run.
 using ProgressCallback = std::function<void(const Progress&)>;
 
-// A value for the NAT's max_connections that holds the workload: live and waiting entries, and bursts.
+// A value for the NAT's max_connections that holds the workload: live and waiting entries, and bursts,
+// over measured periods that total Workload::duration_s.
 std::uint64_t estimate_table_entries(const Workload& workload, const TrafficOptions& options);
+// The memory of the generator and of its ring file.
+std::uint64_t estimate_memory_bytes(const Workload& workload, const TrafficOptions& options);
 // The ring that the workload needs: one queue for each worker and one link for each generator thread.
 RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options);
 
@@ -92,8 +95,11 @@ class TrafficRun {
   void warm_up(const ProgressCallback& report_progress);
   // Starts a measured period and returns its start time at once. Any number of periods may follow each other.
   MonotonicNs start_period(const PeriodSpec& spec);
-  // Records that a fault is injected at time_ns, in the current period.
-  void mark_fault(MonotonicNs time_ns);
+  // Records that a fault is injected at time_ns, in the current period. Latency up to added_latency_ms above
+  // the usual, as a slow link causes, is not part of its outage. The time may be in the past.
+  void mark_fault(MonotonicNs time_ns, double added_latency_ms = 0);
+  // Ends the current period now, if it has not ended. finish_period() follows.
+  void stop_period();
   // Blocks until the period has ended and each of its packets has been emitted or has timed out.
   PeriodResult finish_period();
   // Frames that the NAT has emitted so far. Any thread may call it.

@@ -1,0 +1,2 @@
+add_layer(traffic ftnat_io)
+target_include_directories(ftnat_traffic PUBLIC ${PROJECT_SOURCE_DIR})

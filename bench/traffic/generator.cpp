@@ -1,0 +1,235 @@
+#include "bench/traffic/generator.h"
+
+#include "base/clock.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr std::size_t kBatchSize = PacketChecker::kBatchSize;
+// How long a packet waits in the generator for room in its queue.
+constexpr MonotonicNs kOpenLoopMaxDelayNs = 20 * kNsPerMs;
+constexpr MonotonicNs kClosedLoopMaxDelayNs = 500 * kNsPerMs;
+// A generator is behind if it is this late at the end of a period, or at any time.
+constexpr MonotonicNs kMaxFinalLagNs = 100 * kNsPerMs;
+constexpr MonotonicNs kMaxLagNs = 500 * kNsPerMs;
+constexpr auto kIdleSleep = std::chrono::microseconds(20);
+
+}  // namespace
+
+Generator::Generator(Scenario& scenario, std::size_t thread_index, NetworkLink& link,
+                     const GeneratorControl& control)
+    : scenario_(scenario),
+      thread_index_(thread_index),
+      control_(control),
+      random_(scenario.workload.seed, thread_index),
+      checker_(scenario, thread_index, link),
+      endpoints_(scenario, thread_index, checker_, random_),
+      synthetic_(scenario, thread_index, checker_, endpoints_, random_),
+      trace_(scenario, thread_index, endpoints_) {}
+
+MonotonicNs Generator::poll(MonotonicNs max_delay_ns) {
+  const MonotonicNs now_ns = get_monotonic_ns();
+  const bool has_sent = checker_.send_staged(now_ns, max_delay_ns);
+  endpoints_.process_events(now_ns);
+  const bool has_swept = endpoints_.send_keepalives(now_ns);
+  const std::uint64_t delivered_count = checker_.get_delivered_count();
+  const bool has_received = std::exchange(last_delivered_count_, delivered_count) != delivered_count;
+  if (may_sleep_ && !has_sent && !has_received && has_swept) std::this_thread::sleep_for(kIdleSleep);
+  return get_monotonic_ns();
+}
+
+void Generator::poll_until(const std::function<bool()>& is_done) {
+  while (!control_.is_cancelled && !is_done()) poll(kClosedLoopMaxDelayNs);
+}
+
+void Generator::run_idle_step() {
+  may_sleep_ = true;
+  poll(kClosedLoopMaxDelayNs);
+}
+
+void Generator::run_closed_loop(std::uint64_t count,
+                                const std::function<void(std::uint64_t, MonotonicNs)>& send) {
+  // Far above what is in progress without loss. It bounds the retries if the NAT refuses everything.
+  constexpr std::size_t kMaxTransientCount = 1 << 20;
+  std::uint64_t index = 0;
+  poll_until([&] {
+    const MonotonicNs now_ns = get_monotonic_ns();
+    if (!checker_.has_open_window(now_ns) || endpoints_.get_transient_count() > kMaxTransientCount)
+      return false;
+    const std::uint64_t end = std::min(count, index + 16 * kBatchSize);
+    const std::size_t staged_limit = checker_.get_staged_count() + kBatchSize;
+    for (; index < end && checker_.get_staged_count() < staged_limit; ++index) send(index, now_ns);
+    return index == count;
+  });
+}
+
+void Generator::wait_until_settled() {
+  poll_until([this] { return endpoints_.get_transient_count() == 0; });
+  const MonotonicNs time_ns = get_monotonic_ns();
+  poll_until([&] { return checker_.is_settled(time_ns); });
+}
+
+// The live connections come first, so that max_connections_per_subscriber limits the waiting entries as it
+// does in steady state. The entries with short timeouts come last.
+void Generator::run_warm_up() {
+  const Workload& workload = scenario_.workload;
+  const bool is_prefilled = workload.prefill_waiting_entries && !scenario_.is_trace();
+  const double share = is_prefilled ? get_weight_share(scenario_.subscriber_samplers, thread_index_) : 0;
+  const auto count_entries = [&](const WaitingClass& waiting) {
+    return static_cast<std::uint64_t>(waiting.rate * waiting.timeout_s * share);
+  };
+  const std::uint64_t live_count =
+      scenario_.is_trace() ? trace_.get_early_flow_count() : endpoints_.get_slots().size();
+  std::uint64_t total_count = live_count;
+  for (const WaitingClass& waiting : get_waiting_classes(workload)) total_count += count_entries(waiting);
+  total_count_.set(total_count);
+
+  may_sleep_ = !scenario_.options.is_busy_polling;
+  endpoints_.set_round_trip_ns(0);
+  run_closed_loop(live_count, [&](std::uint64_t, MonotonicNs time_ns) {
+    scenario_.is_trace() ? trace_.open_next_flow(time_ns) : synthetic_.open_live_connection(time_ns);
+    completed_count_.add();
+  });
+  for (const WaitingClass& waiting : get_waiting_classes(workload)) {
+    run_closed_loop(count_entries(waiting), [&](std::uint64_t, MonotonicNs time_ns) {
+      synthetic_.open_waiting_entry(waiting.kind, time_ns);
+      completed_count_.add();
+    });
+  }
+  wait_until_settled();
+}
+
+void Generator::prepare_period(const PeriodSpec& spec) {
+  bursts_.clear();
+  for (std::size_t index = 0; spec.has_bursts && index < scenario_.workload.bursts.size(); ++index) {
+    bursts_.push_back(synthetic_.prepare_burst(index));
+  }
+  add_streams(spec);
+}
+
+void Generator::add_streams(const PeriodSpec& spec) {
+  streams_.clear();
+  // The threads take turns within an interval.
+  const double phase = (static_cast<double>(thread_index_) + 0.5) / scenario_.options.thread_count;
+  const auto add_stream = [&](double rate, double start_s, double duration_s,
+                              std::function<void(MonotonicNs)> send) {
+    if (rate <= 0) return;
+    streams_.push_back(
+        {std::move(send), 1e9 / rate, (start_s + phase / rate) * 1e9, (start_s + duration_s) * 1e9});
+  };
+  for (const BurstPart& part : bursts_) {
+    add_stream(part.burst.rate * part.share, part.burst.at_s, part.burst.duration_s,
+               [this, &part](MonotonicNs time_ns) { synthetic_.send_burst_packet(part, time_ns); });
+  }
+  if (scenario_.is_trace()) return;
+  add_stream(spec.connections_per_second * get_weight_share(scenario_.subscriber_samplers, thread_index_), 0,
+             spec.duration_s, [this](MonotonicNs time_ns) { synthetic_.open_connection(time_ns); });
+  add_stream(spec.packets_per_second * get_weight_share(scenario_.slot_samplers, thread_index_), 0,
+             spec.duration_s, [this](MonotonicNs time_ns) { send_base_packet(time_ns); });
+}
+
+void Generator::send_base_packet(MonotonicNs time_ns) {
+  excess_packet_count_ += synthetic_.try_send_extra(time_ns);
+  if (excess_packet_count_ != 0) {
+    --excess_packet_count_;
+  } else {
+    synthetic_.send_data_packet(time_ns);
+  }
+}
+
+// All streams advance to the same time, so a generator that is catching up keeps their proportions.
+MonotonicNs Generator::stage_due_events(MonotonicNs start_ns, MonotonicNs limit_ns) {
+  constexpr std::uint64_t kMaxExcessPacketCount = 1 << 16;
+  excess_packet_count_ =
+      std::min(excess_packet_count_ + endpoints_.take_control_packet_count(), kMaxExcessPacketCount);
+  const bool has_room = checker_.get_staged_count() < 4 * kBatchSize;
+  double horizon_ns = has_room ? static_cast<double>(limit_ns - start_ns) : 0;
+  for (const Stream& stream : streams_) {
+    if (stream.next_ns < stream.end_ns)
+      horizon_ns = std::min(horizon_ns, stream.next_ns + kBatchSize * stream.interval_ns);
+  }
+  MonotonicNs next_ns = INT64_MAX;
+  for (Stream& stream : streams_) {
+    for (const double end_ns = std::min(horizon_ns, stream.end_ns); stream.next_ns < end_ns;
+         stream.next_ns += stream.interval_ns) {
+      stream.send(start_ns + static_cast<MonotonicNs>(stream.next_ns));
+    }
+    if (stream.next_ns < stream.end_ns)
+      next_ns = std::min(next_ns, start_ns + static_cast<MonotonicNs>(stream.next_ns));
+  }
+  for (std::size_t count = 0; has_room && count < kBatchSize && trace_.get_next_ns() < limit_ns; ++count) {
+    const MonotonicNs time_ns = trace_.get_next_ns();
+    if (trace_.run_next_event()) synthetic_.try_send_extra(time_ns);
+  }
+  return std::min(next_ns, trace_.get_next_ns());
+}
+
+PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
+  const TrafficOptions& options = scenario_.options;
+  PeriodPart part{std::make_unique<PeriodRecorder>(start_ns, spec.duration_s)};
+  MonotonicNs end_ns = control_.period_end_ns;
+  may_sleep_ = !options.is_busy_polling;
+  checker_.set_period(part.recorder.get(), start_ns, end_ns);
+  trace_.start_period(start_ns);
+  endpoints_.set_round_trip_ns(convert_to_ns(scenario_.workload.round_trip_ms / 1000));
+  endpoints_.set_port_sample_limit((options.port_sample_count + options.thread_count - 1) /
+                                   options.thread_count);
+  endpoints_.take_control_packet_count();
+  excess_packet_count_ = 0;
+
+  for (bool is_done = false; !is_done && !control_.is_cancelled;) {
+    part.last_send_ns = poll(kOpenLoopMaxDelayNs);
+    end_ns = control_.period_end_ns;
+    checker_.set_period_end(end_ns);
+    const MonotonicNs next_ns = stage_due_events(start_ns, std::min(part.last_send_ns, end_ns));
+    part.max_lag_ns = std::max(part.max_lag_ns, part.last_send_ns - std::min(next_ns, part.last_send_ns));
+    const bool gives_up = next_ns < end_ns && part.last_send_ns > end_ns + kMaxFinalLagNs;
+    part.is_behind = gives_up || part.max_lag_ns > kMaxLagNs;
+    is_done = gives_up || std::min(next_ns, part.last_send_ns) >= end_ns;
+  }
+  part.live_count = endpoints_.get_live_count();
+  trace_.end_period(end_ns);
+  while (!control_.is_cancelled && !checker_.is_settled(end_ns)) poll(kOpenLoopMaxDelayNs);
+  checker_.set_period(nullptr, 0, 0);
+  endpoints_.set_port_sample_limit(0);
+  return part;
+}
+
+// Returns whether it sent anything.
+bool Generator::probe_direction(std::uint8_t direction, bool probes_all) {
+  SlotTable& slots = endpoints_.get_slots();
+  std::uint64_t sent_count = 0;
+  run_closed_loop(slots.size(), [&](std::uint64_t index, MonotonicNs time_ns) {
+    Connection& slot = slots[index];
+    if (probes_all) completed_count_.add(direction);
+    if (!endpoints_.is_usable(slot, time_ns) ||
+        !(probes_all || (slot.unconfirmed_directions >> direction & 1)))
+      return;
+    endpoints_.send_data(slot, direction, kMinWireBytes, time_ns);
+    ++sent_count;
+  });
+  wait_until_settled();
+  return sent_count != 0;
+}
+
+// Inbound goes first: an outbound packet could create an entry that the NAT has lost.
+void Generator::run_final_probe() {
+  constexpr int kAttemptCount = 3;
+  may_sleep_ = !scenario_.options.is_busy_polling;
+  completed_count_.set(0);
+  total_count_.set(endpoints_.get_slots().size());
+  wait_until_settled();
+  endpoints_.stop_repeating_unconfirmed();
+  checker_.get_totals().probed_connections = endpoints_.get_live_count();
+  for (const std::uint8_t direction : {kInbound, kOutbound}) {
+    for (int attempt = 0; attempt < kAttemptCount && probe_direction(direction, attempt == 0);) ++attempt;
+    for (Connection& slot : endpoints_.get_slots().get_all()) {
+      if (slot.is_vacant() || (slot.unconfirmed_directions >> direction & 1) == 0 || control_.is_cancelled)
+        continue;
+      endpoints_.end_broken(slot,
+                            direction == kInbound ? "no inbound probe passes" : "no outbound probe passes");
+    }
+  }
+}
+
+}  // namespace ftnat::bench

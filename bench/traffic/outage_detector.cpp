@@ -1,0 +1,136 @@
+#include "bench/traffic/outage_detector.h"
+
+#include <utility>
+
+namespace ftnat::bench {
+namespace {
+
+using Bin = PeriodRecorder::Bin;
+
+constexpr double kMinSlowLatencyUs = 1000;
+constexpr double kSlowLatencyFactor = 3;  // Over the median of the bins' highest latencies.
+// A disturbance ends after this many undisturbed milliseconds that hold this many valid packets.
+constexpr std::size_t kMinGapMs = 3;
+constexpr std::uint64_t kMinGapPacketCount = 64;
+// How long after a fault a disturbance may start and still belong to it, without and with lost packets.
+constexpr std::size_t kMaxDelayOnsetMs = 50;
+constexpr std::size_t kMaxLossOnsetMs = 1000;
+constexpr std::size_t kBaselineMs = 1000;
+constexpr std::uint64_t kMinUnmarkedLossCount = 16;
+
+std::uint64_t count_valid(const Bin& bin) { return bin.valid_counts[0] + bin.valid_counts[1]; }
+
+// Where the NAT refuses connections anyway, only a bin that loses far more first packets than usual counts.
+std::uint64_t count_lost(const Bin& bin, double refusal_share) {
+  constexpr double kImprobable = 1e-6;
+  const bool is_unusual = refusal_share == 0 || (bin.lost_counts[1] == bin.valid_counts[1] &&
+                                                 std::pow(refusal_share, bin.lost_counts[1]) < kImprobable);
+  return bin.lost_counts[0] + (is_unusual ? bin.lost_counts[1] : 0);
+}
+
+}  // namespace
+
+OutageDetector::OutageDetector(std::span<const Bin> bins, MonotonicNs start_ns)
+    : bins_(bins), start_ns_(start_ns), is_in_outage_(bins.size()) {
+  while (!bins_.empty() && bins_.back().offered_count == 0) bins_ = bins_.first(bins_.size() - 1);
+  std::vector<std::uint32_t> latencies_us;
+  for (const Bin& bin : bins_) {
+    if (bin.lost_counts[0] == 0 && count_valid(bin) != 0) latencies_us.push_back(bin.max_latency_us);
+  }
+  std::ranges::sort(latencies_us);
+  const double median_us = latencies_us.empty() ? 0 : latencies_us[latencies_us.size() / 2];
+  slow_latency_us_ = std::max(kMinSlowLatencyUs, kSlowLatencyFactor * median_us);
+}
+
+std::vector<Outage> OutageDetector::measure_faults(const std::vector<MarkedFault>& faults) {
+  std::vector<Outage> outages;
+  for (const MarkedFault& fault : faults) {
+    std::size_t limit = bins_.size();
+    for (const MarkedFault& other : faults) {
+      const std::size_t index = get_bin_index(other.time_ns);
+      if (index > get_bin_index(fault.time_ns)) limit = std::min(limit, index);
+    }
+    outages.push_back(measure_fault(fault, limit));
+  }
+  return outages;
+}
+
+// Disturbances that start at or after `limit` belong to a later fault.
+Outage OutageDetector::measure_fault(const MarkedFault& fault, std::size_t limit) {
+  const std::size_t fault_index = get_bin_index(fault.time_ns);
+  const std::size_t first = fault_index - std::min(fault_index, kInFlightMs);
+  const Criteria criteria{slow_latency_us_ + fault.added_latency_ms * 1000,
+                          get_refusal_share(first - std::min(first, kBaselineMs), first)};
+  const std::size_t onset_end = std::min(limit, fault_index + kMaxLossOnsetMs);
+  std::size_t end = fault_index;
+  std::size_t next = fault_index;
+  while (const auto disturbance = find_disturbance(next, onset_end, criteria)) {
+    const bool is_prompt = next == fault_index && disturbance->first < fault_index + kMaxDelayOnsetMs;
+    next = disturbance->end;
+    if (is_prompt || disturbance->lost_count != 0) end = next;
+  }
+
+  Outage outage{.start_s = static_cast<double>(fault.time_ns - start_ns_) / kNsPerSecond};
+  if (end == fault_index) return outage;
+  outage.outage_ms = static_cast<double>(end) - outage.start_s * 1000;
+  outage.has_ended = end < bins_.size();
+  for (std::size_t index = first; index < end; ++index) {
+    if (!is_in_outage_[index])
+      outage.lost_packets += bins_[index].lost_counts[0] + bins_[index].lost_counts[1];
+    is_in_outage_[index] = true;
+  }
+  return outage;
+}
+
+std::vector<Outage> OutageDetector::find_unmarked_outages() const {
+  std::vector<Outage> outages;
+  const Criteria criteria{slow_latency_us_, get_refusal_share(0, bins_.size())};
+  std::size_t next = 0;
+  while (const auto disturbance = find_disturbance(next, bins_.size(), criteria)) {
+    const auto [first, end, valid_count, lost_count] = *disturbance;
+    next = end;
+    if (is_in_outage_[first] || is_in_outage_[end - 1]) continue;
+    if (lost_count < kMinUnmarkedLossCount || 2 * lost_count < valid_count) continue;
+    outages.push_back({static_cast<double>(first) / 1000, static_cast<double>(end - first), lost_count,
+                       end < bins_.size()});
+  }
+  return outages;
+}
+
+double OutageDetector::get_refusal_share(std::size_t first, std::size_t end) const {
+  double valid_count = 0;
+  double lost_count = 0;
+  for (std::size_t index = first; index < end; ++index) {
+    if (is_in_outage_[index]) continue;
+    valid_count += bins_[index].valid_counts[1];
+    lost_count += bins_[index].lost_counts[1];
+  }
+  return lost_count / std::max(valid_count, 1.0);
+}
+
+std::optional<OutageDetector::Disturbance> OutageDetector::find_disturbance(std::size_t first,
+                                                                            std::size_t end,
+                                                                            const Criteria& criteria) const {
+  std::optional<Disturbance> disturbance;
+  std::uint64_t gap_packet_count = 0;
+  for (std::size_t index = first; index < (disturbance ? bins_.size() : end); ++index) {
+    const Bin& bin = bins_[index];
+    const std::uint64_t lost_count = count_lost(bin, criteria.refusal_share);
+    if (lost_count != 0 || bin.max_latency_us > criteria.slow_latency_us) {
+      if (!disturbance) disturbance = Disturbance{.first = index};
+      disturbance->end = index + 1;
+      disturbance->valid_count += std::exchange(gap_packet_count, 0) + count_valid(bin);
+      disturbance->lost_count += lost_count;
+    } else if (disturbance) {
+      gap_packet_count += count_valid(bin);
+      if (index + 1 - disturbance->end >= kMinGapMs && gap_packet_count >= kMinGapPacketCount) break;
+    }
+  }
+  return disturbance;
+}
+
+std::size_t OutageDetector::get_bin_index(MonotonicNs time_ns) const {
+  return std::min<std::size_t>(std::max<MonotonicNs>(time_ns - start_ns_, 0) / kNsPerMs, bins_.size());
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,52 @@
+// Finds outages in a period's bins. docs/bench-checker.md states the rules.
+//
+// A bin is *disturbed* if a valid packet scheduled in it was lost or slow. A *disturbance* is a run of
+// disturbed bins with no long undisturbed gap. Bins go by scheduled time, so a disturbance ends when a newly
+// sent packet passes at normal latency on every queue: service has resumed and the backlog has drained.
+#pragma once
+
+#include "bench/traffic/period_recorder.h"
+
+namespace ftnat::bench {
+
+class OutageDetector {
+ public:
+  // A fault also loses packets that were sent shortly before it.
+  static constexpr std::size_t kInFlightMs = 50;
+
+  OutageDetector(std::span<const PeriodRecorder::Bin> bins, MonotonicNs start_ns);
+
+  // One outage for each fault, in the same order. Call it once, before the other methods.
+  std::vector<Outage> measure_faults(const std::vector<MarkedFault>& faults);
+  // The other disturbances that lost at least half of their valid packets.
+  [[nodiscard]] std::vector<Outage> find_unmarked_outages() const;
+  // Whether the losses of a bin belong to a marked fault.
+  [[nodiscard]] bool is_in_outage(std::size_t bin_index) const { return is_in_outage_[bin_index]; }
+
+ private:
+  struct Criteria {
+    double slow_latency_us = 0;
+    double refusal_share = 0;  // Of first packets, in normal operation.
+  };
+
+  struct Disturbance {
+    std::size_t first = 0;
+    std::size_t end = 0;
+    std::uint64_t valid_count = 0;
+    std::uint64_t lost_count = 0;
+  };
+
+  [[nodiscard]] double get_refusal_share(std::size_t first, std::size_t end) const;
+  // The first disturbance that starts in [first, end). It may continue past `end`.
+  [[nodiscard]] std::optional<Disturbance> find_disturbance(std::size_t first, std::size_t end,
+                                                            const Criteria& criteria) const;
+  Outage measure_fault(const MarkedFault& fault, std::size_t limit);
+  [[nodiscard]] std::size_t get_bin_index(MonotonicNs time_ns) const;
+
+  std::span<const PeriodRecorder::Bin> bins_;  // Up to the last in which a packet was offered.
+  MonotonicNs start_ns_;
+  double slow_latency_us_ = 0;
+  std::vector<bool> is_in_outage_;
+};
+
+}  // namespace ftnat::bench

@@ -1,0 +1,298 @@
+#include "bench/traffic/packet_checker.h"
+
+#include "base/clock.h"
+
+namespace ftnat::bench {
+namespace {
+
+// A tag is the thread's index above the low bits of its sequence number.
+constexpr unsigned kSequenceBits = 34;
+constexpr std::uint64_t kSequenceMask = (std::uint64_t{1} << kSequenceBits) - 1;
+constexpr std::size_t kPrefetchDistance = 16;
+
+constexpr auto kFill = [] {
+  std::array<std::uint8_t, kNetworkBufferBytes> bytes{};
+  bytes.fill(kBufferFillByte);
+  return bytes;
+}();
+
+bool is_awaited(const PacketRecord& record) {
+  return !record.is_emitted && !record.was_lost && record.packet_class <= PacketClass::kFirst;
+}
+
+}  // namespace
+
+PacketChecker::PacketChecker(Scenario& scenario, std::size_t thread_index, NetworkLink& link)
+    : scenario_(scenario),
+      thread_index_(thread_index),
+      link_(link),
+      records_(get_packet_record_count(scenario.workload, scenario.options)) {
+  records_.prefault();
+}
+
+void PacketChecker::set_period(PeriodRecorder* recorder, MonotonicNs start_ns, MonotonicNs end_ns) {
+  recorder_ = recorder;
+  period_number_ = period_number_ % UINT8_MAX + 1;
+  period_start_ns_ = start_ns;
+  period_end_ns_ = end_ns;
+}
+
+std::uint64_t PacketChecker::get_tag(std::uint64_t sequence) const {
+  return thread_index_ << kSequenceBits | (sequence & kSequenceMask);
+}
+
+std::optional<std::uint64_t> PacketChecker::find_sequence(std::uint64_t tag) const {
+  const std::uint64_t age = (next_sequence_ - 1 - tag) & kSequenceMask;
+  if (age >= std::min<std::uint64_t>(next_sequence_, records_.size())) return std::nullopt;
+  return next_sequence_ - 1 - age;
+}
+
+bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
+  if (staged_.empty()) return false;
+  offered_.resize(staged_.size());
+  for (std::size_t index = 0; index < staged_.size(); ++index) {
+    staged_[index].queue_index = scale_bits(compute_receive_hash(staged_[index].spec), scenario_.queue_count);
+    offered_[index].queue_index = staged_[index].queue_index;
+  }
+  link_.acquire(offered_);
+  std::size_t kept_count = 0;
+  for (std::size_t index = 0; index < staged_.size(); ++index) {
+    PacketRecord& record = staged_[index];
+    Frame& frame = offered_[index].frame;
+    if (frame.data == nullptr && now_ns - record.scheduled_ns < max_delay_ns) {
+      staged_[kept_count++] = record;
+      continue;
+    }
+    if (record.scheduled_ns >= period_start_ns_ && record.scheduled_ns < period_end_ns_) {
+      record.period_number = period_number_;
+      recorder_->record_offered(record.packet_class, record.scheduled_ns);
+    }
+    if (frame.data != nullptr) {
+      write_frame(record, frame);
+    } else {
+      last_disruption_ns_ = now_ns;
+      if (is_awaited(record)) report_loss(record);
+    }
+  }
+  link_.send(offered_);
+  staged_.resize(kept_count);
+  return kept_count != offered_.size();
+}
+
+void PacketChecker::write_frame(const PacketRecord& staged, Frame& frame) {
+  if (next_sequence_ - oldest_sequence_ == records_.size()) retire_oldest_record();
+  prefetch_for_write(&get_record(next_sequence_ + kPrefetchDistance));
+  get_record(next_sequence_) = staged;
+  build_frame(staged.spec, get_tag(next_sequence_++), kInitialTtl, frame.data);
+  frame.length = staged.spec.get_wire_length();
+  frame.side = staged.is_from_outside ? Side::kOutside : Side::kInside;
+  if (staged.malformation != 0)
+    frame.length = malform_frame(frame.data, frame.length, staged.malformation - 1);
+}
+
+void PacketChecker::retire_oldest_record() {
+  PacketRecord& record = get_record(oldest_sequence_);
+  if (is_awaited(record)) {
+    if (last_emitted_sequences_[record.queue_index] <= oldest_sequence_) {
+      last_disruption_ns_ = std::max(last_disruption_ns_, record.scheduled_ns + kLossTimeoutNs);
+    }
+    report_loss(record);
+  }
+  ++oldest_sequence_;
+}
+
+void PacketChecker::report_loss(PacketRecord& record) {
+  record.was_lost = 1;
+  if (record.period_number == period_number_)
+    recorder_->record_lost(record.packet_class, record.scheduled_ns, 1);
+  if (record.connection != nullptr) losses_.push_back(record);
+}
+
+std::vector<PacketRecord> PacketChecker::take_losses(MonotonicNs now_ns) {
+  constexpr std::size_t kMaxRetiredCount = 8 * kBatchSize;
+  const std::uint64_t end = std::min(next_sequence_, oldest_sequence_ + kMaxRetiredCount);
+  while (oldest_sequence_ < end) {
+    const PacketRecord& record = get_record(oldest_sequence_);
+    if (is_awaited(record) && now_ns - record.scheduled_ns < kLossTimeoutNs) break;
+    retire_oldest_record();
+  }
+  return std::exchange(losses_, {});
+}
+
+// A refused packet never returns, so it occupies the window only for a short time.
+bool PacketChecker::has_open_window(MonotonicNs now_ns) {
+  constexpr std::uint64_t kWindowSize = 4096;
+  constexpr MonotonicNs kRecentNs = 50 * kNsPerMs;
+  window_sequence_ = std::max(window_sequence_, oldest_sequence_);
+  for (; window_sequence_ < next_sequence_; ++window_sequence_) {
+    const PacketRecord& record = get_record(window_sequence_);
+    if (is_awaited(record) && now_ns - record.scheduled_ns < kRecentNs) break;
+  }
+  return staged_.size() < kBatchSize && next_sequence_ - window_sequence_ < kWindowSize &&
+         !link_.is_backlogged();
+}
+
+// Packets are sent in nearly the order of their scheduled times.
+bool PacketChecker::is_settled(MonotonicNs time_ns) const {
+  constexpr MonotonicNs kMaxReorderingNs = 100 * kNsPerMs;
+  const auto is_earlier = [&](const PacketRecord& record) { return record.scheduled_ns < time_ns; };
+  if (!losses_.empty() || std::ranges::any_of(staged_, is_earlier)) return false;
+  return oldest_sequence_ == next_sequence_ ||
+         get_record(oldest_sequence_).scheduled_ns - kMaxReorderingNs >= time_ns;
+}
+
+std::span<const Delivery> PacketChecker::receive() {
+  deliveries_.clear();
+  const std::span<const EmittedFrame> frames = link_.receive();
+  if (!frames.empty()) check_frames(frames, get_monotonic_ns());
+  // Relaxed: a hint. The mutex orders the frames.
+  if (scenario_.inboxes[thread_index_].has_frames.load(std::memory_order_relaxed)) check_forwarded_frames();
+  delivered_count_.add(deliveries_.size());
+  return deliveries_;
+}
+
+void PacketChecker::check_frames(std::span<const EmittedFrame> frames, MonotonicNs now_ns) {
+  totals_.checked_packets += frames.size();
+  // The buffer is written again soon.
+  for (const EmittedFrame& emitted : frames.first(std::min(frames.size(), kPrefetchDistance))) {
+    prefetch_for_write(emitted.frame.data);
+  }
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    if (index + kPrefetchDistance < frames.size())
+      prefetch_for_write(frames[index + kPrefetchDistance].frame.data);
+    if (index + kPrefetchDistance / 4 < frames.size()) {
+      prefetch_for_write(&get_record(read_tag(frames[index + kPrefetchDistance / 4].frame.data).value_or(0)));
+    }
+    const EmittedFrame& emitted = frames[index];
+    if (emitted.epoch < highest_epoch_) {
+      report_violation(Violation::kStaleEpochPackets, [&] {
+        return fmt::format("epoch {} emitted after epoch {}", emitted.epoch, highest_epoch_);
+      });
+    }
+    highest_epoch_ = std::max(highest_epoch_, emitted.epoch);
+    check_frame({emitted.frame.data, emitted.frame.length}, emitted.frame.side, now_ns);
+  }
+}
+
+void PacketChecker::check_forwarded_frames() {
+  Inbox& inbox = scenario_.inboxes[thread_index_];
+  std::vector<ForwardedFrame> frames;
+  {
+    const std::lock_guard lock(inbox.mutex);
+    frames.swap(inbox.frames);
+    inbox.has_frames = false;
+  }
+  const MonotonicNs now_ns = get_monotonic_ns();
+  for (ForwardedFrame& frame : frames) check_frame(frame.bytes, frame.side, now_ns);
+}
+
+void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_ns) {
+  constexpr std::size_t kEthernetHeaderBytes = 14;
+  const std::optional<std::uint64_t> tag =
+      frame.size() < kEthernetHeaderBytes ? std::nullopt : read_tag(frame.data());
+  const std::size_t owner = tag.value_or(UINT64_MAX) >> kSequenceBits;
+  if (owner != thread_index_ && owner < scenario_.inboxes.size()) {
+    Inbox& inbox = scenario_.inboxes[owner];
+    const std::lock_guard lock(inbox.mutex);
+    inbox.frames.push_back({{frame.begin(), frame.end()}, side});
+    inbox.has_frames = true;
+    return;
+  }
+  const std::optional<std::uint64_t> sequence =
+      tag && owner == thread_index_ ? find_sequence(*tag) : std::nullopt;
+  if (!sequence) return check_untagged_frame(frame, side);
+
+  PacketRecord& record = get_record(*sequence);
+  const auto describe = [&] { return to_string(record.spec); };
+  if (record.packet_class == PacketClass::kForbidden)
+    return report_violation(Violation::kWrongVerdicts, describe);
+  if (record.is_emitted) return report_violation(Violation::kDuplicatePackets, describe);
+  if (record.period_number == period_number_) {
+    if (record.was_lost) recorder_->record_lost(record.packet_class, record.scheduled_ns, -1);
+    recorder_->record_delivered(record.packet_class, record.scheduled_ns, now_ns, frame.size());
+  }
+  last_emitted_sequences_[record.queue_index] = *sequence;
+  if (const std::optional<Endpoint> source = verify_frame(*sequence, frame, side)) {
+    if (record.connection != nullptr) prefetch_for_write(record.connection);
+    deliveries_.push_back({&record, *source});
+  } else if (record.connection != nullptr && !record.was_lost) {
+    losses_.push_back(record);  // The receiver discards it.
+  }
+  record.is_emitted = 1;
+}
+
+// The only packet that the NAT itself sends in a workload is the answer to a refused connection.
+void PacketChecker::check_untagged_frame(Bytes frame, Side side) {
+  const std::optional<Ipv4Address> destination =
+      frame.size() < kIcmpErrorFrameBytes ? std::nullopt : parse_host_unreachable(frame);
+  const std::uint32_t first_subscriber = scenario_.options.addresses.first_subscriber.value;
+  if (destination && side == Side::kInside &&
+      destination->value - first_subscriber < scenario_.workload.subscriber_count) {
+    return;
+  }
+  report_violation(Violation::kCorruptPackets, [&] {
+    return fmt::format("a frame of {} bytes matches no recent packet: {:02x}", frame.size(),
+                       fmt::join(frame.first(std::min(frame.size(), kBuiltBytes)), ""));
+  });
+}
+
+std::optional<Endpoint> PacketChecker::verify_frame(std::uint64_t sequence, MutableBytes frame, Side side) {
+  const PacketRecord& record = get_record(sequence);
+  const auto report_corruption = [&](const auto& describe_problem) {
+    report_violation(Violation::kCorruptPackets,
+                     [&] { return fmt::format("{}: {}", to_string(record.spec), describe_problem()); });
+    std::ranges::fill(frame, kBufferFillByte);  // The buffer is used again.
+    return std::nullopt;
+  };
+  if (frame.size() != record.spec.get_wire_length() || (side == Side::kOutside) != record.is_to_outside) {
+    return report_corruption([&] {
+      return fmt::format("emitted with {} bytes to the {}", frame.size(),
+                         side == Side::kOutside ? "outside" : "inside");
+    });
+  }
+  PacketSpec expected = record.spec;
+  expected.tuple = record.expected;
+  if (!record.is_from_outside) {  // The endpoints judge the translated source.
+    const Endpoint source = read_source(frame.data(), expected.form, expected.tuple.source_port);
+    if (source.address.value - scenario_.options.addresses.first_external.value >=
+        scenario_.workload.nat.external_address_count) {
+      return report_corruption([&] { return "emitted from " + to_string(source) + ", outside the pool"; });
+    }
+    expected.tuple.source_address = source.address.value;
+    expected.tuple.source_port = source.port;
+  }
+  if (is_fragment(expected.form)) {
+    expected.sequence = read_identification(frame.data());
+    if (!match_fragment_identification(sequence, expected.sequence)) {
+      return report_corruption([] { return "the other fragment has another IP identification"; });
+    }
+  }
+  alignas(kCacheLineBytes) std::array<std::uint8_t, kBuiltBytes> header;
+  std::memset(header.data() + kCacheLineBytes, kBufferFillByte, kBuiltBytes - kCacheLineBytes);
+  build_frame(expected, get_tag(sequence), kInitialTtl - 1, header.data());
+  const std::size_t header_bytes = std::min(frame.size(), kBuiltBytes);
+  if (std::memcmp(frame.data() + header_bytes, kFill.data() + header_bytes, frame.size() - header_bytes) !=
+      0) {
+    return report_corruption([] { return "the payload has changed"; });
+  }
+  if (std::memcmp(frame.data(), header.data(), header_bytes) != 0) {
+    return report_corruption([&] {
+      return fmt::format("emitted {:02x}, expected {:02x}", fmt::join(frame.first(header_bytes), ""),
+                         fmt::join(std::span(header).first(header_bytes), ""));
+    });
+  }
+  return expected.tuple.get_source();
+}
+
+// The two fragments of a datagram are sent one after the other.
+bool PacketChecker::match_fragment_identification(std::uint64_t sequence, std::uint16_t identification) {
+  PacketRecord& record = get_record(sequence);
+  record.emitted_identification = identification;
+  return std::ranges::none_of(std::array{sequence - 1, sequence + 1}, [&](std::uint64_t other_sequence) {
+    const PacketRecord& other = get_record(other_sequence);
+    return is_fragment(other.spec.form) && other.is_emitted && other.scheduled_ns == record.scheduled_ns &&
+           other.spec.sequence == record.spec.sequence && other.emitted_identification != identification;
+  });
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,128 @@
+// One thread's packets in flight. It sends them, matches each emitted frame to its record by the tag,
+// compares every byte with the expected frame, and reports the packets that were emitted or lost.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "bench/traffic/frame_builder.h"
+#include "bench/traffic/period_recorder.h"
+#include "bench/traffic/scenario.h"
+
+namespace ftnat::bench {
+
+struct Connection;
+
+// A packet that is not emitted this long after its scheduled time is lost.
+constexpr MonotonicNs kLossTimeoutNs = kNsPerSecond;
+
+struct alignas(kCacheLineBytes) PacketRecord {
+  MonotonicNs scheduled_ns = 0;
+  Connection* connection = nullptr;  // Null, or valid while its id is connection_id.
+  PacketSpec spec;                   // As sent.
+  Tuple expected;                    // As emitted. The source address is 0 if it is not known yet.
+  std::uint32_t connection_id = 0;
+  PacketClass packet_class = PacketClass::kOrdinary;
+  std::uint8_t step = 0;  // The connection's step when it sent the packet.
+  std::uint8_t direction : 1 = 0;
+  std::uint8_t is_from_outside : 1 = 0;
+  std::uint8_t is_to_outside : 1 = 0;
+  std::uint8_t malformation : 3 = 0;  // 0, or 1 + the argument of malform_frame.
+  // The checker sets the rest.
+  std::uint8_t is_emitted : 1 = 0;
+  std::uint8_t was_lost : 1 = 0;   // It timed out, though it may have been emitted since.
+  std::uint8_t period_number = 0;  // 0: outside a measured period.
+  std::uint8_t queue_index = 0;
+  std::uint16_t emitted_identification = 0;  // Of a fragment.
+};
+static_assert(sizeof(PacketRecord) == kCacheLineBytes);
+
+// A valid packet that the NAT has emitted intact, from `source`.
+struct Delivery {
+  const PacketRecord* record;
+  Endpoint source;
+};
+
+class PacketChecker {
+ public:
+  static constexpr std::size_t kBatchSize = 64;
+
+  PacketChecker(Scenario& scenario, std::size_t thread_index, NetworkLink& link);
+
+  // Queues a packet for the next send_staged(). The caller fills the record.
+  PacketRecord& stage(MonotonicNs scheduled_ns) {
+    PacketRecord& record = staged_.emplace_back();
+    record.scheduled_ns = scheduled_ns;
+    return record;
+  }
+  // Sends the staged packets. One whose queue is full stays staged until it is max_delay_ns old, then is
+  // lost. Returns whether any packet left the stage.
+  bool send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns);
+  // Checks what the NAT has emitted. The result is valid until the next send_staged() or receive().
+  std::span<const Delivery> receive();
+  // The packets that were found lost since the last call.
+  std::vector<PacketRecord> take_losses(MonotonicNs now_ns);
+
+  // Packets scheduled from start_ns to end_ns are recorded in `recorder`, until it is replaced.
+  void set_period(PeriodRecorder* recorder, MonotonicNs start_ns, MonotonicNs end_ns);
+  void set_period_end(MonotonicNs end_ns) { period_end_ns_ = end_ns; }
+
+  // Counts a violation. describe() returns its text, and is called only for the first few.
+  template <class Describe>
+  void report_violation(Violation violation, const Describe& describe) {
+    constexpr std::uint64_t kMaxExampleCount = 3;
+    const auto index = static_cast<std::size_t>(violation);
+    if (++totals_.violations[index] > kMaxExampleCount) return;
+    totals_.violation_examples.push_back(fmt::format("{}: {}", kViolationNames[index], describe()));
+  }
+
+  [[nodiscard]] std::size_t get_staged_count() const { return staged_.size(); }
+  // Whether a closed-loop sender may add a batch.
+  bool has_open_window(MonotonicNs now_ns);
+  // Whether every valid packet scheduled before time_ns has been emitted or reported lost.
+  [[nodiscard]] bool is_settled(MonotonicNs time_ns) const;
+  // When a queue was last found full, or found to have stopped.
+  [[nodiscard]] MonotonicNs get_last_disruption_ns() const { return last_disruption_ns_; }
+  [[nodiscard]] std::uint64_t get_delivered_count() const { return delivered_count_.get(); }
+  RunResult& get_totals() { return totals_; }
+
+ private:
+  [[nodiscard]] PacketRecord& get_record(std::uint64_t sequence) const {
+    return records_[sequence & (records_.size() - 1)];
+  }
+  [[nodiscard]] std::uint64_t get_tag(std::uint64_t sequence) const;
+  [[nodiscard]] std::optional<std::uint64_t> find_sequence(std::uint64_t tag) const;
+  void write_frame(const PacketRecord& staged, Frame& frame);
+  void retire_oldest_record();
+  void report_loss(PacketRecord& record);
+  void check_frames(std::span<const EmittedFrame> frames, MonotonicNs now_ns);
+  void check_forwarded_frames();
+  void check_frame(MutableBytes frame, Side side, MonotonicNs now_ns);
+  void check_untagged_frame(Bytes frame, Side side);
+  // Returns the frame's source if it is the translation of the packet, or reports it as corrupt.
+  std::optional<Endpoint> verify_frame(std::uint64_t sequence, MutableBytes frame, Side side);
+  bool match_fragment_identification(std::uint64_t sequence, std::uint16_t identification);
+
+  Scenario& scenario_;
+  const std::size_t thread_index_;
+  NetworkLink& link_;
+  LargeArray<PacketRecord> records_;  // Indexed by sequence number, modulo the size.
+  std::uint64_t next_sequence_ = 0;
+  std::uint64_t oldest_sequence_ = 0;  // No earlier packet is pending.
+  std::uint64_t window_sequence_ = 0;  // No earlier packet is both pending and recent.
+  std::array<std::uint64_t, kMaxRingQueueCount> last_emitted_sequences_{};
+  std::vector<PacketRecord> staged_;
+  std::vector<OfferedFrame> offered_;
+  std::vector<Delivery> deliveries_;
+  std::vector<PacketRecord> losses_;
+  Epoch highest_epoch_ = 0;
+  MonotonicNs last_disruption_ns_ = 0;
+
+  PeriodRecorder* recorder_ = nullptr;
+  std::uint8_t period_number_ = 1;
+  MonotonicNs period_start_ns_ = 0;
+  MonotonicNs period_end_ns_ = 0;
+  RunResult totals_;
+  Counter delivered_count_;
+};
+
+}  // namespace ftnat::bench

@@ -1,0 +1,100 @@
+// One measured period's counts, by millisecond, and their analysis.
+#pragma once
+
+#include <map>
+
+#include "bench/time_units.h"
+#include "bench/traffic/results.h"
+
+namespace ftnat::bench {
+
+constexpr MonotonicNs kNsPerMs = 1'000'000;
+constexpr MonotonicNs kNsPerSecond = 1'000'000'000;
+
+enum class PacketClass : std::uint8_t {
+  kOrdinary,  // The NAT should emit it.
+  kFirst,     // The NAT should emit it, or refuse its connection.
+  kOptional,  // The NAT may emit it or not: the first packet of hole punching.
+  kForbidden  // Denied, unsolicited or malformed.
+};
+
+struct MarkedFault {
+  MonotonicNs time_ns = 0;
+  double added_latency_ms = 0;
+};
+
+// One thread writes it. Times are monotonic and not before start_ns.
+class PeriodRecorder {
+ public:
+  PeriodRecorder(MonotonicNs start_ns, double duration_s);
+
+  void record_offered(PacketClass packet_class, MonotonicNs scheduled_ns) {
+    Bin& bin = get_bin(scheduled_ns);
+    ++bin.offered_count;
+    if (packet_class <= PacketClass::kFirst) ++bin.valid_counts[static_cast<std::size_t>(packet_class)];
+  }
+
+  void record_delivered(PacketClass packet_class, MonotonicNs scheduled_ns, MonotonicNs now_ns,
+                        std::uint32_t frame_bytes) {
+    const MonotonicNs latency_ns = now_ns - scheduled_ns;
+    const auto latency_us = static_cast<std::uint32_t>(latency_ns / 1000);
+    Bin& delivery_bin = get_bin(now_ns);
+    ++delivery_bin.delivered_count;
+    delivery_bin.latency_sum_us += latency_us;
+    delivery_bin.max_delivered_latency_us = std::max(delivery_bin.max_delivered_latency_us, latency_us);
+    Bin& bin = get_bin(scheduled_ns);
+    bin.max_latency_us = std::max(bin.max_latency_us, latency_us);
+    delivered_bytes_ += frame_bytes;
+    Histograms& histograms =
+        latency_ns < kNsPerMs ? fast_ : slow_by_slice_[(scheduled_ns - start_ns_) / (kSliceMs * kNsPerMs)];
+    histograms.all.record(latency_ns);
+    if (packet_class == PacketClass::kFirst) histograms.first.record(latency_ns);
+  }
+
+  // A count of -1 takes back the loss of a packet that was emitted after its timeout.
+  void record_lost(PacketClass packet_class, MonotonicNs scheduled_ns, int count) {
+    if (packet_class > PacketClass::kFirst) return;
+    get_bin(scheduled_ns).lost_counts[static_cast<std::size_t>(packet_class)] += count;
+  }
+
+  void merge(const PeriodRecorder& other);
+  // Fills every field that follows from the counts. The rates are over elapsed_s.
+  [[nodiscard]] PeriodResult analyze(double elapsed_s, const std::vector<MarkedFault>& faults) const;
+
+  // Of the packets scheduled in one millisecond, except for the fields that say otherwise.
+  struct Bin {
+    std::uint32_t offered_count = 0;
+    std::array<std::uint32_t, 2> valid_counts{};  // Indexed by PacketClass.
+    std::array<std::uint32_t, 2> lost_counts{};
+    std::uint32_t max_latency_us = 0;
+    std::uint32_t delivered_count = 0;  // This and the next two are of the packets delivered in it.
+    std::uint32_t max_delivered_latency_us = 0;
+    std::uint64_t latency_sum_us = 0;
+  };
+
+ private:
+  // Outages are known only afterwards, so latencies of 1 ms and more are kept by slice of scheduled time.
+  static constexpr std::int64_t kSliceMs = 50;
+
+  struct Histograms {
+    LatencyHistogram all;
+    LatencyHistogram first;
+  };
+
+  Bin& get_bin(MonotonicNs time_ns) {
+    const std::size_t index = static_cast<std::uint64_t>(time_ns - start_ns_) / kNsPerMs;
+    if (index >= bins_.size()) bins_.resize(index + 1);
+    return bins_[index];
+  }
+
+  void add_latencies(PeriodResult& result) const;
+  void add_time_series(PeriodResult& result) const;
+
+  MonotonicNs start_ns_;
+  std::vector<Bin> bins_;
+  std::uint64_t delivered_bytes_ = 0;
+  Histograms fast_;
+  std::map<std::int64_t, Histograms> slow_by_slice_;
+};
+
+}  // namespace ftnat::bench
