@@ -1,0 +1,321 @@
+#include "bench/traffic/traffic_run.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "base/clock.h"
+#include "tests/traffic/mock_nat.h"
+
+namespace ftnat::bench {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using testing::Each;
+
+class TrafficRunTest : public testing::Test {
+ protected:
+  TrafficRunTest() {
+    workload.subscriber_count = 200;
+    workload.live_connections = 1000;
+    workload.prefill_waiting_entries = false;
+    workload.packets_per_second = 10'000;
+    workload.connections_per_second = 500;
+    workload.duration_s = 0.5;
+    workload.round_trip_ms = 2;
+    workload.server_count = 50;
+    workload.frame_sizes = {{60, 1}, {64, 1}, {71, 1}, {577, 1}, {1514, 1}};
+    workload.connection_extras = {.mapping_reuse = 0.1, .hairpin = 0.05, .denied = 0.05};
+    workload.packet_extras = {.unsolicited = 0.03, .icmp_error = 0.03, .fragmented = 0.03, .malformed = 0.02};
+    workload.nat.worker_count = 3;
+    workload.nat.external_address_count = 4;
+  }
+
+  void start(Defect defect = Defect::kNone) {
+    const std::filesystem::path path = fmt::format("/dev/shm/ftnat-traffic-test-{}", getpid());
+    RingLayout layout = plan_ring_layout(workload, options);
+    layout.lane_count = 1;
+    ring.emplace(path, layout);
+    nat.emplace(workload, path);
+    nat->set_defect(defect);
+    run.emplace(workload, *ring, options);
+    run->warm_up({});
+  }
+
+  void start_period() {
+    run->start_period({workload.duration_s, workload.packets_per_second, workload.connections_per_second});
+  }
+
+  void finish() {
+    period = run->finish_period();
+    totals = run->finish_run({});
+  }
+
+  void run_workload() {
+    start();
+    start_period();
+    finish();
+  }
+
+  // Returns how long the defect lasted, in milliseconds.
+  double inject_defect(Defect defect, std::chrono::milliseconds duration, bool is_marked) {
+    std::this_thread::sleep_for(200ms);
+    const MonotonicNs start_ns = get_monotonic_ns();
+    if (is_marked) run->mark_fault(start_ns);
+    nat->set_defect(defect);
+    std::this_thread::sleep_for(duration);
+    nat->set_defect(Defect::kNone);
+    return static_cast<double>(get_monotonic_ns() - start_ns) / 1e6;
+  }
+
+  void expect_no_violation() {
+    EXPECT_THAT(totals.violations, Each(0U)) << fmt::format("{}", fmt::join(totals.violation_examples, "\n"));
+    EXPECT_EQ(nat->get_bad_input_count(), 0U);
+  }
+
+  void expect_flawless_run() {
+    expect_no_violation();
+    EXPECT_EQ(period.lost_packets, 0U);
+    EXPECT_EQ(totals.refused_connections, 0U);
+  }
+
+  [[nodiscard]] std::uint64_t get_count(Violation violation) const {
+    return totals.violations[static_cast<std::size_t>(violation)];
+  }
+
+  Workload workload;
+  TrafficOptions options{.thread_count = 2, .is_busy_polling = false};
+  std::optional<RingNetwork> ring;
+  std::optional<MockNat> nat;
+  std::optional<TrafficRun> run;
+  PeriodResult period;
+  RunResult totals;
+};
+
+class FilteringTest : public TrafficRunTest, public testing::WithParamInterface<FilteringMode> {};
+
+TEST_P(FilteringTest, CorrectNatGetsTheStatedLoadAndNoViolation) {
+  workload.nat.filtering = GetParam();
+  options.port_sample_count = 20;
+  run_workload();
+  expect_flawless_run();
+  EXPECT_NEAR(period.offered_pps, 10'000, 300);
+  EXPECT_NEAR(period.delivered_pps, 9500, 400);
+  EXPECT_NEAR(period.connections_per_second, 475, 30);
+  EXPECT_EQ(period.live_connections, 1000U);
+  EXPECT_EQ(totals.probed_connections, 1000U);
+  EXPECT_GE(period.latency_all.get_count(), period.valid_packets);
+  EXPECT_GT(totals.checked_packets, period.valid_packets + 3000);
+  EXPECT_EQ(totals.port_samples.size(), 20U);
+  EXPECT_EQ(totals.external_addresses.size(), 4U);
+}
+
+INSTANTIATE_TEST_SUITE_P(TrafficRun, FilteringTest,
+                         testing::Values(FilteringMode::kAddressAndPortDependent,
+                                         FilteringMode::kAddressDependent,
+                                         FilteringMode::kEndpointIndependent));
+
+struct DefectCase {
+  const char* name;
+  Defect defect;
+  Violation violation;
+};
+
+void PrintTo(const DefectCase& test_case, std::ostream* stream) { *stream << test_case.name; }
+
+class DefectTest : public TrafficRunTest, public testing::WithParamInterface<DefectCase> {};
+
+TEST_P(DefectTest, TripsItsCounter) {
+  start();
+  start_period();
+  inject_defect(GetParam().defect, 300ms, false);
+  finish();
+  EXPECT_GT(get_count(GetParam().violation), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    TrafficRun, DefectTest,
+    testing::Values(DefectCase{"ChangesPort", Defect::kChangesPort, Violation::kChangedTranslations},
+                    DefectCase{"PassesDenied", Defect::kPassesDenied, Violation::kWrongVerdicts},
+                    DefectCase{"PassesUnsolicited", Defect::kPassesUnsolicited, Violation::kWrongVerdicts},
+                    DefectCase{"PassesMalformed", Defect::kPassesMalformed, Violation::kWrongVerdicts},
+                    DefectCase{"SharesPorts", Defect::kSharesPorts, Violation::kDoubleBoundPorts},
+                    DefectCase{"ReusesPortsEarly", Defect::kReusesPortsEarly, Violation::kDoubleBoundPorts},
+                    DefectCase{"Duplicates", Defect::kDuplicates, Violation::kDuplicatePackets},
+                    DefectCase{"ChangesPayload", Defect::kChangesPayload, Violation::kCorruptPackets},
+                    DefectCase{"ChangesChecksum", Defect::kChangesChecksum, Violation::kCorruptPackets},
+                    DefectCase{"ChangesLength", Defect::kChangesLength, Violation::kCorruptPackets},
+                    DefectCase{"Misdelivers", Defect::kMisdelivers, Violation::kCorruptPackets},
+                    DefectCase{"LeaksInsideAddress", Defect::kLeaksInsideAddress, Violation::kCorruptPackets},
+                    DefectCase{"SplitsFragmentIds", Defect::kSplitsFragmentIds, Violation::kCorruptPackets}));
+
+TEST_F(TrafficRunTest, ForgottenEntriesBreakEveryOldConnection) {
+  workload.connections_per_second = 0;
+  workload.mix = {.tcp = 1, .udp = 0, .dns = 0, .icmp_echo = 0};
+  start();
+  start_period();
+  inject_defect(Defect::kForgetsEntries, 100ms, false);
+  finish();
+  EXPECT_EQ(get_count(Violation::kBrokenConnections), 1000U);
+}
+
+TEST_F(TrafficRunTest, ConnectionThatPassesOneWayIsBroken) {
+  workload.connections_per_second = 0;
+  start();
+  nat->set_defect(Defect::kBlocksSomeInbound);
+  start_period();
+  finish();
+  EXPECT_THAT(get_count(Violation::kBrokenConnections), testing::AllOf(testing::Gt(0U), testing::Lt(40U)));
+}
+
+TEST_F(TrafficRunTest, IgnoredQuotaIsAnOverrunForEachSubscriber) {
+  workload.subscriber_count = 3;
+  workload.nat.max_ports_per_subscriber = 100;
+  start(Defect::kIgnoresQuota);
+  start_period();
+  finish();
+  EXPECT_EQ(get_count(Violation::kQuotaOverruns), 3U);
+}
+
+TEST_F(TrafficRunTest, RefusalsAtTheQuotaAreNeitherViolationsNorLosses) {
+  workload.nat.max_ports_per_subscriber = 100;
+  workload.max_connections_per_subscriber = 20;
+  workload.bursts = {
+      {.duration_s = 0.3, .kind = BurstKind::kSynFlood, .rate = 1000, .subscriber_count = 1},
+      {.duration_s = 0.3, .kind = BurstKind::kConnections, .rate = 1000, .subscriber_count = 1}};
+  run_workload();
+  expect_no_violation();
+  EXPECT_EQ(period.lost_packets, 0U);
+  EXPECT_GT(totals.refused_connections, 300U);
+}
+
+TEST_F(TrafficRunTest, PortReuseAfterTimeoutsIsNoViolation) {
+  workload.nat.timeouts = {
+      .tcp_established = 1, .tcp_transitory = 1, .tcp_closed = 0.6, .udp = 1, .dns = 0.6, .icmp = 1};
+  workload.prefill_waiting_entries = true;
+  workload.duration_s = 2.5;
+  workload.nat.max_ports_per_subscriber = 80;
+  workload.max_connections_per_subscriber = 10;
+  run_workload();
+  expect_flawless_run();
+  EXPECT_EQ(totals.probed_connections, 1000U) << "keepalives must outlast the timeouts";
+}
+
+TEST_F(TrafficRunTest, OutageLongerThanTheTimeoutsBreaksNothing) {
+  workload.nat.timeouts.udp = workload.nat.timeouts.icmp = 0.8;
+  workload.duration_s = 1.6;
+  start();
+  start_period();
+  inject_defect(Defect::kDropsAll, 1100ms, true);
+  finish();
+  expect_no_violation();
+}
+
+TEST_F(TrafficRunTest, PrefillOpensTheWaitingEntries) {
+  workload.prefill_waiting_entries = true;
+  workload.connections_per_second = 100;
+  workload.connection_extras = {0, 0, 0};
+  start();
+  // 100/s * (0.005 * 1800 s + 0.27 * 120 s + 0.01 * 60 s + 0.495 * 10 s + 0.22 * 10 s)
+  EXPECT_NEAR(nat->get_created_mapping_count(), 1000 + 4915, 10);
+  EXPECT_GE(estimate_table_entries(workload, options), nat->get_created_mapping_count());
+}
+
+TEST_F(TrafficRunTest, BurstsAddToTheBaseLoad) {
+  workload.bursts = {
+      {.at_s = 0.1, .duration_s = 0.2, .kind = BurstKind::kPackets, .rate = 5000},
+      {.at_s = 0.1, .duration_s = 0.2, .kind = BurstKind::kPackets, .rate = 5000, .subscriber_count = 20},
+      {.at_s = 0.1, .duration_s = 0.2, .kind = BurstKind::kScan, .rate = 5000}};
+  run_workload();
+  expect_flawless_run();
+  EXPECT_NEAR(period.offered_pps * 0.5, 5000 + 3000, 200);
+}
+
+class OutageTest : public TrafficRunTest, public testing::WithParamInterface<Defect> {};
+
+TEST_P(OutageTest, CoversTheFaultAndBreaksNothing) {
+  workload.duration_s = 0.8;
+  workload.connection_extras.hairpin = 0;  // A stall lets the answer overtake the packet that admits it.
+  start();
+  start_period();
+  const double defect_ms = inject_defect(GetParam(), 200ms, true);
+  finish();
+  expect_flawless_run();
+  ASSERT_EQ(period.faults.size(), 1U);
+  EXPECT_GT(period.faults[0].outage_ms, defect_ms / 2);
+  const bool is_lossy = GetParam() == Defect::kDropsAll || GetParam() == Defect::kRefusesNew;
+  EXPECT_EQ(period.faults[0].lost_packets > 0, is_lossy);
+  EXPECT_EQ(totals.probed_connections, 1000U);
+}
+
+INSTANTIATE_TEST_SUITE_P(TrafficRun, OutageTest,
+                         testing::Values(Defect::kDropsAll, Defect::kRefusesNew, Defect::kStalls,
+                                         Defect::kStallsOneQueue));
+
+TEST_F(TrafficRunTest, LossWithNoMarkedFaultIsCountedAndFound) {
+  start();
+  start_period();
+  inject_defect(Defect::kDropsAll, 100ms, false);
+  finish();
+  expect_no_violation();
+  EXPECT_GT(period.lost_packets, 500U);
+  EXPECT_EQ(period.unmarked_outages.size(), 1U);
+}
+
+TEST_F(TrafficRunTest, RandomLossIsNoViolation) {
+  start();
+  start_period();
+  inject_defect(Defect::kDropsSome, 300ms, false);
+  finish();
+  expect_no_violation();
+  EXPECT_GT(period.lost_packets, 0U);
+}
+
+TEST_F(TrafficRunTest, UnreachableRateIsReportedAsBehind) {
+  start();
+  run->start_period({.duration_s = 0.1, .packets_per_second = 1e10});
+  EXPECT_TRUE(run->finish_period().is_generator_behind);
+}
+
+TEST_F(TrafficRunTest, PeriodCanBeStoppedAndAnotherStarted) {
+  start();
+  run->start_period({.duration_s = 3600, .packets_per_second = 1000});
+  std::this_thread::sleep_for(100ms);
+  run->stop_period();
+  EXPECT_LT(run->finish_period().duration_s, 60);
+  start_period();
+  finish();
+  expect_flawless_run();
+}
+
+TEST_F(TrafficRunTest, WarmUpFailsIfNothingIsEmitted) {
+  options.stall_timeout_s = 0.2;
+  EXPECT_THROW(start(Defect::kDropsAll), std::runtime_error);
+}
+
+TEST_F(TrafficRunTest, TraceSendsEachFlowsPacketsAndBytes) {
+  workload.packet_extras = {0, 0, 0, 0};
+  workload.duration_s = 1;
+  for (std::uint32_t index = 0; index < 90; ++index) {
+    options.trace.push_back({.start_s = index * 0.002,
+                             .duration_s = 0.1,
+                             .protocol = static_cast<FlowProtocol>(index % 3),
+                             .subscriber_index = index,
+                             .server_index = index % 7,
+                             .server_port = 80,
+                             .outbound_packets = 10,
+                             .inbound_packets = 20,
+                             .outbound_bytes = 2000,
+                             .inbound_bytes = 20'000});
+  }
+  options.trace.push_back(
+      {.start_s = -5, .duration_s = 100, .server_port = 22, .outbound_packets = 4, .inbound_packets = 2});
+  run_workload();
+  expect_flawless_run();
+  // A TCP flow that ends with a reset or in silence sends up to three packets less.
+  EXPECT_NEAR(period.valid_packets, 90 * 30 - 15, 15);
+  EXPECT_NEAR(period.delivered_gbps * period.duration_s / 8e-9, 90 * (22'000 + 30 * 14), 40'000);
+  EXPECT_EQ(totals.probed_connections, 1U);
+}
+
+}  // namespace
+}  // namespace ftnat::bench
