@@ -109,6 +109,7 @@ std::optional<std::string> Primary::start_switchover(std::optional<NodeIndex> ta
   if (successor == context_.peers.end()) {
     return target ? "the target is not a caught-up replica" : "no replica is caught up";
   }
+  context_.host.begin_switchover();
   successor_ = *successor;
   switchover_id_ = context_.create_id();
   phase_ = Phase::kAttracting;

@@ -37,6 +37,8 @@ class StateHost {
   // Stops the workers and appends their last records. Must be repeated until it returns true.
   virtual bool stop_primary() = 0;
 
+  // Switchover, on the primary, before the target attracts the traffic: stop steering it to this node.
+  virtual void begin_switchover() = 0;
   // Switchover, on the target: see TrafficPort::attract_traffic. Repeated until it returns true.
   virtual bool attract_traffic(Epoch epoch) = 0;
   // Switchover, on the primary. Repeated until it returns true: the receive queues are empty, every held

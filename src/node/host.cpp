@@ -63,6 +63,8 @@ bool Host::stop_primary() {
   return true;
 }
 
+void Host::begin_switchover() { port_.yield_steering(); }
+
 bool Host::attract_traffic(Epoch epoch) {
   buffering_end_ns_ = get_monotonic_ns() + kMaxBufferingNs;
   workers_.set_mode(WorkerMode::kBuffer);
@@ -71,7 +73,6 @@ bool Host::attract_traffic(Epoch epoch) {
 
 bool Host::drain_traffic() {
   if (!has_started_workers_) return false;
-  port_.yield_steering();
   workers_.set_mode(WorkerMode::kDrain);
   return workers_.have_stopped() && writer_.is_flushed();
 }

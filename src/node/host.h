@@ -22,6 +22,7 @@ class Host final : public StateHost {
   bool seal_batch() override { return writer_.seal_batch(); }
   void set_emit_deadline(MonotonicNs deadline) override;
   bool stop_primary() override;
+  void begin_switchover() override;
   bool attract_traffic(Epoch epoch) override;
   bool drain_traffic() override;
   void cancel_drain() override;
