@@ -7,7 +7,9 @@ namespace ftnat {
 void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
   const Epoch epoch = primary ? membership_.get_promised_epoch() : 0;
   if (primary == primary_ && epoch == epoch_) return;
-  if (!primary && is_mutation_enabled("store_after_promise") && membership_.is_admitted()) return;
+  if (!primary && membership_.get_promised_epoch() % kGroupSize != context_.self &&
+      is_mutation_enabled("store_after_promise"))
+    return;
   primary_ = primary;
   epoch_ = epoch;
   catch_up_position_.reset();
@@ -82,6 +84,10 @@ void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, By
     const LogPosition position = batch ? batch->get_header().position : LogPosition();
     const bool is_next =
         position.batch == end.batch + 1 && position.epoch >= end.epoch && position.epoch <= epoch_;
+    if (is_next && is_mutation_enabled("skip_unstored_batch") &&
+        context_.log.reserve(batch->get_bytes().size()).empty()) {
+      context_.log.reset(end);
+    }
     // After a lost connection the primary repeats the batches whose Ack it did not get.
     if (!batch || (position.batch > end.batch && !(is_next && context_.log.append(*batch)))) {
       is_session_broken_ = true;

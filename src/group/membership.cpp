@@ -34,9 +34,9 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
   if (sender.number == 0) {
     // A process that has no number yet does not displace one that answers.
     if (is_current(peer, sender.nonce) || (!is_same_sender && is_timely(peer))) return;
-  } else if (is_mutation_enabled("accept_old_incarnation")) {
-    incarnations_[peer] = sender;
+
   } else if (standing_ != Standing::kAsking) {
+    if (is_mutation_enabled("accept_old_incarnation")) incarnations_[peer] = sender;
     if (displaces(incarnations_[peer], sender)) return;  // Our heartbeats tell it so.
     merge_incarnations(heartbeat.state.incarnations);
     const Incarnation& rival = heartbeat.state.incarnations[context_.self];
@@ -79,7 +79,7 @@ void Membership::claim_number(bool is_recovering) {
   const bool has_both_answers = answer_count == context_.peers.size();
   if (!has_both_answers) {
     if (answer_count == 0 || !(is_recovering || is_mutation_enabled("admit_with_one_peer"))) return;
-    number = std::max(number, (get_highest_epoch() + 1) << kIncarnationEpochShift);
+    if (is_recovering) number = std::max(number, get_highest_epoch() << kIncarnationEpochShift);
   }
   if (clean_disk_ && has_both_answers && is_clean_disk_current()) {
     merge_incarnations(clean_disk_->incarnations);
@@ -128,6 +128,10 @@ void Membership::complete_admission() {
   clean_disk_.reset();
   first_vote_ns_ =
       context_.now_ns + (is_mutation_enabled("vote_right_after_restart") ? 0 : context_.lease_ns);
+}
+
+void Membership::promise_epoch(Epoch epoch) {
+  if (epoch > promised_epoch_ || is_mutation_enabled("catch_up_from_old_primary")) promised_epoch_ = epoch;
 }
 
 void Membership::describe(NodeIndex peer, Heartbeat& heartbeat) const {

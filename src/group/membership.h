@@ -43,7 +43,7 @@ class Membership {
     return standing_ == Standing::kJoining || standing_ == Standing::kVoter;
   }
   [[nodiscard]] Epoch get_promised_epoch() const { return promised_epoch_; }
-  void promise_epoch(Epoch epoch) { promised_epoch_ = std::max(promised_epoch_, epoch); }
+  void promise_epoch(Epoch epoch);
   // By this time every lease that an earlier incarnation granted or held has ended.
   [[nodiscard]] MonotonicNs get_first_vote_ns() const { return first_vote_ns_; }
   [[nodiscard]] const Incarnation& get_incarnation() const { return incarnations_[context_.self]; }

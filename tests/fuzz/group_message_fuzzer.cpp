@@ -1,0 +1,138 @@
+// Feeds a Member arbitrary datagrams and messages. Besides raw bytes, the input can describe well-formed
+// messages that echo the member's nonce and session, so that it reaches every role.
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "group/member.h"
+#include "group/messages.h"
+
+namespace ftnat {
+namespace {
+
+class Environment final : public PeerNetwork, public StateHost {
+ public:
+  explicit Environment(Bytes input) : input_(input) {}
+  [[nodiscard]] bool has_input() const { return !input_.empty(); }
+
+  bool poll(PeerListener& listener, std::uint32_t) override {
+    const NodeIndex peer = 1 + draw_below(2);
+    const std::uint64_t kind = draw_below(8);
+    std::vector<std::uint8_t> payload = kind < 5    ? build_heartbeat(peer)
+                                        : kind == 5 ? build_ack(peer)
+                                                    : build_batches();
+    if (draw_below(4) == 0) payload[draw_below(payload.size())] = draw_below(256);
+    if (draw_below(16) == 0) payload = copy_bytes(take_bytes(draw_below(256)));
+    if (kind < 5) listener.handle_datagram(peer, payload);
+    if (kind == 5 || kind == 6) listener.handle_message(peer, payload);
+    if (kind == 7) listener.handle_connection_reset(peer);
+    clock_ns += draw_below(16) * 1'000'000;
+    return true;
+  }
+  void send_datagram(NodeIndex, Bytes payload) override { sent_ = load_unaligned<Heartbeat>(payload.data()); }
+  bool send_message(NodeIndex, Bytes header, Bytes body) override {
+    if (const auto ack = parse_ack(header)) session_ = ack->session;
+    FTNAT_ASSERT(body.empty() || BatchView::parse(body));
+    return true;
+  }
+  void reset_connection(NodeIndex) override {}
+  void wake() override {}
+  std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex) override { return nullptr; }
+  std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t) override { return nullptr; }
+  [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex) const override { return std::nullopt; }
+
+  [[nodiscard]] StateStatus get_state_status() const override { return StateStatus::kReady; }
+  bool fetch_state(NodeIndex, LogPosition position) override {
+    log.reset(position);
+    return true;
+  }
+  [[nodiscard]] bool is_healthy() const override { return true; }
+  void set_committed_batch(BatchIndex batch) override {
+    FTNAT_ASSERT(batch <= log.get_last_batch());
+    log.release_batches(batch);
+  }
+  void start_primary(Epoch epoch) override { epoch_ = epoch; }
+  bool seal_batch() override {
+    return log.append(BatchView(build_batch({.position = {epoch_, log.get_last_batch() + 1}}, {}).data()));
+  }
+  void set_emit_deadline(MonotonicNs) override {}
+  bool stop_primary() override { return true; }
+  void begin_switchover() override {}
+  bool attract_traffic(Epoch) override { return true; }
+  bool drain_traffic() override { return true; }
+  void cancel_drain() override {}
+  [[nodiscard]] Epoch get_fence_epoch() const override { return 0; }
+
+  BatchLog log{4096};
+  MonotonicNs clock_ns = 1;
+
+ private:
+  Bytes take_bytes(std::size_t count) {
+    count = std::min(count, input_.size());
+    return std::exchange(input_, input_.subspan(count)).first(count);
+  }
+  std::uint64_t draw_below(std::uint64_t count) { return has_input() ? take_bytes(1)[0] % count : 0; }
+  LogPosition draw_position() {
+    return {log.get_position().epoch + draw_below(2), log.get_last_batch() + draw_below(3) - 1};
+  }
+  static std::vector<std::uint8_t> copy_bytes(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
+
+  std::vector<std::uint8_t> build_heartbeat(NodeIndex peer) {
+    Heartbeat heartbeat{.sequence = ++sequence_,
+                        .sent_ns = clock_ns,
+                        .echo_sent_ns = sent_.sent_ns,
+                        .position = draw_position(),
+                        .committed_batch = draw_below(256)};
+    const Epoch epoch = sent_.state.promised_epoch + draw_below(2);
+    heartbeat.state = {.incarnations = sent_.state.incarnations,
+                       .promised_epoch = epoch,
+                       .claimed_epoch = epoch,
+                       .echo_nonce = sent_.state.incarnations[0].nonce,
+                       .granted_epoch = sent_.state.claimed_epoch,
+                       .granted_request_ns = sent_.sent_ns,
+                       .session = session_,
+                       .switchover_id = draw_below(2),
+                       .standing = static_cast<Standing>(draw_below(5)),
+                       .activity = static_cast<Activity>(draw_below(5)),
+                       .session_state = static_cast<SessionState>(draw_below(4)),
+                       .can_stand = draw_below(2) == 0,
+                       .requests_lease = draw_below(2) == 0,
+                       .requests_recovery = draw_below(2) == 0};
+    heartbeat.state.incarnations[peer] = {1, peer};
+    return copy_bytes(get_object_bytes(heartbeat));
+  }
+
+  std::vector<std::uint8_t> build_ack(NodeIndex peer) {
+    return copy_bytes(get_object_bytes(Ack{.nonce = peer,
+                                           .session = draw_below(3),
+                                           .epoch = epoch_,
+                                           .position = draw_position(),
+                                           .is_stored = 1}));
+  }
+
+  std::vector<std::uint8_t> build_batches() {
+    auto payload =
+        copy_bytes(get_object_bytes(BatchesHeader{.session = session_, .committed_batch = draw_below(256)}));
+    std::ranges::copy(build_batch({.position = draw_position()}, {}), std::back_inserter(payload));
+    return payload;
+  }
+
+  Bytes input_;
+  Heartbeat sent_;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t session_ = 0;
+  Epoch epoch_ = 0;
+};
+
+}  // namespace
+}  // namespace ftnat
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  ftnat::Environment environment({data, size});
+  ftnat::Member member({.bootstrap = true, .nonce = 100, .read_clock = [&] { return environment.clock_ns; }},
+                       environment, environment.log, environment);
+  while (environment.has_input() && !member.has_stopped()) member.step(0);
+  const ftnat::MemberStatus status = member.get_status();
+  FTNAT_ASSERT(status.is_protected == status.reason.empty());
+  return 0;
+}

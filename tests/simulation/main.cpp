@@ -1,0 +1,36 @@
+// Runs a range of simulator seeds, or traces one. Exits with 1 if any breaks a promise.
+#include <CLI/CLI.hpp>
+
+#include "tests/simulation/scenario.h"
+
+int main(int argc, char** argv) {
+  using ftnat::simulation::RunResult;
+  CLI::App app("Runs the seeded simulation of a group");
+  std::uint64_t first_seed = 1;
+  std::uint64_t seed_count = 1;
+  std::string mutation;
+  bool is_traced = false;
+  app.add_option("--seed", first_seed, "The first seed");
+  app.add_option("--count", seed_count, "The number of seeds");
+  app.add_option("--mutation", mutation, "A safety rule to switch off");
+  app.add_flag("--trace", is_traced, "Print each fault and each change of status");
+  CLI11_PARSE(app, argc, argv);
+
+  RunResult total;
+  std::uint64_t failure_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const RunResult result = ftnat::simulation::run_seed(seed, mutation, is_traced);
+    total.emitted_count += result.emitted_count;
+    total.epoch_count += result.epoch_count;
+    total.fault_count += result.fault_count;
+    total.recovery_count += result.recovery_count;
+    total.simulated_ns += result.simulated_ns;
+    if (result.violation.empty()) continue;
+    ++failure_count;
+    fmt::print("seed {}: {}\n", seed, result.violation);
+  }
+  fmt::print("{} seeds, {} failed, {} faults, {} epochs, {} recoveries, {} packets, {} simulated seconds\n",
+             seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count,
+             total.emitted_count, total.simulated_ns / 1'000'000'000);
+  return failure_count == 0 ? 0 : 1;
+}

@@ -1,0 +1,178 @@
+// What an operator sees of a Member: bootstrap, recovery, switchover and takeover time.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/simulation/process.h"
+#include "tests/simulation/scenario.h"
+
+namespace ftnat::simulation {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+class MemberTest : public testing::Test {
+ protected:
+  Process& get_process(NodeIndex node) { return *world_.machines[node].process; }
+  Member& get_member(NodeIndex node) { return get_process(node).get_member(); }
+  MemberStatus get_status(NodeIndex node) { return get_member(node).get_status(); }
+  void run_leases(MonotonicNs count) { world_.scheduler.run_for(count * kLeaseNs); }
+
+  // Node 0 is then the primary, since it wins ties.
+  void start_group() {
+    world_.start({});
+    bootstrap_group(world_);
+    run_leases(8);
+    ASSERT_EQ(get_status(0).role, Role::kPrimary);
+  }
+  void restart_node(NodeIndex node) {
+    get_process(node).crash();
+    world_.start_process(node);
+  }
+
+  World world_{1};
+};
+
+TEST_F(MemberTest, EmptyNodesWaitForABootstrap) {
+  world_.start({});
+  world_.start_process(0, true);
+  world_.start_process(1, true);
+  run_leases(20);
+  EXPECT_EQ(get_status(0).role, Role::kWaiting);
+  EXPECT_THAT(get_member(0).request_recover(), Optional(HasSubstr("all three nodes")));
+
+  restart_node(0);
+  restart_node(1);
+  world_.start_process(2);
+  run_leases(20);
+  EXPECT_THAT(get_status(1).reason, HasSubstr("--bootstrap"));
+  EXPECT_EQ(world_.checker.get_epoch_count(), 0);
+
+  EXPECT_EQ(get_member(1).request_recover(), std::nullopt);
+  wait_for_protection(world_);
+  EXPECT_EQ(get_status(1).operation.state, OperationStatus::State::kSucceeded);
+}
+
+TEST_F(MemberTest, BootstrapFlagDoesNotReplaceAGroupThatHasState) {
+  start_group();
+  for (const NodeIndex node : {1, 2}) {
+    get_process(node).crash();
+    world_.machines[node].disk.clear();
+    world_.start_process(node, true);
+  }
+  run_leases(20);
+  EXPECT_EQ(world_.checker.get_epoch_count(), 1);
+  EXPECT_FALSE(get_status(0).is_serving);
+}
+
+// The checker is not told of the recovery, so it would report any lost record.
+TEST_F(MemberTest, RecoveryFromTheSurvivingPrimaryLosesNothing) {
+  start_group();
+  EXPECT_THAT(get_member(1).request_recover(), Optional(HasSubstr("nothing to recover")));
+  restart_node(1);
+  restart_node(2);
+  run_leases(4);
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    EXPECT_THAT(get_status(node).reason, HasSubstr("ftnat recover"));
+  EXPECT_EQ(get_member(2).request_recover(), std::nullopt);
+  wait_for_protection(world_);
+  EXPECT_TRUE(get_status(0).is_serving);
+}
+
+TEST_F(MemberTest, RecoveryAfterAPowerLossResumesFromDiskAboveTheFence) {
+  start_group();
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).crash();
+  world_.fence_epoch = 5000;
+  world_.start_process(1);
+  run_leases(4);
+  EXPECT_THAT(get_member(1).request_recover(), Optional(HasSubstr("two running nodes")));
+
+  world_.start_process(2);
+  run_leases(4);
+  const LogPosition newest = std::max(get_status(1).position, get_status(2).position);
+  ASSERT_GT(newest.batch, 1);
+  RunResult result;
+  request_recovery(world_, get_process(1), result);
+  ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kLeaseNs));
+  const MemberStatus status = world_.find_primary()->get_member().get_status();
+  EXPECT_GT(status.epoch, 5000);
+  EXPECT_GT(status.position.batch, newest.batch);
+  world_.start_process(0);
+  wait_for_protection(world_);
+}
+
+TEST_F(MemberTest, NodeThatMissedARecoveryRejoinsAsAReplica) {
+  start_group();
+  world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+  restart_node(1);
+  restart_node(2);
+  run_leases(4);
+  RunResult result;
+  request_recovery(world_, get_process(1), result);
+  run_leases(8);
+  const Epoch epoch = get_status(1).epoch;
+  world_.links = {};
+  wait_for_protection(world_);
+  EXPECT_EQ(get_status(0).role, Role::kReplica);
+  EXPECT_EQ(get_status(0).epoch, epoch);
+}
+
+TEST_F(MemberTest, SwitchoverReachesItsTargetAndTheOldPrimaryKeepsItsState) {
+  start_group();
+  EXPECT_THAT(get_member(1).request_switchover(2), Optional(HasSubstr("not the primary")));
+  EXPECT_THAT(get_member(0).request_switchover(0), Optional(HasSubstr("primary already")));
+  std::vector<NodeIndex> transitions;  // Elections and fetches.
+  world_.handle_transition = [&](NodeIndex node) { transitions.push_back(node); };
+  ASSERT_EQ(get_member(0).request_switchover(2), std::nullopt);
+  get_process(0).wake();
+  world_.scheduler.run_for(2 * kMillisecondNs);
+  EXPECT_TRUE(get_status(2).is_serving);
+  run_leases(4);
+  EXPECT_EQ(get_status(0).operation.state, OperationStatus::State::kSucceeded);
+  EXPECT_THAT(transitions, testing::ElementsAre(2));
+  EXPECT_TRUE(world_.is_protected());
+}
+
+TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {
+  start_group();
+  ASSERT_EQ(get_member(0).request_switchover(1), std::nullopt);
+  get_process(1).crash();
+  run_leases(2);
+  EXPECT_EQ(get_status(0).operation.state, OperationStatus::State::kFailed);
+  EXPECT_TRUE(get_status(0).is_serving);
+  EXPECT_EQ(get_status(0).takeover_count, 1);
+  EXPECT_THAT(get_status(0).reason, HasSubstr("node 1 does not answer"));
+  EXPECT_THAT(get_member(0).request_switchover(1), Optional(HasSubstr("not a caught-up replica")));
+}
+
+TEST_F(MemberTest, TakeoverFollowsTheLeaseWithinOneMillisecond) {
+  start_group();
+  get_process(0).crash();
+  world_.scheduler.run_for(kLeaseNs + kMillisecondNs);
+  EXPECT_NE(world_.find_primary(), nullptr);
+}
+
+TEST_F(MemberTest, PrimaryOnALinkThatBarelyCarriesTheLeaseHandsOver) {
+  start_group();
+  world_.change_links(0, true, true, [](Link& link) { link.loss_percent = 65; });
+  EXPECT_TRUE(
+      world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; }, 200 * kLeaseNs));
+  const std::size_t epoch_count = world_.checker.get_epoch_count();
+  run_leases(40);
+  EXPECT_EQ(world_.checker.get_epoch_count(), epoch_count);
+}
+
+TEST_F(MemberTest, UnreplicatedNodeServesAloneAboveTheFence) {
+  world_.fence_epoch = 10;
+  world_.start({.packet_interval_ns = 1000 * kLeaseNs, .is_replicated = false});
+  world_.start_process(0);
+  run_leases(40);
+  const MemberStatus status = get_status(0);
+  EXPECT_TRUE(status.is_serving);
+  EXPECT_EQ(status.epoch, 12);
+  EXPECT_EQ(status.committed_batch, status.position.batch);
+  EXPECT_EQ(status.reason, "replication is disabled");
+}
+
+}  // namespace
+}  // namespace ftnat::simulation

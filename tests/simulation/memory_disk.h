@@ -1,0 +1,80 @@
+// A data directory in memory. It can be copied, so a crash or a backup is a copy.
+#pragma once
+
+#include <map>
+
+#include "recovery/file_system.h"
+#include "tests/simulation/scheduler.h"
+
+namespace ftnat::simulation {
+
+struct DiskFile {
+  std::vector<std::uint8_t> bytes;
+  std::size_t synced_bytes = 0;
+};
+using DiskImage = std::map<std::string, DiskFile>;
+
+class MemoryDisk final : public FileSystem {
+ public:
+  // before_write() runs before each change, and may take the image of a crash.
+  MemoryDisk(DiskImage image, std::function<void()> before_write)
+      : image_(std::move(image)), before_write_(std::move(before_write)) {}
+
+  // What a power loss leaves: any part of the bytes that were not synced.
+  DiskImage create_crash_image(Scheduler& scheduler) const {
+    DiskImage image = image_;
+    for (auto& [name, file] : image) {
+      file.synced_bytes = scheduler.draw_between(file.synced_bytes, file.bytes.size());
+      file.bytes.resize(file.synced_bytes);
+    }
+    return image;
+  }
+
+  std::vector<std::string> list_files() override {
+    std::vector<std::string> names;
+    for (const auto& [name, file] : image_) names.push_back(name);
+    return names;
+  }
+  void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
+    consume(image_.at(name).bytes);
+  }
+  std::unique_ptr<OutputFile> create_file(const std::string& name) override {
+    before_write_();
+    image_[name] = {};
+    return std::make_unique<Output>(*this, name);
+  }
+  void rename_file(const std::string& name, const std::string& new_name) override {
+    before_write_();
+    image_[new_name] = std::move(image_.extract(name).mapped());
+  }
+  void remove_files(std::span<const std::string> names) override {
+    for (const std::string& name : names) {
+      before_write_();
+      image_.erase(name);
+    }
+  }
+
+ private:
+  class Output final : public OutputFile {
+   public:
+    Output(MemoryDisk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
+    void append(Bytes bytes) override {
+      disk_.before_write_();
+      std::ranges::copy(bytes, std::back_inserter(disk_.image_.at(name_).bytes));
+    }
+    void sync() override {
+      disk_.before_write_();
+      DiskFile& file = disk_.image_.at(name_);
+      file.synced_bytes = file.bytes.size();
+    }
+
+   private:
+    MemoryDisk& disk_;
+    std::string name_;
+  };
+
+  DiskImage image_;
+  std::function<void()> before_write_;
+};
+
+}  // namespace ftnat::simulation

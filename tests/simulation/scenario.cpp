@@ -1,0 +1,121 @@
+#include "tests/simulation/scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/mutation.h"
+#include "tests/simulation/process.h"
+
+namespace ftnat {
+namespace {
+
+std::string_view enabled_mutation;
+
+}  // namespace
+
+bool is_mutation_enabled(std::string_view name) { return name == enabled_mutation; }
+
+namespace simulation {
+namespace {
+
+WorldSettings draw_settings(Scheduler& scheduler) {
+  return {.delay_ns = scheduler.draw_scale(8 * kMicrosecondNs, 700 * kMicrosecondNs),
+          .packet_interval_ns = scheduler.draw_scale(500 * kMicrosecondNs, 3 * kMillisecondNs),
+          .max_replay_ns =
+              scheduler.draw_percent(70) ? 0 : scheduler.draw_scale(kMillisecondNs, 600 * kMillisecondNs),
+          .log_bytes = static_cast<std::size_t>(scheduler.draw_scale(32 << 10, 256 << 10)),
+          .has_drift = scheduler.draw_percent(70),
+          .is_fence_visible = scheduler.draw_percent(20)};
+}
+
+}  // namespace
+
+void bootstrap_group(World& world) {
+  const NodeIndex first = world.scheduler.draw_below(kGroupSize);
+  const NodeIndex bootstrapper = world.scheduler.draw_below(kGroupSize);
+  for (NodeIndex offset = 0; offset < kGroupSize; ++offset) {
+    const NodeIndex node = (first + offset) % kGroupSize;
+    world.scheduler.run_for(world.scheduler.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs));
+    world.start_process(node, node == bootstrapper || world.scheduler.draw_percent(50));
+  }
+  wait_for_protection(world);
+}
+
+void wait_for_protection(World& world) {
+  const std::uint64_t emitted_count = world.checker.get_emitted_count();
+  const auto is_serving = [&] {
+    return world.checker.get_emitted_count() > emitted_count && world.is_protected();
+  };
+  if (!world.run_until(is_serving, 3000 * kMillisecondNs)) {
+    throw Violation("P5: the group does not become protected:" + world.describe_nodes());
+  }
+}
+
+void wait_for_exit(World& world, NodeIndex node) {
+  if (!world.run_until([&] { return !world.machines[node].process; }, 1000 * kMillisecondNs)) {
+    throw Violation("a node does not stop:" + world.describe_nodes());
+  }
+}
+
+void request_recovery(World& world, Process& process, RunResult& result) {
+  if (process.is_paused()) return;
+  const auto refusal = process.get_member().request_recover();
+  world.trace("recover on node {}: {}", process.get_node(), refusal.value_or("accepted"));
+  if (refusal) return;
+  ++result.recovery_count;
+  world.checker.allow_loss(world.scheduler.get_time_ns() + 2000 * kMillisecondNs);
+  process.wake();
+}
+
+void restore_service(World& world, RunResult& result, bool may_need_recovery) {
+  const auto has_primary = [&] { return world.find_primary() != nullptr; };
+  world.scheduler.run_for(4 * kLeaseNs);
+  if (may_need_recovery &&
+      !world.run_until(has_primary, world.settings.max_replay_ns + 800 * kMillisecondNs)) {
+    if (world.describe_nodes().find("ftnat recover") == std::string::npos) {
+      throw Violation("P5: service has stopped, and no status says why:" + world.describe_nodes());
+    }
+    if (const auto& process = world.machines[world.scheduler.draw_below(kGroupSize)].process)
+      request_recovery(world, *process, result);
+  }
+  wait_for_protection(world);
+}
+
+void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
+  Scheduler& scheduler = world.scheduler;
+  DiskImage& disk = world.machines[node].disk;
+  const std::uint64_t choice = scheduler.draw_below(4);
+  world.trace("node {} has a {} disk", node, std::array{"kept", "new", "stale", "corrupt"}[choice]);
+  if (choice == 1) disk.clear();
+  if (choice == 2) disk = backup;
+  for (auto& [name, file] : disk) {
+    if (choice == 3 && !file.bytes.empty() && scheduler.draw_percent(50)) {
+      file.bytes[scheduler.draw_below(file.bytes.size())] ^= 1U << scheduler.draw_below(8);
+    }
+  }
+}
+
+RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced) {
+  spdlog::set_level(spdlog::level::err);  // The disk store warns of each corrupt file.
+  enabled_mutation = mutation;
+  RunResult result;
+  World world(seed);
+  try {
+    WorldSettings settings = draw_settings(world.scheduler);
+    settings.is_traced = is_traced;
+    world.start(settings);
+    constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
+        run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults};
+    kSchedules.at(seed % kScheduleCount)(world, result);
+  } catch (const Violation& violation) {
+    result.violation = violation.what();
+  }
+  enabled_mutation = {};
+  result.emitted_count = world.checker.get_emitted_count();
+  result.epoch_count = world.checker.get_epoch_count();
+  result.simulated_ns = world.scheduler.get_time_ns();
+  result.last_random_word = world.scheduler.draw_word();
+  return result;
+}
+
+}  // namespace simulation
+}  // namespace ftnat

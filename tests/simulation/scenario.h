@@ -1,0 +1,50 @@
+// The fault schedules. A seed chooses the schedule, the settings and every random event of a run.
+#pragma once
+
+#include "tests/simulation/world.h"
+
+namespace ftnat::simulation {
+
+// A seed's remainder modulo kScheduleCount chooses its schedule.
+enum class Schedule : std::uint8_t { kSingleFaults, kOverlappingFaults, kPartitionRounds, kScriptedFaults };
+constexpr std::uint64_t kScheduleCount = 4;
+
+struct RunResult {
+  std::string violation;  // Empty if every promise held.
+  std::uint64_t emitted_count = 0;
+  std::uint64_t epoch_count = 0;
+  std::uint64_t fault_count = 0;
+  std::uint64_t recovery_count = 0;
+  MonotonicNs simulated_ns = 0;
+  std::uint64_t last_random_word = 0;  // Differs if two runs differ in any event.
+  bool operator==(const RunResult&) const = default;
+};
+
+// `mutation` names the one rule that is switched off (see base/mutation.h), or is empty.
+RunResult run_seed(std::uint64_t seed, std::string_view mutation = {}, bool is_traced = false);
+
+// Starts the three nodes, one of them with the bootstrap flag, and waits until the group is protected.
+void bootstrap_group(World& world);
+// Throws Violation unless all three nodes become protected and packets leave.
+void wait_for_protection(World& world);
+
+// One fault at a time on a protected group. Checks outages, lost packets and needless takeovers as well.
+void run_single_faults(World& world, RunResult& result);
+// Overlapping faults on any nodes. Checks safety throughout, and liveness after they end.
+void run_overlapping_faults(World& world, RunResult& result);
+
+// Rounds of partitions and restarts. The same checks.
+void run_partition_rounds(World& world, RunResult& result);
+
+// One scripted sequence of faults. The same checks.
+void run_scripted_faults(World& world, RunResult& result);
+
+void wait_for_exit(World& world, NodeIndex node);
+// Runs `ftnat recover` on `process`, unless it is paused or refuses.
+void request_recovery(World& world, Process& process, RunResult& result);
+// After the last fault. If may_need_recovery and no primary appears, a status must ask for a recovery.
+void restore_service(World& world, RunResult& result, bool may_need_recovery);
+// Leaves the disk of a node that is down as it is, empties it, corrupts it, or restores `backup`.
+void change_disk(World& world, NodeIndex node, const DiskImage& backup);
+
+}  // namespace ftnat::simulation

@@ -1,0 +1,59 @@
+// Simulated time and the only source of randomness. One thread runs all events, so a seed replays exactly.
+#pragma once
+
+#include <cmath>
+#include <functional>
+#include <map>
+#include <random>
+
+#include "group/context.h"
+
+namespace ftnat::simulation {
+
+// A promise was broken. Ends the run.
+class Violation : public std::logic_error {
+ public:
+  using std::logic_error::logic_error;
+};
+
+class Scheduler {
+ public:
+  explicit Scheduler(std::uint64_t seed) : random_(seed) {}
+
+  [[nodiscard]] MonotonicNs get_time_ns() const { return time_ns_; }
+  void schedule(MonotonicNs delay_ns, std::function<void()> event) {
+    events_.emplace(time_ns_ + delay_ns, std::move(event));
+  }
+  // An event may call this too: that is how a process is paused in the middle of a function.
+  void run_for(MonotonicNs duration_ns) {
+    const MonotonicNs end_ns = time_ns_ + duration_ns;
+    while (!events_.empty() && events_.begin()->first <= end_ns) {
+      if (++event_count_ > kMaxEventCount) throw Violation("the nodes send messages without end");
+      const auto event = events_.extract(events_.begin());
+      time_ns_ = event.key();
+      event.mapped()();
+    }
+    time_ns_ = std::max(time_ns_, end_ns);
+  }
+
+  // The standard distributions are not used, since they differ between libraries.
+  std::uint64_t draw_word() { return random_(); }
+  std::uint64_t draw_below(std::uint64_t count) { return random_() % count; }
+  bool draw_percent(std::uint64_t percent) { return draw_below(100) < percent; }
+  MonotonicNs draw_between(MonotonicNs low, MonotonicNs high) { return low + draw_below(high - low + 1); }
+  // Each power of two between `low` and `high` is about equally likely.
+  MonotonicNs draw_scale(MonotonicNs low, MonotonicNs high) {
+    const MonotonicNs base = low << draw_below(std::bit_width(static_cast<std::uint64_t>(high / low)));
+    return draw_between(base, std::min(2 * base, high));
+  }
+
+ private:
+  static constexpr std::uint64_t kMaxEventCount = 1'000'000;
+
+  std::mt19937_64 random_;
+  std::uint64_t event_count_ = 0;
+  MonotonicNs time_ns_ = 0;
+  std::multimap<MonotonicNs, std::function<void()>> events_;
+};
+
+}  // namespace ftnat::simulation

@@ -1,0 +1,186 @@
+// Sequences of faults that each lose records, or let two nodes emit, unless one particular rule holds. Random
+// schedules reach them in only a few runs of a thousand. The seed still chooses the nodes and the timing.
+#include "tests/simulation/process.h"
+#include "tests/simulation/scenario.h"
+
+namespace ftnat::simulation {
+namespace {
+
+class ScriptedFaults {
+ public:
+  explicit ScriptedFaults(World& world) : world_(world), scheduler_(world.scheduler) { assign_roles(); }
+
+  // The primary is cut off and never hears of its successor. Then a node of the new epoch restarts and meets
+  // it.
+  void restart_beside_old_primary() {
+    world_.links[first_][second_].duplicate_percent = world_.links[second_][first_].duplicate_percent = 100;
+    run_leases(1);
+    world_.links = {};
+    const NodeIndex old_primary = primary_;
+    isolate_node(old_primary);
+    wait_for_takeover();
+    const NodeIndex voter = first_ == old_primary ? second_ : first_;
+    const NodeIndex restarted = scheduler_.draw_percent(50) ? primary_ : voter;
+    if (restarted == voter) set_links(voter, primary_, {.is_cut = true});
+    get_process(restarted).crash();
+    run_leases(1);
+    set_links(restarted, old_primary, {});
+    world_.start_process(restarted);
+  }
+
+  // Only one replica has the committed batches. It loses them, and the primary is cut off before it has them
+  // again.
+  void lose_acknowledged_batches() {
+    restart_cleanly(first_);
+    const DiskImage backup = world_.machines[first_].disk;
+    wait_for_protection(world_);
+    world_.links[primary_][second_].is_stream_stalled = true;
+    run_leases(1);
+    world_.links[primary_][first_].is_stream_stalled = true;
+    if (scheduler_.draw_percent(50)) {
+      get_process(first_).get_host().lose_state();
+    } else {
+      restart_cleanly(first_, &backup);
+    }
+    run_leases(1);
+    isolate_node(primary_);
+  }
+
+  // A lagging replica hears of the new epoch but gets none of its log. Then it meets the old primary.
+  void take_over_with_lagging_replica() {
+    world_.links[primary_][second_].is_stream_stalled = true;
+    world_.links[first_][second_].is_stream_stalled = true;
+    run_leases(1);
+    isolate_node(primary_);
+    run_leases(3);
+    isolate_node(first_);
+    set_links(primary_, second_, {});
+  }
+
+  // The primary is elected again with batches that no replica has, and still cannot send them.
+  void reelect_primary_with_unsent_batches() {
+    set_links(first_, second_, {.is_cut = true});
+    world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
+    run_leases(1);
+    restart_cleanly(primary_);
+  }
+
+  // Batches of the old epoch reach a replica just after its vote.
+  void deliver_batches_after_vote() {
+    world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
+    run_leases(1);
+    get_process(primary_).get_host().stall_worker(4 * kLeaseNs);
+    world_.handle_transition = [&world = world_, old_primary = primary_](NodeIndex winner) {
+      if (winner == old_primary) return;
+      const NodeIndex voter = kGroupSize - winner - old_primary;
+      world.links[winner][voter].is_cut = true;
+      world.links[old_primary][voter] = {};
+    };
+    run_leases(4);
+    world_.handle_transition = [](NodeIndex) {};
+  }
+
+  // A replaced replica wakes and offers a lease to a primary that is cut off from the others.
+  void wake_replaced_replica() {
+    Machine& machine = world_.machines[first_];
+    machine.replaced = std::exchange(machine.process, nullptr);
+    machine.replaced_peer = kGroupSize;
+    world_.start_process(first_);
+    wait_for_protection(world_);
+    isolate_node(primary_);
+    machine.replaced_peer = primary_;
+  }
+
+  // The only replica that grants the lease restarts within it.
+  void restart_within_lease() {
+    set_links(primary_, second_, {.is_cut = true});
+    run_leases(2);
+    get_process(primary_).get_host().stall_worker(3 * kLeaseNs);
+    restart_cleanly(first_);
+    world_.handle_transition = [this](NodeIndex) { isolate_node(primary_); };
+    run_leases(2);
+    world_.handle_transition = [](NodeIndex) {};
+  }
+
+  // Grants are slow to reach the primary, and then nothing reaches it, or nothing leaves it.
+  void cut_primary_one_way() {
+    const MonotonicNs delay_ns = scheduler_.draw_percent(50) ? 0 : kLeaseNs / 4;
+    world_.change_links(primary_, false, true, [&](Link& link) { link.extra_delay_ns = delay_ns; });
+    run_leases(1);
+    const bool is_outgoing = scheduler_.draw_percent(50);
+    world_.change_links(primary_, is_outgoing, !is_outgoing, [](Link& link) { link.is_cut = true; });
+    wait_for_takeover();
+  }
+
+  void fill_replica_log() {
+    Process& replica = get_process(first_);
+    const MonotonicNs stall_ns = 1500 * kMillisecondNs;
+    replica.get_host().stall_replay(stall_ns);
+    scheduler_.run_for(stall_ns);
+  }
+
+ private:
+  void assign_roles() {
+    primary_ = world_.find_primary()->get_node();
+    first_ = (primary_ + 1 + scheduler_.draw_below(2)) % kGroupSize;
+    second_ = kGroupSize - primary_ - first_;
+  }
+  Process& get_process(NodeIndex node) { return *world_.machines[node].process; }
+  void run_leases(MonotonicNs count) {
+    scheduler_.run_for(count * kLeaseNs + scheduler_.draw_between(0, kLeaseNs / 4));
+  }
+  void set_links(NodeIndex node, NodeIndex peer, const Link& link) {
+    world_.links[node][peer] = world_.links[peer][node] = link;
+  }
+  void isolate_node(NodeIndex node) {
+    world_.change_links(node, true, true, [](Link& link) { link.is_cut = true; });
+  }
+
+  void wait_for_takeover() {
+    const auto has_new_primary = [&] {
+      return world_.find_primary() != nullptr && world_.find_primary()->get_node() != primary_;
+    };
+    if (!world_.run_until(has_new_primary, 3 * kLeaseNs + world_.settings.max_replay_ns)) {
+      throw Violation("P5: no replica takes over:" + world_.describe_nodes());
+    }
+    assign_roles();
+  }
+
+  void restart_cleanly(NodeIndex node, const DiskImage* disk = nullptr) {
+    get_process(node).stop_cleanly();
+    wait_for_exit(world_, node);
+    if (disk != nullptr) world_.machines[node].disk = *disk;
+    world_.start_process(node);
+  }
+
+  World& world_;
+  Scheduler& scheduler_;
+  NodeIndex primary_ = 0;
+  NodeIndex first_ = 0;  // The replicas.
+  NodeIndex second_ = 0;
+};
+
+}  // namespace
+
+void run_scripted_faults(World& world, RunResult& result) {
+  constexpr std::array kScripts = {&ScriptedFaults::restart_beside_old_primary,
+                                   &ScriptedFaults::lose_acknowledged_batches,
+                                   &ScriptedFaults::take_over_with_lagging_replica,
+                                   &ScriptedFaults::deliver_batches_after_vote,
+                                   &ScriptedFaults::wake_replaced_replica,
+                                   &ScriptedFaults::restart_within_lease,
+                                   &ScriptedFaults::cut_primary_one_way,
+                                   &ScriptedFaults::fill_replica_log,
+                                   &ScriptedFaults::reelect_primary_with_unsent_batches};
+  bootstrap_group(world);
+  const std::size_t script_index = world.scheduler.draw_below(kScripts.size());
+  world.trace("script {}", script_index);
+  ScriptedFaults faults(world);
+  (faults.*kScripts.at(script_index))();
+  ++result.fault_count;
+  world.scheduler.run_for(5 * kLeaseNs);
+  world.links = {};
+  restore_service(world, result, false);
+}
+
+}  // namespace ftnat::simulation

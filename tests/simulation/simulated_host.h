@@ -1,0 +1,134 @@
+// A StateHost without threads over the real NAT state, sequencer, replay, snapshots and disk store.
+// simulated_host.cpp has the replica's work, and simulated_primary.cpp the primary's.
+#pragma once
+
+#include <deque>
+
+#include "group/member_options.h"
+#include "group/state_host.h"
+#include "nat/sweeper.h"
+#include "recovery/counter_folder.h"
+#include "recovery/disk_store.h"
+#include "recovery/snapshot_scanner.h"
+#include "tests/simulation/world.h"
+
+namespace ftnat::simulation {
+
+class SimulatedHost final : public StateHost {
+ public:
+  SimulatedHost(World& world, Process& process, NodeIndex self);
+
+  std::optional<CleanStopState> load_disk();
+  void save_clean_stop(const std::optional<CleanStopState>& state);
+  void queue_packet(const Packet& packet);
+  void run_workers();
+  // Replay, snapshots and the disk. Returns whether the link thread has anything to do because of it.
+  bool run_background_work();
+  // Tells the checker what this node has stored.
+  void report_stored();
+  void end_lease();
+  [[nodiscard]] bool may_emit() const;
+  [[nodiscard]] bool has_committed_state() const {
+    return committed_batch_ != 0 && status_ == StateStatus::kReady;
+  }
+  [[nodiscard]] BatchLog& get_log() { return log_; }
+  [[nodiscard]] const MemoryDisk& get_disk() const { return disk_; }
+
+  // Faults.
+  void stall_worker(MonotonicNs duration_ns) {
+    worker_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns;
+  }
+  void lose_state() {
+    if (epoch_ == 0 && !fetch_) status_ = StateStatus::kMissing;
+  }
+  void stall_replay(MonotonicNs duration_ns) {
+    replay_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns;
+  }
+
+  [[nodiscard]] StateStatus get_state_status() const override { return status_; }
+  bool fetch_state(NodeIndex primary, LogPosition position) override;
+  [[nodiscard]] bool is_healthy() const override {
+    return world_.scheduler.get_time_ns() >= worker_resume_ns_;
+  }
+  void set_committed_batch(BatchIndex batch) override;
+  void start_primary(Epoch epoch) override;
+  bool seal_batch() override;
+  void set_emit_deadline(MonotonicNs deadline) override;
+  bool stop_primary() override;
+  void begin_switchover() override { next_fence_ns_ = kNeverNs; }
+  bool attract_traffic(Epoch epoch) override;
+  bool drain_traffic() override;
+  void cancel_drain() override;
+  [[nodiscard]] Epoch get_fence_epoch() const override {
+    return world_.settings.is_fence_visible ? world_.fence_epoch : known_fence_epoch_;
+  }
+
+ private:
+  static constexpr std::size_t kWorkerCount = 2;
+
+  // One snapshot on its way from a primary to a replica. Both hosts share it.
+  struct Transfer {
+    NodeIndex source = 0;
+    MonotonicNs deadline_ns = 0;
+    bool is_requested = false;
+    bool is_complete = false;
+    std::vector<std::uint8_t> bytes;
+  };
+  struct Upload {
+    std::shared_ptr<Transfer> transfer;
+    std::optional<SnapshotScanner> scanner;
+  };
+
+  void advance_fetch();
+  void replay_log();
+  void fold_counters();
+  void write_disk();
+  void write_snapshot();
+  [[nodiscard]] std::vector<BatchView> get_batches(BatchIndex after, BatchIndex last) const;
+  [[nodiscard]] GroupTimeMs get_group_time_ms() const {
+    return world_.scheduler.get_time_ns() / kMillisecondNs;
+  }
+
+  bool append_first_batch();
+  bool seal_records();
+  void advance_uploads();
+  void emit_packets();
+  void raise_fence();
+
+  World& world_;
+  Process& process_;
+  NodeIndex self_;
+  BatchLog log_;
+  NatState state_;
+  MemoryDisk disk_;
+  DiskStore store_{disk_};
+  CounterFolder folder_{state_, kWorkerCount};
+  StateStatus status_ = StateStatus::kReady;
+  BatchIndex applied_batch_ = 0;
+  BatchIndex folded_batch_ = 0;
+  BatchIndex committed_batch_ = 0;
+  BatchIndex written_batch_ = 0;  // To disk.
+  std::uint64_t history_ = 0;
+  MonotonicNs next_snapshot_ns_ = 0;
+  MonotonicNs replay_resume_ns_ = 0;
+  std::shared_ptr<Transfer> fetch_;
+
+  Epoch known_fence_epoch_ = world_.fence_epoch;
+  Epoch epoch_ = 0;  // 0 unless this node is the primary.
+  MonotonicNs replayed_ns_ = 0;
+  BatchIndex first_batch_ = 0;  // Of the epoch. A worker takes all earlier ones for committed.
+  MonotonicNs next_fence_ns_ = 0;
+  MonotonicNs emit_deadline_ns_ = 0;
+  MonotonicNs worker_resume_ns_ = 0;
+  bool is_working_ = false;
+  bool is_drained_ = false;
+  bool is_seal_pending_ = false;  // The log was full.
+  Sequencer sequencer_{kWorkerCount, 4096};
+  std::array<Executor, kWorkerCount> executors_;
+  std::optional<Sweeper> sweeper_;
+  std::deque<Packet> received_packets_;
+  std::deque<Packet> held_packets_;
+  std::array<Upload, kGroupSize> uploads_;
+};
+
+}  // namespace ftnat::simulation
