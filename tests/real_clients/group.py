@@ -23,6 +23,7 @@ class GroupOptions:
     filtering: str = "address_and_port_dependent"
     has_switch_filter: bool = True
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
+    output_commit: str = ""  # Empty: the default.
     worker_count: int = 2
     # These two let three nodes and their clients share two cores.
     lease_ms: int = 200
@@ -31,6 +32,7 @@ class GroupOptions:
     def format_config(self) -> str:
         nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{get_peer_address(name)}:7471"\n'
                         for name in NODE_NAMES)
+        output_commit_line = f'output_commit = "{self.output_commit}"' if self.output_commit else ""
         return f"""
             [nat]
             inside_prefixes = ["100.64.0.0/23"]
@@ -39,6 +41,7 @@ class GroupOptions:
             filtering = "{self.filtering}"
             [replication]
             lease_ms = {self.lease_ms}
+            {output_commit_line}
             [datapath]
             port = "xdp"
             worker_count = {self.worker_count}

@@ -127,6 +127,10 @@ class Network(contextlib.ExitStack):
                                f"{result.stdout}{result.stderr}")
         return result.stdout
 
+    def run_script(self, host: str, script: str) -> None:
+        """Runs a shell script that sees the host's /sys/class/net."""
+        subprocess.check_call(["ip", "netns", "exec", self._prefix + host, "sh", "-ec", script])
+
     def start(self, host: str, command: str, log_name: str) -> "subprocess.Popen[bytes]":
         with self.enter(host), open(self.log_directory / f"{log_name}.log", "ab") as log:
             process = subprocess.Popen(shlex.split(command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)

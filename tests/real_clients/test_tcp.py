@@ -1,0 +1,120 @@
+"""The less common sequences of Linux TCP pass the connection tracker."""
+import select
+import socket
+import struct
+from typing import Iterator
+
+import pytest
+
+from group import Group, GroupOptions
+from network import FAR_ADDRESS, NEAR_ADDRESSES, SERVER_ADDRESS, Network, wait_until
+
+Endpoint = tuple[str, int]
+
+SERVER_ENDPOINT = (SERVER_ADDRESS, 9000)
+CLIENT_ENDPOINT = (FAR_ADDRESS, 40000)
+TIMEOUT_S = 10
+LOSS_RULESET = """
+    table ip loss {
+        chain drop_some {
+            type filter hook forward priority 0
+            meta l4proto tcp numgen inc mod 53 0 drop
+        }
+    }"""
+
+
+@pytest.fixture
+def group(network: Network) -> Iterator[Group]:
+    started_group = Group(network, GroupOptions(filtering="endpoint_independent"))
+    yield started_group
+    drops = started_group.get_status(started_group.wait_for_primary())["drops"]
+    assert not {reason: count for reason, count in drops.items() if reason.startswith("tcp_") and count}
+
+
+def bind_socket(network: Network, host: str, endpoint: Endpoint) -> socket.socket:
+    with network.enter(host):
+        stream = network.enter_context(socket.socket())
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    stream.settimeout(TIMEOUT_S)
+    stream.bind(endpoint)
+    return stream
+
+
+def open_listener(network: Network, host: str, endpoint: Endpoint) -> socket.socket:
+    listener = bind_socket(network, host, endpoint)
+    listener.listen()
+    return listener
+
+
+def accept_connection(listener: socket.socket, client: socket.socket, destination: Endpoint) -> socket.socket:
+    """Connects `client`, and returns the other end once data has passed in both directions."""
+    client.connect(destination)
+    server, _ = listener.accept()
+    server.settimeout(TIMEOUT_S)
+    for sender, receiver in ((client, server), (server, client)):
+        sender.sendall(b"x")
+        assert receiver.recv(1) == b"x"
+    return server
+
+
+def reset_connection(stream: socket.socket) -> None:
+    stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    stream.close()
+
+
+def discard_connection(stream: socket.socket) -> None:
+    """Closes without any segment, as a reboot does."""
+    tcp_repair = 19  # The socket option, from linux/tcp.h.
+    stream.setsockopt(socket.IPPROTO_TCP, tcp_repair, 1)
+    stream.close()
+
+
+def test_a_tuple_is_reused_after_each_kind_of_close(network: Network, group: Group) -> None:
+    listener = open_listener(network, "server", SERVER_ENDPOINT)
+    for close_name in ("server_fin", "client_reset", "server_reset", "client_reboot", "server_fin"):
+        client = bind_socket(network, "far", CLIENT_ENDPOINT)
+        with accept_connection(listener, client, SERVER_ENDPOINT) as server:
+            if close_name == "server_fin":  # The next SYN meets the server's TIME-WAIT state.
+                server.shutdown(socket.SHUT_WR)
+                assert client.recv(1) == b""
+                client.sendall(b"half-closed")
+                client.close()
+                assert server.makefile("rb").read() == b"half-closed"
+            elif close_name == "client_reboot":  # The client resets the challenge ACK for its next SYN.
+                discard_connection(client)
+                network.enter_context(server.dup())
+            else:
+                sender, receiver = (client, server) if close_name == "client_reset" else (server, client)
+                reset_connection(sender)
+                with receiver, pytest.raises(ConnectionResetError):
+                    receiver.recv(1)
+        wait_until(lambda: not network.run("far", "ss -Htn"), "closed client socket")
+
+
+def test_refusal_keepalive_and_hairpin(network: Network, group: Group) -> None:
+    with pytest.raises(ConnectionRefusedError):
+        bind_socket(network, "far", CLIENT_ENDPOINT).connect(SERVER_ENDPOINT)
+
+    client = bind_socket(network, "far", CLIENT_ENDPOINT)
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+    listener = open_listener(network, "server", SERVER_ENDPOINT)
+    with accept_connection(listener, client, SERVER_ENDPOINT) as server:
+        near_client = bind_socket(network, "near", (NEAR_ADDRESSES[0], 0))
+        with accept_connection(open_listener(network, "far", CLIENT_ENDPOINT), near_client,
+                               server.getpeername()) as far_server:
+            assert far_server.getpeername()[0].startswith("203.0.113.")
+        discard_connection(server)
+    assert select.select([client], [], [], TIMEOUT_S)[0]  # The server resets the keep-alive probe.
+    with pytest.raises(ConnectionResetError):
+        client.recv(1)
+
+
+def test_retransmissions_pass_with_loss_on_both_sides(network: Network, group: Group) -> None:
+    network.start_server("iperf3 --server", 5201, "iperf-server")
+    for router in ("access", "border"):
+        network.run(router, "nft --file -", LOSS_RULESET)
+    network.run("far", f"iperf3 --client {SERVER_ADDRESS} --bidir --bytes 5M --congestion cubic")
+    for host in ("far", "server"):
+        assert "TcpRetransSegs" in network.run(host, "nstat --ignore --noupdate TcpRetransSegs")
