@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} drops packets: {{ $labels.reason }}."
+      - alert: FtnatDiskFailing
+        expr: ftnat_disk_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its snapshots or its log."
       - alert: FtnatAuditIncomplete
         expr: ftnat_audit_gaps > 0 or rate(ftnat_audit_write_errors_total[2m]) > 0
         for: 5m

@@ -90,6 +90,15 @@ void print_usage(const json& status, const json& rates) {
   print_counts("hits", status.value("firewall_hits", json::object()), "firewall_rule");
 }
 
+void print_warnings(const json& status) {
+  if (status.is_null()) return;
+  const std::string name = status["node"];
+  if (status["is_disk_failing"] == true)
+    fmt::print("Warning: {}: {}\n", name, format_cell(status["disk_error"]));
+  if (status.value("/audit/gaps"_json_pointer, 0) != 0)
+    fmt::print("Warning: {}: the audit trail has a gap\n", name);
+}
+
 std::string summarize_group(const json& status) {
   const std::string reason = status.value("reason", "");
   if (!status.contains("primary")) return "Not serving: " + reason;
@@ -120,6 +129,7 @@ void show_status(const OperatorOptions& options) {
   print_table(build_node_rows(nodes, newest.status),
               {"node", "role", "epoch", "pid", "lag_batches", "replay_debt_mb", "snapshot_age_s", "memory_mb",
                "reason"});
+  for (const NodeStatus& entry : nodes) print_warnings(entry.status);
   print_usage(newest.status, rates);
 }
 

@@ -52,6 +52,7 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
            statistics.snapshot_age_s ? nlohmann::json(*statistics.snapshot_age_s) : nlohmann::json()},
           {"max_snapshot_stall_us", statistics.max_snapshot_stall_us},
           {"disk_error", statistics.disk_error},
+          {"is_disk_failing", !statistics.disk_error.empty()},
           {"received_packets", statistics.packets.received_count},
           {"emitted_packets", statistics.packets.emitted_count},
           {"created_connections", statistics.packets.created_connection_count},
