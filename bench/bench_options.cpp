@@ -13,7 +13,7 @@ namespace ftnat::bench {
 namespace {
 
 constexpr std::string_view kWorkloadPrefix = "workload.";
-constexpr double kMaxRandomFaultDurationS = 30;  // On average, until the group is protected again.
+constexpr double kMaxSequentialFaultDurationS = 30;  // On average, until the group is protected again.
 
 void limit_duration(Workload& workload, double duration_s) {
   workload.duration_s = duration_s;
@@ -22,9 +22,9 @@ void limit_duration(Workload& workload, double duration_s) {
   if (count > 0) print_progress(fmt::format("--duration leaves out {} later faults and bursts", count));
 }
 
-void prepare_search(Scenario& scenario) {
-  Workload& workload = scenario.workload;
-  if (!scenario.traffic.trace.empty() || workload.packets_per_second == 0) {
+void prepare_search(TrafficPlan& plan) {
+  Workload& workload = plan.workload;
+  if (!plan.traffic.trace.empty() || workload.packets_per_second == 0) {
     throw InputError("--find-max-rate needs a synthetic workload with packets_per_second above 0");
   }
   if (!workload.bursts.empty() || !list_all_faults(workload).empty()) {
@@ -32,6 +32,7 @@ void prepare_search(Scenario& scenario) {
   }
   workload.bursts.clear();
   workload.faults.clear();
+  workload.fault_sequence.clear();
   workload.random_faults = {};
   workload.duration_s = kTrialDurationS * kMaxTrialCount;
 }
@@ -44,30 +45,31 @@ std::vector<std::string> BenchOptions::get_config_overrides() const {
   return result;
 }
 
-Scenario load_scenario(const BenchOptions& options) {
+TrafficPlan load_traffic_plan(const BenchOptions& options) {
   std::vector<std::string> overrides;
   for (const std::string& text : options.overrides) {
     if (text.starts_with(kWorkloadPrefix)) overrides.push_back(text.substr(kWorkloadPrefix.size()));
   }
-  Scenario scenario{.workload =
-                        scale_workload(load_workload(options.workload_path, overrides), options.scale)};
-  Workload& workload = scenario.workload;
+  TrafficPlan plan{.workload =
+                       scale_workload(load_workload(options.workload_path, overrides), options.scale)};
+  Workload& workload = plan.workload;
   workload.nat.worker_count = options.worker_count.value_or(workload.nat.worker_count);
   if (options.duration_s) limit_duration(workload, *options.duration_s);
-  scenario.traffic.is_headers_only = options.is_headers_only;
-  scenario.traffic.port_sample_count = options.samples_path.empty() ? 0 : options.sample_count;
+  plan.traffic.is_headers_only = options.is_headers_only;
+  plan.traffic.port_sample_count = options.samples_path.empty() ? 0 : options.sample_count;
   if (!workload.trace.empty()) {
     Trace trace = scale_trace(load_trace(workload.trace), options.scale);
     print_progress(describe_trace(trace));
     workload.subscriber_count = trace.subscriber_count;
     workload.server_count = trace.server_count;
-    scenario.traffic.trace = std::move(trace.flows);
+    plan.traffic.trace = std::move(trace.flows);
   }
-  if (options.finds_max_rate) prepare_search(scenario);
-  scenario.min_duration_s = workload.duration_s;
-  workload.duration_s +=
-      workload.random_faults.count * (kMaxRandomFaultDurationS + workload.random_faults.interval_s);
-  return scenario;
+  if (options.finds_max_rate) prepare_search(plan);
+  plan.min_duration_s = workload.duration_s;
+  workload.duration_s += static_cast<double>(list_sequential_faults(workload).size()) *
+                         (kMaxSequentialFaultDurationS + workload.fault_interval_s);
+  for (const Fault& fault : workload.fault_sequence) workload.duration_s += fault.duration_s.value_or(0);
+  return plan;
 }
 
 }  // namespace ftnat::bench

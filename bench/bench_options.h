@@ -12,6 +12,7 @@ struct BenchOptions {
   std::optional<double> duration_s;
   // "table.key=value" for the nodes' configuration, or "workload.table.key=value" for the workload.
   std::vector<std::string> overrides;
+  std::optional<double> max_outage_ms;
   bool finds_max_rate = false;
   bool holds_connection_rate = false;
   bool is_pinning_disabled = false;
@@ -31,13 +32,13 @@ struct BenchOptions {
   [[nodiscard]] std::vector<std::string> get_config_overrides() const;
 };
 
-struct Scenario {
+struct TrafficPlan {
   Workload workload;          // duration_s is the longest that the run may measure.
-  double min_duration_s = 0;  // Random faults extend the period beyond this.
+  double min_duration_s = 0;  // Sequential faults extend the period beyond this.
   TrafficOptions traffic;     // Without its threads and CPUs.
 };
 
 // Reads the workload and its trace, and applies the options. Throws InputError.
-Scenario load_scenario(const BenchOptions& options);
+TrafficPlan load_traffic_plan(const BenchOptions& options);
 
 }  // namespace ftnat::bench

@@ -18,9 +18,10 @@ constexpr double kMinSearchRatePps = 10'000;
 }  // namespace
 
 Measurement PeriodRunner::run_workload(LocalGroup& group) {
-  const Workload& workload = scenario_.workload;
+  const Workload& workload = plan_.workload;
   FaultInjector injector(workload, group, [this](const FaultRecord& record) {
-    traffic_.mark_fault(record.started_at);
+    traffic_.mark_fault(record.started_at,
+                        record.fault.action == FaultAction::kSlowLink ? 2 * record.fault.delay_ms : 0);
     print_progress(fmt::format("fault: {} {} (node {})", get_name(record.fault.action),
                                get_name(record.fault.target), record.node));
   });
@@ -28,18 +29,18 @@ Measurement PeriodRunner::run_workload(LocalGroup& group) {
       start_period({workload.duration_s, workload.packets_per_second, workload.connections_per_second});
   injector.start(start);
   wait_while(start, [&](double elapsed_s) {
-    return (injector.has_pending_random_faults() || elapsed_s < scenario_.min_duration_s) &&
+    return (injector.has_pending_sequence() || elapsed_s < plan_.min_duration_s) &&
            elapsed_s < workload.duration_s;
   });
   std::vector<FaultRecord> records = injector.finish();
-  if (workload.random_faults.count > 0) traffic_.stop_period();
+  if (plan_.min_duration_s < workload.duration_s) traffic_.stop_period();
   Measurement measurement = finish_period();
   measurement.faults = std::move(records);
   return measurement;
 }
 
 Measurement PeriodRunner::run_load() {
-  const Workload& workload = scenario_.workload;
+  const Workload& workload = plan_.workload;
   wait_while(
       start_period({workload.duration_s, workload.packets_per_second, workload.connections_per_second}),
       [&](double elapsed_s) { return elapsed_s < workload.duration_s; });
@@ -47,7 +48,7 @@ Measurement PeriodRunner::run_load() {
 }
 
 MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate) {
-  const Workload& workload = scenario_.workload;
+  const Workload& workload = plan_.workload;
   return search_max_rate(std::max(workload.packets_per_second, kMinSearchRatePps), [&](double rate_pps) {
     const double factor = holds_connection_rate ? 1 : rate_pps / workload.packets_per_second;
     wait_while(start_period({kTrialDurationS, rate_pps, workload.connections_per_second * factor}),

@@ -10,9 +10,9 @@ namespace ftnat::bench {
 class PeriodRunner {
  public:
   // check_health() is called every few milliseconds and may throw. Without `monitor`, usage is not measured.
-  PeriodRunner(const Scenario& scenario, TrafficRun& traffic, std::function<void()> check_health,
+  PeriodRunner(const TrafficPlan& plan, TrafficRun& traffic, std::function<void()> check_health,
                GroupMonitor* monitor = nullptr)
-      : scenario_(scenario), traffic_(traffic), check_health_(std::move(check_health)), monitor_(monitor) {}
+      : plan_(plan), traffic_(traffic), check_health_(std::move(check_health)), monitor_(monitor) {}
 
   // The workload's period, with its bursts, and its faults applied to `group`.
   Measurement run_workload(LocalGroup& group);
@@ -26,7 +26,7 @@ class PeriodRunner {
   void wait_while(MonotonicNs start, const std::function<bool(double)>& is_running);
   Measurement finish_period();
 
-  const Scenario& scenario_;
+  const TrafficPlan& plan_;
   TrafficRun& traffic_;
   std::function<void()> check_health_;
   GroupMonitor* monitor_;

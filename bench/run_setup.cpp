@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/faults/fault_plan.h"
 #include "bench/group/group_config.h"
 #include "bench/group/memory_check.h"
 #include "bench/progress.h"
@@ -14,7 +15,7 @@ constexpr double kExpectedWorkerRatePps = 3e6;
 
 // Uses at most half of the available memory.
 std::uint32_t get_search_table_entries(const RunSetup& setup) {
-  const Workload& workload = setup.scenario.workload;
+  const Workload& workload = setup.plan.workload;
   const double connection_count = workload.connections_per_second / workload.packets_per_second *
                                   kExpectedWorkerRatePps * workload.nat.worker_count * workload.duration_s /
                                   2;
@@ -28,19 +29,19 @@ std::uint32_t get_search_table_entries(const RunSetup& setup) {
 
 }  // namespace
 
-RunSetup plan_setup(const BenchOptions& options, Scenario scenario, const RunDirectory& directory) {
-  RunSetup setup{.scenario = std::move(scenario)};
-  Workload& workload = setup.scenario.workload;
-  TrafficOptions& traffic = setup.scenario.traffic;
+RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDirectory& directory) {
+  RunSetup setup{.plan = std::move(plan)};
+  Workload& workload = setup.plan.workload;
+  TrafficOptions& traffic = setup.plan.traffic;
   const std::vector<std::string> overrides = options.get_config_overrides();
   // The CPU plan and the ring depend on the worker count, which an override may set.
   const DatapathConfig datapath =
       override_config(build_workload_config(workload, traffic), overrides).datapath;
   workload.nat.worker_count = datapath.worker_count;
-  const auto plan = datapath.port == PortKind::kTunnel ? plan_tunnel_cpus : plan_cpus;
-  setup.cpus = plan(get_allowed_cpus(), {.worker_count = workload.nat.worker_count,
-                                         .generator_thread_count = options.generator_thread_count,
-                                         .allows_pinning = !options.is_pinning_disabled});
+  const auto divide_cpus = datapath.port == PortKind::kTunnel ? plan_tunnel_cpus : plan_cpus;
+  setup.cpus = divide_cpus(get_allowed_cpus(), {.worker_count = workload.nat.worker_count,
+                                                .generator_thread_count = options.generator_thread_count,
+                                                .allows_pinning = !options.is_pinning_disabled});
   traffic.thread_count = setup.cpus.generator_thread_count;
   traffic.cpus = setup.cpus.generator_cpus;
   traffic.is_busy_polling = setup.cpus.is_pinned();
@@ -51,7 +52,7 @@ RunSetup plan_setup(const BenchOptions& options, Scenario scenario, const RunDir
   if (options.finds_max_rate && !options.holds_connection_rate) {
     config.layout.max_connections = get_search_table_entries(setup);
   }
-  if (std::ranges::count(workload.faults, FaultPhase::kSnapshot, &Fault::during) > 0) {
+  if (std::ranges::count(list_all_faults(workload), FaultPhase::kSnapshot, &Fault::during) > 0) {
     config.replication.disk_snapshot_interval_s = 1;
   }
   config = override_config(config, overrides);
@@ -64,7 +65,7 @@ Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
   return {{"workload", options.workload_path.filename()},
           {"scale", options.scale},
           {"overrides", options.overrides},
-          {"subscriber_count", setup.scenario.workload.subscriber_count},
+          {"subscriber_count", setup.plan.workload.subscriber_count},
           {"worker_count", config.datapath.worker_count},
           {"max_connections", config.layout.max_connections},
           {"node_count", config.nodes.size()},
@@ -79,7 +80,7 @@ Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
 }
 
 void print_setup(const BenchOptions& options, const RunSetup& setup) {
-  const Workload& workload = setup.scenario.workload;
+  const Workload& workload = setup.plan.workload;
   const Config& config = setup.config;
   if (workload.trace.empty()) {
     print_progress(fmt::format(

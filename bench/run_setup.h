@@ -10,13 +10,13 @@
 namespace ftnat::bench {
 
 struct RunSetup {
-  Scenario scenario;
+  TrafficPlan plan;
   CpuPlan cpus;
   Config config;
 };
 
 // Throws InputError for a bad override.
-RunSetup plan_setup(const BenchOptions& options, Scenario scenario, const RunDirectory& directory);
+RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDirectory& directory);
 // The report's "setup".
 Report describe_setup(const BenchOptions& options, const RunSetup& setup);
 void print_setup(const BenchOptions& options, const RunSetup& setup);

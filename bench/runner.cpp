@@ -37,14 +37,26 @@ void check_faults(Report& report, const Workload& workload, const std::vector<Fa
   }
 }
 
-BenchResult measure_group(const BenchOptions& options, const Scenario& scenario, TrafficRun& traffic,
+void check_outages(Report& report, const Measurement& measurement, double max_outage_ms) {
+  std::vector<Outage> outages = measurement.period.unmarked_outages;
+  for (std::size_t index = 0; index < measurement.faults.size(); ++index) {
+    if (!is_multiple_failure(measurement.faults[index].fault))
+      outages.push_back(measurement.period.faults[index]);
+  }
+  for (const Outage& outage : outages) {
+    if (outage.outage_ms <= max_outage_ms) continue;
+    add_failure(report, fmt::format("an outage of {:.0f} ms at {:.1f} s", outage.outage_ms, outage.start_s));
+  }
+}
+
+BenchResult measure_group(const BenchOptions& options, const TrafficPlan& plan, TrafficRun& traffic,
                           LocalGroup& group) {
   const auto check_processes = [&] { group.check_processes(); };
   group.wait_until_protected();
   traffic.warm_up(make_progress_printer("warming up", check_processes));
   group.wait_until_protected();
 
-  PeriodRunner runner(scenario, traffic, check_processes, &group.get_monitor());
+  PeriodRunner runner(plan, traffic, check_processes, &group.get_monitor());
   std::optional<MaxRateResult> search;
   if (options.finds_max_rate) search = runner.find_max_rate(options.holds_connection_rate);
   Measurement measurement = search ? search->measurement : runner.run_workload(group);
@@ -52,7 +64,8 @@ BenchResult measure_group(const BenchOptions& options, const Scenario& scenario,
   count_takeovers(measurement, group);
 
   Report report = build_report(measurement, totals);
-  check_faults(report, scenario.workload, measurement.faults);
+  check_faults(report, plan.workload, measurement.faults);
+  if (options.max_outage_ms) check_outages(report, measurement, *options.max_outage_ms);
   if (search) add_search_result(report, *search);
   return {std::move(report), std::move(totals.port_samples)};
 }
@@ -60,25 +73,24 @@ BenchResult measure_group(const BenchOptions& options, const Scenario& scenario,
 }  // namespace
 
 BenchResult run_bench(const BenchOptions& options) {
-  Scenario loaded_scenario = load_scenario(options);
+  TrafficPlan loaded_plan = load_traffic_plan(options);
   const RunDirectory directory(options.directory, options.keeps_directory);
-  const RunSetup setup = plan_setup(options, std::move(loaded_scenario), directory);
-  const Scenario& scenario = setup.scenario;
-  RingLayout layout = plan_ring_layout(scenario.workload, scenario.traffic);
+  const RunSetup setup = plan_setup(options, std::move(loaded_plan), directory);
+  const TrafficPlan& plan = setup.plan;
+  RingLayout layout = plan_ring_layout(plan.workload, plan.traffic);
   if (setup.config.datapath.port == PortKind::kTunnel) layout = adapt_ring_layout(layout);
-  check_memory(setup.config, scenario.workload, layout);
+  check_memory(setup.config, plan.workload, layout);
   print_setup(options, setup);
 
   RingNetwork ring(setup.config.datapath.ring_file, layout);
   // The generator touches its memory, on any CPU, while the nodes touch theirs.
-  auto pending_traffic = std::async(std::launch::async, [&] {
-    return std::make_unique<TrafficRun>(scenario.workload, ring, scenario.traffic);
-  });
+  auto pending_traffic = std::async(
+      std::launch::async, [&] { return std::make_unique<TrafficRun>(plan.workload, ring, plan.traffic); });
   configure_thread("ftnat", setup.cpus.service_cpus);
   LocalGroup group(setup.config);
-  prepare_group(list_all_faults(scenario.workload), group);
+  prepare_group(list_all_faults(plan.workload), group);
   group.bootstrap_nodes();
-  BenchResult result = measure_group(options, scenario, *pending_traffic.get(), group);
+  BenchResult result = measure_group(options, plan, *pending_traffic.get(), group);
   result.report["setup"] = describe_setup(options, setup);
   return result;
 }

@@ -12,6 +12,7 @@ namespace ftnat::bench {
 struct FrameSize {
   std::uint32_t bytes = 0;  // Ethernet header included.
   double weight = 0;
+  bool operator==(const FrameSize&) const = default;
 };
 
 // [mix]
@@ -20,6 +21,7 @@ struct ProtocolMix {
   double udp = 0.27;
   double dns = 0.22;
   double icmp_echo = 0.01;
+  bool operator==(const ProtocolMix&) const = default;
 };
 
 // [tcp_close]
@@ -27,6 +29,7 @@ struct TcpCloseMix {
   double fin = 0.80;
   double rst = 0.19;
   double silent = 0.01;
+  bool operator==(const TcpCloseMix&) const = default;
 };
 
 // [connection_extras]
@@ -34,6 +37,7 @@ struct ConnectionExtras {
   double mapping_reuse = 0.02;
   double hairpin = 0.001;
   double denied = 0.002;
+  bool operator==(const ConnectionExtras&) const = default;
 };
 
 // [packet_extras]
@@ -42,6 +46,7 @@ struct PacketExtras {
   double icmp_error = 0.0005;
   double fragmented = 0.0005;
   double malformed = 0.00001;
+  bool operator==(const PacketExtras&) const = default;
 };
 
 enum class FilteringMode : std::uint8_t { kAddressAndPortDependent, kAddressDependent, kEndpointIndependent };
@@ -55,6 +60,7 @@ struct WorkloadTimeouts {
   double dns = 10;
   double icmp = 60;
   double port_block_quarantine = 120;
+  bool operator==(const WorkloadTimeouts&) const = default;
 };
 
 // [nat]
@@ -65,6 +71,7 @@ struct WorkloadNat {
   std::uint32_t port_block_size = 64;
   FilteringMode filtering = FilteringMode::kAddressAndPortDependent;
   WorkloadTimeouts timeouts;
+  bool operator==(const WorkloadNat&) const = default;
 };
 
 enum class BurstKind : std::uint8_t { kPackets, kConnections, kSynFlood, kScan };
@@ -76,6 +83,7 @@ struct Burst {
   BurstKind kind = BurstKind::kPackets;
   double rate = 0;
   std::optional<std::uint32_t> subscriber_count;
+  bool operator==(const Burst&) const = default;
 };
 
 enum class FaultTarget : std::uint8_t { kPrimary, kReplica, kAll, kGateway };
@@ -91,13 +99,14 @@ enum class FaultAction : std::uint8_t {
   kFullDisk,
   kSlowDisk,
   kClockJump,
-  kStallWorker
+  kStallWorker,
+  kSlowWorkers
 };
 enum class FaultDisk : std::uint8_t { kKept, kEmpty, kStale, kCorrupt };
 // What the target is doing at the instant of a kill or a pause.
 enum class FaultPhase : std::uint8_t { kAny, kTransmit, kSnapshot, kCatchUp, kTakeover };
 
-// [[fault]]
+// [[fault]], or [[fault_sequence]] without at_s
 struct Fault {
   double at_s = 0;
   FaultTarget target = FaultTarget::kPrimary;
@@ -105,16 +114,17 @@ struct Fault {
   std::optional<double> duration_s;
   FaultDisk disk = FaultDisk::kKept;
   FaultPhase during = FaultPhase::kAny;
-  double delay_ms = 0;  // With kSlowLink and kSlowDisk.
+  double delay_ms = 0;  // With kSlowLink, kSlowDisk and kSlowWorkers.
   double offset_s = 0;  // With kClockJump.
+  bool operator==(const Fault&) const = default;
 };
 
-// [random_faults]: one after another, each interval_s after the group is protected again.
+// [random_faults]
 struct RandomFaults {
   std::uint32_t count = 0;
   std::optional<std::uint64_t> seed;  // Default: the workload's.
-  double interval_s = 1;
-  std::vector<FaultAction> actions;  // Empty: every action.
+  std::vector<FaultAction> actions;   // Empty: every action but kSlowWorkers.
+  bool operator==(const RandomFaults&) const = default;
 };
 
 struct Workload {
@@ -142,7 +152,11 @@ struct Workload {
   WorkloadNat nat;
   std::vector<Burst> bursts;
   std::vector<Fault> faults;
+  // These two run one fault after another, each fault_interval_s after the group is protected again.
+  std::vector<Fault> fault_sequence;
   RandomFaults random_faults;
+  double fault_interval_s = 1;
+  bool operator==(const Workload&) const = default;
 };
 
 }  // namespace ftnat::bench

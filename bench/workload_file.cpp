@@ -33,7 +33,8 @@ const EnumNames<FaultAction> kActionNames = {{"kill", FaultAction::kKill},
                                              {"full_disk", FaultAction::kFullDisk},
                                              {"slow_disk", FaultAction::kSlowDisk},
                                              {"clock_jump", FaultAction::kClockJump},
-                                             {"stall_worker", FaultAction::kStallWorker}};
+                                             {"stall_worker", FaultAction::kStallWorker},
+                                             {"slow_workers", FaultAction::kSlowWorkers}};
 const EnumNames<FaultTarget> kTargetNames = {{"primary", FaultTarget::kPrimary},
                                              {"replica", FaultTarget::kReplica},
                                              {"all", FaultTarget::kAll},
@@ -151,8 +152,7 @@ void bind_burst(TomlTable& table, Burst& burst) {
 }
 
 void bind_fault(TomlTable& table, Fault& fault) {
-  table.require_keys({"at_s", "target", "action"});
-  table.bind_number("at_s", fault.at_s, 0, kMaxWorkloadDurationS);
+  table.require_keys({"target", "action"});
   table.bind_enum("target", fault.target, kTargetNames);
   table.bind_enum("action", fault.action, kActionNames);
   bind_optional(table, "duration_s", fault.duration_s, make_number_type(0, kMaxWorkloadDurationS));
@@ -170,7 +170,7 @@ void bind_fault(TomlTable& table, Fault& fault) {
   };
   check_action("disk", {FaultAction::kKill, FaultAction::kStop});
   check_action("during", {FaultAction::kKill, FaultAction::kPause});
-  if (check_action("delay_ms", {FaultAction::kSlowLink, FaultAction::kSlowDisk})) {
+  if (check_action("delay_ms", {FaultAction::kSlowLink, FaultAction::kSlowDisk, FaultAction::kSlowWorkers})) {
     table.require_keys({"delay_ms"});
   }
   if (check_action("offset_s", {FaultAction::kClockJump})) table.require_keys({"offset_s"});
@@ -188,10 +188,20 @@ void bind_fault(TomlTable& table, Fault& fault) {
   }
 }
 
+void bind_scheduled_fault(TomlTable& table, Fault& fault) {
+  table.require_keys({"at_s"});
+  table.bind_number("at_s", fault.at_s, 0, kMaxWorkloadDurationS);
+  bind_fault(table, fault);
+}
+
+void bind_sequential_fault(TomlTable& table, Fault& fault) {
+  bind_fault(table, fault);
+  if (fault.action != FaultAction::kSwitchover) table.require_keys({"duration_s"});
+}
+
 void bind_random_faults(TomlTable& table, RandomFaults& faults) {
   table.bind_integer("count", faults.count, 0, kMaxFaultCount);
   bind_optional(table, "seed", faults.seed, make_integer_type<std::uint64_t>(0, INT64_MAX));
-  table.bind_number("interval_s", faults.interval_s, 0, 60);
   table.bind_list("actions", faults.actions, make_enum_type(kActionNames));
 }
 
@@ -218,7 +228,9 @@ void bind_workload(TomlTable& root, Workload& workload) {
   }
   bind_nat(root.bind_table("nat"), workload.nat);
   root.bind_tables("burst", workload.bursts, bind_burst);
-  root.bind_tables("fault", workload.faults, bind_fault);
+  root.bind_tables("fault", workload.faults, bind_scheduled_fault);
+  root.bind_tables("fault_sequence", workload.fault_sequence, bind_sequential_fault);
+  root.bind_number("fault_interval_s", workload.fault_interval_s, 0, 60);
   bind_random_faults(root.bind_table("random_faults"), workload.random_faults);
 }
 

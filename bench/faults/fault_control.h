@@ -28,6 +28,7 @@ struct FaultControl {
   std::atomic<bool> intercepts_disk;  // Read when the node starts.
   std::atomic<MonotonicNs> link_delay_ns;
   std::atomic<MonotonicNs> disk_delay_ns;
+  std::atomic<MonotonicNs> frame_delay_ns;  // What a worker spends on each frame that it receives.
   std::atomic<std::int64_t> wall_clock_offset_ms;
   std::atomic<std::uint64_t> stalled_worker_mask;
   std::atomic<StopPoint> stop_point;

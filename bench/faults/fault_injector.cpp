@@ -60,7 +60,10 @@ void prepare_group(const std::vector<Fault>& faults, LocalGroup& group) {
 }
 
 FaultInjector::FaultInjector(const Workload& workload, LocalGroup& group, FaultCallback report_fault)
-    : workload_(workload), group_(group), report_fault_(std::move(report_fault)) {
+    : workload_(workload),
+      group_(group),
+      report_fault_(std::move(report_fault)),
+      has_sequence_(!list_sequential_faults(workload).empty()) {
   if (std::ranges::count(list_all_faults(workload), FaultDisk::kStale, &Fault::disk) == 0) return;
   for (const NodeConfig& node : group.get_config().nodes) {
     copy_regular_files(node.data_directory, get_stale_directory(node));
@@ -76,30 +79,30 @@ void FaultInjector::start(MonotonicNs period_start) {
       run_fault(fault, random);
     });
   }
-  if (workload_.random_faults.count == 0) return;
-  launch(random_task_, [this, seed = workload_.random_faults.seed.value_or(seeds())] {
+  if (!has_sequence_) return;
+  launch(sequence_task_, [this, seed = workload_.random_faults.seed.value_or(seeds())] {
     std::mt19937_64 random(seed);
-    const MonotonicNs interval_ns = convert_to_ns(workload_.random_faults.interval_s);
-    for (const Fault& fault : draw_random_faults(workload_)) {
+    const MonotonicNs interval_ns = convert_to_ns(workload_.fault_interval_s);
+    for (const Fault& fault : list_sequential_faults(workload_)) {
       sleep_until(get_monotonic_ns() + interval_ns);
-      wait_until_protected("before a random fault");
+      wait_until_protected("before the next fault");
       run_fault(fault, random);
     }
     sleep_until(get_monotonic_ns() + interval_ns);
   });
 }
 
-bool FaultInjector::has_pending_random_faults() {
+bool FaultInjector::has_pending_sequence() {
   for (std::future<void>& task : scheduled_tasks_) {
     if (is_finished(task)) task.get();
   }
-  if (is_finished(random_task_)) random_task_.get();
-  return random_task_.valid();
+  if (is_finished(sequence_task_)) sequence_task_.get();
+  return sequence_task_.valid();
 }
 
 std::vector<FaultRecord> FaultInjector::finish() {
   is_cancelled_ = true;
-  scheduled_tasks_.push_back(std::move(random_task_));
+  scheduled_tasks_.push_back(std::move(sequence_task_));
   for (std::future<void>& task : scheduled_tasks_) {
     if (task.valid()) task.get();
   }
@@ -150,7 +153,7 @@ void FaultInjector::run_fault(const Fault& fault, std::mt19937_64& random) {
   }
   update_record(index, [](FaultRecord& record) { record.healed_at = get_monotonic_ns(); });
   // A scheduled fault may overlap one that never heals, so only the period's end limits its wait.
-  wait_until_protected(workload_.random_faults.count > 0 ? "after " + get_name(fault.action) : "");
+  wait_until_protected(has_sequence_ ? "after " + get_name(fault.action) : "");
   update_record(index, [](FaultRecord& record) { record.protected_at = get_monotonic_ns(); });
 }
 
@@ -273,6 +276,7 @@ void FaultInjector::set_impairment(const Fault& fault, NodeIndex node, bool is_a
   if (action == kPartition || action == kPartitionOneWay) control.is_send_cut = is_active;
   if (action == kPartition || action == kPartitionInbound) control.is_receive_cut = is_active;
   if (action == kSlowLink) control.link_delay_ns = delay_ns;
+  if (action == kSlowWorkers) control.frame_delay_ns = delay_ns;
   if (action == kSlowDisk) control.disk_delay_ns = delay_ns;
   if (action == kClockJump)
     control.wall_clock_offset_ms = is_active ? std::llround(fault.offset_s * 1000) : 0;

@@ -25,8 +25,8 @@ class FaultInjector {
 
   // Each at_s is counted from period_start.
   void start(MonotonicNs period_start);
-  // Whether random faults remain. Throws if a fault could not be applied.
-  bool has_pending_random_faults();
+  // Whether sequential faults remain. Throws if a fault could not be applied.
+  bool has_pending_sequence();
   // Abandons the faults that have not started or healed, and returns those that started.
   std::vector<FaultRecord> finish();
 
@@ -56,11 +56,12 @@ class FaultInjector {
   const Workload& workload_;
   LocalGroup& group_;
   FaultCallback report_fault_;
+  bool has_sequence_;
   std::atomic<bool> is_cancelled_ = false;
   std::mutex mutex_;  // Guards records_ and the calls of report_fault_.
   std::vector<FaultRecord> records_;
   std::vector<std::future<void>> scheduled_tasks_;
-  std::future<void> random_task_;
+  std::future<void> sequence_task_;
 };
 
 }  // namespace ftnat::bench

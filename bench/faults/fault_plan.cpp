@@ -44,6 +44,7 @@ Fault draw_fault(std::mt19937_64& random, FaultAction action) {
   if (action == FaultAction::kPause && is_primary)
     fault.during = draw_one<FaultPhase>(random, {kAny, kTransmit});
   if (action == FaultAction::kSlowLink) fault.delay_ms = draw_one<double>(random, {1, 5, 12, 30, 150});
+  if (action == FaultAction::kSlowWorkers) fault.delay_ms = draw_one<double>(random, {0.001, 0.01, 0.1});
   if (action == FaultAction::kSlowDisk) fault.delay_ms = draw_one<double>(random, {50, 500, 2000});
   if (action == FaultAction::kClockJump) fault.offset_s = draw_one<double>(random, {-86'400, -5, 5, 86'400});
   return fault;
@@ -51,18 +52,19 @@ Fault draw_fault(std::mt19937_64& random, FaultAction action) {
 
 }  // namespace
 
-std::vector<Fault> draw_random_faults(const Workload& workload) {
+std::vector<Fault> list_sequential_faults(const Workload& workload) {
   const RandomFaults& options = workload.random_faults;
   std::mt19937_64 random(options.seed.value_or(workload.seed));
-  std::vector<Fault> faults(options.count);
-  for (Fault& fault : faults) {
-    fault = draw_fault(random, draw_one(random, options.actions.empty() ? kDefaultActions : options.actions));
+  std::vector<Fault> faults = workload.fault_sequence;
+  for (std::uint32_t index = 0; index < options.count; ++index) {
+    faults.push_back(
+        draw_fault(random, draw_one(random, options.actions.empty() ? kDefaultActions : options.actions)));
   }
   return faults;
 }
 
 std::vector<Fault> list_all_faults(const Workload& workload) {
-  std::vector<Fault> faults = draw_random_faults(workload);
+  std::vector<Fault> faults = list_sequential_faults(workload);
   faults.insert(faults.begin(), workload.faults.begin(), workload.faults.end());
   return faults;
 }

@@ -5,10 +5,10 @@
 
 namespace ftnat::bench {
 
-// The same workload always gives the same faults. Each heals by itself, and at_s is unused.
-std::vector<Fault> draw_random_faults(const Workload& workload);
+// [[fault_sequence]], then the random faults. The same workload always gives the same ones.
+std::vector<Fault> list_sequential_faults(const Workload& workload);
 
-// The [[fault]] tables, then the random faults.
+// The [[fault]] tables, then the sequential faults.
 std::vector<Fault> list_all_faults(const Workload& workload);
 
 }  // namespace ftnat::bench

@@ -18,6 +18,9 @@ struct FaultRecord {
   std::string error;                        // Why the group refused a switchover.
 };
 
+// Whether the fault takes two or three nodes out of service, which is beyond the failure model.
+bool is_multiple_failure(const Fault& fault);
+
 // How many of takeover_times have no fault behind them. A fault explains a takeover from its start until
 // grace_ns after it has healed. A kill explains only those within grace_ns of its start.
 std::size_t count_unplanned_takeovers(const std::vector<MonotonicNs>& takeover_times,

@@ -3,6 +3,7 @@
 #include <seccomp.h>
 #include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -52,7 +53,13 @@ void intercept_disk_calls(FaultControl& control) {
   }
   check_seccomp_call(::seccomp_load(filter.get()), "seccomp_load");
   const int listener = check_seccomp_call(::seccomp_notify_fd(filter.get()), "seccomp_notify_fd");
+  // The thread inherits a mask that leaves SIGTERM to the node.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   std::thread(delay_disk_calls, listener, std::ref(control)).detach();
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
 void set_disk_full(pid_t process, bool is_full) {

@@ -16,7 +16,9 @@ class ImpairedQueue : public PortQueue {
     while ((control_.stalled_worker_mask & worker_bit_) != 0) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
-    return queue_.receive(frames);
+    const std::size_t count = queue_.receive(frames);
+    std::this_thread::sleep_for(std::chrono::nanoseconds(control_.frame_delay_ns * count));
+    return count;
   }
   std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
     if (!frames.empty()) control_.stop_if_armed(StopPoint::kBeforeTransmit);

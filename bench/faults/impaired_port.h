@@ -1,4 +1,4 @@
-// A decorator on one node's TrafficPort that stalls a worker, or stops the process at a StopPoint.
+// A decorator on one node's TrafficPort that stalls or slows workers, or stops the process at a StopPoint.
 #pragma once
 
 #include "bench/faults/fault_control.h"

@@ -9,6 +9,7 @@
 namespace ftnat::bench {
 namespace {
 
+constexpr const char* kConfigFileName = "ftnat.toml";
 constexpr std::uint32_t kUnpinnedLeaseMs = 200;
 constexpr std::uint32_t kUnpinnedWorkerStallTimeoutMs = 500;
 constexpr Ipv4Address kLoopback{0x7F000001};
@@ -56,7 +57,7 @@ std::vector<Ipv4Prefix> cover_addresses(Ipv4Address first, std::uint32_t count) 
 
 Config build_workload_config(const Workload& workload, const TrafficOptions& traffic) {
   const WorkloadNat& nat = workload.nat;
-  Config config;
+  Config config{.path = kConfigFileName};
   config.layout = {
       .inside_prefixes = cover_addresses(traffic.addresses.first_subscriber, workload.subscriber_count),
       .port_block_size = nat.port_block_size,
@@ -83,7 +84,7 @@ Config build_workload_config(const Workload& workload, const TrafficOptions& tra
 }
 
 void add_local_nodes(Config& config, const std::filesystem::path& directory, const CpuPlan& cpus) {
-  config.path = directory / "ftnat.toml";
+  config.path = directory / kConfigFileName;
   std::vector<FileDescriptor> sockets;
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
     NodeConfig& node = config.nodes.emplace_back();

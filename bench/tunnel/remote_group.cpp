@@ -19,8 +19,8 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval(2);
 constexpr MonotonicNs kPrimaryTimeoutNs = 300'000'000'000;
 
-void check_workload_config(const Config& config, const Scenario& scenario) {
-  const Config expected = build_workload_config(scenario.workload, scenario.traffic);
+void check_workload_config(const Config& config, const TrafficPlan& plan) {
+  const Config expected = build_workload_config(plan.workload, plan.traffic);
   const auto check_key = [&](std::string_view key, bool is_suitable) {
     if (is_suitable) return;
     throw InputError(
@@ -34,19 +34,19 @@ void check_workload_config(const Config& config, const Scenario& scenario) {
 
 // Gives the gateway a copy of the group's configuration whose network side is a ring in `directory`.
 RunSetup plan_remote_setup(const BenchOptions& options, const RunDirectory& directory) {
-  RunSetup setup{.scenario = load_scenario(options),
+  RunSetup setup{.plan = load_traffic_plan(options),
                  .config = load_config(options.group_path, options.get_config_overrides())};
-  Workload& workload = setup.scenario.workload;
+  Workload& workload = setup.plan.workload;
   Config& config = setup.config;
-  check_workload_config(config, setup.scenario);
+  check_workload_config(config, setup.plan);
   if (!list_all_faults(workload).empty()) print_progress("--group leaves out the workload's faults");
   workload.faults.clear();
   workload.random_faults = {};
-  workload.duration_s = setup.scenario.min_duration_s;
+  workload.duration_s = setup.plan.min_duration_s;
   workload.nat.worker_count = config.datapath.worker_count;
   setup.cpus.generator_thread_count = std::max(options.generator_thread_count, 1U);
-  setup.scenario.traffic.thread_count = setup.cpus.generator_thread_count;
-  setup.scenario.traffic.is_busy_polling = !options.is_pinning_disabled;
+  setup.plan.traffic.thread_count = setup.cpus.generator_thread_count;
+  setup.plan.traffic.is_busy_polling = !options.is_pinning_disabled;
   config.path = directory.get_path() / "ftnat.toml";
   config.datapath.ring_file = directory.get_shared_memory_path() / "ring";
   config.gateway.port = PortKind::kRing;
@@ -81,8 +81,8 @@ std::jthread record_epochs(const Config& config, const RingNetwork& ring, Report
 }  // namespace
 
 void write_remote_group(const BenchOptions& options) {
-  const Scenario scenario = load_scenario(options);
-  Config config = build_workload_config(scenario.workload, scenario.traffic);
+  const TrafficPlan plan = load_traffic_plan(options);
+  Config config = build_workload_config(plan.workload, plan.traffic);
   config.path = options.group_path;
   config.datapath.port = PortKind::kTunnel;
   config.tunnel.gateway = options.gateway_address;
@@ -118,12 +118,12 @@ void write_remote_group(const BenchOptions& options) {
 BenchResult run_remote_bench(const BenchOptions& options) {
   const RunDirectory directory(options.directory, options.keeps_directory);
   const RunSetup setup = plan_remote_setup(options, directory);
-  const Scenario& scenario = setup.scenario;
+  const TrafficPlan& plan = setup.plan;
   RingNetwork ring(setup.config.datapath.ring_file,
-                   adapt_ring_layout(plan_ring_layout(scenario.workload, scenario.traffic)));
+                   adapt_ring_layout(plan_ring_layout(plan.workload, plan.traffic)));
   GatewayProcess gateway(setup.config.path);
   gateway.start_process();
-  TrafficRun traffic(scenario.workload, ring, scenario.traffic);
+  TrafficRun traffic(plan.workload, ring, plan.traffic);
   wait_for_primary(setup.config, ring, gateway);
   Report epochs = Report::array();
   std::jthread epoch_recorder = record_epochs(setup.config, ring, epochs);
@@ -132,7 +132,7 @@ BenchResult run_remote_bench(const BenchOptions& options) {
 
   const std::int64_t start_wall_time_ms = get_wall_time_ms();
   print_progress("the measured period starts");
-  PeriodRunner runner(scenario, traffic, check_gateway);
+  PeriodRunner runner(plan, traffic, check_gateway);
   std::optional<MaxRateResult> search;
   if (options.finds_max_rate) search = runner.find_max_rate(options.holds_connection_rate);
   const Measurement measurement = search ? search->measurement : runner.run_load();

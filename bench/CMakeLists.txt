@@ -1,0 +1,10 @@
+pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET libseccomp)
+find_library(CSV_LIBRARY csv REQUIRED)
+
+# traffic/ is a library of its own, so that it cannot link the NAT that it judges.
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/bench/traffic/[^/]*$")
+add_library(ftnat_bench STATIC ${sources})
+target_include_directories(ftnat_bench PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(ftnat_bench PUBLIC ftnat_traffic ftnat_node ftnat_config ftnat_io
+                      PRIVATE PkgConfig::SECCOMP ${CSV_LIBRARY})

@@ -1,0 +1,58 @@
+#include "bench/runner.h"
+#include "bench/workload_file.h"
+#include "cli/command.h"
+#include "config/config.h"
+
+namespace ftnat {
+namespace {
+
+void add_workload_options(CLI::App& command, bench::BenchOptions& options) {
+  command.add_option("WORKLOAD", options.workload_path, "Workload file (TOML)")->required();
+  command.add_option("--scale", options.scale, "Multiplies subscribers, connections, addresses and rates");
+  command.add_option("--workers", options.worker_count, "Overrides the workload's worker_count")
+      ->check(CLI::Range(1U, kMaxWorkerCount));
+  command.add_option("--duration", options.duration_s, "Overrides duration_s and leaves out later faults")
+      ->check(CLI::Range(0.001, bench::kMaxWorkloadDurationS));
+  command
+      .add_option("--set", options.overrides,
+                  "Overrides a key of the nodes' configuration or, as workload.KEY=VALUE, of the workload")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+void add_bench_command(CLI::App& app) {
+  const auto options = std::make_shared<bench::BenchOptions>();
+  CLI::App* command = app.add_subcommand("bench", "Start a group, run a workload and check every packet");
+  add_workload_options(*command, *options);
+  command->add_option("--report", options->report_path, "Writes the report as JSON");
+  command->add_option("--html", options->html_path, "Writes the report as a page with plots");
+  command->add_option("--max-outage-ms", options->max_outage_ms,
+                      "Fails the run on a longer outage, unless two nodes had failed");
+  CLI::Option* find_max_rate = command->add_flag("--find-max-rate", options->finds_max_rate,
+                                                 "Searches for the highest rate that loses under 0.001%");
+  command->add_flag("--hold-connection-rate", options->holds_connection_rate, "Raises only the packet rate")
+      ->needs(find_max_rate);
+  command->add_flag("--no-pin", options->is_pinning_disabled,
+                    "For a machine with other work: no CPU pinning, no busy polling, a longer lease");
+  command->add_option("--generator-threads", options->generator_thread_count, "Default: the CPUs left over")
+      ->check(CLI::Range(std::size_t{1}, std::size_t{kMaxRingLinkCount}));
+  command->add_flag("--headers-only", options->is_headers_only, "Sends every data packet at the least size");
+  command->add_option("--directory", options->directory,
+                      "Keeps the group's files in this new directory; its configuration is ftnat.toml");
+  command->add_flag("--keep-directory", options->keeps_directory, "Keeps the temporary directory");
+  command->add_option("--samples", options->samples_path,
+                      "Writes sampled (external endpoint, time, subscriber) rows as CSV");
+  command->add_option("--sample-count", options->sample_count, "The most rows for --samples")
+      ->check(CLI::Range(1, 10'000'000));
+  command->callback([options] {
+    bench::check_output_files(*options);
+    const bench::BenchResult result = bench::run_bench(*options);
+    bench::write_result(result, *options);
+    if (result.report["passed"] != true) throw CLI::RuntimeError(1);
+  });
+}
+
+const CommandRegistration kRegistration(add_bench_command);
+
+}  // namespace
+}  // namespace ftnat

@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <random>
+
+#include "bench/faults/fault_record.h"
+#include "bench/group/group_config.h"
+
+namespace ftnat::bench {
+namespace {
+
+std::vector<int> list_cpus(std::size_t count) {
+  std::vector<int> cpus(count);
+  std::iota(cpus.begin(), cpus.end(), 0);
+  return cpus;
+}
+
+TEST(CpuPlan, GivesEachCpuOneUseOrPinsNothing) {
+  for (std::size_t cpu_count = 1; cpu_count <= 96; ++cpu_count) {
+    for (const std::size_t worker_count : {1, 2, 4, 16, 64}) {
+      const CpuPlan plan = plan_cpus(list_cpus(cpu_count), {.worker_count = worker_count});
+      EXPECT_GE(plan.generator_thread_count, 1);
+      EXPECT_EQ(plan.is_pinned(), cpu_count >= worker_count + (worker_count + 3) / 4 + 5);
+      if (!plan.is_pinned()) continue;
+      std::vector<int> used_cpus;
+      for (const auto& cpus : {plan.service_cpus, plan.link_cpus, plan.worker_cpus, plan.generator_cpus}) {
+        EXPECT_FALSE(cpus.empty());
+        used_cpus.insert(used_cpus.end(), cpus.begin(), cpus.end());
+      }
+      EXPECT_EQ(used_cpus, list_cpus(cpu_count));
+      EXPECT_EQ(plan.worker_cpus.size(), worker_count);
+    }
+  }
+  EXPECT_FALSE(plan_cpus(list_cpus(32), {.allows_pinning = false}).is_pinned());
+}
+
+TEST(GroupConfig, PrefixesCoverExactlyTheRange) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 1000; ++round) {
+    const Ipv4Address first{0x64400000 + static_cast<std::uint32_t>(random() % 5000)};
+    const std::uint32_t count = 1 + random() % 4'000'000;
+    Ipv4Address next = first;
+    for (const Ipv4Prefix& prefix : cover_addresses(first, count)) {
+      ASSERT_EQ(prefix.address, next);
+      ASSERT_EQ(parse_prefix(to_string(prefix)), prefix);
+      next.value += prefix.get_address_count();
+    }
+    ASSERT_EQ(next.value - first.value, count);
+  }
+}
+
+TEST(GroupConfig, OverridesApplyAndAnUnprotectedGroupHasOneNode) {
+  Config config = build_workload_config(Workload(), {});
+  add_local_nodes(config, "/run/bench", {});
+  const std::vector<std::string> overrides = {"replication.enabled=false", "replication.standby=hot"};
+  const Config result = override_config(config, overrides);
+  EXPECT_EQ(result.nodes.size(), 1);
+  EXPECT_EQ(result.replication.standby, Standby::kHot);
+  EXPECT_EQ(result.nat, config.nat);
+  EXPECT_EQ(result.nat.timeouts.udp_ms, 120'000);
+}
+
+TEST(FaultRecord, ATakeoverIsPlannedOnlyNearAFaultThatCanCauseIt) {
+  const std::vector<FaultRecord> records = {
+      {.fault = {.action = FaultAction::kKill}, .started_at = 100},
+      {.fault = {.action = FaultAction::kSlowLink}, .started_at = 200, .healed_at = 250},
+      {.fault = {.target = FaultTarget::kReplica}, .started_at = 300, .can_cause_takeover = false}};
+  EXPECT_EQ(count_unplanned_takeovers({105, 230, 255}, records, 10), 0);
+  EXPECT_EQ(count_unplanned_takeovers({99, 111, 261, 301}, records, 10), 4);
+}
+
+}  // namespace
+}  // namespace ftnat::bench

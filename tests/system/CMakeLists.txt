@@ -1,0 +1,13 @@
+# Each test_<name>.py is one CTest test, System.<name>, that runs real ftnat processes.
+find_program(PYTEST pytest-3 REQUIRED)
+
+add_executable(ftnat_mutant mutant.cpp)
+target_link_libraries(ftnat_mutant PRIVATE ftnat_cli)
+
+file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
+foreach(script ${scripts})
+  string(REGEX REPLACE ".*/test_(.*)\\.py" "System.\\1" name ${script})
+  add_test(NAME ${name} COMMAND ${PYTEST} -q -p no:cacheprovider ${script})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600 RUN_SERIAL TRUE ENVIRONMENT
+    "FTNAT=$<TARGET_FILE:ftnat>;FTNAT_MUTANT=$<TARGET_FILE:ftnat_mutant>;PYTHONDONTWRITEBYTECODE=1")
+endforeach()

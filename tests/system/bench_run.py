@@ -1,0 +1,69 @@
+"""Runs `ftnat bench` in the background at a scale that two shared cores carry."""
+
+import json
+import os
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+FTNAT = os.environ.get("FTNAT", str(ROOT / "build/release/ftnat"))
+FTNAT_MUTANT = os.environ.get("FTNAT_MUTANT", str(ROOT / "build/release/tests/system/ftnat_mutant"))
+# 2,000 subscribers, 8,000 live connections, 5,000 packets/s and 200 connections/s.
+SMALL_SCALE = ("--scale", "0.001", "--workers", "2", "--no-pin")
+TIMEOUT_S = 240
+
+
+def wait_until(condition, timeout_s=30):
+    """Returns the first true result of `condition`."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"{condition} is still false after {timeout_s} s"
+        time.sleep(0.02)
+    return result
+
+
+class BenchRun:
+    """A context manager for one run. `workload` is a Path, or the text of a workload file."""
+
+    def __init__(self, workload, *options, program=FTNAT, environment=None, scale=SMALL_SCALE):
+        self._temporary_directory = tempfile.TemporaryDirectory(prefix="ftnat-test-")
+        self.directory = Path(self._temporary_directory.name)
+        self.config_path = self.directory / "group/ftnat.toml"
+        if isinstance(workload, str):
+            (self.directory / "workload.toml").write_text(workload)
+            workload = self.directory / "workload.toml"
+        with open(self.directory / "output", "w") as output:
+            self.process = subprocess.Popen(
+                [program, "bench", workload, *scale, "--directory", "group", "--report", "report.json", *options],
+                cwd=self.directory, stdout=output, stderr=output, env={**os.environ, **(environment or {})})
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+        self._temporary_directory.cleanup()
+
+    def read_output(self):
+        return (self.directory / "output").read_text()
+
+    def wait_for_output(self, text):
+        wait_until(lambda: text in self.read_output() or self.process.poll() is not None, TIMEOUT_S)
+        assert text in self.read_output()
+
+    def run_command(self, *arguments):
+        """Runs an operator's command against the group."""
+        return subprocess.run([FTNAT, *arguments, "--config", self.config_path], capture_output=True, text=True,
+                              timeout=TIMEOUT_S)
+
+    def wait_for_report(self, expected_exit_codes=(0,)):
+        exit_code = self.process.wait(TIMEOUT_S)
+        # pytest shows this if the test fails.
+        print(self.read_output())
+        for log_path in sorted(self.config_path.parent.glob("*.log")):
+            print(log_path.name, *log_path.read_text().splitlines()[-60:], sep="\n")
+        assert exit_code in expected_exit_codes
+        return json.loads((self.directory / "report.json").read_text())
