@@ -1,2 +1,5 @@
 add_layer_tests(traffic ftnat_traffic)
 target_sources(traffic_tests PRIVATE mock_nat.cpp)
+
+add_executable(generator_benchmark EXCLUDE_FROM_ALL generator_benchmark.cpp)
+target_link_libraries(generator_benchmark PRIVATE ftnat_traffic CLI11::CLI11)

@@ -1,0 +1,161 @@
+// Sampling, histograms, the binding table and the outage analysis, on exact inputs.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "bench/traffic/binding_table.h"
+#include "bench/traffic/period_recorder.h"
+#include "bench/traffic/sampling.h"
+
+namespace ftnat::bench {
+namespace {
+
+TEST(SamplingTest, PartitionsTogetherFollowZipf) {
+  constexpr double kExponent = 0.9;
+  constexpr int kDrawCount = 400'000;
+  const std::vector<RangeSampler> samplers = partition_zipf({50'000, 50'000, 0}, kExponent);
+  double total_weight = 0;
+  double top_tenth_weight = 0;
+  for (int rank = 1; rank <= 100'000; ++rank) {
+    total_weight += std::pow(rank, -kExponent);
+    if (rank == 10'000) top_tenth_weight = total_weight;
+  }
+  EXPECT_NEAR(samplers[0].get_total_weight(), total_weight / 2, 0.02);
+  EXPECT_NEAR(samplers[1].get_total_weight(), total_weight / 2, 0.02);
+  EXPECT_EQ(samplers[2].get_total_weight(), 0);
+  Random random(1, 0);
+  double top_count = 0;
+  double top_tenth_count = 0;
+  for (int draw = 0; draw < kDrawCount; ++draw) {
+    const std::uint32_t index = samplers[draw % 2].draw(random);
+    ASSERT_LT(index, 50'000U);
+    top_count += draw % 2 == 0 && index == 0;
+    top_tenth_count += index < 5000;
+  }
+  EXPECT_NEAR(top_count / kDrawCount, 1 / total_weight, 0.002);
+  EXPECT_NEAR(top_tenth_count / kDrawCount, top_tenth_weight / total_weight, 0.005);
+}
+
+TEST(SamplingTest, PermutationIsABijection) {
+  Random random(1, 0);
+  for (std::uint32_t count = 1; count < 200; ++count) {
+    const Permutation permutation(count, random);
+    std::set<std::uint32_t> values;
+    for (std::uint32_t index = 0; index < count; ++index) values.insert(permutation.apply(index));
+    ASSERT_EQ(values.size(), count);
+    ASSERT_EQ(*values.rbegin(), count - 1);
+  }
+}
+
+TEST(LatencyHistogramTest, MergedQuantilesAreWithinABucket) {
+  std::array<LatencyHistogram, 2> halves;
+  for (std::uint64_t index = 1; index <= 100'000; ++index) halves[index % 2].record(index * 1000);
+  halves[0].merge(halves[1]);
+  for (const double quantile : {0.00001, 0.5, 0.99, 0.999, 1.0}) {
+    EXPECT_GE(halves[0].get_quantile_us(quantile), quantile * 99'999);
+    EXPECT_LE(halves[0].get_quantile_us(quantile), quantile * 100'000 * 65 / 64);
+  }
+  EXPECT_EQ(LatencyHistogram().get_quantile_us(0.5), 0);
+}
+
+// One segment, nearly full, with the clock about to wrap.
+TEST(BindingTableTest, AgreesWithAMap) {
+  struct Model {
+    std::uint16_t owner;
+    int connection_count;
+    WrappingMs expiry_ms;
+  };
+  BindingTable table(1);
+  std::map<std::uint16_t, Model> models;
+  Random random(1, 0);
+  for (WrappingMs now_ms = UINT32_MAX - 100'000; now_ms != 100'000; ++now_ms) {
+    const auto port = static_cast<std::uint16_t>(random.draw_below(2000));
+    Model& model = models.try_emplace(port, Model{0, 0, now_ms}).first->second;
+    if (model.connection_count > 0 && random.draw_chance(0.7)) {
+      const WrappingMs expiry_ms = now_ms + random.draw_below(4000);
+      table.release({{{1}, model.owner}, {{2}, port}, 1}, expiry_ms);
+      --model.connection_count;
+      if (subtract_times(expiry_ms, model.expiry_ms) > 0) model.expiry_ms = expiry_ms;
+      continue;
+    }
+    const auto owner = static_cast<std::uint16_t>(random.draw_below(2));
+    auto expected = owner == model.owner ? BindingTable::Claim::kShared : BindingTable::Claim::kConflict;
+    if (model.connection_count == 0 && subtract_times(model.expiry_ms, now_ms) <= 0)
+      expected = BindingTable::Claim::kNew;
+    ASSERT_EQ(table.acquire({{{1}, owner}, {{2}, port}, 1}, now_ms), expected);
+    if (expected != BindingTable::Claim::kShared) model = {owner, 0, now_ms};
+    ++model.connection_count;
+  }
+}
+
+// Three seconds with 100 packets in each millisecond, every tenth a first packet. get_latency_ms returns the
+// latency of the packet scheduled at time_ms, or nothing if it is lost.
+PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
+                            const std::function<std::optional<double>(double, PacketClass)>& get_latency_ms) {
+  PeriodRecorder recorder(0, 3);
+  for (MonotonicNs index = 0; index < 300'000; ++index) {
+    const MonotonicNs time_ns = index * 10'000;
+    const PacketClass packet_class = index % 10 == 0 ? PacketClass::kFirst : PacketClass::kOrdinary;
+    recorder.record_offered(packet_class, time_ns);
+    if (const std::optional<double> latency_ms =
+            get_latency_ms(static_cast<double>(index) / 100, packet_class)) {
+      recorder.record_delivered(packet_class, time_ns, time_ns + convert_to_ns(*latency_ms / 1000), 100);
+    } else {
+      recorder.record_lost(packet_class, time_ns, 1);
+    }
+  }
+  return recorder.analyze(3, faults);
+}
+
+const std::vector<MarkedFault> kFault = {{kNsPerSecond}};
+
+TEST(OutageAnalysisTest, RunsUntilTheBacklogHasDrained) {
+  const PeriodResult result =
+      analyze_period(kFault, [](double time_ms, PacketClass) -> std::optional<double> {
+        if (time_ms >= 999 && time_ms < 1030) return std::nullopt;
+        if (time_ms >= 1030 && time_ms < 1040) return 11 - (time_ms - 1030);
+        if (time_ms >= 1500 && time_ms < 1505) return 5;  // A scheduling gap.
+        return time_ms == 2500.01 ? std::nullopt : std::optional(0.01);
+      });
+  EXPECT_DOUBLE_EQ(result.faults[0].outage_ms, 40);
+  EXPECT_EQ(result.faults[0].lost_packets, 3100U);
+  EXPECT_EQ(result.lost_packets, 1U);
+  EXPECT_EQ(result.latency_all.get_max_us(), 5000);
+}
+
+TEST(OutageAnalysisTest, RunsUntilNewConnectionsPass) {
+  const PeriodResult result = analyze_period(kFault, [](double time_ms, PacketClass packet_class) {
+    const double end_ms = packet_class == PacketClass::kFirst ? 1200 : 1030;
+    return time_ms >= 1000 && time_ms < end_ms ? std::nullopt : std::optional(0.01);
+  });
+  EXPECT_DOUBLE_EQ(result.faults[0].outage_ms, 200);
+}
+
+TEST(OutageAnalysisTest, SteadyRefusalsDoNotExtendIt) {
+  int first_count = 0;
+  const PeriodResult result = analyze_period(kFault, [&](double time_ms, PacketClass packet_class) {
+    const bool is_refused = packet_class == PacketClass::kFirst && ++first_count % 5 == 0;
+    return is_refused || (time_ms >= 1000 && time_ms < 1030) ? std::nullopt : std::optional(0.01);
+  });
+  EXPECT_DOUBLE_EQ(result.faults[0].outage_ms, 30);
+  EXPECT_EQ(result.lost_packets, 0U);
+}
+
+TEST(OutageAnalysisTest, ReportsNoOutageAndAnUnendedOne) {
+  const PeriodResult result = analyze_period(
+      {{kNsPerSecond}, {2 * kNsPerSecond}},
+      [](double time_ms, PacketClass) { return time_ms >= 2000 ? std::nullopt : std::optional(0.01); });
+  EXPECT_EQ(result.faults[0].outage_ms, 0);
+  EXPECT_DOUBLE_EQ(result.faults[1].outage_ms, 1000);
+  EXPECT_FALSE(result.faults[1].has_ended);
+}
+
+TEST(OutageAnalysisTest, LatencyOfASlowLinkIsNotAnOutage) {
+  const PeriodResult result = analyze_period({{kNsPerSecond, 10}}, [](double time_ms, PacketClass) {
+    return std::optional(time_ms >= 1000 && time_ms < 2000 ? 10.2 : 0.01);
+  });
+  EXPECT_EQ(result.faults[0].outage_ms, 0);
+}
+
+}  // namespace
+}  // namespace ftnat::bench
