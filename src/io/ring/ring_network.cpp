@@ -82,6 +82,7 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
     while (next_epoch_ != kNoEpoch) {
       for (Lane& lane : lanes_) collect_lane(lane, capacity_);
       epoch_ = std::exchange(next_epoch_, kNoEpoch);
+      for (Lane& lane : lanes_) collect_lane(lane, kMaxCompletionsPerPoll);
     }
     return received_;
   }
