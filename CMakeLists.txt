@@ -14,6 +14,8 @@ option(FTNAT_BUILD_TESTS "Build the tests" OFF)
 set(FTNAT_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as thread or address,undefined")
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+# The packet path uses & on booleans on purpose, to avoid branches.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-bitwise-instead-of-logical>)
 if(FTNAT_SANITIZER)
   add_compile_options(-fsanitize=${FTNAT_SANITIZER} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${FTNAT_SANITIZER})

@@ -57,7 +57,7 @@ struct Element {
 // In the order of Record's fields.
 const std::vector<Element> kElements = {
     {"observationTimeMilliseconds", 8, {}},
-    {"sourceIPv4Address", 4, {kBlock, kMapping, kSubscriberQuota}},
+    {"sourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kSubscriberQuota}},
     {"postNATSourceIPv4Address", 4, {kBlock, kMapping, kNoPort}},
     {"natQuotaExceededEvent", 4, {kSubscriberQuota, kTableQuota}},
     {"natPoolId", 4, {kNoAddress}},
