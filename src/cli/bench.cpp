@@ -1,4 +1,5 @@
 #include "bench/runner.h"
+#include "bench/tunnel/remote_group.h"
 #include "bench/workload_file.h"
 #include "cli/command.h"
 #include "config/config.h"
@@ -18,6 +19,24 @@ void add_workload_options(CLI::App& command, bench::BenchOptions& options) {
                   "Overrides a key of the nodes' configuration or, as workload.KEY=VALUE, of the workload")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+}
+
+void add_tunnel_options(CLI::App& command, bench::BenchOptions& options) {
+  command
+      .add_option_function<std::string>(
+          "--port", [&](const std::string& port) { options.overrides.push_back("datapath.port=" + port); },
+          "How frames reach the nodes: shared-memory rings, or a gateway and the UDP tunnel")
+      ->check(CLI::IsMember({"ring", "tunnel"}));
+  CLI::Option* group =
+      command.add_option("--group", options.group_path,
+                         "Starts no nodes: uses those of this configuration file, through the tunnel");
+  CLI::Option* gateway =
+      command.add_option("--gateway", options.gateway_address, "With --nodes: this machine's HOST:PORT");
+  CLI::Option* nodes =
+      command.add_option("--nodes", options.node_addresses,
+                         "Only writes the --group file, for these HOST:PORT,HOST:PORT,HOST:PORT");
+  nodes->delimiter(',')->allow_extra_args(false)->needs(group, gateway);
+  gateway->needs(nodes);
 }
 
 void add_bench_command(CLI::App& app) {
@@ -44,9 +63,12 @@ void add_bench_command(CLI::App& app) {
                       "Writes sampled (external endpoint, time, subscriber) rows as CSV");
   command->add_option("--sample-count", options->sample_count, "The most rows for --samples")
       ->check(CLI::Range(1, 10'000'000));
+  add_tunnel_options(*command, *options);
   command->callback([options] {
+    if (!options->node_addresses.empty()) return bench::write_remote_group(*options);
     bench::check_output_files(*options);
-    const bench::BenchResult result = bench::run_bench(*options);
+    const bench::BenchResult result =
+        options->group_path.empty() ? bench::run_bench(*options) : bench::run_remote_bench(*options);
     bench::write_result(result, *options);
     if (result.report["passed"] != true) throw CLI::RuntimeError(1);
   });

@@ -183,7 +183,7 @@ TEST_F(SocketNetworkTest, IgnoresGarbageAndIdleStrangers) {
   const int reset_count = acceptor_.reset_count;
   std::vector<FileDescriptor> strangers;
   for (std::size_t index = 0; index < 200; ++index) {
-    Message garbage(index * 3);
+    Message garbage(index * 3 + 1);
     fill_random_bytes(garbage);
     if (garbage.size() >= 32) std::fill_n(garbage.begin() + 24, 8, 0);  // A datagram's source: node 0.
     strangers.push_back(connect_to_acceptor(SOCK_STREAM));

@@ -194,8 +194,7 @@ void Gateway::confirm_routing(MonotonicNs now_ns) {
   if (confirmed_version_ == version_) return;
   confirmed_version_ = version_;
   if (std::exchange(confirmed_steering_, steering) != steering && steering.steered_node != kNoNode) {
-    spdlog::info("gateway: forwarding epoch {}, steering to node {}", steering.forwarded_epoch,
-                 steering.steered_node);
+    spdlog::info("forwarding epoch {}, steering to node {}", steering.forwarded_epoch, steering.steered_node);
   }
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     const NodeSession& session = control_.get_session(node);
@@ -225,7 +224,7 @@ void Gateway::send_status(ControlHeader header, const Endpoint& destination, std
 void Gateway::log_refusal(const Endpoint& source, std::string_view reason) {
   if (get_monotonic_ns() < next_log_ns_) return;
   next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
-  spdlog::warn("gateway: refused {}: {}", to_string(source), reason);
+  spdlog::warn("refused {}: {}", to_string(source), reason);
 }
 
 }  // namespace ftnat
