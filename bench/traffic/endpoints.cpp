@@ -415,7 +415,13 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   const std::optional<Step> retry = get_rule(connection->step).retry;
   connection->lost_reply_count += connection->step != Step::kSyn && connection->step != Step::kQuery;
   if (!retry || ++connection->attempt_count == kMaxAttemptCount) return abandon_opening(*connection, now_ns);
-  release_bindings(*connection);  // The entry may time out before the retry.
+  // The entry may time out before the retry. If the retry passes, a close may end it sooner than it would
+  // now.
+  if (connection->kind == ConnectionKind::kTcp) {
+    connection->expiry_ms[0] =
+        get_earlier(connection->expiry_ms[0], to_wrapping_ms(now_ns) + closing_timeout_ms_);
+  }
+  release_bindings(*connection);
   connection->step = *retry;
   retry_timers_.push({std::max(now_ns, record.scheduled_ns + kRetryIntervalNs), connection});
 }

@@ -62,12 +62,14 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::size_t limit
   const Criteria criteria{slow_latency_us_ + fault.added_latency_ms * 1000,
                           get_refusal_share(first - std::min(first, kBaselineMs), first)};
   const std::size_t onset_end = std::min(limit, fault_index + kMaxLossOnsetMs);
+  // What is lost just before a later fault was in flight when that one struck.
+  const std::size_t loss_end = limit == bins_.size() ? limit : limit - std::min(limit, kInFlightMs);
   std::size_t end = fault_index;
   std::size_t next = fault_index;
   while (const auto disturbance = find_disturbance(next, onset_end, criteria)) {
     const bool is_prompt = next == fault_index && disturbance->first < fault_index + kMaxDelayOnsetMs;
     next = disturbance->end;
-    if (is_prompt || disturbance->lost_count != 0) end = next;
+    if (is_prompt || (disturbance->lost_count != 0 && disturbance->first_loss < loss_end)) end = next;
   }
 
   Outage outage{.start_s = static_cast<double>(fault.time_ns - start_ns_) / kNsPerSecond};
@@ -87,7 +89,7 @@ std::vector<Outage> OutageDetector::find_unmarked_outages() const {
   const Criteria criteria{slow_latency_us_, get_refusal_share(0, bins_.size())};
   std::size_t next = 0;
   while (const auto disturbance = find_disturbance(next, bins_.size(), criteria)) {
-    const auto [first, end, valid_count, lost_count] = *disturbance;
+    const auto [first, end, valid_count, lost_count, first_loss] = *disturbance;
     next = end;
     if (is_in_outage_[first] || is_in_outage_[end - 1]) continue;
     if (lost_count < kMinUnmarkedLossCount || 2 * lost_count < valid_count) continue;
@@ -120,6 +122,7 @@ std::optional<OutageDetector::Disturbance> OutageDetector::find_disturbance(std:
       if (!disturbance) disturbance = Disturbance{.first = index};
       disturbance->end = index + 1;
       disturbance->valid_count += std::exchange(gap_packet_count, 0) + count_valid(bin);
+      if (disturbance->lost_count == 0) disturbance->first_loss = index;
       disturbance->lost_count += lost_count;
     } else if (disturbance) {
       gap_packet_count += count_valid(bin);

@@ -34,6 +34,7 @@ class OutageDetector {
     std::size_t end = 0;
     std::uint64_t valid_count = 0;
     std::uint64_t lost_count = 0;
+    std::size_t first_loss = 0;  // The bin of the first lost packet.
   };
 
   [[nodiscard]] double get_refusal_share(std::size_t first, std::size_t end) const;
