@@ -21,8 +21,8 @@ void reload_nodes(const OperatorOptions& options) {
   std::vector<NodeStatus> nodes = query_nodes(options);
   std::erase_if(nodes, [](const NodeStatus& entry) { return entry.status.is_null(); });
   // The primary goes first, so that no other node changes if it refuses.
-  std::ranges::stable_partition(nodes,
-                                [](const NodeStatus& entry) { return entry.status["role"] == "primary"; });
+  std::stable_partition(nodes.begin(), nodes.end(),
+                        [](const NodeStatus& entry) { return entry.status["role"] == "primary"; });
   nlohmann::json replies;
   for (const NodeStatus& entry : nodes) {
     replies.push_back(
