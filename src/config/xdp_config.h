@@ -6,7 +6,7 @@
 
 namespace ftnat {
 
-// `is_used`: datapath.port is "xdp", so the segments are required.
+// `is_used`: the nodes or the gateway use the XDP port, so the segments are required.
 void bind_xdp_keys(TomlTable& table, XdpSettings& settings, bool is_used);
 // The keys with which one node overrides the interface names.
 void bind_interface_keys(TomlTable& table, NodeConfig& node);

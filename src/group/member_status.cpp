@@ -135,7 +135,7 @@ std::string Member::Protocol::explain_unreachable(NodeIndex peer) const {
 std::string Member::Protocol::explain_primary(const Primary& primary) const {
   std::vector<std::string> reasons;
   if (!context_.host.is_healthy()) {
-    reasons.emplace_back("a worker is stalled");
+    reasons.emplace_back("a worker is stalled or a traffic link is down");
   } else if (!primary.has_lease()) {
     reasons.emplace_back("the primary has no lease");
   }

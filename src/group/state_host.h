@@ -21,7 +21,8 @@ class StateHost {
   // `position` from `primary`. The caller then appends the batches after `position` as they arrive.
   // Returns false, and must be repeated, while earlier work still uses the state or the log.
   virtual bool fetch_state(NodeIndex primary, LogPosition position) = 0;
-  // False while a worker is stalled. Such a node neither renews a lease nor becomes a candidate.
+  // False while a worker is stalled or a traffic link is down. Such a node neither renews a lease nor becomes
+  // a candidate.
   [[nodiscard]] virtual bool is_healthy() const = 0;
   // The log is committed up to `batch`. Called in every role; releases held packets and audit records.
   virtual void set_committed_batch(BatchIndex batch) = 0;

@@ -51,6 +51,8 @@ class TrafficPort {
   virtual void maintain(Epoch promised_epoch) = 0;
   // The highest epoch that the far end is known to have accepted, or 0.
   virtual Epoch get_fence_epoch() = 0;
+  // False while one of the port's own links is down. Such a node gives up being, or becoming, the primary.
+  virtual bool has_carrier() { return true; }
 };
 
 }  // namespace ftnat

@@ -14,9 +14,11 @@ std::unique_ptr<TrafficPort> create_gateway_port(const Config& config) {
   if (datapath.port != PortKind::kTunnel) {
     throw InputError(fmt::format(R"({}: a gateway needs datapath.port = "tunnel")", config.path.string()));
   }
-  return config.gateway.port == PortKind::kXdp
-             ? open_xdp_port(datapath.xdp, config.nat, datapath.worker_count)
-             : create_ring_port(datapath.ring_file, datapath.worker_count);
+  if (config.gateway.port != PortKind::kXdp)
+    return create_ring_port(datapath.ring_file, datapath.worker_count);
+  XdpSettings settings = datapath.xdp;
+  settings.requires_switch_filter = false;  // The gateway is the fence.
+  return open_xdp_port(settings, config.nat, datapath.worker_count);
 }
 
 void log_counters_until_stopped(const Gateway& gateway) {

@@ -21,7 +21,7 @@ Host::Host(const ReplicationConfig& config, LogFollower& follower, WorkerPool& w
       waits_for_commit_(config.enabled && !is_mutation_enabled("release_before_commit")) {}
 
 void Host::maintain(MonotonicNs now_ns, Epoch promised_epoch) {
-  is_healthy_ = workers_.check_progress(now_ns);
+  is_healthy_ = workers_.check_progress(now_ns) && port_.has_carrier();
   port_.set_promised_epoch(promised_epoch);
   if (epoch_ == 0 && now_ns >= buffering_end_ns_) workers_.set_mode(WorkerMode::kStandby);
 }

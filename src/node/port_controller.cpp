@@ -60,6 +60,7 @@ bool PortController::control_port() {
   }
   port_.maintain(promised_epoch_.get());
   fence_epoch_.set(port_.get_fence_epoch());
+  has_carrier_ = port_.has_carrier();
   return is_pending || (serving_epoch_ != 0 && signals_.fenced_epoch != serving_epoch_);
 }
 

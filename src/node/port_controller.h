@@ -20,6 +20,7 @@ class PortController {
   // Steers the traffic here while the primary of `epoch` still emits. Returns whether that is confirmed.
   bool attract_traffic(Epoch epoch);
   [[nodiscard]] Epoch get_fence_epoch() const { return fence_epoch_.get(); }
+  [[nodiscard]] bool has_carrier() const { return has_carrier_; }
 
  private:
   // Returns whether a request is still unconfirmed.
@@ -35,6 +36,7 @@ class PortController {
   std::atomic<Epoch> attracting_epoch_{0};
   std::atomic<MonotonicNs> attract_until_ns_{0};
   std::atomic<bool> is_attraction_confirmed_{false};
+  std::atomic<bool> has_carrier_{true};
   Event wakeup_;
   std::jthread thread_;
 };

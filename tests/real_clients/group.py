@@ -22,6 +22,7 @@ DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+net_admin,+net_raw,+ipc_loc
 class GroupOptions:
     filtering: str = "address_and_port_dependent"
     has_switch_filter: bool = True
+    has_gateway: bool = False  # The nodes use the tunnel port, and the gateway the interfaces.
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
     output_commit: str = ""  # Empty: the default.
     worker_count: int = 2
@@ -42,8 +43,12 @@ class GroupOptions:
             [replication]
             lease_ms = {self.lease_ms}
             {output_commit_line}
-            [datapath]
+            [tunnel]
+            gateway = "{get_peer_address("gateway")}:7470"
+            [gateway]
             port = "xdp"
+            [datapath]
+            port = "{"tunnel" if self.has_gateway else "xdp"}"
             worker_count = {self.worker_count}
             busy_poll_us = {self.busy_poll_us}
             [datapath.xdp]
@@ -67,7 +72,10 @@ class Group:
         self._config_path = network.log_directory / "ftnat.toml"
         self._config_path.write_text(options.format_config())
         network.run("a", f"{FTNAT} keygen {self._config_path.with_suffix('.key')}")
-        if options.has_switch_filter:
+        if options.has_gateway:
+            network.start("gateway", f"{DROP_PRIVILEGES} {FTNAT} gateway --config {self._config_path}",
+                          "node-gateway")
+        elif options.has_switch_filter:
             network.run("switch", f"{FTNAT} switch-filter attach {' '.join(NODE_PORTS)}")
         for name in NODE_NAMES:
             self._start_node(name, "--bootstrap")

@@ -18,7 +18,8 @@ from pathlib import Path
 from typing import Callable, Iterator, Optional, TypeVar
 
 NODE_NAMES = ("a", "b", "c")
-NODE_PORTS = [f"{name}-{side}" for name in NODE_NAMES for side in ("inside", "outside")]
+MACHINE_NAMES = (*NODE_NAMES, "gateway")  # The last is wired like a node, for the tunnel port.
+NODE_PORTS = [f"{name}-{side}" for name in MACHINE_NAMES for side in ("inside", "outside")]
 INSIDE_ADDRESS = "100.64.0.1"
 ACCESS_ADDRESS = "100.64.0.2"
 NEAR_ADDRESSES = [f"100.64.0.{host}" for host in range(10, 20)]  # On-link subscribers.
@@ -47,8 +48,8 @@ def wait_until(get_result: Callable[[], Optional[Result]], description: str, tim
     return result
 
 
-def get_peer_address(node_name: str) -> str:
-    return f"198.18.0.{NODE_NAMES.index(node_name) + 1}"
+def get_peer_address(machine_name: str) -> str:
+    return f"198.18.0.{MACHINE_NAMES.index(machine_name) + 1}"
 
 
 def enter_namespace(descriptor: int) -> None:
@@ -66,7 +67,7 @@ class Network(contextlib.ExitStack):
         self._queue_count = queue_count
 
     def __enter__(self) -> "Network":
-        for host in ("switch", "near", "far", "access", "border", "server", *NODE_NAMES):
+        for host in ("switch", "near", "far", "access", "border", "server", *MACHINE_NAMES):
             subprocess.check_call(["ip", "netns", "add", self._prefix + host])
             self.callback(subprocess.check_call, ["ip", "netns", "delete", self._prefix + host])
             self.run(host, "sysctl --quiet --ignore net.ipv6.conf.default.disable_ipv6=1"
@@ -81,7 +82,7 @@ class Network(contextlib.ExitStack):
         queues = f"numrxqueues {self._queue_count} numtxqueues {self._queue_count}"
         bridges = ("inside", "outside", "peers")
         ports = [("near", "inside"), ("access", "inside"), ("border", "outside"),
-                 *itertools.product(NODE_NAMES, bridges)]
+                 *itertools.product(MACHINE_NAMES, bridges)]
         self.configure("switch", *(f"link add {name} up type bridge mcast_snooping 0" for name in bridges),
                        *(f"link add {host}-{bridge} up master {bridge} {queues} type veth"
                          f" peer name {bridge} {queues} netns {self._prefix}{host}"
@@ -111,7 +112,7 @@ class Network(contextlib.ExitStack):
                        f"route add {SERVER_SMALL_MTU_ADDRESS} dev lan mtu lock {SMALL_MTU}")
         self.configure("server", *add_addresses("lan", SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS),
                        *add_addresses("lan", SERVER_SMALL_MTU_ADDRESS), "route add default via 192.0.2.1")
-        for name in NODE_NAMES:
+        for name in MACHINE_NAMES:
             self.configure(name, *add_addresses("peers", get_peer_address(name)))
 
     def configure(self, host: str, *ip_commands: str) -> None:

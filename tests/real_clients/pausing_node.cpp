@@ -51,6 +51,7 @@ class PausingPort final : public TrafficPort {
   void withdraw() override { port_->withdraw(); }
   void maintain(Epoch promised_epoch) override { port_->maintain(promised_epoch); }
   Epoch get_fence_epoch() override { return port_->get_fence_epoch(); }
+  bool has_carrier() override { return port_->has_carrier(); }
 
  private:
   std::unique_ptr<TrafficPort> port_;

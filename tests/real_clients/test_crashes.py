@@ -163,6 +163,24 @@ def test_clients_survive_two_crashes(network: Network) -> None:
         assert get_tcp_counter(network, host, "TcpInCsumErrors") == 0
 
 
+def test_clients_survive_a_crash_behind_the_gateway(network: Network) -> None:
+    group = Group(network, GroupOptions(has_gateway=True))
+    with run_ping(network), run_downloads(network, WebServer(network)):
+        group.crash_primary()
+        check_new_connections(network)
+
+
+def test_loss_of_a_traffic_link_causes_a_takeover(network: Network) -> None:
+    group = Group(network, GroupOptions())
+    with run_downloads(network, WebServer(network)):
+        for side in ("inside", "outside"):
+            name = group.wait_for_protection()
+            network.configure("switch", f"link set {name}-{side} down")
+            group.wait_for_primary(excluded_name=name)
+            check_traceroute(network)
+            network.configure("switch", f"link set {name}-{side} up")
+
+
 def test_switchover_loses_no_packet(network: Network) -> None:
     group = Group(network, GroupOptions())
     network.start_server("iperf3 --server", IPERF_PORTS["upload"], "iperf-server")

@@ -3,7 +3,9 @@
 #include <arpa/inet.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <net/if.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/errors.h"
@@ -11,7 +13,8 @@
 namespace ftnat {
 
 ControlSocket::ControlSocket(const Interface& interface)
-    : descriptor_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+    : interface_name_(interface.name),
+      descriptor_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                     "opening a packet socket, which needs CAP_NET_RAW")) {
   const int enabled = 1;
   for (const int option : {PACKET_AUXDATA, PACKET_IGNORE_OUTGOING}) {
@@ -39,6 +42,13 @@ std::optional<EthernetFrame> ControlSocket::receive(int timeout_ms) {
   const bool is_tagged = (metadata.tp_status & TP_STATUS_VLAN_VALID) != 0;
   return parse_ethernet(Bytes(buffer_).first(length),
                         is_tagged ? make_vlan_tag(metadata.tp_vlan_tpid, metadata.tp_vlan_tci) : 0);
+}
+
+// Unlike the ethtool query, this one does not wait for the kernel's network configuration lock.
+bool ControlSocket::has_carrier() const {
+  ifreq request{};
+  interface_name_.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(descriptor_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
 }  // namespace ftnat

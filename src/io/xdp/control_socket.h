@@ -15,7 +15,10 @@ class ControlSocket {
   // The next frame, or empty after timeout_ms or for a malformed frame. Valid until the next call.
   std::optional<EthernetFrame> receive(int timeout_ms);
 
+  [[nodiscard]] bool has_carrier() const;
+
  private:
+  std::string interface_name_;
   FileDescriptor descriptor_;
   std::array<std::uint8_t, kMaxXdpBufferBytes> buffer_{};
 };

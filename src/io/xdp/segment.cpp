@@ -121,6 +121,16 @@ Epoch Segment::get_fence_epoch() const {
   return std::max(announced_epoch_, filter_epoch_.value_or(0));
 }
 
+bool Segment::check_carrier() {
+  const bool has_carrier = socket_.has_carrier();
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(has_carrier_, has_carrier) != has_carrier) {
+    spdlog::warn("the link of {} is {}", interface_.name, has_carrier ? "up" : "down");
+    next_probe_time_ = 0;  // The switch has forgotten this node's MAC address.
+  }
+  return has_carrier;
+}
+
 void Segment::serve(const std::stop_token& stop_token) {
   configure_thread("arp", {});
   MonotonicNs next_timer_time = 0;

@@ -39,6 +39,8 @@ class Segment {
   void withdraw_below(Epoch epoch);
   // The highest epoch in a reply of the filter or in another node's announcement.
   [[nodiscard]] Epoch get_fence_epoch() const;
+  // Logs each change.
+  bool check_carrier();
 
  private:
   void serve(const std::stop_token& stop_token);
@@ -62,6 +64,7 @@ class Segment {
   mutable std::mutex mutex_;
   std::condition_variable fence_replied_;
   NeighbourTable neighbours_;
+  bool has_carrier_ = true;
   Epoch claimed_epoch_ = 0;              // 0: this node does not answer for the group.
   Epoch announced_epoch_ = 0;            // The highest in another node's announcement.
   std::optional<Epoch> filter_epoch_;    // The highest in a reply of the filter.

@@ -88,6 +88,8 @@ class XdpPort final : public TrafficPort {
     return std::max(inside_.segment.get_fence_epoch(), outside_.segment.get_fence_epoch());
   }
 
+  bool has_carrier() override { return std::ranges::all_of(segments_, &Segment::check_carrier); }
+
  private:
   [[nodiscard]] std::vector<QueueBinding> assign_queues(std::uint32_t worker_index,
                                                         std::uint32_t worker_count) const {
