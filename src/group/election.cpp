@@ -177,7 +177,8 @@ bool Election::should_stand(bool is_forced) const {
       if (is_forced && membership_.is_timely(peer)) return false;  // A recovery compares every reachable log.
     } else if (is_forced || heartbeat.state.standing == Standing::kVoter) {
       if (is_outranked_by(peer) && !is_mutation_enabled("vote_for_older_log")) return false;
-      voter_count += is_forced || heartbeat.position <= position || is_mutation_enabled("vote_for_older_log");
+      voter_count += (is_forced && position != LogPosition()) || heartbeat.position <= position ||
+                     is_mutation_enabled("vote_for_older_log");
     }
   }
   const bool is_bootstrap = is_forced && position == LogPosition();

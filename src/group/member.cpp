@@ -60,7 +60,7 @@ void Member::Protocol::advance_control() {
   membership_.advance(is_in_recovery);
   if (primary_) advance_primary(*primary_, is_in_recovery);
   if (!primary_) advance_follower(is_in_recovery);
-  if (membership_.get_standing() == Standing::kVoter) is_bootstrap_pending_ = false;
+
   advance_operation();
   if (context_.options.is_replicated) send_heartbeats();
 }
@@ -107,7 +107,7 @@ bool Member::Protocol::is_group_empty() const {
 
 bool Member::Protocol::requests_recovery() const {
   return (operation_.state == OperationStatus::State::kRunning && !switchover_target_) ||
-         (is_bootstrap_pending_ && is_group_empty());
+         (context_.options.bootstrap && !membership_.knows_history() && is_group_empty());
 }
 
 bool Member::Protocol::is_recovering() const {

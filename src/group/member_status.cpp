@@ -33,13 +33,13 @@ std::optional<std::string> Member::Protocol::request_recover() {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     has_peer = true;
     has_lease |= heartbeat.state.activity == Activity::kGranting;
-    has_state |= heartbeat.position != LogPosition();
+    has_state |= heartbeat.state.can_stand && heartbeat.position != LogPosition();
   }
   if (has_lease) return "the group has a primary with a lease, so there is nothing to recover";
   if (!has_peer) return "no peer is reachable; a recovery needs two running nodes";
   if (!has_state && !is_group_empty()) {
-    return "no reachable node has any state; a new group starts only if all three nodes are reachable and "
-           "empty";
+    return "no reachable node has a complete state in memory; start all three nodes, and restart those that "
+           "were fetching a snapshot, so that they load their disks";
   }
   start_operation(std::nullopt);
   return std::nullopt;
@@ -163,8 +163,11 @@ std::string Member::Protocol::explain_replica(NodeIndex primary) const {
 }
 
 std::string Member::Protocol::explain_waiting() const {
-  if (is_group_empty())
-    return "all three nodes are empty: start one with --bootstrap, or run `ftnat recover`";
+  if (is_group_empty()) {
+    return membership_.knows_history()
+               ? "every copy of the state is lost: run `ftnat recover` to start without it"
+               : "all three nodes are empty: start one with --bootstrap, or run `ftnat recover`";
+  }
   std::vector<std::string> reasons = {"the group has no primary that this node can follow"};
   std::size_t voter_count = membership_.get_standing() == Standing::kVoter && receiver_.is_ready();
   std::size_t reachable_count = 1;

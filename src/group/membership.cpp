@@ -43,6 +43,7 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
     if (displaces(rival, get_incarnation())) handle_conflict(rival);
   }
   last = heartbeat;
+  knows_history_ |= heartbeat.knows_history != 0 || heartbeat.position != LogPosition();
   context_.request_control_step();
 }
 
@@ -143,6 +144,7 @@ void Membership::describe(NodeIndex peer, Heartbeat& heartbeat) const {
   state.standing = standing_;
   state.promised_epoch = promised_epoch_;
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
+  heartbeat.knows_history = knows_history_;
   heartbeat.echo_sent_ns = get_heartbeat(peer).sent_ns;
 }
 

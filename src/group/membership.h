@@ -49,6 +49,9 @@ class Membership {
   [[nodiscard]] const Incarnation& get_incarnation() const { return incarnations_[context_.self]; }
   [[nodiscard]] bool is_superseded() const { return is_superseded_; }
 
+  // Whether this node has heard that the group once had a log, even if every copy is now lost.
+  [[nodiscard]] bool knows_history() const { return knows_history_; }
+
   // Whether the log is known to belong to the group's history. A primary extends only such a log.
   [[nodiscard]] bool is_log_trusted() const { return is_log_trusted_; }
   void trust_log() { is_log_trusted_ = true; }
@@ -75,6 +78,7 @@ class Membership {
   Epoch promised_epoch_ = 0;
   MonotonicNs first_vote_ns_ = kNeverNs;
   bool is_log_trusted_ = true;
+  bool knows_history_ = false;
   bool is_superseded_ = false;
   bool is_retired_ = false;
 };

@@ -53,7 +53,7 @@ class Member::Protocol final : public PeerListener {
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;
   std::uint64_t heartbeat_count_ = 0;
   std::uint64_t takeover_count_ = 0;
-  bool is_bootstrap_pending_ = context_.options.bootstrap;
+
   bool is_stop_requested_ = false;
   std::optional<CleanStopState> clean_stop_state_;
 

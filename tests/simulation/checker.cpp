@@ -15,11 +15,12 @@ std::string format_position(LogPosition position) {
 
 void Checker::record_epoch(Epoch epoch, LogPosition parent, std::uint64_t digest) {
   const bool may_lose = scheduler_.get_time_ns() < loss_end_ns_;
-  const bool is_new_group = may_lose && parent == LogPosition();
+  const bool is_new_group = parent == LogPosition() && (may_lose || committed_position_ == LogPosition());
   if (is_new_group) {
     committed_position_ = {};
     recovered_epoch_ = epoch;
     flows_.clear();
+    lease_ends_.clear();
   }
   if (epochs_.contains(epoch)) {
     // A first batch that never left its node is forgotten with that node.

@@ -169,7 +169,10 @@ class OverlappingFaults {
 
   void replace_machine(NodeIndex node, Process& process, MonotonicNs duration_ns) {
     Machine& machine = world_.machines[node];
-    if (machine.replaced || !may_lose_memory(node)) return;
+    // Three old machines would be a second group on the same addresses.
+    const auto replaced_count = std::ranges::count_if(
+        world_.machines, [](const Machine& other) { return other.replaced != nullptr; });
+    if (machine.replaced || replaced_count == 2 || !may_lose_memory(node)) return;
     world_.trace("node {} is replaced", node);
     if (scheduler_.draw_percent(70)) process.pause(duration_ns);
     machine.replaced = std::exchange(machine.process, nullptr);

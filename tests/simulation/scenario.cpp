@@ -56,26 +56,37 @@ void wait_for_exit(World& world, NodeIndex node) {
   }
 }
 
-void request_recovery(World& world, Process& process, RunResult& result) {
-  if (process.is_paused()) return;
-  const auto refusal = process.get_member().request_recover();
+std::optional<std::string> request_recovery(World& world, Process& process, RunResult& result) {
+  if (process.is_paused()) return "paused";
+  auto refusal = process.get_member().request_recover();
   world.trace("recover on node {}: {}", process.get_node(), refusal.value_or("accepted"));
-  if (refusal) return;
+  if (refusal) return refusal;
   ++result.recovery_count;
   world.checker.allow_loss(world.scheduler.get_time_ns() + 2000 * kMillisecondNs);
   process.wake();
+  return std::nullopt;
 }
 
 void restore_service(World& world, RunResult& result, bool may_need_recovery) {
-  const auto has_primary = [&] { return world.find_primary() != nullptr; };
+  const auto wait_for_primary = [&] {
+    return world.run_until([&] { return world.find_primary() != nullptr; },
+                           world.settings.max_replay_ns + 800 * kMillisecondNs);
+  };
   world.scheduler.run_for(4 * kLeaseNs);
-  if (may_need_recovery &&
-      !world.run_until(has_primary, world.settings.max_replay_ns + 800 * kMillisecondNs)) {
+  if (may_need_recovery && !wait_for_primary()) {
     if (world.describe_nodes().find("ftnat recover") == std::string::npos) {
       throw Violation("P5: service has stopped, and no status says why:" + world.describe_nodes());
     }
-    if (const auto& process = world.machines[world.scheduler.draw_below(kGroupSize)].process)
+    const std::shared_ptr<Process>& process = world.machines[world.scheduler.draw_below(kGroupSize)].process;
+    if (process && request_recovery(world, *process, result).value_or("").find("load their disks") !=
+                       std::string::npos) {
+      for (NodeIndex node = 0; node < kGroupSize; ++node) {
+        world.machines[node].process->crash();
+        world.start_process(node);
+      }
+      world.scheduler.run_for(2 * kLeaseNs);
       request_recovery(world, *process, result);
+    }
   }
   wait_for_protection(world);
 }

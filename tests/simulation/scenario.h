@@ -40,8 +40,8 @@ void run_partition_rounds(World& world, RunResult& result);
 void run_scripted_faults(World& world, RunResult& result);
 
 void wait_for_exit(World& world, NodeIndex node);
-// Runs `ftnat recover` on `process`, unless it is paused or refuses.
-void request_recovery(World& world, Process& process, RunResult& result);
+// Runs `ftnat recover` on `process`, and returns why it refuses.
+std::optional<std::string> request_recovery(World& world, Process& process, RunResult& result);
 // After the last fault. If may_need_recovery and no primary appears, a status must ask for a recovery.
 void restore_service(World& world, RunResult& result, bool may_need_recovery);
 // Leaves the disk of a node that is down as it is, empties it, corrupts it, or restores `backup`.
