@@ -1,0 +1,175 @@
+// One thread's cost of each stage, on 8M connections of 2M subscribers in a table for 20M, in uniform random
+// order. There is no port and no second core, so these are lower bounds for `ftnat bench`.
+#include <benchmark/benchmark.h>
+
+#include "nat/policy_change.h"
+#include "node/burst_processor.h"
+#include "recovery/counter_folder.h"
+#include "recovery/replayer.h"
+#include "tests/packet/packet_builder.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kConnectionCount = 8'000'000;
+constexpr std::size_t kHeaderBytes = 64;
+using Header = std::array<std::uint8_t, kHeaderBytes>;
+
+class DiscardingQueue final : public PortQueue {
+ public:
+  std::size_t receive(std::span<Frame> /*frames*/) override { return 0; }
+  std::size_t transmit(std::span<const Frame> frames, Epoch /*epoch*/) override { return frames.size(); }
+  void release(std::span<const Frame> /*frames*/) override {}
+  std::optional<Frame> allocate() override { return std::nullopt; }
+  void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
+  [[nodiscard]] bool is_congested() const override { return false; }
+  [[nodiscard]] std::size_t get_buffer_count() const override { return 4 * kMaxBurstSize; }
+};
+
+void prefault_state(const NatState& state, const Policy& policy) {
+  state.prefault();
+  state.pool.prefault(policy);
+}
+
+class Fixture {
+ public:
+  Fixture() {
+    const auto policy = derive_policy(state, {.external_prefixes = {{{0xC6120000}, 18}}}, {});
+    prefault_state(state, *policy);
+    log.prefault();
+    sequencer_.open_batch(1);
+    append_policy(state, sequencer_, log, {}, policy, encode_policy(policy->get_data()));
+  }
+
+  // Runs the burst at `offset` in `headers`, and seals a batch. Returns how many packets were emitted.
+  std::size_t run_burst(std::span<const Header> headers, std::size_t offset) {
+    std::array<Frame, kMaxBurstSize> frames;
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      prefetch_for_read(&headers[(offset + index + frames.size()) % headers.size()]);
+      buffers[index] = headers[offset + index];
+      frames[index] = {buffers[index].data(), 0, kHeaderBytes, static_cast<Side>(buffers[index][0])};
+    }
+    const std::uint64_t emitted_count = counters_.emitted.get();
+    output_.begin_burst(1, false);
+    processor_.process_burst(frames, 1, true);
+    output_.release_committed(UINT64_MAX, 1);
+    output_.drop_expired(1);
+    output_.transmit(1);
+    sequencer_.seal_batch({}, log);
+    return counters_.emitted.get() - emitted_count;
+  }
+
+  [[nodiscard]] std::vector<BatchView> get_batches(BatchIndex after, BatchIndex last) const {
+    std::vector<BatchView> batches;
+    while (after < last) batches.push_back(log.get_batch(++after));
+    return batches;
+  }
+
+  NatState state{{{{{0x64400000}, 11}}, 64, 20'000'000}, 16};
+  BatchLog log{std::size_t{1500} << 20};
+  BatchIndex last_opening_batch = 0;
+  std::vector<Header> data_headers;
+  alignas(kCacheLineBytes) std::array<Header, kMaxBurstSize> buffers{};
+
+ private:
+  Sequencer sequencer_{1, Stream::kMaxCapacityBytes};
+  Executor executor_{state, sequencer_.get_stream(0), 0};
+  DiscardingQueue port_;
+  PacketCounters counters_;
+  OutputQueue output_{port_, counters_};
+  FragmentCache fragments_;
+  BurstProcessor processor_{executor_, fragments_, output_};
+};
+
+Fixture& get_fixture() {
+  static Fixture fixture;
+  return fixture;
+}
+
+// The first byte of the destination MAC address carries the side.
+Header build_header(const FlowKey& key, std::uint8_t tcp_flags) {
+  test::PacketSpec spec{.protocol = key.protocol,
+                        .source = {key.local_address, key.local_port},
+                        .destination = {key.remote_address, key.remote_port},
+                        .tcp_flags = tcp_flags,
+                        .acknowledgment = 1001};
+  if (key.side == Side::kOutside) std::swap(spec.source, spec.destination);
+  Header header{};
+  std::ranges::copy(test::build_frame(spec), header.begin());
+  header[0] = to_index(key.side);
+  return header;
+}
+
+void measure_bursts(benchmark::State& benchmark_state, const std::vector<Header>& headers) {
+  std::size_t offset = 0;
+  while (benchmark_state.KeepRunningBatch(kMaxBurstSize)) {
+    if (get_fixture().run_burst(headers, offset) != kMaxBurstSize)
+      benchmark_state.SkipWithError("a packet was dropped");
+    offset = (offset + kMaxBurstSize) % headers.size();
+  }
+}
+
+// Also prepares the other benchmarks, which run after it.
+void open_connection(benchmark::State& benchmark_state) {
+  Fixture& fixture = get_fixture();
+  std::mt19937 random(1);
+  std::vector<Header> headers(kConnectionCount);
+  std::vector<FlowKey> keys;
+  for (Header& header : headers) {
+    keys.push_back({{0x64400000 + static_cast<std::uint32_t>(random() % 2'000'000)},
+                    {0xC6130000 + static_cast<std::uint32_t>(random() % 50'000)},
+                    static_cast<std::uint16_t>(random()),
+                    443,
+                    random() % 100 < 65 ? Protocol::kTcp : Protocol::kUdp});
+    header = build_header(keys.back(), kTcpSyn);
+  }
+  measure_bursts(benchmark_state, headers);
+  std::ranges::shuffle(keys, random);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const FlowKey inbound_key =
+        fixture.state.find_connection(keys[index]).version.row.get_key(Side::kOutside);
+    headers[index] = build_header(inbound_key, kTcpSyn | kTcpAck);
+    fixture.data_headers.push_back(build_header(random() % 100 < 65 ? inbound_key : keys[index], kTcpAck));
+  }
+  for (std::size_t offset = 0; offset < headers.size(); offset += kMaxBurstSize)
+    fixture.run_burst(headers, offset);
+  fixture.last_opening_batch = fixture.log.get_last_batch();
+  std::ranges::shuffle(fixture.data_headers, random);
+}
+BENCHMARK(open_connection)->Iterations(kConnectionCount);
+
+void forward_packet(benchmark::State& benchmark_state) {
+  measure_bursts(benchmark_state, get_fixture().data_headers);
+}
+BENCHMARK(forward_packet)->Iterations(3 * kConnectionCount)->Repetitions(3);
+
+void fold_counter(benchmark::State& benchmark_state) {
+  Fixture& fixture = get_fixture();
+  const auto batches = fixture.get_batches(fixture.last_opening_batch, fixture.log.get_last_batch());
+  while (benchmark_state.KeepRunningBatch(batches.size() * kMaxBurstSize))
+    CounterFolder(fixture.state, 1).fold(batches);
+}
+BENCHMARK(fold_counter)->Iterations(1);
+
+void replay_record(benchmark::State& benchmark_state) {
+  const Fixture& fixture = get_fixture();
+  NatState replica(fixture.state.layout, fixture.state.get_writer_count());
+  prefault_state(replica, fixture.state.get_policy());
+  Replayer replayer(replica);
+  const auto batches = fixture.get_batches(0, fixture.last_opening_batch);
+  while (benchmark_state.KeepRunning()) {
+    if (!replayer.replay(batches, {.thread_count = static_cast<std::size_t>(benchmark_state.range(0))}))
+      benchmark_state.SkipWithError("diverged");
+  }
+  benchmark_state.SetItemsProcessed(replayer.get_record_count());
+}
+BENCHMARK(replay_record)
+    ->Iterations(1)
+    ->Arg(1)
+    ->Arg(4)
+    ->Arg(16)
+    ->UseRealTime()
+    ->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace ftnat
