@@ -17,6 +17,8 @@ using MutableBytes = std::span<std::uint8_t>;
 using Epoch = std::uint64_t;
 // The number of a log batch. The first batch is 1.
 using BatchIndex = std::uint64_t;
+// Streams and rows keep a batch index in 46 bits: 22 years at 100,000 batches a second.
+constexpr BatchIndex kMaxBatchIndex = (BatchIndex{1} << 46) - 2;
 // A node's position in the configuration's node list.
 using NodeIndex = std::uint32_t;
 // Milliseconds on the group clock, which is monotonic across epochs.

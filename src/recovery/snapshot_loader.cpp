@@ -59,7 +59,10 @@ void SnapshotLoader::load_snapshot(Bytes bytes, std::size_t thread_count, std::s
 void SnapshotLoader::load_start(Bytes bytes, Bytes payload) {
   const auto info = parse_snapshot_info(bytes);
   auto data = info ? decode_policy(payload.subspan(sizeof *info)) : std::nullopt;
-  if (!info || !data || info->position.batch == 0) throw describe_invalid_chunk(0);
+  if (!info || !data || info->position.batch == 0 || info->position.batch > kMaxBatchIndex ||
+      info->policy_batch > info->position.batch) {
+    throw describe_invalid_chunk(0);
+  }
   if (info->layout_hash != compute_layout_hash(state_.layout) ||
       info->connection_end_slot > state_.connections.get_slot_count()) {
     throw SnapshotError(

@@ -77,7 +77,7 @@ void recover_from(const Sample& sample) {
     CounterFolder(state, 0).fold({&*batch, 1});
     if (!Replayer(state).replay({&*batch, 1})) return;
   }
-  nat.resume({1, BatchIndex{1} << 45});
+  nat.resume({1, std::max<BatchIndex>(loader.get_info().position.batch, 100)});
   for (const GroupTimeMs now : {10'000, 20'000}) nat.advance_time(now);
 }
 
