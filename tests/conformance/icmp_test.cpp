@@ -107,18 +107,26 @@ TEST_P(Stateful, ErrorAboutNoConnectionIsDroppedSilently) {
 }
 
 TEST_P(Stateful, ErrorsNeitherRefreshNorDelete) {
-  const PacketSpec sent = deliver(make_udp(kSubscriberA, kServer));
-  advance_seconds(290);
-  const PacketSpec reply = deliver(make_reply(sent));
-  for (const PacketSpec& error :
-       {make_icmp_error(kServer.address, 3, 3, sent), make_icmp_error(kSubscriberA.address, 3, 3, reply)}) {
-    send_frame(build_frame(error), get_ingress(error));
-    EXPECT_EQ(std::pair(result.frames.size(), result.drops.size()), std::pair(1UL, 0UL));
+  settings.timeouts = {.tcp_established_ms = 80'000, .udp_ms = 80'000, .icmp_ms = 80'000};
+  for (const Protocol protocol : kProtocols) {
+    const PacketSpec sent = deliver(make_request(protocol, kSubscriberA, kServer));
+    const PacketSpec reply = deliver(make_reply(sent));
+    advance_seconds(70);
+    for (const PacketSpec& error :
+         {make_icmp_error(kServer.address, 3, 3, sent), make_icmp_error(kSubscriberA.address, 3, 3, reply)}) {
+      take_over();
+      send_frame(build_frame(error), get_ingress(error));
+      EXPECT_EQ(std::pair(result.frames.size(), result.drops.size()), std::pair(1UL, 0UL));
+    }
+    advance_seconds(10);
+    // An inbound packet would itself refresh a TCP connection, so that one is probed with an error.
+    send_frame(
+        build_frame(protocol == Protocol::kTcp ? make_icmp_error(kRouter, 11, 0, sent) : make_reply(sent)),
+        Side::kOutside);
+    EXPECT_EQ(result.frames.size(), 1U);
+    advance_seconds(10);
+    EXPECT_EQ(send(make_reply(sent)), "unsolicited");
   }
-  advance_seconds(10);
-  EXPECT_EQ(send(make_reply(sent)), "pass");
-  advance_seconds(38);
-  EXPECT_EQ(send(make_reply(sent)), "unsolicited");
 }
 
 TEST_P(Stateful, ErrorsHairpin) {

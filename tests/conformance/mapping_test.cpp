@@ -31,13 +31,16 @@ TEST_P(Stateful, SubscriberKeepsOneAddressAcrossProtocolsAndBlocks) {
 TEST_P(Stateful, PortsAreNotOverloaded) {
   layout.port_block_size = 4;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
-  std::set<Endpoint> endpoints;
-  for (std::uint16_t index = 0; index < 16; ++index) {
-    const Endpoint source = {{kSubscriberA.address.value + index % 2},
-                             static_cast<std::uint16_t>(index / 2 + 1)};
-    endpoints.insert(deliver(make_udp(source, {{kServer.address.value + index}, 443})).source);
+  for (const Protocol protocol : kProtocols) {
+    std::set<Endpoint> endpoints;
+    for (std::uint16_t index = 0; index < 12; ++index) {
+      const Endpoint source = {{kSubscriberA.address.value + index % 2},
+                               static_cast<std::uint16_t>(index / 2 + 1)};
+      endpoints.insert(
+          deliver(make_request(protocol, source, {{kServer.address.value + index}, 443})).source);
+    }
+    EXPECT_EQ(endpoints.size(), 12U);
   }
-  EXPECT_EQ(endpoints.size(), 16U);
 }
 
 TEST_P(Stateful, TwoSubscribersShareASourcePortAndOneSocketSendsTwoQueries) {
