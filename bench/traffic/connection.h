@@ -9,7 +9,9 @@ namespace ftnat::bench {
 // Outbound is from the subscriber that opened the connection. They index arrays.
 constexpr std::uint8_t kOutbound = 0;
 constexpr std::uint8_t kInbound = 1;
-constexpr std::uint8_t kBothDirections = 1 << kOutbound | 1 << kInbound;
+// In Connection::unconfirmed_directions, above the bits of the directions: the same for the final probe
+// alone.
+constexpr unsigned kProbeShift = 2;
 constexpr std::uint32_t kNoSlot = UINT32_MAX;
 
 enum class ConnectionKind : std::uint8_t { kTcp, kUdp, kDns, kEcho, kHairpin };

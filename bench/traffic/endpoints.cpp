@@ -247,7 +247,10 @@ void Endpoints::send_step(Connection& connection, MonotonicNs time_ns) {
     retry_timers_.push({time_ns + std::max(round_trip_ns_, kMinPunchIntervalNs), &connection});
     return;
   }
-  if (!connection.has_emitted) record.packet_class = PacketClass::kFirst;
+  // A retry is a first packet again once the entry may have timed out.
+  const bool has_entry = connection.has_emitted && (connection.is_bound || is_closing(connection.step) ||
+                                                    get_remaining_ms(connection, time_ns) > 0);
+  if (!has_entry) record.packet_class = PacketClass::kFirst;
   attach_connection(record, connection);
 }
 
@@ -310,7 +313,7 @@ void Endpoints::handle_delivery(const Delivery& delivery, MonotonicNs now_ns) {
     return;
   if (connection == nullptr) return;
   if (connection->step != Step::kEstablished) return advance_step(*connection, record, now_ns);
-  connection->unconfirmed_directions &= ~(1 << record.direction);
+  connection->unconfirmed_directions &= ~((1 | 1 << kProbeShift) << record.direction);
   raise_to(connection->delivered_sequences[record.direction],
            record.spec.sequence + record.spec.length - kTcpHeadersBytes);
   // Element kInbound is only read in a hairpin, so inbound packets refresh nothing else.
@@ -456,7 +459,7 @@ bool Endpoints::send_keepalives(MonotonicNs now_ns) {
     Connection& slot = slots_[keepalive_slot_];
     prefetch_for_read(&slot + 16);
     if (!is_usable(slot, now_ns)) continue;
-    std::uint8_t directions = slot.unconfirmed_directions & repeated_directions_;
+    std::uint8_t directions = slot.unconfirmed_directions;
     if (get_remaining_ms(slot, now_ns) < get_timeout_ms(slot) / 4 * 3)
       directions |= (1 << slot.get_entry_count()) - 1;
     for (const std::uint8_t direction : {kOutbound, kInbound}) {

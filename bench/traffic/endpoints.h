@@ -49,8 +49,7 @@ class Endpoints {
 
   // 0 in a closed loop.
   void set_round_trip_ns(MonotonicNs round_trip_ns) { round_trip_ns_ = round_trip_ns; }
-  // The final probe does the repeating itself.
-  void stop_repeating_unconfirmed() { repeated_directions_ = 0; }
+
   void set_port_sample_limit(std::size_t limit) { port_sample_limit_ = limit; }
   // The count of packets sent since the last call that are part of the base packet rate but are not data.
   std::uint64_t take_control_packet_count() { return std::exchange(control_packet_count_, 0); }
@@ -119,7 +118,7 @@ class Endpoints {
   std::uint32_t reuse_count_ = 0;
   std::uint64_t control_packet_count_ = 0;
   std::uint64_t live_count_ = 0;
-  std::uint8_t repeated_directions_ = kBothDirections;
+
   std::uint32_t keepalive_slot_ = 0;
   MonotonicNs keepalive_sweep_start_ns_ = 0;
   std::size_t port_sample_limit_ = 0;

@@ -14,6 +14,10 @@ constexpr MonotonicNs kMaxFinalLagNs = 100 * kNsPerMs;
 constexpr MonotonicNs kMaxLagNs = 500 * kNsPerMs;
 constexpr auto kIdleSleep = std::chrono::microseconds(20);
 
+bool is_probe_unanswered(const Connection& slot, std::uint8_t direction) {
+  return (slot.unconfirmed_directions >> kProbeShift >> direction & 1) != 0;
+}
+
 }  // namespace
 
 Generator::Generator(Scenario& scenario, std::size_t thread_index, NetworkLink& link,
@@ -202,9 +206,8 @@ bool Generator::probe_direction(std::uint8_t direction, bool probes_all) {
   run_closed_loop(slots.size(), [&](std::uint64_t index, MonotonicNs time_ns) {
     Connection& slot = slots[index];
     if (probes_all) completed_count_.add(direction);
-    if (!endpoints_.is_usable(slot, time_ns) ||
-        !(probes_all || (slot.unconfirmed_directions >> direction & 1)))
-      return;
+    if (!endpoints_.is_usable(slot, time_ns) || !(probes_all || is_probe_unanswered(slot, direction))) return;
+    slot.unconfirmed_directions |= 1 << kProbeShift << direction;
     endpoints_.send_data(slot, direction, kMinWireBytes, time_ns);
     ++sent_count;
   });
@@ -219,13 +222,12 @@ void Generator::run_final_probe() {
   completed_count_.set(0);
   total_count_.set(endpoints_.get_slots().size());
   wait_until_settled();
-  endpoints_.stop_repeating_unconfirmed();
+
   checker_.get_totals().probed_connections = endpoints_.get_live_count();
   for (const std::uint8_t direction : {kInbound, kOutbound}) {
     for (int attempt = 0; attempt < kAttemptCount && probe_direction(direction, attempt == 0);) ++attempt;
     for (Connection& slot : endpoints_.get_slots().get_all()) {
-      if (slot.is_vacant() || (slot.unconfirmed_directions >> direction & 1) == 0 || control_.is_cancelled)
-        continue;
+      if (!is_probe_unanswered(slot, direction) || control_.is_cancelled) continue;
       endpoints_.end_broken(slot,
                             direction == kInbound ? "no inbound probe passes" : "no outbound probe passes");
     }
