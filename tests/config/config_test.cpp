@@ -86,6 +86,11 @@ TEST(Config, AppliesAndValidatesOverrides) {
   const Config config = parse_config(kMinimalText, "f.toml", overrides);
   EXPECT_EQ(config.replication.standby, Standby::kHot);
   EXPECT_EQ(config.nat.timeouts.dns_ms, 2000U);
+  const Config changed =
+      parse_config(format_config(config), "f.toml",
+                   std::vector<std::string>{"node[1].link_cpus=[3]", "nat.inside_mtu=1400"});
+  EXPECT_THAT(find_changed_keys(config, changed),
+              testing::ElementsAre("nat.inside_mtu", "node[1].link_cpus"));
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"replication.standby=warm", "--set replication.standby: expected one of"},
       {"replicaton.enabled=false", "--set replicaton: unknown key"},

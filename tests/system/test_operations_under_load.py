@@ -7,45 +7,48 @@ import json
 import os
 import subprocess
 import time
+import tomllib
 import urllib.request
 
 from bench_run import FTNAT, ROOT, SMALL_SCALE, BenchRun
 
 IS_FULL_SCALE = os.environ.get("FTNAT_FULL_SCALE") == "1"
-METRICS_ADDRESS = f"127.94.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}:9471"
 
 
 def format_rule(index):
     """Each rule matches the workload in some fields and never in all, so no single field decides."""
-    fields = [
-        f'sources = "100.{64 + index % 32}.{index % 256}.0/24"\ndestinations = "10.0.{index % 256}.{index // 256}"',
-        f'sources = "10.1.{index % 256}.{index // 256}"\ndestinations = "198.19.{index % 256}.0/24"',
+    source, destination = [
+        (f"100.{64 + index % 32}.{index % 256}.0/24", f"10.0.{index % 256}.{index // 256}"),
+        (f"10.1.{index % 256}.{index // 256}", f"198.19.{index % 256}.0/24"),
     ][index % 2]
-    return f'\n[[firewall.rule]]\naction = "deny"\n{fields}\ndestination_ports = "{index % 1000}-{index + 999}"\n'
+    return (f'\n[[firewall.rule]]\naction = "deny"\nsources = "{source}"\ndestinations = "{destination}"\n'
+            f'destination_ports = "{index % 1000}-{index + 999}"\n')
 
 
 def count_listed_connections(run):
-    listing = subprocess.Popen([FTNAT, "connections", "--json", "--config", run.config_path], stdout=subprocess.PIPE)
+    arguments = [FTNAT, "connections", "--json", "--config", run.config_path]
+    listing = subprocess.Popen(arguments, stdout=subprocess.PIPE)
     count = sum(chunk.count(b"\n") for chunk in iter(lambda: listing.stdout.read(1 << 20), b""))
     assert listing.wait() == 0
     return count
 
 
 def test_operations_lose_no_packet():
-    options = ("--duration", "40" if IS_FULL_SCALE else "4", "--set", f"node[0].metrics_address={METRICS_ADDRESS}")
-    with BenchRun(ROOT / "workloads/kenmare.toml", *options, scale=() if IS_FULL_SCALE else SMALL_SCALE) as run:
+    scale, duration_s = ((), "45") if IS_FULL_SCALE else (SMALL_SCALE, "5")
+    with BenchRun(ROOT / "workloads/kenmare.toml", "--duration", duration_s, scale=scale) as run:
         run.wait_for_output("measuring")
+        nodes = tomllib.loads(run.config_path.read_text())["node"]
         start_s = time.monotonic()
         with open(run.config_path, "a") as config:
             config.writelines(format_rule(index) for index in range(10_000))
         assert json.loads(run.run_command("reload", "--json").stdout)[0]["is_applied"]
         reload_end_s = time.monotonic()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for _ in range(10):
-            assert b"ftnat_protected 1" in opener.open(f"http://{METRICS_ADDRESS}/metrics").read()
+        for node in nodes * 3:
+            assert b"ftnat_protected 1" in opener.open(f"http://{node['metrics_address']}/metrics").read()
         scrape_end_s = time.monotonic()
         count = count_listed_connections(run)
-        print(f"reload {reload_end_s - start_s:.2f} s, 10 scrapes {scrape_end_s - reload_end_s:.2f} s, "
+        print(f"reload {reload_end_s - start_s:.2f} s, 9 scrapes {scrape_end_s - reload_end_s:.2f} s, "
               f"{count} connections listed in {time.monotonic() - scrape_end_s:.1f} s")
         report = run.wait_for_report()
     assert count >= report["live_connections"] * 0.9
