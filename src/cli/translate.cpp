@@ -34,9 +34,9 @@ struct Summary {
     dropped += count;
     if (count > 0) drops[std::string(reason)] += count;
   }
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Summary, read, emitted_outside, emitted_inside, generated_icmp, dropped,
+                                 drops)
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, read, emitted_outside, emitted_inside, generated_icmp, dropped,
-                                   drops)
 
 class CaptureTranslator {
  public:
