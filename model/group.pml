@@ -1,0 +1,216 @@
+/* Takeover, leases and rejoin of a group of three (src/group), for the Spin model checker. Run model/check.
+ *
+ * Logs. Each epoch e has two batches at most, which are the bits 2e - 2 and 2e - 1 of a word. A log is the
+ * set of its batches. Epochs rise along a log, so the newer of two logs is the greater number.
+ *
+ * Time. Only the order of events matters. The holder of a lease counts it from before the request and
+ * subtracts the drift, so it ends no later than the grant. The model ends both together, at any moment.
+ *
+ * Network. A vote, a lease request or a batch may arrive at any later time or never, also after its sender
+ * has crashed or been deposed. No step is ever forced, which covers pauses and cuts in either direction.
+ *
+ * Size. With HAS_LEASES an epoch has only its first batch. Without, a node may vote at any time, and only
+ * the logs are checked.
+ *
+ * Mutants. -DMUTANT=name switches off one rule. Most have the name of the simulator's mutant.
+ */
+
+#ifndef MAX_EPOCH
+#define MAX_EPOCH 5
+#endif
+#ifndef MAX_CRASH_COUNT
+#define MAX_CRASH_COUNT 1
+#endif
+#ifndef HAS_LEASES
+#define HAS_LEASES 1
+#endif
+
+mtype = { none, win_without_vote, vote_for_older_log, vote_during_grant, store_after_promise,
+          take_epoch_before_cut, emit_before_epoch_commit, admit_with_one_peer, forget_promise,
+          vote_before_catch_up, vote_right_after_restart, accept_old_incarnation, reuse_candidate_epoch,
+          witness };  /* Not a mutant: shows that a restarted node can take over at all. */
+#ifndef MUTANT
+#define MUTANT none
+#endif
+#define RULE(name) (MUTANT != name)
+
+#define ASKING 0
+#define JOINING 1
+#define VOTER 2
+
+#define FIRST_BATCH(epoch) (1 << (2 * (epoch) - 2))
+#define CONTAINS(log, part) (((part) & ~(log)) == 0)
+#define LOWEST_BIT(bits) ((bits) & -(bits))
+#define OWNER(epoch) ((epoch) % 3)
+#define NEXT(node) (((node) + 1) % 3)
+#define PREVIOUS(node) (((node) + 2) % 3)
+
+/* Each node's memory. */
+byte standing[3] = VOTER;
+byte promised[3] = 1;
+short log[3] = 1;
+bool is_primary[3];
+byte candidate_epoch[3];  /* Not 0: it stands, and a vote from voter[] is on its way. */
+byte voter[3];
+byte last_candidate_epoch[3];
+byte granted_epoch[3];    /* 0: its last grant has ended. */
+bool is_waiting[3];       /* For one lease after a restart. */
+byte answers[3];          /* The peers that have accepted this incarnation. */
+short catch_up_log[3];
+
+/* What no crash erases. */
+short epoch_log[MAX_EPOCH + 1];  /* All that the epoch's primary has sent. */
+byte leases[3];                  /* By grantor: one bit for each epoch that may still count on it. */
+short committed = 1;
+byte crash_count;
+byte crashed_node = 3;
+
+#define HAS_LEASE(node) ((leases[NEXT(node)] | leases[PREVIOUS(node)]) & (1 << promised[node]))
+#define MAY_EMIT(node) \
+  (is_primary[node] && HAS_LEASE(node) && \
+   ((committed & FIRST_BATCH(promised[node])) || !RULE(emit_before_epoch_commit)))
+#define MAY_VOTE(node) \
+  (standing[node] == VOTER && !is_primary[node] && (!granted_epoch[node] || !RULE(vote_during_grant)) && \
+   (!is_waiting[node] || !RULE(vote_right_after_restart)))
+#define IS_FOLLOWING(node) \
+  (standing[node] != ASKING && OWNER(promised[node]) != node && epoch_log[promised[node]])
+#define VOTE_LOG(node) \
+  (!RULE(take_epoch_before_cut) && epoch_log[promised[node]] -> log[node] | FIRST_BATCH(promised[node]) \
+                                                              : log[node])
+/* The first epoch that `node` owns above both promises and its last candidacy. */
+#define HIGHER(left, right) (left > right -> left : right)
+#define HIGHEST_EPOCH(node, peer) HIGHER(HIGHER(promised[node], promised[peer]), last_candidate_epoch[node])
+#define NEXT_EPOCH(node, peer) \
+  (HIGHEST_EPOCH(node, peer) + 1 + (node + 2 - HIGHEST_EPOCH(node, peer) % 3) % 3)
+
+/* Nobody counts on the leases of an epoch that its owner no longer claims. */
+#define END_CLAIM(node, epoch) \
+  leases[NEXT(node)] = leases[NEXT(node)] & ~(1 << epoch); \
+  leases[PREVIOUS(node)] = leases[PREVIOUS(node)] & ~(1 << epoch)
+#define END_CANDIDACY(node) \
+  if :: RULE(reuse_candidate_epoch) && !is_primary[node] -> END_CLAIM(node, candidate_epoch[node]) \
+     :: else fi; \
+  candidate_epoch[node] = 0; voter[node] = 0
+#define CLAIMS(node, epoch) (candidate_epoch[node] == epoch || (is_primary[node] && promised[node] == epoch))
+
+#define PROMISE_EPOCH(epoch) \
+  promised[self] = epoch; catch_up_log[self] = 0; END_CANDIDACY(self); \
+  last_candidate_epoch[self] = (last_candidate_epoch[self] > promised[self] -> last_candidate_epoch[self] : 0)
+
+inline grant_lease() {
+  granted_epoch[self] = HAS_LEASES * promised[self];
+  leases[self] = leases[self] |
+                 ((HAS_LEASES && CLAIMS(OWNER(promised[self]), promised[self])) << promised[self])
+}
+
+#define START_EPOCH(epoch) is_primary[self] = true; PROMISE_EPOCH(epoch); append_first_batch()
+
+inline append_first_batch() {
+  log[self] = log[self] | FIRST_BATCH(promised[self]);
+  epoch_log[promised[self]] = log[self]
+}
+
+/* An Ack counts at once, even if its primary is gone: an earlier commit can only break more. */
+inline store_batches(epoch) {
+  if
+  :: CONTAINS(epoch_log[epoch], log[self]) ->
+     log[self] = log[self] | LOWEST_BIT(epoch_log[epoch] & ~log[self])
+  :: else -> log[self] = epoch_log[epoch]  /* A snapshot. Until then the node votes by its old log. */
+  fi;
+  if
+  :: standing[self] == VOTER && log[self] >= FIRST_BATCH(epoch) ->
+     assert(CONTAINS(log[self], committed) || CONTAINS(committed, log[self]));  /* P2: one chain. */
+     committed = committed | log[self]
+  :: else
+  fi
+}
+
+/* The peer accepts this incarnation, refuses what the last one sent, and answers with its promise. */
+inline receive_answer(peer) {
+  answers[self] = answers[self] | (1 << peer);
+  if
+  :: RULE(forget_promise) && promised[peer] > promised[self] -> promised[self] = promised[peer]
+  :: else
+  fi;
+  if
+  :: RULE(accept_old_incarnation) && voter[peer] == self -> END_CANDIDACY(peer)
+  :: else
+  fi;
+  if
+  :: (answers[self] | (1 << self)) == 7 || !RULE(admit_with_one_peer) ->
+     answers[self] = 0;
+     standing[self] = (RULE(vote_before_catch_up) -> JOINING : VOTER)
+  :: else
+  fi
+}
+
+/* The steps of `self` that concern one peer: vote for it, follow it, and ask it. */
+#define PEER_STEPS(peer) \
+  :: d_step { MAY_VOTE(self) && MAY_VOTE(peer) && NEXT_EPOCH(peer, self) <= MAX_EPOCH && \
+              (VOTE_LOG(peer) >= VOTE_LOG(self) || !RULE(vote_for_older_log)) -> \
+       candidate_epoch[peer] = NEXT_EPOCH(peer, self); \
+       last_candidate_epoch[peer] = (RULE(reuse_candidate_epoch) -> candidate_epoch[peer] : 0); \
+       voter[peer] = self; \
+       PROMISE_EPOCH(candidate_epoch[peer]); \
+       grant_lease() } \
+  :: d_step { standing[self] != ASKING && !is_primary[self] && is_primary[peer] && \
+              promised[peer] > promised[self] -> PROMISE_EPOCH(promised[peer]) } \
+  :: d_step { standing[self] == ASKING && standing[peer] != ASKING && !(answers[self] & (1 << peer)) -> \
+       receive_answer(peer) }
+
+proctype run_node(byte self) {
+end:
+  do
+  PEER_STEPS(NEXT(self))
+  PEER_STEPS(PREVIOUS(self))
+
+  /* A replica. */
+  :: d_step { IS_FOLLOWING(self) && !candidate_epoch[self] -> grant_lease() }
+  :: d_step { granted_epoch[self] = 0; leases[self] = 0; is_waiting[self] = false }
+  :: d_step { /* The holder has released its lease: a switchover, a clean stop or an abandoned candidacy. */
+       granted_epoch[self] && !CLAIMS(OWNER(granted_epoch[self]), granted_epoch[self]) ->
+       granted_epoch[self] = 0 }
+  :: d_step { IS_FOLLOWING(self) &&
+              (!candidate_epoch[self] || CONTAINS(epoch_log[promised[self]], log[self])) ->
+       store_batches(promised[self]) }
+  :: d_step { !RULE(store_after_promise) && OWNER(1) != self && log[self] == 1 -> store_batches(1) }
+  :: d_step { standing[self] == JOINING && IS_FOLLOWING(self) && !catch_up_log[self] &&
+              is_primary[OWNER(promised[self])] && promised[OWNER(promised[self])] == promised[self] ->
+       catch_up_log[self] = epoch_log[promised[self]] }
+  :: d_step { catch_up_log[self] && CONTAINS(log[self], catch_up_log[self]) ->
+       standing[self] = VOTER; catch_up_log[self] = 0 }
+
+  /* A candidate. It promises its epoch only when it wins. */
+  :: d_step { candidate_epoch[self] -> START_EPOCH(candidate_epoch[self]) }
+  :: d_step { END_CANDIDACY(self) }
+  :: d_step { !RULE(win_without_vote) && MAY_VOTE(self) && NEXT_EPOCH(self, self) <= MAX_EPOCH ->
+       START_EPOCH(NEXT_EPOCH(self, self)) }
+
+  /* A primary. */
+  :: d_step { is_primary[self] && !HAS_LEASES ->
+       log[self] = log[self] | (FIRST_BATCH(promised[self]) << 1); epoch_log[promised[self]] = log[self] }
+  :: d_step { MAY_EMIT(self) ->
+       assert(committed & FIRST_BATCH(promised[self]));  /* P1, for all that it has replayed. */
+       assert(CONTAINS(log[self], committed));           /* P2, and P6 without the egress fence. */
+       assert(RULE(witness) || crashed_node != self) }
+  :: d_step { is_primary[self] -> is_primary[self] = false; END_CLAIM(self, promised[self]) }
+
+  /* A crash, which erases the memory and the disk. */
+  :: d_step { crash_count < MAX_CRASH_COUNT ->
+       crash_count++; crashed_node = (RULE(witness) -> 3 : self); standing[self] = ASKING; answers[self] = 0;
+       if :: is_primary[self] -> END_CLAIM(self, promised[self]) :: else fi;
+       is_primary[self] = false; PROMISE_EPOCH(0); log[self] = 0; granted_epoch[self] = 0;
+       is_waiting[self] = (leases[self] != 0);
+       last_candidate_epoch[self] = 0 }
+  od
+}
+
+init {
+  atomic {
+    is_primary[1] = true;
+    epoch_log[1] = 1;
+    run run_node(0);
+    run run_node(1);
+    run run_node(2)
+  }
+}
