@@ -1,7 +1,7 @@
 #include "bench/runner.h"
 #include "bench/tunnel/remote_group.h"
 #include "bench/workload_file.h"
-#include "cli/command.h"
+#include "cli/bench_fleet.h"
 #include "config/config.h"
 
 namespace ftnat {
@@ -64,7 +64,10 @@ void add_bench_command(CLI::App& app) {
   command->add_option("--sample-count", options->sample_count, "The most rows for --samples")
       ->check(CLI::Range(1, 10'000'000));
   add_tunnel_options(*command, *options);
-  command->callback([options] {
+  const auto fleet_options = std::make_shared<bench::FleetBenchOptions>();
+  add_fleet_bench_options(*command, *fleet_options);
+  command->callback([options, fleet_options] {
+    if (run_fleet_bench_command(*options, *fleet_options)) return;
     if (!options->node_addresses.empty()) return bench::write_remote_group(*options);
     bench::check_output_files(*options);
     const bench::BenchResult result =

@@ -222,6 +222,20 @@ void check_machine_change(const std::string& name, const Machine& current, std::
   }
 }
 
+// A replacement starts with the new values, while its peers and its gateway still run with the old ones.
+void check_shard_change(const std::string& name, const Config& current, const Fleet& next) {
+  Config changed = next.shards.at(name).config;
+  changed.nat = current.nat;
+  for (const std::string& key : find_changed_keys(current, changed)) {
+    for (const char* fixed_key : {"nat.", "replication.lease_ms", "datapath.worker_count", "datapath.port",
+                                  "datapath.xdp", "tunnel.gateway"}) {
+      if (!key.starts_with(fixed_key)) continue;
+      throw InputError(
+          fmt::format("{}: shard {} is running, so its {} cannot change", next.path.string(), name, key));
+    }
+  }
+}
+
 // The two groups would apply the change at different times, and both could use an address in between.
 void check_address_handover(const std::string& name, const Shard& shard, const Fleet& current) {
   for (const auto& [owner_name, owner] : current.shards) {
@@ -295,14 +309,7 @@ void check_fleet_change(const Fleet& current, const Placement& placement, const 
     for (const MemberPlacement& member : shard.members) {
       check_machine_change(member.machine, current.machines.at(member.machine), member.slot, next);
     }
-    const Shard& before = current.shards.at(name);
-    const Shard& after = next.shards.at(name);
-    if (before.config.layout != after.config.layout || before.vlan != after.vlan) {
-      throw InputError(
-          fmt::format("{}: shard {} is running, so its vlan, inside_prefixes, port_block_size, "
-                      "max_connections and filtering cannot change",
-                      next.path.string(), name));
-    }
+    check_shard_change(name, current.shards.at(name).config, next);
   }
   for (const auto& [name, shard] : next.shards) check_address_handover(name, shard, current);
 }

@@ -114,7 +114,10 @@ TEST(FleetFile, RejectsChangesThatRunningMembersCannotFollow) {
       {"\"m2\"", "\"m4\"", "run `ftnat fleet drain m2` first"},
       {"192.0.2.1", "192.0.2.9", "machine m1 runs a member in slot 3"},
       {"name = \"m1\"", "name = \"m1\"\nslot_count = 3", "machine m1 runs a member in slot 3"},
-      {"port_block_size = 32", "port_block_size = 16", "shard south is running"},
+      {"port_block_size = 32", "port_block_size = 16", "its nat.port_block_size cannot change"},
+      {"nat.port_block_size = 32", "nat.port_block_size = 32\nvlan = 9",
+       "its datapath.xdp.vlans cannot change"},
+      {"[nat]", "replication.lease_ms = 99\n[nat]", "its replication.lease_ms cannot change"},
       {"\"north\"", "\"east\"", "198.18.0.0/24 of shard east is still used by shard north"},
   };
   for (const RejectedEdit& edit : edits) {

@@ -7,6 +7,7 @@ target_link_libraries(ftnat_mutant PRIVATE ftnat_cli)
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})
   string(REGEX REPLACE ".*/test_(.*)\\.py" "System.\\1" name ${script})
+  string(REPLACE ".fleet" ".Fleet" name ${name})  # `scripts/test Fleet` runs it with the unit tests.
   add_test(NAME ${name} COMMAND ${PYTEST} -q -p no:cacheprovider ${script})
   set_tests_properties(${name} PROPERTIES TIMEOUT 600 RUN_SERIAL TRUE ENVIRONMENT
     "FTNAT=$<TARGET_FILE:ftnat>;FTNAT_MUTANT=$<TARGET_FILE:ftnat_mutant>;PYTHONDONTWRITEBYTECODE=1")

@@ -1,0 +1,269 @@
+"""A small fleet on one host, under checked traffic, through each event that it must survive."""
+
+import contextlib
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from bench_run import FTNAT, ROOT, wait_until
+
+SHARDS = ("s0", "s1")
+WORKLOAD = (ROOT / "workloads/kenmare.toml", "--scale", "0.0004", "--workers", "1", "--duration", "240")
+SETTINGS = """
+[fleet]
+etcd_endpoints = ["http://{network}.100:23790"]
+machine_timeout_s = 2
+poll_interval_ms = 100
+route_hook = ["sh", "-c", 'echo "$PPID $*" >> "$0"', "{directory}/routes"]
+[controller]
+rebalance_members = false
+[replication]
+lease_ms = 300
+worker_stall_timeout_ms = 2000
+[datapath]
+busy_poll_us = 0
+"""
+
+
+def read_arguments(pid):
+    return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+
+
+def has_exited(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return not read_arguments(pid)
+    return True
+
+
+def kill_process(pid):
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: has_exited(pid))
+
+
+class LocalFleet:
+    """`ftnat fleet up` on its own loopback addresses, and the processes that a test starts beside it."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.data_directory = directory / "fleet-data"
+        self.network = f"127.{random.randrange(10, 250)}.{random.randrange(250)}"
+        self.processes = []
+        self.shard_tables = self.run_ftnat(
+            "bench", *WORKLOAD, "--print-shards", "2", "--gateway-hosts", f"{self.network}.100")
+        self.write_file(machine_count=4)
+
+    def write_file(self, machine_count):
+        machines = "".join(f'[[machine]]\nname = "m{index}"\nhost = "{self.network}.{index + 1}"\n'
+                           for index in range(machine_count))
+        settings = SETTINGS.format(network=self.network, directory=self.directory)
+        (self.directory / "fleet.toml").write_text(settings + machines + self.shard_tables)
+
+    def run_ftnat(self, *arguments):
+        return subprocess.check_output([FTNAT, *arguments], cwd=self.directory, text=True, timeout=90)
+
+    def run_command(self, *arguments):
+        return self.run_ftnat("fleet", *arguments, "--config", "fleet.toml")
+
+    def start_process(self, name, *arguments):
+        with open(self.directory / f"{name}.log", "a") as log:
+            self.processes.append(subprocess.Popen(arguments, cwd=self.directory, stdout=log, stderr=log))
+        return self.processes[-1]
+
+    def start_agent(self, machine, path="fleet.toml"):
+        return self.start_process(machine, FTNAT, "fleet", "agent", "--config", path, "--machine", machine)
+
+    def read_pid(self, name):
+        return int((self.data_directory / f"{name}.pid").read_text())
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json"))
+
+    def wait_for_balance(self, empty_machine=None):
+        """Returns the status once all shards are protected, apart from each other and off empty_machine."""
+        def get_balanced_status():
+            status = json.loads(self.run_command("status", "--json", "--wait", "60"))
+            machines = status["machines"]
+            is_empty = not empty_machine or machines[empty_machine]["member_count"] == 0
+            is_spread = all(machine["primary_count"] <= 1 for machine in machines.values())
+            is_idle = not any(shard["reason"] for shard in status["shards"].values())
+            return is_empty and is_spread and is_idle and status
+        return wait_until(get_balanced_status)
+
+    def get_node_status(self, machine, shard):
+        """Asks the node itself, without etcd. Returns {} if it does not answer."""
+        with contextlib.suppress(OSError, ValueError), socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(2)
+            connection.connect(str(self.data_directory / machine / shard / "admin.sock"))
+            connection.sendall(b'{"command": "status"}\n')
+            return json.loads(connection.makefile().readline())
+        return {}
+
+    def find_node_pids(self, machines, shards=SHARDS):
+        statuses = [self.get_node_status(machine, shard) for machine in machines for shard in shards]
+        return [status["pid"] for status in statuses if status]
+
+    def stop_processes(self):
+        # Agents and nodes are killed with their parents.
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        for pattern in ("*.log", "fleet-data/agent-*.log", "fleet-data/*/*/node.log"):
+            for log_path in sorted(self.directory.glob(pattern)):
+                print(f"== {log_path}", *log_path.read_text().splitlines()[-40:], sep="\n")
+
+
+@pytest.fixture
+def fleet():
+    directory = Path(tempfile.mkdtemp(prefix="ftnat-fleet-"))
+    local_fleet = LocalFleet(directory)
+    local_fleet.start_process("up", FTNAT, "fleet", "up", "--config", "fleet.toml")
+    try:
+        wait_until((directory / "fleet-data/agent-m3.pid").exists)
+        yield local_fleet
+    finally:
+        local_fleet.stop_processes()
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+def get_machines(status, shard):
+    return [member["machine"] for member in status["shards"][shard]["members"]]
+
+
+def get_epochs(status):
+    return {name: shard["epoch"] for name, shard in status["shards"].items()}
+
+
+def assert_refused(fleet, machine):
+    """The gateway and the peers refuse the old member of s0 on `machine`, and it never leaves its role."""
+    log_path = fleet.data_directory / machine / "s0/node.log"
+    wait_until(lambda: fleet.get_node_status(machine, "s0").get("role") == "waiting")
+    wait_until(lambda: "refuses this node" in log_path.read_text().split("committing")[-1])
+    host = fleet.get_status()["machines"][machine]["host"]
+    wait_until(lambda: any(re.search(f'refused a connection.*"{host}:[0-9]+" on the peer', path.read_text())
+                           for path in fleet.data_directory.glob("*/s0/node.log")))
+    time.sleep(0.7)  # Two leases, after which an admitted node would have joined.
+    status = fleet.get_node_status(machine, "s0")
+    assert status["role"] == "waiting" and not any(peer["is_reachable"] for peer in status["peers"])
+
+
+def lose_and_return_machine(fleet):
+    """Returns the machine, which is empty by then."""
+    machine = fleet.wait_for_balance()["shards"]["s0"]["primary"]
+    agent_pid = fleet.read_pid(f"agent-{machine}")
+    node_pids = fleet.find_node_pids([machine])
+    # A stopped process sends no TCP reset, like a machine without power, and can return with its memory.
+    for pid in (agent_pid, *node_pids):
+        os.kill(pid, signal.SIGSTOP)
+    replaced = fleet.wait_for_balance(empty_machine=machine)
+    assert replaced["machines"][machine]["state"] == "lost"
+
+    for pid in node_pids:
+        os.kill(pid, signal.SIGCONT)
+    assert_refused(fleet, machine)
+
+    # It reboots and cannot reach etcd, so it starts the members of its outdated copy.
+    kill_process(agent_pid)
+    wait_until(lambda: all(map(has_exited, node_pids)))
+    text = (fleet.directory / "fleet.toml").read_text()
+    (fleet.directory / "isolated.toml").write_text(text.replace(
+        ':23790"]', ':23799"]\nkey_file = "fleet.key"\ndata_directory = "fleet-data"'))
+    isolated_agent = fleet.start_agent(machine, "isolated.toml")
+    assert_refused(fleet, machine)
+    node_pids = fleet.find_node_pids([machine])
+    kill_process(isolated_agent.pid)
+    wait_until(lambda: all(map(has_exited, node_pids)))
+
+    fleet.start_agent(machine)
+    wait_until(lambda: fleet.get_status()["machines"][machine]["state"] == "up")
+    wait_until((fleet.data_directory / machine / "s0/retired").exists)
+    assert not fleet.get_node_status(machine, "s0")
+    assert get_epochs(fleet.wait_for_balance()) == get_epochs(replaced)
+    return machine
+
+
+def add_and_drain_machines(fleet, empty_machine):
+    """The added machine is the only spare, so the drained machine's members must move there."""
+    fleet.write_file(machine_count=5)
+    fleet.run_command("apply")
+    fleet.start_agent("m4")
+    fleet.run_command("drain", empty_machine)
+    machine = fleet.get_status()["shards"]["s1"]["primary"]
+    fleet.run_command("drain", machine, "--wait", "60")
+    status = fleet.wait_for_balance(empty_machine=machine)
+    assert status["machines"][machine]["state"] == "drained"
+    assert all("m4" in get_machines(status, shard) for shard in SHARDS)
+
+
+def take_over_without_etcd(fleet):
+    """Also restarts etcd without its data, which the agents restore."""
+    before = fleet.wait_for_balance()
+    etcd_pid = fleet.read_pid("etcd-0")
+    etcd_arguments = read_arguments(etcd_pid)
+    kill_process(etcd_pid)
+    kill_process(fleet.get_node_status(before["shards"]["s1"]["primary"], "s1")["pid"])
+
+    def find_new_primary():
+        statuses = [fleet.get_node_status(machine, "s1") for machine in get_machines(before, "s1")]
+        return next((node for node in statuses if node.get("is_serving") and node["is_protected"]
+                     and node["epoch"] > before["shards"]["s1"]["epoch"]), None)
+    announcement = f" announce s1 {wait_until(find_new_primary)['epoch']} 1 100.64.4.0/23,"
+    wait_until(lambda: announcement in (fleet.directory / "routes").read_text())
+
+    shutil.rmtree(fleet.data_directory / ".etcd-0")
+    fleet.start_process("etcd", *etcd_arguments)
+    after = fleet.wait_for_balance()
+    assert all(get_machines(after, shard) == get_machines(before, shard) for shard in SHARDS)
+
+
+def assert_no_second_bootstrap(fleet):
+    machines = get_machines(fleet.get_status(), "s0")
+    old_pids = fleet.find_node_pids(machines, ["s0"])
+    for pid in old_pids:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: len(set(fleet.find_node_pids(machines, ["s0"])) - set(old_pids)) == 3)
+    assert not any("--bootstrap" in read_arguments(pid) for pid in fleet.find_node_pids(machines, ["s0"]))
+    wait_until(lambda: fleet.get_status()["shards"]["s0"]["state"] == "not_serving")
+
+
+def test_fleet_keeps_every_connection(fleet):
+    generators = [
+        fleet.start_process(shard, FTNAT, "bench", *WORKLOAD, "--fleet", "fleet.toml", "--shards", shard,
+                            "--report", f"{shard}.json", *(["--record-redundancy"] if shard == "s0" else []))
+        for shard in SHARDS]
+    for shard in SHARDS:
+        wait_until(lambda: "measuring" in (fleet.directory / f"{shard}.log").read_text(), 60)
+
+    empty_machine = lose_and_return_machine(fleet)
+    drain_start_ms = time.time() * 1000
+    add_and_drain_machines(fleet, empty_machine)
+    time.sleep(0.5)
+    drain_end_ms = time.time() * 1000
+    take_over_without_etcd(fleet)
+
+    for generator in generators:
+        generator.send_signal(signal.SIGINT)
+    assert [generator.wait(60) for generator in generators] == [0, 0]
+    fleet.run_command("merge-reports", "s0.json", "s1.json", "--report", "all.json")
+    report = json.loads((fleet.directory / "all.json").read_text())
+    assert not any(report["violations"].values())
+    assert report["probed_connections"] > 6000
+    losses = [fault for fault in report["faults"] if fault["lost_packets"] > 0]
+    assert {fault["target"] for fault in losses} == set(SHARDS)
+    assert losses[0]["redundancy_restored_s"] < 60
+    # Every lost packet belongs to one of the two crashes: the drain and the switchovers lose none.
+    assert sum(fault["lost_packets"] for fault in losses) == report["lost_packets"]
+    for fault in losses:
+        start_ms = report["shards"][fault["target"]]["start_wall_time_ms"] + fault["at_s"] * 1000
+        assert not drain_start_ms < start_ms < drain_end_ms - 250
+
+    assert_no_second_bootstrap(fleet)
