@@ -1,6 +1,5 @@
 #include <bit>
 
-#include "base/errors.h"
 #include "bench/fleet/fleet_bench.h"
 #include "bench/group/group_config.h"
 #include "config/nat_config.h"
@@ -10,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kSubscriberAddressCount = 1U << 22;  // 100.64.0.0/10
 constexpr std::uint64_t kExternalAddressCount = 1U << 16;    // 198.18.0.0/16
+constexpr Ipv4Address kFirstReservedAddress{0xF0000000};     // 240.0.0.0/4, for a fleet that needs more.
 
 std::string format_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   std::string text;
@@ -25,11 +25,6 @@ std::string format_bench_shards(const BenchOptions& options, const FleetBenchOpt
   const Workload& workload = plan.workload;
   const std::uint32_t shard_count = fleet_options.printed_shard_count;
   const std::uint64_t external_count = workload.nat.external_address_count;
-  if (shard_count * external_count > kExternalAddressCount) {
-    throw InputError(
-        fmt::format("{} shards with external_address_count = {} do not fit into 198.18.0.0/16; lower --scale",
-                    shard_count, external_count));
-  }
   Config defaults = build_workload_config(workload, plan.traffic);
   defaults.layout.inside_prefixes.clear();
   defaults.nat.external_prefixes.clear();
@@ -42,6 +37,8 @@ std::string format_bench_shards(const BenchOptions& options, const FleetBenchOpt
     const std::uint64_t subscriber_offset = index * std::bit_ceil(std::uint64_t{workload.subscriber_count});
     AddressPlan addresses;
     addresses.first_subscriber.value += subscriber_offset % kSubscriberAddressCount;
+    if (shard_count * external_count > kExternalAddressCount)
+      addresses.first_external = kFirstReservedAddress;
     addresses.first_external.value += index * external_count;
     text += fmt::format(
         "\n[[shard]]\nname = \"s{}\"\nvlan = {}\nnat.inside_prefixes = [{}]\nnat.external_prefixes = [{}]\n"
