@@ -185,8 +185,7 @@ std::size_t FaultInjector::record_start(const Fault& fault, const Nodes& nodes, 
   records_.push_back({.fault = fault,
                       .node = fmt::to_string(fmt::join(names, ",")),
                       .started_at = time,
-                      .can_cause_takeover = fault.target == FaultTarget::kPrimary ||
-                                            fault.target == FaultTarget::kAll ||
+                      .can_cause_takeover = fault.target != FaultTarget::kReplica ||
                                             fault.action == FaultAction::kSwitchover || !is_only_fault});
   report_fault_(records_.back());
   return records_.size() - 1;

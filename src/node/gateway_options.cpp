@@ -8,6 +8,7 @@ GatewayOptions make_gateway_options(const Config& config, const SharedKey& key) 
                         .key = key,
                         .queue_count = config.datapath.worker_count,
                         .max_mtu = config.tunnel.max_mtu};
+  options.silence_timeout_ms = std::max(options.silence_timeout_ms, 4 * config.replication.lease_ms);
   for (const NodeConfig& node : config.nodes) options.nodes.push_back({node.host, node.port});
   if (!config.replication.enabled) options.nodes.resize(1);
   return {options, config.gateway.thread_count, config.gateway.batch_us, config.datapath.busy_poll_us};

@@ -1,5 +1,7 @@
 #include "io/peer/socket_network.h"
 
+#include <linux/pkt_sched.h>
+#include <netinet/ip.h>
 #include <sys/eventfd.h>
 
 #include <atomic>
@@ -86,6 +88,9 @@ class SocketNetwork final : public PeerNetwork {
           wake();
         }) {
     set_socket_option(datagram_socket_, SOL_SOCKET, SO_RCVBUF, 1 << 20);
+    // Network control: on a link that also carries the tunnel, queues that honour it pass leases first.
+    set_socket_option(datagram_socket_, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS6);
+    set_socket_option(datagram_socket_, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
     for (const NodeIndex peer : peers_) links_[peer].stream.prefault();
     for (std::size_t index = 0; index < kDatagramBurstCount; ++index) {
       datagram_vectors_[index] = {&datagrams_[index], sizeof(Datagram)};

@@ -24,6 +24,8 @@ struct TunnelOptions {
   std::vector<HostPort> nodes;
   std::size_t queue_count = 1;
   std::uint16_t max_mtu = UINT16_MAX;  // The smaller of this and the route's MTU is used.
+  std::uint32_t silence_timeout_ms =
+      200;  // A primary that the gateway does not answer steps down after this.
 };
 
 enum class Request : std::uint8_t {
