@@ -271,6 +271,8 @@ void Endpoints::process_events(MonotonicNs now_ns) {
   subscribers_.maintain(to_wrapping_ms(now_ns));
   const std::span<const Delivery> deliveries = checker_.receive();
   if (!deliveries.empty()) now_ns = get_monotonic_ns();  // No earlier than the NAT's own time for them.
+  if (std::exchange(epoch_, checker_.get_highest_epoch()) != checker_.get_highest_epoch())
+    slots_.suspect_recent_connections();
   for (const auto& [record, source] : deliveries) {
     if (record->packet_class != PacketClass::kFirst) continue;
     Binding binding = record->connection->get_binding(kOutbound);
@@ -409,6 +411,7 @@ void Endpoints::establish(Connection& connection, MonotonicNs now_ns) {
   }
   slot = connection;
   slot.is_burst = false;
+  slots_.add_recent(slot);
 }
 
 void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {

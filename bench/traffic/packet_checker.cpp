@@ -161,7 +161,10 @@ void PacketChecker::check_frames(std::span<const EmittedFrame> frames, Monotonic
     if (index + kPrefetchDistance < frames.size())
       prefetch_for_write(frames[index + kPrefetchDistance].frame.data);
     if (index + kPrefetchDistance / 4 < frames.size()) {
-      prefetch_for_write(&get_record(read_tag(frames[index + kPrefetchDistance / 4].frame.data).value_or(0)));
+      const Frame& next = frames[index + kPrefetchDistance / 4].frame;
+      prefetch_for_write(&get_record(read_tag(next.data).value_or(0)));
+      for (std::size_t offset = kCacheLineBytes; offset < next.length; offset += kCacheLineBytes)
+        prefetch_for_read(next.data + offset);
     }
     const EmittedFrame& emitted = frames[index];
     if (emitted.epoch < highest_epoch_) {

@@ -83,6 +83,7 @@ class PacketChecker {
   // When a queue was last found full, or found to have stopped.
   [[nodiscard]] MonotonicNs get_last_disruption_ns() const { return last_disruption_ns_; }
   [[nodiscard]] std::uint64_t get_delivered_count() const { return delivered_count_.get(); }
+  [[nodiscard]] Epoch get_highest_epoch() const { return highest_epoch_; }
   RunResult& get_totals() { return totals_; }
 
  private:

@@ -1,6 +1,7 @@
 // Seeded random choices in constant time.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -86,22 +87,22 @@ class Permutation {
 };
 
 // Delays drawn values, so that the prefetch that the drawing function starts has finished when they are used.
+// It draws in batches, so that the page walks of the prefetches overlap.
 template <class Value>
 class Lookahead {
  public:
   template <class Draw>
   Value take(const Draw& draw) {
-    if (count_ == 0) {
-      for (Value& value : values_) value = draw();
-    }
-    Value& slot = values_[count_++ % values_.size()];
-    const Value value = slot;
-    slot = draw();
-    return value;
+    if (count_ == 0) std::generate_n(values_.begin(), kBatchSize, draw);
+    if (count_ % kBatchSize == 0)
+      std::generate_n(&values_[(count_ + kBatchSize) % values_.size()], kBatchSize, draw);
+    return values_[count_++ % values_.size()];
   }
 
  private:
-  std::array<Value, 32> values_{};
+  static constexpr std::size_t kBatchSize = 16;
+
+  std::array<Value, 2 * kBatchSize> values_{};
   std::uint64_t count_ = 0;
 };
 

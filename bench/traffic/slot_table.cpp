@@ -5,6 +5,8 @@
 namespace ftnat::bench {
 namespace {
 
+constexpr std::uint32_t kMaxRecentCount = 2048;
+
 RangeSampler create_position_sampler(std::uint32_t slot_count) {
   constexpr int kClassCount = 6;
   constexpr double kConnectionRatio = 1.0 / 3;
@@ -27,11 +29,18 @@ SlotTable::SlotTable(std::uint32_t slot_count, Random& random)
       random_(random),
       vacancies_(slot_count),
       position_sampler_(create_position_sampler(slot_count)),
-      position_to_slot_(slot_count, random) {
+      position_to_slot_(slot_count, random),
+      recent_slots_(std::min(slot_count / 32 + 1, kMaxRecentCount)) {
   slots_.prefault();
   // The busiest subscribers open their connections first. This order keeps them out of the top ranks.
   const Permutation order(slot_count, random);
   for (std::uint32_t index = 0; index < slot_count; ++index) vacancies_[index] = order.apply(index);
+}
+
+void SlotTable::suspect_recent_connections() {
+  for (Connection* slot : recent_slots_) {
+    if (slot != nullptr && !slot->is_vacant()) slot->unconfirmed_directions |= 1 << kInbound;
+  }
 }
 
 Connection& SlotTable::choose_slot() {

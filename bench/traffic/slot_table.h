@@ -24,6 +24,12 @@ class SlotTable {
   // Offers a slot whose connection has ended to choose_slot().
   void add_vacancy(const Connection& slot) { vacancies_.push_back(&slot - slots_.data()); }
 
+  // Notes that `slot` has a new connection.
+  void add_recent(Connection& slot) { recent_slots_[recent_count_++ % recent_slots_.size()] = &slot; }
+  // After a takeover: keeps the youngest connections, whose state is the likeliest to be lost, until an
+  // inbound packet has passed on them. Most would otherwise end before anything had tested them.
+  void suspect_recent_connections();
+
  private:
   LargeArray<Connection> slots_;
   Random& random_;
@@ -31,6 +37,8 @@ class SlotTable {
   const RangeSampler position_sampler_;  // A class is a range of positions.
   const Permutation position_to_slot_;
   Lookahead<Connection*> replaced_slots_;
+  std::vector<Connection*> recent_slots_;
+  std::uint32_t recent_count_ = 0;
 };
 
 }  // namespace ftnat::bench

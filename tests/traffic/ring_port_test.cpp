@@ -221,10 +221,18 @@ TEST_F(RingPortTest, CongestionStartsAtThreeQuartersOfTheQueue) {
   port->raise_fence(1);
   fill_queue();
   EXPECT_TRUE(link.is_backlogged());
-  receive_frames(*port, 15);
-  EXPECT_TRUE(port->get_queue(0).is_congested());
   receive_frames(*port, 1);
+  EXPECT_TRUE(port->get_queue(0).is_congested());
+  receive_frames(*port, 39);
   EXPECT_FALSE(port->get_queue(0).is_congested());
+}
+
+TEST_F(RingPortTest, QueuesThatAreAllBackloggedAreCongestedAtTheirShare) {
+  const auto port = create_port();
+  port->raise_fence(1);
+  for (std::uint32_t count = 0; send(count, count % 2);) ++count;
+  receive_frames(*port, 1);
+  EXPECT_TRUE(port->get_queue(0).is_congested());
 }
 
 TEST_F(RingPortTest, SendWakesABlockedWorker) {

@@ -40,11 +40,12 @@ struct RingLayout {
 struct RingDescriptor {
   static constexpr unsigned kStampBits = 26;
 
-  std::uint64_t handle : 24;  // The buffer's index in its lane.
+  std::uint64_t handle : 23;  // The buffer's index in its lane.
   std::uint64_t length : 12;
   std::uint64_t side : 1;
   std::uint64_t flag : 1;            // Receive: the parity of the ring's lap. Completion: emitted, not freed.
   std::uint64_t stamp : kStampBits;  // Receive: the lane's generation. Completion: the epoch.
+  std::uint64_t is_link_low : 1;     // Receive: the link had lent three quarters of its buffers.
 };
 static_assert(sizeof(RingDescriptor) == 8);
 

@@ -22,10 +22,12 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
         layout_(file.get_layout()),
         capacity_(file.get_ring_capacity()),
         channel_limit_(layout_.get_channel_limit()),
+        low_buffer_count_(layout_.get_link_buffer_count() / 4),
         link_index_(link_index),
         lanes_(layout_.lane_count) {
     for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
       lanes_[lane].buffers = file.get_buffers(lane);
+      lanes_[lane].free_buffers.resize(layout_.get_link_buffer_count());  // No page faults at a takeover.
       for (std::size_t queue = 0; queue < layout_.queue_count; ++queue) {
         lanes_[lane].channels.push_back(
             {file.get_channel(lane, queue, link_index), &file.get_sleep_flag(lane, queue)});
@@ -60,8 +62,12 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
     for (const auto& [frame, queue_index] : frames) {
       if (frame.data == nullptr) continue;
       Channel& channel = steered_lane_->channels[queue_index];
-      const RingDescriptor descriptor{frame.handle, frame.length, static_cast<std::uint64_t>(frame.side),
-                                      (channel.sent_count & capacity_) != 0, steered_lane_->generation};
+      const RingDescriptor descriptor{frame.handle,
+                                      frame.length,
+                                      static_cast<std::uint64_t>(frame.side),
+                                      (channel.sent_count & capacity_) != 0,
+                                      steered_lane_->generation,
+                                      steered_lane_->free_buffers.size() < low_buffer_count_};
       // Release: the frame's bytes.
       channel.shared.receive_ring[channel.sent_count++ & (capacity_ - 1)].store(descriptor,
                                                                                 std::memory_order_release);
@@ -187,6 +193,7 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
   const RingLayout layout_;
   const std::uint32_t capacity_;
   const std::uint32_t channel_limit_;
+  const std::uint32_t low_buffer_count_;
   const std::uint32_t link_index_;
   std::vector<Lane> lanes_;
   Lane* steered_lane_ = nullptr;

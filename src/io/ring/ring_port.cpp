@@ -35,6 +35,8 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
       : layout_(file.get_layout()),
         capacity_(file.get_ring_capacity()),
         generation_(generation),
+        congested_share_(layout_.get_channel_share() / 4 * 3),
+        congested_limit_(layout_.get_channel_limit() / 4 * 3),
         buffers_(file.get_buffers(lane)),
         sleep_flag_(file.get_sleep_flag(lane, queue)),
         first_own_buffer_(layout_.buffer_count + queue * layout_.node_buffer_count),
@@ -97,9 +99,11 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     sleep_flag_.store(0);
   }
 
+  // A channel's capacity is its limit, or only its share when the other queues need theirs too.
   [[nodiscard]] bool is_congested() const override {
-    return backlogged_channel_ != nullptr &&
-           peek(*backlogged_channel_, layout_.get_channel_limit() / 4 * 3).has_value();
+    if (backlogged_channel_ == nullptr) return false;
+    const std::optional<RingDescriptor> descriptor = peek(*backlogged_channel_, congested_share_);
+    return descriptor && (descriptor->is_link_low != 0 || peek(*backlogged_channel_, congested_limit_));
   }
 
   [[nodiscard]] std::size_t get_buffer_count() const override {
@@ -205,6 +209,8 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   const RingLayout layout_;
   const std::uint32_t capacity_;
   const std::uint32_t generation_;
+  const std::uint32_t congested_share_;
+  const std::uint32_t congested_limit_;
   std::uint8_t* const buffers_;
   std::atomic<std::uint32_t>& sleep_flag_;
   const std::uint32_t first_own_buffer_;
