@@ -19,9 +19,28 @@ void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
 void LogReceiver::start_session() {
   session_ = context_.create_id();
   is_snapshot_requested_ = needs_snapshot();
-  is_session_broken_ = false;
+
   is_ack_due_ = true;
   next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
+}
+
+// Otherwise the primary would spend its time sending batches that this node must discard.
+void LogReceiver::suspend_session(std::size_t refused_bytes) {
+  session_ = 0;
+  refused_bytes_ = refused_bytes;
+  is_ack_due_ = true;
+  next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
+}
+
+void LogReceiver::repeat_request() {
+  if (!context_.has_passed(next_request_ns_)) return;
+  if (session_ != 0) {
+    is_ack_due_ = true;
+    next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
+  } else if (!context_.log.reserve(refused_bytes_).empty() ||
+             context_.now_ns - next_request_ns_ > context_.stall_timeout_ns) {
+    start_session();
+  }
 }
 
 bool LogReceiver::needs_snapshot() const {
@@ -43,12 +62,7 @@ void LogReceiver::advance_session() {
   const SessionState state = get_session_state();
   if (state == SessionState::kNeedsSnapshot) return fetch_snapshot(primary);
   if (needs_snapshot() != is_snapshot_requested_) return start_session();
-  if ((is_session_broken_ || state == SessionState::kNone) && context_.has_passed(next_request_ns_)) {
-    if (is_session_broken_) return start_session();
-    is_ack_due_ = true;
-    next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
-  }
-  if (state == SessionState::kNone) return;
+  if (state == SessionState::kNone) return repeat_request();
 
   // This heartbeat answers this incarnation, so it was sent after every Ack of the earlier ones had counted.
   const Heartbeat& heartbeat = membership_.get_heartbeat(primary);
@@ -77,7 +91,7 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
 }
 
 void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches) {
-  if (peer != primary_ || header.session != session_ || is_session_broken_) return;
+  if (peer != primary_ || header.session != session_ || session_ == 0) return;
   while (!batches.empty()) {
     const std::optional<BatchView> batch = BatchView::parse(batches);
     const LogPosition end = context_.log.get_position();
@@ -90,8 +104,8 @@ void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, By
     }
     // After a lost connection the primary repeats the batches whose Ack it did not get.
     if (!batch || (position.batch > end.batch && !(is_next && context_.log.append(*batch)))) {
-      is_session_broken_ = true;
-      context_.request_control_step();
+      acknowledge_batches();
+      suspend_session(is_next ? batch->get_bytes().size() : sizeof(BatchHeader));
       break;
     }
     has_stored_batches_ = true;

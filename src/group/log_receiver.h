@@ -33,6 +33,8 @@ class LogReceiver {
 
  private:
   void start_session();
+  void suspend_session(std::size_t refused_bytes);
+  void repeat_request();
   void fetch_snapshot(NodeIndex primary);
   [[nodiscard]] bool needs_snapshot() const;
   [[nodiscard]] bool is_storing() const;
@@ -41,13 +43,13 @@ class LogReceiver {
   Membership& membership_;
   std::optional<NodeIndex> primary_;
   Epoch epoch_ = 0;
-  std::uint64_t session_ = 0;
+  std::uint64_t session_ = 0;  // 0: suspended, after a batch that was missing, malformed or did not fit.
   bool is_snapshot_requested_ = false;  // In this session.
-  bool is_session_broken_ = false;      // A batch was missing, malformed or too large for the free space.
+  std::size_t refused_bytes_ = 0;       // Of the batch that did not fit.
   bool is_ack_due_ = false;
   bool has_stored_batches_ = false;
-  bool was_storing_ = false;                      // As of the last Ack.
-  MonotonicNs next_request_ns_ = 0;               // When an unanswered or broken session is requested again.
+  bool was_storing_ = false;         // As of the last Ack.
+  MonotonicNs next_request_ns_ = 0;  // When an unanswered or suspended session is requested again.
   std::optional<LogPosition> catch_up_position_;  // A joining node is a voter once it has stored this.
   std::optional<LogPosition> discarded_position_;
   Epoch fetch_epoch_ = 0;

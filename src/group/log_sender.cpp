@@ -30,6 +30,7 @@ bool LogSender::can_extend(const Ack& ack) const {
 void LogSender::handle_ack(NodeIndex peer, const Ack& ack) {
   if (ack.epoch != epoch_ || !membership_.is_current(peer, ack.nonce)) return;
   Stream& stream = streams_[peer];
+  if (ack.session == 0) return end_session(peer);
   if (ack.session != stream.session) {
     stream = {.session = ack.session, .nonce = ack.nonce, .state = SessionState::kNeedsSnapshot};
     context_.request_control_step();
@@ -128,10 +129,7 @@ void LogSender::check_streams() {
   for (const NodeIndex peer : context_.peers) {
     Stream& stream = streams_[peer];
     if (stream.session != 0 && !membership_.is_current(peer, stream.nonce)) stream = {};
-    const bool is_waiting = stream.state == SessionState::kStreaming
-                                ? count_missing_batches(peer) > 0
-                                : membership_.get_heartbeat(peer).state.granted_epoch == epoch_;
-    if (!is_waiting) {
+    if (stream.state != SessionState::kStreaming || count_missing_batches(peer) == 0) {
       stream.stalled_since_ns = 0;
     } else if (stream.stalled_since_ns == 0) {
       stream.stalled_since_ns = context_.now_ns;

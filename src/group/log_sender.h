@@ -12,7 +12,7 @@ class LogSender {
       : context_(context), membership_(membership), epoch_(epoch) {}
 
   void handle_ack(NodeIndex peer, const Ack& ack);
-  void handle_connection_reset(NodeIndex peer) { streams_[peer] = {}; }
+  void end_session(NodeIndex peer) { streams_[peer] = {}; }
   // Each returns whether it did anything.
   bool seal_batch_if_due();
   bool send_batches();

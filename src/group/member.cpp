@@ -23,7 +23,7 @@ void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
 
 // A replica needs no action: it repeats its Ack when the primary's heartbeat no longer names its session.
 void Member::Protocol::handle_connection_reset(NodeIndex peer) {
-  if (primary_) primary_->get_sender().handle_connection_reset(peer);
+  if (primary_) primary_->get_sender().end_session(peer);
   context_.request_control_step();
 }
 

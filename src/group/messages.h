@@ -78,7 +78,8 @@ struct BatchesHeader {
 };
 static_assert(sizeof(BatchesHeader) == 24);
 
-// From a replica. An Ack with a new session asks for the batches after `position`.
+// From a replica. An Ack with a new session asks for the batches after `position`, and one with session 0
+// asks for none.
 struct Ack {
   std::uint32_t version = kGroupProtocolVersion;
   MessageKind kind = MessageKind::kAck;
