@@ -21,7 +21,8 @@ struct Options {
 
 constexpr std::string_view kRowFormat = "{:9}{:22}{:22}{:22}{:12}{}\n";
 
-void print_connection(const nlohmann::json& row) {
+void print_connection(std::string_view line) {
+  const nlohmann::json row = parse_admin_line(line);
   fmt::print(kRowFormat, format_cell(row["protocol"]), format_cell(row["inside"]),
              format_cell(row["external"]), format_cell(row["remote"]), format_cell(row["state"]),
              format_cell(row["expires_in_s"]));
@@ -40,7 +41,7 @@ void list_connections(const Options& options) {
   const std::filesystem::path socket_path = find_primary_socket(query_nodes(options.common));
   if (options.common.is_json) {
     send_admin_request(socket_path, request, kOperationTimeoutMs,
-                       [](const nlohmann::json& row) { fmt::print("{}\n", row.dump()); });
+                       [](std::string_view line) { fmt::print("{}\n", line); });
     return;
   }
   fmt::print(kRowFormat, "PROTOCOL", "INSIDE", "EXTERNAL", "REMOTE", "STATE", "EXPIRES_IN_S");

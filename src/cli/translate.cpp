@@ -34,9 +34,16 @@ struct Summary {
     dropped += count;
     if (count > 0) drops[std::string(reason)] += count;
   }
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Summary, read, emitted_outside, emitted_inside, generated_icmp, dropped,
-                                 drops)
 };
+
+void to_json(nlohmann::json& json, const Summary& summary) {
+  json = {{"read", summary.read},
+          {"emitted_outside", summary.emitted_outside},
+          {"emitted_inside", summary.emitted_inside},
+          {"generated_icmp", summary.generated_icmp},
+          {"dropped", summary.dropped},
+          {"drops", summary.drops}};
+}
 
 class CaptureTranslator {
  public:

@@ -75,6 +75,7 @@ nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
   const Epoch epoch = writer.get_open_epoch();
   std::uint64_t count = 0;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit; slot += kScanSlotCount) {
+    if (writer.get_open_epoch() != epoch) throw std::runtime_error("the primary changed during the listing");
     const GroupTimeMs now = node_.get_group_time();
     QueryResult<std::vector<Connection>> found;
     node_.read_state([&](const NatState& state, const Policy& /*policy*/) {
@@ -89,7 +90,7 @@ nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
       for (const Connection& connection : found.value) keys.push_back(connection.get_key(Side::kInside));
       writer.terminate_connections(keys);
     }
-    for (const Connection& connection : found.value) write_line(describe_connection(connection, now));
+    for (const Connection& connection : found.value) write_line(format_connection(connection, now));
   }
   if (should_end) spdlog::info("the operator ended {} connections", count);
   return {{"count", count}};

@@ -73,15 +73,13 @@ QueryResult<std::vector<Connection>> find_connections(const NatState& state, con
   return result;
 }
 
-nlohmann::json describe_connection(const Connection& connection, GroupTimeMs now) {
-  nlohmann::json description;
-  description["protocol"] = get_name(connection.protocol);
-  description["inside"] = to_string(connection.get_local_endpoint(Side::kInside));
-  description["external"] = to_string(connection.get_local_endpoint(Side::kOutside));
-  description["remote"] = to_string(Endpoint{connection.remote_address, connection.remote_port});
-  description["state"] = get_state_name(connection);
-  description["expires_in_s"] = get_seconds_until(connection.deadline_ms, now);
-  return description;
+std::string format_connection(const Connection& connection, GroupTimeMs now) {
+  return fmt::format(
+      R"({{"protocol":"{}","inside":"{}","external":"{}","remote":"{}","state":"{}","expires_in_s":{}}})",
+      get_name(connection.protocol), to_string(connection.get_local_endpoint(Side::kInside)),
+      to_string(connection.get_local_endpoint(Side::kOutside)),
+      to_string(Endpoint{connection.remote_address, connection.remote_port}), get_state_name(connection),
+      get_seconds_until(connection.deadline_ms, now));
 }
 
 QueryResult<nlohmann::json> describe_subscriber(const NatState& state, const Policy& policy,

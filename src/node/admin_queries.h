@@ -41,7 +41,8 @@ struct QueryResult {
 QueryResult<std::vector<Connection>> find_connections(const NatState& state, const ConnectionFilter& filter,
                                                       GroupTimeMs now, std::uint32_t first_slot,
                                                       std::uint32_t slot_count);
-nlohmann::json describe_connection(const Connection& connection, GroupTimeMs now);
+// A JSON object.
+std::string format_connection(const Connection& connection, GroupTimeMs now);
 
 // Throws InputError if `address` is not a subscriber's.
 QueryResult<nlohmann::json> describe_subscriber(const NatState& state, const Policy& policy,

@@ -11,7 +11,7 @@ namespace {
 
 void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
   try {
-    connection.write_line(line);
+    connection.write_line(format_admin_line(line));
     connection.flush();
   } catch (const std::system_error& error) {
     spdlog::debug("an admin client is gone: {}", error.what());
@@ -62,11 +62,11 @@ void AdminServer::accept_clients(const std::stop_token& stop_token) {
 void AdminServer::serve_client(AdminConnection& connection) const {
   nlohmann::json last_line;
   try {
-    const nlohmann::json request = connection.read_line(kMaxAdminRequestBytes);
+    const nlohmann::json request = parse_admin_line(connection.read_line(kMaxAdminRequestBytes));
     if (!request.contains("command") || !request["command"].is_string()) {
       throw std::runtime_error(R"(the request has no string "command")");
     }
-    last_line = handler_(request, [&](const nlohmann::json& line) { connection.write_line(line); });
+    last_line = handler_(request, [&](std::string_view line) { connection.write_line(line); });
     last_line["ok"] = true;
   } catch (const std::exception& error) {
     last_line = {{"error", error.what()}};

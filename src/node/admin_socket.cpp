@@ -46,6 +46,21 @@ void call_with_address(SystemCall system_call, const FileDescriptor& socket,
 
 }  // namespace
 
+std::string format_admin_line(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+nlohmann::json parse_admin_line(std::string_view line) {
+  // Copying and printing a JSON value recurse, so its depth is bounded.
+  const auto check_depth = [](int depth, auto /*event*/, auto& /*value*/) {
+    if (depth > kMaxJsonDepth) throw std::runtime_error("a line is nested too deeply");
+    return true;
+  };
+  nlohmann::json value = nlohmann::json::parse(line, check_depth, false);
+  if (!value.is_object()) throw std::runtime_error("a line is not a JSON object");
+  return value;
+}
+
 AdminConnection::AdminConnection(FileDescriptor socket, std::uint32_t timeout_ms)
     : socket_(std::move(socket)), timeout_ms_(timeout_ms) {
   const timeval timeout{.tv_sec = timeout_ms / 1000, .tv_usec = timeout_ms % 1000 * 1000};
@@ -60,8 +75,8 @@ AdminConnection AdminConnection::connect(const std::filesystem::path& path, std:
   return connection;
 }
 
-void AdminConnection::write_line(const nlohmann::json& line) {
-  output_ += line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+void AdminConnection::write_line(std::string_view line) {
+  output_ += line;
   output_ += '\n';
   if (output_.size() >= kBufferBytes) flush();
 }
@@ -74,7 +89,7 @@ void AdminConnection::flush() {
   }
 }
 
-nlohmann::json AdminConnection::read_line(std::size_t max_bytes) {
+std::string_view AdminConnection::read_line(std::size_t max_bytes) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + std::int64_t{timeout_ms_} * 1'000'000;
   std::size_t end = input_.find('\n', input_offset_);
   while (end == std::string::npos && input_.size() - input_offset_ <= max_bytes) {
@@ -93,14 +108,7 @@ nlohmann::json AdminConnection::read_line(std::size_t max_bytes) {
   }
   const std::string_view text(input_.data() + input_offset_, input_.data() + end);
   input_offset_ = end + 1;
-  // Copying and printing a JSON value recurse, so its depth is bounded.
-  const auto check_depth = [](int depth, auto /*event*/, auto& /*value*/) {
-    if (depth > kMaxJsonDepth) throw std::runtime_error("a line is nested too deeply");
-    return true;
-  };
-  nlohmann::json line = nlohmann::json::parse(text, check_depth, false);
-  if (!line.is_object()) throw std::runtime_error("a line is not a JSON object");
-  return line;
+  return text;
 }
 
 void AdminConnection::shut_down() const { shutdown(socket_.get(), SHUT_RDWR); }

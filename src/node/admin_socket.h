@@ -10,8 +10,13 @@
 
 namespace ftnat {
 
-// Receives each reply line but the last.
-using AdminLineSink = std::function<void(const nlohmann::json& line)>;
+// Receives each reply line but the last, as JSON text: building and parsing values would dominate a long
+// listing.
+using AdminLineSink = std::function<void(std::string_view line)>;
+
+std::string format_admin_line(const nlohmann::json& value);
+// Throws std::runtime_error if the line is not a JSON object.
+nlohmann::json parse_admin_line(std::string_view line);
 
 // Every function throws std::system_error, with ETIMEDOUT if the peer makes no progress for timeout_ms.
 class AdminConnection {
@@ -20,11 +25,11 @@ class AdminConnection {
   static AdminConnection connect(const std::filesystem::path& path, std::uint32_t timeout_ms);
 
   // Buffers the line until flush(), or until enough lines have accumulated.
-  void write_line(const nlohmann::json& line);
+  void write_line(std::string_view line);
   void flush();
-  // Throws std::runtime_error if the line is longer than max_bytes, takes longer than timeout_ms, or is not a
-  // JSON object.
-  nlohmann::json read_line(std::size_t max_bytes);
+  // Throws std::runtime_error if the line is longer than max_bytes or takes longer than timeout_ms. The
+  // result is valid until the next call.
+  std::string_view read_line(std::size_t max_bytes);
   // Makes blocked and future calls fail. Any thread may call it.
   void shut_down() const;
 

@@ -14,7 +14,7 @@ using testing::ThrowsMessage;
 
 json handle_request(const json& request, const AdminLineSink& write_line) {
   const int line_count = request.value("line_count", 0);
-  for (int index = 0; index < line_count; ++index) write_line({{"index", index}});
+  for (int index = 0; index < line_count; ++index) write_line(json{{"index", index}, {"value", "ok"}}.dump());
   if (request["command"] != "status") throw std::runtime_error("unknown command");
   return {{"line_count", line_count}};
 }
@@ -33,9 +33,9 @@ class AdminServerTest : public testing::Test {
 
 TEST_F(AdminServerTest, StreamsLinesOnLongPathWithRestrictedMode) {
   int expected_index = 0;
-  const json reply =
-      send_admin_request(path_, {{"command", "status"}, {"line_count", 20'000}}, 30'000,
-                         [&](const json& line) { ASSERT_EQ(line["index"], expected_index++); });
+  const json reply = send_admin_request(
+      path_, {{"command", "status"}, {"line_count", 20'000}}, 30'000,
+      [&](std::string_view line) { ASSERT_EQ(json::parse(line)["index"], expected_index++); });
   EXPECT_EQ(reply, json({{"line_count", expected_index}}));
   EXPECT_EQ(std::filesystem::status(path_).permissions(), std::filesystem::perms(0660));
 }
@@ -54,7 +54,7 @@ TEST_F(AdminServerTest, ServesOthersWhileClientsStallUpToTheLimit) {
     ASSERT_TRUE(wait_until([&] { return try_get_node_status(path_).has_value(); }));
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
     clients.push_back(AdminConnection::connect(path_, 1000));
-    clients.back().write_line({{"command", "status"}, {"line_count", INT32_MAX}});
+    clients.back().write_line(R"({"command": "status", "line_count": 2000000000})");
     clients.back().flush();
   }
   // A finished client can still count against the limit, and so may have displaced a stalled one.
