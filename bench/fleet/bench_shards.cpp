@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::uint64_t kSubscriberAddressCount = 1U << 22;  // 100.64.0.0/10
 constexpr std::uint64_t kExternalAddressCount = 1U << 16;    // 198.18.0.0/16
-constexpr Ipv4Address kFirstReservedAddress{0xF0000000};     // 240.0.0.0/4, for a fleet that needs more.
+constexpr Ipv4Address kFirstPrivateAddress{0x0A000000};      // 10.0.0.0/8, for a fleet that needs more.
 
 std::string format_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   std::string text;
@@ -37,8 +37,7 @@ std::string format_bench_shards(const BenchOptions& options, const FleetBenchOpt
     const std::uint64_t subscriber_offset = index * std::bit_ceil(std::uint64_t{workload.subscriber_count});
     AddressPlan addresses;
     addresses.first_subscriber.value += subscriber_offset % kSubscriberAddressCount;
-    if (shard_count * external_count > kExternalAddressCount)
-      addresses.first_external = kFirstReservedAddress;
+    if (shard_count * external_count > kExternalAddressCount) addresses.first_external = kFirstPrivateAddress;
     addresses.first_external.value += index * external_count;
     text += fmt::format(
         "\n[[shard]]\nname = \"s{}\"\nvlan = {}\nnat.inside_prefixes = [{}]\nnat.external_prefixes = [{}]\n"
