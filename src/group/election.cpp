@@ -150,8 +150,10 @@ void Election::cast_vote(bool is_recovering) {
     const bool is_voter = membership_.get_standing() == Standing::kVoter;
     const bool is_complete =
         request.position >= receiver_.get_vote_position() || is_mutation_enabled("vote_for_older_log");
-    if (request.state.is_forced ? !is_recovering || (!is_complete && can_stand_) : !is_voter || !is_complete)
-      continue;
+    // In a recovery, a log that is being replaced cannot be resumed from, so it does not count.
+    const bool may_vote = request.state.is_forced ? is_recovering && (is_complete || !receiver_.is_ready())
+                                                  : is_voter && is_complete;
+    if (!may_vote) continue;
     if (!is_voter || !is_complete) membership_.set_standing(Standing::kJoining);
     membership_.promise_epoch(request.state.claimed_epoch);
     receiver_.follow_primary(std::nullopt);
@@ -176,6 +178,7 @@ bool Election::should_stand(bool is_forced) const {
     if (!membership_.is_usable(peer) || !is_electing(heartbeat.state)) {
       if (is_forced && membership_.is_timely(peer)) return false;  // A recovery compares every reachable log.
     } else if (is_forced || heartbeat.state.standing == Standing::kVoter) {
+      if (is_forced && heartbeat.has_state != 0 && heartbeat.position > position) return false;
       if (is_outranked_by(peer) && !is_mutation_enabled("vote_for_older_log")) return false;
       voter_count += (is_forced && position != LogPosition()) || heartbeat.position <= position ||
                      is_mutation_enabled("vote_for_older_log");

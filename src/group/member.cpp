@@ -118,7 +118,8 @@ bool Member::Protocol::is_recovering() const {
 
 void Member::Protocol::send_heartbeats() {
   for (const NodeIndex peer : context_.peers) {
-    Heartbeat heartbeat{.sent_ns = context_.now_ns,
+    Heartbeat heartbeat{.has_state = receiver_.is_ready(),
+                        .sent_ns = context_.now_ns,
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch};
     membership_.describe(peer, heartbeat);

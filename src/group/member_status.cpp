@@ -33,7 +33,7 @@ std::optional<std::string> Member::Protocol::request_recover() {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     has_peer = true;
     has_lease |= heartbeat.state.activity == Activity::kGranting;
-    has_state |= heartbeat.state.can_stand && heartbeat.position != LogPosition();
+    has_state |= heartbeat.has_state != 0 && heartbeat.position != LogPosition();
   }
   if (has_lease) return "the group has a primary with a lease, so there is nothing to recover";
   if (!has_peer) return "no peer is reachable; a recovery needs two running nodes";

@@ -37,10 +37,14 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
 
   } else if (standing_ != Standing::kAsking) {
     if (is_mutation_enabled("accept_old_incarnation")) incarnations_[peer] = sender;
-    if (displaces(incarnations_[peer], sender)) return;  // Our heartbeats tell it so.
-    merge_incarnations(heartbeat.state.incarnations);
+    const bool is_refused = displaces(incarnations_[peer], sender);
     const Incarnation& rival = heartbeat.state.incarnations[context_.self];
-    if (displaces(rival, get_incarnation())) handle_conflict(rival);
+    // A refused sender cannot end this incarnation. It can raise a claim, or the two might refuse each other
+    // for ever.
+    if (displaces(rival, get_incarnation()) && (!is_refused || standing_ == Standing::kClaimed))
+      handle_conflict(rival);
+    if (is_refused) return;  // This node's heartbeats tell it so.
+    merge_incarnations(heartbeat.state.incarnations);
   }
   last = heartbeat;
   knows_history_ |= heartbeat.knows_history != 0 || heartbeat.position != LogPosition();

@@ -66,9 +66,9 @@ void Checker::advance_history(LogPosition position) {
                                   format_position(position), format_position(committed_position_)));
     }
     recovered_epoch_ = epoch;
-
     flows_.clear();
   }
+  if (epochs_.at(position.epoch).may_lose) recovered_epoch_ = position.epoch;
   committed_position_ = position;
 }
 
