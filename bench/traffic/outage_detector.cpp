@@ -91,7 +91,7 @@ std::vector<Outage> OutageDetector::find_unmarked_outages() const {
   while (const auto disturbance = find_disturbance(next, bins_.size(), criteria)) {
     const auto [first, end, valid_count, lost_count, first_loss] = *disturbance;
     next = end;
-    if (is_in_outage_[first] || is_in_outage_[end - 1]) continue;
+    if (is_in_outage_[first_loss]) continue;
     if (lost_count < kMinUnmarkedLossCount || 2 * lost_count < valid_count) continue;
     outages.push_back({static_cast<double>(first) / 1000, static_cast<double>(end - first), lost_count,
                        end < bins_.size()});
