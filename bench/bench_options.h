@@ -22,6 +22,7 @@ struct BenchOptions {
   bool keeps_directory = false;
   std::filesystem::path report_path;
   std::filesystem::path html_path;
+  std::filesystem::path trace_output_path;
   std::filesystem::path samples_path;
   std::uint32_t sample_count = 10'000;
   // For nodes on other machines: see tunnel/remote_group.h.

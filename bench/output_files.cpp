@@ -4,14 +4,22 @@
 
 #include "base/errors.h"
 #include "bench/runner.h"
+#include "bench/trace/synthetic_trace.h"
+#include "bench/trace/trace_file.h"
 
 namespace ftnat::bench {
 namespace {
 
 // Not an atomic replacement, so that the path may be a pipe or a device.
+void write_output_file(const std::filesystem::path& path, const std::function<void(std::ostream&)>& write) {
+  std::ofstream file(path, std::ios::binary);
+  if (file) write(file);
+  if (!file.flush())
+    throw InputError(fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
+}
+
 void write_output_file(const std::filesystem::path& path, std::string_view text) {
-  if ((std::ofstream(path, std::ios::binary) << text).flush()) return;
-  throw InputError(fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
+  write_output_file(path, [&](std::ostream& file) { file << text; });
 }
 
 std::string format_port_samples(const std::vector<PortSample>& samples) {
@@ -32,6 +40,15 @@ void check_output_files(const BenchOptions& options) {
     write_output_file(path, "");
     if (!is_symlink(path)) remove(path);
   }
+}
+
+void write_workload_trace(const BenchOptions& options) {
+  TrafficPlan plan = load_traffic_plan(options);
+  plan.workload.duration_s = plan.min_duration_s;
+  if (plan.traffic.trace.empty()) plan.traffic.trace = synthesize_trace(plan.workload);
+  write_output_file(options.trace_output_path, [&](std::ostream& file) {
+    write_trace(file, plan.traffic.trace, plan.traffic.addresses);
+  });
 }
 
 void write_result(const BenchResult& result, const BenchOptions& options) {

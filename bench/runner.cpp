@@ -79,7 +79,7 @@ BenchResult run_bench(const BenchOptions& options) {
   const TrafficPlan& plan = setup.plan;
   RingLayout layout = plan_ring_layout(plan.workload, plan.traffic);
   if (setup.config.datapath.port == PortKind::kTunnel) layout = adapt_ring_layout(layout);
-  check_memory(setup.config, plan.workload, layout);
+  check_memory(setup.config, estimate_memory_bytes(plan.workload, plan.traffic), layout);
   print_setup(options, setup);
 
   RingNetwork ring(setup.config.datapath.ring_file, layout);

@@ -12,8 +12,6 @@ namespace {
 constexpr std::uint64_t kNodeBaseBytes = std::uint64_t{128} << 20;
 constexpr std::uint64_t kBytesPerEntry = 180;
 constexpr std::uint64_t kBytesPerSubscriber = 100;
-constexpr std::uint64_t kGeneratorBytesPerConnection = 150;
-constexpr std::uint64_t kGeneratorBytesPerAddress = 20'000;
 
 void check_capacity(std::uint64_t required_bytes, std::uint64_t available_bytes,
                     const std::string& resource) {
@@ -47,12 +45,10 @@ std::uint64_t estimate_node_bytes(const Config& config) {
   return size_bytes + (std::uint64_t{config.replication.log_buffer_mb} << 20);
 }
 
-void check_memory(const Config& config, const Workload& workload, const RingLayout& ring) {
+void check_memory(const Config& config, std::uint64_t generator_bytes, const RingLayout& ring) {
   const std::uint64_t ring_bytes = std::uint64_t{ring.lane_count} * kNetworkBufferBytes *
                                    (ring.buffer_count + ring.queue_count * ring.node_buffer_count);
-  const std::uint64_t generator_bytes = kGeneratorBytesPerConnection * workload.live_connections +
-                                        kGeneratorBytesPerAddress * workload.nat.external_address_count;
-  check_capacity(config.nodes.size() * estimate_node_bytes(config) + generator_bytes + ring_bytes,
+  check_capacity(config.nodes.size() * estimate_node_bytes(config) + generator_bytes,
                  get_available_memory_bytes(), "memory");
   const std::filesystem::path directory = config.datapath.ring_file.parent_path();
   check_capacity(ring_bytes, space(directory).available, directory.parent_path());

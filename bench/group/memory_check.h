@@ -12,7 +12,7 @@ std::uint64_t get_available_memory_bytes();
 // The resident memory of one node. An estimate, within about a third.
 std::uint64_t estimate_node_bytes(const Config& config);
 
-// Throws InputError that says how much smaller --scale must be.
-void check_memory(const Config& config, const Workload& workload, const RingLayout& ring);
+// Throws InputError that says how much smaller --scale must be. generator_bytes includes the ring.
+void check_memory(const Config& config, std::uint64_t generator_bytes, const RingLayout& ring);
 
 }  // namespace ftnat::bench

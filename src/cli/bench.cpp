@@ -64,9 +64,12 @@ void add_bench_command(CLI::App& app) {
   command->add_option("--sample-count", options->sample_count, "The most rows for --samples")
       ->check(CLI::Range(1, 10'000'000));
   add_tunnel_options(*command, *options);
+  command->add_option("--write-trace", options->trace_output_path,
+                      "Writes the workload's connections as a flow trace and runs nothing");
   const auto fleet_options = std::make_shared<bench::FleetBenchOptions>();
   add_fleet_bench_options(*command, *fleet_options);
   command->callback([options, fleet_options] {
+    if (!options->trace_output_path.empty()) return bench::write_workload_trace(*options);
     if (run_fleet_bench_command(*options, *fleet_options)) return;
     if (!options->node_addresses.empty()) return bench::write_remote_group(*options);
     bench::check_output_files(*options);

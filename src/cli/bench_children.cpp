@@ -42,10 +42,9 @@ void add_node_command(CLI::App& app) {
 void add_cleanup_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand(bench::kCleanupCommand)->group("");
   const CLI::Option* parent_pid = command->add_option("PARENT_PID")->required();
-  const CLI::Option* paths = command->add_option("PATH")->required()->expected(1, 2);
-  command->callback([=] {
-    bench::remove_after_exit(parent_pid->as<pid_t>(), {paths->results().begin(), paths->results().end()});
-  });
+  const auto paths = std::make_shared<std::vector<std::filesystem::path>>();
+  command->add_option("PATH", *paths)->required();
+  command->callback([=] { bench::remove_after_exit(parent_pid->as<pid_t>(), *paths); });
 }
 
 const CommandRegistration kNodeRegistration(add_node_command);

@@ -1,0 +1,61 @@
+"""Faults on real processes under load, in every replication mode."""
+
+import itertools
+import tomllib
+from contextlib import ExitStack
+
+import pytest
+from bench_run import FTNAT_MUTANT, ROOT, BenchRun
+
+SUITE_PATH = ROOT / "workloads/fault-suite.toml"
+MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"]))
+# The link holds the primary's log for 50 ms, so the crash loses the records of the last 50 ms.
+CRASH_WITH_LOG_IN_FLIGHT = """
+duration_s = 2.5
+fault = [
+  { at_s = 0.2, target = "primary", action = "slow_link", delay_ms = 50 },
+  { at_s = 1, target = "primary", action = "kill" },
+]
+"""
+
+
+@pytest.fixture(scope="module")
+def runs():
+    """Starts all runs at once: each mostly waits for leases to expire."""
+    with ExitStack() as stack:
+        started_runs = {
+            mode: BenchRun(SUITE_PATH, "--set", f"replication.output_commit={mode[0]}",
+                           "--set", f"replication.standby={mode[1]}")
+            for mode in MODES}
+        for mutation in ("none", "release_before_commit"):
+            started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, program=FTNAT_MUTANT,
+                                              environment={"FTNAT_MUTATION": mutation})
+        yield {name: stack.enter_context(run) for name, run in started_runs.items()}
+
+
+@pytest.mark.parametrize("mode", MODES, ids="-".join)
+def test_every_fault_is_survived(runs, mode):
+    report = runs[mode].wait_for_report()
+    assert not any(report["violations"].values())
+    assert report["probed_connections"] > 7000
+    assert report["nodes"]["unplanned_takeovers"] == 0
+    planned_faults = tomllib.loads(SUITE_PATH.read_text())["fault_sequence"]
+    assert len(report["faults"]) == len(planned_faults)
+    for planned, fault in zip(planned_faults, report["faults"]):
+        assert (fault["action"], fault["target"]) == (planned["action"], planned["target"])
+        assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
+        if fault["target"] != "primary" or fault["action"] in ("switchover", "stop", "clock_jump"):
+            assert fault["lost_packets"] == 0, fault
+        elif fault["action"] in ("kill", "partition", "partition_one_way", "partition_inbound"):
+            assert fault["outage_ms"] > 0, fault
+
+
+def test_a_crash_that_loses_log_in_flight_breaks_nothing(runs):
+    report = runs["none"].wait_for_report()
+    assert report["nodes"]["takeovers"] >= 1
+    assert not any(report["violations"].values())
+
+
+def test_releasing_packets_before_commit_breaks_connections(runs):
+    report = runs["release_before_commit"].wait_for_report(expected_exit_codes=(1,))
+    assert report["violations"]["broken_connections"] > 0

@@ -1,0 +1,93 @@
+"""Beyond one failure, and beyond the NAT's capacity."""
+
+import json
+import time
+from contextlib import ExitStack
+
+import pytest
+from bench_run import BenchRun, wait_until
+
+WORKLOADS = {
+    "clean_restart": """
+        duration_s = 1
+        fault_interval_s = 0.5
+        fault_sequence = [{ target = "all", action = "stop", duration_s = 0.2 }]""",
+    "two_nodes_lost": """
+        duration_s = 6
+        fault = [
+          { at_s = 0.5, target = "replica", action = "kill", duration_s = 0.6, disk = "empty" },
+          { at_s = 0.8, target = "primary", action = "kill", duration_s = 0.3, disk = "empty" },
+        ]""",
+    # One external address of 64,512 ports, and a burst that asks for more.
+    "pool_exhausted": """
+        duration_s = 4
+        subscriber_count = 900_000
+        live_connections = 2_000_000
+        nat.external_address_count = 1000
+        burst = [{ at_s = 0.1, duration_s = 3, kind = "connections", rate = 30_000_000 }]
+        fault = [{ at_s = 2.8, target = "primary", action = "kill" }]""",
+    # Each of the two workers carries at most 2,500 packets/s, and the burst brings the load to 15,000.
+    "overload": """
+        duration_s = 5
+        burst = [{ at_s = 0.2, duration_s = 3, kind = "packets", rate = 10_000_000 }]
+        fault = [{ at_s = 0.2, duration_s = 3, target = "primary", action = "slow_workers", delay_ms = 0.4 }]""",
+    "syn_flood_and_scan": """
+        duration_s = 3
+        burst = [
+          { at_s = 0.2, duration_s = 2, kind = "syn_flood", rate = 20_000_000, subscriber_count = 5000 },
+          { at_s = 0.2, duration_s = 2, kind = "scan", rate = 20_000_000 },
+        ]""",
+}
+
+
+@pytest.fixture(scope="module")
+def runs():
+    with ExitStack() as stack:
+        yield {name: stack.enter_context(BenchRun(workload)) for name, workload in WORKLOADS.items()}
+
+
+def get_node_statuses(run):
+    result = run.run_command("status", "--json")
+    return json.loads(result.stdout)["nodes"] if result.stdout else []
+
+
+def test_losing_two_nodes_stops_service_until_recover(runs):
+    run = runs["two_nodes_lost"]
+    run.wait_for_output("fault: kill primary")
+    wait_until(lambda: sum("role" in status for status in get_node_statuses(run)) == 3)
+    time.sleep(0.5)
+    assert not any(status["is_serving"] for status in get_node_statuses(run))
+    assert "ftnat recover" in run.run_command("status").stdout
+    result = run.run_command("recover")
+    assert result.returncode == 0, result.stderr
+    # The survivor was the primary's only replica, so it holds every committed record.
+    report = run.wait_for_report()
+    assert not any(report["violations"].values())
+    assert report["faults"][1]["has_service_resumed"] and report["faults"][1]["outage_ms"] > 500
+
+
+def test_a_clean_stop_and_start_of_the_group_keeps_every_connection(runs):
+    report = runs["clean_restart"].wait_for_report()
+    assert report["faults"][0]["outage_ms"] > 200
+    assert report["probed_connections"] > 7000 and not any(report["violations"].values())
+
+
+def test_a_crash_with_the_pool_exhausted_breaks_nothing(runs):
+    report = runs["pool_exhausted"].wait_for_report()
+    drops = report["nodes"]["drops"]
+    assert drops.get("pool_exhausted", 0) + drops.get("address_exhausted", 0) > 0
+    assert report["nodes"]["takeovers"] == 1 and not any(report["violations"].values())
+
+
+def test_a_syn_flood_and_a_scan_cost_other_traffic_nothing(runs):
+    report = runs["syn_flood_and_scan"].wait_for_report()
+    assert report["nodes"]["drops"]["port_quota"] > 0 and report["nodes"]["drops"]["unsolicited"] > 30_000
+    assert report["nodes"]["takeovers"] == 0 and report["lost_packets"] == 0
+    assert report["nodes"]["table_entries"] <= report["setup"]["max_connections"]
+
+
+def test_overload_refuses_new_connections_first_and_causes_no_takeover(runs):
+    report = runs["overload"].wait_for_report()
+    assert report["nodes"]["drops"]["overload"] > 0 and report["faults"][0]["lost_packets"] > 10_000
+    assert report["nodes"]["takeovers"] == 0 and not any(report["violations"].values())
+    assert report["nodes"]["resident_bytes"] < 400e6
