@@ -45,6 +45,7 @@ class TomlTable {
     }
     if (!is_writing()) return;
     std::vector<std::string> texts;
+    texts.reserve(values.size());
     for (const Value& value : values) texts.push_back(type.format(value));
     write_line(key, fmt::format("[{}]", fmt::join(texts, ", ")));
   }
