@@ -4,6 +4,7 @@
 #include <httplib.h>
 #include <sodium.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 namespace ftnat {
@@ -38,6 +39,7 @@ std::int64_t get_integer(const json& object, const char* key) { return std::stol
 }  // namespace
 
 EtcdClient::EtcdClient(const LocalSettings& settings) : endpoints_(settings.etcd_endpoints) {
+  std::signal(SIGPIPE, SIG_IGN);  // Raised by a write to a connection that etcd has closed.
   // One dead endpoint must leave time to renew the machine's lease through another.
   const std::chrono::milliseconds timeout(settings.machine_timeout_s * 1000 / 3);
   for (const std::string& endpoint : endpoints_) {
@@ -50,8 +52,6 @@ EtcdClient::EtcdClient(const LocalSettings& settings) : endpoints_(settings.etcd
     client->set_connection_timeout(timeout);
     client->set_read_timeout(timeout);
     client->set_write_timeout(timeout);
-    // A node must not inherit the agent's connection.
-    client->set_socket_options([](int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); });
     clients_.push_back(std::move(client));
   }
 }
@@ -63,7 +63,7 @@ json EtcdClient::post(const std::string& path, const json& request) {
   std::vector<std::string> errors;
   while (errors.size() < clients_.size()) {
     const httplib::Result response = clients_[current_index_]->Post("/v3/" + path, body, "application/json");
-    std::string error = "connection failed or timed out";
+    std::string error = httplib::to_string(response.error()) + " error";
     if (response) {
       json reply = json::parse(response->body, nullptr, false);
       // A streaming call, such as a lease renewal, reports its error with status 200.
