@@ -88,8 +88,9 @@ void print_setup(const BenchOptions& options, const RunSetup& setup) {
         format_count(workload.subscriber_count), format_count(workload.live_connections),
         format_count(workload.packets_per_second), format_count(workload.connections_per_second)));
   }
-  print_progress(fmt::format("{} nodes with {} workers and {} table entries each, in {}", config.nodes.size(),
-                             config.datapath.worker_count, format_count(config.layout.max_connections),
+  print_progress(fmt::format("nodes: {}, with worker_count = {} and max_connections = {}, in {}",
+                             config.nodes.size(), config.datapath.worker_count,
+                             format_count(config.layout.max_connections),
                              config.path.parent_path().string()));
   print_progress("CPUs: " + to_string(setup.cpus));
   if (setup.cpus.is_pinned()) return;

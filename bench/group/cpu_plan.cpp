@@ -79,7 +79,7 @@ CpuPlan plan_tunnel_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& 
 }
 
 std::string to_string(const CpuPlan& plan) {
-  if (!plan.is_pinned()) return fmt::format("not pinned, {} generator threads", plan.generator_thread_count);
+  if (!plan.is_pinned()) return fmt::format("not pinned; generator threads: {}", plan.generator_thread_count);
   return fmt::format("workers on {}, link threads on {}, other node threads on {}, generator on {}{}",
                      format_cpus(plan.worker_cpus), format_cpus(plan.link_cpus),
                      format_cpus(plan.service_cpus), format_cpus(plan.generator_cpus),

@@ -16,7 +16,8 @@ std::string format_value(const Report& value) {
   if (value.is_string()) return value;
   if (!value.is_number()) return value.dump();
   const auto number = value.get<double>();
-  return value.is_number_integer() || number >= 100 ? format_count(number) : fmt::format("{:.3g}", number);
+  return value.is_number_integer() || std::abs(number) >= 100 ? format_count(number)
+                                                              : fmt::format("{:.3g}", number);
 }
 
 // One row for each key of `keys` that `object` has.
@@ -85,7 +86,7 @@ std::string format_table(const ReportTable& table) {
 }  // namespace
 
 std::string format_count(double count) {
-  return fmt::to_string(fmt::group_digits(std::llround(std::max(count, 0.0))));
+  return fmt::format("{}{}", count < 0 ? "-" : "", fmt::group_digits(std::llround(std::abs(count))));
 }
 
 std::vector<ReportTable> build_tables(const Report& report) {
