@@ -137,7 +137,8 @@ void write_icmp_error(std::uint8_t* frame, const PacketSpec& spec) {
 
 }  // namespace
 
-void build_frame(const PacketSpec& spec, std::uint64_t tag, std::uint8_t ttl, std::uint8_t* frame) {
+[[gnu::flatten]] void build_frame(const PacketSpec& spec, std::uint64_t tag, std::uint8_t ttl,
+                                  std::uint8_t* frame) {
   std::memset(frame + 32, kBufferFillByte, kCacheLineBytes - 32);
   // Only an ICMP error writes the second cache line. A needless store would take it from other caches.
   constexpr std::uint64_t kFill = kFillWord * 0x0001000100010001ULL;
@@ -207,8 +208,8 @@ std::uint16_t malform_frame(std::uint8_t* frame, std::uint16_t length, std::uint
   return length;
 }
 
-std::optional<std::uint64_t> read_tag(const std::uint8_t* frame) {
-  if (frame[kSourceMacOffset] != kTagPrefix) return std::nullopt;
+std::uint64_t read_tag(const std::uint8_t* frame) {
+  if (frame[kSourceMacOffset] != kTagPrefix) return kNoTag;
   return std::uint64_t{frame[kSourceMacOffset + 1]} << 32 | read_32(frame + kSourceMacOffset + 2);
 }
 

@@ -70,7 +70,8 @@ void build_frame(const PacketSpec& spec, std::uint64_t tag, std::uint8_t ttl, st
 std::uint16_t malform_frame(std::uint8_t* frame, std::uint16_t length, std::uint8_t malformation);
 
 // The functions below take a frame of at least kMinWireBytes.
-std::optional<std::uint64_t> read_tag(const std::uint8_t* frame);
+constexpr std::uint64_t kNoTag = UINT64_MAX;
+std::uint64_t read_tag(const std::uint8_t* frame);
 // The source of a frame of spec's form. A last fragment has no port and gets fallback_port.
 Endpoint read_source(const std::uint8_t* frame, PacketForm form, std::uint16_t fallback_port);
 std::uint16_t read_identification(const std::uint8_t* frame);

@@ -41,12 +41,6 @@ std::uint64_t PacketChecker::get_tag(std::uint64_t sequence) const {
   return thread_index_ << kSequenceBits | (sequence & kSequenceMask);
 }
 
-std::optional<std::uint64_t> PacketChecker::find_sequence(std::uint64_t tag) const {
-  const std::uint64_t age = (next_sequence_ - 1 - tag) & kSequenceMask;
-  if (age >= std::min<std::uint64_t>(next_sequence_, records_.size())) return std::nullopt;
-  return next_sequence_ - 1 - age;
-}
-
 bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
   if (staged_.empty()) return false;
   offered_.resize(staged_.size());
@@ -162,7 +156,7 @@ void PacketChecker::check_frames(std::span<const EmittedFrame> frames, Monotonic
       prefetch_for_write(frames[index + kPrefetchDistance].frame.data);
     if (index + kPrefetchDistance / 4 < frames.size()) {
       const Frame& next = frames[index + kPrefetchDistance / 4].frame;
-      prefetch_for_write(&get_record(read_tag(next.data).value_or(0)));
+      prefetch_for_write(&get_record(read_tag(next.data)));
       for (std::size_t offset = kCacheLineBytes; offset < next.length; offset += kCacheLineBytes)
         prefetch_for_read(next.data + offset);
     }
@@ -191,9 +185,8 @@ void PacketChecker::check_forwarded_frames() {
 
 void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_ns) {
   constexpr std::size_t kEthernetHeaderBytes = 14;
-  const std::optional<std::uint64_t> tag =
-      frame.size() < kEthernetHeaderBytes ? std::nullopt : read_tag(frame.data());
-  const std::size_t owner = tag.value_or(UINT64_MAX) >> kSequenceBits;
+  const std::uint64_t tag = frame.size() < kEthernetHeaderBytes ? kNoTag : read_tag(frame.data());
+  const std::size_t owner = tag >> kSequenceBits;
   if (owner != thread_index_ && owner < scenario_.inboxes.size()) {
     Inbox& inbox = scenario_.inboxes[owner];
     const std::lock_guard lock(inbox.mutex);
@@ -201,11 +194,13 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_n
     inbox.has_frames = true;
     return;
   }
-  const std::optional<std::uint64_t> sequence =
-      tag && owner == thread_index_ ? find_sequence(*tag) : std::nullopt;
-  if (!sequence) return check_untagged_frame(frame, side);
+  const std::uint64_t age = (next_sequence_ - 1 - tag) & kSequenceMask;
+  if (owner != thread_index_ || age >= std::min<std::uint64_t>(next_sequence_, records_.size())) {
+    return check_untagged_frame(frame, side);
+  }
+  const std::uint64_t sequence = next_sequence_ - 1 - age;
 
-  PacketRecord& record = get_record(*sequence);
+  PacketRecord& record = get_record(sequence);
   const auto describe = [&] { return to_string(record.spec); };
   if (record.packet_class == PacketClass::kForbidden)
     return report_violation(Violation::kWrongVerdicts, describe);
@@ -214,10 +209,11 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_n
     if (record.was_lost) recorder_->record_lost(record.packet_class, record.scheduled_ns, -1);
     recorder_->record_delivered(record.packet_class, record.scheduled_ns, now_ns, frame.size());
   }
-  last_emitted_sequences_[record.queue_index] = *sequence;
-  if (const std::optional<Endpoint> source = verify_frame(*sequence, frame, side)) {
+  last_emitted_sequences_[record.queue_index] = sequence;
+  if (verify_frame(sequence, frame, side)) {
     if (record.connection != nullptr) prefetch_for_write(record.connection);
-    deliveries_.push_back({&record, *source});
+    deliveries_.push_back(
+        {&record, read_source(frame.data(), record.spec.form, record.expected.source_port)});
   } else if (record.connection != nullptr && !record.was_lost) {
     losses_.push_back(record);  // The receiver discards it.
   }
@@ -239,13 +235,13 @@ void PacketChecker::check_untagged_frame(Bytes frame, Side side) {
   });
 }
 
-std::optional<Endpoint> PacketChecker::verify_frame(std::uint64_t sequence, MutableBytes frame, Side side) {
+bool PacketChecker::verify_frame(std::uint64_t sequence, MutableBytes frame, Side side) {
   const PacketRecord& record = get_record(sequence);
   const auto report_corruption = [&](const auto& describe_problem) {
     report_violation(Violation::kCorruptPackets,
                      [&] { return fmt::format("{}: {}", to_string(record.spec), describe_problem()); });
     std::ranges::fill(frame, kBufferFillByte);  // The buffer is used again.
-    return std::nullopt;
+    return false;
   };
   if (frame.size() != record.spec.get_wire_length() || (side == Side::kOutside) != record.is_to_outside) {
     return report_corruption([&] {
@@ -284,7 +280,7 @@ std::optional<Endpoint> PacketChecker::verify_frame(std::uint64_t sequence, Muta
                          fmt::join(std::span(header).first(header_bytes), ""));
     });
   }
-  return expected.tuple.get_source();
+  return true;
 }
 
 // The two fragments of a datagram are sent one after the other.

@@ -91,7 +91,7 @@ class PacketChecker {
     return records_[sequence & (records_.size() - 1)];
   }
   [[nodiscard]] std::uint64_t get_tag(std::uint64_t sequence) const;
-  [[nodiscard]] std::optional<std::uint64_t> find_sequence(std::uint64_t tag) const;
+
   void write_frame(const PacketRecord& staged, Frame& frame);
   void retire_oldest_record();
   void report_loss(PacketRecord& record);
@@ -99,8 +99,8 @@ class PacketChecker {
   void check_forwarded_frames();
   void check_frame(MutableBytes frame, Side side, MonotonicNs now_ns);
   void check_untagged_frame(Bytes frame, Side side);
-  // Returns the frame's source if it is the translation of the packet, or reports it as corrupt.
-  std::optional<Endpoint> verify_frame(std::uint64_t sequence, MutableBytes frame, Side side);
+  // Returns whether the frame is a translation of the packet, and reports it as corrupt if not.
+  bool verify_frame(std::uint64_t sequence, MutableBytes frame, Side side);
   bool match_fragment_identification(std::uint64_t sequence, std::uint16_t identification);
 
   Scenario& scenario_;

@@ -43,7 +43,7 @@ void translate_frame(Frame& frame) {
 
 void run_worker(const std::stop_token& stop, PortQueue& queue, int cpu) {
   configure_thread("worker", {&cpu, 1});
-  std::array<Frame, 64> burst;
+  std::array<Frame, 256> burst;
   while (!stop.stop_requested()) {
     const std::span frames = std::span(burst).first(queue.receive(burst));
     for (const Frame& frame : frames) prefetch_for_write(frame.data);

@@ -101,9 +101,10 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
 
   // A channel's capacity is its limit, or only its share when the other queues need theirs too.
   [[nodiscard]] bool is_congested() const override {
-    if (backlogged_channel_ == nullptr) return false;
-    const std::optional<RingDescriptor> descriptor = peek(*backlogged_channel_, congested_share_);
-    return descriptor && (descriptor->is_link_low != 0 || peek(*backlogged_channel_, congested_limit_));
+    const Channel* channel = backlogged_channel_;
+    return channel != nullptr && has_more_than(*channel, congested_share_) &&
+           (get_receive_slot(*channel, congested_share_)->load().is_link_low != 0 ||
+            has_more_than(*channel, congested_limit_));
   }
 
   [[nodiscard]] std::size_t get_buffer_count() const override {
@@ -123,42 +124,54 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     return &channel.shared.receive_ring[(channel.receive_count + offset) & (capacity_ - 1)];
   }
 
-  [[nodiscard]] std::optional<RingDescriptor> peek(const Channel& channel, std::uint32_t offset) const {
-    // Acquire: the frame's bytes.
-    const RingDescriptor descriptor = get_receive_slot(channel, offset)->load(std::memory_order_acquire);
-    const bool lap_parity = ((channel.receive_count + offset) & capacity_) != 0;
-    if (descriptor.stamp != generation_ || descriptor.flag != lap_parity) return std::nullopt;
-    return descriptor;
+  // Whether `descriptor` is the one for `position`, not one of an earlier lap or incarnation.
+  static bool is_current(RingDescriptor descriptor, std::uint32_t position, std::uint32_t capacity,
+                         std::uint32_t generation) {
+    return descriptor.stamp == generation && descriptor.flag == ((position & capacity) != 0);
+  }
+
+  // Whether more than `count` frames are waiting.
+  [[nodiscard]] bool has_more_than(const Channel& channel, std::uint32_t count) const {
+    return is_current(get_receive_slot(channel, count)->load(), channel.receive_count + count, capacity_,
+                      generation_);
   }
 
   [[nodiscard]] bool has_frames() const {
     return std::any_of(channels_.begin(), channels_.begin() + layout_.link_count,
-                       [this](const Channel& channel) { return peek(channel, 0).has_value(); });
+                       [this](const Channel& channel) { return has_more_than(channel, 0); });
   }
 
+  // The loop works on local copies, which the stores to `frames` cannot alias.
   std::size_t receive_from_link(std::uint32_t link, std::span<Frame> frames) {
     Channel& channel = channels_[link];
+    const std::atomic<RingDescriptor>* ring = channel.shared.receive_ring;
+    const std::uint32_t first = channel.receive_count;
+    const std::uint32_t capacity = capacity_;
+    const std::uint32_t generation = generation_;
+    std::uint8_t* buffers = buffers_;
+    std::uint32_t prefetched_count = kDescriptorsPerLine;
     std::uint32_t count = 0;
     for (; count < frames.size(); ++count) {
-      const std::optional<RingDescriptor> descriptor = peek(channel, count);
-      if (!descriptor) break;
-      if (count == kDescriptorsPerLine)
-        prefetch_receive_ring(channel, 2 * kDescriptorsPerLine, frames.size());
-      frames[count] = {buffers_ + descriptor->handle * kNetworkBufferBytes,
-                       static_cast<std::uint32_t>(link << kLinkShift | descriptor->handle),
-                       static_cast<std::uint16_t>(descriptor->length), static_cast<Side>(descriptor->side)};
+      // The backlog is unknown, and a prefetch beyond it takes a line from the producer.
+      if (count == prefetched_count) prefetch_receive_ring(channel, count, prefetched_count *= 4);
+      // Acquire: the frame's bytes.
+      const RingDescriptor descriptor =
+          ring[(first + count) & (capacity - 1)].load(std::memory_order_acquire);
+      if (!is_current(descriptor, first + count, capacity, generation)) break;
+      frames[count] = {buffers + descriptor.handle * kNetworkBufferBytes,
+                       static_cast<std::uint32_t>(link << kLinkShift | descriptor.handle),
+                       static_cast<std::uint16_t>(descriptor.length), static_cast<Side>(descriptor.side)};
     }
     channel.receive_count += count;
-    if (count == frames.size()) prefetch_receive_ring(channel, 0, count + kDescriptorsPerLine);
     // These frames will complete on this channel.
     for (std::uint32_t offset = 0; offset < count; offset += kDescriptorsPerLine) {
       prefetch_for_write(
-          &channel.shared.completion_ring[(channel.completion_count + offset) & (capacity_ - 1)]);
+          &channel.shared.completion_ring[(channel.completion_count + offset) & (capacity - 1)]);
     }
     return count;
   }
 
-  void prefetch_receive_ring(const Channel& channel, std::uint32_t first, std::size_t end) const {
+  void prefetch_receive_ring(const Channel& channel, std::uint32_t first, std::uint32_t end) const {
     for (std::uint32_t offset = first; offset < end; offset += kDescriptorsPerLine) {
       prefetch_for_read(get_receive_slot(channel, offset));
     }
@@ -166,20 +179,28 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
 
   // Returns how many frames were published as emitted.
   std::size_t complete(std::span<const Frame> frames, bool is_emitted, std::uint32_t epoch) {
+    const std::uint32_t index_mask = capacity_ - 1;
+    const std::uint32_t link_buffer_count = layout_.buffer_count;
     std::uint64_t link_mask = 0;
-    for (const Frame& frame : frames) {
-      const std::uint32_t link = frame.handle >> kLinkShift;
-      const std::uint32_t index = frame.handle & kBufferIndexMask;
-      if (index >= layout_.buffer_count) {
-        is_allocated_[index - first_own_buffer_] = false;
-        // Relaxed: the publication orders it.
-        get_in_use_flag(frame.data).store(1, std::memory_order_relaxed);
-      }
+    // Each iteration takes a run of frames of one link.
+    for (auto frame = frames.begin(); frame != frames.end();) {
+      const std::uint32_t link = frame->handle >> kLinkShift;
       Channel& channel = channels_[link];
-      if ((link_mask >> link & 1) == 0) prefetch_for_write(channel.shared.publication);
+      RingDescriptor* ring = channel.shared.completion_ring;
+      std::uint32_t count = channel.completion_count;
+      prefetch_for_write(channel.shared.publication);
       link_mask |= std::uint64_t{1} << link;
-      channel.shared.completion_ring[channel.completion_count++ & (capacity_ - 1)] = {
-          index, frame.length, static_cast<std::uint64_t>(frame.side), is_emitted, epoch};
+      for (; frame != frames.end() && frame->handle >> kLinkShift == link; ++frame) {
+        const std::uint32_t index = frame->handle & kBufferIndexMask;
+        if (index >= link_buffer_count) {
+          is_allocated_[index - first_own_buffer_] = false;
+          // Relaxed: the publication orders it.
+          get_in_use_flag(frame->data).store(1, std::memory_order_relaxed);
+        }
+        ring[count++ & index_mask] = {index, frame->length, static_cast<std::uint64_t>(frame->side),
+                                      is_emitted, epoch};
+      }
+      channel.completion_count = count;
     }
     std::size_t emitted_count = 0;
     for (; link_mask != 0; link_mask &= link_mask - 1) {
