@@ -19,7 +19,7 @@ enum class WorkerMode : std::uint8_t {
 
 // What the other threads tell all workers. Each cache line has fields that change at a similar rate.
 struct WorkerSignals {
-  struct Command {
+  struct alignas(8) Command {
     WorkerMode mode = WorkerMode::kStandby;
     std::uint8_t reserved[3] = {};
     std::uint32_t number = 0;
