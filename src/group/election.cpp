@@ -77,7 +77,7 @@ void Election::follow_primary() {
     const bool is_current = state.claimed_epoch >= membership_.get_promised_epoch() ||
                             (is_mutation_enabled("catch_up_from_old_primary") &&
                              membership_.get_standing() == Standing::kJoining);
-    if (!membership_.is_admitted() || !membership_.is_accepted(peer) ||
+    if (!is_admitted(membership_.get_standing()) || !membership_.is_accepted(peer) ||
         state.activity != Activity::kPrimary || !is_current) {
       continue;
     }

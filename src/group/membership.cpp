@@ -15,10 +15,6 @@ bool displaces(const Incarnation& rival, const Incarnation& incarnation) {
   return rival.number >= incarnation.number && rival != incarnation;
 }
 
-bool knows_promise(const Announcement& state) {
-  return state.standing == Standing::kJoining || state.standing == Standing::kVoter;
-}
-
 }  // namespace
 
 Membership::Membership(GroupContext& context) : context_(context), clean_disk_(context.options.clean_stop) {
@@ -47,6 +43,7 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
     merge_incarnations(heartbeat.state.incarnations);
   }
   last = heartbeat;
+  heard_epoch_ = std::max({heard_epoch_, heartbeat.state.promised_epoch, heartbeat.position.epoch});
   knows_history_ |= heartbeat.knows_history != 0 || heartbeat.position != LogPosition();
   context_.request_control_step();
 }
@@ -106,7 +103,7 @@ bool Membership::is_clean_disk_current() const {
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = get_heartbeat(peer).state;
     if (displaces(state.incarnations[context_.self], saved)) return false;
-    is_unknown_to_running_group &= knows_promise(state) && state.incarnations[context_.self] != saved;
+    is_unknown_to_running_group &= is_admitted(state.standing) && state.incarnations[context_.self] != saved;
   }
   return !is_unknown_to_running_group;
 }
@@ -122,7 +119,7 @@ void Membership::complete_admission() {
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = get_heartbeat(peer).state;
     const bool is_fresh = is_accepted(peer) || is_mutation_enabled("admit_without_nonce");
-    if (!is_fresh || !(clean_disk_ || knows_promise(state))) continue;
+    if (!is_fresh || !(clean_disk_ || is_admitted(state.standing))) continue;
     ++answer_count;
     highest_promise = std::max(highest_promise, state.promised_epoch);
   }
@@ -166,13 +163,8 @@ bool Membership::is_timely(NodeIndex peer) const {
 }
 
 Epoch Membership::get_highest_epoch() const {
-  Epoch epoch = std::max({promised_epoch_, clean_disk_ ? clean_disk_->promised_epoch : 0,
-                          context_.log.get_position().epoch, context_.host.get_fence_epoch()});
-  for (const NodeIndex peer : context_.peers) {
-    const Heartbeat& heartbeat = get_heartbeat(peer);
-    epoch = std::max({epoch, heartbeat.state.promised_epoch, heartbeat.position.epoch});
-  }
-  return epoch;
+  return std::max({promised_epoch_, heard_epoch_, clean_disk_ ? clean_disk_->promised_epoch : 0,
+                   context_.log.get_position().epoch, context_.host.get_fence_epoch()});
 }
 
 std::optional<CleanStopState> Membership::get_clean_stop_state() const {

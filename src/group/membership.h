@@ -39,9 +39,7 @@ class Membership {
 
   [[nodiscard]] Standing get_standing() const { return standing_; }
   void set_standing(Standing standing) { standing_ = standing; }
-  [[nodiscard]] bool is_admitted() const {
-    return standing_ == Standing::kJoining || standing_ == Standing::kVoter;
-  }
+
   [[nodiscard]] Epoch get_promised_epoch() const { return promised_epoch_; }
   void promise_epoch(Epoch epoch);
   // By this time every lease that an earlier incarnation granted or held has ended.
@@ -76,6 +74,7 @@ class Membership {
   std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.
   Standing standing_ = Standing::kAsking;
   Epoch promised_epoch_ = 0;
+  Epoch heard_epoch_ = 0;  // The highest in any heartbeat so far. Its sender may since have forgotten it.
   MonotonicNs first_vote_ns_ = kNeverNs;
   bool is_log_trusted_ = true;
   bool knows_history_ = false;

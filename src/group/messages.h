@@ -23,6 +23,10 @@ enum class Standing : std::uint8_t {
   kStopped,
 };
 
+constexpr bool is_admitted(Standing standing) {
+  return standing == Standing::kJoining || standing == Standing::kVoter;
+}
+
 enum class Activity : std::uint8_t {
   kIdle,       // May not vote.
   kGranting,   // Has granted a lease that has not ended.

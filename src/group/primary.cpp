@@ -22,7 +22,7 @@ Primary::Primary(GroupContext& context, const Membership& membership, Epoch epoc
 
 void Primary::advance_term(bool is_recovering) {
   if (context_.options.is_replicated) renew_lease();
-  if (has_newer_epoch() || (is_recovering && !has_lease()) ||
+  if (has_newer_epoch() || (is_recovering && !has_lease() && !has_admitted_peer()) ||
       context_.host.get_state_status() == StateStatus::kMissing) {
     step_down();
   }
@@ -86,6 +86,13 @@ bool Primary::has_newer_epoch() const {
            return membership_.is_accepted(peer) && state.promised_epoch > epoch_ &&
                   (state.activity == Activity::kPrimary || membership_.is_timely(peer));
          });
+}
+
+// Such a peer grants a lease without a recovery. If it is still joining, it could not elect this node again.
+bool Primary::has_admitted_peer() const {
+  return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+    return membership_.is_usable(peer) && is_admitted(membership_.get_heartbeat(peer).state.standing);
+  });
 }
 
 void Primary::step_down() {

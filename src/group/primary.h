@@ -43,6 +43,7 @@ class Primary {
 
   void renew_lease();
   [[nodiscard]] bool has_newer_epoch() const;
+  [[nodiscard]] bool has_admitted_peer() const;
   void advance_switchover(NodeIndex target);
   void stop_workers();
   [[nodiscard]] bool is_log_flushed() const;
