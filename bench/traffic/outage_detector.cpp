@@ -88,13 +88,16 @@ std::vector<Outage> OutageDetector::find_unmarked_outages() const {
   std::vector<Outage> outages;
   const Criteria criteria{slow_latency_us_, get_refusal_share(0, bins_.size())};
   std::size_t next = 0;
-  while (const auto disturbance = find_disturbance(next, bins_.size(), criteria)) {
-    const auto [first, end, valid_count, lost_count, first_loss] = *disturbance;
-    next = end;
-    if (is_in_outage_[first_loss]) continue;
-    if (lost_count < kMinUnmarkedLossCount || 2 * lost_count < valid_count) continue;
-    outages.push_back({static_cast<double>(first) / 1000, static_cast<double>(end - first), lost_count,
-                       end < bins_.size()});
+  // Only losses identify an outage: slow bins around it would dilute its share of lost packets.
+  while (const auto losses = find_disturbance(next, bins_.size(), {INFINITY, criteria.refusal_share})) {
+    next = losses->end;
+    if (is_in_outage_[losses->first]) continue;
+    if (losses->lost_count < kMinUnmarkedLossCount || 2 * losses->lost_count < losses->valid_count) continue;
+    const Disturbance outage = find_disturbance(losses->first, bins_.size(), criteria).value();
+    next = outage.end;
+    outages.push_back({static_cast<double>(outage.first) / 1000,
+                       static_cast<double>(outage.end - outage.first), outage.lost_count,
+                       outage.end < bins_.size()});
   }
   return outages;
 }
