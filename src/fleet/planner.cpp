@@ -41,7 +41,7 @@ class Planner {
     add_new_shards();
     for_each_member(&Planner::replace_failed_member);
     if (!is_repair_waiting_) for_each_member(&Planner::move_drained_member);
-    if (fleet_.controller.rebalance_members && is_fleet_idle()) for_each_member(&Planner::move_excess_member);
+    if (fleet_.controller.rebalance_members && is_fleet_idle()) balance_members();
     balance_primaries();
     return placement_;
   }
@@ -143,19 +143,28 @@ class Planner {
     }
   }
 
+  // Whether `target` with one more member is loaded no more than `source` with one fewer.
+  [[nodiscard]] bool is_move_balancing(const std::string& source, const std::string& target) const {
+    return !is_less_loaded(allocator_.get_member_count(source) - 1, fleet_.machines.at(source),
+                           allocator_.get_member_count(target) + 1, fleet_.machines.at(target));
+  }
+
   // One move at a time in the whole fleet, since a move leaves its group without a spare copy.
-  void move_excess_member(Group& group, NodeIndex index) {
-    if (copy_count_ != 0 || !group.can_move(index)) return;
-    const std::string& source = group.get_machine(index);
-    const auto is_excess_for = [&](const std::string& target) {
-      return !is_less_loaded(allocator_.get_member_count(source) - 1, fleet_.machines.at(source),
-                             allocator_.get_member_count(target) + 1, fleet_.machines.at(target));
-    };
-    // Ranking is the expensive step, and a balanced fleet needs none.
-    if (std::ranges::none_of(available_machines_, is_excess_for)) return;
-    std::vector<std::string> machines = allocator_.find_replacements(group.name, index);
-    std::erase_if(machines, std::not_fn(is_excess_for));
-    start_copy(group, index, machines);
+  void balance_members() {
+    const auto emptiest = std::ranges::min_element(available_machines_, {}, [&](const std::string& name) {
+      return static_cast<double>(allocator_.get_member_count(name) + 1) / fleet_.machines.at(name).slot_count;
+    });
+    for (Group& group : groups_) {
+      for (NodeIndex index = 0; emptiest != available_machines_.end() && index < kGroupSize; ++index) {
+        const std::string& source = group.get_machine(index);
+        // Ranking the machines is the expensive step, and a balanced fleet needs none.
+        if (!group.can_move(index) || !is_move_balancing(source, *emptiest)) continue;
+        std::vector<std::string> machines = allocator_.find_replacements(group.name, index);
+        std::erase_if(machines,
+                      [&](const std::string& target) { return !is_move_balancing(source, target); });
+        if (start_copy(group, index, machines)) return;
+      }
+    }
   }
 
   void request_switchover(Group& group, NodeIndex target) {
