@@ -81,8 +81,7 @@ class RowTable {
   [[nodiscard]] std::size_t get_slot_count() const { return slots_.size(); }
   [[nodiscard]] static constexpr std::size_t get_slot_bytes() { return sizeof(Slot); }
 
-  void prefetch_row(std::uint32_t index) const { prefetch_for_read(&slots_[index]); }
-  void prefetch_slot(std::uint32_t index) const { prefetch_for_write(&slots_[index]); }
+  [[nodiscard]] const void* locate(std::uint32_t index) const { return &slots_[index]; }
   void prefault(std::size_t slot_count) const { slots_.prefault(slot_count); }
   void clear(std::size_t slot_count) const { slots_.clear(slot_count); }
 

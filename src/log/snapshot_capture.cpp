@@ -6,13 +6,30 @@
 
 namespace ftnat {
 
-SnapshotCapture::SnapshotCapture(std::size_t writer_count, std::size_t pre_images_per_writer)
-    : queue_capacity_(pre_images_per_writer),
-      queues_(writer_count),
-      pre_images_(writer_count * pre_images_per_writer) {}
+SnapshotCapture::SnapshotCapture(std::size_t writer_count, std::size_t max_pre_image_count)
+    : queues_(writer_count),
+      is_block_used_(max_pre_image_count / kBlockSize + writer_count),
+      pre_images_(is_block_used_.size() * kBlockSize) {
+  for (Queue& queue : queues_) queue.blocks.resize(is_block_used_.size() + 1);
+}
+
+std::optional<std::uint32_t> SnapshotCapture::claim_block() {
+  if (++used_block_count_ > is_block_used_.size()) {
+    --used_block_count_;
+    return std::nullopt;
+  }
+  while (true) {
+    const std::uint32_t block = next_block_++ % is_block_used_.size();
+    if (!is_block_used_[block].exchange(true)) return block;
+  }
+}
+
+void SnapshotCapture::release_block(std::uint32_t block) {
+  is_block_used_[block] = false;
+  --used_block_count_;
+}
 
 void SnapshotCapture::arm(BatchIndex base, BatchIndex cut) {
-  for (Queue& queue : queues_) queue.tail = queue.head.load();
   base_.set(base);
   scan_position_ = 0;
   overflowed_cut_ = 0;
@@ -22,18 +39,27 @@ void SnapshotCapture::arm(BatchIndex base, BatchIndex cut) {
 void SnapshotCapture::save_pre_image(std::size_t writer, RowAddress address, Bytes row, BatchIndex cut) {
   const MonotonicNs start_ns = get_monotonic_ns();
   Queue& queue = queues_[writer];
-  const std::uint64_t head = queue.head.load(std::memory_order_relaxed);       // Relaxed: written only here.
-  if (head - queue.tail.load(std::memory_order_acquire) == queue_capacity_) {  // Acquire: see the drain.
-    overflowed_cut_ = cut;
-    return;
+  const std::uint64_t head = queue.head.load(std::memory_order_relaxed);  // Relaxed: written only here.
+  if (head % kBlockSize == 0) {
+    const auto block = claim_block();
+    if (!block) {
+      overflowed_cut_ = cut;
+      return;
+    }
+    get_block(queue, head) = *block;
   }
-  PreImage& pre_image = get_element(writer, head);
+  PreImage& pre_image = get_element(queue, head);
   pre_image.cut = cut;
   pre_image.address = address;
   std::ranges::copy(row, pre_image.row.begin());
   queue.head.store(head + 1, std::memory_order_release);  // Release: the element.
-  prefetch_for_write(&get_element(writer, head + 2));
+  if (head % kBlockSize + 2 < kBlockSize) prefetch_for_write(&pre_image + 2);
   queue.max_stall_ns.set(std::max(queue.max_stall_ns.get(), get_monotonic_ns() - start_ns));
+}
+
+void SnapshotCapture::disarm() {
+  cut_ = 0;
+  drain_pre_images(SIZE_MAX, [](const PreImage&) {});
 }
 
 MonotonicNs SnapshotCapture::get_max_stall_ns() const {

@@ -5,7 +5,7 @@
 
 #include <array>
 #include <atomic>
-#include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/memory.h"
@@ -27,15 +27,16 @@ struct PreImage {
   std::array<std::uint8_t, kMaxRowBytes> row{};
 };
 
-// One snapshot at a time: one scanning thread, and a bounded queue of pre-images from each writer.
+// One snapshot at a time: one scanning thread, and a queue of pre-images from each writer. The queues take
+// blocks from one bounded pool without a lock, since one writer may have all of the load.
 class SnapshotCapture {
  public:
-  SnapshotCapture(std::size_t writer_count, std::size_t pre_images_per_writer);
+  SnapshotCapture(std::size_t writer_count, std::size_t max_pre_image_count);
   void prefault() const { pre_images_.prefault(); }
 
   // Captures the rows that changed in (base, cut]. Must happen before any write in a batch after `cut`.
   void arm(BatchIndex base, BatchIndex cut);
-  void disarm() { cut_ = 0; }
+  void disarm();
   // Rows before `address` need no pre-image. Release: the scan has read them.
   void set_scan_position(RowAddress address) { scan_position_.store(address, std::memory_order_release); }
   // Whether a pre-image was lost, which makes the snapshot unusable.
@@ -48,13 +49,12 @@ class SnapshotCapture {
       drain_writer_ = (drain_writer_ + 1) % queues_.size();
       Queue& queue = queues_[drain_writer_];
       const std::uint64_t head = queue.head.load(std::memory_order_acquire);  // Acquire: the elements.
-      std::uint64_t tail = queue.tail.load(std::memory_order_relaxed);        // Relaxed: written only here.
-      for (; tail < head && max_count > 0; ++tail, --max_count) {
-        const PreImage& pre_image = get_element(drain_writer_, tail);
+      for (; queue.tail < head; --max_count) {
+        if (max_count == 0) return false;
+        const PreImage& pre_image = get_element(queue, queue.tail);
         if (pre_image.cut == cut) visit(pre_image);
+        if (++queue.tail % kBlockSize == 0) release_block(get_block(queue, queue.tail - 1));
       }
-      queue.tail.store(tail, std::memory_order_release);  // Release: the elements may be overwritten.
-      if (tail < head) return false;
     }
     return true;
   }
@@ -72,24 +72,34 @@ class SnapshotCapture {
   [[nodiscard]] MonotonicNs get_max_stall_ns() const;
 
  private:
+  static constexpr std::size_t kBlockSize = 128;
+
   struct Queue {
     alignas(kCacheLineBytes) std::atomic<std::uint64_t> head{0};
     Relaxed<MonotonicNs> max_stall_ns;
-    alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail{0};
+    std::vector<std::uint32_t> blocks;  // A ring with room for the whole pool and one more.
+    alignas(kCacheLineBytes) std::uint64_t tail = 0;
   };
 
+  std::optional<std::uint32_t> claim_block();
+  void release_block(std::uint32_t block);
+  static std::uint32_t& get_block(Queue& queue, std::uint64_t index) {
+    return queue.blocks[index / kBlockSize % queue.blocks.size()];
+  }
   void save_pre_image(std::size_t writer, RowAddress address, Bytes row, BatchIndex cut);
-  [[nodiscard]] PreImage& get_element(std::size_t writer, std::uint64_t index) const {
-    return pre_images_[writer * queue_capacity_ + index % queue_capacity_];
+  [[nodiscard]] PreImage& get_element(Queue& queue, std::uint64_t index) const {
+    return pre_images_[get_block(queue, index) * kBlockSize + index % kBlockSize];
   }
 
   alignas(kCacheLineBytes) std::atomic<BatchIndex> cut_{0};  // 0: not armed.
   Relaxed<BatchIndex> base_;
   std::atomic<RowAddress> scan_position_{0};
   std::atomic<BatchIndex> overflowed_cut_{0};
-  std::size_t queue_capacity_;
   std::vector<Queue> queues_;
+  std::vector<std::atomic<bool>> is_block_used_;
   LargeArray<PreImage> pre_images_;
+  alignas(kCacheLineBytes) std::atomic<std::size_t> used_block_count_{0};
+  std::atomic<std::size_t> next_block_{0};
   alignas(kCacheLineBytes) std::size_t drain_writer_ = 0;
 };
 

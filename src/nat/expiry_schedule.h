@@ -53,7 +53,7 @@ class ExpirySchedule {
   void collect_page(std::size_t page, Tick now, std::vector<DueSlot>& due_slots);
   [[nodiscard]] bool is_scheduled(std::uint32_t slot) const { return ticks_[slot] != kNoTick; }
 
-  void prefetch_slot(std::uint32_t slot) const { prefetch_for_write(&ticks_[slot]); }
+  [[nodiscard]] const void* locate(std::uint32_t slot) const { return &ticks_[slot]; }
   void prefetch_page(std::size_t page, Tick now) const;
   void prefault(std::size_t slot_count) const { ticks_.prefault(slot_count); }
   void clear(std::size_t slot_count) const {

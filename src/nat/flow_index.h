@@ -29,8 +29,7 @@ class FlowIndex {
     const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(key);
     return hash_(words[0], words[1]);
   }
-  void prefetch_bucket(std::uint64_t hash) const { prefetch_for_read(&buckets_[get_home(hash)]); }
-  void prefetch_bucket_for_write(std::uint64_t hash) const { prefetch_for_write(&buckets_[get_home(hash)]); }
+  [[nodiscard]] const void* locate(std::uint64_t hash) const { return &buckets_[get_home(hash)]; }
 
   // The first slot in the home bucket with the hash's tag, or kNoSlot. Usually the one that find() returns.
   [[nodiscard]] std::uint32_t predict_slot(std::uint64_t hash) const {

@@ -63,10 +63,10 @@ bool MappingTable::remove_reference(const MappingKey& key) {
   return true;
 }
 
-void MappingTable::prefetch_bucket(const MappingKey& key) const {
+void MappingTable::add_prefetches(const MappingKey& key, PrefetchList& list) const {
   const std::size_t home = get_home(key);
-  prefetch_for_write(&buckets_[home]);
-  prefetch_for_read(&buckets_[get_next(home)]);  // About one bucket in six has spilled.
+  list.add_write(&buckets_[home]);
+  list.add_read(&buckets_[get_next(home)]);  // About one bucket in six has spilled.
 }
 
 }  // namespace ftnat

@@ -11,7 +11,7 @@
 #include <optional>
 
 #include "base/hash.h"
-#include "base/memory.h"
+#include "base/prefetch_list.h"
 #include "packet/flow.h"
 
 namespace ftnat {
@@ -53,7 +53,7 @@ class MappingTable {
   // Returns whether this was the key's last reference. The key must be present.
   bool remove_reference(const MappingKey& key);
 
-  void prefetch_bucket(const MappingKey& key) const;
+  void add_prefetches(const MappingKey& key, PrefetchList& list) const;
   void prefault() const { buckets_.prefault(); }
   void clear() const { buckets_.clear(); }
   [[nodiscard]] std::size_t get_size_bytes() const { return buckets_.size() * sizeof(Bucket); }

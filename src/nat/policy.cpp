@@ -19,24 +19,28 @@ std::uint64_t pack_static_key(Side side, Protocol protocol, Endpoint endpoint) {
 
 }  // namespace
 
-AddressNumbering::AddressNumbering(std::vector<Ipv4Prefix> prefixes)
-    : prefixes_(std::move(prefixes)), first_indexes_{0} {
-  std::ranges::sort(prefixes_);
-  for (const Ipv4Prefix& prefix : prefixes_) {
-    first_indexes_.push_back(first_indexes_.back() + prefix.get_address_count());
+AddressNumbering::AddressNumbering(std::vector<Ipv4Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  for (const Ipv4Prefix& prefix : prefixes) {
+    if (first_addresses_.empty() || get_address(get_count() - 1).value + 1 != prefix.address.value) {
+      first_addresses_.push_back(prefix.address);
+      first_indexes_.push_back(get_count());
+    }
+    first_indexes_.back() += prefix.get_address_count();
   }
 }
 
 std::optional<std::uint32_t> AddressNumbering::find_index(Ipv4Address address) const {
-  const std::size_t end =
-      std::ranges::upper_bound(prefixes_, address, {}, &Ipv4Prefix::address) - prefixes_.begin();
-  if (end == 0 || !prefixes_[end - 1].contains(address)) return std::nullopt;
-  return first_indexes_[end - 1] + (address.value - prefixes_[end - 1].address.value);
+  const std::size_t end = std::ranges::upper_bound(first_addresses_, address) - first_addresses_.begin();
+  if (end == 0) return std::nullopt;
+  const std::uint32_t offset = address.value - first_addresses_[end - 1].value;
+  if (offset >= first_indexes_[end] - first_indexes_[end - 1]) return std::nullopt;
+  return first_indexes_[end - 1] + offset;
 }
 
 Ipv4Address AddressNumbering::get_address(std::uint32_t index) const {
-  const std::size_t prefix = std::ranges::upper_bound(first_indexes_, index) - first_indexes_.begin() - 1;
-  return {prefixes_[prefix].address.value + (index - first_indexes_[prefix])};
+  const std::size_t run = std::ranges::upper_bound(first_indexes_, index) - first_indexes_.begin() - 1;
+  return {first_addresses_[run].value + (index - first_indexes_[run])};
 }
 
 std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {

@@ -47,8 +47,9 @@ class AddressNumbering {
   [[nodiscard]] std::uint32_t get_count() const { return first_indexes_.back(); }
 
  private:
-  std::vector<Ipv4Prefix> prefixes_;
-  std::vector<std::uint32_t> first_indexes_;  // By prefix, then the total.
+  // By run of adjacent prefixes.
+  std::vector<Ipv4Address> first_addresses_;
+  std::vector<std::uint32_t> first_indexes_{0};  // Then the total.
 };
 
 class Policy {

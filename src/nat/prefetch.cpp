@@ -4,40 +4,66 @@
 
 namespace ftnat {
 
-TransactionPrefetch::TransactionPrefetch(const NatState& state, RecordType type, const FlowKey& key,
-                                         std::uint32_t subscriber)
-    : key_(key), hash_(state.flow_index.compute_hash(key)), subscriber_(subscriber), type_(type) {
-  if (subscriber != kNoIndex) state.subscribers.prefetch_slot(subscriber);
-  state.flow_index.prefetch_bucket(hash_);
+void TransactionPrefetcher::add_input(RecordType type, const FlowKey& key, std::uint32_t subscriber) {
+  inputs_.push_back({key, state_.flow_index.compute_hash(key), subscriber, kNoSlot, type});
+  if (subscriber != kNoIndex) list_.add_write(state_.subscribers.locate(subscriber));
+  list_.add_read(state_.flow_index.locate(inputs_.back().hash));
 }
 
-void TransactionPrefetch::prefetch_level_2(const NatState& state) {
-  slot_ = state.flow_index.predict_slot(hash_);
-  if (slot_ != kNoSlot) return state.connections.prefetch_slot(slot_);
-  if (subscriber_ == kNoIndex || key_.side != Side::kInside) return;
-  state.flow_index.prefetch_bucket_for_write(hash_);
-  state.mappings.prefetch_bucket(MappingKey::for_mapping(subscriber_, key_.protocol, key_.local_port));
-  const std::uint32_t block = state.subscribers.get_derived(subscriber_).first_open_block.get();
-  if (block != kNoIndex) state.pool.blocks.prefetch_slot(block);
+void TransactionPrefetcher::add_record(const StateRecord& record) {
+  add_input(record.type, record.input.key, record.subscriber);
+  if (!record.has_pool_access()) return;
+  const PortPool& pool = state_.pool;
+  const std::uint32_t block =
+      pool.find_block(state_.get_policy(), {record.pool.external_address, record.pool.first_port});
+  if (block == kNoIndex) return;
+  list_.add_write(pool.blocks.locate(block));
+  list_.add_write(pool.addresses.locate(pool.get_address_index(block)));
 }
 
-void TransactionPrefetch::prefetch_level_3(const NatState& state) const {
-  if (subscriber_ == kNoIndex) return;
-  if (slot_ != kNoSlot) {
-    if (type_ == RecordType::kExpiry) state.prefetch_links(state.connections.load(slot_).row);
+void TransactionPrefetcher::prefetch_inputs() {
+  list_.issue();
+  for (Input& input : inputs_) add_second_level(input);
+  list_.issue();
+  for (const Input& input : inputs_) add_third_level(input);
+  list_.issue();
+  inputs_.clear();
+}
+
+void TransactionPrefetcher::add_second_level(Input& input) {
+  input.slot = state_.flow_index.predict_slot(input.hash);
+  if (input.slot != kNoSlot) {
+    list_.add_write(state_.connections.locate(input.slot));
+    if (input.key.protocol == Protocol::kTcp)
+      list_.add_write(state_.expiries.locate(input.slot));  // For a close.
     return;
   }
-  const std::uint32_t block = state.subscribers.get_derived(subscriber_).first_open_block.get();
-  if (block == kNoIndex || key_.side != Side::kInside) return;
+  if (input.subscriber == kNoIndex || input.key.side != Side::kInside) return;
+  list_.add_write(state_.flow_index.locate(input.hash));
+  state_.mappings.add_prefetches(
+      MappingKey::for_mapping(input.subscriber, input.key.protocol, input.key.local_port), list_);
+  const std::uint32_t block = state_.subscribers.get_derived(input.subscriber).first_open_block.get();
+  if (block != kNoIndex) list_.add_write(state_.pool.blocks.locate(block));
+}
+
+void TransactionPrefetcher::add_third_level(const Input& input) {
+  if (input.subscriber == kNoIndex) return;
+  if (input.slot != kNoSlot) {
+    if (input.type == RecordType::kExpiry)
+      state_.add_link_prefetches(state_.connections.load(input.slot).row, list_);
+    return;
+  }
+  const std::uint32_t block = state_.subscribers.get_derived(input.subscriber).first_open_block.get();
+  if (block == kNoIndex || input.key.side != Side::kInside) return;
   // The inbound key of a new connection, unless another of the subscriber's records runs first.
-  const Policy& policy = state.get_policy();
+  const Policy& policy = state_.get_policy();
   const std::uint64_t port_hash =
-      compute_port_hash(policy, key_, state.subscribers.load(subscriber_).row.sequence);
-  FlowKey inbound_key = key_;
+      compute_port_hash(policy, input.key, state_.subscribers.load(input.subscriber).row.sequence);
+  FlowKey inbound_key = input.key;
   inbound_key.side = Side::kOutside;
-  inbound_key.local_address = policy.get_address(state.pool.get_address_index(block));
-  inbound_key.local_port = state.pool.find_free_port(block, port_hash);
-  state.flow_index.prefetch_bucket_for_write(state.flow_index.compute_hash(inbound_key));
+  inbound_key.local_address = policy.get_address(state_.pool.get_address_index(block));
+  inbound_key.local_port = state_.pool.find_free_port(block, port_hash);
+  list_.add_write(state_.flow_index.locate(state_.flow_index.compute_hash(inbound_key)));
 }
 
 }  // namespace ftnat

@@ -1,6 +1,6 @@
-// Prefetches what a transaction will touch. A dependent cache miss costs about 300 ns and a transaction has
-// up to eight, in three levels, so callers run each level over several inputs before they execute any. These
-// functions read without locks and change nothing.
+// Prefetches what a group of transactions will touch. A dependent cache miss costs about 300 ns and a
+// transaction has up to eight, in three levels, so each level runs over the whole group. It reads without
+// locks and changes nothing.
 #pragma once
 
 #include "nat/records.h"
@@ -8,20 +8,31 @@
 
 namespace ftnat {
 
-class TransactionPrefetch {
+class TransactionPrefetcher {
  public:
-  TransactionPrefetch() = default;
-  // Level 1. `subscriber` is in range, or kNoIndex if it is not known.
-  TransactionPrefetch(const NatState& state, RecordType type, const FlowKey& key, std::uint32_t subscriber);
-  void prefetch_level_2(const NatState& state);
-  void prefetch_level_3(const NatState& state) const;
+  explicit TransactionPrefetcher(const NatState& state) : state_(state) {}
+
+  // `subscriber` is in range, or kNoIndex if it is not known.
+  void add_input(RecordType type, const FlowKey& key, std::uint32_t subscriber);
+  void add_record(const StateRecord& record);
+  // Prefetches for the inputs that were added since the last call.
+  void prefetch_inputs();
 
  private:
-  FlowKey key_;
-  std::uint64_t hash_ = 0;
-  std::uint32_t subscriber_ = kNoIndex;
-  std::uint32_t slot_ = kNoSlot;
-  RecordType type_ = RecordType::kPacket;
+  struct Input {
+    FlowKey key;
+    std::uint64_t hash;
+    std::uint32_t subscriber;
+    std::uint32_t slot;
+    RecordType type;
+  };
+
+  void add_second_level(Input& input);
+  void add_third_level(const Input& input);
+
+  const NatState& state_;
+  std::vector<Input> inputs_;
+  PrefetchList list_;
 };
 
 }  // namespace ftnat

@@ -16,8 +16,8 @@ std::size_t get_nominal_size(const NatLayout& layout) {
 std::size_t get_slot_count(const NatLayout& layout) { return get_nominal_size(layout) * 7 / 5; }
 
 SnapshotCapture create_capture(const NatLayout& layout, std::size_t writer_count) {
-  return {writer_count, std::max<std::size_t>(layout.max_connections / 16 / writer_count,
-                                              std::min<std::size_t>(4 * get_nominal_size(layout), 16384))};
+  return {writer_count, std::max<std::size_t>(layout.max_connections / 20,
+                                              std::min<std::size_t>(16 * get_nominal_size(layout), 262'144))};
 }
 
 template <class... Values>
@@ -34,7 +34,7 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count)
       numbering(layout.inside_prefixes),
       captures{create_capture(layout, writer_count), create_capture(layout, writer_count),
                create_capture(layout, writer_count)},
-      counters(kCounterTable, get_traffic_counter(numbering.get_count(), Side::kInside), captures),
+      counters(get_traffic_counter(numbering.get_count(), Side::kInside)),
       subscribers(kSubscriberTable, numbering.get_count(), captures),
       connections(kConnectionTable, get_slot_count(layout), captures),
       pool(layout, captures),
@@ -45,7 +45,7 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count)
       writer_count_(writer_count) {}
 
 void NatState::prefault() const {
-  counters.prefault(counters.get_slot_count());
+  counters.prefault();
   subscribers.prefault(subscribers.get_slot_count());
   connections.prefault(get_nominal_size(layout));
   flow_index.prefault();
@@ -55,7 +55,7 @@ void NatState::prefault() const {
 }
 
 std::size_t NatState::estimate_size_bytes(std::size_t address_count) const {
-  return counters.get_slot_count() * counters.get_slot_bytes() +
+  return counters.get_slot_count() * sizeof(CounterRow) +
          subscribers.get_slot_count() * subscribers.get_slot_bytes() +
          get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick) + sizeof(std::uint32_t)) +
          flow_index.get_size_bytes() + mappings.get_size_bytes() + pool.estimate_size_bytes(address_count);
@@ -141,19 +141,19 @@ std::uint32_t NatState::unlink_connection(std::uint32_t slot, const Connection& 
   return pool.blocks.get_derived(block).port_count.get() == 0 ? block : kNoIndex;
 }
 
-void NatState::prefetch_links(const Connection& connection) const {
-  subscribers.prefetch_slot(connection.subscriber);
+void NatState::add_link_prefetches(const Connection& connection, PrefetchList& list) const {
+  list.add_write(subscribers.locate(connection.subscriber));
   for (const Side side : {Side::kInside, Side::kOutside}) {
-    flow_index.prefetch_bucket_for_write(flow_index.compute_hash(connection.get_key(side)));
+    list.add_write(flow_index.locate(flow_index.compute_hash(connection.get_key(side))));
   }
-  mappings.prefetch_bucket(get_mapping_key(connection));
+  mappings.add_prefetches(get_mapping_key(connection), list);
   const std::uint32_t block = pool.find_block(*policy_, connection.get_local_endpoint(Side::kOutside));
-  if (block != kNoIndex) pool.blocks.prefetch_slot(block);
+  if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
 }
 
 void NatState::clear() {
   if (policy_ == nullptr) return;  // Nothing is stored before a policy.
-  counters.clear(counters.get_slot_count());
+  counters.clear();
   subscribers.clear(subscribers.get_slot_count());
   connections.clear(get_connection_end_slot());
   expiries.clear(get_connection_end_slot());

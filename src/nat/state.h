@@ -4,17 +4,13 @@
 
 #include <mutex>
 
+#include "nat/counter_table.h"
 #include "nat/flow_index.h"
 #include "nat/mapping_table.h"
 #include "nat/port_pool.h"
 #include "nat/slot_allocator.h"
 
 namespace ftnat {
-
-struct CounterRow {
-  std::uint64_t packet_count;
-  std::uint64_t byte_count;
-};
 
 // The result of a look-up. `slot` is kNoSlot after a miss.
 struct FoundConnection {
@@ -45,7 +41,7 @@ class NatState {
   // unlink_connection() returns the block whose last port it freed, or kNoIndex.
   void link_connection(std::uint32_t slot, const Connection& connection);
   std::uint32_t unlink_connection(std::uint32_t slot, const Connection& connection);
-  void prefetch_links(const Connection& connection) const;
+  void add_link_prefetches(const Connection& connection, PrefetchList& list) const;
   void update_permission(const Connection& before, const Connection& after);
   [[nodiscard]] MappingKey get_permission_key(std::uint32_t subscriber, const FlowKey& inbound_key) const;
 
@@ -76,7 +72,7 @@ class NatState {
   const NatLayout layout;
   const AddressNumbering numbering;
   CaptureSet captures;
-  RowTable<CounterRow> counters;  // Written only by CounterFolder.
+  CounterTable counters;
   SubscriberTable subscribers;
   RowTable<Connection> connections;
   PortPool pool;

@@ -5,19 +5,26 @@ namespace ftnat {
 namespace {
 
 constexpr std::uint32_t kSliceSlots = 1U << 14;
-constexpr std::uint32_t kPrefetchDistance = 8;
+constexpr std::uint32_t kGroupSlots = 128;  // Prefetched together.
 
-// Calls process(slot, end_of_slice) for each slot before end_slot. Returns false once one call does.
-template <class Function>
+// Calls prefetch(slot, list), and later process(slot), for each slot before end_slot. Returns false once a
+// process() does.
+template <class Prefetch, class Process>
 bool process_slots(std::uint32_t end_slot, std::size_t thread_count, std::span<const int> cpus,
-                   Function process) {
+                   Prefetch prefetch, Process process) {
   std::atomic<std::uint64_t> next_slice_start = 0;
   std::atomic<bool> is_valid = true;
   run_on_threads(std::min<std::size_t>(thread_count, end_slot / kSliceSlots + 1), cpus, [&](std::size_t) {
     for (std::uint64_t start = 0; is_valid && (start = next_slice_start.fetch_add(kSliceSlots)) < end_slot;) {
       const std::uint32_t end = std::min<std::uint64_t>(start + kSliceSlots, end_slot);
-      for (std::uint32_t slot = start; slot < end; ++slot) {
-        if (!process(slot, end)) is_valid = false;
+      PrefetchList list;
+      for (std::uint32_t group = start; group < end; group += kGroupSlots) {
+        const std::uint32_t group_end = std::min(group + kGroupSlots, end);
+        for (std::uint32_t slot = group; slot < group_end; ++slot) prefetch(slot, list);
+        list.issue();
+        for (std::uint32_t slot = group; slot < group_end; ++slot) {
+          if (!process(slot)) is_valid = false;
+        }
       }
     }
   });
@@ -77,19 +84,19 @@ bool NatState::rebuild_derived_state(std::size_t thread_count, std::span<const i
   std::vector<std::uint32_t> free_slots;
   slots.reset(end_slot, {});
   if (policy_ == nullptr) return true;
-  const auto link_block = [this](std::uint32_t block, std::uint32_t end) {
-    const std::uint32_t owner = pool.get_owner(std::min(block + 8 * kPrefetchDistance, end - 1));
-    if (owner < numbering.get_count()) subscribers.prefetch_slot(owner);
-    return link_loaded_block(*this, block);
+  const auto prefetch_block = [this](std::uint32_t block, PrefetchList& list) {
+    if (pool.get_owner(block) < numbering.get_count())
+      list.add_write(subscribers.locate(pool.get_owner(block)));
   };
-  const auto link_slot = [this](std::uint32_t slot, std::uint32_t end) {
-    connections.prefetch_row(std::min(slot + 4 * kPrefetchDistance, end - 1));
-    const Connection later = connections.load(std::min(slot + kPrefetchDistance, end - 1)).row;
-    if (later.protocol != Protocol::kNone && later.subscriber < numbering.get_count()) prefetch_links(later);
-    return link_loaded_connection(*this, slot);
+  const auto prefetch_connection = [this](std::uint32_t slot, PrefetchList& list) {
+    const Connection row = connections.load(slot).row;
+    if (row.protocol != Protocol::kNone && row.subscriber < numbering.get_count())
+      add_link_prefetches(row, list);
   };
-  if (!process_slots(pool.get_block_count(), thread_count, cpus, link_block) ||
-      !process_slots(end_slot, thread_count, cpus, link_slot)) {
+  if (!process_slots(pool.get_block_count(), thread_count, cpus, prefetch_block,
+                     std::bind_front(link_loaded_block, std::ref(*this))) ||
+      !process_slots(end_slot, thread_count, cpus, prefetch_connection,
+                     std::bind_front(link_loaded_connection, std::ref(*this)))) {
     return false;
   }
   for (std::uint32_t slot = end_slot - 1; slot > kNoSlot; --slot) {

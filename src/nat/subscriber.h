@@ -34,13 +34,14 @@ struct SubscriberUsage {
 
 using SubscriberTable = RowTable<SubscriberRow, SubscriberUsage>;
 
-// The tables of logged state, in the order that a snapshot scans them: the most often written first.
+// The tables of logged state, in the order that a snapshot scans them: those that need the most pre-images
+// first.
 enum TableIndex : std::uint8_t {
-  kCounterTable,
   kSubscriberTable,
   kAddressTable,
   kConnectionTable,
-  kBlockTable
+  kBlockTable,
+  kCounterTable
 };
 
 }  // namespace ftnat

@@ -92,13 +92,15 @@ void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs
   const auto is_expired = [&](const Connection& connection) {
     return connection.protocol != Protocol::kNone && connection.deadline_ms + grace_ms_ <= now;
   };
-  for (const DueSlot due : due_slots) state_.connections.prefetch_row(due.slot);
+  for (const DueSlot due : due_slots) prefetch_for_read(state_.connections.locate(due.slot));
+  PrefetchList list;
   for (const DueSlot due : due_slots) {
     const Connection connection = state_.connections.load(due.slot).row;
     if (!is_expired(connection)) continue;
-    state_.connections.prefetch_slot(due.slot);
-    state_.prefetch_links(connection);
+    list.add_write(state_.connections.locate(due.slot));
+    state_.add_link_prefetches(connection, list);
   }
+  list.issue();
   for (const DueSlot due : due_slots) {
     const Connection connection = state_.connections.load(due.slot).row;
     Tick tick = connection.protocol == Protocol::kNone ? kNoTick : get_tick_after(connection.deadline_ms);
@@ -117,7 +119,7 @@ void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs
 
 void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now) {
   PortPool& pool = state_.pool;
-  for (const DueSlot due : due_slots) pool.blocks.prefetch_row(due.slot);
+  for (const DueSlot due : due_slots) prefetch_for_read(pool.blocks.locate(due.slot));
   for (const DueSlot due : due_slots) {
     const BlockRow row = pool.blocks.load(due.slot).row;
     Tick tick = kNoTick;

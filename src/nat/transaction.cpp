@@ -165,8 +165,8 @@ DropReason Transaction::plan_insertion() {
   // No cut may contain this record without the one that freed the slot.
   dependency_ = std::max(dependency_, state_.connections.get_batch(slot_));
   const std::uint32_t later_slot = state_.slots.peek(writer_, 2);
-  state_.connections.prefetch_slot(later_slot);
-  state_.expiries.prefetch_slot(later_slot);
+  prefetch_for_write(state_.connections.locate(later_slot));
+  prefetch_for_write(state_.expiries.locate(later_slot));
   return DropReason::kNone;
 }
 

@@ -95,7 +95,7 @@ QueryResult<nlohmann::json> describe_subscriber(const NatState& state, const Pol
                                       {"max_ports", settings.max_ports_per_subscriber},
                                       {"blocks", nlohmann::json::array()}}};
   for (const auto& [name, side] : {std::pair("outbound", Side::kInside), {"inbound", Side::kOutside}}) {
-    const CounterRow counter = state.counters.load(get_traffic_counter(*index, side)).row;
+    const CounterRow counter = state.counters.load(get_traffic_counter(*index, side));
     result.value[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
   }
   // Only blocks with a free port are linked to their subscriber, so this scans the pool.
@@ -132,7 +132,7 @@ nlohmann::json describe_pool(const NatState& state, const Policy& policy) {
 nlohmann::json get_firewall_hits(const NatState& state, const Policy& policy) {
   nlohmann::json hits = nlohmann::json::object();
   for (std::uint32_t rule = 0; rule < policy.get_settings().firewall_rules.size(); ++rule) {
-    if (const std::uint64_t count = state.counters.load(rule).row.packet_count)
+    if (const std::uint64_t count = state.counters.load(rule).packet_count)
       hits[std::to_string(rule)] = count;
   }
   return hits;

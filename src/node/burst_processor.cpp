@@ -3,29 +3,13 @@
 #include "packet/rewrite.h"
 
 namespace ftnat {
-namespace {
-
-constexpr std::size_t kStageDistance = 16;  // Packets between a prefetch and its use.
-
-}  // namespace
 
 BurstProcessor::BurstProcessor(Executor& executor, FragmentCache& fragments, OutputQueue& output)
     : executor_(executor),
       state_(executor.get_state()),
       output_(output),
       translator_(executor, fragments, output, generate_random_word()) {
-  deferred_items_.reserve(kMaxBurstSize);
-}
-
-[[gnu::always_inline]] inline void BurstProcessor::parse_item(const Frame& frame, Item& item) const {
-  item.parse_error = parse_packet(frame, item.packet);
-  item.hash = state_.flow_index.compute_hash(item.packet.flow.key);
-  state_.flow_index.prefetch_bucket(item.hash);
-}
-
-[[gnu::always_inline]] inline void BurstProcessor::locate_item(Item& item) const {
-  item.slot = state_.flow_index.predict_slot(item.hash);
-  state_.connections.prefetch_row(item.slot);
+  deferred_indexes_.reserve(kMaxBurstSize);
 }
 
 [[gnu::always_inline]] inline bool BurstProcessor::forward_item(Frame frame, const Item& item,
@@ -52,19 +36,22 @@ void BurstProcessor::process_burst(std::span<const Frame> frames, GroupTimeMs no
   timeouts_ = policy.get_timeouts();
   egress_mtus_ = {policy.get_settings().outside_mtu, policy.get_settings().inside_mtu};
   policy_batch_ = policy.get_batch();
-  const std::size_t count = frames.size();
-  const std::size_t distance = std::min(kStageDistance, count);
-  // An index below 0 wraps around, and so is out of range too.
-  for (std::size_t step = 0; step < count + 3 * distance; ++step) {
-    if (step < count) prefetch_for_write(frames[step].data);
-    if (const std::size_t index = step - distance; index < count) parse_item(frames[index], items_[index]);
-    if (const std::size_t index = step - 2 * distance; index < count) locate_item(items_[index]);
-    if (const std::size_t index = step - 3 * distance;
-        index < count && !forward_item(frames[index], items_[index], now)) {
-      defer_item(index, frames[index]);
-    }
+  const auto items = std::span(items_).first(frames.size());
+  const FlowIndex& index = state_.flow_index;
+  for (const Frame& frame : frames) prefetch_for_write(frame.data);
+  for (std::size_t position = 0; position < frames.size(); ++position) {
+    Item& item = items[position];
+    item.parse_error = parse_packet(frames[position], item.packet);
+    item.hash = index.compute_hash(item.packet.flow.key);
+    item.bucket = index.locate(item.hash);
   }
-  if (!deferred_items_.empty()) translate_deferred_items(frames, now, may_create);
+  for (const Item& item : items) prefetch_for_read(item.bucket);
+  for (Item& item : items) item.slot = index.predict_slot(item.hash);
+  for (const Item& item : items) prefetch_for_read(state_.connections.locate(item.slot));
+  for (std::size_t position = 0; position < frames.size(); ++position) {
+    if (!forward_item(frames[position], items[position], now)) defer_item(position, frames[position]);
+  }
+  if (!deferred_indexes_.empty()) translate_deferred_items(frames, now, may_create);
 }
 
 void BurstProcessor::defer_item(std::uint32_t index, Frame frame) {
@@ -78,18 +65,17 @@ void BurstProcessor::defer_item(std::uint32_t index, Frame frame) {
     subscriber = state_.connections.load(item.slot).row.subscriber;
   }
   deferred_flows_.set(item.hash % deferred_flows_.size());
-  deferred_items_.push_back({index, TransactionPrefetch(state_, RecordType::kPacket, key, subscriber)});
+  deferred_indexes_.push_back(index);
+  prefetcher_.add_input(RecordType::kPacket, key, subscriber);
 }
 
 void BurstProcessor::translate_deferred_items(std::span<const Frame> frames, GroupTimeMs now,
                                               bool may_create) {
-  for (DeferredItem& deferred : deferred_items_) deferred.prefetch.prefetch_level_2(state_);
   executor_.get_stream().prefetch();
-  for (const DeferredItem& deferred : deferred_items_) deferred.prefetch.prefetch_level_3(state_);
-  for (const DeferredItem& deferred : deferred_items_) {
-    translator_.translate(frames[deferred.index], items_[deferred.index].packet, now, may_create);
-  }
-  deferred_items_.clear();
+  prefetcher_.prefetch_inputs();
+  for (const std::uint32_t index : deferred_indexes_)
+    translator_.translate(frames[index], items_[index].packet, now, may_create);
+  deferred_indexes_.clear();
   deferred_flows_.reset();
 }
 

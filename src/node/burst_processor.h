@@ -1,10 +1,10 @@
 // The packet path for one burst.
 //
 // A packet needs three cache lines that each depend on the one before: its header, its index bucket and its
-// connection. The burst moves through them as a pipeline, each stage a few packets behind the prefetch that
-// it needs. A packet that only reads its connection is rewritten at the last stage, with no lock and no
-// shared write. Any other is deferred to the end of the burst, where the Translator runs it after more
-// prefetching.
+// connection. The whole burst passes through one stage after another, with the prefetches for a stage in a
+// tight loop before it (base/prefetch_list.h). A packet that only reads its connection is rewritten at the
+// last stage, with no lock and no shared write. Any other is deferred to the Translator at the end of the
+// burst.
 #pragma once
 
 #include <bitset>
@@ -28,16 +28,11 @@ class BurstProcessor {
   struct Item {
     Packet packet;
     std::uint64_t hash;
+    const void* bucket;
     std::uint32_t slot;
     DropReason parse_error;
   };
-  struct DeferredItem {
-    std::uint32_t index;
-    TransactionPrefetch prefetch;
-  };
 
-  void parse_item(const Frame& frame, Item& item) const;
-  void locate_item(Item& item) const;
   // Returns false if the packet needs the Translator.
   bool forward_item(Frame frame, const Item& item, GroupTimeMs now);
   void defer_item(std::uint32_t index, Frame frame);
@@ -55,7 +50,8 @@ class BurstProcessor {
   // The hashes of the deferred packets, so that later packets of their flows are deferred too and stay in
   // order.
   std::bitset<2048> deferred_flows_;
-  std::vector<DeferredItem> deferred_items_;
+  std::vector<std::uint32_t> deferred_indexes_;
+  TransactionPrefetcher prefetcher_{state_};
   std::array<Item, kMaxBurstSize> items_{};
 };
 

@@ -24,7 +24,7 @@ LogFollower::LogFollower(NatState& state, BatchLog& log, StatePosition start, Co
       listener_(listener),
       options_(std::move(options)),
       replayer_(state),
-      folder_(state, options_.counter_writer),
+
       applied_(start),
       delivered_batch_(start.position.batch),
       folded_batch_(start.position.batch) {}
@@ -130,7 +130,7 @@ std::size_t LogFollower::replay_batches(BatchIndex last_batch, std::size_t max_b
 // The later stages take as much as replay can, so that they keep up with it.
 std::size_t LogFollower::fold_batches(BatchIndex last_batch) {
   const std::size_t size_bytes = collect_batches(folded_batch_, last_batch, 2 * kStageBytes);
-  folder_.fold(batches_);
+  fold_counters(state_.counters, batches_);
   folded_batch_ += batches_.size();
   return size_bytes;
 }

@@ -39,7 +39,6 @@ class LogFollower {
     Standby standby;
     ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle then.
     ReplayOptions background_replay;
-    std::size_t counter_writer;
     std::function<void()> on_promotion;
   };
 
@@ -113,7 +112,6 @@ class LogFollower {
   CommitListener& listener_;
   const Options options_;
   Replayer replayer_;
-  CounterFolder folder_;
 
   // Held for each round. It covers the log's readers and the fields below, and comes before rows_mutex_.
   std::mutex round_mutex_;

@@ -66,7 +66,7 @@ ReplayOptions get_background_replay() {
 
 }  // namespace
 
-// Writer indexes: the workers or the replay threads, then the operator, then the counter folder.
+// Writer indexes: the workers or the replay threads, then the operator.
 Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
     : config_(config),
       self_(self),
@@ -74,7 +74,7 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
       directory_lock_(lock_directory(node_config_.data_directory)),
       network_(apply_wrapper(create_peer_network(config_, self), options.wrap_network)),
       port_(apply_wrapper(create_traffic_port(config_, self), options.wrap_port)),
-      state_(config_.layout, config_.datapath.worker_count + 2),
+      state_(config_.layout, config_.datapath.worker_count + 1),
       log_(get_log_bytes(config_)),
       sequencer_(config_.datapath.worker_count + 1, get_stream_bytes(config_)),
       initial_policy_(prepare_memory()),
@@ -84,7 +84,7 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
       workers_(environment_, node_config_.worker_cpus),
       follower_(state_, log_, load_state(), *this,
                 {config_.replication.standby, get_takeover_replay(config_, node_config_),
-                 get_background_replay(), config_.datapath.worker_count + 1, [this] { network_->wake(); }}),
+                 get_background_replay(), [this] { network_->wake(); }}),
       writer_(environment_, log_, follower_, workers_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
       disk_writer_(disk_store_, snapshot_source_, follower_, self,

@@ -8,6 +8,7 @@ std::optional<SnapshotSource::Result> SnapshotSource::take_snapshot(const Reques
   const std::unique_lock capture_lock(capture_mutexes_[request.capture_index], std::try_to_lock);
   if (!capture_lock) return std::nullopt;
   state_.captures[request.capture_index].prefault();
+  state_.counters.prefault_copy(request.capture_index);
   std::optional<SnapshotScanner> scanner;
   StateIdentity identity;
   bool is_primary = false;

@@ -115,7 +115,7 @@ bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayO
     }
     is_consistent = replayer.replay(batches, options);
     if (!is_consistent) return;
-    CounterFolder(state, 0).fold(batches);
+    fold_counters(state.counters, batches);
     if (visit_batch) std::ranges::for_each(batches, visit_batch);
   };
   for (const StoredFile& file : stored_files_) {

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxRoundBytes = std::size_t{8} << 20;
 constexpr std::size_t kMinBytesPerThread = std::size_t{64} << 10;
-constexpr std::size_t kPrefetchDistance = 6;  // Records between two levels.
+constexpr std::size_t kPrefetchGroupSize = 64;
 // Waits for another thread before replay concludes that the recorded order has a cycle: many seconds.
 constexpr std::uint64_t kMaxWaitCount = 30'000'000;
 
@@ -100,28 +100,17 @@ bool Replayer::collect_records(Lane& lane, std::span<const BatchView> batches,
 }
 
 bool Replayer::execute_records(Lane& lane) {
-  std::array<TransactionPrefetch, 32> prefetches;
-  static_assert(3 * kPrefetchDistance < prefetches.size());
-  // Starts record `index` and advances the two before it in the pipeline. An index below 0 wraps out of
-  // range.
-  const auto advance_prefetches = [&](std::size_t index) {
-    const auto get_prefetch = [&](std::size_t distance) {
-      return index - distance < lane.records.size() ? &prefetches[(index - distance) % prefetches.size()]
-                                                    : nullptr;
-    };
-    if (auto* prefetch = get_prefetch(0)) {
-      const StateRecord& record = lane.records[index];
-      *prefetch = TransactionPrefetch(state_, record.type, record.input.key, record.subscriber);
-    }
-    if (auto* prefetch = get_prefetch(kPrefetchDistance)) prefetch->prefetch_level_2(state_);
-    if (auto* prefetch = get_prefetch(2 * kPrefetchDistance)) prefetch->prefetch_level_3(state_);
-  };
-  for (std::size_t index = 0; index < 3 * kPrefetchDistance; ++index) advance_prefetches(index);
+  TransactionPrefetcher prefetcher(state_);
   std::size_t index = 0;
   for (const auto& [end, batch] : lane.batch_ends) {
     lane.waiting.clear();
     for (; index < end; ++index) {
-      advance_prefetches(index + 3 * kPrefetchDistance);
+      if (index % kPrefetchGroupSize == 0) {
+        const std::size_t group_end = std::min(index + kPrefetchGroupSize, lane.records.size());
+        for (std::size_t later = index; later < group_end; ++later)
+          prefetcher.add_record(lane.records[later]);
+        prefetcher.prefetch_inputs();
+      }
       const StateRecord& record = lane.records[index];
       if (get_readiness(record) != Readiness::kReady) {
         lane.waiting.push_back(&record);

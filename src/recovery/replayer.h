@@ -21,7 +21,7 @@ class Replayer {
   explicit Replayer(NatState& state) : state_(state), lanes_(state.get_writer_count()) {}
 
   // `batches` are consecutive and follow the state. Returns false if replay diverged from a logged decision
-  // or a record is invalid; the state is then unusable. Traffic counters are left to CounterFolder.
+  // or a record is invalid; the state is then unusable. Traffic counters are left to fold_counters().
   bool replay(std::span<const BatchView> batches, const ReplayOptions& options = {});
   // The state records executed since construction.
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }

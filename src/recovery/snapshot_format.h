@@ -4,7 +4,7 @@
 //
 // A rows chunk holds entries of a table index (1 byte), a slot (4 bytes) and that table's row. An entry may
 // appear twice, with the same row. An incremental snapshot has the rows that changed after base_batch, unused
-// ones included. Indexes are not stored. All integers are little-endian.
+// ones included, and every counter that is not zero. Indexes are not stored. All integers are little-endian.
 #pragma once
 
 #include <optional>

@@ -78,6 +78,7 @@ void SnapshotLoader::load_start(Bytes bytes, Bytes payload) {
   policy->set_batch(info_.policy_batch);
   if (info_.base_batch == 0) state_.clear();
   if (policy->get_address_count() < state_.pool.get_address_count()) throw describe_invalid_chunk(0);
+  state_.counters.reset_rule_counters();  // A snapshot leaves out the counters that are zero.
   state_.install_policy(policy);
   state_.extend_loaded_slots(info_.connection_end_slot);
 }
@@ -91,7 +92,7 @@ bool SnapshotLoader::load_rows(Bytes payload) const {
       if (payload.size() < kRowOffset + sizeof(Row)) return;
       const auto slot = load_unaligned<std::uint32_t>(&payload[1]);
       if (slot >= end_slot) return;
-      table.prefetch_slot(std::min(slot + 16, end_slot - 1));
+      prefetch_for_write(table.locate(std::min(slot + 16, end_slot - 1)));
       table.restore(slot, load_unaligned<Row>(&payload[kRowOffset]), info_.position.batch);
       entry_bytes = kRowOffset + sizeof(Row);
     });

@@ -11,8 +11,18 @@ constexpr std::uint32_t kPrefetchDistance = 48;
 }  // namespace
 
 SnapshotScanner::SnapshotScanner(NatState& state, std::size_t capture_index, SnapshotInfo info)
-    : state_(state), capture_(state.captures[capture_index]), info_(info), policy_(state.share_policy()) {
+    : state_(state),
+      capture_index_(capture_index),
+      capture_(state.captures[capture_index]),
+      info_(info),
+      policy_(state.share_policy()) {
   capture_.arm(info_.base_batch, info_.position.batch);
+  state_.counters.request_copy(capture_index_, info_.position.batch);
+}
+
+SnapshotScanner::~SnapshotScanner() {
+  capture_.disarm();
+  state_.counters.request_copy(capture_index_, 0);
 }
 
 Bytes SnapshotScanner::scan_chunk() {
@@ -60,13 +70,27 @@ void SnapshotScanner::write_rows() {
   if (capture_.has_overflowed())
     throw SnapshotError("the state changes faster than the snapshot is consumed");
   if (!is_drained) return;
-  if (table_index_ > kBlockTable) {
+  if (table_index_ > kCounterTable) {
     next_kind_ = ChunkKind::kEnd;
     return;
   }
-  state_.visit_table(table_index_,
-                     [this](const auto& table, std::uint32_t end_slot) { scan_table(table, end_slot); });
+  state_.visit_table(table_index_, [this](const auto& table, std::uint32_t end_slot) {
+    scan_table(table, end_slot);
+    if (slot_ < end_slot) return;
+    slot_ = 0;
+    ++table_index_;
+  });
   capture_.set_scan_position(make_row_address(table_index_, slot_));
+}
+
+void SnapshotScanner::scan_table(const CounterTable& /*table*/, std::uint32_t end_slot) {
+  const auto rows = state_.counters.get_copy(capture_index_);
+  const std::uint32_t chunk_end_slot = std::min(end_slot, slot_ + kMaxScannedSlots);
+  for (std::size_t entry_count = 0; slot_ < chunk_end_slot && entry_count < kMaxEntryCount; ++slot_) {
+    if (rows[slot_].packet_count == 0) continue;
+    write_entry(make_row_address(kCounterTable, slot_), rows[slot_]);
+    ++entry_count;
+  }
 }
 
 template <class Table>
@@ -76,7 +100,7 @@ void SnapshotScanner::scan_table(const Table& table, std::uint32_t end_slot) {
   const BatchIndex cut = info_.position.batch;
   std::uint32_t slot = slot_;
   for (std::size_t entry_count = 0; slot < chunk_end_slot && entry_count < kMaxEntryCount; ++slot) {
-    table.prefetch_row(std::min(slot + kPrefetchDistance, end_slot - 1));
+    prefetch_for_read(table.locate(std::min(slot + kPrefetchDistance, end_slot - 1)));
     if (table.get_batch(slot) <= base) continue;
     // The writer of a row that has changed since the cut has saved its pre-image.
     const auto [row, batch] = table.load(slot);
@@ -84,8 +108,7 @@ void SnapshotScanner::scan_table(const Table& table, std::uint32_t end_slot) {
     write_entry(table.get_address(slot), row);
     ++entry_count;
   }
-  slot_ = slot < end_slot ? slot : 0;
-  if (slot_ == 0) ++table_index_;
+  slot_ = slot;
 }
 
 }  // namespace ftnat

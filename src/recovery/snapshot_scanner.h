@@ -21,7 +21,7 @@ class SnapshotScanner {
   SnapshotScanner(NatState& state, std::size_t capture_index, SnapshotInfo info);
   SnapshotScanner(const SnapshotScanner&) = delete;
   SnapshotScanner& operator=(const SnapshotScanner&) = delete;
-  ~SnapshotScanner() { capture_.disarm(); }
+  ~SnapshotScanner();
 
   // The next chunk, valid until the next call; empty after the last. Before the first call, every record up
   // to the cut must have been applied and folded. Throws SnapshotError if the writers outran the scan.
@@ -31,12 +31,14 @@ class SnapshotScanner {
  private:
   void write_start();
   void write_rows();
+  void scan_table(const CounterTable& table, std::uint32_t end_slot);
   template <class Table>
   void scan_table(const Table& table, std::uint32_t end_slot);
   template <class Row>
   void write_entry(RowAddress address, const Row& row);
 
   NatState& state_;
+  std::size_t capture_index_;
   SnapshotCapture& capture_;
   SnapshotInfo info_;
   std::shared_ptr<const Policy> policy_;

@@ -115,9 +115,9 @@ std::vector<NatEvent> Conformance::get_events() {
 CounterRow Conformance::get_counter(std::uint32_t index) {
   collect_batches();
   const std::vector<BatchView> batches = get_batches();
-  CounterFolder(get_state(), 0)
-      .fold(std::span(batches).subspan(std::exchange(folded_batch_count_, batches.size())));
-  return get_state().counters.load(index).row;
+  fold_counters(get_state().counters,
+                std::span(batches).subspan(std::exchange(folded_batch_count_, batches.size())));
+  return get_state().counters.load(index);
 }
 
 Side Conformance::get_ingress(const PacketSpec& spec) const {

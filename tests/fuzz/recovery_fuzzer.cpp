@@ -74,7 +74,7 @@ void recover_from(const Sample& sample) {
     Buffer stripped;
     append_state_records(*batch, stripped);
     FTNAT_ASSERT(BatchView::parse(stripped));
-    CounterFolder(state, 0).fold({&*batch, 1});
+    fold_counters(state.counters, {&*batch, 1});
     if (!Replayer(state).replay({&*batch, 1})) return;
   }
   nat.resume({1, std::max<BatchIndex>(loader.get_info().position.batch, 100)});

@@ -147,7 +147,7 @@ void fold_counter(benchmark::State& benchmark_state) {
   Fixture& fixture = get_fixture();
   const auto batches = fixture.get_batches(fixture.last_opening_batch, fixture.log.get_last_batch());
   while (benchmark_state.KeepRunningBatch(batches.size() * kMaxBurstSize))
-    CounterFolder(fixture.state, 1).fold(batches);
+    fold_counters(fixture.state.counters, batches);
 }
 BENCHMARK(fold_counter)->Iterations(1);
 

@@ -13,14 +13,13 @@ namespace ftnat {
 class ConcurrentNat {
  public:
   static constexpr std::size_t kWorkerCount = 16;
-  static constexpr std::size_t kWriterCount = kWorkerCount + 1;  // The last folds counters.
 
   static NatLayout create_layout(Filtering filtering) {
     return {{{Ipv4Address{0x64400000}, 27}}, /*port_block_size=*/2500, /*max_connections=*/60'000, filtering};
   }
 
   // 32 subscribers share the 25 blocks of one address, and each block is released soon after it is idle.
-  explicit ConcurrentNat(Filtering filtering) : state(create_layout(filtering), kWriterCount) {
+  explicit ConcurrentNat(Filtering filtering) : state(create_layout(filtering), kWorkerCount) {
     NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
                          .max_ports_per_subscriber = 40};
     settings.timeouts = {400, 300, 100, 300, 100, 100, 50};
@@ -123,7 +122,7 @@ inline std::vector<std::uint8_t> scan_snapshot(SnapshotScanner& scanner) {
 inline std::uint64_t count_packets(const NatState& state) {
   std::uint64_t count = 0;
   for (std::uint32_t index = 0; index < state.counters.get_slot_count(); ++index)
-    count += state.counters.load(index).row.packet_count;
+    count += state.counters.load(index).packet_count;
   return count;
 }
 

@@ -42,10 +42,10 @@ TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
   ASSERT_GT(merged.size(), std::size_t{16} * 65536);
   for (const auto& log : {batches_, std::vector{batches_[0], BatchView(merged.data())}}) {
     for (const std::size_t thread_count : {1, 4, 16}) {
-      NatState replica(primary_.state.layout, ConcurrentNat::kWriterCount);
+      NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
       ASSERT_TRUE(Replayer(replica).replay(log, {.thread_count = thread_count}));
       EXPECT_EQ(replica.compute_digest(), primary_.state.compute_digest()) << thread_count << " threads";
-      CounterFolder(replica, 0).fold(log);
+      fold_counters(replica.counters, log);
       EXPECT_EQ(count_packets(replica), primary_.passed_count);
     }
   }
@@ -53,7 +53,7 @@ TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
 
 TEST_P(ReplayTest, GivesAnotherDigestIfTheOrderIsIgnored) {
   enabled_mutation = "ignore_recorded_order";
-  NatState replica(primary_.state.layout, ConcurrentNat::kWriterCount);
+  NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
   const auto merged = merge_batches();
   ASSERT_TRUE(
       Replayer(replica).replay(std::vector{batches_[0], BatchView(merged.data())}, {.thread_count = 4}));
@@ -65,7 +65,7 @@ TEST_P(ReplayTest, ReportsADecisionThatDiffersFromTheLog) {
   data.hash_key[0] ^= 1;
   const auto barrier = build_batch(batches_[0].get_header(), encode_policy(data));
   batches_[0] = BatchView(barrier.data());
-  NatState replica(primary_.state.layout, ConcurrentNat::kWriterCount);
+  NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
   EXPECT_FALSE(Replayer(replica).replay(batches_, {.thread_count = 4}));
 }
 

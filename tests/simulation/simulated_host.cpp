@@ -124,7 +124,7 @@ void SimulatedHost::replay_log() {
 }
 
 void SimulatedHost::fold_counters() {
-  folder_.fold(get_batches(folded_batch_, applied_batch_));
+  ftnat::fold_counters(state_.counters, get_batches(folded_batch_, applied_batch_));
   folded_batch_ = applied_batch_;
 }
 

@@ -102,7 +102,6 @@ class SimulatedHost final : public StateHost {
   NatState state_;
   MemoryDisk disk_;
   DiskStore store_{disk_};
-  CounterFolder folder_{state_, kWorkerCount};
   StateStatus status_ = StateStatus::kReady;
   BatchIndex applied_batch_ = 0;
   BatchIndex folded_batch_ = 0;
