@@ -31,6 +31,7 @@ class Executor {
   // Logs the counts since the last call in a batch at or after `dependency`, and returns a batch that is at
   // or after both. Counts for which the stream has no space are lost.
   BatchIndex flush_traffic(BatchIndex dependency = 0);
+  [[nodiscard]] bool has_unflushed_traffic() const { return traffic_entry_count_ != 0; }
 
  private:
   void add_traffic_entry(std::uint32_t counter, std::uint16_t ip_length) {

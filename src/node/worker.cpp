@@ -47,7 +47,7 @@ void Worker::run() {
 
 void Worker::stand_by(WorkerSignals::Command command) {
   output_.drop_all(DropReason::kNotPrimary);
-  executor_.flush_traffic();
+  if (executor_.has_unflushed_traffic()) executor_.flush_traffic();
   sweeper_.return_due_slots();
   wake_link_thread();
   stopped_command = command.number;
