@@ -24,10 +24,11 @@ void check_workload_config(const Config& config, const TrafficPlan& plan) {
   const auto check_key = [&](std::string_view key, bool is_suitable) {
     if (is_suitable) return;
     throw InputError(
-        fmt::format("{}: {} does not suit this workload and --scale; write the file with --nodes",
+        fmt::format("{}: {} does not suit this workload, --scale and --duration; write the file with --nodes",
                     config.path.string(), key));
   };
   check_key("datapath.port", config.datapath.port == PortKind::kTunnel);
+  check_key("nat.max_connections", config.layout.max_connections >= expected.layout.max_connections);
   check_key("nat.inside_prefixes", config.layout.inside_prefixes == expected.layout.inside_prefixes);
   check_key("nat.external_prefixes", config.nat.external_prefixes == expected.nat.external_prefixes);
 }

@@ -50,7 +50,7 @@ struct TunnelConfig {
 struct GatewayConfig {
   PortKind port = PortKind::kRing;  // Its network side.
   std::uint32_t thread_count = 1;
-  std::uint32_t batch_us = 50;
+  std::uint32_t batch_us = 300;
   std::vector<int> cpus;
 };
 

@@ -19,11 +19,16 @@ constexpr MonotonicNs kKeepaliveIntervalNs = 25'000'000;
 // TCP's first retransmission, so a healed partition never waits for TCP's back-off.
 constexpr MonotonicNs kSilenceTimeoutNs = 150'000'000;
 constexpr MonotonicNs kBulkTimeoutNs = 2'000'000'000;
+// Linux doubles it. Bounds what a snapshot can queue ahead of a lease datagram, to 4 ms at 1 Gbit/s.
+constexpr int kBulkSendBufferBytes = 256 << 10;
 constexpr std::size_t kDatagramBurstCount = 32;
 
 class SocketBulkChannel final : public BulkChannel {
  public:
-  explicit SocketBulkChannel(Session session) { stream_.open(std::move(session)); }
+  explicit SocketBulkChannel(Session session) {
+    set_socket_option(session.socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes);
+    stream_.open(std::move(session));
+  }
 
   void send(Bytes message) override {
     stream_.send_message({}, message);

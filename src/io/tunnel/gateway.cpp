@@ -16,7 +16,7 @@ constexpr MonotonicNs kAnnouncementIntervalNs = 100'000'000;
 // The sleep of a thread without traffic, which is also the delay of the network port's next frame.
 std::uint32_t get_sleep_us(MonotonicNs idle_ns, const GatewayOptions& options) {
   if (idle_ns < MonotonicNs{options.busy_poll_us} * 1000) return 0;
-  return idle_ns < kAnnouncementIntervalNs ? std::max(options.batch_us, 20U) : 1000;
+  return idle_ns < kAnnouncementIntervalNs ? 50 : 1000;
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace ftnat {
 struct GatewayOptions {
   TunnelOptions tunnel;
   std::size_t thread_count = 1;  // Thread t serves the queues q with q % thread_count == t.
-  std::uint32_t batch_us = 50;
+  std::uint32_t batch_us = 300;
   std::uint32_t busy_poll_us = 200;
 };
 

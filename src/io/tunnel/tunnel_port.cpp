@@ -18,7 +18,6 @@ constexpr std::size_t kBufferCount = 8192;
 // Frames that waited longer in the socket, as a deposed primary's do, are dropped.
 constexpr std::int32_t kMaxFrameAgeMs = 1000;
 constexpr MonotonicNs kReplyWaitNs = 500'000;
-constexpr MonotonicNs kStepDownNs = 1'000'000'000;
 constexpr MonotonicNs kSilenceWarningNs = 1'000'000'000;
 
 class TunnelQueue final : public PortQueue {
@@ -162,15 +161,11 @@ class TunnelPort final : public TrafficPort {
   }
 
   // A node cannot tell its own broken path from a dead gateway. So only the primary that the gateway was
-  // steering to steps down, and only briefly: its successor stays, and a group without a gateway still has a
-  // primary.
+  // steering to steps down: its successor stays, and a group without a gateway still has a primary.
   bool has_carrier() override {
     receive_statuses();
-    if (unanswered_since_ns_ == 0 || status_.steered_node != report_.node || options_.nodes.size() == 1)
-      return true;
-    const MonotonicNs timeout_ns = MonotonicNs{options_.silence_timeout_ms} * 1'000'000;
-    const MonotonicNs overdue_ns = get_monotonic_ns() - unanswered_since_ns_ - timeout_ns;
-    return overdue_ns < 0 || overdue_ns > timeout_ns + kStepDownNs;
+    return unanswered_since_ns_ == 0 || status_.steered_node != report_.node || options_.nodes.size() == 1 ||
+           get_monotonic_ns() - unanswered_since_ns_ < MonotonicNs{options_.silence_timeout_ms} * 1'000'000;
   }
 
  private:
