@@ -25,6 +25,7 @@ void LinkThread::run(const std::stop_token& stop_token) {
   MonotonicNs last_work_ns = 0;
   while (!stop_token.stop_requested()) {
     const MonotonicNs now_ns = get_monotonic_ns();
+    measure_iteration(now_ns);
     host_.maintain(now_ns, member_.get_promised_epoch());
     if (const auto* task = task_.load()) {
       (*task)();
@@ -37,6 +38,12 @@ void LinkThread::run(const std::stop_token& stop_token) {
     if (was_asleep != is_idle) signals_.is_link_asleep = is_idle;
     if (member_.step(is_idle && was_asleep ? kIdleWaitUs : 0)) last_work_ns = get_monotonic_ns();
   }
+}
+
+void LinkThread::measure_iteration(MonotonicNs now_ns) {
+  const MonotonicNs previous_ns = std::exchange(iteration_ns_, now_ns);
+  if (previous_ns != 0 && now_ns - previous_ns > longest_iteration_ns_)
+    longest_iteration_ns_ = now_ns - previous_ns;
 }
 
 void LinkThread::run_task(const std::function<void()>& task) {

@@ -22,7 +22,11 @@ class LinkThread {
     return result.get();
   }
 
+  // The longest iteration since the last call. One that nears the lease causes a takeover.
+  MonotonicNs take_longest_iteration_ns() { return longest_iteration_ns_.exchange(0); }
+
  private:
+  void measure_iteration(MonotonicNs now_ns);
   void run(const std::stop_token& stop_token);
   void run_task(const std::function<void()>& task);
 
@@ -31,6 +35,8 @@ class LinkThread {
   Host& host_;
   WorkerSignals& signals_;
   MonotonicNs busy_poll_ns_;
+  MonotonicNs iteration_ns_ = 0;
+  std::atomic<MonotonicNs> longest_iteration_ns_{0};
   std::mutex caller_mutex_;
   std::atomic<const std::function<void()>*> task_{nullptr};
   std::jthread thread_;

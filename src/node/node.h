@@ -45,6 +45,7 @@ class Node final : private CommitListener {
   [[nodiscard]] const IpfixExporter* get_ipfix_exporter() const { return ipfix_exporter_.get(); }
   [[nodiscard]] MemberStatus get_member_status();
   [[nodiscard]] NodeStatistics get_statistics() const;
+  MonotonicNs take_longest_link_iteration_ns() { return link_.take_longest_iteration_ns(); }
   // The group clock. Meaningful on the primary.
   [[nodiscard]] GroupTimeMs get_group_time() const;
 

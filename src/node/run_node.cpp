@@ -36,6 +36,12 @@ void supervise_node(Node& node) {
         fmt::format("{} in epoch {}, {}", get_role_name(status.role), status.epoch,
                     status.is_protected ? "protected" : "not protected: " + status.reason);
     if (std::exchange(last_description, description) != description) spdlog::info("{}", description);
+    const MonotonicNs delay_ms = node.take_longest_link_iteration_ns() / 1'000'000;
+    if (delay_ms > node.get_config().replication.lease_ms / 2) {
+      spdlog::warn(
+          "the link thread was delayed for {} ms; give it a CPU of its own or raise replication.lease_ms",
+          delay_ms);
+    }
     if (status.is_serving && round % 10 == 0) retire_drained_addresses(node);
   }
 }
