@@ -30,15 +30,15 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
   if (sender.number == 0) {
     // A process that has no number yet does not displace one that answers.
     if (is_current(peer, sender.nonce) || (!is_same_sender && is_timely(peer))) return;
-
   } else if (standing_ != Standing::kAsking) {
     if (is_mutation_enabled("accept_old_incarnation")) incarnations_[peer] = sender;
     const bool is_refused = displaces(incarnations_[peer], sender);
     const Incarnation& rival = heartbeat.state.incarnations[context_.self];
     // A refused sender cannot end this incarnation. It can raise a claim, or the two might refuse each other
     // for ever.
-    if (displaces(rival, get_incarnation()) && (!is_refused || standing_ == Standing::kClaimed))
+    if (displaces(rival, get_incarnation()) && (!is_refused || standing_ == Standing::kClaimed)) {
       handle_conflict(rival);
+    }
     if (is_refused) return;  // This node's heartbeats tell it so.
     merge_incarnations(heartbeat.state.incarnations);
   }
