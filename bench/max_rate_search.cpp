@@ -12,8 +12,24 @@ constexpr double kResolution = 1.02;
 constexpr double kMaxFinalLatencyUs = 5000;
 constexpr std::size_t kFinalSampleDivisor = 5;  // A backlog lasts through the period's last fifth.
 
-double get_loss_share(const PeriodResult& period) {
-  const std::uint64_t lost_count = period.lost_packets + period.outage_lost_packets + period.refusal_packets;
+std::uint64_t count_drops(const GroupUsage& usage, std::initializer_list<const char*> reasons) {
+  std::uint64_t count = 0;
+  for (const char* reason : reasons) count += usage.drops.contains(reason) ? usage.drops.at(reason) : 0;
+  return count;
+}
+
+// A connection that a quota or the pool refuses is no loss. Where there are such, only the nodes can tell
+// which of the other refusals were for lack of capacity.
+double get_loss_share(const Measurement& measurement) {
+  const PeriodResult& period = measurement.period;
+  const GroupUsage& usage = measurement.usage;
+  const bool has_policy_refusals = count_drops(usage, {"port_quota", "connection_quota", "connection_rate",
+                                                       "address_exhausted", "pool_exhausted"}) > 0;
+  const std::uint64_t lost_count =
+      period.lost_packets + period.outage_lost_packets +
+      (has_policy_refusals
+           ? count_drops(usage, {"overload", "table_full", "log_full", "hold_queue_full", "hold_timeout"})
+           : period.refusal_packets);
   return static_cast<double>(lost_count) /
          static_cast<double>(std::max<std::uint64_t>(period.valid_packets, 1));
 }
@@ -31,10 +47,11 @@ std::string get_name(RateLimit limit) {
   return limit == RateLimit::kNone ? "none" : limit == RateLimit::kNat ? "nat" : "generator";
 }
 
-RateLimit find_rate_limit(const PeriodResult& period) {
+RateLimit find_rate_limit(const Measurement& measurement) {
+  const PeriodResult& period = measurement.period;
   if (period.is_generator_behind) return RateLimit::kGenerator;
-  return get_loss_share(period) >= kMaxLossShare || has_final_backlog(period) ? RateLimit::kNat
-                                                                              : RateLimit::kNone;
+  return get_loss_share(measurement) >= kMaxLossShare || has_final_backlog(period) ? RateLimit::kNat
+                                                                                   : RateLimit::kNone;
 }
 
 MaxRateResult search_max_rate(double first_rate_pps, const std::function<Measurement(double)>& run_trial) {
@@ -44,10 +61,10 @@ MaxRateResult search_max_rate(double first_rate_pps, const std::function<Measure
   while (result.trials.size() < kMaxTrialCount && failed_rate_pps > result.rate_pps * kResolution &&
          rate_pps >= kMinRatePps) {
     Measurement measurement = run_trial(rate_pps);
-    const RateLimit limit = find_rate_limit(measurement.period);
+    const RateLimit limit = find_rate_limit(measurement);
     result.trials.push_back({{"target_pps", std::llround(rate_pps)},
                              {"delivered_pps", std::llround(measurement.period.delivered_pps)},
-                             {"loss_share", get_loss_share(measurement.period)},
+                             {"loss_share", get_loss_share(measurement)},
                              {"limit", get_name(limit)},
                              {"drops", measurement.usage.drops}});
     (limit == RateLimit::kNone ? result.rate_pps : failed_rate_pps) = rate_pps;

@@ -17,7 +17,7 @@ std::string get_name(RateLimit limit);
 
 // A period fails if it loses or refuses too many packets, or if it ends with a backlog: a short period just
 // above the NAT's capacity fits into the receive rings without loss.
-RateLimit find_rate_limit(const PeriodResult& period);
+RateLimit find_rate_limit(const Measurement& measurement);
 
 struct MaxRateResult {
   double rate_pps = 0;                 // 0 if no trial passed.

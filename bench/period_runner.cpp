@@ -54,7 +54,7 @@ MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate) {
     wait_while(start_period({kTrialDurationS, rate_pps, workload.connections_per_second * factor}),
                [](double elapsed_s) { return elapsed_s < kTrialDurationS; });
     Measurement measurement = finish_period();
-    const RateLimit limit = find_rate_limit(measurement.period);
+    const RateLimit limit = find_rate_limit(measurement);
     print_progress(
         fmt::format("{} packets/s: {}", format_count(rate_pps),
                     limit == RateLimit::kNone ? "sustained" : "too high for the " + get_name(limit)));

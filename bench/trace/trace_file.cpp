@@ -29,6 +29,13 @@ bool is_private(Ipv4Address address) {
   return std::ranges::any_of(kPrivatePrefixes, [&](const auto& prefix) { return prefix.contains(address); });
 }
 
+// A spreadsheet's error values, such as #N/A and #REF!, are bad data and not comments.
+bool is_comment(std::string_view field) {
+  const bool is_error_value = field == "#N/A" || ((field.ends_with('!') || field.ends_with('?')) &&
+                                                  field.find(' ') == std::string_view::npos);
+  return field.starts_with('#') && !is_error_value;
+}
+
 // Calls `visit` and gives its std::invalid_argument the file's name and the line.
 void visit_located_rows(std::string_view text, char separator, const std::filesystem::path& path,
                         const CsvRowVisitor& visit) {
@@ -159,10 +166,12 @@ Trace parse_trace(std::string_view text, const std::filesystem::path& path) {
   std::vector<TraceRow> rows;
   bool is_in_summary = false;  // nfdump ends with "Summary" and two rows of totals.
   const auto visit = [&](std::size_t line_number, std::span<const std::string> fields) {
-    if (line_number <= dialect.header_line_number || fields[0].starts_with('#')) return true;
+    if (line_number <= dialect.header_line_number || is_comment(fields[0])) return true;
     // Files that were concatenated repeat the header.
-    if (dialect.header.is_repeated_by(fields) || fields[0].starts_with("Summary")) {
-      is_in_summary = fields[0].starts_with("Summary");
+    const bool is_summary =
+        std::ranges::any_of(fields, [](const auto& field) { return field.starts_with("Summary"); });
+    if (dialect.header.is_repeated_by(fields) || (is_summary && dialect.header.is_nfdump())) {
+      is_in_summary = is_summary;
     } else if (!is_in_summary) {
       const std::optional<TraceRow> row = dialect.header.parse_row(fields);
       if (row) rows.push_back(*row);

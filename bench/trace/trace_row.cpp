@@ -34,7 +34,7 @@ enum Column : std::uint8_t {
   kSourcePort
 };
 
-// Each column's name in ftnat's format, in `nfdump -o csv` up to 1.7.4, and in later versions.
+// Each column's name in ftnat's format, in `nfdump -o csv` of version 1.7.1, and of later versions.
 using ColumnNames = std::array<std::string_view, 3>;
 constexpr std::array<ColumnNames, TraceHeader::kColumnCount> kColumnNames = {
     {{"start_s", "ts", "firstSeen"},
@@ -133,7 +133,8 @@ class RowReader {
 
   [[noreturn]] void reject(Column column, const std::string& expected) const {
     std::string field = get_field(column).substr(0, kMaxQuotedFieldLength);
-    std::erase_if(field, [](unsigned char character) { return std::iscntrl(character) != 0; });
+    std::ranges::replace_if(
+        field, [](unsigned char character) { return std::iscntrl(character) != 0; }, '?');
     throw std::invalid_argument(
         fmt::format("{}: expected {}, found \"{}\"", names_[indexes_[column].value()], expected, field));
   }

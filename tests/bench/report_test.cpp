@@ -62,11 +62,20 @@ TEST(MaxRateSearch, FindsTheCapacityFromBelowAndAbove) {
 
 TEST(MaxRateSearch, ABacklogOrASlowGeneratorFailsATrialWithoutLoss) {
   PeriodResult period = make_crash_measurement().period;
-  EXPECT_EQ(find_rate_limit(period), RateLimit::kNone);
+  EXPECT_EQ(find_rate_limit({period}), RateLimit::kNone);
   for (TimeSample& sample : std::span(period.time_series).last(100)) sample.mean_latency_us = 20'000;
-  EXPECT_EQ(find_rate_limit(period), RateLimit::kNat);
+  EXPECT_EQ(find_rate_limit({period}), RateLimit::kNat);
   period.is_generator_behind = true;
-  EXPECT_EQ(find_rate_limit(period), RateLimit::kGenerator);
+  EXPECT_EQ(find_rate_limit({period}), RateLimit::kGenerator);
+}
+
+TEST(MaxRateSearch, ARefusalIsALossUnlessAQuotaOrThePoolExplainsIt) {
+  Measurement measurement{.period = {.valid_packets = 1'000'000, .refusal_packets = 500}};
+  EXPECT_EQ(find_rate_limit(measurement), RateLimit::kNat);
+  measurement.usage.drops["port_quota"] = 490;
+  EXPECT_EQ(find_rate_limit(measurement), RateLimit::kNone);
+  measurement.usage.drops["overload"] = 10;
+  EXPECT_EQ(find_rate_limit(measurement), RateLimit::kNat);
 }
 
 }  // namespace

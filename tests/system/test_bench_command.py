@@ -39,13 +39,6 @@ def test_the_report_describes_the_load_and_the_crash():
                                           "log_bytes_per_second"))
 
 
-def test_an_unprotected_node_that_crashes_breaks_every_connection():
-    with BenchRun(CRASH, "--set", "replication.enabled=false") as run:
-        report = run.wait_for_report(expected_exit_codes=(1,))
-    assert report["setup"]["node_count"] == 1
-    assert report["violations"]["broken_connections"] > 5000
-
-
 def test_a_written_trace_replays(tmp_path):
     trace_path = tmp_path / "flows.csv"
     subprocess.run([FTNAT, "bench", REFERENCE_PATH, *SMALL_SCALE, "--duration", "1", "--write-trace", trace_path],

@@ -12,6 +12,9 @@ WORKLOADS = {
         duration_s = 1
         fault_interval_s = 0.5
         fault_sequence = [{ target = "all", action = "stop", duration_s = 0.2 }]""",
+    "unprotected": """
+        duration_s = 1
+        fault = [{ at_s = 0.2, target = "primary", action = "kill", duration_s = 0.1, disk = "empty" }]""",
     "two_nodes_lost": """
         duration_s = 6
         fault = [
@@ -38,12 +41,14 @@ WORKLOADS = {
           { at_s = 0.2, duration_s = 2, kind = "scan", rate = 20_000_000 },
         ]""",
 }
+OPTIONS = {"unprotected": ("--set", "replication.enabled=false")}
 
 
 @pytest.fixture(scope="module")
 def runs():
     with ExitStack() as stack:
-        yield {name: stack.enter_context(BenchRun(workload)) for name, workload in WORKLOADS.items()}
+        yield {name: stack.enter_context(BenchRun(workload, *OPTIONS.get(name, ())))
+               for name, workload in WORKLOADS.items()}
 
 
 def get_node_statuses(run):
@@ -91,3 +96,9 @@ def test_overload_refuses_new_connections_first_and_causes_no_takeover(runs):
     assert report["nodes"]["drops"]["overload"] > 0 and report["faults"][0]["lost_packets"] > 10_000
     assert report["nodes"]["takeovers"] == 0 and not any(report["violations"].values())
     assert report["nodes"]["resident_bytes"] < 400e6
+
+
+def test_an_unprotected_node_that_crashes_breaks_its_connections(runs):
+    report = runs["unprotected"].wait_for_report(expected_exit_codes=(1,))
+    assert report["setup"]["node_count"] == 1
+    assert report["violations"]["broken_connections"] > 5000
