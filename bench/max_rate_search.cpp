@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace ftnat::bench {
 namespace {
 
 constexpr double kGrowthFactor = 4;
 constexpr double kMinRatePps = 1000;
+constexpr double kMarginalLossShare = 0.05;
 constexpr double kResolution = 1.02;
 constexpr double kMaxFinalLatencyUs = 5000;
 constexpr std::size_t kFinalSampleDivisor = 5;  // A backlog lasts through the period's last fifth.
@@ -57,6 +59,7 @@ RateLimit find_rate_limit(const Measurement& measurement) {
 MaxRateResult search_max_rate(double first_rate_pps, const std::function<Measurement(double)>& run_trial) {
   MaxRateResult result;
   double failed_rate_pps = INFINITY;
+  double repeated_rate_pps = 0;
   double rate_pps = first_rate_pps;
   while (result.trials.size() < kMaxTrialCount && failed_rate_pps > result.rate_pps * kResolution &&
          rate_pps >= kMinRatePps) {
@@ -67,6 +70,10 @@ MaxRateResult search_max_rate(double first_rate_pps, const std::function<Measure
                              {"loss_share", get_loss_share(measurement)},
                              {"limit", get_name(limit)},
                              {"drops", measurement.usage.drops}});
+    // One scheduling gap can lose a few percent of a trial, and would cap the rest of the search.
+    const bool is_marginal = limit != RateLimit::kNone && get_loss_share(measurement) < kMarginalLossShare &&
+                             !has_final_backlog(measurement.period);
+    if (is_marginal && std::exchange(repeated_rate_pps, rate_pps) != rate_pps) continue;
     (limit == RateLimit::kNone ? result.rate_pps : failed_rate_pps) = rate_pps;
     if (limit != RateLimit::kNone) result.limit = limit;
     if (limit == RateLimit::kNone || result.rate_pps == 0) result.measurement = std::move(measurement);

@@ -9,7 +9,7 @@ namespace ftnat::bench {
 
 constexpr double kMaxLossShare = 1e-5;
 constexpr double kTrialDurationS = 2;
-constexpr std::size_t kMaxTrialCount = 14;
+constexpr std::size_t kMaxTrialCount = 18;
 
 // Why a rate is not sustained.
 enum class RateLimit : std::uint8_t { kNone, kNat, kGenerator };
@@ -27,6 +27,7 @@ struct MaxRateResult {
 };
 
 // Multiplies the rate by four until a trial fails, then bisects to 2%, in at most kMaxTrialCount trials.
+// A trial that fails narrowly is repeated once.
 MaxRateResult search_max_rate(double first_rate_pps, const std::function<Measurement(double)>& run_trial);
 
 void add_search_result(Report& report, const MaxRateResult& result);

@@ -60,6 +60,15 @@ TEST(MaxRateSearch, FindsTheCapacityFromBelowAndAbove) {
   }
 }
 
+TEST(MaxRateSearch, OneDisturbedTrialDoesNotCapTheSearch) {
+  int trial_count = 0;
+  const MaxRateResult result = search_max_rate(1e6, [&](double rate_pps) {
+    const bool is_lossy = ++trial_count == 2 || rate_pps > 10e6;
+    return Measurement{.period = {.valid_packets = 1000, .lost_packets = is_lossy ? 10U : 0U}};
+  });
+  EXPECT_GT(result.rate_pps, 9.8e6);
+}
+
 TEST(MaxRateSearch, ABacklogOrASlowGeneratorFailsATrialWithoutLoss) {
   PeriodResult period = make_crash_measurement().period;
   EXPECT_EQ(find_rate_limit({period}), RateLimit::kNone);
