@@ -51,7 +51,8 @@ MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate) {
   const Workload& workload = plan_.workload;
   return search_max_rate(std::max(workload.packets_per_second, kMinSearchRatePps), [&](double rate_pps) {
     const double factor = holds_connection_rate ? 1 : rate_pps / workload.packets_per_second;
-    wait_while(start_period({kTrialDurationS, rate_pps, workload.connections_per_second * factor}),
+    wait_while(start_period({kTrialDurationS, rate_pps, workload.connections_per_second * factor,
+                             /*has_bursts=*/false}),
                [](double elapsed_s) { return elapsed_s < kTrialDurationS; });
     Measurement measurement = finish_period();
     const RateLimit limit = find_rate_limit(measurement);

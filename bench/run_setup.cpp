@@ -5,26 +5,32 @@
 #include "bench/faults/fault_plan.h"
 #include "bench/group/group_config.h"
 #include "bench/group/memory_check.h"
+#include "bench/max_rate_search.h"
 #include "bench/progress.h"
 
 namespace ftnat::bench {
 namespace {
 
-// With a connection rate in proportion, the table must hold what a search at about this rate opens.
 constexpr double kExpectedWorkerRatePps = 3e6;
+// The entries that a search leaves at once are about as many as it opens in this time at its final rate.
+constexpr double kSearchEntryLifetimeS = 15;
 
-// Uses at most half of the available memory.
-std::uint32_t get_search_table_entries(const RunSetup& setup) {
-  const Workload& workload = setup.plan.workload;
-  const double connection_count = workload.connections_per_second / workload.packets_per_second *
-                                  kExpectedWorkerRatePps * workload.nat.worker_count * workload.duration_s /
-                                  2;
-  const double entry_count = setup.config.layout.max_connections;
-  const double memory_factor = static_cast<double>(get_available_memory_bytes()) /
-                               static_cast<double>(2 * kGroupSize * estimate_node_bytes(setup.config));
-  return static_cast<std::uint32_t>(
-      std::clamp(std::min(entry_count + connection_count, entry_count * memory_factor), entry_count,
-                 double{kMaxConnectionCount}));
+// Trials send no bursts. These two only make the rings, the checker and the table large enough for the rate
+// that the search is likely to reach, within half of the available memory.
+void add_search_capacity(Workload& workload, bool holds_connection_rate) {
+  const std::size_t cpu_count = std::max<std::size_t>(get_allowed_cpus().size() / 2, 1);
+  const double rate_pps = kExpectedWorkerRatePps * std::min<double>(workload.nat.worker_count, cpu_count);
+  workload.bursts = {{.duration_s = kTrialDurationS, .kind = BurstKind::kPackets, .rate = rate_pps}};
+  if (holds_connection_rate) return;
+  const double entry_count =
+      kSearchEntryLifetimeS * rate_pps * workload.connections_per_second / workload.packets_per_second;
+  const double affordable_count =
+      static_cast<double>(get_available_memory_bytes()) / 2 / kGroupSize / kNodeBytesPerEntry -
+      static_cast<double>(estimate_table_entries(workload, {}));
+  workload.bursts.push_back(
+      {.duration_s = kSearchEntryLifetimeS,
+       .kind = BurstKind::kConnections,
+       .rate = std::max(0.0, std::min(entry_count, affordable_count)) / kSearchEntryLifetimeS});
 }
 
 }  // namespace
@@ -45,13 +51,11 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
   traffic.thread_count = setup.cpus.generator_thread_count;
   traffic.cpus = setup.cpus.generator_cpus;
   traffic.is_busy_polling = setup.cpus.is_pinned();
+  if (options.finds_max_rate) add_search_capacity(workload, options.holds_connection_rate);
 
   Config& config = setup.config = build_workload_config(workload, traffic);
   add_local_nodes(config, directory.get_path(), setup.cpus);
   config.datapath.ring_file = directory.get_shared_memory_path() / "ring";
-  if (options.finds_max_rate && !options.holds_connection_rate) {
-    config.layout.max_connections = get_search_table_entries(setup);
-  }
   if (std::ranges::count(list_all_faults(workload), FaultPhase::kSnapshot, &Fault::during) > 0) {
     config.replication.disk_snapshot_interval_s = 1;
   }

@@ -10,7 +10,6 @@ namespace ftnat::bench {
 namespace {
 
 constexpr std::uint64_t kNodeBaseBytes = std::uint64_t{128} << 20;
-constexpr std::uint64_t kBytesPerEntry = 180;
 constexpr std::uint64_t kBytesPerSubscriber = 100;
 
 void check_capacity(std::uint64_t required_bytes, std::uint64_t available_bytes,
@@ -38,7 +37,7 @@ std::uint64_t get_available_memory_bytes() {
 }
 
 std::uint64_t estimate_node_bytes(const Config& config) {
-  std::uint64_t size_bytes = kNodeBaseBytes + kBytesPerEntry * config.layout.max_connections;
+  std::uint64_t size_bytes = kNodeBaseBytes + kNodeBytesPerEntry * config.layout.max_connections;
   for (const Ipv4Prefix& prefix : config.layout.inside_prefixes) {
     size_bytes += kBytesPerSubscriber * prefix.get_address_count();
   }

@@ -6,6 +6,8 @@
 
 namespace ftnat::bench {
 
+constexpr std::uint64_t kNodeBytesPerEntry = 260;  // Of max_connections, log and snapshot included.
+
 // What the kernel, and this process's control group, can still give without swapping.
 std::uint64_t get_available_memory_bytes();
 

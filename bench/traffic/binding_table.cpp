@@ -55,11 +55,15 @@ BindingTable::Claim BindingTable::acquire(const Binding& binding, WrappingMs now
   auto [key, segment_index, index] = locate(get_key(binding));
   Entry* segment = &entries_[segment_index * kSegmentSize];
   const std::lock_guard lock(locks_[segment_index]);
+  const std::size_t first_index = index;
   // In a full segment the loop ends at the first entry again, which is then overwritten.
   for (std::size_t probe_count = 0; segment[index].key != 0 && probe_count < kSegmentSize;) {
     const Entry& entry = segment[index];
     if (entry.connection_count == 0 && subtract_times(entry.expiry_ms, now_ms) <= 0) {
       erase(segment, index);
+      // In a full segment the shift can wrap around and leave the hole among the entries already probed.
+      index = first_index;
+      probe_count = 0;
     } else if (entry.key == key) {
       break;
     } else {

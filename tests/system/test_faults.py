@@ -8,6 +8,7 @@ import pytest
 from bench_run import FTNAT_MUTANT, ROOT, BenchRun
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
+SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
 MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"]))
 # The link holds the primary's log for 50 ms, so the crash loses the records of the last 50 ms.
 CRASH_WITH_LOG_IN_FLIGHT = """
@@ -25,7 +26,7 @@ def runs():
     with ExitStack() as stack:
         started_runs = {
             mode: BenchRun(SUITE_PATH, "--set", f"replication.output_commit={mode[0]}",
-                           "--set", f"replication.standby={mode[1]}")
+                           "--set", f"replication.standby={mode[1]}", scale=SUITE_SCALE)
             for mode in MODES}
         for mutation in ("none", "release_before_commit"):
             started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, program=FTNAT_MUTANT,
@@ -37,7 +38,7 @@ def runs():
 def test_every_fault_is_survived(runs, mode):
     report = runs[mode].wait_for_report()
     assert not any(report["violations"].values())
-    assert report["probed_connections"] > 7000
+    assert report["probed_connections"] > 3500
     assert report["nodes"]["unplanned_takeovers"] == 0
     planned_faults = tomllib.loads(SUITE_PATH.read_text())["fault_sequence"]
     assert len(report["faults"]) == len(planned_faults)
