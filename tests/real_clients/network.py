@@ -65,6 +65,7 @@ class Network(contextlib.ExitStack):
         self.log_directory = log_directory
         self._prefix = f"ftnat-{os.getpid()}-{next(_network_numbers)}-"
         self._queue_count = queue_count
+        self._processes: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> "Network":
         for host in ("switch", "near", "far", "access", "border", "server", *MACHINE_NAMES):
@@ -73,10 +74,17 @@ class Network(contextlib.ExitStack):
             self.run(host, "sysctl --quiet --ignore net.ipv6.conf.default.disable_ipv6=1"
                            " net.ipv4.icmp_ratelimit=0 net.bridge.bridge-nf-call-iptables=0"
                            f" net.ipv4.ip_forward={int(host in ('access', 'border'))}")
+        self.callback(self._kill_processes)
         self._create_links()
         self._assign_addresses()
         wait_until(lambda: "disabled" not in self.run("switch", "bridge link"), "forwarding bridge ports")
         return self
+
+    def _kill_processes(self) -> None:
+        for process in self._processes:
+            process.kill()
+        for process in self._processes:
+            process.wait()
 
     def _create_links(self) -> None:
         queues = f"numrxqueues {self._queue_count} numtxqueues {self._queue_count}"
@@ -135,8 +143,7 @@ class Network(contextlib.ExitStack):
     def start(self, host: str, command: str, log_name: str) -> "subprocess.Popen[bytes]":
         with self.enter(host), open(self.log_directory / f"{log_name}.log", "ab") as log:
             process = subprocess.Popen(shlex.split(command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        self.callback(process.wait)
-        self.callback(process.kill)
+        self._processes.append(process)
         return process
 
     def start_server(self, command: str, port: int, log_name: str) -> None:
