@@ -150,6 +150,15 @@ TEST(OutageAnalysisTest, ReportsNoOutageAndAnUnendedOne) {
   EXPECT_FALSE(result.faults[1].has_ended);
 }
 
+TEST(OutageAnalysisTest, PacketsInFlightAtALaterFaultBelongToIt) {
+  const PeriodResult result =
+      analyze_period({{kNsPerSecond}, {1500 * kNsPerMs}}, [](double time_ms, PacketClass) {
+        return time_ms >= 1498 && time_ms < 1530 ? std::nullopt : std::optional(0.01);
+      });
+  EXPECT_EQ(result.faults[0].outage_ms, 0);
+  EXPECT_EQ(result.faults[1].lost_packets, 3200U);
+}
+
 TEST(OutageAnalysisTest, LatencyOfASlowLinkIsNotAnOutage) {
   const PeriodResult result = analyze_period({{kNsPerSecond, 10}}, [](double time_ms, PacketClass) {
     return std::optional(time_ms >= 1000 && time_ms < 2000 ? 10.2 : 0.01);

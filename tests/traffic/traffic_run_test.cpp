@@ -9,7 +9,7 @@
 namespace ftnat::bench {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using namespace std::chrono_literals;
 using testing::Each;
 
 class TrafficRunTest : public testing::Test {
@@ -130,6 +130,9 @@ TEST_P(DefectTest, TripsItsCounter) {
   inject_defect(GetParam().defect, 300ms, false);
   finish();
   EXPECT_GT(get_count(GetParam().violation), 0U);
+  if (GetParam().violation == Violation::kDoubleBoundPorts) return;  // A shared port also misdelivers.
+  totals.violations[static_cast<std::size_t>(GetParam().violation)] = 0;
+  expect_no_violation();
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -156,6 +159,20 @@ TEST_F(TrafficRunTest, ForgottenEntriesBreakEveryOldConnection) {
   inject_defect(Defect::kForgetsEntries, 100ms, false);
   finish();
   EXPECT_EQ(get_count(Violation::kBrokenConnections), 1000U);
+}
+
+TEST_F(TrafficRunTest, ConnectionThatIsNeverAnsweredIsBroken) {
+  workload.live_connections = 20;
+  workload.connections_per_second = 2000;
+  workload.mix = {.tcp = 0.5, .udp = 0, .dns = 0.5, .icmp_echo = 0};
+  start(Defect::kBlocksSomeInbound);
+  start_period();
+  run->finish_period();
+  // Other packets show that the NAT is serving during the retries.
+  run->start_period({.duration_s = 3.2, .packets_per_second = 1000});
+  finish();
+  EXPECT_THAT(totals.violation_examples, testing::Contains(testing::HasSubstr("never the answer")));
+  EXPECT_THAT(get_count(Violation::kBrokenConnections), testing::AllOf(testing::Gt(0U), testing::Lt(40U)));
 }
 
 TEST_F(TrafficRunTest, ConnectionThatPassesOneWayIsBroken) {
@@ -206,6 +223,20 @@ TEST_F(TrafficRunTest, OutageLongerThanTheTimeoutsBreaksNothing) {
   start();
   start_period();
   inject_defect(Defect::kDropsAll, 1100ms, true);
+  finish();
+  expect_no_violation();
+}
+
+TEST_F(TrafficRunTest, RetriedHandshakeThatClosesFreesItsPort) {
+  workload.mix = {.tcp = 1, .udp = 0, .dns = 0, .icmp_echo = 0};
+  workload.live_connections = 20;
+  workload.round_trip_ms = 100;
+  workload.nat.external_address_count = 1;
+  workload.nat.timeouts.tcp_closed = 0.4;
+  workload.duration_s = 2.5;
+  start();
+  start_period();
+  inject_defect(Defect::kDropsAll, 100ms, true);
   finish();
   expect_no_violation();
 }
