@@ -68,7 +68,9 @@ std::size_t LogFollower::run_round() {
     size_bytes += is_far_behind ? replay_batches(last_batch, kLargeDebtBytes, options_.background_replay)
                                 : replay_batches(last_batch, kStageBytes, {.prefaults_pool = true});
   }
-  const BatchIndex applied_batch = role % kRoleCount == kWriting ? last_batch : applied_.position.batch;
+  // Atomic only so that the compiler does not load it while the link thread owns it.
+  const BatchIndex applied_batch =
+      role % kRoleCount == kWriting ? last_batch : std::atomic_ref(applied_.position.batch).load();
   if (content_ == Content::kRunnable) size_bytes += fold_batches(applied_batch);
   size_bytes += deliver_batches(std::min(last_batch, committed_batch_.load()));
 

@@ -10,6 +10,9 @@
 namespace ftnat {
 namespace {
 
+// Each queue has its own link, so that no buffer passes between workers through this process, where
+// ThreadSanitizer could not follow it.
+constexpr std::uint32_t kWorkerCount = 2;
 constexpr std::size_t kMaxOutputBytes = std::size_t{1} << 30;
 constexpr std::size_t kIpSourceOffset = 26;
 constexpr std::size_t kUdpOffset = 34;
@@ -42,7 +45,7 @@ RunningGroup::RunningGroup()
     : config_(parse_config(R"(
 nat = {inside_prefixes = "100.64.0.0/16", external_prefixes = "203.0.113.0/26", max_connections = 200000}
 replication = {lease_ms = 200, worker_stall_timeout_ms = 5000}
-datapath.busy_poll_us = 0
+datapath = {worker_count = 2, busy_poll_us = 0}
 )",
                            directory_.get_path() / "ftnat.toml")) {
   for (NodeConfig& node : config_.nodes) {
@@ -55,8 +58,8 @@ datapath.busy_poll_us = 0
 
 void RunningGroup::TearDown() {
   const std::filesystem::path log_path = directory_.get_path() / "nodes.log";
-  if (HasFailure() && std::filesystem::exists(log_path))
-    std::cerr << read_input_file(log_path, kMaxOutputBytes);
+  if (!HasFailure() || !std::filesystem::exists(log_path)) return;
+  std::cerr << read_input_file(log_path, kMaxOutputBytes) << run_command({"status"}).output;
 }
 
 void RunningGroup::write_config() const { replace_file(config_.path, format_config(config_)); }
@@ -64,8 +67,9 @@ void RunningGroup::write_config() const { replace_file(config_.path, format_conf
 void RunningGroup::start_group() {
   write_config();
   create_shared_key_file(config_.replication.key_file);
-  network_.emplace(config_.datapath.ring_file,
-                   RingLayout{.queue_count = config_.datapath.worker_count, .buffer_count = 4096});
+  network_ = std::make_unique<RingNetwork>(
+      config_.datapath.ring_file,
+      RingLayout{.queue_count = kWorkerCount, .link_count = kWorkerCount, .buffer_count = 8192});
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   wait_until_protected();
 }
@@ -107,24 +111,23 @@ nlohmann::json RunningGroup::run_json_command(std::vector<std::string> arguments
 
 std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<Datagram>& datagrams,
                                                              Side side, std::int64_t timeout_ms) {
-  NetworkLink& link = network_.value().get_link(0);
   const std::uint32_t first_tag = next_tag_;
   for (const Datagram& datagram : datagrams) {
     test::PacketSpec packet{.source = datagram.source, .destination = datagram.destination};
     test::append_be(packet.payload, next_tag_++, 4);
     const test::ByteVector bytes = test::build_frame(packet);
-    OfferedFrame offered{
-        {.length = static_cast<std::uint16_t>(bytes.size()), .side = side},
-        (datagram.source.address.value + datagram.destination.port) % config_.datapath.worker_count};
+    OfferedFrame offered{{.length = static_cast<std::uint16_t>(bytes.size()), .side = side},
+                         (datagram.source.address.value + datagram.destination.port) % kWorkerCount};
+    NetworkLink& link = network_->get_link(offered.queue_index);
     link.acquire({&offered, 1});
     if (offered.frame.data != nullptr) std::ranges::copy(bytes, offered.frame.data);
     link.send({&offered, 1});
   }
   std::map<std::size_t, Datagram> emitted;
   const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_ms * 1'000'000;
-  while (emitted.size() < datagrams.size() && get_monotonic_ns() < deadline_ns) {
-    std::this_thread::sleep_for(std::chrono::microseconds(200));
-    for (const EmittedFrame& output : link.receive()) {
+  for (std::size_t poll = 0; emitted.size() < datagrams.size() && get_monotonic_ns() < deadline_ns; ++poll) {
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+    for (const EmittedFrame& output : network_->get_link(poll % kWorkerCount).receive()) {
       const Bytes frame(output.frame.data, output.frame.length);
       const std::uint32_t index = test::read_be(frame, kUdpOffset + 8, 4) - first_tag;
       if (output.frame.side != side && index < datagrams.size()) emitted[index] = parse_datagram(frame);

@@ -54,7 +54,7 @@ class RunningGroup : public testing::Test {
 
   TemporaryDirectory directory_;
   Config config_;
-  std::optional<RingNetwork> network_;
+  std::unique_ptr<RingNetwork> network_;
   std::array<std::unique_ptr<ChildProcess>, kGroupSize> nodes_;
 
  private:
