@@ -13,9 +13,9 @@ namespace ftnat::bench {
 // A point in a node's execution at which it can be made to stop itself with SIGSTOP.
 enum class StopPoint : std::uint32_t {
   kNone,
-  kBeforeTransmit,   // A worker has checked the lease and is about to transmit.
-  kAfterFence,       // The node has won an epoch and raised the egress fence, but has emitted nothing.
-  kSnapshotReceive,  // The node has received part of a snapshot.
+  kBeforeTransmit,  // A worker has checked the lease and is about to transmit.
+  kAfterFence,      // The node has won an epoch and raised the egress fence, but has emitted nothing.
+  kCatchUp,         // The node has received part of a snapshot, or of the log that it lacks.
   // The node has sent or received part of a snapshot or, with intercepts_disk, has written one that it has
   // yet to synchronize and rename.
   kSnapshot,

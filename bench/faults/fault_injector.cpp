@@ -219,8 +219,7 @@ std::size_t FaultInjector::inject(const Fault& fault, Nodes& nodes, std::mt19937
   if (fault.action == FaultAction::kSwitchover) request_switchover(fault, first_node, index);
   if (fault.during == FaultPhase::kCatchUp) {
     group_.kill_node(first_node);
-    wait_for_stop(nodes, StopPoint::kSnapshotReceive,
-                  [&] { replace_process(first_node, fault.disk, random); });
+    wait_for_stop(nodes, StopPoint::kCatchUp, [&] { replace_process(first_node, fault.disk, random); });
   } else if (fault.during == FaultPhase::kTakeover) {
     // The primary is only paused, so that a majority keeps its memory when the successor fails.
     const Nodes replicas = {(first_node + 1) % kGroupSize, (first_node + 2) % kGroupSize};
@@ -245,7 +244,8 @@ NodeIndex FaultInjector::wait_for_stop(const Nodes& nodes, StopPoint point,
   auto stopped_node = nodes.end();
   wait_until([&] {
     if (get_monotonic_ns() > deadline)
-      throw std::runtime_error("no node reached the phase that `during` names");
+      throw std::runtime_error("no node reached the point that `during` names" +
+                               group_.get_monitor().describe_nodes());
     stopped_node = std::ranges::find_if(
         nodes, [&](NodeIndex node) { return group_.get_control(node).stopped_at_ns != 0; });
     return stopped_node != nodes.end();

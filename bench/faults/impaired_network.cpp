@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "node/snapshot_transfer.h"
 
 namespace ftnat::bench {
 namespace {
@@ -16,6 +17,8 @@ constexpr MonotonicNs kBulkTimeoutNs = 2'000'000'000;  // BulkChannel's contract
 constexpr std::uint32_t kQueuePollIntervalUs = 50;
 // A shorter bulk message is a request or a header, not snapshot data.
 constexpr std::size_t kMinSnapshotChunkBytes = 4096;
+// A node may catch up from the log alone. It is then stopped once it has received this much of the log.
+constexpr std::size_t kCatchUpLogBytes = 32'768;
 
 void wait_until_healed(const std::atomic<bool>& is_cut) {
   const MonotonicNs deadline = get_monotonic_ns() + kBulkTimeoutNs;
@@ -33,20 +36,26 @@ class ImpairedBulkChannel : public BulkChannel {
   void send(Bytes message) override {
     cross_link(control_.is_send_cut);
     channel_->send(message);
-    if (message.size() >= kMinSnapshotChunkBytes) control_.stop_if_armed(StopPoint::kSnapshot);
+    if (is_snapshot_chunk(message)) control_.stop_if_armed(StopPoint::kSnapshot);
   }
 
   Bytes receive() override {
     const Bytes message = channel_->receive();
     cross_link(control_.is_receive_cut);
-    if (message.size() >= kMinSnapshotChunkBytes) {
-      control_.stop_if_armed(StopPoint::kSnapshotReceive);
+    if (is_snapshot_chunk(message)) {
+      control_.stop_if_armed(StopPoint::kCatchUp);
       control_.stop_if_armed(StopPoint::kSnapshot);
     }
     return message;
   }
 
  private:
+  // Called for every message. The first byte of a channel says what it carries.
+  bool is_snapshot_chunk(Bytes message) {
+    if (!tag_ && !message.empty()) tag_ = message[0];
+    return tag_ == kSnapshotChannelTag && message.size() >= kMinSnapshotChunkBytes;
+  }
+
   // Consecutive messages in one direction are pipelined, so only a change of direction pays the delay.
   void cross_link(const std::atomic<bool>& is_cut) {
     if (std::exchange(last_direction_, &is_cut) != &is_cut) {
@@ -58,6 +67,7 @@ class ImpairedBulkChannel : public BulkChannel {
   std::unique_ptr<BulkChannel> channel_;
   FaultControl& control_;
   const std::atomic<bool>* last_direction_ = nullptr;
+  std::optional<std::uint8_t> tag_;
 };
 
 // Payloads in flight in one direction, in order.
@@ -171,6 +181,8 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   void handle_message(NodeIndex peer, Bytes payload) override {
     Link& link = links_[peer];
     if (link.has_overflowed) return;
+    received_bytes_ += payload.size();
+    if (received_bytes_ >= kCatchUpLogBytes) control_.stop_if_armed(StopPoint::kCatchUp);
     if (can_bypass(link.received_messages, control_.is_receive_cut)) {
       get_listener().handle_message(peer, payload);
     } else if (link.received_messages.is_full()) {
@@ -223,6 +235,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   FaultControl& control_;
   std::array<Link, kGroupSize> links_;
   PeerListener* listener_ = nullptr;
+  std::size_t received_bytes_ = 0;
   bool has_delivered_ = false;
 };
 

@@ -92,12 +92,17 @@ class RowReader {
   [[nodiscard]] double read_date(Column column) const {
     std::string field = get_field(column);
     std::ranges::replace(field, 'T', ' ');
+    if (field.ends_with('Z')) field.pop_back();
     std::istringstream stream(field);
-    date::sys_time<std::chrono::microseconds> time;
-    stream >> date::parse("%4Y-%2m-%2d %T", time);
-    std::string rest;
-    if (!stream || (stream >> rest && rest != "Z")) reject(column, "a time such as 2024-06-28 23:17:41.250");
-    return std::chrono::duration<double>(time.time_since_epoch()).count();
+    date::sys_time<std::chrono::minutes> time;
+    // Not %S, which has undefined behavior on some malformed seconds.
+    stream >> date::parse("%4Y-%2m-%2d %H:%M:", time);
+    const std::optional<double> seconds =
+        stream ? parse_number(field.substr(field.rfind(':') + 1)) : std::nullopt;
+    if (!seconds || *seconds < 0 || *seconds >= 61 || std::ranges::count(field, ':') != 2) {
+      reject(column, "a time such as 2024-06-28 23:17:41.250");
+    }
+    return std::chrono::duration<double>(time.time_since_epoch()).count() + *seconds;
   }
 
   // Nothing for an IPv6 address.

@@ -77,6 +77,9 @@ TEST(TraceFile, ErrorsNameTheLineAndTheColumn) {
   const std::string text = kHeader + kRows;
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"", "t.csv:1: no header row"},
+      {"ts,td,sa,da,sp,dp,pr,ipkt,ibyt,opkt,obyt\n2024-06-28 23:59:  "
+       "9,3,10.0.0.5,192.0.2.1,5,4,TCP,6,500,0,0",
+       "t.csv:2: ts: expected a time"},
       {kHeader, "no IPv4 flow"},
       {std::string("\xFF\xFEs\0t\0", 6), "UTF-16"},
       {"# ftnat trace version 2\n" + text, "t.csv:1: this program reads only trace version 1"},

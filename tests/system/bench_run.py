@@ -36,7 +36,8 @@ class BenchRun:
             workload = self.directory / "workload.toml"
         with open(self.directory / "output", "w") as output:
             self.process = subprocess.Popen(
-                [program, "bench", workload, *scale, "--directory", "group", "--report", "report.json", *options],
+                [program, "bench", workload, *scale, "--directory", "group", "--report", "report.json",
+                 *options],
                 cwd=self.directory, stdout=output, stderr=output, env={**os.environ, **(environment or {})})
 
     def __enter__(self):
@@ -56,8 +57,8 @@ class BenchRun:
 
     def run_command(self, *arguments):
         """Runs an operator's command against the group."""
-        return subprocess.run([FTNAT, *arguments, "--config", self.config_path], capture_output=True, text=True,
-                              timeout=TIMEOUT_S)
+        return subprocess.run([FTNAT, *arguments, "--config", self.config_path], capture_output=True,
+                              text=True, timeout=TIMEOUT_S)
 
     def wait_for_report(self, expected_exit_codes=(0,)):
         exit_code = self.process.wait(TIMEOUT_S)

@@ -41,8 +41,8 @@ def test_the_report_describes_the_load_and_the_crash():
 
 def test_a_written_trace_replays(tmp_path):
     trace_path = tmp_path / "flows.csv"
-    subprocess.run([FTNAT, "bench", REFERENCE_PATH, *SMALL_SCALE, "--duration", "1", "--write-trace", trace_path],
-                   check=True)
+    subprocess.run([FTNAT, "bench", REFERENCE_PATH, *SMALL_SCALE, "--duration", "1",
+                    "--write-trace", trace_path], check=True)
     workload = f"duration_s = 1\ntrace = '{trace_path}'\nnat.external_address_count = 16"
     with BenchRun(workload, scale=("--workers", "2", "--no-pin")) as run:
         report = run.wait_for_report()

@@ -33,7 +33,8 @@ WORKLOADS = {
     "overload": """
         duration_s = 5
         burst = [{ at_s = 0.2, duration_s = 3, kind = "packets", rate = 10_000_000 }]
-        fault = [{ at_s = 0.2, duration_s = 3, target = "primary", action = "slow_workers", delay_ms = 0.4 }]""",
+        fault = [{ at_s = 0.2, duration_s = 3, target = "primary", action = "slow_workers", delay_ms = 0.4 }]
+        """,
     "syn_flood_and_scan": """
         duration_s = 3
         burst = [
