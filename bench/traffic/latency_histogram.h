@@ -18,10 +18,14 @@ struct LatencyHistogram {
   std::array<std::uint64_t, kBucketCount> counts{};
   std::uint64_t max_ns = 0;
 
-  void record(std::uint64_t latency_ns) {
+  static constexpr std::size_t get_bucket_index(std::uint64_t latency_ns) {
     const std::uint64_t value = std::min(latency_ns, kLimitNs);
     const unsigned shift = std::bit_width(value >> (kMantissaBits + 1));
-    ++counts[(shift << kMantissaBits) + (value >> shift)];
+    return (shift << kMantissaBits) + (value >> shift);
+  }
+
+  void record(std::uint64_t latency_ns) {
+    ++counts[get_bucket_index(latency_ns)];
     max_ns = std::max(max_ns, latency_ns);
   }
 

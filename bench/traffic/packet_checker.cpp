@@ -26,8 +26,12 @@ PacketChecker::PacketChecker(Scenario& scenario, std::size_t thread_index, Netwo
     : scenario_(scenario),
       thread_index_(thread_index),
       link_(link),
-      records_(get_packet_record_count(scenario.workload, scenario.options)) {
+      records_(get_packet_record_count(scenario.workload, scenario.options)),
+      overdue_records_(records_.size() / 4),
+      overdue_sequences_(overdue_records_.size()) {
   records_.prefault();
+  overdue_records_.prefault();
+  overdue_sequences_.prefault();
 }
 
 void PacketChecker::set_period(PeriodRecorder* recorder, MonotonicNs start_ns, MonotonicNs end_ns) {
@@ -39,6 +43,20 @@ void PacketChecker::set_period(PeriodRecorder* recorder, MonotonicNs start_ns, M
 
 std::uint64_t PacketChecker::get_tag(std::uint64_t sequence) const {
   return thread_index_ << kSequenceBits | (sequence & kSequenceMask);
+}
+
+PacketRecord* PacketChecker::find_record(std::uint64_t sequence) const {
+  if (sequence >= next_sequence_) return nullptr;
+  if (next_sequence_ - sequence <= records_.size()) return &get_record(sequence);
+  const std::size_t capacity = overdue_records_.size();
+  std::uint64_t first = overdue_count_ - std::min<std::uint64_t>(overdue_count_, capacity);
+  for (std::uint64_t end = overdue_count_; first < end;) {
+    const std::uint64_t middle = (first + end) / 2;
+    const std::uint64_t found = overdue_sequences_[middle % capacity];
+    if (found == sequence) return &overdue_records_[middle % capacity];
+    found < sequence ? first = middle + 1 : end = middle;
+  }
+  return nullptr;
 }
 
 bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
@@ -76,7 +94,14 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
 void PacketChecker::write_frame(const PacketRecord& staged, Frame& frame) {
   if (next_sequence_ - oldest_sequence_ == records_.size()) retire_oldest_record();
   prefetch_for_write(&get_record(next_sequence_ + kPrefetchDistance));
-  get_record(next_sequence_) = staged;
+  PacketRecord& record = get_record(next_sequence_);
+  if (!record.is_emitted && record.packet_class != PacketClass::kForbidden &&
+      next_sequence_ >= records_.size()) {
+    const std::size_t index = overdue_count_++ % overdue_records_.size();
+    overdue_records_[index] = record;
+    overdue_sequences_[index] = next_sequence_ - records_.size();
+  }
+  record = staged;
   build_frame(staged.spec, get_tag(next_sequence_++), kInitialTtl, frame.data);
   frame.length = staged.spec.get_wire_length();
   frame.side = staged.is_from_outside ? Side::kOutside : Side::kInside;
@@ -194,13 +219,11 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_n
     inbox.has_frames = true;
     return;
   }
-  const std::uint64_t age = (next_sequence_ - 1 - tag) & kSequenceMask;
-  if (owner != thread_index_ || age >= std::min<std::uint64_t>(next_sequence_, records_.size())) {
-    return check_untagged_frame(frame, side);
-  }
-  const std::uint64_t sequence = next_sequence_ - 1 - age;
+  const std::uint64_t sequence = next_sequence_ - ((next_sequence_ - tag) & kSequenceMask);
+  PacketRecord* found = owner == thread_index_ ? find_record(sequence) : nullptr;
+  if (found == nullptr) return check_untagged_frame(frame, side);
 
-  PacketRecord& record = get_record(sequence);
+  PacketRecord& record = *found;
   const auto describe = [&] { return to_string(record.spec); };
   if (record.packet_class == PacketClass::kForbidden)
     return report_violation(Violation::kWrongVerdicts, describe);
@@ -210,7 +233,7 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_n
     recorder_->record_delivered(record.packet_class, record.scheduled_ns, now_ns, frame.size());
   }
   last_emitted_sequences_[record.queue_index] = sequence;
-  if (verify_frame(sequence, frame, side)) {
+  if (verify_frame(record, sequence, frame, side)) {
     if (record.connection != nullptr) prefetch_for_write(record.connection);
     deliveries_.push_back(
         {&record, read_source(frame.data(), record.spec.form, record.expected.source_port)});
@@ -235,8 +258,8 @@ void PacketChecker::check_untagged_frame(Bytes frame, Side side) {
   });
 }
 
-bool PacketChecker::verify_frame(std::uint64_t sequence, MutableBytes frame, Side side) {
-  const PacketRecord& record = get_record(sequence);
+bool PacketChecker::verify_frame(PacketRecord& record, std::uint64_t sequence, MutableBytes frame,
+                                 Side side) {
   const auto report_corruption = [&](const auto& describe_problem) {
     report_violation(Violation::kCorruptPackets,
                      [&] { return fmt::format("{}: {}", to_string(record.spec), describe_problem()); });
@@ -261,8 +284,8 @@ bool PacketChecker::verify_frame(std::uint64_t sequence, MutableBytes frame, Sid
     expected.tuple.source_port = source.port;
   }
   if (is_fragment(expected.form)) {
-    expected.sequence = read_identification(frame.data());
-    if (!match_fragment_identification(sequence, expected.sequence)) {
+    expected.sequence = record.emitted_identification = read_identification(frame.data());
+    if (!match_fragment_identification(record, sequence)) {
       return report_corruption([] { return "the other fragment has another IP identification"; });
     }
   }
@@ -284,13 +307,12 @@ bool PacketChecker::verify_frame(std::uint64_t sequence, MutableBytes frame, Sid
 }
 
 // The two fragments of a datagram are sent one after the other.
-bool PacketChecker::match_fragment_identification(std::uint64_t sequence, std::uint16_t identification) {
-  PacketRecord& record = get_record(sequence);
-  record.emitted_identification = identification;
+bool PacketChecker::match_fragment_identification(const PacketRecord& record, std::uint64_t sequence) const {
   return std::ranges::none_of(std::array{sequence - 1, sequence + 1}, [&](std::uint64_t other_sequence) {
     const PacketRecord& other = get_record(other_sequence);
     return is_fragment(other.spec.form) && other.is_emitted && other.scheduled_ns == record.scheduled_ns &&
-           other.spec.sequence == record.spec.sequence && other.emitted_identification != identification;
+           other.spec.sequence == record.spec.sequence &&
+           other.emitted_identification != record.emitted_identification;
   });
 }
 

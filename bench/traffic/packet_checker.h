@@ -92,6 +92,8 @@ class PacketChecker {
   }
   [[nodiscard]] std::uint64_t get_tag(std::uint64_t sequence) const;
 
+  // Null if the packet was never sent or is no longer remembered.
+  [[nodiscard]] PacketRecord* find_record(std::uint64_t sequence) const;
   void write_frame(const PacketRecord& staged, Frame& frame);
   void retire_oldest_record();
   void report_loss(PacketRecord& record);
@@ -100,13 +102,18 @@ class PacketChecker {
   void check_frame(MutableBytes frame, Side side, MonotonicNs now_ns);
   void check_untagged_frame(Bytes frame, Side side);
   // Returns whether the frame is a translation of the packet, and reports it as corrupt if not.
-  bool verify_frame(std::uint64_t sequence, MutableBytes frame, Side side);
-  bool match_fragment_identification(std::uint64_t sequence, std::uint16_t identification);
+  bool verify_frame(PacketRecord& record, std::uint64_t sequence, MutableBytes frame, Side side);
+  [[nodiscard]] bool match_fragment_identification(const PacketRecord& record, std::uint64_t sequence) const;
 
   Scenario& scenario_;
   const std::size_t thread_index_;
   NetworkLink& link_;
   LargeArray<PacketRecord> records_;  // Indexed by sequence number, modulo the size.
+  // A ring of the last records that were overwritten before their packets were emitted. A stalled worker may
+  // emit them much later.
+  LargeArray<PacketRecord> overdue_records_;
+  LargeArray<std::uint64_t> overdue_sequences_;
+  std::uint64_t overdue_count_ = 0;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t oldest_sequence_ = 0;  // No earlier packet is pending.
   std::uint64_t window_sequence_ = 0;  // No earlier packet is both pending and recent.

@@ -26,13 +26,24 @@ void PeriodRecorder::merge(const PeriodRecorder& other) {
     bin.latency_sum_us += addend.latency_sum_us;
   }
   delivered_bytes_ += other.delivered_bytes_;
-  const auto merge_histograms = [](Histograms& target, const Histograms& source) {
-    target.all.merge(source.all);
-    target.first.merge(source.first);
-  };
-  merge_histograms(fast_, other.fast_);
-  for (const auto& [slice, histograms] : other.slow_by_slice_)
-    merge_histograms(slow_by_slice_[slice], histograms);
+  for (const std::size_t selection : {kAllPackets, kFirstPackets}) {
+    fast_latencies_[selection].merge(other.fast_latencies_[selection]);
+    for (std::size_t slice = 0; slice < other.slow_latencies_[selection].size(); ++slice) {
+      const auto& [counts, max_ns] = other.slow_latencies_[selection][slice];
+      for (std::size_t bucket = 0; bucket < counts.size(); ++bucket)
+        add_slow_count(selection, slice, bucket, counts[bucket], max_ns);
+    }
+  }
+}
+
+void PeriodRecorder::add_slow_count(std::size_t selection, std::size_t slice, std::size_t bucket,
+                                    std::uint32_t count, std::uint64_t max_ns) {
+  std::deque<SlowLatencies>& slices = slow_latencies_[selection];
+  if (slice >= slices.size()) slices.resize(slice + 1);
+  SlowLatencies& latencies = slices[slice];
+  if (bucket >= latencies.counts.size()) latencies.counts.resize(bucket + 1);
+  latencies.counts[bucket] += count;
+  latencies.max_ns = std::max(latencies.max_ns, max_ns);
 }
 
 PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedFault>& faults) const {
@@ -56,25 +67,29 @@ PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedF
   result.delivered_pps /= elapsed_s;
   result.connections_per_second /= elapsed_s;
   result.delivered_gbps = static_cast<double>(delivered_bytes_) * 8e-9 / elapsed_s;
-  add_latencies(result);
+  result.latency_all = collect_latencies(kAllPackets, result.faults);
+  result.latency_first_packet = collect_latencies(kFirstPackets, result.faults);
   add_time_series(result);
   return result;
 }
 
-void PeriodRecorder::add_latencies(PeriodResult& result) const {
-  result.latency_all = fast_.all;
-  result.latency_first_packet = fast_.first;
-  for (const auto& [slice, histograms] : slow_by_slice_) {
+LatencyHistogram PeriodRecorder::collect_latencies(std::size_t selection,
+                                                   const std::vector<Outage>& outages) const {
+  LatencyHistogram histogram = fast_latencies_[selection];
+  for (std::size_t slice = 0; slice < slow_latencies_[selection].size(); ++slice) {
     const auto first_ms = static_cast<double>(slice * kSliceMs);
-    const bool overlaps_outage = std::ranges::any_of(result.faults, [&](const Outage& outage) {
+    const bool overlaps_outage = std::ranges::any_of(outages, [&](const Outage& outage) {
       const double start_ms = outage.start_s * 1000;
       return outage.outage_ms > 0 && first_ms < start_ms + outage.outage_ms &&
              first_ms + kSliceMs > start_ms - OutageDetector::kInFlightMs;
     });
     if (overlaps_outage) continue;
-    result.latency_all.merge(histograms.all);
-    result.latency_first_packet.merge(histograms.first);
+    const auto& [counts, max_ns] = slow_latencies_[selection][slice];
+    for (std::size_t bucket = 0; bucket < counts.size(); ++bucket)
+      histogram.counts[kFirstSlowBucket + bucket] += counts[bucket];
+    histogram.max_ns = std::max(histogram.max_ns, max_ns);
   }
+  return histogram;
 }
 
 void PeriodRecorder::add_time_series(PeriodResult& result) const {

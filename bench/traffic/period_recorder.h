@@ -1,7 +1,7 @@
 // One measured period's counts, by millisecond, and their analysis.
 #pragma once
 
-#include <map>
+#include <deque>
 
 #include "bench/time_units.h"
 #include "bench/traffic/results.h"
@@ -45,10 +45,8 @@ class PeriodRecorder {
     Bin& bin = get_bin(scheduled_ns);
     bin.max_latency_us = std::max(bin.max_latency_us, latency_us);
     delivered_bytes_ += frame_bytes;
-    Histograms& histograms =
-        latency_ns < kNsPerMs ? fast_ : slow_by_slice_[(scheduled_ns - start_ns_) / (kSliceMs * kNsPerMs)];
-    histograms.all.record(latency_ns);
-    if (packet_class == PacketClass::kFirst) histograms.first.record(latency_ns);
+    record_latency(kAllPackets, scheduled_ns, latency_ns);
+    if (packet_class == PacketClass::kFirst) record_latency(kFirstPackets, scheduled_ns, latency_ns);
   }
 
   // A count of -1 takes back the loss of a packet that was emitted after its timeout.
@@ -76,10 +74,24 @@ class PeriodRecorder {
   // Outages are known only afterwards, so latencies of 1 ms and more are kept by slice of scheduled time.
   static constexpr std::int64_t kSliceMs = 50;
 
-  struct Histograms {
-    LatencyHistogram all;
-    LatencyHistogram first;
+  static constexpr std::size_t kFirstSlowBucket = LatencyHistogram::get_bucket_index(kNsPerMs);
+  static constexpr std::size_t kAllPackets = 0;
+  static constexpr std::size_t kFirstPackets = 1;
+
+  // The buckets of a LatencyHistogram from kFirstSlowBucket to the highest that is used.
+  struct SlowLatencies {
+    std::vector<std::uint32_t> counts;
+    std::uint64_t max_ns = 0;
   };
+
+  void record_latency(std::size_t selection, MonotonicNs scheduled_ns, MonotonicNs latency_ns) {
+    if (latency_ns < kNsPerMs) return fast_latencies_[selection].record(latency_ns);
+    add_slow_count(selection, (scheduled_ns - start_ns_) / (kSliceMs * kNsPerMs),
+                   LatencyHistogram::get_bucket_index(latency_ns) - kFirstSlowBucket, 1, latency_ns);
+  }
+
+  void add_slow_count(std::size_t selection, std::size_t slice, std::size_t bucket, std::uint32_t count,
+                      std::uint64_t max_ns);
 
   Bin& get_bin(MonotonicNs time_ns) {
     const std::size_t index = static_cast<std::uint64_t>(time_ns - start_ns_) / kNsPerMs;
@@ -87,14 +99,16 @@ class PeriodRecorder {
     return bins_[index];
   }
 
-  void add_latencies(PeriodResult& result) const;
+  [[nodiscard]] LatencyHistogram collect_latencies(std::size_t selection,
+                                                   const std::vector<Outage>& outages) const;
   void add_time_series(PeriodResult& result) const;
 
   MonotonicNs start_ns_;
   std::vector<Bin> bins_;
   std::uint64_t delivered_bytes_ = 0;
-  Histograms fast_;
-  std::map<std::int64_t, Histograms> slow_by_slice_;
+  // Indexed by kAllPackets or kFirstPackets, and then by slice.
+  std::array<LatencyHistogram, 2> fast_latencies_;
+  std::array<std::deque<SlowLatencies>, 2> slow_latencies_;
 };
 
 }  // namespace ftnat::bench

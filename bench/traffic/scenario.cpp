@@ -116,7 +116,8 @@ std::uint64_t estimate_memory_bytes(const Workload& workload, const TrafficOptio
   const RingLayout ring = plan_ring_layout(workload, options);
   return BindingTable::estimate_memory_bytes(entry_count) + entry_count * 8 +
          workload.subscriber_count * 16ULL +
-         (slot_count + options.thread_count * get_packet_record_count(workload, options)) * kCacheLineBytes +
+         (slot_count + options.thread_count * get_packet_record_count(workload, options) * 4 / 3) *
+             kCacheLineBytes +
          ring.lane_count *
              (ring.buffer_count * (kNetworkBufferBytes + 2 * kCacheLineBytes) + kLaneSlackBytes);
 }

@@ -41,7 +41,7 @@ void translate_frame(Frame& frame) {
   frame.side = is_outbound ? Side::kOutside : Side::kInside;
 }
 
-void run_worker(const std::stop_token& stop, PortQueue& queue, int cpu) {
+void run_worker(const std::stop_token& stop, PortQueue& queue, int cpu, int idle_us) {
   configure_thread("worker", {&cpu, 1});
   std::array<Frame, 256> burst;
   while (!stop.stop_requested()) {
@@ -49,10 +49,13 @@ void run_worker(const std::stop_token& stop, PortQueue& queue, int cpu) {
     for (const Frame& frame : frames) prefetch_for_write(frame.data);
     for (Frame& frame : frames) translate_frame(frame);
     queue.transmit(frames, 1);
+    if (frames.size() < burst.size() && idle_us != 0)
+      std::this_thread::sleep_for(std::chrono::microseconds(idle_us));
   }
 }
 
-void run_benchmark(const Workload& workload, TrafficOptions options, const std::vector<double>& rates_mpps) {
+void run_benchmark(const Workload& workload, TrafficOptions options, const std::vector<double>& rates_mpps,
+                   int idle_us) {
   const MonotonicNs start_ns = get_monotonic_ns();
   const auto get_elapsed_s = [&] { return static_cast<double>(get_monotonic_ns() - start_ns) / 1e9; };
   options.cpus.resize(options.thread_count);
@@ -65,7 +68,7 @@ void run_benchmark(const Workload& workload, TrafficOptions options, const std::
   TrafficRun run(workload, ring, options);
   std::vector<std::jthread> workers;
   for (std::size_t index = 0; index < workload.nat.worker_count; ++index) {
-    workers.emplace_back(run_worker, std::ref(port->get_queue(index)), index);
+    workers.emplace_back(run_worker, std::ref(port->get_queue(index)), index, idle_us);
   }
   fmt::print("generator ready at {:.1f} s\n", get_elapsed_s());
   run.warm_up({});
@@ -94,7 +97,10 @@ int main(int argc, char** argv) {
   workload.nat.external_address_count = workload.subscriber_count;
   ftnat::bench::TrafficOptions options{.addresses = ftnat::bench::kAddresses};
   std::vector<double> rates_mpps;
+  int idle_us = 0;
   CLI::App app;
+  app.add_option("--idle-us", idle_us,
+                 "A worker sleeps this long on an empty queue, so more buffers are in use");
   app.add_option("--workers", workload.nat.worker_count);
   app.add_option("--threads", options.thread_count);
   app.add_option("--flow-skew", workload.flow_skew);
@@ -103,5 +109,5 @@ int main(int argc, char** argv) {
   app.add_flag("--headers-only", options.is_headers_only);
   app.add_option("rates_mpps", rates_mpps)->required();
   CLI11_PARSE(app, argc, argv);
-  ftnat::bench::run_benchmark(workload, options, rates_mpps);
+  ftnat::bench::run_benchmark(workload, options, rates_mpps, idle_us);
 }
