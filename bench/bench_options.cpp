@@ -66,9 +66,11 @@ TrafficPlan load_traffic_plan(const BenchOptions& options) {
   }
   if (options.finds_max_rate) prepare_search(plan);
   plan.min_duration_s = workload.duration_s;
-  workload.duration_s += static_cast<double>(list_sequential_faults(workload).size()) *
-                         (kMaxSequentialFaultDurationS + workload.fault_interval_s);
-  for (const Fault& fault : workload.fault_sequence) workload.duration_s += fault.duration_s.value_or(0);
+  for (const Fault& fault : list_sequential_faults(workload)) {
+    workload.duration_s +=
+        workload.fault_interval_s + fault.duration_s.value_or(0) + kMaxSequentialFaultDurationS;
+  }
+  workload.duration_s = std::min(workload.duration_s, kMaxWorkloadDurationS);
   return plan;
 }
 

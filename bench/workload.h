@@ -114,8 +114,9 @@ struct Fault {
   std::optional<double> duration_s;
   FaultDisk disk = FaultDisk::kKept;
   FaultPhase during = FaultPhase::kAny;
-  double delay_ms = 0;  // With kSlowLink, kSlowDisk and kSlowWorkers.
-  double offset_s = 0;  // With kClockJump.
+  double delay_ms = 0;      // With kSlowLink, kSlowDisk and kSlowWorkers.
+  double offset_s = 0;      // With kClockJump.
+  std::uint32_t count = 1;  // In [[fault_sequence]]: how many times in a row.
   bool operator==(const Fault&) const = default;
 };
 

@@ -196,6 +196,7 @@ void bind_scheduled_fault(TomlTable& table, Fault& fault) {
 
 void bind_sequential_fault(TomlTable& table, Fault& fault) {
   bind_fault(table, fault);
+  table.bind_integer("count", fault.count, 1, kMaxFaultCount);
   if (fault.action != FaultAction::kSwitchover) table.require_keys({"duration_s"});
 }
 
@@ -258,6 +259,8 @@ void validate_workload(const TomlTable& root, Workload& workload) {
                               events[index].at_s));
     }
   };
+  if (workload.fault_sequence.size() > kMaxFaultCount)
+    root.reject("fault_sequence", fmt::format("expected at most {}", kMaxFaultCount));
   check_start_times("burst", workload.bursts);
   check_start_times("fault", workload.faults);
   for (Burst& burst : workload.bursts) {

@@ -55,7 +55,8 @@ Fault draw_fault(std::mt19937_64& random, FaultAction action) {
 std::vector<Fault> list_sequential_faults(const Workload& workload) {
   const RandomFaults& options = workload.random_faults;
   std::mt19937_64 random(options.seed.value_or(workload.seed));
-  std::vector<Fault> faults = workload.fault_sequence;
+  std::vector<Fault> faults;
+  for (const Fault& fault : workload.fault_sequence) faults.insert(faults.end(), fault.count, fault);
   for (std::uint32_t index = 0; index < options.count; ++index) {
     faults.push_back(
         draw_fault(random, draw_one(random, options.actions.empty() ? kDefaultActions : options.actions)));

@@ -83,6 +83,10 @@ TEST(WorkloadFile, ScalingChangesCountsAndRatesOnly) {
   EXPECT_THROW(scale_workload(original, 0), InputError);
 }
 
+TEST(FaultPlan, ASequenceRepeatsEachFaultItsCountOfTimes) {
+  EXPECT_EQ(list_sequential_faults(load_workload(kWorkloadDirectory / "thirty-crashes.toml")).size(), 30);
+}
+
 TEST(FaultPlan, RandomFaultsFollowTheSeedAndCoverEveryAction) {
   const std::vector<Fault> faults = list_all_faults(parse_text("[random_faults]\ncount = 100\nseed = 7"));
   ASSERT_EQ(faults.size(), 100);
