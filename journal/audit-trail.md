@@ -39,6 +39,8 @@ A group that is bootstrapped again reuses positions. A node that starts without 
   by its own clock, and to evaluate the whole trail under each of the two assumptions.
 - With 10,000 lookups on real nodes and a full pool, a block was released and allocated within one millisecond, and had two
   holders. A release now excludes its millisecond.
+- The node logs at the stated load showed a file copied from each peer every minute, with no gap. The peer's newest span
+  reached past the requester's end, so it never counted as covered. Spans are now compared only up to that end.
 
 ## IPFIX
 

@@ -61,8 +61,11 @@ void serve_audit_records(BulkChannel& channel, const std::filesystem::path& dire
   AuditCoverage coverage(
       decode_message(request.subspan(std::min(request.size(), kRequestHeaderBytes))).spans);
   const auto limit = load_unaligned<LogPosition>(&request[1]);
-  const auto is_unneeded = [&](const AuditSpan& span) {
-    return span.get_first() > limit || coverage.contains(span);
+  // The requester writes the batches after `limit` itself.
+  const auto is_unneeded = [&](AuditSpan span) {
+    if (span.get_first() > limit) return true;
+    if (!span.has_flag(AuditSpan::kBaseline)) span.last = std::min(span.last, limit);
+    return coverage.contains(span);
   };
   for (const std::filesystem::path& path : list_audit_files(directory)) {
     send_block(channel, {});

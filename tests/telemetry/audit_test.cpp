@@ -178,6 +178,14 @@ TEST_F(AuditTest, TrailBackfillsSkippedAndDroppedBatchesByItself) {
   EXPECT_EQ(check_lookups("a"), 0U);
 }
 
+TEST_F(AuditTest, NothingIsCopiedFromPeerThatIsOnlyAhead) {
+  for (int index = 0; index < 4; ++index) add_batch({{0, 1}});
+  record_batches("a", 1, 2);
+  record_batches("peer", 1, 4);
+  DirectoryChannel channel(make_options("peer").directory);
+  EXPECT_EQ(fetch_audit_records(channel, make_options("a").directory, {}), 0U);
+}
+
 TEST_F(AuditTest, FailedWritesAreRetried) {
   add_random_batches(100);
   std::ofstream(make_options("a").directory) << "not a directory";
