@@ -18,7 +18,7 @@ std::uint64_t get_count(const nlohmann::json& object, const std::string& key) {
 
 }  // namespace
 
-GroupMonitor::GroupMonitor(NodeIndex node_count, StatusSource source) : nodes_(node_count) {
+GroupMonitor::GroupMonitor(NodeIndex node_count, const StatusSource& source) : nodes_(node_count) {
   for (NodeIndex index = 0; index < node_count; ++index) {
     threads_.emplace_back([this, index, source](const std::stop_token& stop) {
       while (!stop.stop_requested()) {

@@ -30,7 +30,7 @@ struct GroupUsage {
 // Any thread may call any method.
 class GroupMonitor {
  public:
-  GroupMonitor(NodeIndex node_count, StatusSource source);
+  GroupMonitor(NodeIndex node_count, const StatusSource& source);
 
   [[nodiscard]] std::optional<nlohmann::json> get_status(NodeIndex node) const;
   // Ignores each status of `node` that was requested before now. For a node that has just been stopped.

@@ -36,11 +36,12 @@ std::string replace_all(const std::string& text, const char* pattern, const char
 
 TEST(TraceFile, ReadsFilesAsPeopleSaveThem) {
   const std::string text = kHeader + kRows;
+  const std::string titled_text = "Flows of Monday\n# ftnat trace version 1\n" + text + kHeader;
   for (const std::string& variant :
        {text, "\xEF\xBB\xBF" + replace_all(text, "\n", "\r\n"), replace_all(text, "\n", "\r"),
         replace_all(text, ",", ";"), replace_all(text, ",", "\t"), replace_all(text, ",", " , "),
-        replace_all(text, "[^,\n]+", "\"$&\""), replace_all(text, "\n", ",,\n\n,,,\n"),
-        "Flows of Monday\n# ftnat trace version 1\n" + text + kHeader, text.substr(0, text.size() - 1),
+        replace_all(text, "[^,\n]+", "\"$&\""), replace_all(text, "\n", ",,\n\n,,,\n"), titled_text,
+        text.substr(0, text.size() - 1),
         replace_all(replace_all(text, "server_port", "Server Port"), "tcp", "TCP"),
         replace_all(text, "100\\.64\\.0\\.", "192.168.7.1")}) {
     EXPECT_EQ(normalize_trace(variant), kRows) << variant;
