@@ -7,7 +7,7 @@ void FlowIndex::insert(std::uint64_t hash, std::uint32_t slot) {
     Bucket& bucket = buckets_[index];
     for (unsigned matches = match_tag(bucket, kFreeTag); matches != 0; matches &= matches - 1) {
       const int element = std::countr_zero(matches);
-      std::uint8_t expected = kFreeTag;
+      std::uint16_t expected = kFreeTag;
       // Acquire: the previous owner's store of kNoSlot precedes ours.
       if (bucket.tags[element].compare_exchange_strong(expected, get_tag(hash), std::memory_order_acquire)) {
         bucket.slots[element].store(slot, std::memory_order_relaxed);  // Relaxed: see find().

@@ -1,4 +1,4 @@
-// The hash index from a FlowKey to a connection's slot. It holds no keys, only an 8-bit tag and the slot, so
+// The hash index from a FlowKey to a connection's slot. It holds no keys, only a 16-bit tag and the slot, so
 // a look-up reads one cache line here and confirms the key in the connection's own line.
 //
 // Elements never move. A full bucket spills into the next and counts the spill, so that a look-up knows when
@@ -22,14 +22,24 @@ constexpr std::uint32_t kNoSlot = 0;  // Slot 0 is never used.
 
 class FlowIndex {
  public:
-  // Sized for a load of 60% at key_count. The caller never fills it.
-  explicit FlowIndex(std::size_t key_count) : buckets_(key_count * 10 / (6 * kBucketSize) + 1) {}
+  // Sized for a load of 55% at key_count. The caller never fills it.
+  explicit FlowIndex(std::size_t key_count) : buckets_(key_count * 100 / (55 * kBucketSize) + 1) {}
 
   [[nodiscard]] std::uint64_t compute_hash(const FlowKey& key) const {
     const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(key);
     return hash_(words[0], words[1]);
   }
   [[nodiscard]] const void* locate(std::uint64_t hash) const { return &buckets_[get_home(hash)]; }
+
+  // The bucket after the home bucket if a look-up or an insertion may need it, or null. Reads the home
+  // bucket.
+  [[nodiscard]] const void* locate_spill(std::uint64_t hash) const {
+    const Bucket& bucket = buckets_[get_home(hash)];
+    // Relaxed: a hint.
+    const bool may_spill =
+        bucket.spill_count.load(std::memory_order_relaxed) != 0 || match_tag(bucket, kFreeTag) == 0;
+    return may_spill ? &buckets_[get_next(get_home(hash))] : nullptr;
+  }
 
   // The first slot in the home bucket with the hash's tag, or kNoSlot. Usually the one that find() returns.
   [[nodiscard]] std::uint32_t predict_slot(std::uint64_t hash) const {
@@ -66,22 +76,24 @@ class FlowIndex {
   [[nodiscard]] std::size_t get_size_bytes() const { return buckets_.size() * sizeof(Bucket); }
 
  private:
-  static constexpr std::size_t kBucketSize = 12;
-  static constexpr std::uint8_t kFreeTag = 0;
+  static constexpr std::size_t kBucketSize = 10;
+  static constexpr std::uint16_t kFreeTag = 0;
 
   struct alignas(kCacheLineBytes) Bucket {
-    std::array<std::atomic<std::uint8_t>, kBucketSize> tags;
+    std::array<std::atomic<std::uint16_t>, kBucketSize> tags;
     std::atomic<std::uint32_t> spill_count;  // Elements that passed this bucket because it was full.
     std::array<std::atomic<std::uint32_t>, kBucketSize> slots;
   };
 
-  static std::uint8_t get_tag(std::uint64_t hash) { return std::max<std::uint8_t>(hash, 1); }
+  static std::uint16_t get_tag(std::uint64_t hash) { return std::max<std::uint16_t>(hash, 1); }
   // A bit for each element with `tag`. SSE2 is part of every x86-64. The vector load races with stores to
-  // single tags by design: each byte is old or new, and every use confirms it.
-  [[gnu::no_sanitize_thread]] static unsigned match_tag(const Bucket& bucket, std::uint8_t tag) {
-    const __m128i tags = *reinterpret_cast<const volatile __m128i*>(&bucket);
-    return _mm_movemask_epi8(_mm_cmpeq_epi8(tags, _mm_set1_epi8(static_cast<char>(tag)))) &
-           ((1U << kBucketSize) - 1);
+  // single tags by design: each tag is old or new, and every use confirms it.
+  [[gnu::no_sanitize_thread]] static unsigned match_tag(const Bucket& bucket, std::uint16_t tag) {
+    const auto* vectors = reinterpret_cast<const volatile __m128i*>(&bucket);
+    const __m128i tags = _mm_set1_epi16(static_cast<std::int16_t>(tag));
+    const __m128i matches =
+        _mm_packs_epi16(_mm_cmpeq_epi16(vectors[0], tags), _mm_cmpeq_epi16(vectors[1], tags));
+    return _mm_movemask_epi8(matches) & ((1U << kBucketSize) - 1);
   }
   [[nodiscard]] std::size_t get_home(std::uint64_t hash) const { return reduce_hash(hash, buckets_.size()); }
   [[nodiscard]] std::size_t get_next(std::size_t index) const {

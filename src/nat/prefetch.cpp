@@ -23,6 +23,10 @@ void TransactionPrefetcher::add_record(const StateRecord& record) {
 
 void TransactionPrefetcher::prefetch_inputs() {
   list_.issue();
+  for (const Input& input : inputs_) {
+    if (const void* bucket = state_.flow_index.locate_spill(input.hash)) list_.add_read(bucket);
+  }
+  list_.issue();
   for (Input& input : inputs_) add_second_level(input);
   list_.issue();
   for (const Input& input : inputs_) add_third_level(input);
@@ -31,7 +35,7 @@ void TransactionPrefetcher::prefetch_inputs() {
 }
 
 void TransactionPrefetcher::add_second_level(Input& input) {
-  input.slot = state_.flow_index.predict_slot(input.hash);
+  input.slot = state_.flow_index.find(input.hash, [](std::uint32_t /*slot*/) { return true; });
   if (input.slot != kNoSlot) {
     list_.add_write(state_.connections.locate(input.slot));
     if (input.key.protocol == Protocol::kTcp)

@@ -53,7 +53,7 @@ void DiskWriter::run(const std::stop_token& stop_token) {
       }
       if (is_snapshot_due()) write_snapshot(stop_token, true);
     } catch (const SnapshotError& error) {
-      spdlog::info("snapshot abandoned: {}", error.what());
+      spdlog::debug("snapshot abandoned: {}", error.what());
     } catch (const std::system_error& error) {
       spdlog::error("{}", error.what());
       set_error(error.what());

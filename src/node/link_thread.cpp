@@ -6,6 +6,7 @@ namespace ftnat {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
+constexpr std::chrono::microseconds kBacklogBatchInterval(150);
 
 }  // namespace
 
@@ -37,6 +38,7 @@ void LinkThread::run(const std::stop_token& stop_token) {
     const bool was_asleep = signals_.is_link_asleep;
     if (was_asleep != is_idle) signals_.is_link_asleep = is_idle;
     if (member_.step(is_idle && was_asleep ? kIdleWaitUs : 0)) last_work_ns = get_monotonic_ns();
+    if (now_ns < signals_.backlog_end_ns.get()) std::this_thread::sleep_for(kBacklogBatchInterval);
   }
 }
 

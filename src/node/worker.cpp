@@ -10,6 +10,9 @@ constexpr std::uint32_t kIdleWaitUs = 5000;
 constexpr std::uint32_t kShortWaitUs = 50;
 // A switchover has steered the traffic away. Frames that were in flight then have arrived after this long.
 constexpr MonotonicNs kDrainQuietNs = 3'000'000;
+constexpr double kBacklogBurstSize = 48;
+constexpr double kBurstSizeWindow = 64;  // Bursts.
+constexpr MonotonicNs kBacklogNs = 2'000'000;
 // A burst of hairpins that each take two blocks, with their counts.
 constexpr std::size_t kMaxBurstLogBytes =
     kMaxBurstSize * 2 * (sizeof(StateRecord) + 2 * kTrafficEntryBytes) + kMaxRecordBytes;
@@ -107,6 +110,7 @@ bool Worker::process_input(MonotonicNs now_ns) {
   if (count > 0) {
     last_frame_ns_ = now_ns;
     counters_.received.add(count);
+    if (!holds_all_) report_backlog(count, now_ns);
     const bool may_create = !port_.is_congested() &&
                             (holds_all_ || output_.get_held_count() < output_.get_hold_capacity() * 3 / 4);
     output_.begin_burst(now, holds_all_);
@@ -115,6 +119,14 @@ bool Worker::process_input(MonotonicNs now_ns) {
   }
   if (std::exchange(traffic_flush_ms_, now) != now) executor_.flush_traffic();
   return true;
+}
+
+// One long burst follows any scheduling gap, so only a high average counts.
+void Worker::report_backlog(std::size_t burst_size, MonotonicNs now_ns) {
+  mean_burst_size_ += (static_cast<double>(burst_size) - mean_burst_size_) / kBurstSizeWindow;
+  if (mean_burst_size_ >= kBacklogBurstSize && signals_.backlog_end_ns.get() < now_ns + kBacklogNs / 2) {
+    signals_.backlog_end_ns.set(now_ns + kBacklogNs);
+  }
 }
 
 void Worker::flush_output() {

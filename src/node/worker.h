@@ -35,6 +35,9 @@ struct WorkerSignals {
   std::atomic<Epoch> fenced_epoch{0};  // The port's far end has confirmed the fence at this epoch.
   std::atomic<MonotonicNs> clock_offset_ns{0};
   std::atomic<MonotonicNs> emit_deadline_ns{0};
+  // A worker had a backlog recently. Packets then wait in its queue anyway, so the link thread seals fewer,
+  // larger batches and sleeps in between (journal/link-batching.md).
+  Relaxed<MonotonicNs> backlog_end_ns;
   alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch{0};
   alignas(kCacheLineBytes) std::atomic<bool> is_link_asleep{false};
 };
@@ -75,6 +78,7 @@ class Worker {
   [[nodiscard]] bool may_receive();
   // Returns whether there was work.
   bool process_input(MonotonicNs now_ns);
+  void report_backlog(std::size_t burst_size, MonotonicNs now_ns);
   void flush_output();
   void wake_link_thread();
 
@@ -89,6 +93,7 @@ class Worker {
   OutputQueue output_;
   BurstProcessor processor_;
   std::array<Frame, kMaxBurstSize> frames_;
+  double mean_burst_size_ = 0;
   MonotonicNs last_frame_ns_ = 0;
   GroupTimeMs traffic_flush_ms_ = 0;
   std::uint64_t announced_bytes_ = 0;
