@@ -251,6 +251,7 @@ void Endpoints::send_step(Connection& connection, MonotonicNs time_ns) {
   const bool has_entry = connection.has_emitted && (connection.is_bound || is_closing(connection.step) ||
                                                     get_remaining_ms(connection, time_ns) > 0);
   if (!has_entry) record.packet_class = PacketClass::kFirst;
+  if (connection.step == Step::kPunchReply) record.packet_class = PacketClass::kPunchReply;
   attach_connection(record, connection);
 }
 

@@ -17,7 +17,7 @@ constexpr auto kFill = [] {
 }();
 
 bool is_awaited(const PacketRecord& record) {
-  return !record.is_emitted && !record.was_lost && record.packet_class <= PacketClass::kFirst;
+  return !record.is_emitted && !record.was_lost && record.packet_class < PacketClass::kOptional;
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ void PeriodRecorder::merge(const PeriodRecorder& other) {
     bin.latency_sum_us += addend.latency_sum_us;
   }
   delivered_bytes_ += other.delivered_bytes_;
+  hairpin_count_ += other.hairpin_count_;
   for (const std::size_t selection : {kAllPackets, kFirstPackets}) {
     fast_latencies_[selection].merge(other.fast_latencies_[selection]);
     for (std::size_t slice = 0; slice < other.slow_latencies_[selection].size(); ++slice) {
@@ -49,6 +50,7 @@ void PeriodRecorder::add_slow_count(std::size_t selection, std::size_t slice, st
 PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedFault>& faults) const {
   PeriodResult result;
   result.duration_s = elapsed_s;
+  result.connections_per_second = static_cast<double>(hairpin_count_);
   OutageDetector detector(bins_, start_ns_);
   result.faults = detector.measure_faults(faults);
   result.unmarked_outages = detector.find_unmarked_outages();

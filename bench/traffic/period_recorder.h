@@ -14,6 +14,10 @@ constexpr MonotonicNs kNsPerSecond = 1'000'000'000;
 enum class PacketClass : std::uint8_t {
   kOrdinary,  // The NAT should emit it.
   kFirst,     // The NAT should emit it, or refuse its connection.
+  // The second packet of hole punching. It is filtered if the first was lost, so its loss says nothing about
+  // the
+  // NAT at its own time. The endpoints retry, and count the connection as refused if it never passes.
+  kPunchReply,
   kOptional,  // The NAT may emit it or not: the first packet of hole punching.
   kForbidden  // Denied, unsolicited or malformed.
 };
@@ -45,6 +49,7 @@ class PeriodRecorder {
     Bin& bin = get_bin(scheduled_ns);
     bin.max_latency_us = std::max(bin.max_latency_us, latency_us);
     delivered_bytes_ += frame_bytes;
+    hairpin_count_ += packet_class == PacketClass::kPunchReply;
     record_latency(kAllPackets, scheduled_ns, latency_ns);
     if (packet_class == PacketClass::kFirst) record_latency(kFirstPackets, scheduled_ns, latency_ns);
   }
@@ -106,6 +111,7 @@ class PeriodRecorder {
   MonotonicNs start_ns_;
   std::vector<Bin> bins_;
   std::uint64_t delivered_bytes_ = 0;
+  std::uint64_t hairpin_count_ = 0;
   // Indexed by kAllPackets or kFirstPackets, and then by slice.
   std::array<LatencyHistogram, 2> fast_latencies_;
   std::array<std::deque<SlowLatencies>, 2> slow_latencies_;

@@ -154,6 +154,8 @@ void SyntheticTraffic::send_data_packet(MonotonicNs time_ns) {
     });
     if (endpoints_.is_usable(slot, time_ns)) return send_on_slot(slot, time_ns);
   }
+  // Refusals have left the top ranks vacant.
+  if (Connection* slot = draw_live_connection(~0U, time_ns)) send_on_slot(*slot, time_ns);
 }
 
 std::uint32_t SyntheticTraffic::send_extra(MonotonicNs time_ns) {

@@ -265,7 +265,7 @@ class OutageTest : public TrafficRunTest, public testing::WithParamInterface<Def
 
 TEST_P(OutageTest, CoversTheFaultAndBreaksNothing) {
   workload.duration_s = 0.8;
-  workload.connection_extras.hairpin = 0;  // A stall lets the answer overtake the packet that admits it.
+
   start();
   start_period();
   const double defect_ms = inject_defect(GetParam(), 200ms, true);
@@ -281,6 +281,18 @@ TEST_P(OutageTest, CoversTheFaultAndBreaksNothing) {
 INSTANTIATE_TEST_SUITE_P(TrafficRun, OutageTest,
                          testing::Values(Defect::kDropsAll, Defect::kRefusesNew, Defect::kStalls,
                                          Defect::kStallsOneQueue));
+
+TEST_F(TrafficRunTest, HolePunchingThatAnOutageInterruptsDoesNotExtendIt) {
+  workload.connection_extras.hairpin = 0.5;
+  workload.round_trip_ms = 500;
+  workload.duration_s = 1;
+  start();
+  start_period();
+  const double defect_ms = inject_defect(Defect::kDropsAll, 50ms, true);
+  finish();
+  expect_flawless_run();
+  EXPECT_LT(period.faults.at(0).outage_ms, defect_ms + 400);
+}
 
 TEST_F(TrafficRunTest, LossWithNoMarkedFaultIsCountedAndFound) {
   start();
