@@ -21,8 +21,8 @@ enum class IpfixTransport : std::uint8_t { kTcp, kUdp };
 // [replication]
 struct ReplicationConfig {
   bool enabled = true;  // False: the first node runs alone.
-  OutputCommit output_commit = OutputCommit::kAll;
-  Standby standby = Standby::kCold;
+  OutputCommit output_commit = OutputCommit::kDependency;
+  Standby standby = Standby::kHot;
   std::uint32_t lease_ms = 25;
   std::uint32_t worker_stall_timeout_ms = 300;
   std::uint32_t log_buffer_mb = 0;                 // 0: derived from max_connections.
