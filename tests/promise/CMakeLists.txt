@@ -1,0 +1,8 @@
+find_program(PYTEST pytest-3 REQUIRED)
+
+add_executable(promise_wire wire.cpp)
+target_link_libraries(promise_wire PRIVATE ftnat_io)
+
+add_test(NAME Promises COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_promises.py)
+set_tests_properties(Promises PROPERTIES TIMEOUT 300 RUN_SERIAL TRUE ENVIRONMENT
+  "FTNAT=$<TARGET_FILE:ftnat>;PROMISE_WIRE=$<TARGET_FILE:promise_wire>;PYTHONDONTWRITEBYTECODE=1")

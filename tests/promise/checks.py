@@ -1,0 +1,283 @@
+"""One function for each promise. Each yields a description of every violation in a Record.
+
+A packet's processing time is known only as an interval, so each check takes the end of the interval that
+favors the NAT. A slow machine therefore cannot cause a violation, except of the outage bound.
+"""
+import bisect
+import heapq
+import ipaddress
+from collections import Counter, defaultdict
+
+import settings
+from frames import ICMP, INSIDE, OUTSIDE, TCP, UDP
+
+CLOCK_TOLERANCE_S = 0.005  # The group clock counts whole milliseconds, and a takeover rounds it up.
+PROMPT_S = 0.04  # Well below the NAT's hold limit.
+MAX_QUEUEING_S = 0.5  # Beyond the gaps in service: for a packet that was processed late and then lost.
+
+
+def overlaps(event, start_s, end_s):
+    return event["start_s"] <= end_s and start_s <= event["end_s"]
+
+
+def check_frames(record):
+    """Every emitted frame is a sent frame with only its local endpoints, TTL and checksums changed."""
+    yield from (f"unknown or corrupt frame {frame.hex()}" for frame in record.invalid_frames)
+    for transit in record.emissions:
+        sent, emitted = transit.sent, transit.emitted
+        expected = sent._replace(ttl=sent.ttl - 1)
+        if transit.side == INSIDE:
+            expected = expected._replace(source=(settings.EXTERNAL_ADDRESS, max(1024, emitted.source[1])))
+        if transit.is_inbound:
+            expected = expected._replace(destination=emitted.destination)
+        if emitted != expected or transit.emitted_side != (INSIDE if transit.is_inbound else OUTSIDE):
+            yield f"wrong rewrite: {transit}"
+
+
+def check_duplicates(record):
+    counts = Counter(transit.sent.serial for transit in record.emissions)
+    yield from (f"emitted {count} times: {record.transits[serial]}"
+                for serial, count in counts.items() if count > 1)
+
+
+def check_order(record):
+    last_serials = {}
+    for transit in record.emissions:
+        if transit.sent.serial < last_serials.get(transit.sent[:3], 0):
+            yield f"emitted after serial {last_serials[transit.sent[:3]]} of its flow: {transit}"
+        last_serials[transit.sent[:3]] = transit.sent.serial
+
+
+def check_epochs(record):
+    for previous, transit in zip(record.emissions, record.emissions[1:]):
+        if transit.epoch < previous.epoch:
+            yield f"emitted after a frame of epoch {previous.epoch}: {transit}"
+
+
+def find_conflicts(record, get_key, get_value, extra_s=0.0):
+    """Yields each binding whose key certainly had another value at the time, extended by extra_s."""
+    latest = defaultdict(dict)  # Key to value to the binding that expires last.
+    for binding in record.bindings:
+        transit, value = binding.transit, get_value(binding)
+        holders = latest[transit.generation, get_key(binding)]
+        for other_value, other in list(holders.items()):
+            if transit.received_s + CLOCK_TOLERANCE_S >= other.expiry_s + extra_s:
+                del holders[other_value]
+            elif other_value != value and other.transit.received_s < max(
+                    transit.sent_s, binding.expiry_s + extra_s):
+                yield f"{binding} conflicts with {other}"
+        if value not in holders or binding.expiry_s > holders[value].expiry_s:
+            holders[value] = binding
+
+
+def check_translations(record):
+    return find_conflicts(record, lambda binding: (binding.transit.sent.protocol, binding.inside),
+                          lambda binding: binding.external)
+
+
+def check_double_binding(record):
+    return find_conflicts(record, lambda binding: (binding.transit.sent.protocol, binding.external),
+                          lambda binding: binding.inside)
+
+
+def check_quarantine(record):
+    return find_conflicts(record, lambda binding: (binding.external[1] - 1024) // settings.BLOCK_SIZE,
+                          lambda binding: binding.inside[0], settings.QUARANTINE_S)
+
+
+def check_quotas(record):
+    for limit, get_item in [(settings.MAX_PORTS, lambda binding: binding.external),
+                            (settings.MAX_CONNECTIONS, lambda binding: (binding.inside, binding.remote))]:
+        expiries = defaultdict(dict)
+        for binding in record.bindings:
+            transit = binding.transit
+            items, item = expiries[transit.generation, binding.inside[0]], (transit.sent.protocol,
+                                                                            get_item(binding))
+            is_new = items.get(item, 0) < transit.received_s
+            items[item] = max(items.get(item, 0), binding.expiry_s - CLOCK_TOLERANCE_S)
+            if is_new and (count := sum(expiry_s > transit.received_s
+                                        for expiry_s in items.values())) > limit:
+                yield f"{count} live items exceed the quota of {limit}: {binding}"
+
+
+def parse_connection_key(row):
+    protocol = {"tcp": TCP, "udp": UDP, "icmp": ICMP}[row["protocol"]]
+    endpoints = (row[name].split(":") for name in ("inside", "remote"))
+    return protocol, *((int(ipaddress.ip_address(address)), int(port)) for address, port in endpoints)
+
+
+def get_service_time(record, start_s, end_s):
+    """A lower bound on the group clock's advance. It stands still in a gap and up to 0.1 s before it."""
+    return end_s - start_s - sum(min(end_s, gap_end_s) - max(start_s, gap_start_s - 0.1)
+                                 for gap_start_s, gap_end_s in record.gaps
+                                 if gap_start_s - 0.1 < end_s and start_s < gap_end_s)
+
+
+def check_unsolicited(record):
+    """An inbound packet needs a connection that its receiver opened, and that is still live."""
+    refreshes = defaultdict(list)
+    for transit in record.transits.values():
+        if transit.side == INSIDE:
+            refreshes[transit.outbound_key].append(transit)
+    endings = {parse_connection_key(row): event for event in record.find_events("connections")
+               for row in event["connections"]}
+    tcp_activity_s = defaultdict(float)  # Inbound segments refresh too, even those that are lost later.
+    for transit in record.transits.values():
+        if not transit.is_inbound:
+            continue
+        previous_s = tcp_activity_s[transit.sent[:3]]
+        tcp_activity_s[transit.sent[:3]] = transit.sent_s if transit.sent.protocol == TCP else 0
+        if not transit.emitted:
+            continue
+        outbound = refreshes[transit.inbound_key]
+        count = bisect.bisect(outbound, transit.received_s, key=lambda item: item.sent_s)
+        if count == 0:
+            yield f"no outbound packet opened its connection: {transit}"
+            continue
+        last = outbound[count - 1]
+        if transit.generation > last.generation:
+            continue
+        idle_s = get_service_time(record, max(last.sent_s, previous_s), transit.sent_s)
+        if idle_s > settings.TIMEOUTS_S[transit.sent.protocol] * 1.125 + MAX_QUEUEING_S:
+            yield f"its connection had been idle for {idle_s:.3f} s: {transit}"
+        ending = endings.get(transit.inbound_key)
+        if ending and last.received_s < ending["start_s"] and ending["end_s"] < transit.sent_s:
+            yield f"the operator had ended its connection: {transit}"
+
+
+def check_firewall(record):
+    """A connection whose first packet was sent after a reload had returned is judged by that policy."""
+    first_times_s = {}
+    reloads = record.find_events("policy_version")
+    for transit in record.transits.values():
+        if transit.side != INSIDE or transit.is_inbound:
+            continue
+        first_s = first_times_s.setdefault(transit.outbound_key, transit.sent_s)
+        required_version = transit.sent.destination[1] - settings.FIRST_DENIED_PORT
+        if transit.emitted and required_version >= 0 and required_version <= max(
+                [0] + [event["policy_version"] for event in reloads
+                       if event["end_s"] < first_s and transit.generation == 0]):
+            yield f"the firewall denies {transit}"
+
+
+def find_lost_packets(record):
+    """Yields (transit, binding) for each packet that was not emitted although `binding` admits it."""
+    timeline = heapq.merge(
+        ((binding.transit.received_s, binding) for binding in record.bindings if binding.expiry_s > 0),
+        ((transit.sent_s, transit) for transit in record.transits.values() if not transit.emitted),
+        key=lambda item: item[0])
+    latest = {}
+    for time_s, item in timeline:
+        if hasattr(item, "expiry_s"):
+            protocol = item.transit.sent.protocol
+            latest[protocol, item.inside, item.remote] = latest[protocol, item.remote, item.external] = item
+        elif not (item.side == INSIDE and item.is_inbound) and (binding := latest.get(item.sent[:3])):
+            if time_s + PROMPT_S + CLOCK_TOLERANCE_S < binding.expiry_s:
+                yield item, binding
+
+
+def check_live_connections(record):
+    """No early expiry, and no connection or verdict is forgotten: a packet of a live connection passes.
+
+    A packet may be lost in a failure. It was certainly judged, though, if its queue served an earlier packet
+    in the same epoch as a later one that opened a connection, and so waited for a commit, without delay.
+    """
+    emitted, openers, seen_keys = defaultdict(list), defaultdict(list), set()
+    for transit in record.transits.values():
+        if transit.emitted:
+            emitted[transit.queue_index].append(transit)
+            if transit.side == INSIDE and transit.outbound_key not in seen_keys:
+                openers[transit.queue_index].append(transit)
+        seen_keys.add(transit.sent[:3])
+    loss_counts = Counter()
+    for transit, binding in find_lost_packets(record):
+        earlier, later = emitted[transit.queue_index], openers[transit.queue_index]
+        earlier_count, later_index = (
+            bisect.bisect(items, transit.sent.serial, key=lambda item: item.sent.serial)
+            for items in (earlier, later))
+        if earlier_count == 0 or later_index == len(later):
+            continue
+        before, after = earlier[earlier_count - 1], later[later_index]
+        if (before.epoch == after.epoch and after.received_s - before.sent_s < PROMPT_S
+                and after.generation == binding.transit.generation):
+            loss_counts[transit.sent[:3]] += 1
+            if loss_counts[transit.sent[:3]] == record.run["significant_loss_count"]:
+                yield f"dropped {transit} despite {binding}"
+
+
+def check_lossless_events(record):
+    """A switchover or a replica's failure loses no packet, unless the machine also delayed the primary."""
+    lost = [transit for transit, _ in find_lost_packets(record)]
+    for event in record.find_events("is_lossless"):
+        start_s, end_s = event["start_s"], event["end_s"]
+        nearby = [transit for transit in record.emissions if start_s - 0.05 < transit.sent_s < end_s + 0.3]
+        is_prompt = all(transit.received_s - transit.sent_s < PROMPT_S for transit in nearby)
+        if is_prompt and len({transit.epoch for transit in nearby}) == 1 + event.get("epoch_changes", 0):
+            yield from (f"{event['name']} lost {transit}"
+                        for transit in lost if start_s < transit.sent_s < end_s)
+
+
+def find_outages(record):
+    """The gaps that no more than one failure explains."""
+    excused = record.find_events("may_stop_service")
+    return [gap for gap in record.gaps if not any(overlaps(event, *gap) for event in excused)]
+
+
+def check_outages(record):
+    for start_s, end_s in find_outages(record):
+        if end_s - start_s > record.run["max_outage_s"]:
+            names = [event["name"] for event in record.events if overlaps(event, start_s, end_s)]
+            yield f"no service for {end_s - start_s:.3f} s from {start_s:.3f}, during {names}"
+
+
+def check_counters(record):
+    """A counter includes no packet twice and, with output_commit = "all", every emitted packet."""
+    for event in record.find_events("counters"):
+        lower, upper, owners = Counter(), Counter(), defaultdict(set)
+        for binding in record.bindings:
+            owners[binding.external].add(binding.inside[0])
+        for transit in record.transits.values():
+            if transit.sent_s > event["read_s"]:
+                break
+            keys = [(transit.sent.source[0], "outbound")] if transit.side == INSIDE else []
+            if transit.is_inbound:
+                addresses = ([transit.emitted.destination[0]] if transit.emitted
+                             else owners[transit.sent.destination])
+                keys += [(address, "inbound") for address in addresses]
+            for key in keys:
+                for bound in (lower, upper) if transit.received_s < event["read_s"] else (upper,):
+                    bound[key, 0] += 1
+                    bound[key, 1] += transit.size_bytes
+        for address, direction, *counts in event["counters"]:
+            for index, count in enumerate(counts):
+                key = (address, direction), index
+                if not (lower[key] if record.run["output_commit"] == "all" else 0) <= count <= upper[key]:
+                    yield (f"{ipaddress.ip_address(address)} has {count} {direction}"
+                           f" {('packets', 'bytes')[index]}, expected {lower[key]} to {upper[key]}")
+
+
+def check_lookups(record):
+    """No audit trail gives a wrong answer as certain, and at least one gives the right answer as certain."""
+    for serial, replies in record.run.get("lookups", []):
+        transit = record.transits[serial]
+        expected = [str(ipaddress.ip_address(transit.sent.source[0]))]
+        answers = [[holding["subscriber"] for holding in reply["holdings"]]
+                   for reply in replies if reply["is_certain"]]
+        if not answers or any(answer != expected for answer in answers):
+            yield f"expected {expected} for {transit}, got {replies}"
+
+
+def check_coverage(record):
+    """The record has every situation that the other checks judge."""
+    block_owners = defaultdict(set)
+    for binding in record.bindings:
+        block_owners[(binding.external[1] - 1024) // settings.BLOCK_SIZE].add(binding.inside[0])
+    kinds = {(transit.sent.protocol, transit.side, transit.is_inbound) for transit in record.emissions}
+    situations = {"each protocol in each direction, and a hairpin": len(kinds) == 7,
+                  "a block that changed its owner": max(map(len, block_owners.values()), default=0) > 1,
+                  "a refusal at a limit": record.error_count > 0}
+    yield from (f"the record lacks {name}" for name, is_present in situations.items() if not is_present)
+
+
+CHECKS = {name.removeprefix("check_"): function
+          for name, function in globals().items() if name.startswith("check_")}

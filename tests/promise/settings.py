@@ -1,0 +1,54 @@
+"""The configuration under test. The traffic exceeds the pool and the quotas on purpose."""
+from frames import ICMP, TCP, UDP
+
+INSIDE_BASE = 0x64400000  # 100.64.0.0/24
+EXTERNAL_ADDRESS = 0xCB007101  # 203.0.113.1
+REMOTE_BASE = 0xC6120000  # 198.18.0.0/15
+BLOCK_SIZE = 1024  # 63 blocks.
+MAX_PORTS = 14
+MAX_CONNECTIONS = 16
+TIMEOUTS_S = {UDP: 1.5, TCP: 2.0, ICMP: 1.2}
+QUARANTINE_S = 0.7
+LEASE_S = 0.2
+WORKER_COUNT = 3
+FIRST_DENIED_PORT = 7000  # Policy version v denies the remote ports from this one to this one plus v.
+NODE_NAMES = "abc"
+
+
+def format_config(options, node_addresses, policy_version=0):
+    nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{address}"\nmetrics_address = ""\n'
+                    for name, address in zip(NODE_NAMES, node_addresses))
+    return f"""
+[nat]
+inside_prefixes = "100.64.0.0/24"
+external_prefixes = "203.0.113.1"
+port_block_size = {BLOCK_SIZE}
+max_connections = 20000
+max_ports_per_subscriber = {MAX_PORTS}
+max_connections_per_subscriber = {MAX_CONNECTIONS}
+[nat.timeouts]
+tcp_established = {TIMEOUTS_S[TCP]}
+tcp_transitory = {TIMEOUTS_S[TCP]}
+tcp_closed = {TIMEOUTS_S[TCP]}
+udp = {TIMEOUTS_S[UDP]}
+icmp = {TIMEOUTS_S[ICMP]}
+port_block_quarantine = {QUARANTINE_S}
+[[firewall.rule]]
+action = "deny"
+direction = "outbound"
+destinations = "198.18.0.0/15"
+destination_ports = "{FIRST_DENIED_PORT}-{FIRST_DENIED_PORT + policy_version}"
+[replication]
+output_commit = "{options.output_commit}"
+standby = "{options.standby}"
+lease_ms = {round(LEASE_S * 1000)}
+log_buffer_mb = 16
+cold_snapshot_interval_ms = 150
+disk_snapshot_interval_s = 1
+[datapath]
+worker_count = {WORKER_COUNT}
+busy_poll_us = 0
+port = "{options.port}"
+[tunnel]
+gateway = "{options.gateway}"
+{nodes}"""

@@ -1,0 +1,158 @@
+"""The quick promise check, and proof that each check fails on a record that breaks its promise."""
+import copy
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import settings
+from checks import CHECKS
+from frames import INSIDE, OUTSIDE, UDP
+from record import Record
+
+FAULTS_BY_MODE = {
+    ("all", "cold"): "pause_primary_briefly,reload_and_kill_primary,switch_over,isolate_primary,"
+                     "restart_group,end_connections_and_pause_primary",
+    ("dependency", "hot"): "isolate_and_kill_primary,kill_replica,pause_primary,stop_primary,cut_one_link"}
+
+
+@pytest.fixture(scope="module", name="run_mode")
+def create_mode_runner(tmp_path_factory):
+    """Returns a function that runs a mode once, and returns its exit code and directory."""
+    results = {}
+
+    def run_mode(output_commit, standby):
+        if (mode := (output_commit, standby)) not in results:
+            directory = tmp_path_factory.mktemp("promises") / "run"
+            results[mode] = subprocess.call(
+                [sys.executable, Path(__file__).with_name("main.py"), "local", directory, "--rate=3000",
+                 f"--output-commit={output_commit}", f"--standby={standby}",
+                 f"--faults={FAULTS_BY_MODE[mode]}"]
+            ), directory
+        return results[mode]
+
+    return run_mode
+
+
+@pytest.fixture(scope="module", name="valid_record")
+def load_valid_record(run_mode):
+    return Record(run_mode("all", "cold")[1])
+
+
+@pytest.mark.parametrize("mode", FAULTS_BY_MODE, ids="-".join)
+def test_group_keeps_its_promises(run_mode, mode):
+    assert run_mode(*mode)[0] == 0
+
+
+def select_packets(record, side=INSIDE):
+    """The emitted packets of one long-lived UDP flow, before any state may have been lost."""
+    endpoint = settings.REMOTE_BASE + 200, 999
+    return [transit for transit in record.emissions
+            if transit.side == side and endpoint in transit.sent[1:3] and transit.generation == 0]
+
+
+def replace_transit(record, transit, **fields):
+    """Changes a copy, since the transits are shared with the valid record."""
+    changed = record.transits[transit.sent.serial] = copy.copy(transit)
+    for name, value in fields.items():
+        setattr(changed, name, value)
+    record.emissions = [item if item is not transit else changed for item in record.emissions
+                        if item is not transit or changed.emitted]
+
+
+def change_packet(record, field, side=INSIDE, **packet_fields):
+    transit = select_packets(record, side)[5]
+    replace_transit(record, transit, **{field: getattr(transit, field)._replace(**packet_fields)})
+
+
+def swap_packets(record):
+    first, second = map(record.emissions.index, select_packets(record)[:2])
+    record.emissions[first], record.emissions[second] = record.emissions[second], record.emissions[first]
+
+
+def reuse_block_in_quarantine(record):
+    last = select_packets(record)[-1]
+    time_s = last.sent_s + settings.TIMEOUTS_S[UDP] + settings.QUARANTINE_S / 2
+    record.emissions = [last, later := copy.copy(last)]
+    later.sent, later.sent_s, later.received_s = last.sent._replace(source=(1, 1)), time_s, time_s
+
+
+def exceed_quota(record):
+    first = select_packets(record)[0]
+    for port in range(settings.MAX_PORTS):
+        record.emissions.insert(0, extra := copy.copy(first))
+        extra.emitted = first.emitted._replace(source=(settings.EXTERNAL_ADDRESS, port))
+
+
+def drop_inbound_packets(record):
+    dropped = {transit.sent.serial for transit in select_packets(record, OUTSIDE)}
+    record.emissions = [transit for transit in record.emissions if transit.sent.serial not in dropped]
+    for serial in dropped:
+        record.transits[serial] = copy.copy(record.transits[serial])
+        record.transits[serial].emitted = None
+
+
+def drop_packet_in_lossless_event(record):
+    outbound = select_packets(record)[0]
+    lost = copy.copy(outbound)
+    outbound = copy.copy(outbound)
+    outbound.received_s = outbound.sent_s
+    lost.emitted, lost.sent_s = None, outbound.sent_s + 0.01
+    record.emissions, record.transits = [outbound], {1: outbound, 2: lost}
+    record.events = [{"name": "kill_replica", "is_lossless": True, "start_s": outbound.sent_s, "end_s": 1e12}]
+
+
+def stop_service(record):
+    start_s = record.emissions[0].received_s
+    record.emissions = [transit for transit in record.emissions if not 0 < transit.received_s - start_s < 1.1]
+    record.events = []
+
+
+def change_counter(record, count):
+    row = next(row for row in record.find_events("counters")[0]["counters"]
+               if row[0] == settings.INSIDE_BASE + 200)
+    row[2] = count
+
+
+def count_sent_packets(record):
+    return sum(transit.sent.source[0] == settings.INSIDE_BASE + 200 for transit in record.transits.values())
+
+
+def count_emitted_packets(record):
+    return sum(transit.received_s < record.find_events("counters")[0]["read_s"]
+               for transit in select_packets(record))
+
+
+CORRUPTIONS = [
+    ("frames", lambda record: change_packet(record, "emitted", destination=(1, 1))),
+    ("duplicates", lambda record: record.emissions.append(record.emissions[-1])),
+    ("order", swap_packets),
+    ("epochs", lambda record: replace_transit(record, record.emissions[-1], epoch=record.emissions[0].epoch)),
+    ("translations", lambda record: change_packet(record, "emitted", source=(settings.EXTERNAL_ADDRESS, 1))),
+    ("double_binding", lambda record: change_packet(record, "sent", source=(settings.INSIDE_BASE + 200, 1))),
+    ("quarantine", reuse_block_in_quarantine),
+    ("quotas", exceed_quota),
+    ("unsolicited", lambda record: change_packet(record, "emitted", OUTSIDE, source=(1, 1))),
+    ("firewall", lambda record: record.find_events("policy_version")[0].update(policy_version=2)),
+    ("live_connections", drop_inbound_packets),
+    ("lossless_events", drop_packet_in_lossless_event),
+    ("outages", stop_service),
+    ("counters", lambda record: change_counter(record, count_emitted_packets(record) - 1)),
+    ("counters", lambda record: change_counter(record, count_sent_packets(record) + 1)),
+    ("lookups", lambda record: record.run["lookups"][0][1][0].update(is_certain=True, holdings=[])),
+    ("coverage", lambda record: setattr(record, "error_count", 0))]
+
+
+@pytest.mark.parametrize("name, corrupt_record", CORRUPTIONS, ids=[name for name, _ in CORRUPTIONS])
+def test_check_reports_a_broken_promise(valid_record, name, corrupt_record):
+    record = copy.copy(valid_record)
+    record.run = copy.deepcopy(record.run)
+    record.events, record.transits, record.emissions = (
+        record.run["events"], dict(record.transits), list(record.emissions))
+    corrupt_record(record)
+    assert next(iter(CHECKS[name](record)), None)
+
+
+def test_every_check_has_a_corruption():
+    assert {name for name, _ in CORRUPTIONS} == set(CHECKS)

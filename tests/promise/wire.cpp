@@ -1,0 +1,88 @@
+// Usage: promise_wire RING_FILE QUEUE_COUNT RECORD_FILE
+// Connects standard input and output to the network end of a ring port, and records every frame with its
+// time. It does not interpret frames. All three streams are sequences of an EntryHeader and a frame.
+#include <poll.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
+#include <string>
+
+#include "base/clock.h"
+#include "io/ring/ring_network.h"
+
+namespace ftnat {
+namespace {
+
+enum class EntryKind : std::uint8_t { kSent, kRefused, kEmitted };
+
+struct EntryHeader {
+  MonotonicNs time_ns;  // Before a frame is sent, or after it is received.
+  std::uint32_t queue_or_epoch;
+  std::uint16_t length;
+  Side side;
+  EntryKind kind;
+};
+static_assert(sizeof(EntryHeader) == 16);
+
+void write_entry(std::FILE* file, const EntryHeader& header, const void* frame) {
+  if (std::fwrite(&header, sizeof header, 1, file) != 1 || std::fwrite(frame, header.length, 1, file) != 1)
+    throw std::runtime_error("cannot write an entry");
+}
+
+// Sends and removes the complete entries at the front of `input`.
+void send_entries(std::string& input, NetworkLink& link, std::FILE* record) {
+  std::size_t offset = 0;
+  for (EntryHeader header{}; input.size() - offset >= sizeof header;
+       offset += sizeof header + header.length) {
+    std::memcpy(&header, &input[offset], sizeof header);
+    if (input.size() - offset < sizeof header + header.length) break;
+    const char* bytes = &input[offset + sizeof header];
+    OfferedFrame offer{{.length = header.length, .side = header.side}, header.queue_or_epoch};
+    header.time_ns = get_monotonic_ns();
+    link.acquire({&offer, 1});
+    header.kind = offer.frame.data != nullptr ? EntryKind::kSent : EntryKind::kRefused;
+    if (offer.frame.data != nullptr) std::memcpy(offer.frame.data, bytes, header.length);
+    link.send({&offer, 1});
+    write_entry(record, header, bytes);
+  }
+  input.erase(0, offset);
+}
+
+void relay_frames(NetworkLink& link, std::FILE* record) {
+  constexpr timespec kPollTimeout{0, 300'000};
+  std::string input;
+  std::array<char, 8192> chunk{};
+  while (true) {
+    pollfd descriptor{STDIN_FILENO, POLLIN, 0};
+    if (ppoll(&descriptor, 1, &kPollTimeout, nullptr) > 0) {
+      const ssize_t size_bytes = read(STDIN_FILENO, chunk.data(), chunk.size());
+      if (size_bytes <= 0) return;
+      send_entries(input.append(chunk.data(), size_bytes), link, record);
+    }
+    for (auto frames = link.receive(); !frames.empty(); frames = link.receive()) {
+      for (const auto& [frame, epoch] : frames) {
+        const EntryHeader header{get_monotonic_ns(), static_cast<std::uint32_t>(epoch), frame.length,
+                                 frame.side, EntryKind::kEmitted};
+        for (std::FILE* file : {record, stdout}) write_entry(file, header, frame.data);
+      }
+    }
+    if (std::fflush(stdout) != 0) return;
+  }
+}
+
+}  // namespace
+}  // namespace ftnat
+
+int main(int argc, char** argv) try {
+  if (argc != 4) throw std::runtime_error("usage: promise_wire RING_FILE QUEUE_COUNT RECORD_FILE");
+  ftnat::RingNetwork network(
+      argv[1], {.queue_count = static_cast<std::uint32_t>(std::stoul(argv[2])), .buffer_count = 8192});
+  std::FILE* record = std::fopen(argv[3], "wb");
+  if (record == nullptr) throw std::runtime_error("cannot create RECORD_FILE");
+  if (write(STDOUT_FILENO, "\n", 1) == 1) ftnat::relay_frames(network.get_link(0), record);  // "Ready".
+  return std::fclose(record) == 0 ? 0 : 1;
+} catch (const std::exception& error) {
+  static_cast<void>(std::fprintf(stderr, "promise_wire: %s\n", error.what()));
+  return 1;
+}
