@@ -26,3 +26,9 @@ build_targets() {
   cmake --preset "$1" -DFTNAT_BUILD_TESTS="$2" --log-level=WARNING > /dev/null
   cmake --build "build/$1" --parallel "$(get_job_count)" --target "${@:3}"
 }
+
+# Usage: run_tests PRESET CTEST_OPTION...
+run_tests() {
+  # Many tests start several threads or processes.
+  ctest --test-dir "build/$1" --output-on-failure --no-tests=error --parallel $((($(nproc) + 3) / 4)) "${@:2}"
+}

@@ -1,7 +1,6 @@
 #include "node/admin_server.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include "base/threads.h"
@@ -13,8 +12,8 @@ void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
   try {
     connection.write_line(format_admin_line(line));
     connection.flush();
-  } catch (const std::system_error& error) {
-    spdlog::debug("an admin client is gone: {}", error.what());
+  } catch (const std::system_error&) {
+    // The client is gone, so there is nobody to tell.
   }
   connection.shut_down();
 }

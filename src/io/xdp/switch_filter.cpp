@@ -10,19 +10,23 @@
 namespace ftnat {
 namespace {
 
+// These exclude the trailing padding, which libbpf requires to be zero and an initializer leaves undefined.
+constexpr std::size_t kHookBytes = offsetof(bpf_tc_hook, parent) + sizeof bpf_tc_hook::parent;
+constexpr std::size_t kFilterBytes = offsetof(bpf_tc_opts, priority) + sizeof bpf_tc_opts::priority;
+
 // Looks every interface up before the caller changes any.
 std::vector<bpf_tc_hook> find_hooks(const std::vector<std::string>& interfaces) {
   std::vector<bpf_tc_hook> hooks;
   hooks.reserve(interfaces.size());
   for (const std::string& name : interfaces) {
     hooks.push_back(
-        {.sz = sizeof(bpf_tc_hook), .ifindex = find_interface_index(name), .attach_point = BPF_TC_INGRESS});
+        {.sz = kHookBytes, .ifindex = find_interface_index(name), .attach_point = BPF_TC_INGRESS});
   }
   return hooks;
 }
 
 bpf_tc_opts identify_filter(std::uint8_t group_id) {
-  return {.sz = sizeof(bpf_tc_opts), .handle = group_id, .priority = 1};
+  return {.sz = kFilterBytes, .handle = group_id, .priority = 1};
 }
 
 }  // namespace
