@@ -12,6 +12,7 @@
 namespace ftnat {
 namespace {
 
+constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 constexpr std::size_t kSliceBytes = 16 * kHugePageBytes;
 constexpr std::size_t kMaxThreadCount = 8;
@@ -46,8 +47,12 @@ MemoryRegion::~MemoryRegion() { munmap(data_, size_bytes_); }
 
 void MemoryRegion::prefault(std::size_t size_bytes) const {
   if (size_bytes >= kHugePageBytes) madvise(data_, round_up_to_huge_page(size_bytes), MADV_HUGEPAGE);
-  process_slices(size_bytes, [this](std::size_t offset, std::size_t length) {
-    madvise(data_ + offset, length, MADV_POPULATE_WRITE);  // On failure the first touch commits the page.
+  // Not MADV_POPULATE_WRITE: it holds the process's mmap lock throughout, and so stalls any worker or link
+  // thread that allocates. The locked write keeps what other threads write to the page meanwhile.
+  process_slices(std::min(size_bytes, size_bytes_), [this](std::size_t offset, std::size_t length) {
+    for (std::size_t position = offset; position < offset + length; position += kPageBytes) {
+      asm volatile("lock orb $0, %0" : "+m"(data_[position]));
+    }
   });
 }
 

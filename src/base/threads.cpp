@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <cstdlib>
 #include <mutex>
 #include <shared_mutex>
 #include <vector>
@@ -24,6 +25,9 @@ bool pin_thread(pthread_t thread, std::span<const int> cpus) {
 
 void configure_thread(const std::string& name, std::span<const int> cpus) {
   constexpr std::size_t kMaxNameLength = 15;
+  // A thread's first allocation maps its malloc arena, and may wait long for the process's mmap lock.
+  void* volatile first_allocation = std::malloc(1);
+  std::free(first_allocation);
   pthread_setname_np(pthread_self(), name.substr(0, kMaxNameLength).c_str());
   if (!cpus.empty() && !pin_thread(pthread_self(), cpus)) {
     spdlog::warn("thread {} is not pinned: CPUs {} are not available", name, fmt::join(cpus, ","));
