@@ -36,6 +36,11 @@ Only the chosen option of each row was built; the others were rejected on paper.
   the stop point in the snapshot transfer never fired. It now also fires in the log.
 - **The cleanup child did not parse its second path**, and leaked the files after every signal. Only the test
   that sends SIGINT and SIGKILL to a real run showed it.
+- **Takeovers with no fault, on two cores.** The suite's nodes sometimes lost their primary in the first second.
+  The first guess was plain CPU starvation. Sampling `wchan` showed workers blocked in `mmap`: a worker's first
+  allocation maps its malloc arena, while the first snapshot held the mmap lock in `MADV_POPULATE_WRITE`. With 24
+  nodes on 2 cores and a 300 ms stall timeout, 9 of 64 starts had a takeover. Prefaulting by touching pages left 1,
+  and creating the arena when the thread starts left none.
 
 ## Evidence
 

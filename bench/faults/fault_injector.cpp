@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kPollInterval(1);
 constexpr MonotonicNs kProtectionTimeoutNs = 60'000'000'000;
+constexpr MonotonicNs kMinFinalIntervalNs = 1'000'000'000;  // Shows that service has resumed.
 constexpr std::uint32_t kSwitchoverTimeoutMs = 30'000;
 
 fs::path get_stale_directory(const NodeConfig& node) { return node.data_directory.string() + ".stale"; }
@@ -88,7 +89,7 @@ void FaultInjector::start(MonotonicNs period_start) {
       wait_until_protected("before the next fault");
       run_fault(fault, random);
     }
-    sleep_until(get_monotonic_ns() + interval_ns);
+    sleep_until(get_monotonic_ns() + std::max(interval_ns, kMinFinalIntervalNs));
   });
 }
 

@@ -69,7 +69,11 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::size_t limit
   while (const auto disturbance = find_disturbance(next, onset_end, criteria)) {
     const bool is_prompt = next == fault_index && disturbance->first < fault_index + kMaxDelayOnsetMs;
     next = disturbance->end;
-    if (is_prompt || (disturbance->lost_count != 0 && disturbance->first_loss < loss_end)) end = next;
+    if (disturbance->lost_count != 0 && disturbance->first_loss < loss_end) {
+      end = next;
+    } else if (is_prompt) {
+      end = std::max(fault_index, std::min(next, loss_end));  // Jitter must not reach a later fault's losses.
+    }
   }
 
   Outage outage{.start_s = static_cast<double>(fault.time_ns - start_ns_) / kNsPerSecond};
