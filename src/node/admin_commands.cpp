@@ -115,12 +115,16 @@ nlohmann::json AdminCommands::reload_config() {
   const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
   const MemberStatus member = node_.get_member_status();
   bool is_different = false;
+  BatchIndex policy_batch = 0;
   if (member.is_serving || member.role == Role::kReplica) {
     node_.read_state([&](const NatState& /*state*/, const Policy& policy) {
       is_different = policy.get_settings() != next.nat;
+      policy_batch = policy.get_batch();
     });
   }
   if (member.is_serving && is_different) node_.get_log_writer().change_settings(next.nat);
+  // An earlier reload that timed out may have installed these settings without a commit.
+  if (member.is_serving && !is_different) node_.get_log_writer().wait_for_commit(member.epoch, policy_batch);
   for (NodeIndex index = 0; running.replication.enabled && index < kGroupSize; ++index) {
     if (index == node_.get_index()) continue;
     node_.get_network().set_peer_address(index, next.nodes[index].host, next.nodes[index].port);
