@@ -101,6 +101,10 @@ void Election::attract_traffic() {
   const std::optional<NodeIndex> primary = receiver_.get_primary();
   if (!primary) return;
   const Announcement& state = membership_.get_heartbeat(*primary).state;
+  if (state.switchover_id != announced_switchover_id_) {
+    if (!context_.repeat_unless(context_.host.discard_traffic())) return;
+    announced_switchover_id_ = state.switchover_id;
+  }
   if (state.switchover_id != 0 && state.switchover_id != switchover_id_ && membership_.is_timely(*primary) &&
       context_.repeat_unless(context_.host.attract_traffic(state.claimed_epoch))) {
     switchover_id_ = state.switchover_id;

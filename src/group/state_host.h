@@ -40,6 +40,9 @@ class StateHost {
 
   // Switchover, on the primary, before the target attracts the traffic: stop steering it to this node.
   virtual void begin_switchover() = 0;
+  // Switchover, on the target, before and after each attempt: discards the frames that an abandoned attempt
+  // queued, since the primary has emitted later ones. Repeated until it returns true.
+  virtual bool discard_traffic() = 0;
   // Switchover, on the target: see TrafficPort::attract_traffic. Repeated until it returns true.
   virtual bool attract_traffic(Epoch epoch) = 0;
   // Switchover, on the primary. Repeated until it returns true: the receive queues are empty, every held

@@ -65,6 +65,14 @@ bool Host::stop_primary() {
 
 void Host::begin_switchover() { port_.yield_steering(); }
 
+bool Host::discard_traffic() {
+  buffering_end_ns_ = get_monotonic_ns() + kMaxBufferingNs;
+  workers_.set_mode(WorkerMode::kDiscard);
+  if (!workers_.have_stopped()) return false;
+  workers_.set_mode(WorkerMode::kStandby);
+  return true;
+}
+
 bool Host::attract_traffic(Epoch epoch) {
   buffering_end_ns_ = get_monotonic_ns() + kMaxBufferingNs;
   workers_.set_mode(WorkerMode::kBuffer);

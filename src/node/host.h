@@ -23,6 +23,7 @@ class Host final : public StateHost {
   void set_emit_deadline(MonotonicNs deadline) override;
   bool stop_primary() override;
   void begin_switchover() override;
+  bool discard_traffic() override;
   bool attract_traffic(Epoch epoch) override;
   bool drain_traffic() override;
   void cancel_drain() override;

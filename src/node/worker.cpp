@@ -53,12 +53,13 @@ void Worker::stand_by(WorkerSignals::Command command) {
   if (executor_.has_unflushed_traffic()) executor_.flush_traffic();
   sweeper_.return_due_slots();
   wake_link_thread();
-  stopped_command = command.number;
-  if (command.mode == WorkerMode::kStandby) {
+  if (command.mode != WorkerMode::kDiscard) stopped_command = command.number;
+  if (command.mode == WorkerMode::kStandby || command.mode == WorkerMode::kDiscard) {
     const std::size_t count = port_.receive(frames_);
     counters_.received.add(count);
     for (const Frame frame : std::span(frames_).first(count)) output_.drop(frame, DropReason::kNotPrimary);
-    if (count == frames_.size()) return;
+    if (count > 0) return;
+    stopped_command = command.number;
   }
   command_event.wait_for(kStandbyInterval);
 }

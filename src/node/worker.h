@@ -11,6 +11,7 @@ namespace ftnat {
 
 enum class WorkerMode : std::uint8_t {
   kStandby,  // Discards what arrives.
+  kDiscard,  // The same, but the worker has stopped only once its queue is empty.
   kBuffer,   // Leaves what arrives in the port, for a switchover to this node.
   kRun,
   kDrain,  // Runs until its queue has been empty for a while and no frame is held; then like kBuffer.

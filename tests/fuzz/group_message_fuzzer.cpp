@@ -60,6 +60,7 @@ class Environment final : public PeerNetwork, public StateHost {
   void begin_switchover() override {}
   bool attract_traffic(Epoch) override { return true; }
   bool drain_traffic() override { return true; }
+  bool discard_traffic() override { return true; }
   void cancel_drain() override {}
   [[nodiscard]] Epoch get_fence_epoch() const override { return 0; }
 

@@ -56,6 +56,7 @@ class SimulatedHost final : public StateHost {
   void set_emit_deadline(MonotonicNs deadline) override;
   bool stop_primary() override;
   void begin_switchover() override { next_fence_ns_ = kNeverNs; }
+  bool discard_traffic() override;
   bool attract_traffic(Epoch epoch) override;
   bool drain_traffic() override;
   void cancel_drain() override;

@@ -170,6 +170,11 @@ bool SimulatedHost::stop_primary() {
   return true;
 }
 
+bool SimulatedHost::discard_traffic() {
+  received_packets_.clear();
+  return true;
+}
+
 bool SimulatedHost::attract_traffic(Epoch epoch) {
   if (world_.scheduler.draw_percent(50)) return false;
   if (world_.fence_epoch <= epoch && !process_.has_exited())
