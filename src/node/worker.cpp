@@ -50,7 +50,10 @@ void Worker::run() {
 
 void Worker::stand_by(WorkerSignals::Command command) {
   output_.drop_all(DropReason::kNotPrimary);
-  if (executor_.has_unflushed_traffic()) executor_.flush_traffic();
+  if (executor_.has_unflushed_traffic()) {
+    const std::lock_guard guard(gate);  // A barrier resets the streams, also during a switchover's drain.
+    executor_.flush_traffic();
+  }
   sweeper_.return_due_slots();
   wake_link_thread();
   if (command.mode != WorkerMode::kDiscard) stopped_command = command.number;
