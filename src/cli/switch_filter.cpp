@@ -1,8 +1,9 @@
 // ftnat switch-filter: runs on a Linux switch, not on a node.
+#include "io/xdp/switch_filter.h"
+
 #include <memory>
 
 #include "cli/command.h"
-#include "io/xdp/switch_filter.h"
 
 namespace ftnat {
 namespace {

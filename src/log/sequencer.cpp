@@ -63,7 +63,8 @@ bool Sequencer::seal_batch(BatchHeader header, BatchLog& log) {
       const auto word = stream.word_.exchange(open_batch_ << Stream::kLengthBits, std::memory_order_acq_rel);
       sealed_bytes_[index] = (word & Stream::kLengthMask) * kLogWordBytes;
       if (index == 0 && open_batch_ % 2 == 0 && is_mutation_enabled("seal_open_cut")) {
-        stream.word_ += std::exchange(sealed_bytes_[index], 0) / kLogWordBytes;  // Leaves them to the next batch.
+        stream.word_ +=
+            std::exchange(sealed_bytes_[index], 0) / kLogWordBytes;  // Leaves them to the next batch.
       }
       if (sealed_bytes_[index] == 0) continue;
       sealed_batch_bytes_ += sizeof(SegmentHeader) + sealed_bytes_[index];
