@@ -113,7 +113,8 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
     if (count > 0) add_failure(report, fmt::format("{} = {}", kViolationNames[index], count));
   }
   if (period.is_generator_behind) {
-    add_failure(report, fmt::format("the generator fell {:.0f} ms behind; lower --scale or give it more CPUs",
+    add_failure(report, fmt::format("the generator fell {:.0f} ms behind; lower --scale, or use --no-pin if "
+                                    "other work shares the CPUs",
                                     period.max_generator_lag_ms));
   }
   for (std::size_t index = 0; index < measurement.faults.size(); ++index) {
