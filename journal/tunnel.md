@@ -72,7 +72,7 @@ The default is now 300. With 50, `--find-max-rate` reached 1.78 Mpps in its 2 s 
   connections. The bench now refuses such a file.
 
 **The second, at 1 Mpps with 300 us, failed too**: 1,816 broken connections, and 3% of the packets lost. Most of the
-loss came while one particular machine was the primary, 10 to 50% of its traffic; in one such period the other two
+loss came while one particular machine was the primary, 4 to 58% of its traffic in 5 s intervals; in one such period the other two
 could not finish catching up within 8 s. With the other primaries, each takeover cost 35 to 69 ms. Every broken
 connection that either report quoted was a handshake whose four answers were all lost, which such loss rates
 produce. No run showed a changed translation, a double binding or a stale epoch. The load for the final run was
