@@ -12,7 +12,25 @@ constexpr MonotonicNs kClosedLoopMaxDelayNs = 500 * kNsPerMs;
 // A generator is behind if it is this late at the end of a period, or at any time.
 constexpr MonotonicNs kMaxFinalLagNs = 100 * kNsPerMs;
 constexpr MonotonicNs kMaxLagNs = 500 * kNsPerMs;
+constexpr int kIdlePauseCount = 4;
+constexpr int kBlockedPauseCount = 256;
 constexpr auto kIdleSleep = std::chrono::microseconds(20);
+
+// Leaves the core to a hardware thread that shares it.
+void pause_for(int pause_count) {
+  for (; pause_count != 0; --pause_count) _mm_pause();
+}
+
+// The least time between polls. Up to 1.3 Mpps a thread sends each packet on time. Above that it sends
+// bursts, as a NIC does, which costs it and the workers fewer cache line transfers, and it pauses between
+// them.
+MonotonicNs get_poll_interval_ns(double thread_rate_pps) {
+  constexpr double kMaxUnbatchedMpps = 1.3;
+  constexpr double kNsPerExcessMpps = 40'000;
+  constexpr double kMaxIntervalNs = 40'000;
+  return static_cast<MonotonicNs>(
+      std::clamp((thread_rate_pps / 1e6 - kMaxUnbatchedMpps) * kNsPerExcessMpps, 0.0, kMaxIntervalNs));
+}
 
 bool is_probe_unanswered(const Connection& slot, std::uint8_t direction) {
   return (slot.unconfirmed_directions >> kProbeShift >> direction & 1) != 0;
@@ -38,7 +56,10 @@ MonotonicNs Generator::poll(MonotonicNs max_delay_ns) {
   const bool has_swept = endpoints_.send_keepalives(now_ns);
   const std::uint64_t delivered_count = checker_.get_delivered_count();
   const bool has_received = std::exchange(last_delivered_count_, delivered_count) != delivered_count;
-  if (may_sleep_ && !has_sent && !has_received && has_swept) std::this_thread::sleep_for(kIdleSleep);
+  if (!has_sent && !has_received && has_swept) {
+    if (may_sleep_) std::this_thread::sleep_for(kIdleSleep);
+    pause_for(checker_.is_blocked() ? kBlockedPauseCount : kIdlePauseCount);
+  }
   return get_monotonic_ns();
 }
 
@@ -143,6 +164,7 @@ void Generator::send_base_packet(MonotonicNs time_ns) {
 
 // All streams advance to the same time, so a generator that is catching up keeps their proportions.
 MonotonicNs Generator::stage_due_events(MonotonicNs start_ns, MonotonicNs limit_ns) {
+  constexpr double kMaxDueCount = 3 * kBatchSize;
   constexpr std::uint64_t kMaxExcessPacketCount = 1 << 16;
   excess_packet_count_ =
       std::min(excess_packet_count_ + endpoints_.take_control_packet_count(), kMaxExcessPacketCount);
@@ -150,7 +172,7 @@ MonotonicNs Generator::stage_due_events(MonotonicNs start_ns, MonotonicNs limit_
   double horizon_ns = has_room ? static_cast<double>(limit_ns - start_ns) : 0;
   for (const Stream& stream : streams_) {
     if (stream.next_ns < stream.end_ns)
-      horizon_ns = std::min(horizon_ns, stream.next_ns + kBatchSize * stream.interval_ns);
+      horizon_ns = std::min(horizon_ns, stream.next_ns + kMaxDueCount * stream.interval_ns);
   }
   MonotonicNs next_ns = INT64_MAX;
   for (Stream& stream : streams_) {
@@ -181,11 +203,19 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   endpoints_.take_control_packet_count();
   excess_packet_count_ = 0;
 
+  const MonotonicNs poll_interval_ns = get_poll_interval_ns(spec.packets_per_second / options.thread_count);
+  checker_.set_optional_delay(poll_interval_ns == 0 ? 0 : kOpenLoopMaxDelayNs * 3 / 4);
+  MonotonicNs next_poll_ns = 0;
   for (bool is_done = false; !is_done && !control_.is_cancelled;) {
     part.last_send_ns = poll(kOpenLoopMaxDelayNs);
+    for (; part.last_send_ns < next_poll_ns; part.last_send_ns = get_monotonic_ns())
+      pause_for(kBlockedPauseCount / 8);
+
     end_ns = control_.period_end_ns;
     checker_.set_period_end(end_ns);
     const MonotonicNs next_ns = stage_due_events(start_ns, std::min(part.last_send_ns, end_ns));
+    if (next_ns >= part.last_send_ns || checker_.is_blocked())
+      next_poll_ns = part.last_send_ns + poll_interval_ns;
     part.max_lag_ns = std::max(part.max_lag_ns, part.last_send_ns - std::min(next_ns, part.last_send_ns));
     const bool gives_up = next_ns < end_ns && part.last_send_ns > end_ns + kMaxFinalLagNs;
     part.is_behind = gives_up || part.max_lag_ns > kMaxLagNs;
@@ -195,6 +225,7 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   trace_.end_period(end_ns);
   while (!control_.is_cancelled && !checker_.is_settled(end_ns)) poll(kOpenLoopMaxDelayNs);
   checker_.set_period(nullptr, 0, 0);
+  checker_.set_optional_delay(0);
   endpoints_.set_port_sample_limit(0);
   return part;
 }

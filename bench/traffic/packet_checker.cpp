@@ -61,10 +61,17 @@ PacketRecord* PacketChecker::find_record(std::uint64_t sequence) const {
 
 bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
   if (staged_.empty()) return false;
+  const std::size_t hashed_count = offered_.size();  // Those that the last call kept.
   offered_.resize(staged_.size());
+  // Young packets that waited behind old ones would fill the stage.
+  const bool can_wait = std::ranges::all_of(
+      staged_, [&](const PacketRecord& record) { return now_ns - record.scheduled_ns < optional_delay_ns_; });
   for (std::size_t index = 0; index < staged_.size(); ++index) {
-    staged_[index].queue_index = scale_bits(compute_receive_hash(staged_[index].spec), scenario_.queue_count);
-    offered_[index].queue_index = staged_[index].queue_index;
+    PacketRecord& record = staged_[index];
+    if (index >= hashed_count)
+      record.queue_index = scale_bits(compute_receive_hash(record.spec), scenario_.queue_count);
+    offered_[index].queue_index = record.queue_index;
+    offered_[index].can_wait = can_wait;
   }
   link_.acquire(offered_);
   std::size_t kept_count = 0;
@@ -72,7 +79,8 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
     PacketRecord& record = staged_[index];
     Frame& frame = offered_[index].frame;
     if (frame.data == nullptr && now_ns - record.scheduled_ns < max_delay_ns) {
-      staged_[kept_count++] = record;
+      if (kept_count != index) staged_[kept_count] = record;
+      ++kept_count;
       continue;
     }
     if (record.scheduled_ns >= period_start_ns_ && record.scheduled_ns < period_end_ns_) {
@@ -87,8 +95,11 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
     }
   }
   link_.send(offered_);
+  const bool has_progressed = kept_count != staged_.size();
   staged_.resize(kept_count);
-  return kept_count != offered_.size();
+  offered_.resize(kept_count);
+
+  return has_progressed;
 }
 
 void PacketChecker::write_frame(const PacketRecord& staged, Frame& frame) {

@@ -64,6 +64,8 @@ class PacketChecker {
 
   // Packets scheduled from start_ns to end_ns are recorded in `recorder`, until it is replaced.
   void set_period(PeriodRecorder* recorder, MonotonicNs start_ns, MonotonicNs end_ns);
+  // While every staged packet is younger than delay_ns, the link may refuse one whose queue has room.
+  void set_optional_delay(MonotonicNs delay_ns) { optional_delay_ns_ = delay_ns; }
   void set_period_end(MonotonicNs end_ns) { period_end_ns_ = end_ns; }
 
   // Counts a violation. describe() returns its text, and is called only for the first few.
@@ -76,6 +78,8 @@ class PacketChecker {
   }
 
   [[nodiscard]] std::size_t get_staged_count() const { return staged_.size(); }
+  // Whether the link refused a batch of packets in the last send_staged().
+  [[nodiscard]] bool is_blocked() const { return offered_.size() >= kBatchSize; }
   // Whether a closed-loop sender may add a batch.
   bool has_open_window(MonotonicNs now_ns);
   // Whether every valid packet scheduled before time_ns has been emitted or reported lost.
@@ -122,6 +126,7 @@ class PacketChecker {
   std::vector<OfferedFrame> offered_;
   std::vector<Delivery> deliveries_;
   std::vector<PacketRecord> losses_;
+  MonotonicNs optional_delay_ns_ = 0;
   Epoch highest_epoch_ = 0;
   MonotonicNs last_disruption_ns_ = 0;
 

@@ -12,6 +12,8 @@ constexpr std::uint8_t kBufferFillByte = 0xA5;
 struct OfferedFrame {
   Frame frame;  // `side` is the side on which the NAT receives it.
   std::uint32_t queue_index = 0;
+  // The sender can keep it for a while, so the link may refuse it in order to keep few buffers in use.
+  bool can_wait = false;
 };
 
 struct EmittedFrame {

@@ -11,8 +11,11 @@
 namespace ftnat {
 namespace {
 
-constexpr std::uint32_t kMaxCompletionsPerPoll = 64;  // For each channel.
+constexpr std::uint32_t kMaxCompletionsPerPoll = 128;  // For each channel.
 constexpr std::uint32_t kIdleLanePollInterval = 16;   // In calls of receive().
+// With more buffers than this in use, a backlogged worker misses the caches and the TLB on every frame, slows
+// down and stays backlogged (journal/traffic-generator.md).
+constexpr std::uint32_t kCachedBufferCount = 16'384;
 constexpr std::uint32_t kNoEpoch = UINT32_MAX;
 
 class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
@@ -23,6 +26,8 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
         capacity_(file.get_ring_capacity()),
         channel_limit_(layout_.get_channel_limit()),
         low_buffer_count_(layout_.get_link_buffer_count() / 4),
+        cold_buffer_count_((layout_.buffer_count - std::min(layout_.buffer_count, kCachedBufferCount)) /
+                           layout_.link_count),
         link_index_(link_index),
         lanes_(layout_.lane_count) {
     for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
@@ -38,9 +43,11 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
   void acquire(std::span<OfferedFrame> frames) override {
     recycle_received_frames();
     select_steered_lane();
-    for (auto& [frame, queue_index] : frames) {
+    for (auto& [frame, queue_index, can_wait] : frames) {
       frame.data = nullptr;
-      if (steered_lane_ == nullptr || steered_lane_->free_buffers.empty()) continue;
+      if (steered_lane_ == nullptr ||
+          steered_lane_->free_buffers.size() <= (can_wait ? cold_buffer_count_ : 0))
+        continue;
       Channel& channel = steered_lane_->channels[queue_index];
       if (channel.lent_count >= channel_limit_) continue;
       ++channel.lent_count;
@@ -53,13 +60,13 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
 
   void send(std::span<const OfferedFrame> frames) override {
     std::uint64_t queue_mask = 0;
-    for (const auto& [frame, queue_index] : frames) {
+    for (const auto& [frame, queue_index, can_wait] : frames) {
       if (frame.data == nullptr) continue;
       const Channel& channel = steered_lane_->channels[queue_index];
       prefetch_for_write(&channel.shared.receive_ring[channel.sent_count & (capacity_ - 1)]);
       queue_mask |= std::uint64_t{1} << queue_index;
     }
-    for (const auto& [frame, queue_index] : frames) {
+    for (const auto& [frame, queue_index, can_wait] : frames) {
       if (frame.data == nullptr) continue;
       Channel& channel = steered_lane_->channels[queue_index];
       const RingDescriptor descriptor{frame.handle,
@@ -194,6 +201,7 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
   const std::uint32_t capacity_;
   const std::uint32_t channel_limit_;
   const std::uint32_t low_buffer_count_;
+  const std::uint32_t cold_buffer_count_;  // The bottom of the stack.
   const std::uint32_t link_index_;
   std::vector<Lane> lanes_;
   Lane* steered_lane_ = nullptr;
