@@ -52,8 +52,8 @@ class Group:
         with open(self._options.directory / f"{name}.log", "a") as log:
             self._processes[name] = subprocess.Popen(
                 ["nsenter", f"--net=/run/netns/{name}", self._options.ftnat, "run", "--config",
-                 self.config_path,
-                 "--node", name, *arguments], stdout=log, stderr=log)
+                 self.config_path, "--node", name, *arguments], stdout=log, stderr=log,
+                start_new_session=True)  # A paused member of an orphaned process group gets SIGHUP.
 
     def signal_nodes(self, names, signal_number):
         for name in names:
