@@ -1,6 +1,7 @@
 #include "io/peer/socket_network.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 #include <numeric>
@@ -42,6 +43,9 @@ struct TestNode final : PeerListener {
 // Nodes 0 and 1 of a group. The test's thread is the link thread of both.
 class SocketNetworkTest : public testing::Test {
  protected:
+  // Creates the default logger before any thread, as main() does: TSan cannot see spdlog's own guard.
+  SocketNetworkTest() { spdlog::default_logger(); }
+
   void start_node(TestNode& node, NodeIndex index) {
     options_.self = index;
     node.network = create_socket_network(options_);
