@@ -35,7 +35,7 @@ void configure_thread(const std::string& name, std::span<const int> cpus) {
 }
 
 // On Linux the nice value belongs to the thread.
-void lower_thread_priority() { setpriority(PRIO_PROCESS, 0, 5); }
+void lower_thread_priority() { setpriority(PRIO_PROCESS, 0, 10); }
 
 void run_on_threads(std::size_t thread_count, const std::function<void(std::size_t)>& function) {
   run_on_threads(thread_count, {}, function);

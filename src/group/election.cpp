@@ -27,8 +27,14 @@ std::optional<Epoch> Election::advance(bool is_recovering) {
   release_grant();
   follow_primary();
   const Standing standing = membership_.get_standing();
-  if (!context_.has_passed(grant_.end_ns) && !(is_mutation_enabled("vote_during_grant") &&
-                                               grant_.end_ns - context_.now_ns < context_.lease_ns / 2)) {
+  // A node that is fetching can store nothing for a new primary, and the deposed one would have to fetch too.
+  // So a takeover would stop service for a whole transfer, and it is better to wait for a primary that is
+  // only late.
+  const bool has_discarded_log = receiver_.is_fetching() && receiver_.get_vote_position() != LogPosition();
+  const MonotonicNs delay_ns = has_discarded_log && grant_.end_ns != 0 ? context_.stall_timeout_ns : 0;
+  if (!context_.has_passed(grant_.end_ns + delay_ns) &&
+      !(is_mutation_enabled("vote_during_grant") &&
+        grant_.end_ns - context_.now_ns < context_.lease_ns / 2)) {
     activity_ = Activity::kGranting;
   } else if ((standing != Standing::kVoter && !is_recovering) ||
              !context_.has_passed(membership_.get_first_vote_ns())) {

@@ -76,6 +76,8 @@ class BatchView {
 template <class Visitor>
 void visit_records(Bytes segment, Visitor visit) {
   while (!segment.empty()) {
+    // Each record's size leads to the next, and another core wrote them.
+    __builtin_prefetch(segment.data() + 16 * kCacheLineBytes);
     const auto header = load_unaligned<RecordHeader>(segment.data());
     visit(header.type, segment.first(header.word_count * kLogWordBytes));
     segment = segment.subspan(header.word_count * kLogWordBytes);

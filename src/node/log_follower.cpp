@@ -10,8 +10,9 @@ namespace {
 
 // A takeover waits for the running round, so each stage of a round is short.
 constexpr std::size_t kStageBytes = std::size_t{256} << 10;
-// A replica this far behind replays in long, parallel rounds.
-constexpr std::size_t kLargeDebtBytes = std::size_t{4} << 20;
+// A replica this far behind replays in parallel; and at the larger debt on the workers' CPUs.
+constexpr std::size_t kParallelDebtBytes = std::size_t{1} << 20;
+constexpr std::size_t kLargeDebtBytes = std::size_t{6} << 20;
 constexpr std::chrono::microseconds kBusyInterval(1000);
 constexpr std::chrono::microseconds kIdleInterval(10'000);
 
@@ -48,7 +49,7 @@ void LogFollower::finish() {
   const BatchIndex last_batch = log_.get_last_batch();
   if (status_ != StateStatus::kReady || !catch_up(last_batch)) return;
   // A clean restart may commit these batches without reading them again, and the audit trail must have them.
-  while (fold_batches(last_batch) + deliver_batches(last_batch) > 0) {
+  while (fold_batches(last_batch, kStageBytes) + deliver_batches(last_batch, kStageBytes) > 0) {
   }
 }
 
@@ -64,15 +65,15 @@ std::size_t LogFollower::run_round() {
   std::size_t size_bytes = 0;
   const bool is_hot = options_.standby == Standby::kHot;
   if (role == kFollowing && is_hot && content_ == Content::kRunnable) {
-    const bool is_far_behind = log_.count_bytes_after(applied_.position.batch) > kLargeDebtBytes;
-    size_bytes += is_far_behind ? replay_batches(last_batch, kLargeDebtBytes, options_.background_replay)
-                                : replay_batches(last_batch, kStageBytes, {.prefaults_pool = true});
+    size_bytes = replay_in_background(last_batch);
   }
-  // Atomic only so that the compiler does not load it while the link thread owns it.
+  if (role_ != role) return 1;
+  // The later stages take more than replay did, so that they keep up with it.
+  const std::size_t max_bytes = 2 * std::max(kStageBytes, size_bytes);
   const BatchIndex applied_batch =
       role % kRoleCount == kWriting ? last_batch : std::atomic_ref(applied_.position.batch).load();
-  if (content_ == Content::kRunnable) size_bytes += fold_batches(applied_batch);
-  size_bytes += deliver_batches(std::min(last_batch, committed_batch_.load()));
+  if (content_ == Content::kRunnable) size_bytes += fold_batches(applied_batch, max_bytes);
+  size_bytes += deliver_batches(std::min(last_batch, committed_batch_.load()), max_bytes);
 
   replay_debt_bytes_.set(log_.count_bytes_after(applied_batch));
   if (content_ != Content::kNone && (!is_hot || replay_debt_bytes_.get() < kLargeDebtBytes)) {
@@ -83,6 +84,15 @@ std::size_t LogFollower::run_round() {
     log_epoch_.set(log_.get_batch(last_batch).get_header().position.epoch);
   log_.release_batches(std::min({applied_batch, folded_batch_.load(), delivered_batch_}));
   return size_bytes;
+}
+
+std::size_t LogFollower::replay_in_background(BatchIndex last_batch) {
+  const std::uint64_t debt_bytes = log_.count_bytes_after(applied_.position.batch);
+  if (debt_bytes < kParallelDebtBytes)
+    return replay_batches(last_batch, kStageBytes, {.prefaults_pool = true});
+  if (debt_bytes < kLargeDebtBytes)
+    return replay_batches(last_batch, 2 * kParallelDebtBytes, options_.background_replay);
+  return replay_batches(last_batch, kLargeDebtBytes, options_.takeover_replay);
 }
 
 bool LogFollower::catch_up(BatchIndex last_batch) {
@@ -129,16 +139,15 @@ std::size_t LogFollower::replay_batches(BatchIndex last_batch, std::size_t max_b
   return size_bytes;
 }
 
-// The later stages take as much as replay can, so that they keep up with it.
-std::size_t LogFollower::fold_batches(BatchIndex last_batch) {
-  const std::size_t size_bytes = collect_batches(folded_batch_, last_batch, 2 * kStageBytes);
+std::size_t LogFollower::fold_batches(BatchIndex last_batch, std::size_t max_bytes) {
+  const std::size_t size_bytes = collect_batches(folded_batch_, last_batch, max_bytes);
   fold_counters(state_.counters, batches_);
   folded_batch_ += batches_.size();
   return size_bytes;
 }
 
-std::size_t LogFollower::deliver_batches(BatchIndex last_batch) {
-  const std::size_t size_bytes = collect_batches(delivered_batch_, last_batch, 2 * kStageBytes);
+std::size_t LogFollower::deliver_batches(BatchIndex last_batch, std::size_t max_bytes) {
+  const std::size_t size_bytes = collect_batches(delivered_batch_, last_batch, max_bytes);
   if (!batches_.empty()) listener_.handle_committed_batches(batches_, history_);
   delivered_batch_ += batches_.size();
   return size_bytes;

@@ -37,7 +37,7 @@ class LogFollower {
  public:
   struct Options {
     Standby standby;
-    ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle then.
+    ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle on a replica.
     ReplayOptions background_replay;
     std::function<void()> on_promotion;
   };
@@ -99,10 +99,11 @@ class LogFollower {
   std::unique_lock<std::mutex> lock_between_rounds();
   // Returns the bytes of log that it consumed.
   std::size_t run_round();
+  std::size_t replay_in_background(BatchIndex last_batch);
   bool catch_up(BatchIndex last_batch);
   std::size_t replay_batches(BatchIndex last_batch, std::size_t max_bytes, const ReplayOptions& options);
-  std::size_t fold_batches(BatchIndex last_batch);
-  std::size_t deliver_batches(BatchIndex last_batch);
+  std::size_t fold_batches(BatchIndex last_batch, std::size_t max_bytes);
+  std::size_t deliver_batches(BatchIndex last_batch, std::size_t max_bytes);
   // Fills batches_ with the batches in (after, last], up to about max_bytes, and returns their size.
   std::size_t collect_batches(BatchIndex after, BatchIndex last, std::size_t max_bytes);
   void discard_state(std::string_view reason);

@@ -86,7 +86,6 @@ bool Replayer::collect_records(Lane& lane, std::span<const BatchView> batches,
   for (const BatchView batch : batches) {
     batch.visit_segments([&](Bytes segment) {
       visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
-        prefetch_for_read(bytes.data() + 16 * kCacheLineBytes);
         if (!is_state_record(type)) return;
         const auto subscriber = load_unaligned<std::uint32_t>(&bytes[offsetof(StateRecord, subscriber)]);
         if (reduce_hash(subscriber * 0x9E3779B97F4A7C15ULL, thread_count) != lane.index) return;

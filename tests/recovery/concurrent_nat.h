@@ -68,12 +68,13 @@ class ConcurrentNat {
   void run_worker(std::size_t index, std::uint64_t seed, std::size_t input_count) {
     std::mt19937_64 random(seed);
     Executor executor(state, sequencer.get_stream(index), index);
-    Sweeper sweeper(executor, index, kWorkerCount, 0);
+    Sweeper sweeper(executor, 0, 1, 0);
     for (std::size_t step = 0; step < input_count; ++step) {
       std::this_thread::yield();
       const std::lock_guard guard(gates_[index]);
       const GroupTimeMs now = clock_++ / 8;
-      sweeper.sweep_step(now);
+      // Every worker sweeps all pages, so that blocks are released whichever workers are scheduled.
+      sweeper.sweep_all(now);
       // The active subscribers change over time, so that blocks fall idle and change hands.
       const std::uint32_t subscriber = (now / 200 + random() % 12) % 32;
       const bool is_tcp = random() % 2 == 0;
