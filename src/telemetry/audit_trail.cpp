@@ -16,6 +16,9 @@ namespace {
 constexpr std::int64_t kMaxRotationAgeMs = 3'600'000;
 constexpr std::size_t kMaxQueuedBlockCount = 1U << 16;
 constexpr std::size_t kMaxBlockRecordCount = 1U << 16;
+// Skipped batches may be on one disk only, and a peer has them only once they are committed.
+constexpr std::uint32_t kFirstBackfillDelayMs = 10;
+constexpr std::chrono::milliseconds kFlushTimeout(500);
 
 // Calls `function` and logs its exception. Returns whether there was none.
 template <class Function>
@@ -93,20 +96,31 @@ void AuditTrail::skip_to(LogPosition position) {
   cursor_ = position;
   const std::scoped_lock lock(mutex_);
   backfill_limit_ = position;
+  has_skipped_ = true;
+  wakeup_.notify_all();
 }
 
-void AuditTrail::serve_backfill(BulkChannel& channel, Bytes request) const {
+void AuditTrail::serve_backfill(BulkChannel& channel, Bytes request) {
+  {
+    std::unique_lock lock(mutex_);
+    const std::uint64_t flush_count = ++requested_flush_count_;
+    wakeup_.notify_all();
+    wakeup_.wait_for(lock, kFlushTimeout, [&] { return completed_flush_count_ >= flush_count; });
+  }
   serve_audit_records(channel, options_.directory, request);
 }
 
 void AuditTrail::run_writer(const std::stop_token& stop_token) {
   configure_thread("audit-writer", {});
   try_operation("sealing", [&] { std::ranges::for_each(list_audit_files(options_.directory), seal_file); });
+  std::uint64_t flush_count = 0;
   for (bool is_stopping = false; !is_stopping;) {
     {
       std::unique_lock lock(mutex_);
+      if (std::exchange(completed_flush_count_, flush_count) != flush_count) wakeup_.notify_all();
       wakeup_.wait_for(lock, stop_token, std::chrono::milliseconds(options_.flush_interval_ms),
-                       [] { return false; });
+                       [&] { return requested_flush_count_ != flush_count; });
+      flush_count = requested_flush_count_;
       is_stopping = stop_token.stop_requested();
       if (unwritten_blocks_.empty() || is_stopping) {
         std::ranges::move(std::exchange(queue_, {}), std::back_inserter(unwritten_blocks_));
@@ -171,13 +185,15 @@ void AuditTrail::run_maintenance(const std::stop_token& stop_token) {
   std::uint32_t waited_ms = 0;
   std::size_t verified_count = 0;
   while (!stop_token.stop_requested()) {
+    const std::uint32_t interval_ms = std::min(delay_ms, options_.flush_interval_ms);
     {
       std::unique_lock lock(mutex_);
-      wakeup_.wait_for(lock, stop_token, std::chrono::milliseconds(options_.flush_interval_ms),
-                       [] { return false; });
+      wakeup_.wait_for(lock, stop_token, std::chrono::milliseconds(interval_ms),
+                       [&] { return has_skipped_; });
       if (std::exchange(limit, backfill_limit_) != backfill_limit_) delay_ms = options_.flush_interval_ms;
+      if (std::exchange(has_skipped_, false)) delay_ms = std::min(interval_ms, kFirstBackfillDelayMs);
     }
-    waited_ms += options_.flush_interval_ms;
+    waited_ms += interval_ms;
     if (waited_ms < delay_ms || stop_token.stop_requested()) continue;
     waited_ms = 0;
     bool is_complete = false;

@@ -46,7 +46,7 @@ class AuditTrail {
   void skip_to(LogPosition position);
 
   // Any thread. `request` is the channel's first message, which starts with kAuditChannelTag.
-  void serve_backfill(BulkChannel& channel, Bytes request) const;
+  void serve_backfill(BulkChannel& channel, Bytes request);
   [[nodiscard]] const AuditStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -72,6 +72,9 @@ class AuditTrail {
   std::deque<AuditBlock> queue_;  // Each block has one span.
   std::size_t queued_record_count_ = 0;
   LogPosition backfill_limit_;  // The end of the last range that append() was not given or dropped.
+  bool has_skipped_ = false;
+  std::uint64_t requested_flush_count_ = 0;
+  std::uint64_t completed_flush_count_ = 0;
 
   // Owned by the writer thread.
   std::deque<AuditBlock> unwritten_blocks_;
