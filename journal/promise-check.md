@@ -1,0 +1,78 @@
+# An independent check of the promises
+
+## Problem
+
+The simulator has no threads, and the bench's checker was written together with the product. The promises needed a
+second judge on real processes, with its own traffic, parser and model.
+
+## The promises
+
+| Source | Promise | Check |
+| --- | --- | --- |
+| P1, P2 | A flow with an emitted packet keeps its translation and verdict | `translations`, `live_connections` |
+| P3 | No external port has two inside endpoints | `double_binding` |
+| P4 | No packet is emitted twice or with another translation; replay emits nothing | `duplicates`, `frames`, `translations` |
+| P5 | Service resumes within a second, never on partial state | `outages`, `live_connections` |
+| P6 | A deposed node cannot emit | `epochs` |
+| Guarantees | A switchover, a replica's failure and one cut link lose nothing | `lossless_events` |
+| Guarantees | A clean restart of the group, and a recovery with the primary's memory, keep every connection | `translations` |
+| Guarantees | Counters are exact with `output_commit = "all"` | `counters` |
+| Output commit | A flow's packets leave in order | `order` |
+| Conformance | Filtering, quotas, quarantine, endpoint-independent mapping, hairpin, no early expiry | `unsolicited`, `quotas`, `quarantine`, `translations`, `frames`, `live_connections` |
+| Operations | A reload or an ended connection survives a takeover once the command has returned | `firewall`, `unsolicited` |
+| Audit | A lookup names the holder of every emitted packet's port, after crashes and disk replacements too | `lookups` |
+
+docs/promise-check.md defines the checks and lists what they leave out.
+
+## Method
+
+The record is judged offline, with each packet's processing time as an interval. That keeps the checks valid on a machine
+with more runnable threads than cores. The hard one was "a live connection's packet must pass", since any failure may
+drop packets. Excusing a window around each fault would excuse most of the run. Instead a drop counts if the same queue
+emitted an earlier packet and a later connection-opening one in the same epoch within 40 ms: the queue is first in, first
+out, and the later packet proves that a commit happened.
+
+Each check fails on a corrupted record (`test_promises.py`). The product's mutants fail too, with five primary failures at
+10,000 packets a second:
+
+| `FTNAT_MUTATION` | Failed checks (violations) |
+| --- | --- |
+| `release_before_commit` | `translations` 317, `counters` 232, `quarantine` 220, `live_connections` 48, `quotas` 17 |
+| `ignore_recorded_order` | `quarantine` 818, `translations` 407, `quotas` 20, `live_connections` 15, `double_binding` 14, `lookups` 2 |
+| `seal_open_cut` | `lookups` 6. Replicas notice the divergence and fetch snapshots, so no packet is wrong |
+
+## Findings
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| `order` | The target of an abandoned switchover kept its queued frames for a second. A second switchover emitted them after later packets: 1,317 violations in 30 attempts | The target empties its queues before and after each attempt: 0 in 30 |
+| `lookups` | After both replicas had fetched a snapshot, the skipped audit records were on one disk for 600 ms or more: a backfill that came before the primary's 200 ms flush found nothing and backed off. Replacing that disk left a permanent gap, so lookups were uncertain, though not wrong | A node flushes before it serves a backfill, and the retries start at 10 ms. In two runs of 48 targeted faults, 17 of 40 lookups failed before and none after. The window is shorter but not closed: `protected` does not wait for the audit trail. docs/audit.md says so |
+| Reading | A worker that stopped for a switchover flushed its counts without the gate, while a reload's barrier could reset its stream. That would corrupt the log. Not reproduced: the window is nanoseconds | It takes the gate |
+| Reading | Repeating a reload that had timed out reported success without a commit. Not reproduced | It waits for the policy's batch |
+| ThreadSanitizer | `LogFollower::run_round` read `applied_` while the link thread wrote it | Fixed at the same time for the operator's tests |
+
+Left as they are:
+
+- A worker paused between its hold-limit check and its transmit, on a primary that keeps its lease, can emit a packet later
+  than the hold limit. The stall timeout plus a lease bounds that, so it matters only with a quarantine below about a second.
+- If the primary dies after abandoning a switchover and before the target hears of that, the target may still emit the
+  frames that it queued, out of order.
+- A cold replica's fetch waits 2 s for a primary that went silent during a transfer, and its log must cover that time.
+
+## Result after the fixes
+
+60 s of random faults in each mode at `--rate 10000`, on a 32-core AMD EPYC VM that other work oversubscribed. Every check passed.
+
+| `output_commit`, `standby` | Seed | Sent | Emitted | Events | Epochs | Longest outage, with a 200 ms lease |
+| --- | --- | --- | --- | --- | --- | --- |
+| all, hot | 21 | 760,422 | 309,357 | 99 | 63 | 316 ms |
+| all, cold | 22 | 756,187 | 294,664 | 97 | 60 | 337 ms |
+| dependency, hot | 23 | 771,293 | 316,015 | 98 | 59 | 278 ms |
+| dependency, cold | 24 | 773,258 | 318,549 | 95 | 58 | 210 ms |
+| all, cold, ThreadSanitizer, tunnel, 70 s at `--rate 4000` | 2 | 426,249 | 206,057 | 102 | 62 | 354 ms |
+
+## Wrong guesses
+
+- The first ThreadSanitizer run had 300 reports in frame buffers. The ring's network end passes a buffer from one worker to
+  another, and that synchronization is in another process. The tunnel has private buffers, and gives no such report.
+- A node "exited by itself" with SIGHUP. The check's process group had become orphaned while that node was stopped.
