@@ -10,11 +10,49 @@ constexpr unsigned kSequenceBits = 34;
 constexpr std::uint64_t kSequenceMask = (std::uint64_t{1} << kSequenceBits) - 1;
 constexpr std::size_t kPrefetchDistance = 16;
 
-constexpr auto kFill = [] {
-  std::array<std::uint8_t, kNetworkBufferBytes> bytes{};
-  bytes.fill(kBufferFillByte);
-  return bytes;
-}();
+// Whether every byte of `frame` after the first kBuiltBytes is kBufferFillByte.
+[[gnu::always_inline]] inline bool has_intact_fill(Bytes frame) {
+  using Block [[gnu::vector_size(kCacheLineBytes)]] = std::uint64_t;
+  constexpr std::uint64_t kFillWord = kBufferFillByte * 0x0101010101010101ULL;
+  if (frame.size() < kBuiltBytes + sizeof(Block)) {
+    return std::ranges::all_of(frame.subspan(std::min(frame.size(), kBuiltBytes)),
+                               [](std::uint8_t byte) { return byte == kBufferFillByte; });
+  }
+  Block difference{};
+  const auto add_block = [&](std::size_t offset) __attribute__((always_inline)) {
+    Block block;
+    std::memcpy(&block, frame.data() + offset, sizeof block);
+    difference |= block ^ kFillWord;
+  };
+  add_block(kBuiltBytes);
+  const std::size_t last_offset = frame.size() - sizeof(Block);
+#pragma GCC unroll 4
+  for (std::size_t offset = 2 * sizeof(Block); offset < last_offset; offset += sizeof(Block))
+    add_block(offset);
+  add_block(last_offset);
+  std::uint64_t bits = 0;
+#pragma GCC unroll 8
+  for (std::size_t lane = 0; lane < sizeof(Block) / sizeof bits; ++lane) bits |= difference[lane];
+  return bits == 0;
+}
+
+[[gnu::target("avx512f")]] bool has_intact_fill_avx512(Bytes frame) { return has_intact_fill(frame); }
+
+bool has_intact_payload(Bytes frame) {
+  return __builtin_cpu_supports("avx512f") ? has_intact_fill_avx512(frame) : has_intact_fill(frame);
+}
+
+// Compares header_bytes, from kMinWireBytes to kBuiltBytes, with no branch.
+bool has_equal_header(const std::uint8_t* frame, const std::uint8_t* expected, std::size_t header_bytes) {
+  std::uint64_t difference = 0;
+#pragma GCC unroll 9
+  for (std::size_t offset = 0; offset < kBuiltBytes; offset += 8) {
+    const std::size_t start = offset + 8 <= kMinWireBytes ? offset : std::min(offset, header_bytes - 8);
+    difference |=
+        load_unaligned<std::uint64_t>(frame + start) ^ load_unaligned<std::uint64_t>(expected + start);
+  }
+  return difference == 0;
+}
 
 bool is_awaited(const PacketRecord& record) {
   return !record.is_emitted && !record.was_lost && record.packet_class < PacketClass::kOptional;
@@ -193,8 +231,8 @@ void PacketChecker::check_frames(std::span<const EmittedFrame> frames, Monotonic
     if (index + kPrefetchDistance / 4 < frames.size()) {
       const Frame& next = frames[index + kPrefetchDistance / 4].frame;
       prefetch_for_write(&get_record(read_tag(next.data)));
-      for (std::size_t offset = kCacheLineBytes; offset < next.length; offset += kCacheLineBytes)
-        prefetch_for_read(next.data + offset);
+      prefetch_for_read(next.data + kCacheLineBytes);
+      prefetch_for_read(next.data + next.length - 1);  // It may be on the next page.
     }
     const EmittedFrame& emitted = frames[index];
     if (emitted.epoch < highest_epoch_) {
@@ -304,11 +342,10 @@ bool PacketChecker::verify_frame(PacketRecord& record, std::uint64_t sequence, M
   std::memset(header.data() + kCacheLineBytes, kBufferFillByte, kBuiltBytes - kCacheLineBytes);
   build_frame(expected, get_tag(sequence), kInitialTtl - 1, header.data());
   const std::size_t header_bytes = std::min(frame.size(), kBuiltBytes);
-  if (std::memcmp(frame.data() + header_bytes, kFill.data() + header_bytes, frame.size() - header_bytes) !=
-      0) {
+  if (!has_intact_payload(frame)) {
     return report_corruption([] { return "the payload has changed"; });
   }
-  if (std::memcmp(frame.data(), header.data(), header_bytes) != 0) {
+  if (!has_equal_header(frame.data(), header.data(), header_bytes)) {
     return report_corruption([&] {
       return fmt::format("emitted {:02x}, expected {:02x}", fmt::join(frame.first(header_bytes), ""),
                          fmt::join(std::span(header).first(header_bytes), ""));

@@ -43,7 +43,7 @@ std::vector<RangeSampler> partition_zipf(const std::vector<std::uint32_t>& item_
   constexpr double kExactRankCount = 1024;
   constexpr double kRangesPerRank = 32;
   const double total_count = std::accumulate(item_counts.begin(), item_counts.end(), 0.0);
-  const double exact_count = std::min(total_count, kExactRankCount);
+  const double exact_count = std::min(total_count, kExactRankCount * static_cast<double>(item_counts.size()));
 
   std::vector<std::vector<RangeSampler::Range>> ranges(item_counts.size());
   std::vector<double> loads;  // Infinite for a partition that has no item left.

@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "base/memory.h"
+
 namespace ftnat::bench {
 
 // SplitMix64's finalizer.
@@ -69,7 +71,8 @@ class RangeSampler {
 
 // Splits one Zipf distribution over the sum of item_counts into one sampler for each partition, with total
 // weights as equal as the top ranks allow. Sampler i draws from [0, item_counts[i]), the likeliest first.
-// The top 1024 ranks are exact. The others share ranges over which the rank varies by about 3%.
+// The top 1024 ranks for each partition are exact. The others share ranges over which the rank varies by
+// about 3%.
 std::vector<RangeSampler> partition_zipf(const std::vector<std::uint32_t>& item_counts, double exponent);
 
 // A seeded bijection of [0, count) that moves neighbors far apart.
@@ -86,23 +89,29 @@ class Permutation {
   std::uint64_t offset_;
 };
 
-// Delays drawn values, so that the prefetch that the drawing function starts has finished when they are used.
-// It draws in batches, so that the page walks of the prefetches overlap.
-template <class Value>
+// Draws elements ahead of their use and prefetches them, in a tight loop so that the page walks overlap.
+template <class Element>
 class Lookahead {
  public:
+  // draw() returns the address of a random element.
   template <class Draw>
-  Value take(const Draw& draw) {
-    if (count_ == 0) std::generate_n(values_.begin(), kBatchSize, draw);
-    if (count_ % kBatchSize == 0)
-      std::generate_n(&values_[(count_ + kBatchSize) % values_.size()], kBatchSize, draw);
-    return values_[count_++ % values_.size()];
+  Element& take(const Draw& draw) {
+    if (count_ == 0) refill(0, draw);
+    if (count_ % kBatchSize == 0) refill((count_ + kBatchSize) % elements_.size(), draw);
+    return *elements_[count_++ % elements_.size()];
   }
 
  private:
-  static constexpr std::size_t kBatchSize = 16;
+  static constexpr std::size_t kBatchSize = 32;
 
-  std::array<Value, 2 * kBatchSize> values_{};
+  template <class Draw>
+  void refill(std::size_t first, const Draw& draw) {
+    const std::span batch = std::span(elements_).subspan(first, kBatchSize);
+    std::ranges::generate(batch, draw);
+    for (const Element* element : batch) prefetch_for_write(element);
+  }
+
+  std::array<Element*, 2 * kBatchSize> elements_{};
   std::uint64_t count_ = 0;
 };
 

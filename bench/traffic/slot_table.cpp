@@ -55,11 +55,8 @@ Connection& SlotTable::choose_slot() {
   // A connection with an unanswered packet may be broken, so it stays for the final probe to judge.
   constexpr int kMaxAttemptCount = 16;
   for (int attempt = 1;; ++attempt) {
-    Connection& slot = *replaced_slots_.take([this] {
-      Connection* drawn = &slots_[position_to_slot_.apply(position_sampler_.draw(random_))];
-      prefetch_for_write(drawn);
-      return drawn;
-    });
+    Connection& slot = replaced_slots_.take(
+        [this] { return &slots_[position_to_slot_.apply(position_sampler_.draw(random_))]; });
     if ((slot.unconfirmed_directions == 0 && !slot.is_pinned) || attempt == kMaxAttemptCount) return slot;
   }
 }

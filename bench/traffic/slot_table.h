@@ -36,7 +36,7 @@ class SlotTable {
   std::vector<std::uint32_t> vacancies_;
   const RangeSampler position_sampler_;  // A class is a range of positions.
   const Permutation position_to_slot_;
-  Lookahead<Connection*> replaced_slots_;
+  Lookahead<Connection> replaced_slots_;
   std::vector<Connection*> recent_slots_;
   std::uint32_t recent_count_ = 0;
 };

@@ -56,11 +56,9 @@ bool SyntheticTraffic::is_below_limit(std::uint32_t subscriber_index) const {
 std::optional<std::uint32_t> SyntheticTraffic::draw_subscriber() {
   constexpr int kAttemptCount = 32;
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-    const std::uint32_t index = next_subscribers_.take([this] {
-      const std::uint32_t drawn = rank_to_subscriber_.apply(subscriber_sampler_.draw(random_));
-      prefetch_for_write(&subscribers_[drawn]);
-      return drawn;
-    });
+    const Subscriber& subscriber = next_subscribers_.take(
+        [this] { return &subscribers_[rank_to_subscriber_.apply(subscriber_sampler_.draw(random_))]; });
+    const std::uint32_t index = &subscriber - &subscribers_[0];
     if (is_below_limit(index)) return index;
   }
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
@@ -73,11 +71,8 @@ std::optional<std::uint32_t> SyntheticTraffic::draw_subscriber() {
 Connection* SyntheticTraffic::draw_live_connection(unsigned kind_mask, MonotonicNs time_ns) {
   constexpr int kAttemptCount = 16;
   for (int attempt = 0; attempt < kAttemptCount && slots_.size() != 0; ++attempt) {
-    Connection* slot = next_uniform_slots_.take([this] {
-      Connection* drawn = &slots_[random_.draw_below(slots_.size())];
-      prefetch_for_read(drawn);
-      return drawn;
-    });
+    Connection* slot =
+        &next_uniform_slots_.take([this] { return &slots_[random_.draw_below(slots_.size())]; });
     if ((get_mask(slot->kind) & kind_mask) != 0 && endpoints_.is_usable(*slot, time_ns)) return slot;
   }
   return nullptr;
@@ -147,11 +142,7 @@ void SyntheticTraffic::send_on_slot(Connection& slot, MonotonicNs time_ns) {
 void SyntheticTraffic::send_data_packet(MonotonicNs time_ns) {
   constexpr int kAttemptCount = 32;
   for (int attempt = 0; attempt < kAttemptCount && slots_.size() != 0; ++attempt) {
-    Connection& slot = *next_senders_.take([this] {
-      Connection* drawn = &slots_[slot_sampler_.draw(random_)];
-      prefetch_for_write(drawn);
-      return drawn;
-    });
+    Connection& slot = next_senders_.take([this] { return &slots_[slot_sampler_.draw(random_)]; });
     if (endpoints_.is_usable(slot, time_ns)) return send_on_slot(slot, time_ns);
   }
   // Refusals have left the top ranks vacant.

@@ -69,9 +69,9 @@ class SyntheticTraffic {
   const RangeSampler frame_size_sampler_;
   const RangeSampler extra_sampler_;
   const Permutation rank_to_subscriber_;
-  Lookahead<std::uint32_t> next_subscribers_;
-  Lookahead<Connection*> next_senders_;
-  Lookahead<Connection*> next_uniform_slots_;
+  Lookahead<Subscriber> next_subscribers_;
+  Lookahead<Connection> next_senders_;
+  Lookahead<Connection> next_uniform_slots_;
   std::uint32_t datagram_count_ = 0;
 };
 

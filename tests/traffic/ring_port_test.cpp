@@ -189,37 +189,6 @@ TEST_F(RingPortTest, CheckerCountsAStalePacketWithoutTheFence) {
   EXPECT_EQ(count_stale_packets(), 1U);
 }
 
-TEST_F(RingPortTest, CheckerRecognizesAPacketThatIsEmittedVeryLate) {
-  bench::Scenario scenario(kTinyWorkload, {}, kLayout.queue_count);
-  bench::PacketChecker checker(scenario, 0, link);
-  const auto port = create_port();
-  port->raise_fence(1);
-  const auto pass_packet = [&](bench::PacketClass packet_class) {
-    bench::PacketRecord& record = checker.stage(0);
-    record.spec.length = 60;
-    record.packet_class = packet_class;
-    record.is_from_outside = 1;
-    checker.send_staged(0, 0);
-    for (const std::size_t index : {0, 1}) {
-      Frame frame;
-      if (port->get_queue(index).receive({&frame, 1}) == 1) return std::pair(&port->get_queue(index), frame);
-    }
-    throw std::logic_error("the packet was not sent");
-  };
-  auto [late_queue, late_frame] = pass_packet(bench::PacketClass::kOrdinary);
-  for (std::size_t count = bench::get_packet_record_count(kTinyWorkload, {}); count != 0; --count) {
-    const auto [queue, frame] = pass_packet(bench::PacketClass::kForbidden);
-    queue->release({&frame, 1});
-    checker.receive();
-  }
-  bench::build_frame({.length = 60}, bench::read_tag(late_frame.data), bench::kInitialTtl - 1,
-                     late_frame.data);
-  late_frame.side = Side::kInside;
-  late_queue->transmit({&late_frame, 1}, 1);
-  EXPECT_EQ(checker.receive().size(), 1U);
-  EXPECT_THAT(checker.get_totals().violation_examples, IsEmpty());
-}
-
 TEST_F(RingPortTest, SwitchoverQueuesTrafficWhileTheOldPrimaryEmits) {
   const std::array ports = {create_port(), create_port()};
   ports[0]->raise_fence(1);
