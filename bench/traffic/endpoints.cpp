@@ -417,6 +417,7 @@ void Endpoints::establish(Connection& connection, MonotonicNs now_ns) {
 
 void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   Connection* connection = find_connection(record);
+  if (static_cast<Step>(record.step) == Step::kEstablished) last_data_loss_ns_ = now_ns;
   if (connection == nullptr || connection->step == Step::kEstablished) return;
   if (is_closing(connection->step)) return remove_transient(*connection);
   const std::optional<Step> retry = get_rule(connection->step).retry;
@@ -434,8 +435,9 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
 }
 
 void Endpoints::abandon_opening(Connection& connection, MonotonicNs now_ns) {
-  const bool was_served =
-      now_ns - checker_.get_last_disruption_ns() > (kMaxAttemptCount + 1) * kRetryIntervalNs;
+  // On a network that loses data packets too, four lost answers may be chance.
+  const bool was_served = now_ns - std::max(checker_.get_last_disruption_ns(), last_data_loss_ns_) >
+                          (kMaxAttemptCount + 1) * kRetryIntervalNs;
   if (!connection.has_emitted) {
     ++checker_.get_totals().refused_connections;
   } else if (connection.lost_reply_count == kMaxAttemptCount && was_served &&

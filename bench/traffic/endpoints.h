@@ -115,6 +115,7 @@ class Endpoints {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> retry_timers_;
   MonotonicNs round_trip_ns_ = 0;
   Epoch epoch_ = 0;
+  MonotonicNs last_data_loss_ns_ = 0;
   std::uint32_t last_connection_id_ = 0;
   std::uint32_t reuse_count_ = 0;
   std::uint64_t control_packet_count_ = 0;

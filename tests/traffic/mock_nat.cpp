@@ -194,7 +194,9 @@ bool MockNat::translate_outbound(Packet& packet) {
   const double timeout_s = is_tcp ? tcp_timeout_s : packet.protocol == kUdp ? udp_timeout_s : timeouts.icmp;
   if (!packet.is_error) mapping->expiries[remote] = get_monotonic_ns() + convert_to_ns(timeout_s);
   Endpoint source = strikes(Defect::kLeaksInsideAddress) ? mapping->inside : mapping->external;
-  if (strikes(Defect::kChangesPort) && (tcp_flags & 0x02) == 0 && is_tcp) source.port ^= 1;
+  // Data packets only: a change during a handshake also breaks the connection.
+  const bool is_tcp_data = tcp_flags == 0x10 && get_field(packet.ip + 2, 2) > 40;
+  if (is_tcp_data && defect_ == Defect::kChangesPort && random_() % 10 == 0) source.port ^= 1;
   packet.set_endpoint(Packet::kSource, source);
   return true;
 }
