@@ -125,6 +125,7 @@ void PrintTo(const DefectCase& test_case, std::ostream* stream) { *stream << tes
 class DefectTest : public TrafficRunTest, public testing::WithParamInterface<DefectCase> {};
 
 TEST_P(DefectTest, TripsItsCounter) {
+  workload.connections_per_second = 1500;  // Enough that a random port hits a bound one.
   start();
   start_period();
   inject_defect(GetParam().defect, 300ms, false);
