@@ -16,7 +16,9 @@ constexpr std::size_t kMinServiceCpuCount = 2;
 constexpr std::size_t kMaxServiceCpuCount = 4;
 constexpr std::size_t kWorkersPerGeneratorThread = 4;  // At most, if pinned.
 constexpr std::size_t kMaxUnpinnedGeneratorThreadCount = 4;
-constexpr std::size_t kMaxGeneratorThreadCount = 32;
+// Enough to saturate a worker. Each further thread shortens the workers' bursts and takes a hardware thread.
+constexpr std::size_t kMaxGeneratorThreadsPerWorker = 3;
+constexpr std::size_t kMaxGeneratorThreadCount = 16;
 
 std::string format_cpus(const std::vector<int>& cpus) {
   const bool is_range = cpus.size() > 2 && cpus.back() - cpus.front() + 1 == std::ssize(cpus);
@@ -51,7 +53,10 @@ CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand)
   const std::size_t service_count = std::clamp(std::min(spare_count / 3, spare_count - min_generator_count),
                                                kMinServiceCpuCount, kMaxServiceCpuCount);
   const std::size_t generator_count =
-      requested_count > 0 ? requested_count : std::min(spare_count - service_count, kMaxGeneratorThreadCount);
+      requested_count > 0
+          ? requested_count
+          : std::min({spare_count - service_count, kMaxGeneratorThreadsPerWorker * demand.worker_count + 1,
+                      kMaxGeneratorThreadCount});
   auto next_cpu = allowed_cpus.begin();
   const auto take_cpus = [&](std::size_t count) {
     const auto first = std::exchange(next_cpu, next_cpu + static_cast<std::ptrdiff_t>(count));

@@ -24,7 +24,7 @@ struct CpuPlan {
 
 struct CpuDemand {
   std::size_t worker_count = 1;
-  std::size_t generator_thread_count = 0;  // 0: as many as there are CPUs left.
+  std::size_t generator_thread_count = 0;  // 0: from the CPUs left and worker_count.
   bool allows_pinning = true;
 };
 

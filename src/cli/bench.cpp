@@ -53,7 +53,9 @@ void add_bench_command(CLI::App& app) {
       ->needs(find_max_rate);
   command->add_flag("--no-pin", options->is_pinning_disabled,
                     "For a machine with other work: no CPU pinning, no busy polling, a longer lease");
-  command->add_option("--generator-threads", options->generator_thread_count, "Default: the CPUs left over")
+  command
+      ->add_option("--generator-threads", options->generator_thread_count,
+                   "Default: from the CPUs left over and the worker count")
       ->check(CLI::Range(std::size_t{1}, std::size_t{kMaxRingLinkCount}));
   command->add_flag("--headers-only", options->is_headers_only, "Sends every data packet at the least size");
   command->add_option("--directory", options->directory,

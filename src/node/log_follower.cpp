@@ -10,8 +10,10 @@ namespace {
 
 // A takeover waits for the running round, so each stage of a round is short.
 constexpr std::size_t kStageBytes = std::size_t{256} << 10;
-// A replica this far behind replays in parallel; and at the larger debt on the workers' CPUs.
-constexpr std::size_t kParallelDebtBytes = std::size_t{1} << 20;
+// A replica this many state records behind replays in parallel; and at the larger debt on the workers' CPUs.
+constexpr double kParallelDebtRecords = 16'000;
+constexpr double kLargeDebtRecords = 120'000;
+constexpr std::size_t kParallelRoundBytes = std::size_t{2} << 20;
 constexpr std::size_t kLargeDebtBytes = std::size_t{6} << 20;
 constexpr std::chrono::microseconds kBusyInterval(1000);
 constexpr std::chrono::microseconds kIdleInterval(10'000);
@@ -86,13 +88,26 @@ std::size_t LogFollower::run_round() {
   return size_bytes;
 }
 
+// At a high packet rate most of the log is traffic counts, which replay skips, so the debt is estimated in
+// records.
 std::size_t LogFollower::replay_in_background(BatchIndex last_batch) {
-  const std::uint64_t debt_bytes = log_.count_bytes_after(applied_.position.batch);
-  if (debt_bytes < kParallelDebtBytes)
-    return replay_batches(last_batch, kStageBytes, {.prefaults_pool = true});
-  if (debt_bytes < kLargeDebtBytes)
-    return replay_batches(last_batch, 2 * kParallelDebtBytes, options_.background_replay);
-  return replay_batches(last_batch, kLargeDebtBytes, options_.takeover_replay);
+  const double debt_records =
+      static_cast<double>(log_.count_bytes_after(applied_.position.batch)) * records_per_byte_;
+  const bool gains_from_workers =
+      options_.takeover_replay.thread_count >= 2 * options_.background_replay.thread_count;
+  const std::uint64_t start_count = replayer_.get_record_count();
+  std::size_t size_bytes = 0;
+  if (debt_records < kParallelDebtRecords) {
+    size_bytes = replay_batches(last_batch, kStageBytes, {.prefaults_pool = true});
+  } else if (debt_records < kLargeDebtRecords || !gains_from_workers) {
+    size_bytes = replay_batches(last_batch, kParallelRoundBytes, options_.background_replay);
+  } else {
+    size_bytes = replay_batches(last_batch, kLargeDebtBytes, options_.takeover_replay);
+  }
+  if (size_bytes > 0)
+    records_per_byte_ =
+        static_cast<double>(replayer_.get_record_count() - start_count) / static_cast<double>(size_bytes);
+  return size_bytes;
 }
 
 bool LogFollower::catch_up(BatchIndex last_batch) {

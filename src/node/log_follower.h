@@ -123,6 +123,7 @@ class LogFollower {
   BatchIndex delivered_batch_;
   std::optional<SnapshotInfo> held_snapshot_;
   std::vector<BatchView> batches_;
+  double records_per_byte_ = 0;  // Of the last round of replay.
 
   std::atomic<std::uint64_t> history_{generate_random_word()};
   std::atomic<std::uint64_t> lineage_{generate_random_word()};
