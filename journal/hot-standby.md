@@ -1,0 +1,24 @@
+# Keeping a hot replica close
+
+One thread replays 2.2-2.8M records a second, and the stated load logs 0.5-1M. `connection-storm.toml` logs about 4M.
+
+| Version | `connection-storm.toml`, one run each |
+| --- | --- |
+| Up to 4 threads on the service CPUs when 4 MiB behind | Outage 4,159 ms, 1,068,000 refused connections, 641 ms of log to replay at the takeover |
+| The later stages scale with the round, and the workers' CPUs help when 6 MiB behind | Outage 32 ms, none refused, nothing to replay |
+
+The first guess was that replay was too slow. The main fault was elsewhere: a round replayed 4 MiB but passed only
+512 KiB to the counters, the audit trail and the disk, so the log could not be released, filled up, and the replica
+stopped acknowledging. The two changes were made together and not measured apart.
+
+That fix caused a new fault. At 20 Mpps and more, 6 MiB is 30 ms of traffic counts, which replay skips. A replica that
+fell that far behind moved to the workers' CPUs, which on one host are the primary's: in two of three rate searches a
+trial at 20 Mpps delivered only 11-12. The debt is now estimated in state records, and the workers' CPUs are used only
+if they at least double the threads.
+
+## A takeover during a fetch
+
+On an overloaded machine one run had 40 takeovers in a minute. Each deposed primary had unreplicated batches and
+fetched a snapshot. A second takeover during that fetch left the new primary with no replica at all, and stopped service
+for a whole transfer. A node that has discarded its log now waits 500 ms longer before it votes, since no new primary
+could commit before its fetch ends anyway. A deposed primary still fetches everything; it has no undo log.

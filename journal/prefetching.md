@@ -1,0 +1,41 @@
+# Table layout and prefetching
+
+## Limits of the machine
+
+A 32-vCPU AMD EPYC virtual machine: a dependent miss in 1 GiB takes 295-308 ns even on huge pages, a prefetched random
+line 7-9 ns on one core and 10 ns on eight, and a line from another core 250 ns. A packet needs its header (written by
+another core), an index bucket and a connection: about 30 ns of memory time. Parsing, the checks and the rewrite are about
+330 instructions. The vCPUs are hardware threads; one whose sibling is busy runs at half speed (`traffic-generator.md`).
+
+## Attempts
+
+`packet_path_benchmark`, one thread, 8M connections in uniform random order. The machine was compiling during all of
+these, so differences under 10% mean little.
+
+| Version | Forward a packet | Replay a record |
+| --- | --- | --- |
+| A rolling pipeline: each iteration prefetches for a packet 16 ahead | 79-98 ns | 458-548 ns |
+| Stage after stage, with the prefetches in tight loops | 76-84 ns | 357 ns |
+
+The first guess was that the rolling pipeline would hide the misses behind the computation. The profile had 60% of the
+samples on the two prefetch instructions. A prefetch that misses the TLB does not retire until its nested page walk
+ends, and with 330 instructions between prefetches only one or two walks are in flight: about 28 ns each. In a tight loop
+they took 10 ns each in the same profile, near the 8 ns of the roofline. Part of the gain reappeared as stalls on the
+first loads.
+
+**16-bit tags.** With twelve 8-bit tags in a bucket, about 2.5% of packets (computed) predicted a wrong slot or had spilled,
+and took the slow path with no prefetch. Buckets now have ten 16-bit tags, at 5 B more for each connection. In the
+profile of `uniform.toml`, `find_connection` fell from 9.7% of `process_burst`'s samples to 3.1%.
+
+SSE2 compares the tags in two instructions and is part of every x86-64, so there is no run-time dispatch.
+
+**Not built:** the connection inside the bucket, once for each direction. It saves one miss of about 10 ns and needs
+about 70 B more for each entry, which the memory target does not have.
+
+## Where the time goes now
+
+In `uniform.toml` with 4 workers, a worker alone on its core spends about 52 ns a packet in `process_burst` and 60-85 ns
+in all. A worker that was saturated spent 95 ns in `process_burst`, with the same distribution over the instructions:
+40% on the three prefetch loops and the rest spread evenly. That is a busy sibling, not a hot spot. The slowest of the
+workers over a whole trial sets the rate at which nothing is lost, which is why searches end at about half of what
+single short runs have sustained (40 Mpps on 4 workers).
