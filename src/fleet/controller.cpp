@@ -46,8 +46,10 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
       now - unplaced_since >= fleet.local.machine_timeout_s * kNsPerSecond;
 
   std::map<MemberId, MonotonicNs> behind_since;
+  std::vector<std::pair<Epoch, MemberId>> versions;
   for (const auto& [name, shard] : state.placement.shards) {
     const ShardHealth health = get_shard_health(state, name);
+    versions.emplace_back(health.epoch, shard.get_generation());
     for (NodeIndex index = 0; health.primary && index < kGroupSize; ++index) {
       if (health.is_caught_up[index]) continue;
       const MemberId id = shard.members[index].id;
@@ -58,6 +60,8 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
     }
   }
   behind_since_ = std::move(behind_since);
+  if (std::exchange(versions_, versions) != versions) unchanged_since_ = now;
+  timers.may_rebalance = now - unchanged_since_ >= fleet.controller.rebalance_delay_s * kNsPerSecond;
   return timers;
 }
 

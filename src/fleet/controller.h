@@ -14,6 +14,8 @@ class ControllerTimers {
  private:
   std::optional<MonotonicNs> unplaced_since_;
   std::map<MemberId, MonotonicNs> behind_since_;
+  std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's epoch and generation.
+  MonotonicNs unchanged_since_ = 0;
 };
 
 // One round of decisions, from the desired state of the store's last refresh().

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <random>
 
 namespace ftnat {
 namespace {
@@ -38,7 +39,8 @@ std::int64_t get_integer(const json& object, const char* key) { return std::stol
 
 }  // namespace
 
-EtcdClient::EtcdClient(const LocalSettings& settings) : endpoints_(settings.etcd_endpoints) {
+EtcdClient::EtcdClient(const LocalSettings& settings)
+    : endpoints_(settings.etcd_endpoints), current_index_(std::random_device()() % endpoints_.size()) {
   std::signal(SIGPIPE, SIG_IGN);  // Raised by a write to a connection that etcd has closed.
   // One dead endpoint must leave time to renew the machine's lease through another.
   const std::chrono::milliseconds timeout(settings.machine_timeout_s * 1000 / 3);

@@ -36,8 +36,9 @@ struct EtcdTransaction {
   EtcdLease lease = 0;  // Owns the keys of `puts`.
 };
 
-// Not thread-safe. Stays with one endpoint until it fails, then tries the others in turn. Every call throws
-// EtcdError if all fail. A repeated request is harmless: a transaction that already ran reports a conflict.
+// Not thread-safe. Stays with one random endpoint until it fails, then tries the others in turn. Every call
+// throws EtcdError if all fail. A repeated request is harmless: a transaction that already ran reports a
+// conflict.
 class EtcdClient {
  public:
   explicit EtcdClient(const LocalSettings& settings);
@@ -56,7 +57,7 @@ class EtcdClient {
 
   std::vector<std::string> endpoints_;
   std::vector<std::unique_ptr<httplib::Client>> clients_;
-  std::size_t current_index_ = 0;
+  std::size_t current_index_;
 };
 
 }  // namespace ftnat

@@ -48,6 +48,7 @@ struct LocalSettings {
 struct ControllerSettings {
   std::uint32_t member_timeout_s = 300;
   std::uint32_t max_concurrent_copies = 4;
+  std::uint32_t rebalance_delay_s = 10;
   bool rebalance_members = true;
 };
 

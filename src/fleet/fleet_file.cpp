@@ -62,6 +62,7 @@ void bind_local_settings(TomlTable& table, LocalSettings& settings) {
 void bind_controller_settings(TomlTable& table, ControllerSettings& settings) {
   table.bind_integer("member_timeout_s", settings.member_timeout_s, 1, 86'400);
   table.bind_integer("max_concurrent_copies", settings.max_concurrent_copies, 1, kMaxShardCount);
+  table.bind_integer("rebalance_delay_s", settings.rebalance_delay_s, 0, 86'400);
   table.bind_bool("rebalance_members", settings.rebalance_members);
 }
 

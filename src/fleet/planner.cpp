@@ -30,9 +30,8 @@ class Planner {
         placement_(remove_deleted_shards(fleet, state.placement)),
         allocator_(fleet, placement_, available_machines_) {
     for (auto& [name, shard] : placement_.shards) {
-      const ShardHealth health = get_shard_health(state, name);
-      if (!health.is_protected() || health.epoch != shard.switchover_epoch) shard.switchover_epoch = 0;
-      groups_.push_back({name, shard, health});
+      groups_.push_back({name, shard, get_shard_health(state, name)});
+      end_obsolete_switchover(groups_.back());
       count_running_copies(groups_.back());
     }
   }
@@ -41,8 +40,13 @@ class Planner {
     add_new_shards();
     for_each_member(&Planner::replace_failed_member);
     if (!is_repair_waiting_) for_each_member(&Planner::move_drained_member);
-    if (fleet_.controller.rebalance_members && is_fleet_idle()) balance_members();
-    balance_primaries();
+    // The counts are unreliable while primaries change, and acting on them makes primaries oscillate.
+    const bool may_rebalance = timers_.may_rebalance && placement_ == state_.placement &&
+        std::ranges::none_of(groups_, [](const Group& group) { return group.placement.switchover_epoch != 0; });
+    if (may_rebalance && fleet_.controller.rebalance_members && std::ranges::all_of(groups_, &Group::is_idle)) {
+      balance_members();
+    }
+    balance_primaries(may_rebalance);
     return placement_;
   }
 
@@ -82,8 +86,11 @@ class Planner {
            (is_lost(member.machine) || timers_.stalled_members.contains(member.id));
   }
 
-  [[nodiscard]] bool is_fleet_idle() const {
-    return placement_ == state_.placement && std::ranges::all_of(groups_, &Group::is_idle);
+  // A request outlasts a short loss of protection, so that a chain of switchovers is not left half done.
+  void end_obsolete_switchover(Group& group) const {
+    bool is_obsolete = group.health.primary && group.health.epoch != group.placement.switchover_epoch;
+    for (NodeIndex index = 0; index < kGroupSize; ++index) is_obsolete = is_obsolete || has_failed(group, index);
+    if (is_obsolete) group.placement.switchover_epoch = 0;
   }
 
   void count_copy(const Group& group, NodeIndex index) {
@@ -204,11 +211,12 @@ class Planner {
     return false;
   }
 
-  void balance_primaries() {
+  void balance_primaries(bool may_rebalance) {
     for (Group& group : groups_) {
       if (group.health.primary) primaries_[group.get_machine(group.get_next_primary())].push_back(&group);
     }
     for (const auto& [name, machine] : fleet_.machines) {
+      if (!may_rebalance && !state_.drains.contains(name)) continue;
       const std::size_t kept_count = state_.drains.contains(name) ? 0 : 1;
       while (primaries_[name].size() > kept_count && shed_primary(name)) {
       }

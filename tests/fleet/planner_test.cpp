@@ -43,7 +43,7 @@ class FleetModel {
     const ShardPlacement& shard = state.placement.shards.at(name);
     Epoch& epoch = epochs_[name];
     if (epoch != 0 && get_working_count(shard) < 2) return;
-    if (epoch != 0 && epoch == shard.switchover_epoch) epoch += 3 + shard.switchover_target - epoch % 3;
+    if (epoch == shard.switchover_epoch && get_working_count(shard) == 3) { epoch += 3 + shard.switchover_target - epoch % 3; }
     for (const MemberPlacement& member : shard.members) {
       if (!dead_machines_.contains(member.machine) && !broken_members.contains(member.id)) {
         caught_up_.insert(member.id);
@@ -95,7 +95,7 @@ class FleetModel {
 
   Fleet fleet;
   FleetState state;
-  ExpiredTimers timers;
+  ExpiredTimers timers{.may_rebalance = true};
   std::set<std::string> silent_machines;  // Cut off from etcd only.
   std::set<MemberId> broken_members;
   std::size_t replacement_count = 0;
@@ -326,6 +326,19 @@ TEST(FleetPlanner, WaitsForMissingMachinesBeforeItPlacesShards) {
   }
   model.run_until_stable();
   EXPECT_EQ(model.get_protected_count(), 2);
+}
+
+TEST(FleetPlanner, SpreadsPrimariesOnlyAfterTheRebalanceDelay) {
+  FleetModel model(make_fleet(3, 3, 3, 3));
+  model.timers = {};
+  ControllerTimers timers;
+  for (const MonotonicNs now_s : {100, 109, 110}) {
+    model.run_until_stable();
+    EXPECT_EQ(model.get_max_primary_count(), 3);
+    model.timers = timers.update(model.fleet, model.state, now_s * 1'000'000'000);
+  }
+  model.run_until_stable();
+  EXPECT_EQ(model.get_max_primary_count(), 1);
 }
 
 TEST(FleetHealth, IgnoresTheReportOfADeposedPrimary) {

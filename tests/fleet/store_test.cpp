@@ -42,7 +42,7 @@ class FleetStoreTest : public testing::Test {
                                            "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
                                            "--listen-peer-urls=" + peer_url},
                   directory_ / "etcd.log");
-    // Every client starts with an endpoint that refuses connections.
+    // Half of the clients start with an endpoint that refuses connections.
     fleet_ = parse_fleet(fmt::format("machine = [{{name = 'm1', host = 'h1'}}]\n"
                                      "[fleet]\nmachine_timeout_s = 2\netcd_endpoints = ['{}', '{}']",
                                      get_url(unused_port_), url),

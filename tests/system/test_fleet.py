@@ -26,6 +26,7 @@ machine_timeout_s = 2
 poll_interval_ms = 100
 route_hook = ["sh", "-c", 'echo "$PPID $*" >> "$0"', "{directory}/routes"]
 [controller]
+rebalance_delay_s = 1
 rebalance_members = false
 [replication]
 lease_ms = 300
