@@ -55,6 +55,7 @@ class ImpairedPort : public TrafficPort {
   void withdraw() override { port_->withdraw(); }
   void maintain(Epoch promised_epoch) override { port_->maintain(promised_epoch); }
   Epoch get_fence_epoch() override { return port_->get_fence_epoch(); }
+  MonotonicNs get_diversion_time() override { return port_->get_diversion_time(); }
 
  private:
   std::unique_ptr<TrafficPort> port_;

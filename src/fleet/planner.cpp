@@ -42,8 +42,11 @@ class Planner {
     if (!is_repair_waiting_) for_each_member(&Planner::move_drained_member);
     // The counts are unreliable while primaries change, and acting on them makes primaries oscillate.
     const bool may_rebalance = timers_.may_rebalance && placement_ == state_.placement &&
-        std::ranges::none_of(groups_, [](const Group& group) { return group.placement.switchover_epoch != 0; });
-    if (may_rebalance && fleet_.controller.rebalance_members && std::ranges::all_of(groups_, &Group::is_idle)) {
+                               std::ranges::none_of(groups_, [](const Group& group) {
+                                 return group.placement.switchover_epoch != 0;
+                               });
+    if (may_rebalance && fleet_.controller.rebalance_members &&
+        std::ranges::all_of(groups_, &Group::is_idle)) {
       balance_members();
     }
     balance_primaries(may_rebalance);
@@ -89,7 +92,8 @@ class Planner {
   // A request outlasts a short loss of protection, so that a chain of switchovers is not left half done.
   void end_obsolete_switchover(Group& group) const {
     bool is_obsolete = group.health.primary && group.health.epoch != group.placement.switchover_epoch;
-    for (NodeIndex index = 0; index < kGroupSize; ++index) is_obsolete = is_obsolete || has_failed(group, index);
+    for (NodeIndex index = 0; index < kGroupSize; ++index)
+      is_obsolete = is_obsolete || has_failed(group, index);
     if (is_obsolete) group.placement.switchover_epoch = 0;
   }
 

@@ -53,6 +53,10 @@ class TrafficPort {
   virtual Epoch get_fence_epoch() = 0;
   // False while one of the port's own links is down. Such a node gives up being, or becoming, the primary.
   virtual bool has_carrier() { return true; }
+  // Switchover, on the old primary: when it sent the latest message that the far end answered while steering
+  // elsewhere, or 0. The far end has what this node transmitted before then, and sends it nothing more. A
+  // port whose path has no queue to wait for keeps the default.
+  virtual MonotonicNs get_diversion_time() { return INT64_MAX; }
 };
 
 }  // namespace ftnat

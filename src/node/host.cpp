@@ -63,7 +63,11 @@ bool Host::stop_primary() {
   return true;
 }
 
-void Host::begin_switchover() { port_.yield_steering(); }
+void Host::begin_switchover() {
+  port_.yield_steering();
+  drain_start_ns_.reset();
+  drain_end_ns_.reset();
+}
 
 bool Host::discard_traffic() {
   buffering_end_ns_ = get_monotonic_ns() + kMaxBufferingNs;
@@ -81,8 +85,13 @@ bool Host::attract_traffic(Epoch epoch) {
 
 bool Host::drain_traffic() {
   if (!has_started_workers_) return false;
+  // One round trip to the far end collects the frames in flight to this node, and another those from it.
+  if (!drain_start_ns_) drain_start_ns_ = get_monotonic_ns();
+  if (!drain_end_ns_ && !port_.is_diverted_since(*drain_start_ns_)) return false;
   workers_.set_mode(WorkerMode::kDrain);
-  return workers_.have_stopped() && writer_.is_flushed();
+  if (!workers_.have_stopped() || !writer_.is_flushed()) return false;
+  if (!drain_end_ns_) drain_end_ns_ = get_monotonic_ns();
+  return port_.is_diverted_since(*drain_end_ns_);
 }
 
 void Host::cancel_drain() {

@@ -39,6 +39,8 @@ class Host final : public StateHost {
   bool is_healthy_ = true;
   Epoch epoch_ = 0;  // 0 unless this node is the primary.
   bool has_started_workers_ = false;
+  std::optional<MonotonicNs> drain_start_ns_;
+  std::optional<MonotonicNs> drain_end_ns_;  // When the workers had stopped.
   MonotonicNs buffering_end_ns_ = 0;
 };
 

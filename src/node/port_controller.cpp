@@ -42,6 +42,11 @@ bool PortController::attract_traffic(Epoch epoch) {
   return is_attraction_confirmed_;
 }
 
+bool PortController::is_diverted_since(MonotonicNs time_ns) {
+  if (awaited_diversion_ns_.exchange(time_ns) != time_ns) wakeup_.signal();
+  return diversion_ns_ >= time_ns;
+}
+
 bool PortController::control_port() {
   const MonotonicNs now_ns = get_monotonic_ns();
   bool is_pending = false;
@@ -61,6 +66,9 @@ bool PortController::control_port() {
   port_.maintain(promised_epoch_.get());
   fence_epoch_.set(port_.get_fence_epoch());
   has_carrier_ = port_.has_carrier();
+  diversion_ns_ = port_.get_diversion_time();
+  const MonotonicNs awaited_ns = awaited_diversion_ns_;
+  is_pending = is_pending || (diversion_ns_ < awaited_ns && now_ns - awaited_ns < kAttractionNs);
   return is_pending || (serving_epoch_ != 0 && signals_.fenced_epoch != serving_epoch_);
 }
 

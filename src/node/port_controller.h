@@ -21,6 +21,8 @@ class PortController {
   bool attract_traffic(Epoch epoch);
   [[nodiscard]] Epoch get_fence_epoch() const { return fence_epoch_.get(); }
   [[nodiscard]] bool has_carrier() const { return has_carrier_; }
+  // Whether TrafficPort::get_diversion_time has reached time_ns. The caller repeats it until then.
+  bool is_diverted_since(MonotonicNs time_ns);
 
  private:
   // Returns whether a request is still unconfirmed.
@@ -37,6 +39,8 @@ class PortController {
   std::atomic<MonotonicNs> attract_until_ns_{0};
   std::atomic<bool> is_attraction_confirmed_{false};
   std::atomic<bool> has_carrier_{true};
+  std::atomic<MonotonicNs> diversion_ns_{0};
+  std::atomic<MonotonicNs> awaited_diversion_ns_{0};
   Event wakeup_;
   std::jthread thread_;
 };

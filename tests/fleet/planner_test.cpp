@@ -43,7 +43,9 @@ class FleetModel {
     const ShardPlacement& shard = state.placement.shards.at(name);
     Epoch& epoch = epochs_[name];
     if (epoch != 0 && get_working_count(shard) < 2) return;
-    if (epoch == shard.switchover_epoch && get_working_count(shard) == 3) { epoch += 3 + shard.switchover_target - epoch % 3; }
+    if (epoch == shard.switchover_epoch && get_working_count(shard) == 3) {
+      epoch += 3 + shard.switchover_target - epoch % 3;
+    }
     for (const MemberPlacement& member : shard.members) {
       if (!dead_machines_.contains(member.machine) && !broken_members.contains(member.id)) {
         caught_up_.insert(member.id);

@@ -168,6 +168,13 @@ class TunnelPort final : public TrafficPort {
            get_monotonic_ns() - unanswered_since_ns_ < MonotonicNs{options_.silence_timeout_ms} * 1'000'000;
   }
 
+  MonotonicNs get_diversion_time() override {
+    const std::uint64_t counter = status_.header.counter;
+    const bool is_known =
+        status_.steered_node != report_.node && report_.header.counter - counter < send_times_ns_.size();
+    return is_known ? send_times_ns_[counter % send_times_ns_.size()] : 0;
+  }
+
  private:
   template <class Condition>
   bool request_steering(Request request, Epoch epoch, Condition is_epoch_confirmed) {
@@ -185,7 +192,7 @@ class TunnelPort final : public TrafficPort {
   void send_report(Request request, Epoch epoch) {
     report_.request = request;
     report_.epoch = epoch;
-    ++report_.header.counter;
+    send_times_ns_[++report_.header.counter % send_times_ns_.size()] = get_monotonic_ns();
     report_.header.tag = compute_message_tag(report_key_, report_);
     send_datagram_to(socket_, get_object_bytes(report_), gateway_);
   }
@@ -233,7 +240,8 @@ class TunnelPort final : public TrafficPort {
   const SharedKey status_key_;
   const FileDescriptor socket_;
   NodeReport report_;
-  GatewayStatus status_;  // The latest.
+  GatewayStatus status_;                           // The latest.
+  std::array<MonotonicNs, 1024> send_times_ns_{};  // Of the last reports, by counter.
   Epoch held_epoch_ = 0;
   MonotonicNs unanswered_since_ns_ = 0;
   MonotonicNs next_log_ns_ = 0;
