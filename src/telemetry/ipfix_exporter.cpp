@@ -1,5 +1,6 @@
 #include "telemetry/ipfix_exporter.h"
 
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -17,6 +18,9 @@ constexpr std::chrono::milliseconds kRetryInterval(500);
 constexpr std::chrono::microseconds kDatagramInterval(200);
 constexpr MonotonicNs kUdpTemplateIntervalNs = 10'000'000'000;
 constexpr MonotonicNs kSocketTimeoutNs = 2'000'000'000;
+// By default TCP retransmits to a dead collector for about 15 minutes. By then the events that it never
+// acknowledged would have left the window, and the next connection could not send them again.
+constexpr int kAcknowledgmentTimeoutMs = IpfixExporter::kWindowMs / 2;
 
 bool wait_until_writable(const FileDescriptor& connection) {
   pollfd descriptor{.fd = connection.get(), .events = POLLOUT};
@@ -28,8 +32,9 @@ FileDescriptor connect_to_collector(const TelemetryConfig& config) {
   const auto [host, port] = parse_host_port(config.ipfix_collector).value();
   const std::optional<Endpoint> endpoint = resolve_endpoint({host, port});
   if (!endpoint) throw std::runtime_error("cannot resolve " + host);
-  FileDescriptor connection =
-      create_socket(config.ipfix_transport == IpfixTransport::kTcp ? SOCK_STREAM : SOCK_DGRAM);
+  const bool is_tcp = config.ipfix_transport == IpfixTransport::kTcp;
+  FileDescriptor connection = create_socket(is_tcp ? SOCK_STREAM : SOCK_DGRAM);
+  if (is_tcp) set_socket_option(connection, IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgmentTimeoutMs);
   const sockaddr_in address = to_socket_address(*endpoint);
   const int result = connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
   if (errno != EINPROGRESS) check_system_call(result, "connect");
@@ -37,7 +42,7 @@ FileDescriptor connect_to_collector(const TelemetryConfig& config) {
   return connection;
 }
 
-// A collector that is slow is waited for, until the node stops.
+// A collector that is slow is waited for, until the node stops or kAcknowledgmentTimeoutMs passes.
 void send_message(const FileDescriptor& connection, Bytes message, const std::stop_token& stop_token) {
   while (!message.empty()) {
     const ssize_t length = send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL);
