@@ -25,24 +25,30 @@ void end_row(int /*terminator*/, void* row) { static_cast<Row*>(row)->is_complet
 
 }  // namespace
 
-void visit_csv_rows(std::string_view text, char separator, const CsvRowVisitor& visit) {
+std::optional<std::size_t> visit_csv_rows(std::string_view text, char separator, const CsvRowVisitor& visit) {
   csv_parser parser{};
-  csv_init(&parser, 0);
+  csv_init(&parser, CSV_REPALL_NL);  // An empty line is a row too, which keeps row_line_number exact.
   const std::unique_ptr<csv_parser, void (*)(csv_parser*)> parser_guard(&parser, csv_free);
   csv_set_delim(&parser, separator);
   Row row;
+  std::size_t row_line_number = 1;
   // One line at a time: it gives the line number, and `visit` may throw, which a C callback may not.
   for (std::size_t line_number = 1; !text.empty(); ++line_number) {
     const std::size_t line_end = std::min(text.find_first_of("\r\n"), text.size() - 1);
     const std::size_t length = line_end + (text.substr(line_end).starts_with("\r\n") ? 2 : 1);
     if (csv_parse(&parser, text.data(), length, add_field, end_row, &row) != length) throw std::bad_alloc();
     text.remove_prefix(length);
-    if (text.empty()) csv_fini(&parser, add_field, end_row, &row);
+    if (text.empty()) {
+      csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);  // Not earlier: it would reject 5" in a field.
+      if (csv_fini(&parser, add_field, end_row, &row) != 0) return row_line_number;
+    }
     if (!row.is_complete) continue;
-    if (!std::ranges::all_of(row.fields, &std::string::empty) && !visit(line_number, row.fields)) return;
+    if (!std::ranges::all_of(row.fields, &std::string::empty) && !visit(line_number, row.fields)) break;
+    row_line_number = line_number + 1;
     row.fields.clear();
     row.is_complete = false;
   }
+  return std::nullopt;
 }
 
 }  // namespace ftnat::bench

@@ -37,9 +37,10 @@ bool is_comment(std::string_view field) {
 }
 
 // Calls `visit` and gives its std::invalid_argument the file's name and the line.
-void visit_located_rows(std::string_view text, char separator, const std::filesystem::path& path,
-                        const CsvRowVisitor& visit) {
-  visit_csv_rows(text, separator, [&](std::size_t line_number, std::span<const std::string> fields) {
+// The result is that of visit_csv_rows().
+std::optional<std::size_t> visit_located_rows(std::string_view text, char separator,
+                                              const std::filesystem::path& path, const CsvRowVisitor& visit) {
+  return visit_csv_rows(text, separator, [&](std::size_t line_number, std::span<const std::string> fields) {
     try {
       return visit(line_number, fields);
     } catch (const std::invalid_argument& error) {
@@ -179,7 +180,9 @@ Trace parse_trace(std::string_view text, const std::filesystem::path& path) {
     }
     return rows.size() <= kMaxTraceFlowCount;
   };
-  visit_located_rows(text, dialect.separator, path, visit);
+  if (const auto line_number = visit_located_rows(text, dialect.separator, path, visit)) {
+    throw InputError(fmt::format("{}:{}: a quoted field has no closing quote", path.string(), *line_number));
+  }
   check_size(path, 0, static_cast<double>(rows.size()));
   std::ranges::stable_sort(rows, {}, &TraceRow::start_s);
   add_flows(trace, dialect.header.is_nfdump() ? merge_records(rows) : std::move(rows));

@@ -90,6 +90,8 @@ TEST(TraceFile, ErrorsNameTheLineAndTheColumn) {
       {replace_all(text, "25000", "25,000"), "t.csv:2: expected 10 fields"},
       {replace_all(text, "9.500000", "\"9,5\""), "t.csv:2: duration_s: expected a number"},
       {replace_all(text, "0.250000", "#N/A"), "t.csv:3: start_s: expected a number"},
+      {replace_all(kHeader, "\n", ",note\n\n") + replace_all(kRows, "25000", "25000,\"open"),
+       "t.csv:3: a quoted field has no closing quote"},
       {replace_all(text, "icmp", "gre"), "t.csv:4: protocol: expected tcp, udp or icmp"},
       {replace_all(text, "100.64.0.1", "alice"), "t.csv:3: subscriber: expected an IP address"}};
   for (const auto& test_case : cases) {
