@@ -14,7 +14,7 @@ struct Options {
 const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("check-config", "Validate a configuration file");
   const auto options = std::make_shared<Options>();
-  command->add_option("FILE", options->config_path, "The configuration file")->required();
+  command->add_option("FILE,-c,--config", options->config_path, "The configuration file")->required();
   command->add_flag("--print", options->should_print, "Print every key with its effective value");
   command->callback([options] {
     const Config config = load_config(options->config_path);

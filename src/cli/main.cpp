@@ -18,6 +18,16 @@ std::vector<void (*)(CLI::App&)>& get_commands() {
   return commands;
 }
 
+// CLI11 reports an unknown subcommand as a missing one, and lists none.
+std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
+  const CLI::App* command = app;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(app, error);
+  const std::vector<std::string> unknown_arguments = app->remaining(true);
+  if (unknown_arguments.empty()) return app->help();
+  return fmt::format("ftnat: \"{}\" is not a subcommand\n\n{}", unknown_arguments.front(), app->help());
+}
+
 }  // namespace
 
 CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&)) {
@@ -31,6 +41,7 @@ int main(int argc, char** argv) {
   CLI::App app("A carrier-grade NAT and firewall that survives a machine crash.", "ftnat");
   app.set_version_flag("--version", "ftnat " FTNAT_VERSION);
   app.require_subcommand(1);
+  app.failure_message(ftnat::format_usage_error);
   for (const auto add_command : ftnat::get_commands()) add_command(app);
   try {
     app.parse(argc, argv);

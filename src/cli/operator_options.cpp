@@ -77,7 +77,7 @@ const NodeStatus& find_newest_node(const std::vector<NodeStatus>& nodes) {
 }
 
 std::string describe_primary_location(const nlohmann::json& status) {
-  if (!status.contains("primary")) return "the group has no primary: " + status.value("reason", "");
+  if (!status.contains("primary")) return "no primary is known: " + status.value("reason", "");
   return fmt::format("the primary is node {} at {}; run this command there",
                      format_cell(status["primary"]["name"]), format_cell(status["primary"]["address"]));
 }
