@@ -53,10 +53,6 @@ void TomlTable::bind_number(const std::string& key, double& value, double minimu
 
 void TomlTable::bind_bool(const std::string& key, bool& value) { bind(key, value, make_bool_type()); }
 
-void TomlTable::bind_string(const std::string& key, std::string& value) {
-  bind(key, value, make_string_type());
-}
-
 void TomlTable::bind_path(const std::string& key, std::filesystem::path& value) {
   if (is_writing() && value.empty()) return;
   const auto resolve = [this](const std::string& text) -> std::optional<std::filesystem::path> {

@@ -59,7 +59,6 @@ class TomlTable {
   }
   void bind_number(const std::string& key, double& value, double minimum, double maximum);
   void bind_bool(const std::string& key, bool& value);
-  void bind_string(const std::string& key, std::string& value);
   // A relative path is resolved against the file's directory. An empty path is not written.
   void bind_path(const std::string& key, std::filesystem::path& value);
   // [key]. An absent table reads as an empty one. Repeated calls return the same object.
@@ -74,8 +73,6 @@ class TomlTable {
 
   // TomlDocument::check_keys() fails if one of these keys is absent.
   void require_keys(std::initializer_list<std::string> keys);
-  // Accepts the key with any value.
-  void ignore_key(const std::string& key) { register_key(key, ""); }
   [[nodiscard]] bool has_key(const std::string& key) const { return source_ && source_->contains(key); }
   [[nodiscard]] bool is_writing() const;
   [[noreturn]] void reject(const std::string& key, const std::string& problem) const;

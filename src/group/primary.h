@@ -31,7 +31,6 @@ class Primary {
 
   [[nodiscard]] LogSender& get_sender() { return sender_; }
   [[nodiscard]] const LogSender& get_sender() const { return sender_; }
-  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] bool has_lease() const { return context_.now_ns < lease_end_ns_; }
   [[nodiscard]] bool is_serving() const { return context_.now_ns < emit_deadline_ns_; }
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }
