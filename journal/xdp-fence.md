@@ -37,3 +37,10 @@ the process. The kernel still releases the AF_XDP queues in the background, so b
 A queue can be bound to only one UMEM, and forwarding in place needs a worker's UMEM on both interfaces. So each worker
 needs a queue on each, and fewer queues than workers is a start-up error. Sharing one UMEM between workers would put a lock
 on the fill ring.
+
+## A lost traceroute probe that was not the NAT's
+
+`test_loss_of_a_traffic_link_causes_a_takeover` missed a hop in 2 of 76 runs, on a busy machine. Both times the method was
+`--tcp` and no node had counted a drop. That method reads a raw socket, which also gets the segments of the download on
+the same host. Another source address still failed once in 104 runs. The TCP trace now runs on a host without a download;
+it still allows no lost probe.

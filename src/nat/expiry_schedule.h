@@ -49,7 +49,7 @@ class ExpirySchedule {
     if (ticks_[due.slot].compare_exchange_strong(due.tick, tick))
       lower_page_tick(due.slot / kPageSlots, tick);
   }
-  // Appends the page's due slots to due_slots. The caller reschedules each. 
+  // Appends the page's due slots to due_slots. The caller reschedules each.
   void collect_page(std::size_t page, Tick now, std::vector<DueSlot>& due_slots);
   [[nodiscard]] bool is_scheduled(std::uint32_t slot) const { return ticks_[slot] != kNoTick; }
 

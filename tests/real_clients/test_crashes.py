@@ -112,10 +112,12 @@ def run_iperf(network: Network, run_name: str) -> Iterator[None]:
 
 
 def check_traceroute(network: Network) -> None:
-    for method in ("", "--icmp", "--tcp"):
-        output = network.run("far", f"traceroute -n -q 1 -w 3 -m 4 {method} {SERVER_ADDRESS}")
-        access_hop, nat_hop, *outside_hops = [line.split()[1] for line in output.splitlines()[1:]]
-        assert (access_hop, outside_hops) == ("100.64.1.1", [BORDER_ADDRESS, SERVER_ADDRESS]), output
+    # --tcp reads a raw socket, which gets every TCP segment of its host and overflows during a download.
+    for host, method, inside_hops in (("far", "", ["100.64.1.1"]), ("far", "--icmp", ["100.64.1.1"]),
+                                      ("access", "--tcp", [])):
+        output = network.run(host, f"traceroute -n -q 1 -w 3 -m 4 {method} {SERVER_ADDRESS}")
+        *first_hops, nat_hop, border_hop, server_hop = [line.split()[1] for line in output.splitlines()[1:]]
+        assert (first_hops, border_hop, server_hop) == (inside_hops, BORDER_ADDRESS, SERVER_ADDRESS), output
         assert ipaddress.ip_address(nat_hop) in ipaddress.ip_network(EXTERNAL_PREFIX), output
 
 

@@ -12,7 +12,7 @@ namespace ftnat {
 namespace {
 
 constexpr std::uint32_t kMaxCompletionsPerPoll = 128;  // For each channel.
-constexpr std::uint32_t kIdleLanePollInterval = 16;   // In calls of receive().
+constexpr std::uint32_t kIdleLanePollInterval = 16;    // In calls of receive().
 // With more buffers than this in use, a backlogged worker misses the caches and the TLB on every frame, slows
 // down and stays backlogged (journal/traffic-generator.md).
 constexpr std::uint32_t kCachedBufferCount = 16'384;
