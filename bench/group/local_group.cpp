@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::uint32_t kStatusTimeoutMs = 500;
 constexpr std::uint32_t kStopTimeoutMs = 120'000;  // A clean stop writes the whole state to disk.
+constexpr std::uint64_t kMaxSettledDebtBytes = 1 << 20;
 constexpr MonotonicNs kProtectionTimeoutNs = 300'000'000'000;
 constexpr std::size_t kQuotedLogLineCount = 20;
 
@@ -57,7 +58,16 @@ void LocalGroup::bootstrap_nodes() {
 
 void LocalGroup::wait_until_protected() {
   const MonotonicNs start = get_monotonic_ns();
-  while (!monitor_.is_protected(start)) {
+  // A warm-up opens connections far faster than a workload, and leaves a hot replica seconds behind.
+  const auto has_replayed = [this] {
+    for (NodeIndex node = 0; config_.replication.standby == Standby::kHot && node < get_node_count();
+         ++node) {
+      const auto status = monitor_.get_status(node);
+      if (status && status->at("replay_debt_bytes") > kMaxSettledDebtBytes) return false;
+    }
+    return true;
+  };
+  while (!monitor_.is_protected(start) || !has_replayed()) {
     check_processes();
     if (get_monotonic_ns() > start + kProtectionTimeoutNs) {
       throw std::runtime_error("the group did not become protected" + monitor_.describe_nodes());
