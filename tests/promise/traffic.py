@@ -1,6 +1,7 @@
 """The clients and servers on both sides of the NAT. They react to what arrives and judge nothing."""
 import fcntl
 import heapq
+import itertools
 import os
 import random
 import subprocess
@@ -47,6 +48,7 @@ class Traffic:
         self._output = []
         self._pending = {}  # Serial number to (flow, side).
         self._probes = []
+        self._remote_offsets = itertools.cycle(range(256, 1 << 17))  # Live flows never share a 5-tuple.
         self._now_s = self._start_s = time.monotonic()
         self._flows = [self._create_flow() for _ in range(FLOW_COUNT)]
         self._closed_loop_flows = [
@@ -103,7 +105,7 @@ class Traffic:
                   choose.randint(1, 12))
         port = 443 if choose.random() < 0.85 else (
             settings.FIRST_DENIED_PORT + max(0, self.policy_version + choose.randint(-1, 1)))
-        remote = (settings.REMOTE_BASE + choose.randrange(256, 1 << 17), 0 if protocol == ICMP else port)
+        remote = (settings.REMOTE_BASE + next(self._remote_offsets), 0 if protocol == ICMP else port)
         return Flow(protocol, inside, remote, end_time_s,
                     sequences=[choose.getrandbits(32) for _ in range(2)])
 
