@@ -47,9 +47,11 @@ Measurement PeriodRunner::run_load() {
   return finish_period();
 }
 
-MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate) {
+MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate,
+                                          const std::function<void()>& wait_until_settled) {
   const Workload& workload = plan_.workload;
   return search_max_rate(std::max(workload.packets_per_second, kMinSearchRatePps), [&](double rate_pps) {
+    wait_until_settled();
     const double factor = holds_connection_rate ? 1 : rate_pps / workload.packets_per_second;
     wait_while(start_period({kTrialDurationS, rate_pps, workload.connections_per_second * factor,
                              /*has_bursts=*/false}),

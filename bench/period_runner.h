@@ -18,7 +18,9 @@ class PeriodRunner {
   Measurement run_workload(LocalGroup& group);
   // The same without faults.
   Measurement run_load();
-  MaxRateResult find_max_rate(bool holds_connection_rate);
+  // Calls wait_until_settled before each trial, since an overloaded one leaves the replicas behind.
+  MaxRateResult find_max_rate(
+      bool holds_connection_rate, const std::function<void()>& wait_until_settled = [] {});
 
  private:
   MonotonicNs start_period(const PeriodSpec& spec);

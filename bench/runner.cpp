@@ -58,7 +58,9 @@ BenchResult measure_group(const BenchOptions& options, const TrafficPlan& plan, 
 
   PeriodRunner runner(plan, traffic, check_processes, &group.get_monitor());
   std::optional<MaxRateResult> search;
-  if (options.finds_max_rate) search = runner.find_max_rate(options.holds_connection_rate);
+  if (options.finds_max_rate) {
+    search = runner.find_max_rate(options.holds_connection_rate, [&] { group.wait_until_protected(); });
+  }
   Measurement measurement = search ? search->measurement : runner.run_workload(group);
   RunResult totals = traffic.finish_run(make_progress_printer("probing", check_processes));
   count_takeovers(measurement, group);

@@ -69,6 +69,11 @@ std::size_t LogFollower::run_round() {
   if (role == kFollowing && is_hot && content_ == Content::kRunnable) {
     size_bytes = replay_in_background(last_batch);
   }
+  // A cold replica whose log filled up could never reach the cut of a later snapshot, so it replays instead.
+  if (role == kFollowing && !is_hot && content_ != Content::kNone &&
+      log_.count_bytes_after(applied_.position.batch) > log_.get_capacity_bytes() / 4 * 3) {
+    catch_up(last_batch);
+  }
   if (role_ != role) return 1;
   // The later stages take more than replay did, so that they keep up with it.
   const std::size_t max_bytes = 2 * std::max(kStageBytes, size_bytes);
