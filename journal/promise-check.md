@@ -71,6 +71,46 @@ Left as they are:
 | dependency, cold | 24 | 773,258 | 318,549 | 95 | 58 | 210 ms |
 | all, cold, ThreadSanitizer, tunnel, 70 s at `--rate 4000` | 2 | 426,249 | 206,057 | 102 | 62 | 354 ms |
 
+## Repeat on idle machines
+
+The check was repeated on four 8-core AMD EPYC VMs. docs/promise-check.md has the last runs' figures. These are all the runs:
+
+| Code | Runs | Result |
+| --- | --- | --- |
+| 4b0ea18 | Four machines, 25 ms lease, seed 31, 205 s, 20 faults, 5 switchovers | Passed: 2,209,445 packets; outages of 12 to 44 ms, or 243 and 250 ms without the gateway |
+| 4b0ea18 | One host, four modes, seeds 41 to 44 | Three passed. `all`, `hot`, seed 43 **failed** `live_connections` with one violation |
+| 1ee9781, generator fixed | One host, four modes, seeds 41 to 44 | Passed: 5.5 million packets, longest outage 367 ms |
+| 1ee9781, generator fixed | Four machines, seed 32, 180 s, 20 faults, 8 switchovers | Passed |
+| f321f9a | One host, four modes, seeds 51 to 54 | Passed |
+
+The failure was the generator's. It drew remote addresses at random, and gave two live TCP flows the same 5-tuple: the record
+has two SYNs with different sequence numbers, 207 ms apart. The second handshake completed, so the NAT replaced the
+connection and dropped the first flow's segments, which were out of the new window. Remote addresses now come from a counter.
+
+On four machines the group was protected before each fault, and the nodes' wall clocks were within 9 ms of the recorder's.
+A switchover there paused emission for 17 to 22 ms at 4b0ea18, and for 21 to 35 ms once it waited for the frames in the tunnel.
+
+## Skewed loads
+
+Single runs at 1ee9781 on those VMs, judged by the bench's checker:
+`ftnat bench workloads/kenmare.toml --scale 0.1 --workers 2 --duration 10 --set workload.KEY=VALUE`. That offers 500,000
+packets and 20,000 connections a second. **No run had a violation, a lost packet or a takeover.**
+
+| Load | Override | Delivered packets/s | Refused connections | Latency in us: median, p99, p99.9 |
+| --- | --- | --- | --- | --- |
+| Unchanged, once on each VM | None | 497,400 | 0 | 1.9-2.6, 92-598, 190-2,523 |
+| Busy connection | `flow_skew=3` | 497,400 | 0 | 1.7, 143, 877 |
+| Busy subscribers | `subscriber_skew=3`, `max_connections_per_subscriber=500000` | 431,500 | 1,875,273, at the port quota | 1.8, 92, 236 |
+| One subscriber opens 50,000 more connections/s for 6 s; two runs | `burst=[{at_s=2,duration_s=6,kind="connections",rate=500000,subscriber_count=1}]` | 501,600-501,700 | 287,281 and 287,389, at the port quota | 2.3, 377-422, 2,097-2,294 |
+| 240 external addresses | `nat.external_address_count=2400` | 497,500 | 0 | 2.3, 86, 1,606 |
+| 200 addresses | `nat.external_address_count=2000` | 493,900 | 7,704 | 2.2, 62, 135 |
+| 170 addresses | `nat.external_address_count=1700` | 478,400 | 281,346 | 2.4, 475, 2,048 |
+
+Refusals include the warm-up. With `subscriber_skew=3` the quota of 4,096 ports left only 74,148 live connections, so that
+row has a smaller table. With 200 and 170 addresses, 88% and 77% of the exhaustion drops were `address_exhausted` (the
+subscriber's paired address was full), and the rest `pool_exhausted`. The tails vary more between the unchanged runs than
+between the loads, so these runs show no effect of skew on latency at this rate.
+
 ## Wrong guesses
 
 - The first ThreadSanitizer run had 300 reports in frame buffers. The ring's network end passes a buffer from one worker to
