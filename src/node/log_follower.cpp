@@ -98,7 +98,10 @@ std::size_t LogFollower::run_round() {
 std::size_t LogFollower::replay_in_background(BatchIndex last_batch) {
   const double debt_records =
       static_cast<double>(log_.count_bytes_after(applied_.position.batch)) * records_per_byte_;
+  // A joining node cannot take over yet, so it has no reason to hurry on CPUs that it may share with a
+  // primary.
   const bool gains_from_workers =
+      status_ == StateStatus::kReady &&
       options_.takeover_replay.thread_count >= 2 * options_.background_replay.thread_count;
   const std::uint64_t start_count = replayer_.get_record_count();
   std::size_t size_bytes = 0;
