@@ -22,3 +22,21 @@ On an overloaded machine one run had 40 takeovers in a minute. Each deposed prim
 fetched a snapshot. A second takeover during that fetch left the new primary with no replica at all, and stopped service
 for a whole transfer. A node that has discarded its log now waits 500 ms longer before it votes, since no new primary
 could commit before its fetch ends anyway. A deposed primary still fetches everything; it has no undo log.
+
+## Catching up on the workers' CPUs, again
+
+Two more cases of a replica taking the primary's CPUs on one host:
+
+| Case | Symptom | Change |
+| --- | --- | --- |
+| After the bench's warm-up, which opens 4M connections a second | p99 of 3.9-4.2 ms in three 10 s runs of `kenmare.toml` | The bench waits for the replay. p99 76 us in one 5 s run |
+| A joining node | `thirty-crashes.toml`: p99 11.8 ms, 96,960 packets lost outside outages, outages of 24-46, 74 and 339 ms. `mobile.toml`: 140,581 lost | It uses only the service CPUs until it is ready. `docs/performance.md` has the runs since |
+
+A short failover run before the second change had an outage of 97.5 ms, with no node joining.
+
+## A cold replica that never caught up
+
+One rate search of the baseline hung after its warm-up. A cold replica's log had filled up, so it could never reach the
+cut of a later snapshot, and with no load the primary's log did not move on to force a fresh fetch.
+`kenmare.toml --scale 0.5 --workers 4 --set replication.standby=cold --set replication.log_buffer_mb=48` reproduces it.
+Such a replica now replays, and that command passes. It needs more cores than a test can assume, so there is no test.

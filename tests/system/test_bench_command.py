@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from bench_run import FTNAT, ROOT, SMALL_SCALE, BenchRun, wait_until
+from bench_process import FTNAT, ROOT, SMALL_SCALE, BenchRun, wait_until
 
 REFERENCE_PATH = ROOT / "workloads/kenmare.toml"
 CRASH = """

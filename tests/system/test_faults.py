@@ -5,7 +5,7 @@ import tomllib
 from contextlib import ExitStack
 
 import pytest
-from bench_run import FTNAT_MUTANT, ROOT, BenchRun
+from bench_process import FTNAT_MUTANT, ROOT, BenchRun
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from bench_run import FTNAT, ROOT, wait_until
+from bench_process import FTNAT, ROOT, wait_until
 
 SHARDS = ("s0", "s1")
 WORKLOAD = (ROOT / "workloads/kenmare.toml", "--scale", "0.0004", "--workers", "1", "--duration", "240")

@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack
 
 import pytest
-from bench_run import BenchRun, wait_until
+from bench_process import BenchRun, wait_until
 
 WORKLOADS = {
     "clean_restart": """

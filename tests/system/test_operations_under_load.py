@@ -10,7 +10,7 @@ import time
 import tomllib
 import urllib.request
 
-from bench_run import FTNAT, ROOT, SMALL_SCALE, BenchRun
+from bench_process import FTNAT, ROOT, SMALL_SCALE, BenchRun
 
 IS_FULL_SCALE = os.environ.get("FTNAT_FULL_SCALE") == "1"
 

@@ -5,7 +5,7 @@ import re
 import socket
 import subprocess
 
-from bench_run import FTNAT, SMALL_SCALE, BenchRun
+from bench_process import FTNAT, SMALL_SCALE, BenchRun
 
 FAULTS = """
 duration_s = 10

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from bench_run import FTNAT, ROOT
+from bench_process import FTNAT, ROOT
 
 
 def run_ftnat(*arguments):
