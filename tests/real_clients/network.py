@@ -91,10 +91,12 @@ class Network(contextlib.ExitStack):
         bridges = ("inside", "outside", "peers")
         ports = [("near", "inside"), ("access", "inside"), ("border", "outside"),
                  *itertools.product(MACHINE_NAMES, bridges)]
+        # A random MAC address can fall in the group's range of epoch MACs, which a node refuses.
         self.configure("switch", *(f"link add {name} up type bridge mcast_snooping 0" for name in bridges),
                        *(f"link add {host}-{bridge} up master {bridge} {queues} type veth"
-                         f" peer name {bridge} {queues} netns {self._prefix}{host}"
-                         for host, bridge in ports))
+                         f" peer name {bridge} address 02:00:00:00:01:{index:02x} {queues}"
+                         f" netns {self._prefix}{host}"
+                         for index, (host, bridge) in enumerate(ports)))
         for router, host in (("access", "far"), ("border", "server")):
             self.configure(router, f"link add lan up type veth peer name lan netns {self._prefix}{host}")
         for host, link in [*ports, ("far", "lan"), ("server", "lan")]:
