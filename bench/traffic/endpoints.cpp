@@ -8,7 +8,10 @@ namespace {
 constexpr std::uint32_t kFirstSourcePort = 1024;
 constexpr std::uint32_t kSourcePortCount = 65536 - kFirstSourcePort;
 constexpr std::uint8_t kMaxAttemptCount = 4;
+// At a loss rate p, a first packet passes and its answer is lost with probability p (1 - p), at most 1/4.
+constexpr std::uint8_t kMaxLossyAttemptCount = 15;
 constexpr MonotonicNs kRetryIntervalNs = kNsPerSecond;
+constexpr MonotonicNs kAttemptWindowNs = (kMaxAttemptCount + 1) * kRetryIntervalNs;
 // A quarter of the advertised window.
 constexpr std::uint32_t kMaxUndeliveredBytes = (0xFFFF << kTcpWindowScale) / 4;
 
@@ -301,7 +304,7 @@ void Endpoints::run_timers(MonotonicNs now_ns) {
     Connection& connection = *timer.connection;
     if (connection.step == Step::kPunch &&
         get_remaining_ms(connection, timer.due_ns) < get_timeout_ms(connection) / 8) {
-      abandon_opening(connection, now_ns);  // The mappings that it joins may be gone.
+      abandon_opening(connection);  // The mappings that it joins may be gone.
     } else {
       send_step(connection, timer.due_ns);
     }
@@ -422,7 +425,17 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   if (is_closing(connection->step)) return remove_transient(*connection);
   const std::optional<Step> retry = get_rule(connection->step).retry;
   connection->lost_reply_count += connection->step != Step::kSyn && connection->step != Step::kQuery;
-  if (!retry || ++connection->attempt_count == kMaxAttemptCount) return abandon_opening(*connection, now_ns);
+  const bool is_unanswered =
+      connection->lost_reply_count == ++connection->attempt_count && connection->has_emitted;
+  // While data packets are lost too, kMaxAttemptCount lost answers may be chance.
+  const bool may_be_chance = is_unanswered && now_ns - last_data_loss_ns_ <= kAttemptWindowNs;
+  if (!retry) return abandon_opening(*connection);
+  if (connection->attempt_count >= (may_be_chance ? kMaxLossyAttemptCount : kMaxAttemptCount)) {
+    const bool was_served = now_ns - checker_.get_last_disruption_ns() > kAttemptWindowNs;
+    if (is_unanswered && was_served && get_remaining_ms(*connection, now_ns) > 0)
+      report_broken(*connection, "its first packet passes, but never the answer");
+    return abandon_opening(*connection);
+  }
   // The entry may time out before the retry. If the retry passes, a close may end it sooner than it would
   // now.
   if (connection->kind == ConnectionKind::kTcp) {
@@ -434,16 +447,8 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   retry_timers_.push({std::max(now_ns, record.scheduled_ns + kRetryIntervalNs), connection});
 }
 
-void Endpoints::abandon_opening(Connection& connection, MonotonicNs now_ns) {
-  // On a network that loses data packets too, four lost answers may be chance.
-  const bool was_served = now_ns - std::max(checker_.get_last_disruption_ns(), last_data_loss_ns_) >
-                          (kMaxAttemptCount + 1) * kRetryIntervalNs;
-  if (!connection.has_emitted) {
-    ++checker_.get_totals().refused_connections;
-  } else if (connection.lost_reply_count == kMaxAttemptCount && was_served &&
-             get_remaining_ms(connection, now_ns) > 0) {
-    report_broken(connection, "its first packet passes, but never the answer");
-  }
+void Endpoints::abandon_opening(Connection& connection) {
+  if (!connection.has_emitted) ++checker_.get_totals().refused_connections;
   end_life(connection);
   remove_transient(connection);
 }

@@ -32,4 +32,14 @@ void GatewayProcess::check_process() {
   }
 }
 
+bool GatewayProcess::restart_if_killed() {
+  std::unique_lock lock(mutex_);
+  const std::optional<int> exit_code = process_ ? process_->wait_for_exit(0) : std::nullopt;
+  lock.unlock();
+  if (!exit_code) return false;
+  if (*exit_code != 128 + SIGKILL) check_process();
+  start_process();
+  return true;
+}
+
 }  // namespace ftnat::bench

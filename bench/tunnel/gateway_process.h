@@ -23,6 +23,9 @@ class GatewayProcess {
   void kill_process();
   // Throws std::runtime_error if the gateway has ended by itself.
   void check_process();
+  // The same, but starts a gateway that SIGKILL has ended again, as a service manager would. Returns whether
+  // it did.
+  bool restart_if_killed();
 
  private:
   const std::filesystem::path config_path_;

@@ -128,7 +128,8 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   wait_for_primary(setup.config, ring, gateway);
   Report epochs = Report::array();
   std::jthread epoch_recorder = record_epochs(setup.config, ring, epochs);
-  const auto check_gateway = [&] { gateway.check_process(); };
+  int gateway_restart_count = 0;
+  const auto check_gateway = [&] { gateway_restart_count += gateway.restart_if_killed() ? 1 : 0; };
   traffic.warm_up(make_progress_printer("warming up", check_gateway));
 
   const std::int64_t start_wall_time_ms = get_wall_time_ms();
@@ -144,6 +145,7 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   if (search) add_search_result(report, *search);
   report["setup"] = describe_setup(options, setup);
   report["start_wall_time_ms"] = start_wall_time_ms;
+  report["gateway_restarts"] = gateway_restart_count;
   report["nodes"] = {{"takeovers", epochs.size() - 1}, {"epochs", epochs}, {"drops", Report::object()}};
   return {std::move(report), std::move(totals.port_samples)};
 }

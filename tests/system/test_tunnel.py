@@ -51,8 +51,11 @@ def test_a_separately_started_group_shows_its_outage_in_the_report(tmp_path):
         run.wait_for_output("the measured period starts")
         primary = "abc"[int(re.findall(r"steering to node (\d)", run.read_output())[-1])]
         processes[primary].kill()
+        subprocess.run(["pkill", "-KILL", "--parent", str(run.process.pid), "--full", " gateway --config"],
+                       check=True)
         report = run.wait_for_report()
     assert report["setup"]["is_headers_only"] and report["setup"]["port"] == "tunnel"
+    assert report["gateway_restarts"] == 1
     assert report["nodes"]["epochs"][-1]["node"] != primary
     assert any(outage["lost_packets"] > 0 and outage["has_service_resumed"]
                for outage in report["unplanned_outages"])

@@ -176,6 +176,20 @@ TEST_F(TrafficRunTest, ConnectionThatIsNeverAnsweredIsBroken) {
   EXPECT_THAT(get_count(Violation::kBrokenConnections), testing::AllOf(testing::Gt(0U), testing::Lt(40U)));
 }
 
+TEST_F(TrafficRunTest, LostDataPacketsDoNotExcuseAConnectionThatIsNeverAnswered) {
+  workload.connections_per_second = 2000;
+  workload.mix = {.tcp = 0, .udp = 0.5, .dns = 0.5, .icmp_echo = 0};
+  workload.connection_extras = {.mapping_reuse = 0, .hairpin = 0, .denied = 0};
+  start(Defect::kBlocksSomeInbound);
+  start_period();
+  run->finish_period();
+  // The blocked UDP connections lose data packets during all 15 attempts.
+  run->start_period({.duration_s = 15.2, .packets_per_second = 5000});
+  finish();
+  EXPECT_GT(period.lost_packets, 0U);
+  EXPECT_THAT(totals.violation_examples, testing::Contains(testing::HasSubstr("never the answer")));
+}
+
 TEST_F(TrafficRunTest, ConnectionThatPassesOneWayIsBroken) {
   workload.connections_per_second = 0;
   start();
