@@ -1,5 +1,7 @@
 #include "nat/sweeper.h"
 
+#include <bit>
+
 namespace ftnat {
 namespace {
 
@@ -24,7 +26,7 @@ std::size_t Sweeper::count_pages(std::size_t slot_count) const {
 }
 
 std::size_t Sweeper::count_all_pages() const {
-  return count_pages(state_.slots.get_end_slot()) + count_pages(state_.pool.get_block_count());
+  return count_block_pages() + count_pages(state_.slots.get_end_slot());
 }
 
 void Sweeper::sweep_step(GroupTimeMs now) {
@@ -37,7 +39,8 @@ void Sweeper::sweep_step(GroupTimeMs now) {
                              due_connections_.size() + due_blocks_.size() < kGroupSlots;
        ++step) {
     page_credit_ -= 1;
-    collect_next_page(now);
+    collect_page(cursor_, now);
+    advance_cursor(now);
   }
   process_due_slots(now);
 }
@@ -51,28 +54,36 @@ void Sweeper::return_due_slots() {
 
 bool Sweeper::sweep_all(GroupTimeMs now) {
   has_failed_ = false;
-  cursor_ = 0;
-  for (std::size_t count = count_all_pages(); count > 0; --count) {
-    collect_next_page(now);
+  for (std::size_t index = 0, count = count_all_pages(); index < count; ++index) {
+    collect_page(index, now);
     while (!due_connections_.empty() || !due_blocks_.empty()) process_due_slots(now);
   }
   return !has_failed_;
 }
 
-void Sweeper::collect_next_page(GroupTimeMs now) {
-  if (cursor_ >= count_all_pages()) cursor_ = 0;
-  if (count_all_pages() == 0) return;
-  const std::size_t connection_page_count = count_pages(state_.slots.get_end_slot());
-  const std::size_t index = cursor_++;
-  if (index < connection_page_count) {
-    const Tick tick = get_current_tick(now - std::min(now, grace_ms_));
-    const std::size_t page = index * share_count_ + share_index_;
-    if (index + 1 < connection_page_count) state_.expiries.prefetch_page(page + share_count_, tick);
-    state_.expiries.collect_page(page, tick, due_connections_);
-  } else {
-    const std::size_t page = (index - connection_page_count) * share_count_ + share_index_;
-    state_.pool.quarantines.collect_page(page, get_current_tick(now), due_blocks_);
+void Sweeper::collect_page(std::size_t index, GroupTimeMs now) {
+  if (index < count_block_pages()) {
+    state_.pool.quarantines.collect_page(get_page(index), get_current_tick(now), due_blocks_);
+  } else if (index < count_all_pages()) {
+    state_.expiries.collect_page(get_page(index - count_block_pages()), get_expiry_tick(now),
+                                 due_connections_);
   }
+}
+
+// Counts in bit-reversed order. Connections that opened together have adjacent slots and expire together, so
+// a sweep in slot order would log a second's expiries within milliseconds (journal/expiry-pacing.md). The
+// order of the existing pages stays the same when the table grows.
+void Sweeper::advance_cursor(GroupTimeMs now) {
+  const std::size_t page_count = std::max<std::size_t>(count_all_pages(), 1);
+  const std::size_t top_bit = std::bit_ceil(page_count) / 2;
+  cursor_ &= std::bit_ceil(page_count) - 1;
+  do {
+    std::size_t bit = top_bit;
+    for (; (cursor_ & bit) != 0; bit /= 2) cursor_ ^= bit;
+    cursor_ |= bit;
+  } while (cursor_ >= page_count);
+  if (cursor_ >= count_block_pages() && cursor_ < count_all_pages())
+    state_.expiries.prefetch_page(get_page(cursor_ - count_block_pages()), get_expiry_tick(now));
 }
 
 void Sweeper::process_due_slots(GroupTimeMs now) {

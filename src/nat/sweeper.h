@@ -24,8 +24,15 @@ class Sweeper {
 
  private:
   [[nodiscard]] std::size_t count_pages(std::size_t slot_count) const;
+  [[nodiscard]] std::size_t count_block_pages() const { return count_pages(state_.pool.get_block_count()); }
   [[nodiscard]] std::size_t count_all_pages() const;
-  void collect_next_page(GroupTimeMs now);
+  [[nodiscard]] std::size_t get_page(std::size_t index) const { return index * share_count_ + share_index_; }
+  [[nodiscard]] Tick get_expiry_tick(GroupTimeMs now) const {
+    return get_current_tick(now - std::min(now, grace_ms_));
+  }
+  // `index` counts this sweeper's block pages, then its connection pages.
+  void collect_page(std::size_t index, GroupTimeMs now);
+  void advance_cursor(GroupTimeMs now);
   void process_due_slots(GroupTimeMs now);
   void expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now);
   void release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now);
@@ -37,7 +44,7 @@ class Sweeper {
   GroupTimeMs grace_ms_;
   GroupTimeMs paced_time_ms_ = 0;
   double page_credit_ = 0;
-  std::size_t cursor_ = 0;  // Over this sweeper's connection pages, then its block pages.
+  std::size_t cursor_ = share_index_;  // The next index for collect_page(). Sweepers start out of phase.
   std::vector<DueSlot> due_connections_;
   std::vector<DueSlot> due_blocks_;
   bool has_failed_ = false;
