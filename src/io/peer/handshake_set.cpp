@@ -40,6 +40,10 @@ void HandshakeSet::add_connection(FileDescriptor socket, Handshake handshake) {
         connections_, {}, [](const PendingConnection& other) { return other.handshake.get_state(); }));
   }
   set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Packets wait for this connection. BBR, if it is the default, paces a burst at the rate that it last saw,
+  // and cuts the window to four segments for 200 ms every 10 s. Linux always allows Reno.
+  constexpr std::string_view kCongestionControl = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   connections_.push_back({std::move(socket), std::move(handshake), get_monotonic_ns()});
 }
 
