@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/files.h"
+#include "base/threads.h"
 #include "io/shared_key.h"
 #include "node/admin_client.h"
 
@@ -98,6 +99,9 @@ void LocalGroup::wait_until_suspended(NodeIndex node) {
 void LocalGroup::resume_node(NodeIndex node) { signal_node(node, SIGCONT); }
 
 void LocalGroup::kill_node(NodeIndex node) {
+  // The kernel frees a process's memory on the CPU of its last thread, which may be the new primary's. A
+  // machine that crashed would not use it.
+  pin_process(get_pid(node), config_.nodes[node].service_cpus);
   take_process(node).reset();
   monitor_.invalidate_status(node);
 }

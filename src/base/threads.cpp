@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <mutex>
 #include <shared_mutex>
 #include <vector>
@@ -14,14 +15,28 @@ namespace ftnat {
 
 namespace {
 
-bool pin_thread(pthread_t thread, std::span<const int> cpus) {
+cpu_set_t build_cpu_set(std::span<const int> cpus) {
   cpu_set_t cpu_set;
   CPU_ZERO(&cpu_set);
   for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
+  return cpu_set;
+}
+
+bool pin_thread(pthread_t thread, std::span<const int> cpus) {
+  const cpu_set_t cpu_set = build_cpu_set(cpus);
   return pthread_setaffinity_np(thread, sizeof cpu_set, &cpu_set) == 0;
 }
 
 }  // namespace
+
+void pin_process(pid_t pid, std::span<const int> cpus) {
+  const cpu_set_t cpu_set = build_cpu_set(cpus);
+  std::error_code error;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), error);
+       !cpus.empty() && task != std::filesystem::directory_iterator(); task.increment(error)) {
+    sched_setaffinity(std::stoi(task->path().filename()), sizeof cpu_set, &cpu_set);
+  }
+}
 
 void configure_thread(const std::string& name, std::span<const int> cpus) {
   constexpr std::size_t kMaxNameLength = 15;

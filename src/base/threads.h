@@ -14,6 +14,9 @@ namespace ftnat {
 // Names the calling thread and restricts it to `cpus`. An empty list leaves its affinity alone.
 void configure_thread(const std::string& name, std::span<const int> cpus);
 
+// Restricts every thread of a process to `cpus`. Does nothing if the list is empty or the process has ended.
+void pin_process(pid_t pid, std::span<const int> cpus);
+
 // Lets other threads on the same CPUs run before the calling one.
 void lower_thread_priority();
 
