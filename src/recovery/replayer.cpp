@@ -1,5 +1,7 @@
 #include "recovery/replayer.h"
 
+#include <latch>
+
 #include "base/errors.h"
 #include "base/mutation.h"
 #include "nat/policy_change.h"
@@ -8,7 +10,7 @@
 namespace ftnat {
 namespace {
 
-constexpr std::size_t kMaxRoundBytes = std::size_t{8} << 20;
+constexpr std::size_t kMaxRoundBytes = std::size_t{32} << 20;
 constexpr std::size_t kMinBytesPerThread = std::size_t{64} << 10;
 constexpr std::size_t kPrefetchGroupSize = 64;
 // Waits for another thread before replay concludes that the recorded order has a cycle: many seconds.
@@ -69,68 +71,86 @@ bool Replayer::replay_round(std::span<const BatchView> batches, std::size_t size
       std::min({options.thread_count, lanes_.size(), size_bytes / kMinBytesPerThread + 1});
   has_diverged_ = false;
   round_thread_count_ = thread_count;
+  std::latch division_latch(static_cast<std::ptrdiff_t>(thread_count));
   run_on_threads(thread_count, options.cpus, [&](std::size_t index) {
     Lane& lane = lanes_[index];
     lane.index = index;
-    if (!collect_records(lane, batches, thread_count) || !execute_records(lane)) has_diverged_ = true;
+    const std::size_t first = batches.size() * index / thread_count;
+    divide_records(lane, batches.subspan(first, batches.size() * (index + 1) / thread_count - first));
+    division_latch.arrive_and_wait();
+    if (!execute_lane(lane)) has_diverged_ = true;
   });
-  for (const Lane& lane : std::span(lanes_).first(thread_count)) record_count_ += lane.records.size();
+  for (const Lane& lane : std::span(lanes_).first(thread_count)) {
+    for (const auto& output : lane.outputs) record_count_ += output.size();
+  }
   return !has_diverged_;
 }
 
-bool Replayer::collect_records(Lane& lane, std::span<const BatchView> batches,
-                               std::size_t thread_count) const {
-  lane.records.clear();
-  lane.batch_ends.clear();
-  bool is_well_formed = true;
+void Replayer::divide_records(Lane& lane, std::span<const BatchView> batches) const {
+  lane.outputs.resize(lanes_.size());
+  for (auto& output : lane.outputs) output.clear();
   for (const BatchView batch : batches) {
+    const BatchIndex batch_index = batch.get_header().position.batch;
     batch.visit_segments([&](Bytes segment) {
       visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
         if (!is_state_record(type)) return;
         const auto subscriber = load_unaligned<std::uint32_t>(&bytes[offsetof(StateRecord, subscriber)]);
-        if (reduce_hash(subscriber * 0x9E3779B97F4A7C15ULL, thread_count) != lane.index) return;
-        StateRecord& record = lane.records.emplace_back();
-        is_well_formed &= record.decode(bytes) && is_valid(record, state_);
+        lane.outputs[reduce_hash(subscriber * 0x9E3779B97F4A7C15ULL, round_thread_count_)].push_back(
+            {bytes.data(), batch_index});
       });
     });
-    lane.batch_ends.emplace_back(lane.records.size(), batch.get_header().position.batch);
   }
-  return is_well_formed;
 }
 
-bool Replayer::execute_records(Lane& lane) {
+bool Replayer::execute_lane(Lane& lane) {
   TransactionPrefetcher prefetcher(state_);
-  std::size_t index = 0;
-  for (const auto& [end, batch] : lane.batch_ends) {
-    lane.waiting.clear();
-    for (; index < end; ++index) {
-      if (index % kPrefetchGroupSize == 0) {
-        const std::size_t group_end = std::min(index + kPrefetchGroupSize, lane.records.size());
-        for (std::size_t later = index; later < group_end; ++later)
-          prefetcher.add_record(lane.records[later]);
-        prefetcher.prefetch_inputs();
+  lane.waiting.clear();
+  for (const Lane& source : std::span(lanes_).first(round_thread_count_)) {
+    for (std::span<const RecordReference> rest = source.outputs[lane.index]; !rest.empty();) {
+      const auto group = rest.first(std::min(rest.size(), kPrefetchGroupSize));
+      rest = rest.subspan(group.size());
+      for (const RecordReference& next : rest.first(std::min(rest.size(), kPrefetchGroupSize))) {
+        prefetch_for_read(next.data);
+        prefetch_for_read(next.data + offsetof(StateRecord, pool) - 1);
       }
-      const StateRecord& record = lane.records[index];
-      if (get_readiness(record) != Readiness::kReady) {
-        lane.waiting.push_back(&record);
-      } else if (!execute_record(lane, record, batch)) {
-        return false;
-      }
+      if (!execute_group(lane, group, prefetcher)) return false;
     }
-    if (!lane.waiting.empty() && !execute_waiting_records(lane, batch)) return false;
+  }
+  return execute_waiting_records(lane);
+}
+
+bool Replayer::execute_group(Lane& lane, std::span<const RecordReference> group,
+                             TransactionPrefetcher& prefetcher) {
+  std::array<StateRecord, kPrefetchGroupSize> records;
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    const std::uint8_t* data = group[index].data;
+    const Bytes bytes(data, load_unaligned<RecordHeader>(data).word_count * kLogWordBytes);
+    if (!records[index].decode(bytes) || !is_valid(records[index], state_)) return false;
+    prefetcher.add_record(records[index]);
+  }
+  prefetcher.prefetch_inputs();
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    if (group[index].batch != lane.batch && !execute_waiting_records(lane)) return false;
+    lane.batch = group[index].batch;
+    if (get_readiness(records[index]) != Readiness::kReady) {
+      lane.waiting.push_back(records[index]);
+    } else if (!execute_record(lane, records[index])) {
+      return false;
+    }
   }
   return true;
 }
 
-// Everything that these records depend on is in this batch or an earlier one.
-bool Replayer::execute_waiting_records(Lane& lane, BatchIndex batch) {
-  std::ranges::sort(lane.waiting, {}, [this](const StateRecord* record) {
-    return std::pair(record->subscriber,
-                     record->subscriber_sequence - state_.subscribers.load(record->subscriber).row.sequence);
+// Everything that these records depend on is in their batch or an earlier one.
+bool Replayer::execute_waiting_records(Lane& lane) {
+  if (lane.waiting.empty()) return true;
+  std::ranges::sort(lane.waiting, {}, [this](const StateRecord& record) {
+    return std::pair(record.subscriber,
+                     record.subscriber_sequence - state_.subscribers.load(record.subscriber).row.sequence);
   });
-  std::vector<std::span<const StateRecord*>> queues;  // One for each subscriber.
+  std::vector<std::span<const StateRecord>> queues;  // One for each subscriber.
   for (auto begin = lane.waiting.begin(), end = begin; begin != lane.waiting.end(); begin = end) {
-    while (end != lane.waiting.end() && (*end)->subscriber == (*begin)->subscriber) ++end;
+    while (end != lane.waiting.end() && end->subscriber == begin->subscriber) ++end;
     queues.emplace_back(begin, end);
   }
   SpinWait wait;
@@ -138,9 +158,9 @@ bool Replayer::execute_waiting_records(Lane& lane, BatchIndex batch) {
     bool has_progressed = false;
     for (auto& queue : queues) {
       for (; !queue.empty(); queue = queue.subspan(1), has_progressed = true) {
-        const Readiness readiness = get_readiness(*queue.front());
+        const Readiness readiness = get_readiness(queue.front());
         if (readiness == Readiness::kWaitsForAddress) break;
-        if (readiness != Readiness::kReady || !execute_record(lane, *queue.front(), batch)) return false;
+        if (readiness != Readiness::kReady || !execute_record(lane, queue.front())) return false;
       }
     }
     std::erase_if(queues, [](auto queue) { return queue.empty(); });
@@ -148,6 +168,7 @@ bool Replayer::execute_waiting_records(Lane& lane, BatchIndex batch) {
     if (has_diverged_ || round_thread_count_ == 1 || ++wait_count > kMaxWaitCount) return false;
     wait.pause();
   }
+  lane.waiting.clear();
   return true;
 }
 
@@ -164,11 +185,11 @@ Replayer::Readiness Replayer::get_readiness(const StateRecord& record) const {
   return is_early ? Readiness::kWaitsForAddress : Readiness::kReady;
 }
 
-bool Replayer::execute_record(const Lane& lane, const StateRecord& logged, BatchIndex batch) {
+bool Replayer::execute_record(const Lane& lane, const StateRecord& logged) {
   StateRecord record = logged;
   Transaction transaction(state_, lane.index, record);
   if (!transaction.plan(CreationMode::kReplay)) return ignores_order_;
-  transaction.apply(batch);
+  transaction.apply(lane.batch);
   return ignores_order_ || std::ranges::equal(get_object_bytes(record), get_object_bytes(logged));
 }
 

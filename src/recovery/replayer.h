@@ -27,22 +27,29 @@ class Replayer {
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
 
  private:
-  // One thread's share of a round.
+  struct RecordReference {
+    const std::uint8_t* data;
+    BatchIndex batch;
+  };
+  // One thread's share of a round. It first divides a range of the batches among all lanes, then runs its
+  // own records of all ranges.
   struct alignas(kCacheLineBytes) Lane {
+    struct alignas(kCacheLineBytes) Output : std::vector<RecordReference> {};
     std::size_t index = 0;
-    std::vector<StateRecord> records;
-    std::vector<std::pair<std::size_t, BatchIndex>> batch_ends;  // Indexes into `records`.
-    std::vector<const StateRecord*> waiting;
+    std::vector<Output> outputs;  // By the lane that runs them.
+    std::vector<StateRecord> waiting;
+    BatchIndex batch = 0;  // Of the waiting records.
   };
   enum class Readiness : std::uint8_t { kReady, kWaitsForSubscriber, kWaitsForAddress };
 
   bool replay_barrier(BatchView batch, const ReplayOptions& options);
   bool replay_round(std::span<const BatchView> batches, std::size_t size_bytes, const ReplayOptions& options);
-  bool collect_records(Lane& lane, std::span<const BatchView> batches, std::size_t thread_count) const;
-  bool execute_records(Lane& lane);
-  bool execute_waiting_records(Lane& lane, BatchIndex batch);
+  void divide_records(Lane& lane, std::span<const BatchView> batches) const;
+  bool execute_lane(Lane& lane);
+  bool execute_group(Lane& lane, std::span<const RecordReference> group, TransactionPrefetcher& prefetcher);
+  bool execute_waiting_records(Lane& lane);
   [[nodiscard]] Readiness get_readiness(const StateRecord& record) const;
-  bool execute_record(const Lane& lane, const StateRecord& logged, BatchIndex batch);
+  bool execute_record(const Lane& lane, const StateRecord& logged);
 
   NatState& state_;
   std::vector<Lane> lanes_;
