@@ -8,6 +8,9 @@ namespace {
 constexpr GroupTimeMs kCycleMs = 1000;
 constexpr std::size_t kGroupSlots = 24;  // Prefetched together.
 constexpr std::size_t kMaxPagesPerStep = 16;
+// For all sweepers together, and besides one for each new connection (journal/expiry-pacing.md).
+constexpr double kRecordsPerMs = 500;
+constexpr double kMaxRecordCredit = 8 * ExpirySchedule::kPageSlots;
 
 }  // namespace
 
@@ -29,12 +32,20 @@ std::size_t Sweeper::count_all_pages() const {
   return count_block_pages() + count_pages(state_.slots.get_end_slot());
 }
 
+void Sweeper::add_credits(GroupTimeMs now) {
+  const auto page_count = static_cast<double>(count_all_pages());
+  const auto elapsed_ms = static_cast<double>(now - std::exchange(paced_time_ms_, now));
+  page_credit_ = std::min(page_count, page_credit_ + page_count * elapsed_ms / kCycleMs);
+  const std::uint64_t creation_count = executor_.get_created_count();
+  record_credit_ +=
+      static_cast<double>(creation_count - std::exchange(credited_creation_count_, creation_count));
+  record_credit_ = std::min(kMaxRecordCredit,
+                            record_credit_ + kRecordsPerMs * elapsed_ms / static_cast<double>(share_count_));
+}
+
 void Sweeper::sweep_step(GroupTimeMs now) {
-  if (now != paced_time_ms_) {
-    const auto page_count = static_cast<double>(count_all_pages());
-    const auto elapsed_ms = static_cast<double>(now - std::exchange(paced_time_ms_, now));
-    page_credit_ = std::min(page_count, page_credit_ + page_count * elapsed_ms / kCycleMs);
-  }
+  if (now != paced_time_ms_) add_credits(now);
+  if (record_credit_ <= 0) return;
   for (std::size_t step = 0; step < kMaxPagesPerStep && page_credit_ >= 1 &&
                              due_connections_.size() + due_blocks_.size() < kGroupSlots;
        ++step) {
@@ -121,6 +132,7 @@ void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs
                                                  .subscriber = connection.subscriber,
                                                  .input = {connection.get_key(Side::kInside)},
                                                  .time_ms = now - grace_ms_}) != 0;
+      record_credit_ -= 1;
       tick = is_removed ? kNoTick : due.tick;
       has_failed_ |= !is_removed;
     }
@@ -136,6 +148,7 @@ void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now
     Tick tick = kNoTick;
     // A block that is in use is scheduled again when its last port is freed.
     if (row.owner != 0 && pool.blocks.get_derived(due.slot).port_count.get() == 0) {
+      record_credit_ -= 1;
       const PoolAccess block{
           .external_address = state_.get_policy().get_address(pool.get_address_index(due.slot)),
           .first_port = pool.get_first_port(due.slot)};

@@ -12,10 +12,12 @@ class Sweeper {
   // A connection is removed, and its port freed, no sooner than grace_ms after its deadline.
   Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms);
 
-  // Does some microseconds of work, paced to visit each page once a second.
+  // Does some microseconds of work, paced to visit each page once a second. It takes longer if that would
+  // exceed the rate of new connections by more than a replica's one replay thread absorbs.
   void sweep_step(GroupTimeMs now);
   [[nodiscard]] bool is_due(GroupTimeMs now) const {
-    return now != paced_time_ms_ || page_credit_ >= 1 || !due_connections_.empty() || !due_blocks_.empty();
+    const bool has_work = page_credit_ >= 1 || !due_connections_.empty() || !due_blocks_.empty();
+    return now != paced_time_ms_ || (has_work && record_credit_ > 0);
   }
   // Puts the slots that it has collected back into the schedules, when the node stops being the primary.
   void return_due_slots();
@@ -33,6 +35,7 @@ class Sweeper {
   // `index` counts this sweeper's block pages, then its connection pages.
   void collect_page(std::size_t index, GroupTimeMs now);
   void advance_cursor(GroupTimeMs now);
+  void add_credits(GroupTimeMs now);
   void process_due_slots(GroupTimeMs now);
   void expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now);
   void release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now);
@@ -44,6 +47,8 @@ class Sweeper {
   GroupTimeMs grace_ms_;
   GroupTimeMs paced_time_ms_ = 0;
   double page_credit_ = 0;
+  double record_credit_ = 0;
+  std::uint64_t credited_creation_count_ = 0;
   std::size_t cursor_ = share_index_;  // The next index for collect_page(). Sweepers start out of phase.
   std::vector<DueSlot> due_connections_;
   std::vector<DueSlot> due_blocks_;

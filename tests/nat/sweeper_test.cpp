@@ -7,40 +7,68 @@
 namespace ftnat {
 namespace {
 
+constexpr std::uint16_t kShortLivedPort = 53;
+constexpr std::uint16_t kLongLivedPort = 443;
 constexpr GroupTimeMs kDnsTimeoutMs = 2000;
+constexpr GroupTimeMs kDeadlineMs = kDnsTimeoutMs * 9 / 8;
 
-void open_connections(StandaloneNat& nat, std::uint32_t count, std::uint16_t remote_port) {
-  for (std::uint32_t index = 0; index < count; ++index) {
-    nat.advance_time(0);
-    const FlowKey key{{0x64400000 + index % 1024},
-                      {0xC6130001},
-                      static_cast<std::uint16_t>(index / 1024),
-                      remote_port,
-                      Protocol::kUdp};
-    ASSERT_EQ(nat.get_executor().process({key}, 0, true).drop_reason, DropReason::kNone);
-  }
+NatSettings create_settings() {
+  NatSettings settings{.external_prefixes = {{{0xC6120000}, 26}}};
+  settings.timeouts.dns_ms = kDnsTimeoutMs;
+  return settings;
 }
 
-TEST(Sweeper, SpreadsTheExpiriesOfAdjacentSlotsOverOneCycle) {
-  constexpr std::uint32_t kShortLivedCount = 16 * ExpirySchedule::kPageSlots;
-  constexpr std::uint32_t kLongLivedCount = 10 * kShortLivedCount;
-  NatSettings settings{.external_prefixes = {{{0xC6120000}, 28}}};
-  settings.timeouts.dns_ms = kDnsTimeoutMs;
-  StandaloneNat nat({{{{0x64400000}, 22}}, /*port_block_size=*/64, /*max_connections=*/100'000}, settings, 1);
-  open_connections(nat, kShortLivedCount, 53);
-  open_connections(nat, kLongLivedCount, 443);
-  const auto count_connections = [&] { return nat.get_state().slots.get_used_count(); };
-
-  Sweeper sweeper(nat.get_executor(), 0, 1, 0);
-  for (GroupTimeMs now = 1; now < kDnsTimeoutMs * 9 / 8 + kTickMs + 1100;) {
-    const std::size_t start_count = count_connections();
-    for (const GroupTimeMs end = now + 100; now < end; ++now) {
-      while (sweeper.is_due(now)) sweeper.sweep_step(now);
-      nat.seal_batch();
+class SweeperTest : public testing::Test {
+ protected:
+  void open_connections(std::uint32_t count, std::uint16_t remote_port, GroupTimeMs now) {
+    for (; count > 0; --count, ++opened_count_) {
+      const FlowKey key{{0x64400000 + opened_count_ % 1024},
+                        {0xC6130001},
+                        static_cast<std::uint16_t>(opened_count_ / 1024),
+                        remote_port,
+                        Protocol::kUdp};
+      ASSERT_EQ(nat_.get_executor().process({key}, now, true).drop_reason, DropReason::kNone);
+      if (opened_count_ % 1024 == 0) nat_.seal_batch();
     }
-    EXPECT_LE(start_count - count_connections(), kShortLivedCount / 4) << "in the 100 ms before " << now;
   }
-  EXPECT_EQ(count_connections(), kLongLivedCount);
+
+  // Sweeps for 100 ms, with creations_per_ms new connections. Returns how many connections it removed.
+  std::size_t sweep_interval(std::uint32_t creations_per_ms = 0) {
+    const std::size_t start_count = count_connections();
+    for (const GroupTimeMs end = now_ + 100; now_ < end; ++now_) {
+      open_connections(creations_per_ms, kLongLivedPort, now_);
+      while (sweeper_.is_due(now_)) sweeper_.sweep_step(now_);
+      nat_.seal_batch();
+    }
+    return start_count + std::size_t{100} * creations_per_ms - count_connections();
+  }
+
+  std::size_t count_connections() { return nat_.get_state().slots.get_used_count(); }
+
+  GroupTimeMs now_ = 1;
+
+ private:
+  std::uint32_t opened_count_ = 0;
+  StandaloneNat nat_{
+      {{{{0x64400000}, 22}}, /*port_block_size=*/64, /*max_connections=*/1'000'000}, create_settings(), 1};
+  Sweeper sweeper_{nat_.get_executor(), 0, 1, 0};
+};
+
+TEST_F(SweeperTest, SpreadsTheExpiriesOfAdjacentSlotsOverOneCycle) {
+  constexpr std::uint32_t kShortLivedCount = 16 * ExpirySchedule::kPageSlots;
+  open_connections(kShortLivedCount, kShortLivedPort, 0);
+  open_connections(10 * kShortLivedCount, kLongLivedPort, 0);
+  while (now_ < kDeadlineMs + kTickMs + 1000) EXPECT_LE(sweep_interval(), kShortLivedCount / 4) << now_;
+  EXPECT_EQ(count_connections(), 10 * kShortLivedCount);
+}
+
+TEST_F(SweeperTest, LimitsAMassExpiryButOutpacesNewConnections) {
+  open_connections(800'000, kShortLivedPort, 0);
+  while (now_ < kDeadlineMs + 2 * kTickMs) sweep_interval();
+  EXPECT_NEAR(sweep_interval(), 50'000, 1000);
+  EXPECT_NEAR(sweep_interval(/*creations_per_ms=*/200), 70'000, 1000);
+  while (now_ < kDeadlineMs + 3000) sweep_interval();
+  EXPECT_EQ(count_connections(), 20'000U);
 }
 
 }  // namespace
