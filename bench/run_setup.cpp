@@ -45,9 +45,12 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
       override_config(build_workload_config(workload, traffic), overrides).datapath;
   workload.nat.worker_count = datapath.worker_count;
   const auto divide_cpus = datapath.port == PortKind::kTunnel ? plan_tunnel_cpus : plan_cpus;
+  std::optional<double> peak_rate_pps;
+  if (!options.finds_max_rate) peak_rate_pps = estimate_peak_packet_rate(workload, traffic);
   setup.cpus = divide_cpus(get_allowed_cpus(), {.worker_count = workload.nat.worker_count,
                                                 .generator_thread_count = options.generator_thread_count,
-                                                .allows_pinning = !options.is_pinning_disabled});
+                                                .allows_pinning = !options.is_pinning_disabled,
+                                                .peak_rate_pps = peak_rate_pps});
   traffic.thread_count = setup.cpus.generator_thread_count;
   traffic.cpus = setup.cpus.generator_cpus;
   traffic.is_busy_polling = setup.cpus.is_pinned();

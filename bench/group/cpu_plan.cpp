@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/errors.h"
@@ -18,7 +19,17 @@ constexpr std::size_t kWorkersPerGeneratorThread = 4;  // At most, if pinned.
 constexpr std::size_t kMaxUnpinnedGeneratorThreadCount = 4;
 // Enough to saturate a worker. Each further thread shortens the workers' bursts and takes a hardware thread.
 constexpr std::size_t kMaxGeneratorThreadsPerWorker = 3;
-constexpr std::size_t kMaxGeneratorThreadCount = 16;
+constexpr std::size_t kMaxGeneratorThreadCount = 20;
+// Enough for a quick warm-up. The nodes' replay gets the CPUs that the workload's rate does not need.
+constexpr std::size_t kWarmUpThreadCount = 6;
+constexpr double kGeneratorThreadRatePps = 0.8e6;  // Leaves a thread the time to send each packet when due.
+
+std::size_t count_useful_generator_threads(const CpuDemand& demand) {
+  const std::size_t saturating_count = kMaxGeneratorThreadsPerWorker * demand.worker_count + 1;
+  if (!demand.peak_rate_pps) return saturating_count;
+  return std::max(std::min(saturating_count, kWarmUpThreadCount),
+                  static_cast<std::size_t>(std::ceil(*demand.peak_rate_pps / kGeneratorThreadRatePps)));
+}
 
 std::string format_cpus(const std::vector<int>& cpus) {
   const bool is_range = cpus.size() > 2 && cpus.back() - cpus.front() + 1 == std::ssize(cpus);
@@ -53,10 +64,9 @@ CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand)
   const std::size_t service_count = std::clamp(std::min(spare_count / 3, spare_count - min_generator_count),
                                                kMinServiceCpuCount, kMaxServiceCpuCount);
   const std::size_t generator_count =
-      requested_count > 0
-          ? requested_count
-          : std::min({spare_count - service_count, kMaxGeneratorThreadsPerWorker * demand.worker_count + 1,
-                      kMaxGeneratorThreadCount});
+      requested_count > 0 ? requested_count
+                          : std::min({spare_count - service_count, count_useful_generator_threads(demand),
+                                      kMaxGeneratorThreadCount});
   auto next_cpu = allowed_cpus.begin();
   const auto take_cpus = [&](std::size_t count) {
     const auto first = std::exchange(next_cpu, next_cpu + static_cast<std::ptrdiff_t>(count));

@@ -4,6 +4,7 @@
 //   0-3 every other thread | 4-6 one link thread each | 7-22 workers | 23-31 generator
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,8 +25,9 @@ struct CpuPlan {
 
 struct CpuDemand {
   std::size_t worker_count = 1;
-  std::size_t generator_thread_count = 0;  // 0: from the CPUs left and worker_count.
+  std::size_t generator_thread_count = 0;  // 0: from the CPUs left, worker_count and peak_rate_pps.
   bool allows_pinning = true;
+  std::optional<double> peak_rate_pps;  // Empty: enough to saturate the workers.
 };
 
 // The CPUs that this process may run on.

@@ -8,28 +8,6 @@ namespace {
 // The NAT expires an entry up to an eighth of its timeout and about a second late.
 double get_latest_expiry_s(double timeout_s) { return timeout_s * 1.125 + 2; }
 
-// The packet rate with the largest burst on top. For a trace, the mean over the flows' own span.
-double estimate_peak_packet_rate(const Workload& workload, const TrafficOptions& options) {
-  constexpr double kPacketsPerConnection = 4;
-  double base_rate =
-      std::max(workload.packets_per_second, workload.connections_per_second * kPacketsPerConnection);
-  if (!options.trace.empty()) {
-    double packet_count = 0;
-    double end_s = 1;
-    for (const TraceFlow& flow : options.trace) {
-      packet_count += static_cast<double>(flow.outbound_packets) + flow.inbound_packets;
-      end_s = std::max(end_s, flow.start_s + flow.duration_s);
-    }
-    base_rate = packet_count / end_s;
-  }
-  double burst_rate = 0;
-  for (const Burst& burst : workload.bursts) {
-    burst_rate = std::max(burst_rate,
-                          burst.rate * (burst.kind == BurstKind::kConnections ? kPacketsPerConnection : 1));
-  }
-  return base_rate + burst_rate;
-}
-
 std::vector<std::uint32_t> divide_subscribers(const Workload& workload, const TrafficOptions& options) {
   std::vector<std::uint32_t> counts(options.thread_count, workload.subscriber_count / options.thread_count);
   for (std::size_t index = 0; index < workload.subscriber_count % options.thread_count; ++index)
@@ -87,6 +65,27 @@ std::uint64_t estimate_table_entries(const Workload& workload, const TrafficOpti
   }
   // A hairpin connection has two entries.
   return static_cast<std::uint64_t>(count * (kMargin + workload.connection_extras.hairpin) + kMinSpareCount);
+}
+
+double estimate_peak_packet_rate(const Workload& workload, const TrafficOptions& options) {
+  constexpr double kPacketsPerConnection = 4;
+  double base_rate =
+      std::max(workload.packets_per_second, workload.connections_per_second * kPacketsPerConnection);
+  if (!options.trace.empty()) {
+    double packet_count = 0;
+    double end_s = 1;
+    for (const TraceFlow& flow : options.trace) {
+      packet_count += static_cast<double>(flow.outbound_packets) + flow.inbound_packets;
+      end_s = std::max(end_s, flow.start_s + flow.duration_s);
+    }
+    base_rate = packet_count / end_s;
+  }
+  double burst_rate = 0;
+  for (const Burst& burst : workload.bursts) {
+    burst_rate = std::max(burst_rate,
+                          burst.rate * (burst.kind == BurstKind::kConnections ? kPacketsPerConnection : 1));
+  }
+  return base_rate + burst_rate;
 }
 
 RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options) {

@@ -80,6 +80,8 @@ using ProgressCallback = std::function<void(const Progress&)>;
 std::uint64_t estimate_table_entries(const Workload& workload, const TrafficOptions& options);
 // The memory of the generator and of its ring file.
 std::uint64_t estimate_memory_bytes(const Workload& workload, const TrafficOptions& options);
+// The packet rate with the largest burst on top. For a trace, the mean over the flows' own span.
+double estimate_peak_packet_rate(const Workload& workload, const TrafficOptions& options);
 // The ring that the workload needs: one queue for each worker and one link for each generator thread.
 RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options);
 
