@@ -36,6 +36,14 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+// A recovery skips this many epochs, since its nodes may have forgotten some that were used.
+constexpr Epoch kRecoveryEpochGap = 1000;
+
+// Whether a log that continues in `epoch` after `predecessor` may have lost committed batches there.
+constexpr bool is_recovery(LogPosition predecessor, Epoch epoch) {
+  return predecessor.batch != 0 && epoch >= predecessor.epoch + kRecoveryEpochGap;
+}
+
 // The interface that a frame arrived on or leaves by. A frame from the inside is outbound.
 enum class Side : std::uint8_t { kInside = 0, kOutside = 1 };
 

@@ -12,6 +12,17 @@ void recover_group(const OperatorOptions& options) {
   if (options.is_json) return print_json(reply);
   fmt::print("Recovered: node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));
+  if (!reply.contains("resumed_from")) return;  // A node of release 0.1.0.
+  const nlohmann::json& position = reply["resumed_from"];
+  if (position["batch"] == 0) return fmt::print("No node had a state, so every connection is lost.\n");
+  fmt::print(
+      "Resumed from batch {} of epoch {}{}.\n"
+      "Later changes may be lost: connections break, and reloads must be repeated.\n"
+      "`ftnat status` shows how long the ports of those connections stay in quarantine.\n",
+      format_cell(position["batch"]), format_cell(position["epoch"]),
+      reply.contains("complete_until")
+          ? ", which has every change until " + format_cell(reply["complete_until"])
+          : "");
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

@@ -85,6 +85,8 @@ void print_usage(const json& status, const json& rates) {
       fmt::print("Draining     {} port blocks on {} addresses\n", get_text(pool, "draining_blocks"),
                  get_text(pool, "draining_addresses"));
     }
+    if (const double remaining_s = pool.value("recovery_quarantine_s", 0.0); remaining_s > 0)
+      fmt::print("Quarantine   {:.0f} s more for the ports that the recovery may have lost\n", remaining_s);
   }
   print_counts("packets", status["drops"], "drop_reason");
   print_counts("hits", status.value("firewall_hits", json::object()), "firewall_rule");

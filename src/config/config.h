@@ -28,6 +28,11 @@ struct ReplicationConfig {
   std::uint32_t log_buffer_mb = 0;                 // 0: derived from max_connections.
   std::uint32_t cold_snapshot_interval_ms = 2000;  // Between the increments that a cold replica fetches.
   std::uint32_t disk_snapshot_interval_s = 60;
+  std::uint32_t disk_sync_interval_ms = 5;  // The least time between two syncs of the log.
+  // Output commit also waits until the primary has synced the log, so a power loss on all three nodes breaks
+  // no connection. Off because a connection's first packet then waits for the disk, and a slow disk delays or
+  // drops it. Turn it on if the nodes share a power supply and have fast disks (journal/power-loss.md).
+  bool wait_for_disk = false;
   std::filesystem::path key_file;  // The shared key of the peers and the tunnel.
 };
 

@@ -7,9 +7,6 @@
 namespace ftnat {
 namespace {
 
-// A recovery skips this many epochs, since its nodes may have forgotten some that were used.
-constexpr Epoch kRecoveryEpochGap = 1000;
-
 // Among equal logs, the node that wrote the last batch is preferred: it has nothing to replay.
 auto get_rank(NodeIndex node, LogPosition position) {
   return std::tuple(position, position.epoch % kGroupSize == node, kGroupSize - node);

@@ -108,6 +108,8 @@ MemberStatus Member::Protocol::get_status() const {
                               membership_.is_usable(peer) && (peer == leader || heartbeat.state.can_stand) &&
                                   heartbeat.state.standing == Standing::kVoter,
                               lag};
+    status.peers[peer].position = heartbeat.position;
+    status.peers[peer].replay_revision = heartbeat.knows_history;
   }
   if (status.role == Role::kSuperseded) {
     status.reason = "the peers have accepted a later incarnation of this node, and refuse this one";

@@ -1,6 +1,7 @@
 #include "group/membership.h"
 
 #include "base/mutation.h"
+#include "log/batch.h"
 
 namespace ftnat {
 namespace {
@@ -145,7 +146,7 @@ void Membership::describe(NodeIndex peer, Heartbeat& heartbeat) const {
   state.standing = standing_;
   state.promised_epoch = promised_epoch_;
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
-  heartbeat.knows_history = knows_history_;
+  heartbeat.knows_history = knows_history_ ? kReplayRevision : 0;
   heartbeat.echo_sent_ns = get_heartbeat(peer).sent_ns;
 }
 

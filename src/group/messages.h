@@ -61,8 +61,9 @@ struct Announcement {
 
 struct Heartbeat {
   std::uint32_t version = kGroupProtocolVersion;
-  std::uint16_t knows_history = 0;  // Not 0: the sender has heard of a log that was not empty.
-  std::uint16_t has_state = 0;      // Not 0: its state is complete, even if it cannot stand.
+  // The sender's kReplayRevision, or 0 until it has heard of a log that was not empty.
+  std::uint16_t knows_history = 0;
+  std::uint16_t has_state = 0;  // Not 0: its state is complete, even if it cannot stand.
   std::uint64_t sequence = 0;
   MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
   MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.

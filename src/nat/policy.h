@@ -8,6 +8,7 @@
 
 #include "nat/connection.h"
 #include "nat/events.h"
+#include "nat/expiry_schedule.h"
 #include "nat/firewall.h"
 
 namespace ftnat {
@@ -23,11 +24,23 @@ struct PoolRange {
   AddressState state = AddressState::kActive;
 };
 
+// Keeps the ports that a lost log tail may have bound from other inside endpoints. See port_pool.h.
+struct RecoveryQuarantine {
+  static constexpr std::uint32_t kGenerationBitCount = 5;
+
+  bool is_enabled = true;        // False while the group has a node of replay revision 1.
+  std::uint32_t generation = 0;  // Changes at each recovery.
+  Tick end_tick = kNoTick;
+
+  [[nodiscard]] bool is_active(GroupTimeMs now) const { return get_current_tick(now) < end_tick; }
+};
+
 // What a barrier batch and a snapshot store.
 struct PolicyData {
   HashKey hash_key{};
   NatSettings settings;
   std::vector<PoolRange> address_ranges;  // In index order.
+  RecoveryQuarantine recovery;
   // The differences from the previous policy.
   bool resets_rule_counters = false;
   std::vector<StaticMapping> added_mappings;
@@ -60,6 +73,7 @@ class Policy {
 
   [[nodiscard]] const PolicyData& get_data() const { return data_; }
   [[nodiscard]] const NatSettings& get_settings() const { return data_.settings; }
+  [[nodiscard]] const RecoveryQuarantine& get_recovery() const { return data_.recovery; }
   [[nodiscard]] const TimeoutTable& get_timeouts() const { return timeouts_; }
   [[nodiscard]] const Firewall& get_firewall() const { return firewall_; }
   // The batch that installed this policy. Every output waits for it.

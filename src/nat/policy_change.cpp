@@ -56,18 +56,32 @@ std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const 
 }  // namespace
 
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
-                                      const HashKey& hash_key) {
+                                      const HashKey& hash_key, std::optional<RecoveryQuarantine> recovery) {
   const auto previous = state.share_policy();
   const NatSettings no_settings;
   const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
   return std::make_shared<Policy>(
-      state.layout, PolicyData{.hash_key = previous ? previous->get_data().hash_key : hash_key,
-                               .settings = settings,
-                               .address_ranges = number_addresses(state, previous.get(), settings),
-                               .resets_rule_counters =
-                                   previous && settings.firewall_rules != previous_settings.firewall_rules,
-                               .added_mappings = subtract_mappings(settings, previous_settings),
-                               .removed_mappings = subtract_mappings(previous_settings, settings)});
+      state.layout,
+      PolicyData{
+          .hash_key = previous ? previous->get_data().hash_key : hash_key,
+          .settings = settings,
+          .address_ranges = number_addresses(state, previous.get(), settings),
+          .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
+          .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
+          .added_mappings = subtract_mappings(settings, previous_settings),
+          .removed_mappings = subtract_mappings(previous_settings, settings)});
+}
+
+std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now) {
+  const auto previous = state.share_policy();
+  RecoveryQuarantine recovery = previous->get_recovery();
+  // The parity chooses the end of the reserve that is used. It is even only if the lost tail used the other.
+  recovery.generation = (recovery.generation + 1) | (recovery.is_active(now) ? 0 : 1);
+  recovery.generation %= 1U << RecoveryQuarantine::kGenerationBitCount;
+  // No lost connection would have lasted longer without a packet.
+  const GroupTimeMs timeout_ms = std::ranges::max(previous->get_timeouts());
+  recovery.end_tick = std::max(recovery.end_tick, get_tick_after(now + timeout_ms + timeout_ms / 8));
+  return derive_policy(state, previous->get_settings(), {}, recovery);
 }
 
 bool has_drained_address(const NatState& state, const Policy& policy) {

@@ -7,9 +7,14 @@
 namespace ftnat {
 
 // The policy that follows the state's current one; hash_key is used only if there is none. Addresses that
-// `settings` no longer has start to drain, and those that have drained are retired. Throws InputError.
+// `settings` no longer has start to drain, and those that have drained are retired. Without `recovery` it
+// keeps the current one. Throws InputError.
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
-                                      const HashKey& hash_key);
+                                      const HashKey& hash_key,
+                                      std::optional<RecoveryQuarantine> recovery = {});
+
+// The policy that starts a recovery quarantine at `now`. The state's policy has the quarantine enabled.
+std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now);
 
 // Whether a draining address has no port block left, so that deriving the policy again would retire it.
 bool has_drained_address(const NatState& state, const Policy& policy);

@@ -25,8 +25,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NatSettings, external_prefixes, exempt_destin
                                    max_ports_per_subscriber, max_connections_per_subscriber,
                                    max_connection_rate_per_subscriber, inside_mtu, outside_mtu, timeouts,
                                    static_mappings, firewall_rules)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyData, hash_key, settings, address_ranges, resets_rule_counters,
-                                   added_mappings, removed_mappings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryQuarantine, is_enabled, generation, end_tick)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyData, hash_key, settings, address_ranges, recovery,
+                                   resets_rule_counters, added_mappings, removed_mappings)
 // NOLINTEND(readability-identifier-naming)
 
 std::vector<std::uint8_t> encode_policy(const PolicyData& data) {
@@ -43,8 +44,11 @@ std::optional<PolicyData> decode_policy(Bytes bytes) {
   bytes = bytes.subspan(sizeof length);
   if (length > bytes.size()) return std::nullopt;
   try {
-    auto data = nlohmann::json::parse(bytes.data(), bytes.data() + length).get<PolicyData>();
-    if (data.settings.firewall_rules.size() > kMaxFirewallRuleCount ||
+    auto json = nlohmann::json::parse(bytes.data(), bytes.data() + length);
+    json.emplace("recovery", RecoveryQuarantine{.is_enabled = false});  // Replay revision 1 has none.
+    auto data = json.get<PolicyData>();
+    if (data.recovery.generation >> RecoveryQuarantine::kGenerationBitCount != 0 ||
+        data.settings.firewall_rules.size() > kMaxFirewallRuleCount ||
         data.settings.max_connections_per_subscriber > kMaxConnectionsPerSubscriber) {
       return std::nullopt;
     }

@@ -92,11 +92,9 @@ std::uint32_t PortPool::find_block(const Policy& policy, Endpoint external) cons
 
 // The availability bits are relaxed: hints, except under the address's lock, which orders them.
 void PortPool::update_availability(std::uint32_t address_index) {
-  const AddressUsage& usage = addresses.get_derived(address_index);
-  const bool has_free_block =
-      address_index < policy_->get_address_count() &&
-      policy_->get_address_state(address_index) == AddressState::kActive &&
-      usage.owned_block_count.get() + usage.reserved_block_count < blocks_per_address_;
+  const bool has_free_block = address_index < policy_->get_address_count() &&
+                              policy_->get_address_state(address_index) == AddressState::kActive &&
+                              count_used_blocks(address_index) < blocks_per_address_;
   if (has_free_block == is_available(address_index)) return;
   available_addresses_[address_index / kWordBits].fetch_xor(get_bit(address_index),
                                                             std::memory_order_relaxed);
@@ -124,20 +122,56 @@ std::uint32_t PortPool::choose_address(std::uint64_t hash) const {
   return count_blocks(second) < count_blocks(first) ? second : first;
 }
 
-std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64_t hash) const {
+std::uint32_t PortPool::count_used_blocks(std::uint32_t address_index) const {
+  const AddressUsage& usage = addresses.get_derived(address_index);
+  return usage.owned_block_count.get() + usage.reserved_block_count;
+}
+
+// Half of the address. It grows so as to stay at most 80% full, which keeps the search short.
+std::uint32_t PortPool::count_window_blocks(std::uint32_t address_index) const {
+  if (!policy_->get_recovery().is_enabled) return blocks_per_address_;
+  const std::uint32_t used_count = count_used_blocks(address_index);
+  return std::clamp(used_count + used_count / 4 + 1, blocks_per_address_ / 2, blocks_per_address_);
+}
+
+bool PortPool::has_spare_blocks(std::uint32_t address_index) const {
+  return count_used_blocks(address_index) < blocks_per_address_ * 2 / 3;
+}
+
+std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64_t hash,
+                                        GroupTimeMs now) const {
   if (!is_available(address_index)) return kNoIndex;
-  const std::uint32_t start = reduce_hash(hash, blocks_per_address_);
-  for (std::uint32_t step = 0; step < blocks_per_address_; ++step) {
-    const std::uint32_t block = address_index * blocks_per_address_ + (start + step) % blocks_per_address_;
-    if (get_owner(block) == kNoIndex && !blocks.get_derived(block).is_reserved) return block;
+  if (policy_->get_recovery().is_active(now)) {
+    if (const std::uint32_t block = find_reserve_block(address_index, now); block != kNoIndex) return block;
+  }
+  const std::uint32_t window_count = count_window_blocks(address_index);
+  const std::uint32_t start = reduce_hash(hash, window_count);
+  for (std::uint32_t step = 0; step < window_count; ++step) {
+    const std::uint32_t block = address_index * blocks_per_address_ + (start + step) % window_count;
+    if (is_free(block)) return block;
   }
   return kNoIndex;
 }
 
-std::uint32_t PortPool::find_open_block(const SubscriberUsage& subscriber,
-                                        std::uint32_t address_index) const {
+// In order, so that it reaches the blocks that a lost tail may have taken last: downward from the top, or in
+// an even generation upward from the window.
+std::uint32_t PortPool::find_reserve_block(std::uint32_t address_index, GroupTimeMs now) const {
+  const bool is_downward = policy_->get_recovery().generation % 2 == 1;
+  const std::uint32_t window_count = count_window_blocks(address_index);
+  for (std::uint32_t step = 0; step < blocks_per_address_; ++step) {
+    const std::uint32_t block =
+        address_index * blocks_per_address_ +
+        (is_downward ? blocks_per_address_ - 1 - step : (window_count + step) % blocks_per_address_);
+    if (is_free(block) && blocks.load(block).row.quarantine_end_tick <= get_current_tick(now)) return block;
+  }
+  return kNoIndex;
+}
+
+std::uint32_t PortPool::find_open_block(const SubscriberUsage& subscriber, std::uint32_t address_index,
+                                        bool skips_stale) const {
   std::uint32_t block = subscriber.first_open_block.get();
-  while (block != kNoIndex && get_address_index(block) != address_index) {
+  while (block != kNoIndex &&
+         (get_address_index(block) != address_index || (skips_stale && is_stale(block)))) {
     block = blocks.get_derived(block).next_open_block.get();
   }
   return block;

@@ -5,6 +5,17 @@
 // A block whose last port was freed stays with its subscriber, who may use it again, until its quarantine
 // ends (RFC 6888 REQ-8). Only taking and returning a block need the address's lock; the rest needs the
 // subscriber's.
+//
+// `ftnat recover` may resume from a log that has lost its tail, whose ports are still in use at the
+// endpoints. So blocks normally come from the low part of an address, its window, and the rest is a reserve
+// that the tail cannot have used. During the recovery quarantine (journal/power-loss.md):
+//
+//   - new blocks come from the reserve;
+//   - a block from before the recovery is stale: its free ports are not used while the address has spare
+//   blocks;
+//   - a stale block that is released is the last choice.
+//
+// None of this refuses a connection while a port is free.
 #pragma once
 
 #include "nat/expiry_schedule.h"
@@ -25,9 +36,15 @@ struct AddressUsage {
 };
 
 struct BlockRow {
-  std::uint32_t owner;       // 1 + the subscriber; 0: free.
-  Tick quarantine_end_tick;  // Meaningful while no port is in use.
+  std::uint32_t owner : 32 - RecoveryQuarantine::kGenerationBitCount;  // 1 + the subscriber; 0: free.
+  std::uint32_t generation
+      : RecoveryQuarantine::kGenerationBitCount;  // That of the policy when it was taken.
+  // Meaningful while no port is in use. For a free block: the end of the recovery quarantine, if it was
+  // stale.
+  Tick quarantine_end_tick;
 };
+static_assert(sizeof(BlockRow) == 8 &&
+              kMaxSubscriberCount >> (32 - RecoveryQuarantine::kGenerationBitCount) == 0);
 
 struct BlockUsage {
   OptionalIndex next_open_block;
@@ -67,10 +84,20 @@ class PortPool {
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash) const;
   [[nodiscard]] bool is_available(std::uint32_t address_index) const;
   // A free block of the address, whose lock the caller holds, or kNoIndex.
-  [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash) const;
+  [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash,
+                                              GroupTimeMs now) const;
+  // The same during a recovery quarantine, without the last choice.
+  [[nodiscard]] std::uint32_t find_reserve_block(std::uint32_t address_index, GroupTimeMs now) const;
+  // Whether the address can afford a block for a subscriber who has free ports in a stale one. Takes no lock,
+  // so the result is logged as an input.
+  [[nodiscard]] bool has_spare_blocks(std::uint32_t address_index) const;
+  // Whether an owned block was taken before the last recovery.
+  [[nodiscard]] bool is_stale(std::uint32_t block) const {
+    return blocks.load(block).row.generation != policy_->get_recovery().generation;
+  }
   // The subscriber's first block on the address with a free port, or kNoIndex.
-  [[nodiscard]] std::uint32_t find_open_block(const SubscriberUsage& subscriber,
-                                              std::uint32_t address_index) const;
+  [[nodiscard]] std::uint32_t find_open_block(const SubscriberUsage& subscriber, std::uint32_t address_index,
+                                              bool skips_stale = false) const;
   // A free port of a block that has one.
   [[nodiscard]] std::uint16_t find_free_port(std::uint32_t block, std::uint64_t hash) const;
   [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
@@ -92,6 +119,12 @@ class PortPool {
   }
   [[nodiscard]] std::size_t count_large_bitmap_words(std::size_t block_count) const {
     return bitmap_word_count_ == 1 ? 0 : block_count * bitmap_word_count_;
+  }
+  // The blocks of the address that are owned or contain a static mapping.
+  [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
+  [[nodiscard]] std::uint32_t count_window_blocks(std::uint32_t address_index) const;
+  [[nodiscard]] bool is_free(std::uint32_t block) const {
+    return get_owner(block) == kNoIndex && !blocks.get_derived(block).is_reserved;
   }
   // The list element that points to the first open block at or after `block`.
   [[nodiscard]] OptionalIndex& find_list_position(SubscriberUsage& subscriber, std::uint32_t block) const;

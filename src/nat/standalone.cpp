@@ -10,7 +10,7 @@ StandaloneNat::StandaloneNat(const NatLayout& layout) : state_(layout, 1) {}
 StandaloneNat::StandaloneNat(const NatLayout& layout, const NatSettings& settings, std::uint64_t seed)
     : StandaloneNat(layout) {
   resume({});
-  install_settings(settings, std::bit_cast<HashKey>(std::array{seed, ~seed}));
+  install_policy(derive_policy(state_, settings, std::bit_cast<HashKey>(std::array{seed, ~seed})));
 }
 
 void StandaloneNat::resume(LogPosition position) {
@@ -36,11 +36,15 @@ void StandaloneNat::seal_batch() {
 
 void StandaloneNat::reload(const NatSettings& settings) {
   seal_batch();
-  install_settings(settings, {});
+  install_policy(derive_policy(state_, settings, {}));
 }
 
-void StandaloneNat::install_settings(const NatSettings& settings, const HashKey& hash_key) {
-  const auto policy = derive_policy(state_, settings, hash_key);
+void StandaloneNat::start_recovery_quarantine() {
+  seal_batch();
+  install_policy(derive_recovery_policy(state_, header_.group_time_ms));
+}
+
+void StandaloneNat::install_policy(const std::shared_ptr<Policy>& policy) {
   check_policy_conflicts(state_, *policy);
   log_.release_batches(log_.get_last_batch());
   FTNAT_ASSERT(append_policy(state_, sequencer_, log_, header_, policy, encode_policy(policy->get_data())));

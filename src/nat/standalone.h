@@ -21,6 +21,8 @@ class StandaloneNat {
   void advance_time(GroupTimeMs now);
   // Throws InputError and changes nothing if `settings` conflicts with the state.
   void reload(const NatSettings& settings);
+  // Starts a recovery quarantine at the time of the last advance_time().
+  void start_recovery_quarantine();
   // Appends all records so far to the log, which retains the newest kLogBytes.
   void seal_batch();
 
@@ -29,7 +31,7 @@ class StandaloneNat {
   BatchLog& get_log() { return log_; }
 
  private:
-  void install_settings(const NatSettings& settings, const HashKey& hash_key);
+  void install_policy(const std::shared_ptr<Policy>& policy);
 
   NatState state_;
   BatchLog log_{kLogBytes};

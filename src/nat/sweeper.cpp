@@ -153,7 +153,7 @@ void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now
           .external_address = state_.get_policy().get_address(pool.get_address_index(due.slot)),
           .first_port = pool.get_first_port(due.slot)};
       if (executor_.execute({.type = RecordType::kBlockRelease,
-                             .subscriber = row.owner - 1,
+                             .subscriber = row.owner - 1U,
                              .time_ms = now,
                              .pool = block}) == 0) {
         tick = std::max(due.tick, row.quarantine_end_tick);

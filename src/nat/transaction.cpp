@@ -194,10 +194,27 @@ DropReason Transaction::plan_mapping() {
   if (block == kNoIndex) {
     if (const DropReason reason = plan_block(hash); reason != DropReason::kNone) return reason;
     block = block_;
+  } else if (policy_.get_recovery().is_active(record_.time_ms)) {
+    block = avoid_stale_block(block);
   }
   after_.set_local_endpoint(Side::kOutside, {policy_.get_address(subscriber_.paired_address - 1),
                                              state_.pool.find_free_port(block, hash)});
   return DropReason::kNone;
+}
+
+// The lost log tail may have bound any free port of a stale block. Returns the block to use in place of
+// open_block.
+std::uint32_t Transaction::avoid_stale_block(std::uint32_t open_block) {
+  const PortPool& pool = state_.pool;
+  const std::uint32_t address_index = subscriber_.paired_address - 1;
+  if (const std::uint32_t block = pool.find_open_block(usage_, address_index, true); block != kNoIndex)
+    return block;
+  const bool takes_block =
+      mode_ == CreationMode::kReplay ? record_.has_pool_access() : pool.has_spare_blocks(address_index);
+  if (!takes_block) return open_block;
+  lock_address(address_index);
+  block_ = pool.find_reserve_block(address_index, record_.time_ms);
+  return block_ == kNoIndex ? open_block : block_;
 }
 
 std::uint32_t Transaction::choose_address(std::uint64_t hash) const {
@@ -211,7 +228,7 @@ std::uint32_t Transaction::choose_address(std::uint64_t hash) const {
 DropReason Transaction::plan_block(std::uint64_t hash) {
   if (subscriber_.paired_address != 0) {
     lock_address(subscriber_.paired_address - 1);
-    block_ = state_.pool.find_free_block(subscriber_.paired_address - 1, hash);
+    block_ = state_.pool.find_free_block(subscriber_.paired_address - 1, hash, record_.time_ms);
     // RFC 7857 section 4: a full paired address does not spill.
     return block_ == kNoIndex ? DropReason::kAddressExhausted : DropReason::kNone;
   }
@@ -220,7 +237,7 @@ DropReason Transaction::plan_block(std::uint64_t hash) {
     const std::uint32_t address_index = choose_address(hash);
     if (address_index == kNoIndex) break;
     lock_address(address_index);
-    block_ = state_.pool.find_free_block(address_index, hash);
+    block_ = state_.pool.find_free_block(address_index, hash, record_.time_ms);
     if (block_ != kNoIndex) {
       subscriber_.paired_address = address_index + 1;
       return DropReason::kNone;
@@ -296,11 +313,15 @@ void Transaction::apply(BatchIndex batch) {
 
 void Transaction::apply_block_change(BatchIndex batch) {
   PortPool& pool = state_.pool;
+  const RecoveryQuarantine& recovery = policy_.get_recovery();
   if (change_ == Change::kReleaseBlock) {
+    const bool is_quarantined = recovery.is_active(record_.time_ms) && pool.is_stale(block_);
     pool.unlink_block(usage_, block_);
-    pool.blocks.store(block_, {}, batch, writer_);
+    pool.blocks.store(block_, {.quarantine_end_tick = is_quarantined ? recovery.end_tick : kNoTick}, batch,
+                      writer_);
   } else {
-    pool.blocks.store(block_, {.owner = record_.subscriber + 1}, batch, writer_);
+    pool.blocks.store(block_, {.owner = record_.subscriber + 1, .generation = recovery.generation}, batch,
+                      writer_);
     pool.link_block(usage_, block_);
   }
   pool.addresses.store(pool.get_address_index(block_), address_, batch, writer_);
@@ -312,10 +333,11 @@ void Transaction::apply_removal(BatchIndex batch) {
   state_.connections.store(slot_, {}, batch, writer_);
   state_.slots.release(writer_, slot_);
   if (idle_block == kNoIndex) return;
-  const Tick end_tick =
+  BlockRow row = state_.pool.blocks.load(idle_block).row;
+  row.quarantine_end_tick =
       get_tick_after(record_.time_ms + policy_.get_settings().timeouts.port_block_quarantine_ms);
-  state_.pool.blocks.store(idle_block, {record_.subscriber + 1, end_tick}, batch, writer_);
-  state_.pool.quarantines.schedule(idle_block, end_tick);
+  state_.pool.blocks.store(idle_block, row, batch, writer_);
+  state_.pool.quarantines.schedule(idle_block, row.quarantine_end_tick);
 }
 
 }  // namespace ftnat

@@ -14,7 +14,7 @@ namespace ftnat {
 enum class CreationMode : std::uint8_t {
   kAllowed,
   kRefused,  // Overload: a packet that would open a connection is dropped.
-  kReplay,   // The record shows that the table had room, and which address was chosen.
+  kReplay,   // The record shows that the table had room, and whether and where a block was taken.
 };
 
 class Transaction {
@@ -52,6 +52,7 @@ class Transaction {
   DropReason plan_insertion();
   DropReason plan_mapping();
   DropReason plan_block(std::uint64_t hash);
+  std::uint32_t avoid_stale_block(std::uint32_t open_block);
   std::uint32_t choose_address(std::uint64_t hash) const;
   void lock_address(std::uint32_t address_index);
   void complete_record();

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "config/toml_table.h"
 #include "node/admin_queries.h"
+#include "telemetry/wall_time.h"
 
 namespace ftnat {
 namespace {
@@ -40,16 +41,27 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
   if (command == "connections") return list_connections(request, write_line);
   if (command == "subscriber") return show_subscriber(request);
   if (command == "reload") return reload_config();
+  if (command == "recover") return recover_group();
+  if (command != "switchover") throw InputError("unknown command: " + command);
   const Epoch old_epoch = node_.get_member_status().epoch;
-  if (command == "switchover") {
-    const std::string target = request.value("target", "");
-    node_.switch_over(target.empty() ? std::nullopt : std::optional(find_node(node_.get_config(), target)));
-  } else if (command == "recover") {
-    node_.recover();
-  } else {
-    throw InputError("unknown command: " + command);
-  }
+  const std::string target = request.value("target", "");
+  node_.switch_over(target.empty() ? std::nullopt : std::optional(find_node(node_.get_config(), target)));
   return wait_for_new_primary(old_epoch);
+}
+
+nlohmann::json AdminCommands::recover_group() {
+  const std::int64_t wall_time_ms = node_.get_last_wall_time_ms();
+  const MemberStatus before = node_.get_member_status();
+  node_.recover();
+  nlohmann::json reply = wait_for_new_primary(before.epoch);
+  const NodeIndex primary = reply["epoch"].get<Epoch>() % kGroupSize;
+  const LogPosition position =
+      primary == node_.get_index() ? before.position : before.peers[primary].position;
+  reply["resumed_from"] = {{"epoch", position.epoch}, {"batch", position.batch}};
+  // Within one epoch, this node's log is a prefix of the elected one.
+  if (wall_time_ms != 0 && position.epoch == before.position.epoch && position.batch >= before.position.batch)
+    reply["complete_until"] = format_wall_time(wall_time_ms);
+  return reply;
 }
 
 nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {

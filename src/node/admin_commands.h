@@ -19,6 +19,7 @@ class AdminCommands {
   nlohmann::json list_connections(const nlohmann::json& request, const AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
   nlohmann::json reload_config();
+  nlohmann::json recover_group();
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
 

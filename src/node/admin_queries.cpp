@@ -110,7 +110,7 @@ QueryResult<nlohmann::json> describe_subscriber(const NatState& state, const Pol
   return result;
 }
 
-nlohmann::json describe_pool(const NatState& state, const Policy& policy) {
+nlohmann::json describe_pool(const NatState& state, const Policy& policy, GroupTimeMs now) {
   std::uint64_t active_count = 0;
   std::uint64_t draining_count = 0;
   std::uint64_t used_block_count = 0;
@@ -126,7 +126,9 @@ nlohmann::json describe_pool(const NatState& state, const Policy& policy) {
           {"total_blocks", active_count * state.pool.get_blocks_per_address()},
           {"used_blocks", used_block_count},
           {"draining_addresses", draining_count},
-          {"draining_blocks", draining_block_count}};
+          {"draining_blocks", draining_block_count},
+          {"has_recovery_reserve", policy.get_recovery().is_enabled},
+          {"recovery_quarantine_s", get_seconds_until(policy.get_recovery().end_tick * kTickMs, now)}};
 }
 
 nlohmann::json get_firewall_hits(const NatState& state, const Policy& policy) {

@@ -47,7 +47,7 @@ std::string format_connection(const Connection& connection, GroupTimeMs now);
 // Throws InputError if `address` is not a subscriber's.
 QueryResult<nlohmann::json> describe_subscriber(const NatState& state, const Policy& policy,
                                                 Ipv4Address address, GroupTimeMs now);
-nlohmann::json describe_pool(const NatState& state, const Policy& policy);
+nlohmann::json describe_pool(const NatState& state, const Policy& policy, GroupTimeMs now);
 // By rule index, for the rules that have matched.
 nlohmann::json get_firewall_hits(const NatState& state, const Policy& policy);
 

@@ -91,7 +91,7 @@ nlohmann::json AdminCommands::get_status() {
   if (member.role != Role::kPrimary) return status;
   try {
     node_.read_state([&](const NatState& state, const Policy& policy) {
-      status["pool"] = describe_pool(state, policy);
+      status["pool"] = describe_pool(state, policy, node_.get_group_time());
       status["firewall_hits"] = get_firewall_hits(state, policy);
     });
   } catch (const std::runtime_error& error) {

@@ -1,19 +1,20 @@
-// The thread that writes a node's committed log and its periodic snapshots to disk. Nothing waits for it: if
-// the disk is slow or full, the copy on disk falls behind and the next snapshot repairs it.
+// Keeps a node's state on disk: a thread that writes the periodic snapshots, and a DiskLogWriter for the log
+// since. After a disk error the log is paused until the next snapshot.
 #pragma once
 
+#include "node/disk_log_writer.h"
 #include "node/snapshot_source.h"
 
 namespace ftnat {
 
 class DiskWriter {
  public:
+  // With config.wait_for_disk, it wakes the link thread through `network` after each sync.
   DiskWriter(DiskStore& store, SnapshotSource& source, LogFollower& follower, NodeIndex self,
-             std::uint32_t snapshot_interval_s);
+             const ReplicationConfig& config, PeerNetwork& network);
 
-  // Queues the state records of `batches`. Traffic counts reach the disk with snapshots only.
-  void queue_batches(std::span<const BatchView> batches, std::uint64_t history);
-  // Stops the thread and writes a snapshot of the state, which no longer changes. Throws std::runtime_error.
+  [[nodiscard]] DiskLogWriter& get_log() { return log_; }
+  // Stops the threads and writes a snapshot of the state, which no longer changes. Throws std::runtime_error.
   void write_final_snapshot();
 
   [[nodiscard]] bool is_snapshot_running() const { return is_snapshot_running_; }
@@ -24,7 +25,7 @@ class DiskWriter {
 
  private:
   void run(const std::stop_token& stop_token);
-  void write_queued_batches();
+  void handle_error(const std::system_error& error);
   [[nodiscard]] bool is_snapshot_due() const;
   void write_snapshot(const std::stop_token& stop_token, bool waits_for_commit);
   void set_error(std::string error);
@@ -35,20 +36,14 @@ class DiskWriter {
   NodeIndex self_;
   MonotonicNs snapshot_interval_ns_;
 
-  mutable std::mutex mutex_;  // Covers the next four.
-  std::vector<std::uint8_t> queued_bytes_;
-  std::uint64_t queued_history_ = 0;
-  BatchIndex queued_last_batch_ = 0;
+  mutable std::mutex error_mutex_;
   std::string error_;
-
-  std::atomic<bool> has_log_gap_{false};
+  std::atomic<bool> is_disk_full_{false};
   std::atomic<bool> is_snapshot_running_{false};
   Relaxed<MonotonicNs> last_snapshot_ns_;
-  std::vector<std::uint8_t> written_bytes_;
   std::uint64_t snapshot_history_ = 0;
-  bool is_disk_full_ = false;
-  MonotonicNs last_sync_ns_ = 0;
   MonotonicNs retry_time_ns_ = 0;
+  DiskLogWriter log_;
   std::jthread thread_;
 };
 

@@ -12,16 +12,21 @@ constexpr MonotonicNs kMaxBufferingNs = 1'000'000'000;
 }  // namespace
 
 Host::Host(const ReplicationConfig& config, LogFollower& follower, WorkerPool& workers, LogWriter& writer,
-           PortController& port, SnapshotFetcher& fetcher)
+           PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log)
     : follower_(follower),
       workers_(workers),
       writer_(writer),
       port_(port),
       fetcher_(fetcher),
-      waits_for_commit_(config.enabled && !is_mutation_enabled("release_before_commit")) {}
+      disk_log_(disk_log),
+      waits_for_commit_((config.enabled || config.wait_for_disk) &&
+                        !is_mutation_enabled("release_before_commit")),
+      waits_for_disk_(config.wait_for_disk) {}
 
 void Host::maintain(MonotonicNs now_ns, Epoch promised_epoch) {
-  is_healthy_ = workers_.check_progress(now_ns) && port_.has_carrier();
+  is_healthy_ =
+      workers_.check_progress(now_ns) && port_.has_carrier() && !(waits_for_disk_ && disk_log_.is_paused());
+  if (waits_for_disk_) release_output();
   port_.set_promised_epoch(promised_epoch);
   if (epoch_ == 0 && now_ns >= buffering_end_ns_) workers_.set_mode(WorkerMode::kStandby);
 }
@@ -33,12 +38,22 @@ bool Host::fetch_state(NodeIndex primary, LogPosition position) {
 }
 
 void Host::set_committed_batch(BatchIndex batch) {
-  if (epoch_ != 0 && waits_for_commit_) workers_.signals.committed_batch = batch;
+  epoch_committed_batch_ = batch;
+  release_output();
   follower_.set_committed_batch(batch);
+  if (waits_for_disk_ && epoch_ != 0) follower_.wake();
+}
+
+void Host::release_output() {
+  if (epoch_ == 0 || !waits_for_commit_) return;
+  workers_.signals.committed_batch =
+      std::min(epoch_committed_batch_,
+               waits_for_disk_ ? disk_log_.get_durable_batch(follower_.get_identity().history) : UINT64_MAX);
 }
 
 void Host::start_primary(Epoch epoch) {
   epoch_ = epoch;
+  epoch_committed_batch_ = 0;
   workers_.signals.committed_batch = waits_for_commit_ ? 0 : UINT64_MAX;
   writer_.start(epoch);
   workers_.set_mode(WorkerMode::kBuffer);

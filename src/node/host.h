@@ -1,6 +1,7 @@
 // The StateHost of a real node: turns the group protocol's requests into work for the node's threads.
 #pragma once
 
+#include "node/disk_log_writer.h"
 #include "node/port_controller.h"
 #include "node/snapshot_transfer.h"
 
@@ -9,7 +10,7 @@ namespace ftnat {
 class Host final : public StateHost {
  public:
   Host(const ReplicationConfig& config, LogFollower& follower, WorkerPool& workers, LogWriter& writer,
-       PortController& port, SnapshotFetcher& fetcher);
+       PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log);
 
   // The link thread calls it between steps of the protocol.
   void maintain(MonotonicNs now_ns, Epoch promised_epoch);
@@ -30,14 +31,20 @@ class Host final : public StateHost {
   [[nodiscard]] Epoch get_fence_epoch() const override { return port_.get_fence_epoch(); }
 
  private:
+  // Lets the workers emit what depends on batches that are committed and, with wait_for_disk, durable.
+  void release_output();
+
   LogFollower& follower_;
   WorkerPool& workers_;
   LogWriter& writer_;
   PortController& port_;
   SnapshotFetcher& fetcher_;
+  const DiskLogWriter& disk_log_;
   bool waits_for_commit_;
+  bool waits_for_disk_;
   bool is_healthy_ = true;
-  Epoch epoch_ = 0;  // 0 unless this node is the primary.
+  Epoch epoch_ = 0;                       // 0 unless this node is the primary.
+  BatchIndex epoch_committed_batch_ = 0;  // 0 until a batch commits in epoch_.
   bool has_started_workers_ = false;
   std::optional<MonotonicNs> drain_start_ns_;
   std::optional<MonotonicNs> drain_end_ns_;  // When the workers had stopped.

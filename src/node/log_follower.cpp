@@ -59,10 +59,12 @@ std::size_t LogFollower::run_round() {
   const std::lock_guard guard(round_mutex_);
   const BatchIndex last_batch = log_.get_last_batch();  // Before the role: a writer's state covers it.
   std::uint64_t role = role_;
-  if (role % kRoleCount == kPromoting && catch_up(role / kRoleCount) &&
-      role_.compare_exchange_strong(role, role - kPromoting + kWriting)) {
-    options_.on_promotion();
-    return 1;
+  if (role % kRoleCount == kPromoting && catch_up(role / kRoleCount)) {
+    options_.prepare_promotion(applied_);
+    if (role_.compare_exchange_strong(role, role - kPromoting + kWriting)) {
+      options_.on_promotion();
+      return 1;
+    }
   }
   std::size_t size_bytes = 0;
   const bool is_hot = options_.standby == Standby::kHot;
@@ -189,7 +191,7 @@ std::optional<std::uint64_t> LogFollower::try_reset(LogPosition position) {
   content_ = Content::kNone;
   held_snapshot_.reset();
   status_ = StateStatus::kLoading;
-  ++history_;
+  history_ = generate_random_word();
   log_.reset(position);
   applied_ = {position};
   folded_batch_ = delivered_batch_ = position.batch;

@@ -37,8 +37,11 @@ class LogFollower {
  public:
   struct Options {
     Standby standby;
+    std::uint64_t history;          // Until the first reset.
     ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle on a replica.
     ReplayOptions background_replay;
+    // These two run on its thread: with the state at the end of the log, and once the workers own it.
+    std::function<void(StatePosition)> prepare_promotion;
     std::function<void()> on_promotion;
   };
 
@@ -49,7 +52,7 @@ class LogFollower {
   // Stops the thread, then brings a ready state to the end of the log and reports every batch as committed.
   void finish();
 
-  // Only the link thread calls these six. None blocks.
+  // Only the link thread calls these seven. None blocks.
   // Discards the state and resets the log. Returns the new history, or nothing if the state is busy.
   std::optional<std::uint64_t> try_reset(LogPosition position);
   void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
@@ -57,6 +60,7 @@ class LogFollower {
   void request_promotion();
   // The state is at `end`; or, if the promotion produced no batch, where replay left it.
   void demote(std::optional<StatePosition> end);
+  void wake() { wakeup_.signal(); }
   void mark_missing() { status_ = StateStatus::kMissing; }
   [[nodiscard]] StatePosition get_promoted_position() const { return applied_; }
 
@@ -125,7 +129,7 @@ class LogFollower {
   std::vector<BatchView> batches_;
   double records_per_byte_ = 0;  // Of the last round of replay.
 
-  std::atomic<std::uint64_t> history_{generate_random_word()};
+  std::atomic<std::uint64_t> history_{options_.history};
   std::atomic<std::uint64_t> lineage_{generate_random_word()};
   std::atomic<std::uint64_t> load_count_{0};
   std::atomic<BatchIndex> folded_batch_;

@@ -33,17 +33,25 @@ void LogWriter::start(Epoch epoch) {
   follower_.request_promotion();
 }
 
+void LogWriter::prepare_epoch(StatePosition end) {
+  const auto previous = state_.share_policy();
+  std::shared_ptr<Policy> policy = previous ? nullptr : initial_policy_;
+  if (previous && previous->get_recovery().is_enabled && is_recovery(end.position, epoch_))
+    policy = derive_recovery_policy(state_, end.group_time_ms);
+  std::optional<Barrier> barrier;
+  if (policy) barrier = {policy, encode_policy(policy->get_data())};
+  const std::lock_guard guard(seal_mutex_);
+  first_barrier_ = std::move(barrier);
+}
+
 void LogWriter::begin_epoch() {
   end_ = follower_.get_promoted_position();
   sequencer_.open_batch(end_.position.batch + 1);
   workers_.signals.clock_offset_ns =
       static_cast<MonotonicNs>(end_.group_time_ms + 1) * 1'000'000 - get_monotonic_ns();
-  workers_.signals.epoch = epoch_;
-  if (state_.share_policy() == nullptr) {
-    barrier_ = {initial_policy_, encode_policy(initial_policy_->get_data())};
-  } else {
-    needs_batch_ = true;
-  }
+  workers_.signals.epoch = epoch_.load();
+  barrier_ = std::exchange(first_barrier_, std::nullopt);
+  needs_batch_ = !barrier_;
   last_batch_ns_ = get_monotonic_ns();
   is_writing_ = true;
 }
@@ -54,7 +62,7 @@ bool LogWriter::seal_batch() {
   if (!lock) return false;
   if (!is_writing_) begin_epoch();
   if (!append_batch(get_monotonic_ns())) return false;
-  if (open_epoch_ != epoch_) open_epoch_ = epoch_;
+  if (open_epoch_ != epoch_) open_epoch_ = epoch_.load();
   return true;
 }
 
@@ -100,7 +108,7 @@ bool LogWriter::stop() {
 bool LogWriter::arm_cut(const std::function<void(const StatePosition&)>& arm) {
   {
     const std::lock_guard guard(seal_mutex_);
-    if (!is_writing_ || state_.share_policy() == nullptr) return false;
+    if (!is_writing_ || open_epoch_ == 0) return false;  // A cut must not precede the first barrier.
     requested_cut_ = sequencer_.get_open_batch();
     arm({{workers_.signals.epoch, requested_cut_}, workers_.signals.get_group_time(get_monotonic_ns())});
     needs_batch_ = true;
@@ -120,12 +128,15 @@ Epoch LogWriter::get_open_epoch() const {
   return epoch;
 }
 
-void LogWriter::change_settings(const std::optional<NatSettings>& settings) {
+void LogWriter::change_settings(const std::optional<NatSettings>& settings,
+                                std::optional<bool> has_recovery_quarantine) {
   const std::lock_guard settings_guard(settings_mutex_);
   const Epoch epoch = get_open_epoch();
   const auto previous = state_.share_policy();  // Also keeps its destruction off the link thread.
   if (previous == nullptr) throw std::runtime_error("this node is not the primary");
-  const auto policy = derive_policy(state_, settings.value_or(previous->get_settings()), {});
+  RecoveryQuarantine recovery = previous->get_recovery();
+  recovery.is_enabled = has_recovery_quarantine.value_or(recovery.is_enabled);
+  const auto policy = derive_policy(state_, settings.value_or(previous->get_settings()), {}, recovery);
   state_.pool.prefault(*policy);
   Barrier barrier{policy, encode_policy(policy->get_data())};
   {

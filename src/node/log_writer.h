@@ -22,6 +22,10 @@ class LogWriter {
   // The workers have stopped. Returns false, and must be repeated, while an operator command is running.
   bool stop();
 
+  // Builds the barrier, if any, with which the epoch starts after `end`. The follower's thread calls it,
+  // since a large policy takes longer than a lease.
+  void prepare_epoch(StatePosition end);
+
   // Any thread calls the rest.
   // Calls arm(cut) so that no record after the cut exists yet, and has the cut sealed. Returns false if this
   // node is not writing. Once the cut is in the log, wait_for_running_inputs() makes it complete in the
@@ -31,8 +35,9 @@ class LogWriter {
 
   // These three throw std::runtime_error if this node is not the primary, or stops being it.
   // Changes the policy, all or nothing, and returns once that is committed. Throws InputError on a conflict.
-  // Without `settings` it only retires the addresses that have drained.
-  void change_settings(const std::optional<NatSettings>& settings);
+  // It keeps what has no value here, and always retires the addresses that have drained.
+  void change_settings(const std::optional<NatSettings>& settings,
+                       std::optional<bool> has_recovery_quarantine = {});
   // Ends the live connections with these outbound keys. Returns their number once that is committed.
   std::size_t terminate_connections(std::span<const FlowKey> keys);
   void wait_for_commit(Epoch epoch, BatchIndex batch) const;
@@ -63,7 +68,8 @@ class LogWriter {
   std::atomic<Epoch> open_epoch_{0};
 
   std::mutex seal_mutex_;  // Covers the sequencer and the fields below. The link thread never waits for it.
-  Epoch epoch_ = 0;
+  std::atomic<Epoch> epoch_{0};
+  std::optional<Barrier> first_barrier_;
   bool is_writing_ = false;
   std::atomic<bool> needs_batch_{false};
   BatchIndex requested_cut_ = 0;

@@ -82,17 +82,18 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
       files_(open_directory(node_config_.data_directory / "state")),
       disk_store_(*files_),
       workers_(environment_, node_config_.worker_cpus),
-      follower_(state_, log_, load_state(), *this,
-                {config_.replication.standby, get_takeover_replay(config_, node_config_),
-                 get_background_replay(), [this] { network_->wake(); }}),
+      follower_(state_, log_, loaded_position_, *this,
+                {config_.replication.standby, disk_store_.choose_history(),
+                 get_takeover_replay(config_, node_config_), get_background_replay(),
+                 [this](StatePosition end) { writer_.prepare_epoch(end); }, [this] { network_->wake(); }}),
       writer_(environment_, log_, follower_, workers_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
-      disk_writer_(disk_store_, snapshot_source_, follower_, self,
-                   config_.replication.disk_snapshot_interval_s),
+      disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_),
       fetcher_(environment_, self, log_, follower_, get_background_replay(),
                [this] { return disk_writer_.is_snapshot_running(); }),
       port_controller_(*port_, workers_.signals),
-      host_(config_.replication, follower_, workers_, writer_, port_controller_, fetcher_),
+      host_(config_.replication, follower_, workers_, writer_, port_controller_, fetcher_,
+            disk_writer_.get_log()),
       bulk_server_(*network_, std::bind_front(&Node::serve_channel, this)),
       link_(create_member_options(options.bootstrap), environment_, node_config_.link_cpus, log_, host_,
             workers_.signals) {
@@ -195,10 +196,11 @@ void Node::stop() {
 void Node::handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) {
   if (ipfix_exporter_) ipfix_exporter_->set_primary(!follower_.is_following());
   for (const BatchView batch : batches) audit_batch(batch);
-  disk_writer_.queue_batches(batches, history);
+  disk_writer_.get_log().queue_batches(batches, history);
 }
 
 void Node::audit_batch(BatchView batch) {
+  last_wall_time_ms_.set(batch.get_header().wall_time_ms);
   events_.clear();
   extract_events(batch, events_);
   if (audit_trail_) audit_trail_->append(batch.get_header(), events_);

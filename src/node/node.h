@@ -49,6 +49,9 @@ class Node final : private CommitListener {
   // The group clock. Meaningful on the primary.
   [[nodiscard]] GroupTimeMs get_group_time() const;
 
+  // When the last committed batch that this node has seen was sealed, or 0.
+  [[nodiscard]] std::int64_t get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
+
   // These two return once the operation has ended. They throw std::runtime_error with the reason if it
   // failed.
   void switch_over(std::optional<NodeIndex> target);
@@ -83,10 +86,12 @@ class Node final : private CommitListener {
   std::unique_ptr<AuditTrail> audit_trail_;  // Null if disabled.
   std::unique_ptr<IpfixExporter> ipfix_exporter_ = create_ipfix_exporter(config_.telemetry);
   std::vector<NatEvent> events_;
+  Relaxed<std::int64_t> last_wall_time_ms_;
   std::unique_ptr<FileSystem> files_;
   DiskStore disk_store_;
   std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
   WorkerPool workers_;
+  const StatePosition loaded_position_ = load_state();
   LogFollower follower_;
   LogWriter writer_;
   SnapshotSource snapshot_source_;

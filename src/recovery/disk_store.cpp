@@ -31,6 +31,12 @@ DiskStore::DiskStore(FileSystem& files) : files_(files) {
   std::ranges::sort(stored_files_, {}, &StoredFile::sequence);
 }
 
+// Fair, so that a log that is synced back to back cannot starve a snapshot.
+std::unique_lock<std::mutex> DiskStore::acquire_lock() const {
+  const std::lock_guard guard(turnstile_mutex_);
+  return std::unique_lock(mutex_);
+}
+
 DiskStore::StoredFile DiskStore::create_name(std::uint64_t history, bool is_log) {
   const std::uint64_t sequence = next_sequence_++;
   return {fmt::format("{:010}-{:016x}.{}", sequence, history, is_log ? "log" : "snapshot"), sequence, history,
@@ -45,10 +51,10 @@ std::vector<std::pair<DiskStore::StoredFile, SnapshotInfo>> DiskStore::find_snap
     try {
       files_.read_file(file.name, [&](Bytes bytes) { info = parse_snapshot_info(bytes); });
     } catch (const std::system_error& error) {
-      spdlog::warn("{}", error.what());
+      report_damage(error.what());
     }
     if (!info) {
-      spdlog::warn("ignoring {}: it is corrupt or of another format version", file.name);
+      report_damage(fmt::format("ignoring {}: it is corrupt or of another format version", file.name));
       continue;
     }
     if (info->base_batch == 0) chain.clear();
@@ -85,17 +91,32 @@ StatePosition DiskStore::load(NatState& state, const ReplayOptions& options,
       if (!state.rebuild_derived_state(options.thread_count, options.cpus))
         throw SnapshotError("its rows contradict each other");
     } catch (const std::runtime_error& error) {
-      spdlog::warn("ignoring {}: {}", chain[index].first.name, error.what());
+      report_damage(fmt::format("ignoring {}: {}", chain[index].first.name, error.what()));
       chain.resize(index);
       continue;
     }
     StatePosition end{chain.back().second.position, chain.back().second.group_time_ms};
-    if (!uses_log || replay_log(state, chain.back().first.history, options, visit_batch, end)) return end;
-    spdlog::warn("ignoring the log on disk: it does not replay after {}", chain.back().first.name);
+    if (!uses_log || replay_log(state, chain.back().first.history, options, visit_batch, end)) {
+      // Another load might get further in damaged files, and would then join two different logs.
+      if (!has_damage_) chain_history_ = chain.back().first.history;
+      chain_end_.position = end.position;
+      return end;
+    }
+    report_damage(
+        fmt::format("ignoring the log on disk: it does not replay after {}", chain.back().first.name));
     uses_log = false;
   }
   state.clear();
   return {};
+}
+
+void DiskStore::report_damage(const std::string& message) {
+  spdlog::warn("{}", message);
+  has_damage_ = true;
+}
+
+std::uint64_t DiskStore::choose_history() const {
+  return chain_history_ != 0 ? chain_history_ : generate_random_word();
 }
 
 bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
@@ -122,7 +143,7 @@ bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayO
     try {
       if (is_consistent && file.is_log && file.history == history) files_.read_file(file.name, replay_file);
     } catch (const std::system_error& error) {
-      spdlog::warn("{}", error.what());
+      report_damage(error.what());
     }
   }
   return is_consistent;
@@ -132,8 +153,12 @@ void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last
   const auto find_last_log = [this] {
     return std::find_if(stored_files_.rbegin(), stored_files_.rend(), std::mem_fn(&StoredFile::is_log));
   };
+  const auto lock = acquire_lock();
   // Owned here until the write has succeeded, so that nothing is appended behind a torn batch.
   std::unique_ptr<OutputFile> file = std::move(log_file_);
+  LogRange range = std::exchange(log_range_, {});
+  const BatchIndex base_batch = BatchView(batches.data()).get_header().position.batch - 1;
+  if (range.history != history || range.last_batch != base_batch) range = {history, base_batch};
   if (!file || log_bytes_ >= kMaxLogFileBytes || find_last_log()->history != history) {
     if (file) file->sync();
     const StoredFile stored = create_name(history, true);
@@ -145,15 +170,48 @@ void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last
   file->append(batches);
   log_bytes_ += batches.size();
   log_file_ = std::move(file);
+  range.last_batch = last_batch;
+  log_range_ = range;
 }
 
 void DiskStore::sync_log() {
-  if (log_file_) log_file_->sync();
+  const auto lock = acquire_lock();
+  sync_log_file();
+}
+
+// A failed sync may have discarded the dirty pages, so a later one that succeeds would prove nothing.
+void DiskStore::sync_log_file() {
+  if (!log_file_) return;
+  try {
+    log_file_->sync();
+  } catch (const std::system_error&) {
+    log_file_.reset();
+    log_range_ = {};
+    throw;
+  }
+  log_range_.synced_batch = log_range_.last_batch;
+}
+
+bool DiskStore::does_log_extend_chain() const {
+  return log_range_.history == chain_history_ && log_range_.base_batch <= chain_end_.position.batch;
+}
+
+BatchIndex DiskStore::get_durable_batch(std::uint64_t history) const {
+  const auto lock = acquire_lock();
+  if (history != chain_history_) return 0;
+  return std::max(chain_end_.position.batch, does_log_extend_chain() ? log_range_.synced_batch : 0);
+}
+
+bool DiskStore::has_log_gap() const {
+  const auto lock = acquire_lock();
+  return log_range_.last_batch != 0 && !does_log_extend_chain();
 }
 
 void DiskStore::remove_log() {
+  auto lock = acquire_lock();
   log_file_.reset();
-  remove_files_if([](const StoredFile& file) { return file.is_log; });
+  log_range_ = {};
+  remove_files_if(lock, [](const StoredFile& file) { return file.is_log; });
 }
 
 BatchIndex DiskStore::get_snapshot_base(std::uint64_t history, std::uint64_t lineage) const {
@@ -165,6 +223,8 @@ BatchIndex DiskStore::get_snapshot_base(std::uint64_t history, std::uint64_t lin
 void DiskStore::begin_snapshot() {
   snapshot_file_ = files_.create_file(kUnfinishedSnapshotName);
   snapshot_bytes_ = 0;
+  const auto lock = acquire_lock();
+  snapshot_start_sequence_ = next_sequence_;
 }
 
 void DiskStore::append_snapshot_chunk(Bytes chunk) {
@@ -179,8 +239,11 @@ void DiskStore::abandon_snapshot() {
 
 void DiskStore::finish_snapshot(std::uint64_t history, const SnapshotInfo& info) {
   std::exchange(snapshot_file_, nullptr)->sync();
+  auto lock = acquire_lock();
   const StoredFile snapshot = create_name(history, false);
+  lock.unlock();
   files_.rename_file(kUnfinishedSnapshotName, snapshot.name);
+  lock = acquire_lock();
   stored_files_.push_back(snapshot);
   const bool is_full = info.base_batch == 0;
   chain_history_ = history;
@@ -188,21 +251,27 @@ void DiskStore::finish_snapshot(std::uint64_t history, const SnapshotInfo& info)
   if (is_full) full_bytes_ = snapshot_bytes_;
   increment_bytes_ = is_full ? 0 : increment_bytes_ + snapshot_bytes_;
   increment_count_ = is_full ? 0 : increment_count_ + 1;
-  sync_log();
+  sync_log_file();
   log_file_.reset();
-  remove_files_if([&](const StoredFile& file) {
-    if (file.is_log) return file.history != history || file.last_batch <= info.position.batch;
-    return is_full && file.sequence < snapshot.sequence;
+  remove_files_if(lock, [&](const StoredFile& file) {
+    if (!file.is_log) return is_full && file.sequence < snapshot.sequence;
+    // A log of another history that began during the snapshot is the newer of the two.
+    return file.history == history ? file.last_batch <= info.position.batch
+                                   : file.sequence < snapshot_start_sequence_;
   });
 }
 
-void DiskStore::remove_files_if(const std::function<bool(const StoredFile&)>& is_obsolete) {
+void DiskStore::remove_files_if(std::unique_lock<std::mutex>& lock,
+                                const std::function<bool(const StoredFile&)>& is_obsolete) {
   std::vector<std::string> names;
   for (const StoredFile& file : stored_files_) {
     if (is_obsolete(file)) names.push_back(file.name);
   }
+  lock.unlock();
   files_.remove_files(names);
-  std::erase_if(stored_files_, is_obsolete);
+  lock = acquire_lock();
+  std::erase_if(stored_files_,
+                [&](const StoredFile& file) { return std::ranges::count(names, file.name) != 0; });
 }
 
 void DiskStore::save_clean_stop(Bytes contents) {

@@ -2,9 +2,11 @@
 // serves a clean restart and `ftnat recover`; a takeover never reads it.
 //
 // Files are named <sequence>-<history>.snapshot and <sequence>-<history>.log. A history identifies one
-// unbroken log: it changes when the node starts or discards its state. A log file is a concatenation of
-// batches.
+// unbroken log: it changes when the node discards its state, or starts from damaged files. A log file is a
+// concatenation of batches.
 #pragma once
+
+#include <mutex>
 
 #include "recovery/file_system.h"
 #include "recovery/replayer.h"
@@ -17,8 +19,9 @@ struct StatePosition {
   GroupTimeMs group_time_ms = 0;
 };
 
-// One thread uses it. Every function that writes throws std::system_error on a disk error, after which the
-// store remains usable and what was on disk remains loadable.
+// One thread may write the log while another writes a snapshot, and the log waits for none of the snapshot's
+// I/O. Every function that writes throws std::system_error on a disk error, after which the store remains
+// usable and what was on disk remains loadable.
 class DiskStore {
  public:
   explicit DiskStore(FileSystem& files);
@@ -29,9 +32,16 @@ class DiskStore {
   StatePosition load(NatState& state, const ReplayOptions& options = {},
                      const std::function<void(BatchView)>& visit_batch = {});
 
-  // `batches` ends with last_batch. They are durable after sync_log().
+  // After load(): a history for the batches that follow. If it is the loaded one, they need no new snapshot.
+  [[nodiscard]] std::uint64_t choose_history() const;
+
+  // `batches` are consecutive and end with last_batch.
   void append_log(std::uint64_t history, Bytes batches, BatchIndex last_batch);
   void sync_log();
+  // The last batch of `history` that load() would reach after a power loss, or 0.
+  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t history) const;
+  // Whether the log that was last written cannot be replayed until there is a newer snapshot.
+  [[nodiscard]] bool has_log_gap() const;
   // Frees the space of the log, when the disk is too full for the snapshot that would supersede it.
   void remove_log();
 
@@ -57,21 +67,40 @@ class DiskStore {
     BatchIndex last_batch = 0;  // Of a log that this process wrote.
   };
 
+  // The last batches that were written without a gap or an error. Empty if last_batch is 0.
+  struct LogRange {
+    std::uint64_t history = 0;
+    BatchIndex base_batch = 0;  // The one before the first.
+    BatchIndex last_batch = 0;
+    BatchIndex synced_batch = 0;
+  };
+
+  [[nodiscard]] std::unique_lock<std::mutex> acquire_lock() const;
+  [[nodiscard]] bool does_log_extend_chain() const;
+  void sync_log_file();
+  void report_damage(const std::string& message);
   StoredFile create_name(std::uint64_t history, bool is_log);
   // The newest full snapshot and its consecutive increments.
   std::vector<std::pair<StoredFile, SnapshotInfo>> find_snapshot_chain();
   bool replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
                   const std::function<void(BatchView)>& visit_batch, StatePosition& end);
-  void remove_files_if(const std::function<bool(const StoredFile&)>& is_obsolete);
+  // Releases `lock` during the I/O.
+  void remove_files_if(std::unique_lock<std::mutex>& lock,
+                       const std::function<bool(const StoredFile&)>& is_obsolete);
 
   FileSystem& files_;
-  std::vector<StoredFile> stored_files_;  // By sequence.
+  mutable std::mutex turnstile_mutex_;
+  mutable std::mutex mutex_;  // Covers the next five, and the writes to chain_history_ and chain_end_.
+  std::vector<StoredFile> stored_files_;  // The logs are in sequence, and so are the snapshots.
   std::uint64_t next_sequence_ = 1;
   std::unique_ptr<OutputFile> log_file_;  // The last log in stored_files_.
   std::uint64_t log_bytes_ = 0;
+  LogRange log_range_;
   std::unique_ptr<OutputFile> snapshot_file_;
+  std::uint64_t snapshot_start_sequence_ = 0;
   std::uint64_t snapshot_bytes_ = 0;
-  // The chain that this process wrote.
+  bool has_damage_ = false;
+  // The chain that this process wrote. Until then, the history and the position that it loaded.
   std::uint64_t chain_history_ = 0;
   SnapshotInfo chain_end_;
   std::uint64_t full_bytes_ = 0;

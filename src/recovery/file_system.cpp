@@ -21,19 +21,14 @@ class PosixFile : public OutputFile {
   void append(Bytes bytes) override {
     write_all(file_, bytes, path_);
     pending_bytes_ += bytes.size();
-    if (pending_bytes_ >= kWritebackBytes) release_cache();
-  }
-  void sync() override {
-    check_system_call(fdatasync(file_.get()), "fdatasync of " + path_.string());
-    release_cache();
-  }
-
- private:
-  void release_cache() {
+    if (pending_bytes_ < kWritebackBytes) return;
     posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
     pending_bytes_ = 0;
   }
+  // Keeps the cache, or the next append would have to read the file's last page from the disk.
+  void sync() override { check_system_call(fdatasync(file_.get()), "fdatasync of " + path_.string()); }
 
+ private:
   std::filesystem::path path_;
   FileDescriptor file_;
   std::size_t pending_bytes_ = 0;
@@ -53,6 +48,7 @@ class PosixFileSystem : public FileSystem {
     const std::size_t size_bytes = std::filesystem::file_size(directory_ / name);
     if (size_bytes == 0) return consume({});
     const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
+    check_system_call(fdatasync(file.get()), "fdatasync of " + name);
     // Populated, so that a read error is reported here and not by SIGBUS.
     void* address = mmap(nullptr, size_bytes, PROT_READ, MAP_PRIVATE, file.get(), 0);
     if (address == MAP_FAILED) check_system_call(-1, "mmap of " + name);

@@ -44,6 +44,7 @@ class PortHistory {
     LookupResult result{.holdings = find_holdings(0, 0, 0)};
     check_ends(result);
     check_gaps(result);
+    check_recoveries(result);
     check_clock_steps(result);
     return result;
   }
@@ -126,6 +127,20 @@ class PortHistory {
       const std::string start = gap.start_ms == INT64_MIN ? "its start" : format_wall_time(gap.start_ms);
       result.warnings.push_back(
           fmt::format("the audit trail has a gap from {} to {}", start, format_wall_time(gap.end_ms)));
+    }
+  }
+
+  // Blocks may have changed hands after the last batch that any trail has. The recovery ended those holdings.
+  void check_recoveries(LookupResult& result) const {
+    const std::vector<AuditSpan>& spans = coverage_.get_spans();
+    for (std::size_t index = 1; index < spans.size(); ++index) {
+      const std::int64_t start_ms = spans[index - 1].last_time.wall_ms;
+      const std::int64_t end_ms = spans[index].first_time.wall_ms;
+      if (!is_recovery(spans[index].predecessor, spans[index].last.epoch) || query_.time.last_ms < start_ms ||
+          query_.time.first_ms >= end_ms)
+        continue;
+      result.warnings.push_back(fmt::format("records from {} until the recovery at {} may be lost",
+                                            format_wall_time(start_ms), format_wall_time(end_ms)));
     }
   }
 

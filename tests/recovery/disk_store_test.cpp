@@ -80,6 +80,26 @@ TEST_F(DiskStoreTest, LoadsAnEarlierStateAfterCorruptionAndNeverAWrongOne) {
   }
 }
 
+TEST_F(DiskStoreTest, ARestartExtendsTheLogOnlyIfNoFileIsDamaged) {
+  write_snapshot();
+  write_batches(2);
+  NatState state(SampleHistory::get_layout(), 1);
+  DiskStore restarted(*files_);
+  restarted.load(state);
+  ASSERT_EQ(restarted.choose_history(), kHistory);
+  const BatchView batch = history_.run_batch();
+  restarted.append_log(kHistory, batch.get_bytes(), get_last_batch());
+  restarted.sync_log();
+  digests_[get_last_batch()] = history_.nat.get_state().compute_digest();
+  EXPECT_EQ(restarted.get_durable_batch(kHistory), get_last_batch());
+  EXPECT_EQ(load_and_check(), get_last_batch());
+
+  files_->create_file("0000000009-0000000000000007.snapshot");
+  DiskStore damaged(*files_);
+  EXPECT_EQ(damaged.load(state).position.batch, get_last_batch());
+  EXPECT_NE(damaged.choose_history(), kHistory);
+}
+
 TEST_F(DiskStoreTest, RefusesAStateOfAnotherLayout) {
   write_batches(1);
   write_snapshot();

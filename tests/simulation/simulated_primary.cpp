@@ -48,10 +48,13 @@ bool SimulatedHost::append_first_batch() {
   const std::uint64_t digest = state_.compute_digest();
   sequencer_.open_batch(parent.batch + 1);
   const BatchHeader header{.position = {epoch_, 0}, .group_time_ms = get_group_time_ms()};
-  if (state_.share_policy()) {
+  const bool has_policy = state_.share_policy() != nullptr;
+  if (has_policy && !is_recovery(parent, epoch_)) {
     if (!sequencer_.seal_batch(header, log_)) return false;
   } else {
-    const auto policy = derive_policy(state_, create_settings(), {static_cast<std::uint8_t>(epoch_)});
+    const auto policy = has_policy
+                            ? derive_recovery_policy(state_, header.group_time_ms)
+                            : derive_policy(state_, create_settings(), {static_cast<std::uint8_t>(epoch_)});
     if (!append_policy(state_, sequencer_, log_, header, policy, encode_policy(policy->get_data())))
       return false;
   }

@@ -1,0 +1,55 @@
+// The thread that writes and syncs a node's committed log as it arrives. By default nothing waits for it: if
+// the disk is slow or full, the log on disk gets a gap, which the next snapshot repairs.
+#pragma once
+
+#include <thread>
+
+#include "base/event.h"
+#include "recovery/disk_store.h"
+
+namespace ftnat {
+
+class DiskLogWriter {
+ public:
+  struct Options {
+    // The least time between the starts of two syncs. A longer one saves I/O, and a power loss loses more.
+    std::chrono::microseconds sync_interval;
+    // The thread calls these two.
+    std::function<void()> on_sync;
+    std::function<void(const std::system_error&)> on_error;
+  };
+
+  DiskLogWriter(DiskStore& store, Options options);
+  void stop_thread() { thread_ = {}; }
+
+  // Queues the state records of `batches`. Traffic counts reach the disk with snapshots only.
+  void queue_batches(std::span<const BatchView> batches, std::uint64_t history);
+  // While it is paused it discards the batches. Returns the previous value.
+  bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // DiskStore::get_durable_batch() after the last sync, without its lock. `history` is the node's current
+  // one.
+  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t history) const {
+    return durable_history_ == history ? durable_batch_.load() : 0;
+  }
+
+ private:
+  void write_queued_batches();
+
+  DiskStore& store_;
+  const Options options_;
+
+  std::mutex mutex_;  // Covers the next three.
+  std::vector<std::uint8_t> queued_bytes_;
+  std::uint64_t queued_history_ = 0;
+  BatchIndex queued_last_batch_ = 0;
+
+  std::vector<std::uint8_t> written_bytes_;
+  std::atomic<bool> is_paused_{false};
+  std::atomic<BatchIndex> durable_batch_{0};
+  std::atomic<std::uint64_t> durable_history_{0};  // Written after durable_batch_, and read before it.
+  Event wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,128 @@
+// All three nodes lose their memory, and `ftnat recover` resumes from their disks.
+#include "telemetry/wall_time.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class OperationsPowerLoss : public RunningGroup {
+ protected:
+  OperationsPowerLoss() { config_.nat.external_prefixes = {parse_prefix("203.0.113.1/32").value()}; }
+
+  void start_group_and_wait_for_snapshots() {
+    start_group();
+    for (const NodeConfig& node : config_.nodes) {
+      ASSERT_TRUE(wait_until(
+          [&] { return !try_get_node_status(node.admin_socket).value()["snapshot_age_s"].is_null(); }));
+    }
+  }
+
+  // Opens a connection from `port` of each subscriber. Returns the inside endpoint of each external one.
+  std::map<Endpoint, Endpoint> open_connections(std::uint32_t first_subscriber, std::uint32_t count,
+                                                std::uint16_t port) {
+    std::vector<Datagram> requests = make_requests(first_subscriber, count);
+    for (Datagram& request : requests) request.source.port = port;
+    std::map<Endpoint, Endpoint> mappings;
+    for (const auto& [index, datagram] : send_datagrams(requests, Side::kInside))
+      mappings[datagram.source] = requests[index].source;
+    EXPECT_EQ(mappings.size(), count);
+    return mappings;
+  }
+
+  void check_replies(const std::map<Endpoint, Endpoint>& mappings) {
+    std::vector<Datagram> replies;
+    for (const auto& [external, inside] : mappings) replies.push_back({kServer, external});
+    const auto emitted = send_datagrams(replies, Side::kOutside);
+    EXPECT_EQ(emitted.size(), replies.size());
+    for (const auto& [index, datagram] : emitted)
+      EXPECT_EQ(datagram.destination, mappings.at(replies[index].destination));
+  }
+
+  // Returns the output of `ftnat recover`.
+  std::string restart_and_recover() {
+    for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+    for (const NodeConfig& node : config_.nodes) {
+      EXPECT_TRUE(wait_until([&] {
+        const auto status = try_get_node_status(node.admin_socket);
+        return status && status->at("peers")[0]["is_reachable"] == true &&
+               status->at("peers")[1]["is_reachable"] == true;
+      }));
+    }
+    EXPECT_THAT(run_command({"status"}).output, HasSubstr("ftnat recover"));
+    const CommandResult result = run_command({"recover"});
+    EXPECT_EQ(result.exit_code, 0) << result.output;
+    wait_until_protected();
+    return result.output;
+  }
+
+  // Copies each node's state and audit trail from the directories with one suffix to those with another.
+  void copy_disks(const std::string& source_suffix, const std::string& target_suffix) const {
+    for (const NodeConfig& node : config_.nodes) {
+      for (const std::string name : {"state", "audit"}) {
+        fs::remove_all(node.data_directory / (name + target_suffix));
+        fs::copy(node.data_directory / (name + source_suffix), node.data_directory / (name + target_suffix));
+      }
+    }
+  }
+
+  [[nodiscard]] CommandResult look_up(Endpoint external, std::int64_t time_ms) const {
+    return run_command({"lookup", to_string(external), "--at", format_wall_time(time_ms)});
+  }
+};
+
+TEST_F(OperationsPowerLoss, ThePortsOfALostTailAreNotReusedAndItsLookupsAreUncertain) {
+  start_group_and_wait_for_snapshots();
+  const auto kept = open_connections(0, 100, 5000);
+  const std::int64_t kept_time_ms = get_wall_time_ms();
+  // Waits until a trail has passed that time. The log is written at least as often.
+  ASSERT_EQ(look_up(kept.begin()->first, kept_time_ms + 500).exit_code, 0);
+  copy_disks("", ".synced");
+  std::map<Endpoint, Endpoint> lost;
+  for (std::uint16_t port = 6000; port < 6010; ++port) lost.merge(open_connections(50, 100, port));
+  const std::int64_t lost_time_ms = get_wall_time_ms();
+  nodes_ = {};
+  copy_disks(".synced", "");
+
+  EXPECT_THAT(
+      restart_and_recover(),
+      testing::ContainsRegex("Resumed from batch [0-9]+ of epoch [0-9]+, which has every change until 2"));
+  EXPECT_THAT(run_command({"status"}).output, HasSubstr("Quarantine   83"));
+  check_replies(kept);
+  for (std::uint16_t port = 7000; port < 7010; ++port) {
+    for (const auto& [external, inside] : open_connections(0, 250, port))
+      EXPECT_FALSE(lost.contains(external)) << to_string(external);
+  }
+  for (const auto& [external, inside] : {*lost.begin(), *lost.rbegin()}) {
+    const CommandResult result = look_up(external, lost_time_ms);
+    EXPECT_EQ(result.exit_code, 3);
+    EXPECT_THAT(result.output, HasSubstr("until the recovery at"));
+  }
+  EXPECT_EQ(look_up(kept.begin()->first, kept_time_ms).exit_code, 0);
+  EXPECT_EQ(look_up(kept.begin()->first, get_wall_time_ms()).exit_code, 0);
+  // The replicas have replayed the quarantine's decisions.
+  const auto newest = open_connections(0, 250, 8000);
+  nodes_[wait_until_protected()].reset();
+  ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(0, 1), Side::kInside, 50).empty(); }));
+  check_replies(newest);
+}
+
+TEST_F(OperationsPowerLoss, WaitForDiskKeepsEveryConnection) {
+  config_.replication.wait_for_disk = true;
+  config_.replication.disk_sync_interval_ms = 1000;  // What would be lost without wait_for_disk.
+  start_group_and_wait_for_snapshots();
+  for (std::uint16_t port = 5000; port < 5002; ++port) {
+    ASSERT_TRUE(
+        wait_until([&] { return !send_datagrams(make_requests(300, 1), Side::kInside, 50).empty(); }));
+    const auto mappings = open_connections(0, 200, port);
+    for (const auto& node : nodes_) node->send_signal(SIGKILL);
+    nodes_ = {};
+    restart_and_recover();
+    check_replies(mappings);
+  }
+}
+
+}  // namespace
+}  // namespace ftnat
