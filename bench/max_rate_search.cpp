@@ -51,7 +51,9 @@ std::string get_name(RateLimit limit) {
 
 RateLimit find_rate_limit(const Measurement& measurement) {
   const PeriodResult& period = measurement.period;
-  if (period.is_generator_behind) return RateLimit::kGenerator;
+  // A NAT whose queues are full holds the generator back too.
+  if (period.is_generator_behind)
+    return count_drops(measurement.usage, {"overload"}) > 0 ? RateLimit::kNat : RateLimit::kGenerator;
   return get_loss_share(measurement) >= kMaxLossShare || has_final_backlog(period) ? RateLimit::kNat
                                                                                    : RateLimit::kNone;
 }

@@ -30,7 +30,7 @@ Two more cases of a replica taking the primary's CPUs on one host:
 | Case | Symptom | Change |
 | --- | --- | --- |
 | After the bench's warm-up, which opens 4M connections a second | p99 of 3.9-4.2 ms in three 10 s runs of `kenmare.toml` | The bench waits for the replay. p99 76 us in one 5 s run |
-| A joining node | `thirty-crashes.toml`: p99 11.8 ms, 96,960 packets lost outside outages, outages of 24-46, 74 and 339 ms. `mobile.toml`: 140,581 lost | It uses only the service CPUs until it is ready. Then: p99 9.3 ms, 43,327 lost, outages of 24-44 and 242 ms; `mobile.toml` lost none. So this was at most a part of the cause |
+| A joining node | `thirty-crashes.toml`: p99 11.8 ms, 96,960 packets lost outside outages, outages of 24-46, 74 and 339 ms. `mobile.toml`: 140,581 lost | It uses only the service CPUs until it is ready. Then: p99 9.3 ms, 43,327 lost, outages of 24-44 and 242 ms; `mobile.toml` lost none. So this was at most a part of the cause; [the rest](expiry-pacing.md) was a burst of expiries |
 
 A short failover run before the second change had an outage of 97.5 ms, with no node joining.
 
