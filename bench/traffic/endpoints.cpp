@@ -8,8 +8,6 @@ namespace {
 constexpr std::uint32_t kFirstSourcePort = 1024;
 constexpr std::uint32_t kSourcePortCount = 65536 - kFirstSourcePort;
 constexpr std::uint8_t kMaxAttemptCount = 4;
-// At a loss rate p, a first packet passes and its answer is lost with probability p (1 - p), at most 1/4.
-constexpr std::uint8_t kMaxLossyAttemptCount = 15;
 constexpr MonotonicNs kRetryIntervalNs = kNsPerSecond;
 constexpr MonotonicNs kAttemptWindowNs = (kMaxAttemptCount + 1) * kRetryIntervalNs;
 // A quarter of the advertised window.
@@ -420,21 +418,25 @@ void Endpoints::establish(Connection& connection, MonotonicNs now_ns) {
 
 void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   Connection* connection = find_connection(record);
-  if (static_cast<Step>(record.step) == Step::kEstablished) last_data_loss_ns_ = now_ns;
+  if (static_cast<Step>(record.step) == Step::kEstablished && record.period_number != 0)
+    last_data_loss_ns_ = now_ns;
   if (connection == nullptr || connection->step == Step::kEstablished) return;
   if (is_closing(connection->step)) return remove_transient(*connection);
   const std::optional<Step> retry = get_rule(connection->step).retry;
   connection->lost_reply_count += connection->step != Step::kSyn && connection->step != Step::kQuery;
-  const bool is_unanswered =
-      connection->lost_reply_count == ++connection->attempt_count && connection->has_emitted;
-  // While data packets are lost too, kMaxAttemptCount lost answers may be chance.
-  const bool may_be_chance = is_unanswered && now_ns - last_data_loss_ns_ <= kAttemptWindowNs;
   if (!retry) return abandon_opening(*connection);
-  if (connection->attempt_count >= (may_be_chance ? kMaxLossyAttemptCount : kMaxAttemptCount)) {
+  if (++connection->attempt_count == kMaxAttemptCount) {
     const bool was_served = now_ns - checker_.get_last_disruption_ns() > kAttemptWindowNs;
-    if (is_unanswered && was_served && get_remaining_ms(*connection, now_ns) > 0)
+    if (!connection->has_emitted || connection->lost_reply_count != kMaxAttemptCount || !was_served ||
+        get_remaining_ms(*connection, now_ns) <= 0)
+      return abandon_opening(*connection);
+    if (now_ns - last_data_loss_ns_ > kAttemptWindowNs) {
       report_broken(*connection, "its first packet passes, but never the answer");
-    return abandon_opening(*connection);
+      return abandon_opening(*connection);
+    }
+    // Data packets are lost too, so this may be chance. The attempts continue, at most until
+    // kAttemptWindowNs after the period's last loss.
+    connection->lost_reply_count = --connection->attempt_count;
   }
   // The entry may time out before the retry. If the retry passes, a close may end it sooner than it would
   // now.

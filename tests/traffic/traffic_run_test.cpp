@@ -180,11 +180,12 @@ TEST_F(TrafficRunTest, LostDataPacketsDoNotExcuseAConnectionThatIsNeverAnswered)
   workload.connections_per_second = 2000;
   workload.mix = {.tcp = 0, .udp = 0.5, .dns = 0.5, .icmp_echo = 0};
   workload.connection_extras = {.mapping_reuse = 0, .hairpin = 0, .denied = 0};
+  workload.nat.timeouts.udp = 2;  // Keepalives show that the NAT is serving after the period.
   start(Defect::kBlocksSomeInbound);
   start_period();
   run->finish_period();
-  // The blocked UDP connections lose data packets during all 15 attempts.
-  run->start_period({.duration_s = 15.2, .packets_per_second = 5000});
+  // The blocked UDP connections lose data packets during the first four attempts.
+  run->start_period({.duration_s = 3.2, .packets_per_second = 5000});
   finish();
   EXPECT_GT(period.lost_packets, 0U);
   EXPECT_THAT(totals.violation_examples, testing::Contains(testing::HasSubstr("never the answer")));
