@@ -34,6 +34,7 @@ class OperationsPowerLoss : public RunningGroup {
 
   void check_replies(const std::map<Endpoint, Endpoint>& mappings) {
     std::vector<Datagram> replies;
+    replies.reserve(mappings.size());
     for (const auto& [external, inside] : mappings) replies.push_back({kServer, external});
     const auto emitted = send_datagrams(replies, Side::kOutside);
     EXPECT_EQ(emitted.size(), replies.size());

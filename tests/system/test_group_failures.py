@@ -21,6 +21,9 @@ WORKLOADS = {
           { at_s = 0.5, target = "replica", action = "kill", duration_s = 0.6, disk = "empty" },
           { at_s = 0.8, target = "primary", action = "kill", duration_s = 0.3, disk = "empty" },
         ]""",
+    "wait_for_full_disk": """
+        duration_s = 3
+        fault = [{ at_s = 1, duration_s = 1.5, target = "primary", action = "full_disk" }]""",
     # One external address of 64,512 ports, and a burst that asks for more.
     "pool_exhausted": """
         duration_s = 4
@@ -42,7 +45,8 @@ WORKLOADS = {
           { at_s = 0.2, duration_s = 2, kind = "scan", rate = 20_000_000 },
         ]""",
 }
-OPTIONS = {"unprotected": ("--set", "replication.enabled=false")}
+OPTIONS = {"unprotected": ("--set", "replication.enabled=false"),
+           "wait_for_full_disk": ("--set", "replication.wait_for_disk=true")}
 
 
 @pytest.fixture(scope="module")
@@ -76,6 +80,11 @@ def test_a_clean_stop_and_start_of_the_group_keeps_every_connection(runs):
     report = runs["clean_restart"].wait_for_report()
     assert report["faults"][0]["outage_ms"] > 200
     assert report["probed_connections"] > 7000 and not any(report["violations"].values())
+
+
+def test_a_primary_that_waits_for_its_disk_is_replaced_when_the_disk_is_full(runs):
+    report = runs["wait_for_full_disk"].wait_for_report()
+    assert report["nodes"]["takeovers"] >= 1 and not any(report["violations"].values())
 
 
 def test_a_crash_with_the_pool_exhausted_breaks_nothing(runs):
