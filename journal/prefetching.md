@@ -29,6 +29,16 @@ profile of `uniform.toml`, `find_connection` fell from 9.7% of `process_burst`'s
 
 SSE2 compares the tags in two instructions and is part of every x86-64, so there is no run-time dispatch.
 
+**No gain.** Each of these was tried by itself:
+
+| Attempt | Result |
+| --- | --- |
+| `-march=x86-64-v3`, `-flto`, and both | 74-80, 73-75 and 63-82 ns a packet against 76-82, and 4.9-6.1 s against 5.3 s to replay 16M records. Four copies ran at once |
+| Stages over 32, 64 or 128 packets instead of 256, to stay in the L1 cache | Medians of 100 interleaved samples on a busy host: 119, 106 and 102 ns against 103 |
+| Non-temporal prefetches for buckets and connections | 104 ns against 103 |
+| The connection's prefetch inside the loop that matches the tags | 120 ns: 25 instructions between two prefetches are already too many |
+| No prefetch for the bucket, as a control | 162 ns |
+
 **Not built:** the connection inside the bucket, once for each direction. It saves one miss of about 10 ns and needs
 about 70 B more for each entry, which the memory target does not have.
 
@@ -37,5 +47,8 @@ about 70 B more for each entry, which the memory target does not have.
 In `uniform.toml` with 4 workers, a worker alone on its core spends about 52 ns a packet in `process_burst` and 60-85 ns
 in all. A worker that was saturated spent 95 ns in `process_burst`, with the same distribution over the instructions:
 40% on the three prefetch loops and the rest spread evenly. That is a busy sibling, not a hot spot. The slowest of the
-workers over a whole trial sets the rate at which nothing is lost, which is why searches end at about half of what
-single short runs have sustained (40 Mpps on 4 workers).
+workers over a whole trial sets the rate at which nothing is lost. That was first taken for the reason why searches
+ended at half of what short runs sustained. The larger reason was [a burst of expiries](expiry-pacing.md).
+
+At 36 Mpps the four workers spend 63% of their time in `process_burst`, 11% in the rings, and most of the rest on the
+0.8M state changes a second. The link, follower and disk threads add 0.8 of a core.
