@@ -14,6 +14,7 @@ from frames import ICMP, INSIDE, OUTSIDE, TCP, UDP
 CLOCK_TOLERANCE_S = 0.005  # The group clock counts whole milliseconds, and a takeover rounds it up.
 PROMPT_S = 0.04  # Well below the NAT's hold limit.
 MAX_QUEUEING_S = 0.5  # Beyond the gaps in service: for a packet that was processed late and then lost.
+MAX_LOST_TAIL_S = 0.1  # From the last batch that a recovery has to the failure.
 
 
 def overlaps(event, start_s, end_s):
@@ -256,6 +257,14 @@ def check_counters(record):
                            f" {('packets', 'bytes')[index]}, expected {lower[key]} to {upper[key]}")
 
 
+def is_in_lost_tail(record, transit, replies):
+    """The packet was emitted just before a recovery, and a trail gives that as its only uncertainty."""
+    return (any(overlaps(event, transit.received_s, transit.received_s + MAX_LOST_TAIL_S)
+                for event in record.find_events("epoch"))
+            and any(all("until the recovery" in warning for warning in reply["warnings"])
+                    for reply in replies))
+
+
 def check_lookups(record):
     """No audit trail gives a wrong answer as certain, and at least one gives the right answer as certain."""
     for serial, replies in record.run.get("lookups", []):
@@ -263,7 +272,8 @@ def check_lookups(record):
         expected = [str(ipaddress.ip_address(transit.sent.source[0]))]
         answers = [[holding["subscriber"] for holding in reply["holdings"]]
                    for reply in replies if reply["is_certain"]]
-        if not answers or any(answer != expected for answer in answers):
+        is_answered = answers or is_in_lost_tail(record, transit, replies)
+        if not is_answered or any(answer != expected for answer in answers):
             yield f"expected {expected} for {transit}, got {replies}"
 
 

@@ -124,6 +124,12 @@ def count_emitted_packets(record):
                for transit in select_packets(record))
 
 
+def blame_absent_recovery(record):
+    record.events = []
+    for reply in record.run["lookups"][0][1]:
+        reply.update(is_certain=False, warnings=["records from T1 until the recovery at T2 may be lost"])
+
+
 CORRUPTIONS = [
     ("frames", lambda record: change_packet(record, "emitted", destination=(1, 1))),
     ("duplicates", lambda record: record.emissions.append(record.emissions[-1])),
@@ -141,6 +147,7 @@ CORRUPTIONS = [
     ("counters", lambda record: change_counter(record, count_emitted_packets(record) - 1)),
     ("counters", lambda record: change_counter(record, count_sent_packets(record) + 1)),
     ("lookups", lambda record: record.run["lookups"][0][1][0].update(is_certain=True, holdings=[])),
+    ("lookups", blame_absent_recovery),
     ("coverage", lambda record: setattr(record, "error_count", 0))]
 
 
