@@ -31,7 +31,7 @@ void Primary::advance_term(bool is_recovering) {
   if (phase_ == Phase::kServing && is_stop_requested_) phase_ = Phase::kStopping;
   if (phase_ < Phase::kStopping &&
       (sender_.is_epoch_committed() || is_mutation_enabled("emit_before_epoch_commit"))) {
-    set_emit_deadline(lease_end_ns_);
+    set_emit_deadline(has_log_space() ? lease_end_ns_ : 0);
   }
   if (phase_ == Phase::kStopping) stop_workers();
   if (phase_ != Phase::kFlushing) return;
@@ -45,8 +45,13 @@ void Primary::advance_term(bool is_recovering) {
 
 bool Primary::advance_log() {
   const bool has_sealed = phase_ < Phase::kStopping && sender_.seal_batch_if_due();
+  if (has_sealed && !has_log_space()) set_emit_deadline(0);
   return sender_.send_batches() || has_sealed;
 }
+
+// Only a commit frees log space, and a commit may first need one more batch: a snapshot's cut or the start of
+// an epoch. So the workers stop while there is still space for their last records and for those batches.
+bool Primary::has_log_space() const { return !context_.log.is_half_full_after(context_.committed_batch); }
 
 void Primary::renew_lease() {
   const MonotonicNs usable_ns =

@@ -47,6 +47,7 @@ class Primary {
   void stop_workers();
   [[nodiscard]] bool is_log_flushed() const;
   [[nodiscard]] bool can_take_over(NodeIndex peer) const;
+  [[nodiscard]] bool has_log_space() const;
   void set_emit_deadline(MonotonicNs deadline);
 
   GroupContext& context_;

@@ -30,7 +30,9 @@ class StateHost {
   // This node won `epoch` with a ready state. The host replays to the end of the log; only after that does
   // seal_batch() append the epoch's first batch. The caller appends nothing until stop_primary() is true.
   virtual void start_primary(Epoch epoch) = 0;
-  // Appends one batch to the log if there is anything to append, and returns whether it did.
+  // Appends one batch to the log if there is anything to append, and returns whether it did. While the
+  // workers are stopped and nothing commits, the host appends only what a snapshot or the epoch's start
+  // needs.
   virtual bool seal_batch() = 0;
   // Workers may emit until `deadline` on the caller's clock; 0 stops them. The caller first calls it when
   // the epoch's first batch is committed. The host then raises the egress fence and starts the workers.

@@ -71,4 +71,9 @@ std::uint64_t BatchLog::count_bytes_after(BatchIndex index) const {
   return get_appended_bytes() - offsets_[(index + 1) % offsets_.size()];
 }
 
+bool BatchLog::is_half_full_after(BatchIndex index) const {
+  index = std::max(index, evicted_position_.batch);
+  return position_.batch > index + offsets_.size() / 2 || count_bytes_after(index) > bytes_.size() / 2;
+}
+
 }  // namespace ftnat

@@ -45,6 +45,8 @@ class BatchLog {
   }
   // The bytes of the unreleased batches after `index`.
   [[nodiscard]] std::uint64_t count_bytes_after(BatchIndex index) const;
+  // Link thread only. Whether the retained batches after `index` take over half of the bytes or of the index.
+  [[nodiscard]] bool is_half_full_after(BatchIndex index) const;
   // The ring space used since construction. Relaxed: a statistic.
   [[nodiscard]] std::uint64_t get_appended_bytes() const {
     return end_offset_.load(std::memory_order_relaxed);

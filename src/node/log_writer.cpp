@@ -8,7 +8,8 @@
 namespace ftnat {
 namespace {
 
-// An idle primary still logs the group clock, from which the next primary continues.
+// An idle primary still logs the group clock, from which the next primary continues. It does not while its
+// last batch is uncommitted, or a long outage of both replicas would fill the log.
 constexpr MonotonicNs kMaxBatchIntervalNs = 100'000'000;
 constexpr MonotonicNs kBarrierTimeoutNs = 200'000'000;
 constexpr MonotonicNs kCommitTimeoutNs = 5'000'000'000;
@@ -67,7 +68,8 @@ bool LogWriter::seal_batch() {
 }
 
 bool LogWriter::append_batch(MonotonicNs now_ns) {
-  const bool has_batch = !is_flushed() || (!barrier_ && now_ns - last_batch_ns_ >= kMaxBatchIntervalNs);
+  const bool has_batch = !is_flushed() || (!barrier_ && now_ns - last_batch_ns_ >= kMaxBatchIntervalNs &&
+                                           follower_.get_committed_batch() >= log_.get_last_batch());
   if (!has_batch && !barrier_) return false;
   const BatchHeader header{.position = {epoch_, 0},
                            .group_time_ms = workers_.signals.get_group_time(now_ns),

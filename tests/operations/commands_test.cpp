@@ -149,6 +149,19 @@ TEST_F(Operations, RecoverResumesAfterLossOfTwoNodes) {
   EXPECT_EQ(send_datagrams({{kServer, external}}, Side::kOutside).size(), 1U);
 }
 
+TEST_F(Operations, IdlePrimaryWithoutReplicasDoesNotFillItsLog) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  const auto get_status = [&] {
+    return send_admin_request(config_.nodes[primary].admin_socket, {{"command", "status"}});
+  };
+  for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize].reset();
+  ASSERT_TRUE(wait_until([&] { return get_status()["is_serving"] == false; }));
+  const BatchIndex last_batch = get_status()["last_batch"];
+  std::this_thread::sleep_for(std::chrono::milliseconds(600));  // Six intervals of the group clock's batch.
+  EXPECT_LE(get_status()["last_batch"], last_batch + 1);
+}
+
 TEST_F(Operations, UpStartsStopsAndResumesGroup) {
   write_config();
   expect_output({"status"}, 1, "no node answers");

@@ -162,6 +162,18 @@ TEST_F(MemberTest, PrimaryOnALinkThatBarelyCarriesTheLeaseHandsOver) {
   EXPECT_EQ(world_.checker.get_epoch_count(), epoch_count);
 }
 
+// A snapshot and a new epoch each need one more batch, and only a commit frees space in the log.
+TEST_F(MemberTest, ServiceResumesAfterBothReplicasFailToFetchForLong) {
+  start_group();
+  // The replicas still grant the lease, but get no batch, so every fetch fails.
+  world_.change_links(0, true, false, [](Link& link) { link.is_stream_stalled = true; });
+  for (const NodeIndex node : {1, 2}) get_process(node).get_host().lose_state();
+  run_leases(200);
+  EXPECT_FALSE(get_status(0).is_serving);
+  world_.links = {};
+  wait_for_protection(world_);
+}
+
 TEST_F(MemberTest, UnreplicatedNodeServesAloneAboveTheFence) {
   world_.fence_epoch = 10;
   world_.start({.packet_interval_ns = 1000 * kLeaseNs, .is_replicated = false});

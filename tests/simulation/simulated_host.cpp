@@ -74,7 +74,8 @@ bool SimulatedHost::run_background_work() {
   fold_counters();
   advance_uploads();
   if (is_working_ && world_.scheduler.get_time_ns() >= next_fence_ns_) raise_fence();
-  log_.release_batches(folded_batch_);
+  // A real node keeps an uncommitted batch for the audit trail and the disk.
+  log_.release_batches(std::max(log_.get_released_batch(), std::min(folded_batch_, committed_batch_)));
   write_disk();
   return status_ != status || epoch_ != 0;
 }
