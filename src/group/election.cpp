@@ -185,7 +185,8 @@ bool Election::should_stand(bool is_forced) const {
     if (!membership_.is_usable(peer) || !is_electing(heartbeat.state)) {
       if (is_forced && membership_.is_timely(peer)) return false;  // A recovery compares every reachable log.
     } else if (is_forced || heartbeat.state.standing == Standing::kVoter) {
-      if (is_forced && heartbeat.has_state != 0 && heartbeat.position > position) return false;
+      if (is_forced && heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position > position)
+        return false;
       if (is_outranked_by(peer) && !is_mutation_enabled("vote_for_older_log")) return false;
       voter_count += (is_forced && position != LogPosition()) || heartbeat.position <= position ||
                      is_mutation_enabled("vote_for_older_log");

@@ -116,9 +116,16 @@ bool Member::Protocol::is_recovering() const {
          });
 }
 
+std::uint16_t Member::Protocol::get_state_flags() const {
+  if (!receiver_.is_ready()) return 0;
+  const HostBacklog backlog = context_.host.get_backlog();
+  return Heartbeat::kHasState | (backlog.has_replay_debt ? Heartbeat::kHasReplayDebt : 0) |
+         (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0);
+}
+
 void Member::Protocol::send_heartbeats() {
   for (const NodeIndex peer : context_.peers) {
-    Heartbeat heartbeat{.has_state = receiver_.is_ready(),
+    Heartbeat heartbeat{.state_flags = get_state_flags(),
                         .sent_ns = context_.now_ns,
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch};

@@ -6,6 +6,15 @@
 #include "group/protocol.h"
 
 namespace ftnat {
+namespace {
+
+// Why the caught-up replica `name` could not take over within a second. Empty if it could.
+std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_debt) {
+  if (!is_healthy) return fmt::format("{} has a stalled worker or a traffic link that is down", name);
+  return has_replay_debt ? fmt::format("{} has too much log to replay at a takeover", name) : "";
+}
+
+}  // namespace
 
 std::string_view get_role_name(Role role) {
   constexpr std::array kNames = {"waiting", "joining", "replica",   "candidate",
@@ -33,7 +42,7 @@ std::optional<std::string> Member::Protocol::request_recover() {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     has_peer = true;
     has_lease |= heartbeat.state.activity == Activity::kGranting;
-    has_state |= heartbeat.has_state != 0 && heartbeat.position != LogPosition();
+    has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }
   if (has_lease) return "the group has a primary with a lease, so there is nothing to recover";
   if (!has_peer) return "no peer is reachable; a recovery needs two running nodes";
@@ -141,15 +150,14 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
   } else if (!primary.has_lease()) {
     reasons.emplace_back("the primary has no lease");
   }
+  int audit_copy_count = context_.host.get_backlog().lacks_audit_records ? 0 : 1;
   for (const NodeIndex peer : context_.peers) {
-    if (primary.get_sender().is_caught_up(peer)) continue;
-    const bool has_restarted = membership_.get_heartbeat(peer).state.standing < Standing::kJoining;
-    reasons.push_back(!membership_.is_timely(peer)
-                          ? explain_unreachable(peer)
-                          : fmt::format("{} {}", context_.options.node_names[peer],
-                                        has_restarted ? "has restarted and needs answers from both peers"
-                                                      : "is catching up"));
+    if (std::string reason = explain_peer(primary, peer); !reason.empty())
+      reasons.push_back(std::move(reason));
+    audit_copy_count += membership_.get_heartbeat(peer).has_flag(Heartbeat::kLacksAuditRecords) ? 0 : 1;
   }
+  if (audit_copy_count < 2)
+    reasons.emplace_back("part of the audit trail is not yet copied to a second node");
   if (!primary.has_lease() &&
       membership_.is_timely(context_.peers[0]) + membership_.is_timely(context_.peers[1]) > 0) {
     reasons.emplace_back("if two nodes have lost their memory, run `ftnat recover`");
@@ -157,15 +165,30 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
+std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex peer) const {
+  const std::string& name = context_.options.node_names[peer];
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  if (primary.get_sender().is_caught_up(peer))
+    return explain_unready_replica(name, heartbeat.state.can_stand,
+                                   heartbeat.has_flag(Heartbeat::kHasReplayDebt));
+  if (!membership_.is_timely(peer)) return explain_unreachable(peer);
+  const bool has_restarted = heartbeat.state.standing < Standing::kJoining;
+  return name + (has_restarted ? " has restarted and needs answers from both peers" : " is catching up");
+}
+
 std::string Member::Protocol::explain_replica(NodeIndex primary) const {
   if (!membership_.is_timely(primary)) return explain_unreachable(primary);
-  if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) return "";
+  if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) {
+    return explain_unready_replica("this node", context_.host.is_healthy(),
+                                   context_.host.get_backlog().has_replay_debt);
+  }
   return fmt::format("{} from {}", receiver_.is_fetching() ? "fetching a snapshot" : "catching up",
                      context_.options.node_names[primary]);
 }
 
 std::string Member::Protocol::explain_waiting() const {
   if (is_group_empty()) {
+    if (is_recovering()) return "all three nodes are empty, and are starting a new group";
     return membership_.knows_history()
                ? "every copy of the state is lost: run `ftnat recover` to start without it"
                : "all three nodes are empty: start one with --bootstrap, or run `ftnat recover`";

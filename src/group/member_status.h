@@ -46,7 +46,7 @@ struct MemberStatus {
   LogPosition position;
   BatchIndex committed_batch = 0;
   bool is_serving = false;    // This node may emit.
-  bool is_protected = false;  // On the primary: both replicas are caught up. On a replica: it is.
+  bool is_protected = false;  // On the primary: any one node may fail. On a replica: it could take over.
   std::string reason;         // Why is_protected is false.
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
   std::uint64_t takeover_count = 0;          // The epochs that this process started as the primary.

@@ -60,10 +60,16 @@ struct Announcement {
 };
 
 struct Heartbeat {
+  static constexpr std::uint16_t kHasState = 1;  // The sender's state is complete, even if it cannot stand.
+  // The sender's HostBacklog. Only together with kHasState, since release 0.1.0 takes any flag for that one.
+  static constexpr std::uint16_t kHasReplayDebt = 2;
+  static constexpr std::uint16_t kLacksAuditRecords = 4;
+  [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
+
   std::uint32_t version = kGroupProtocolVersion;
   // The sender's kReplayRevision, or 0 until it has heard of a log that was not empty.
   std::uint16_t knows_history = 0;
-  std::uint16_t has_state = 0;  // Not 0: its state is complete, even if it cannot stand.
+  std::uint16_t state_flags = 0;
   std::uint64_t sequence = 0;
   MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
   MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.

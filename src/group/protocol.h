@@ -31,6 +31,7 @@ class Member::Protocol final : public PeerListener {
   void advance_follower(bool is_recovering);
   void advance_operation();
   void send_heartbeats();
+  [[nodiscard]] std::uint16_t get_state_flags() const;
   [[nodiscard]] bool requests_recovery() const;
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] bool is_group_empty() const;
@@ -41,6 +42,7 @@ class Member::Protocol final : public PeerListener {
   [[nodiscard]] MemberStatus get_status() const;
   [[nodiscard]] Role get_role() const;
   [[nodiscard]] std::string explain_primary(const Primary& primary) const;
+  [[nodiscard]] std::string explain_peer(const Primary& primary, NodeIndex peer) const;
   [[nodiscard]] std::string explain_replica(NodeIndex primary) const;
   [[nodiscard]] std::string explain_waiting() const;
   [[nodiscard]] std::string explain_unreachable(NodeIndex peer) const;

@@ -9,7 +9,13 @@ namespace ftnat {
 enum class StateStatus : std::uint8_t {
   kMissing,  // The state does not match the log: a fetch failed, or replay diverged. Needs fetch_state().
   kLoading,  // A fetch is running, or replay has not caught up with the log since.
-  kReady,    // The node can reach the state at the end of its log within a takeover's time.
+  kReady,    // The node can reach the state at the end of its log by replay.
+};
+
+// Work that a node with a complete state has not finished. It decides nothing: only the status reads it.
+struct HostBacklog {
+  bool has_replay_debt = false;      // Replay would make a takeover miss its second.
+  bool lacks_audit_records = false;  // It has not yet copied those of the batches that a snapshot skipped.
 };
 
 class StateHost {
@@ -24,6 +30,7 @@ class StateHost {
   // False while a worker is stalled or a traffic link is down. Such a node neither renews a lease nor becomes
   // a candidate.
   [[nodiscard]] virtual bool is_healthy() const = 0;
+  [[nodiscard]] virtual HostBacklog get_backlog() const = 0;
   // The log is committed up to `batch`. Called in every role; releases held packets and audit records.
   virtual void set_committed_batch(BatchIndex batch) = 0;
 

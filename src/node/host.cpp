@@ -12,13 +12,15 @@ constexpr MonotonicNs kMaxBufferingNs = 1'000'000'000;
 }  // namespace
 
 Host::Host(const ReplicationConfig& config, LogFollower& follower, WorkerPool& workers, LogWriter& writer,
-           PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log)
+           PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log,
+           const AuditTrail* audit_trail)
     : follower_(follower),
       workers_(workers),
       writer_(writer),
       port_(port),
       fetcher_(fetcher),
       disk_log_(disk_log),
+      audit_trail_(audit_trail),
       waits_for_commit_((config.enabled || config.wait_for_disk) &&
                         !is_mutation_enabled("release_before_commit")),
       waits_for_disk_(config.wait_for_disk) {}

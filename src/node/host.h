@@ -4,13 +4,16 @@
 #include "node/disk_log_writer.h"
 #include "node/port_controller.h"
 #include "node/snapshot_transfer.h"
+#include "telemetry/audit_trail.h"
 
 namespace ftnat {
 
 class Host final : public StateHost {
  public:
+  // audit_trail is null if it is disabled.
   Host(const ReplicationConfig& config, LogFollower& follower, WorkerPool& workers, LogWriter& writer,
-       PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log);
+       PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log,
+       const AuditTrail* audit_trail);
 
   // The link thread calls it between steps of the protocol.
   void maintain(MonotonicNs now_ns, Epoch promised_epoch);
@@ -18,6 +21,9 @@ class Host final : public StateHost {
   [[nodiscard]] StateStatus get_state_status() const override { return follower_.get_status(); }
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   [[nodiscard]] bool is_healthy() const override { return is_healthy_; }
+  [[nodiscard]] HostBacklog get_backlog() const override {
+    return {follower_.has_excessive_debt(), audit_trail_ != nullptr && audit_trail_->is_backfill_pending()};
+  }
   void set_committed_batch(BatchIndex batch) override;
   void start_primary(Epoch epoch) override;
   bool seal_batch() override { return writer_.seal_batch(); }
@@ -40,6 +46,7 @@ class Host final : public StateHost {
   PortController& port_;
   SnapshotFetcher& fetcher_;
   const DiskLogWriter& disk_log_;
+  const AuditTrail* audit_trail_;
   bool waits_for_commit_;
   bool waits_for_disk_;
   bool is_healthy_ = true;

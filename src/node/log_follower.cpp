@@ -15,6 +15,8 @@ constexpr double kParallelDebtRecords = 16'000;
 constexpr double kLargeDebtRecords = 120'000;
 constexpr std::size_t kParallelRoundBytes = std::size_t{2} << 20;
 constexpr std::size_t kLargeDebtBytes = std::size_t{6} << 20;
+// A million state records. One thread replays over two million a second.
+constexpr std::size_t kExcessiveDebtBytesPerThread = std::size_t{48} << 20;
 constexpr std::chrono::microseconds kBusyInterval(1000);
 constexpr std::chrono::microseconds kIdleInterval(10'000);
 
@@ -118,6 +120,10 @@ std::size_t LogFollower::replay_in_background(BatchIndex last_batch) {
     records_per_byte_ =
         static_cast<double>(replayer_.get_record_count() - start_count) / static_cast<double>(size_bytes);
   return size_bytes;
+}
+
+bool LogFollower::has_excessive_debt() const {
+  return get_replay_debt_bytes() > kExcessiveDebtBytesPerThread * options_.takeover_replay.thread_count;
 }
 
 bool LogFollower::catch_up(BatchIndex last_batch) {

@@ -70,6 +70,8 @@ class LogFollower {
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
   [[nodiscard]] std::uint64_t get_replay_debt_bytes() const { return replay_debt_bytes_.get(); }
+  // Whether a takeover would replay for more than about half a second.
+  [[nodiscard]] bool has_excessive_debt() const;
   [[nodiscard]] std::uint64_t get_replayed_record_count() const { return replayed_record_count_.get(); }
   [[nodiscard]] StateIdentity get_identity() const { return {history_, lineage_, load_count_}; }
   // The epoch of the log's last batch, as of the last round.

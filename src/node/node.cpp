@@ -93,7 +93,7 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
                [this] { return disk_writer_.is_snapshot_running(); }),
       port_controller_(*port_, workers_.signals),
       host_(config_.replication, follower_, workers_, writer_, port_controller_, fetcher_,
-            disk_writer_.get_log()),
+            disk_writer_.get_log(), audit_trail_.get()),
       bulk_server_(*network_, std::bind_front(&Node::serve_channel, this)),
       link_(create_member_options(options.bootstrap), environment_, node_config_.link_cpus, log_, host_,
             workers_.signals) {
@@ -174,7 +174,8 @@ MemberOptions Node::create_member_options(bool bootstrap) {
 }
 
 void Node::stop() {
-  if (const MemberStatus status = get_member_status(); status.role == Role::kPrimary && status.is_protected) {
+  if (const MemberStatus status = get_member_status();
+      status.is_serving && std::ranges::count(status.peers, true, &PeerStatus::is_caught_up) == 2) {
     try {
       switch_over(std::nullopt);
     } catch (const std::runtime_error& error) {

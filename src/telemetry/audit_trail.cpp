@@ -18,6 +18,7 @@ constexpr std::size_t kMaxQueuedBlockCount = 1U << 16;
 constexpr std::size_t kMaxBlockRecordCount = 1U << 16;
 // Skipped batches may be on one disk only, and a peer has them only once they are committed.
 constexpr std::uint32_t kFirstBackfillDelayMs = 10;
+constexpr std::uint32_t kMaxPendingBackfillDelayMs = 2000;
 constexpr std::chrono::milliseconds kFlushTimeout(500);
 
 // Calls `function` and logs its exception. Returns whether there was none.
@@ -71,7 +72,7 @@ void AuditTrail::append(const BatchHeader& header, std::span<const NatEvent> eve
   if (queued_record_count_ + events.size() > options_.max_queued_record_count ||
       queue_.size() >= kMaxQueuedBlockCount) {
     statistics_.dropped_record_count.add(events.size());
-    backfill_limit_ = position;
+    request_backfill(position);
     return;
   }
   const bool can_extend = !queue_.empty() && queue_.back().spans[0].last == span.predecessor &&
@@ -95,9 +96,15 @@ bool AuditTrail::is_after_downtime(const AuditTime& time) const {
 void AuditTrail::skip_to(LogPosition position) {
   cursor_ = position;
   const std::scoped_lock lock(mutex_);
-  backfill_limit_ = position;
+  request_backfill(position);
   has_skipped_ = true;
   wakeup_.notify_all();
+}
+
+// The caller holds mutex_.
+void AuditTrail::request_backfill(LogPosition limit) {
+  backfill_limit_ = limit;
+  is_backfill_pending_.set(limit != LogPosition());
 }
 
 void AuditTrail::serve_backfill(BulkChannel& channel, Bytes request) {
@@ -203,12 +210,14 @@ void AuditTrail::run_maintenance(const std::stop_token& stop_token) {
       apply_audit_retention(options_.directory, options_.retention_ms, get_wall_time_ms());
       is_complete = backfill_from_peers(limit, stop_token);
     });
-    delay_ms = std::min(is_complete ? UINT32_MAX : 2 * delay_ms, options_.maintenance_interval_ms);
+    delay_ms = std::min({is_complete ? UINT32_MAX : 2 * delay_ms, options_.maintenance_interval_ms,
+                         is_backfill_pending() ? kMaxPendingBackfillDelayMs : UINT32_MAX});
   }
 }
 
 // Asks the peers even without a gap: after `ftnat recover` they may hold batches that the log has lost.
 bool AuditTrail::backfill_from_peers(LogPosition limit, const std::stop_token& stop_token) {
+  bool have_peers_answered = true;
   for (const NodeIndex peer : options_.peers) {
     try {
       if (stop_token.stop_requested()) break;
@@ -216,12 +225,18 @@ bool AuditTrail::backfill_from_peers(LogPosition limit, const std::stop_token& s
           fetch_audit_records(*options_.open_channel(peer), options_.directory, limit, stop_token);
       if (count != 0) spdlog::info("audit trail: copied {} files from node[{}]", count, peer);
     } catch (const std::runtime_error& error) {
+      have_peers_answered = false;
       spdlog::debug("audit trail: no backfill from node[{}]: {}", peer, error.what());
     }
   }
   const AuditCoverage coverage = compute_coverage(read_audit_directory(options_.directory, kNoAddresses));
   statistics_.gap_count.set(coverage.find_gaps().size() + (coverage.get_end() < limit ? 1 : 0));
-  return statistics_.gap_count.get() == 0;
+  const bool is_complete = statistics_.gap_count.get() == 0;
+  // A trail that reaches `limit` shows that it is committed, so the peers have sent all that they will have.
+  const std::scoped_lock lock(mutex_);
+  if (limit == backfill_limit_ && (is_complete || (have_peers_answered && coverage.get_end() >= limit)))
+    is_backfill_pending_.set(false);
+  return is_complete;
 }
 
 }  // namespace ftnat

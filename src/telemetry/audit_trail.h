@@ -47,10 +47,13 @@ class AuditTrail {
 
   // Any thread. `request` is the channel's first message, which starts with kAuditChannelTag.
   void serve_backfill(BulkChannel& channel, Bytes request);
+  // Whether the peers may have records that were skipped or dropped here. False for a gap that they share.
+  [[nodiscard]] bool is_backfill_pending() const { return is_backfill_pending_.get(); }
   [[nodiscard]] const AuditStatistics& get_statistics() const { return statistics_; }
 
  private:
   [[nodiscard]] bool is_after_downtime(const AuditTime& time) const;
+  void request_backfill(LogPosition limit);
   void run_writer(const std::stop_token& stop_token);
   void write_queued_blocks();
   void write_block(const AuditBlock& block);
@@ -71,7 +74,8 @@ class AuditTrail {
   std::condition_variable_any wakeup_;
   std::deque<AuditBlock> queue_;  // Each block has one span.
   std::size_t queued_record_count_ = 0;
-  LogPosition backfill_limit_;  // The end of the last range that append() was not given or dropped.
+  LogPosition backfill_limit_;         // The end of the last range that append() was not given or dropped.
+  Relaxed<bool> is_backfill_pending_;  // Written under mutex_.
   bool has_skipped_ = false;
   std::uint64_t requested_flush_count_ = 0;
   std::uint64_t completed_flush_count_ = 0;

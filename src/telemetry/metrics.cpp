@@ -20,7 +20,8 @@ struct MetricDefinition {
 const std::vector<MetricDefinition> kMetrics = {
     {"/epoch", "epoch", "The newest epoch that the node knows."},
     {"/is_serving", "serving", "1 if the node emits packets."},
-    {"/is_protected", "protected", "1 if both replicas are caught up (primary), or this one is (replica)."},
+    {"/is_protected", "protected",
+     "1 if any one node may fail (primary), or this one could take over (replica)."},
     {"/takeover_count", "takeovers_total", "Epochs that this process started as primary."},
     {"/table_entries", "table_entries", "Connections in the table, closed ones included."},
     {"/table_capacity", "table_capacity", "The value of nat.max_connections."},

@@ -47,6 +47,7 @@ class Environment final : public PeerNetwork, public StateHost {
     return true;
   }
   [[nodiscard]] bool is_healthy() const override { return true; }
+  [[nodiscard]] HostBacklog get_backlog() const override { return {}; }
   void set_committed_batch(BatchIndex batch) override {
     FTNAT_ASSERT(batch <= log.get_last_batch());
     log.release_batches(batch);

@@ -53,6 +53,45 @@ TEST_F(MemberTest, EmptyNodesWaitForABootstrap) {
   EXPECT_EQ(get_status(1).operation.state, OperationStatus::State::kSucceeded);
 }
 
+TEST_F(MemberTest, BootstrappingNodesDoNotAskForABootstrap) {
+  world_.start({});
+  for (NodeIndex node = 0; node < kGroupSize; ++node) world_.start_process(node, true);
+  while (world_.find_primary() == nullptr) {
+    ASSERT_THAT(world_.describe_nodes(), testing::Not(HasSubstr("--bootstrap")));
+    ASSERT_LT(world_.scheduler.get_time_ns(), 100 * kLeaseNs);
+    world_.scheduler.run_for(kMillisecondNs);
+  }
+}
+
+TEST_F(MemberTest, ReplicaThatCannotTakeOverInTimeIsNoProtection) {
+  start_group();
+  SimulatedHost& host = get_process(1).get_host();
+  host.stall_worker(2 * kLeaseNs);
+  run_leases(1);
+  for (const NodeIndex node : {0, 1}) EXPECT_THAT(get_status(node).reason, HasSubstr("has a stalled worker"));
+  host.set_backlog({.has_replay_debt = true});
+  run_leases(2);
+  EXPECT_EQ(get_status(0).reason, "node 1 has too much log to replay at a takeover");
+  EXPECT_FALSE(get_status(1).is_protected);
+  EXPECT_TRUE(get_status(2).is_protected);
+  host.set_backlog({});
+  run_leases(1);
+  EXPECT_TRUE(world_.is_protected());
+}
+
+TEST_F(MemberTest, AuditRecordsOnOneNodeAloneAreNotProtected) {
+  start_group();
+  get_process(1).get_host().set_backlog({.lacks_audit_records = true});
+  run_leases(1);
+  EXPECT_TRUE(world_.is_protected());
+  for (const NodeIndex node : {0, 2}) {
+    get_process(node).get_host().set_backlog({.lacks_audit_records = true});
+    run_leases(1);
+    EXPECT_THAT(get_status(0).reason, HasSubstr("audit trail"));
+    get_process(node).get_host().set_backlog({});
+  }
+}
+
 TEST_F(MemberTest, BootstrapFlagDoesNotReplaceAGroupThatHasState) {
   start_group();
   for (const NodeIndex node : {1, 2}) {

@@ -41,6 +41,7 @@ class SimulatedHost final : public StateHost {
   void lose_state() {
     if (epoch_ == 0 && !fetch_) status_ = StateStatus::kMissing;
   }
+  void set_backlog(HostBacklog backlog) { backlog_ = backlog; }
   void stall_replay(MonotonicNs duration_ns) {
     replay_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns;
   }
@@ -50,6 +51,7 @@ class SimulatedHost final : public StateHost {
   [[nodiscard]] bool is_healthy() const override {
     return world_.scheduler.get_time_ns() >= worker_resume_ns_;
   }
+  [[nodiscard]] HostBacklog get_backlog() const override { return backlog_; }
   void set_committed_batch(BatchIndex batch) override;
   void start_primary(Epoch epoch) override;
   bool seal_batch() override;
@@ -104,6 +106,7 @@ class SimulatedHost final : public StateHost {
   MemoryDisk disk_;
   DiskStore store_{disk_};
   StateStatus status_ = StateStatus::kReady;
+  HostBacklog backlog_;
   BatchIndex applied_batch_ = 0;
   BatchIndex folded_batch_ = 0;
   BatchIndex committed_batch_ = 0;

@@ -178,6 +178,30 @@ TEST_F(AuditTest, TrailBackfillsSkippedAndDroppedBatchesByItself) {
   EXPECT_EQ(check_lookups("a"), 0U);
 }
 
+TEST_F(AuditTest, BackfillIsPendingUntilThePeersHaveSentWhatTheyHave) {
+  add_random_batches(300);
+  record_batches("peer", 100, 300);
+  std::atomic<int> attempt_count = 0;
+  std::atomic<bool> is_peer_reachable = false;
+  AuditOptions options = make_options("a");
+  options.peers = {1};
+  options.open_channel = [&](NodeIndex) {
+    ++attempt_count;
+    if (!is_peer_reachable) throw std::runtime_error("the peer is unreachable");
+    return std::make_unique<DirectoryChannel>(make_options("peer").directory);
+  };
+  AuditTrail trail(options);
+  EXPECT_FALSE(trail.is_backfill_pending());
+  append_batches(trail, 200, 300);
+  ASSERT_TRUE(wait_until([&, end_count = attempt_count + 3] { return attempt_count >= end_count; }));
+  EXPECT_TRUE(trail.is_backfill_pending());
+  is_peer_reachable = true;
+  ASSERT_TRUE(wait_until([&] { return !trail.is_backfill_pending(); }));
+  const AuditCoverage coverage = compute_coverage(read_audit_directory(options.directory, kNoAddresses));
+  EXPECT_TRUE(coverage.contains(log_[150].header.position));
+  EXPECT_FALSE(coverage.contains(log_[50].header.position));
+}
+
 TEST_F(AuditTest, NothingIsCopiedFromPeerThatIsOnlyAhead) {
   for (int index = 0; index < 4; ++index) add_batch({{0, 1}});
   record_batches("a", 1, 2);
