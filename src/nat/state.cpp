@@ -7,11 +7,10 @@
 namespace ftnat {
 namespace {
 
-// The indexes are sized for this many connections more than the limit, and hold 1.5 times their nominal size.
-constexpr std::size_t kSpareConnectionCount = 64;
-
+// The indexes hold 1.5 times their nominal size. Replay may run all creations of a batch before its removals,
+// and one batch can replace every connection of a small table, so that gets over twice max_connections slots.
 std::size_t get_nominal_size(const NatLayout& layout) {
-  return layout.max_connections + kSpareConnectionCount;
+  return layout.max_connections + 64 + std::min<std::size_t>(layout.max_connections / 2, 65'536);
 }
 std::size_t get_slot_count(const NatLayout& layout) { return get_nominal_size(layout) * 7 / 5; }
 

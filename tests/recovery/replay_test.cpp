@@ -60,6 +60,31 @@ TEST_P(ReplayTest, GivesAnotherDigestIfTheOrderIsIgnored) {
   EXPECT_NE(replica.compute_digest(), primary_.state.compute_digest());
 }
 
+// The creations are in the first stream, so replay runs them before the removals that made room for them.
+TEST(ReplayOfAFullTable, SurvivesABatchThatReplacesEveryConnection) {
+  const NatLayout layout{.inside_prefixes = {{Ipv4Address{0x64400000}, 16}}, .max_connections = 1000};
+  NatState primary(layout, 2);
+  BatchLog log(std::size_t{1} << 20);
+  Sequencer sequencer(2, Stream::kMaxCapacityBytes);
+  sequencer.open_batch(1);
+  const auto policy = derive_policy(primary, {.external_prefixes = {{Ipv4Address{0xC6120000}, 28}}}, {});
+  append_policy(primary, sequencer, log, {.position = {1, 0}}, policy, encode_policy(policy->get_data()));
+  Executor creator(primary, sequencer.get_stream(0), 0);
+  Executor remover(primary, sequencer.get_stream(1), 1);
+  std::uint32_t inside_address = 0x64400000;
+  for (const GroupTimeMs now : {1, 1'000'000}) {
+    Sweeper(remover, 0, 1, 0).sweep_all(now);
+    for (std::uint32_t index = 0; index < layout.max_connections; ++index) {
+      const FlowKey key{{++inside_address}, {0xC6130001}, 5000, 443, Protocol::kUdp};
+      ASSERT_EQ(creator.process({key}, now, true).drop_reason, DropReason::kNone);
+    }
+    sequencer.seal_batch({.position = {1, 0}}, log);
+  }
+  NatState replica(layout, 2);
+  ASSERT_TRUE(Replayer(replica).replay(std::vector{log.get_batch(1), log.get_batch(2), log.get_batch(3)}));
+  EXPECT_EQ(replica.compute_digest(), primary.compute_digest());
+}
+
 TEST_P(ReplayTest, ReportsADecisionThatDiffersFromTheLog) {
   auto data = primary_.state.get_policy().get_data();
   data.hash_key[0] ^= 1;
