@@ -2,7 +2,7 @@
 // them.
 //
 // A mapping takes a subscriber's inside port to its external endpoint, whatever the remote end (RFC 4787
-// REQ-1). A permission takes an external port and a remote address to the inside port, and admits a new
+// REQ-1). A permission takes an external endpoint and a remote address to the inside port, and admits a new
 // inbound connection (REQ-8); with endpoint-independent filtering the remote address is 0.
 #pragma once
 
@@ -21,19 +21,20 @@ class MappingKey {
   static MappingKey for_mapping(std::uint32_t subscriber, Protocol protocol, std::uint16_t inside_port) {
     return {pack(subscriber, protocol, inside_port), {}};
   }
-  static MappingKey for_permission(std::uint32_t subscriber, Protocol protocol, std::uint16_t external_port,
-                                   Ipv4Address remote_address) {
-    return {pack(subscriber, protocol, external_port) | kPermissionBit, remote_address};
+  static MappingKey for_permission(std::uint32_t external_address_index, Protocol protocol,
+                                   std::uint16_t external_port, Ipv4Address remote_address) {
+    return {pack(external_address_index, protocol, external_port) | kPermissionBit, remote_address};
   }
+  [[nodiscard]] Ipv4Address get_remote_address() const { return remote_address_; }
 
  private:
   friend class MappingTable;
   static constexpr std::uint64_t kPermissionBit = std::uint64_t{1} << 44;
 
   MappingKey(std::uint64_t word, Ipv4Address remote_address) : word_(word), remote_address_(remote_address) {}
-  static std::uint64_t pack(std::uint32_t subscriber, Protocol protocol, std::uint16_t port) {
+  static std::uint64_t pack(std::uint32_t index, Protocol protocol, std::uint16_t port) {
     const std::uint64_t protocol_code = protocol == Protocol::kTcp ? 1 : protocol == Protocol::kUdp ? 2 : 3;
-    return std::uint64_t{subscriber} << 18 | protocol_code << 16 | port;
+    return std::uint64_t{index} << 18 | protocol_code << 16 | port;
   }
 
   std::uint64_t word_;
@@ -41,7 +42,8 @@ class MappingKey {
 };
 
 // A hash table with reference counts, probed like FlowIndex. The caller holds the lock of the key's
-// subscriber. The value of a permission is its remote address and the inside port.
+// subscriber, which for a permission is the owner of its port block. The value of a permission is its remote
+// address and the inside port.
 class MappingTable {
  public:
   // Sized for a load of two thirds at key_count. The caller never fills it.

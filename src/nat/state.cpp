@@ -89,22 +89,21 @@ bool NatState::has_permission(const Connection& connection) const {
          connection.protocol != Protocol::kIcmp;
 }
 
-MappingKey NatState::get_permission_key(std::uint32_t subscriber, const FlowKey& inbound_key) const {
+MappingKey NatState::get_permission_key(const FlowKey& inbound_key) const {
   const bool checks_address = layout.filtering == Filtering::kAddressDependent;
-  return MappingKey::for_permission(subscriber, inbound_key.protocol, inbound_key.local_port,
+  return MappingKey::for_permission(policy_->find_address_index(inbound_key.local_address).value_or(0),
+                                    inbound_key.protocol, inbound_key.local_port,
                                     checks_address ? inbound_key.remote_address : Ipv4Address{});
 }
 
 void NatState::update_permission(const Connection& before, const Connection& after) {
   if (has_permission(before) == has_permission(after)) return;
   if (has_permission(before)) {
-    mappings.remove_reference(get_permission_key(before.subscriber, before.get_key(Side::kOutside)));
+    mappings.remove_reference(get_permission_key(before.get_key(Side::kOutside)));
     return;
   }
-  const bool checks_address = layout.filtering == Filtering::kAddressDependent;
-  mappings.add_reference(
-      get_permission_key(after.subscriber, after.get_key(Side::kOutside)),
-      {checks_address ? after.remote_address : Ipv4Address{}, after.get_local_endpoint(Side::kInside).port});
+  const MappingKey key = get_permission_key(after.get_key(Side::kOutside));
+  mappings.add_reference(key, {key.get_remote_address(), after.get_local_endpoint(Side::kInside).port});
 }
 
 void NatState::link_connection(std::uint32_t slot, const Connection& connection) {

@@ -43,7 +43,8 @@ class NatState {
   std::uint32_t unlink_connection(std::uint32_t slot, const Connection& connection);
   void add_link_prefetches(const Connection& connection, PrefetchList& list) const;
   void update_permission(const Connection& before, const Connection& after);
-  [[nodiscard]] MappingKey get_permission_key(std::uint32_t subscriber, const FlowKey& inbound_key) const;
+  // The local address of inbound_key is in the pool.
+  [[nodiscard]] MappingKey get_permission_key(const FlowKey& inbound_key) const;
 
   // These need exclusive access.
   void clear();

@@ -115,13 +115,13 @@ DropReason Transaction::admit_inbound() {
     after_.flags |= Connection::kStatic;
     after_.set_local_endpoint(Side::kInside, mapping->inside);
   } else {
-    // RFC 4787 REQ-8. A subscriber has ports on two addresses while one drains, so the address is checked
-    // too.
-    const auto permission = state_.mappings.find(state_.get_permission_key(record_.subscriber, key));
+    // The subscriber was found without its lock, so the block may have changed hands since.
+    const std::uint32_t block = state_.pool.find_block(policy_, get_local_endpoint(key));
+    if (block == kNoIndex || state_.pool.get_owner(block) != record_.subscriber)
+      return DropReason::kUnsolicited;
+    const auto permission = state_.mappings.find(state_.get_permission_key(key));  // RFC 4787 REQ-8.
     if (!permission) return DropReason::kUnsolicited;
     after_.set_local_endpoint(Side::kInside, {inside_address, permission->port});
-    if (state_.mappings.find(get_mapping_key(after_)) != get_local_endpoint(key))
-      return DropReason::kUnsolicited;
   }
   // An untranslated connection to an exempt destination may already have the outbound key.
   const bool has_conflict = state_.find_connection(after_.get_key(Side::kInside)).slot != slot_;

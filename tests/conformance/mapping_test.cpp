@@ -1,4 +1,5 @@
 // Mapping, filtering, hairpin and idle timers: RFC 4787, and RFC 6598 addresses.
+#include <map>
 #include <set>
 
 #include "tests/conformance/fixture.h"
@@ -73,6 +74,34 @@ TEST_P(Stateful, FilteringIsSelectable) {
       const Protocol other_protocol = protocol == Protocol::kUdp ? Protocol::kTcp : Protocol::kUdp;
       EXPECT_EQ(send(make_request(other_protocol, kServer, request.source)), "unsolicited");
     }
+  }
+}
+
+TEST_P(Stateful, FilteringTellsApartOnePortOnADrainingAndAnActiveAddress) {
+  layout.port_block_size = kDynamicPortCount / 2 + 1;  // One block on each address.
+  settings.max_ports_per_subscriber = 1000;
+  for (const Filtering filtering : {Filtering::kAddressDependent, Filtering::kEndpointIndependent}) {
+    layout.filtering = filtering;
+    settings.external_prefixes = {make_prefix("203.0.113.0/32")};
+    start_nat();
+    // Opens mappings until two have the same external port.
+    const Takeover later_takeover = std::exchange(takeover, Takeover::kNone);
+    std::map<std::uint16_t, std::vector<std::pair<Endpoint, Endpoint>>> mappings_by_port;
+    std::uint16_t external_port = 0;
+    for (Endpoint inside{kSubscriberA.address, 1}; mappings_by_port[external_port].size() < 2;
+         ++inside.port) {
+      ASSERT_LT(inside.port, 1000);
+      if (inside.port == 500) {
+        settings.external_prefixes = {make_prefix("203.0.113.1/32")};
+        reload_settings();
+      }
+      const Endpoint external = deliver(make_udp(inside, kServer)).source;
+      external_port = external.port;
+      mappings_by_port[external_port].emplace_back(inside, external);
+    }
+    takeover = later_takeover;
+    for (const auto& [inside, external] : mappings_by_port[external_port])
+      EXPECT_EQ(deliver(make_udp(kServerOtherPort, external)).destination, inside);
   }
 }
 
