@@ -322,7 +322,14 @@ TEST_F(XdpPortTest, StartUpErrorsSayWhatToChange) {
   run_shell("ip address add 192.0.2.9/24 dev b-in");
   expect_error("b", 1, "ip -4 address flush dev b-in");
   run_shell("ip link set b-in down");
-  expect_error("b", 1, "ip link set b-in up");
+  try {
+    open_port("b");
+    ADD_FAILURE() << "the port opened on an interface that is down";
+  } catch (const std::runtime_error& error) {
+    EXPECT_THAT(error.what(), HasSubstr("ip link set b-in up"));
+    EXPECT_EQ(dynamic_cast<const InputError*>(&error), nullptr)
+        << "systemd does not restart after exit code 2";
+  }
   const auto port = open_port("a");
   expect_error("a", 1, "stop the process that uses it");
   settings.vlans = {{make_vlan_tag(kEtherTypeVlan, 5)}};

@@ -69,8 +69,9 @@ Interface inspect_interface(const std::string& name, const XdpSettings& settings
                    "has a MAC address that starts with 0e:{1:02x}, like this group's epoch MACs; change the "
                    "address or group_id",
                    settings.group_id);
-  require_property((query_interface(name, SIOCGIFFLAGS).value().ifr_flags & IFF_UP) != 0, name,
-                   "is down; run `ip link set {0} up`");
+  // Not an InputError: a restart succeeds once the network manager or the operator has brought it up.
+  if ((query_interface(name, SIOCGIFFLAGS).value().ifr_flags & IFF_UP) == 0)
+    throw std::runtime_error(fmt::format("interface {0} is down; run `ip link set {0} up`", name));
   require_property(!query_interface(name, SIOCGIFADDR), name,
                    "has an IPv4 address, but ftnat takes all of its IPv4 traffic; use a dedicated interface, "
                    "or run `ip -4 address flush dev {0}`");

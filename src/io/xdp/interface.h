@@ -20,6 +20,7 @@ struct Interface {
 // Throws InputError if there is no such interface.
 int find_interface_index(const std::string& name);
 
+// Throws std::runtime_error if the interface is down.
 // Throws InputError, with the command that corrects it, if the interface cannot serve `worker_count` workers
 // and packets of `required_mtu` bytes.
 Interface inspect_interface(const std::string& name, const XdpSettings& settings, std::uint32_t worker_count,

@@ -80,9 +80,12 @@ void XdpSockets::bind_socket(Socket& socket, const QueueBinding& binding, bool a
     std::this_thread::sleep_for(kBindRetryInterval);
   }
   if (error != 0) {
-    throw InputError(fmt::format("cannot bind to queue {} of interface {}: {}{}", binding.queue_index,
-                                 binding.interface.name, std::generic_category().message(error),
-                                 explain_bind_error(error)));
+    const std::string message = fmt::format(
+        "cannot bind to queue {} of interface {}: {}{}", binding.queue_index, binding.interface.name,
+        std::generic_category().message(error), explain_bind_error(error));
+    // Only this one needs another configuration. A restart may cure the others, such as EBUSY and ENETDOWN.
+    if (error == EOPNOTSUPP) throw InputError(message);
+    throw std::runtime_error(message);
   }
   socket.handle.reset(handle);
   socket.side = binding.side;
