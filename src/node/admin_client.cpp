@@ -1,5 +1,7 @@
 #include "node/admin_client.h"
 
+#include "base/errors.h"
+
 namespace ftnat {
 
 nlohmann::json send_admin_request(const std::filesystem::path& socket_path, const nlohmann::json& request,
@@ -17,6 +19,7 @@ nlohmann::json send_admin_request(const std::filesystem::path& socket_path, cons
     const std::string_view text = connection.read_line(kMaxReplyLineBytes);
     if (text.find(R"("ok")") != std::string_view::npos || text.find(R"("error")") != std::string_view::npos) {
       nlohmann::json line = parse_admin_line(text);
+      if (line.contains("is_input_error")) throw InputError(line.value("error", ""));
       if (line.contains("error")) throw std::runtime_error(line["error"].get<std::string>());
       if (line.erase("ok") != 0) return line;
     }

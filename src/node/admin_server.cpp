@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include "base/errors.h"
 #include "base/threads.h"
 
 namespace ftnat {
@@ -67,6 +68,8 @@ void AdminServer::serve_client(AdminConnection& connection) const {
     }
     last_line = handler_(request, [&](std::string_view line) { connection.write_line(line); });
     last_line["ok"] = true;
+  } catch (const InputError& error) {
+    last_line = {{"error", error.what()}, {"is_input_error", true}};
   } catch (const std::exception& error) {
     last_line = {{"error", error.what()}};
   }

@@ -85,7 +85,8 @@ TEST_F(Operations, ListsAndEndsChosenConnections) {
   expect_output({"connections", "--protocol", "TCP"}, 0, "Connections: 0\n");
   expect_output({"connections", "--end"}, 2, "--end needs");
   expect_output({"connections", "--inside", "100.64.0.1/8"}, 2, "invalid filter");
-  expect_output({"subscriber", "10.0.0.1"}, 1, "not in nat.inside_prefixes");
+  expect_output({"subscriber", "10.0.0.1"}, 2, "not in nat.inside_prefixes");
+  expect_output({"switchover", "--to", "z"}, 2, R"(no node "z"; its nodes are a, b, c)");
   expect_output({"connections", "--node", config_.nodes[(wait_until_protected() + 1) % kGroupSize].name}, 1,
                 "the primary is node");
 
@@ -106,7 +107,7 @@ TEST_F(Operations, ReloadIsAllOrNothingAndDrainsRemovedAddresses) {
   expect_output({"reload"}, 2, "firewall.rule[0].action: expected one of");
   config_.layout.port_block_size = 32;
   write_config();
-  expect_output({"reload"}, 1, "ftnat.toml:5: nat.port_block_size: cannot change");
+  expect_output({"reload"}, 2, "ftnat.toml:5: nat.port_block_size: cannot change");
   EXPECT_EQ(run_json_command({"status"})["pool"]["addresses"], 64);
 
   config_.layout.port_block_size = 64;
