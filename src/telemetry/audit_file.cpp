@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <random>
 
 #include "base/errors.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr std::size_t kPageRecordCount = 2048;
 constexpr std::size_t kPageBytes = kAuditBlockHeaderBytes + kPageRecordCount * sizeof(AuditRecord);
+constexpr std::size_t kMinFilesPerThread = 64;
 constexpr std::string_view kExtension = ".audit";
 
 class BlockReader {
@@ -56,7 +58,9 @@ Ipv4Address get_external_address(const AuditRecord& record) { return record.even
 void add_block(const AuditBlock& block, AddressFilter addresses, AuditFile& file) {
   file.spans.insert(file.spans.end(), block.spans.begin(), block.spans.end());
   std::ranges::copy_if(block.records, std::back_inserter(file.records), [&](const AuditRecord& record) {
-    return get_external_address(record) >= addresses.first && get_external_address(record) <= addresses.last;
+    const NatEvent& event = record.event;
+    return event.external_address >= addresses.first && event.external_address <= addresses.last &&
+           (!addresses.port || (event.first_port <= *addresses.port && *addresses.port <= event.last_port));
   });
 }
 
@@ -100,9 +104,20 @@ std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path&
   return paths;
 }
 
-std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses) {
-  std::vector<AuditFile> files;
-  for (const auto& path : list_audit_files(directory)) files.push_back(read_audit_file(path, addresses));
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses,
+                                            std::size_t max_thread_count) {
+  const std::vector<std::filesystem::path> paths = list_audit_files(directory);
+  const std::size_t thread_count = std::min(max_thread_count, paths.size() / kMinFilesPerThread + 1);
+  std::vector<AuditFile> files(paths.size());
+  const auto read_files = [&](std::size_t first_index) {
+    for (std::size_t index = first_index; index < paths.size(); index += thread_count)
+      files[index] = read_audit_file(paths[index], addresses);
+  };
+  std::vector<std::future<void>> readers;  // They pass an exception on.
+  for (std::size_t index = 1; index < thread_count; ++index)
+    readers.push_back(std::async(std::launch::async, read_files, index));
+  read_files(0);
+  for (std::future<void>& reader : readers) reader.get();
   return files;
 }
 

@@ -19,10 +19,12 @@ struct AuditFile {
   bool is_sealed = false;
 };
 
-// The records to read: those whose external address is from `first` to `last`.
+// The records to read: those whose external address is from `first` to `last`, and that cover `port` if it is
+// set.
 struct AddressFilter {
   Ipv4Address first;
   Ipv4Address last;
+  std::optional<std::uint16_t> port;
 };
 constexpr AddressFilter kAllAddresses{{0}, {UINT32_MAX}};
 constexpr AddressFilter kNoAddresses{{1}, {0}};
@@ -31,7 +33,8 @@ constexpr AddressFilter kNoAddresses{{1}, {0}};
 AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses);
 // In the order of their names. A missing directory has no files.
 std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory);
-std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses);
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses,
+                                            std::size_t max_thread_count = 1);
 AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
 
 // An unused path for a file that starts with `span`. Creates the directory.

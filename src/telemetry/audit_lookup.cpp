@@ -10,6 +10,8 @@ namespace {
 
 // A clock step casts doubt on the times this close to it, plus the size of the step.
 constexpr std::int64_t kClockStepHorizonMs = 86'400'000;
+// A long trail has tens of thousands of files, and an SSD serves many reads at once.
+constexpr std::size_t kReaderThreadCount = 16;
 
 std::set<std::string> get_subscribers(const std::vector<Holding>& holdings) {
   std::set<std::string> subscribers;
@@ -17,17 +19,15 @@ std::set<std::string> get_subscribers(const std::vector<Holding>& holdings) {
   return subscribers;
 }
 
-// One port's records in one directory.
+// One port's records in one directory. `files` has no others.
 class PortHistory {
  public:
   PortHistory(const std::vector<AuditFile>& files, const LookupQuery& query)
       : query_(query), coverage_(compute_coverage(files)), events_(collect_events(files, coverage_)) {
     std::erase_if(events_, [&](const PositionedEvent& entry) {
       const NatEvent& event = entry.event;
-      const bool is_other_protocol = event.protocol != Protocol::kNone && query.protocol != Protocol::kNone &&
-                                     event.protocol != query.protocol;
-      return is_other_protocol || query.external.port < event.first_port ||
-             query.external.port > event.last_port;
+      return event.protocol != Protocol::kNone && query.protocol != Protocol::kNone &&
+             event.protocol != query.protocol;
     });
     holdings_ = build_holdings(events_, coverage_);
   }
@@ -188,8 +188,8 @@ std::vector<std::filesystem::path> list_histories(const std::filesystem::path& d
 LookupResult look_up_port(const std::filesystem::path& directory, const LookupQuery& query) {
   std::optional<LookupResult> result;
   for (const std::filesystem::path& path : list_histories(directory)) {
-    const PortHistory history(read_audit_directory(path, {query.external.address, query.external.address}),
-                              query);
+    const AddressFilter filter{query.external.address, query.external.address, query.external.port};
+    const PortHistory history(read_audit_directory(path, filter, kReaderThreadCount), query);
     if (history.is_empty()) continue;
     if (!result || !history.starts_after_query()) result = history.look_up();
     if (!history.starts_after_query()) break;

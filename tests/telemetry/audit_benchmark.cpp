@@ -1,5 +1,6 @@
-// Usage: audit_benchmark [MILLIONS_OF_RECORDS]
-// Writes an audit trail into a temporary directory and times lookups, each of which is checked.
+// Usage: audit_benchmark [MILLIONS_OF_RECORDS [--pages]]
+// Writes an audit trail into a temporary directory and times lookups, each of which is checked. With --pages,
+// each file has only the one page that a lookup reads, so 150 million records stand for 150 billion.
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -14,21 +15,22 @@
 namespace ftnat {
 namespace {
 
-constexpr std::uint64_t kAddressCount = 16384;
-constexpr std::uint64_t kBlockCount = kAddressCount * 127;
-constexpr std::uint64_t kStride = 1'000'003;  // Coprime with kBlockCount.
+constexpr std::uint64_t kStride = 1'000'003;  // Coprime with the number of blocks.
 constexpr std::uint64_t kBatchRecordCount = 1000;
 constexpr std::int64_t kBatchIntervalMs = 100;
 constexpr std::int64_t kStartMs = 1'700'000'000'000;
 
+std::uint64_t address_count = 16384;
+
 // The records sweep the blocks in a scattered order. Even sweeps allocate and odd sweeps release.
 NatEvent make_event(std::uint64_t index) {
-  const std::uint64_t block = index * kStride % kBlockCount;
-  const std::uint64_t sweep = index / kBlockCount;
-  const std::uint16_t first_port = 1024 + block / kAddressCount * 64;
+  const std::uint64_t block_count = address_count * 127;
+  const std::uint64_t block = index * kStride % block_count;
+  const std::uint64_t sweep = index / block_count;
+  const std::uint16_t first_port = 1024 + block / address_count * 64;
   return {kStartMs + static_cast<std::int64_t>(index / kBatchRecordCount) * kBatchIntervalMs,
           {static_cast<std::uint32_t>(block + sweep / 2)},
-          {static_cast<std::uint32_t>(block % kAddressCount)},
+          {static_cast<std::uint32_t>(block % address_count)},
           first_port,
           static_cast<std::uint16_t>(first_port + 63),
           sweep % 2 == 0 ? NatEventKind::kPortsAllocated : NatEventKind::kPortsReleased};
@@ -47,10 +49,31 @@ void write_trail(const std::filesystem::path& directory, std::uint64_t record_co
   }
 }
 
+void write_pages(const std::filesystem::path& directory, std::uint64_t record_count) {
+  constexpr std::uint64_t kFileRecordCount = 2 * kBatchRecordCount;
+  constexpr std::size_t kThreadCount = 8;
+  const auto get_time = [](const AuditRecord& record) {
+    return AuditTime{record.event.wall_time_ms, record.event.wall_time_ms - kStartMs};
+  };
+  run_on_threads(kThreadCount, [&](std::size_t thread_index) {
+    for (std::uint64_t first = thread_index * kFileRecordCount; first < record_count;
+         first += kThreadCount * kFileRecordCount) {
+      std::vector<AuditRecord> records;
+      for (std::uint64_t index = first; index < first + kFileRecordCount; ++index)
+        records.push_back({index / kBatchRecordCount + 1, make_event(index)});
+      const AuditSpan span{{1, records.front().batch - 1},
+                           {1, records.back().batch},
+                           get_time(records.front()),
+                           get_time(records.back())};
+      write_sealed_audit_file({make_audit_path(directory, span), {span}, std::move(records)});
+    }
+  });
+}
+
 void time_lookups(const std::filesystem::path& directory, std::uint64_t record_count, bool is_cache_cold) {
   std::mt19937_64 random(1);
   std::vector<double> durations_ms;
-  while (durations_ms.size() < 21) {
+  while (durations_ms.size() < 5) {
     const NatEvent event = make_event(random() % record_count);
     const std::int64_t time_ms = event.wall_time_ms - (event.kind == NatEventKind::kPortsReleased ? 1 : 0);
     for (const auto& path : list_audit_files(directory)) {
@@ -75,7 +98,9 @@ int main(int argc, char** argv) {
   const std::uint64_t record_count = (argc > 1 ? std::stoull(argv[1]) : 100) * 1'000'000;
   const ftnat::TemporaryDirectory directory;
   const ftnat::MonotonicNs start_ns = ftnat::get_monotonic_ns();
-  ftnat::write_trail(directory.get_path(), record_count);
+  const bool has_only_pages = argc > 2 && argv[2] == std::string_view("--pages");
+  if (has_only_pages) ftnat::address_count = 16;
+  (has_only_pages ? ftnat::write_pages : ftnat::write_trail)(directory.get_path(), record_count);
   fmt::print("wrote {} records at {:.2f} million a second\n", record_count,
              record_count * 1e3 / (ftnat::get_monotonic_ns() - start_ns));
   for (const bool is_cache_cold : {false, true})

@@ -202,6 +202,18 @@ TEST_F(AuditTest, BackfillIsPendingUntilThePeersHaveSentWhatTheyHave) {
   EXPECT_FALSE(coverage.contains(log_[50].header.position));
 }
 
+TEST_F(AuditTest, TrailOfManyFilesIsReadInParallel) {
+  add_random_batches(200);
+  for (std::size_t batch = 1; batch <= 200; ++batch) record_batches("a", batch, batch);
+  ASSERT_EQ(list_audit_files(make_options("a").directory).size(), 200U);
+  for (std::uint32_t block = 0; block < kBlockCount; ++block) {
+    const LookupResult result = look_up("a", block, log_[150].header.wall_time_ms);
+    EXPECT_THAT(result.warnings, testing::IsEmpty());
+    EXPECT_EQ(result.holdings.empty() ? kNoSubscriber : result.holdings[0].allocation.inside_address.value,
+              log_[150].holders[block]);
+  }
+}
+
 TEST_F(AuditTest, NothingIsCopiedFromPeerThatIsOnlyAhead) {
   for (int index = 0; index < 4; ++index) add_batch({{0, 1}});
   record_batches("a", 1, 2);
