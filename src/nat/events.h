@@ -1,7 +1,10 @@
 // Events for the audit trail and IPFIX. They are derived from log batches, so every node sees the same.
 #pragma once
 
+#include <optional>
+
 #include "base/address.h"
+#include "packet/drop_reason.h"
 #include "packet/flow.h"
 
 namespace ftnat {
@@ -15,6 +18,25 @@ enum class NatEventKind : std::uint8_t {
   kConnectionQuotaExceeded = 6,
   kTableFull = 7,
 };
+
+// The event of the limit that `reason` stands for. Empty if it is no limit.
+constexpr std::optional<NatEventKind> get_limit_event(DropReason reason) {
+  switch (reason) {
+    case DropReason::kPortQuota:
+      return NatEventKind::kPortQuotaExceeded;
+    case DropReason::kConnectionQuota:
+    case DropReason::kConnectionRate:
+      return NatEventKind::kConnectionQuotaExceeded;
+    case DropReason::kAddressExhausted:
+      return NatEventKind::kAddressExhausted;
+    case DropReason::kPoolExhausted:
+      return NatEventKind::kPoolExhausted;
+    case DropReason::kTableFull:
+      return NatEventKind::kTableFull;
+    default:
+      return std::nullopt;
+  }
+}
 
 struct NatEvent {
   std::int64_t wall_time_ms = 0;  // When the batch was sealed: before any packet that depends on it left.

@@ -11,24 +11,6 @@ Decision get_passing_decision(const Connection& connection, Side side, BatchInde
           required_batch};
 }
 
-std::optional<NatEventKind> get_event_kind(DropReason reason) {
-  switch (reason) {
-    case DropReason::kPortQuota:
-      return NatEventKind::kPortQuotaExceeded;
-    case DropReason::kConnectionQuota:
-    case DropReason::kConnectionRate:
-      return NatEventKind::kConnectionQuotaExceeded;
-    case DropReason::kAddressExhausted:
-      return NatEventKind::kAddressExhausted;
-    case DropReason::kPoolExhausted:
-      return NatEventKind::kPoolExhausted;
-    case DropReason::kTableFull:
-      return NatEventKind::kTableFull;
-    default:
-      return std::nullopt;
-  }
-}
-
 }  // namespace
 
 Decision Executor::find(const FlowKey& key, GroupTimeMs now) const {
@@ -113,7 +95,7 @@ BatchIndex Executor::commit(Transaction& transaction, const StateRecord& record)
 
 // The caller holds the subscriber's lock.
 void Executor::report_refusal(DropReason reason, const StateRecord& record) {
-  const auto kind = get_event_kind(reason);
+  const auto kind = get_limit_event(reason);
   if (!kind || !stream_.has_space(sizeof(NoticeRecord))) return;
   if (*kind == NatEventKind::kPoolExhausted || *kind == NatEventKind::kTableFull) {
     if (record.time_ms < next_notice_ms_) return;

@@ -6,12 +6,6 @@
 namespace ftnat {
 namespace {
 
-bool is_limit(DropReason reason) {
-  return reason == DropReason::kPortQuota || reason == DropReason::kConnectionQuota ||
-         reason == DropReason::kConnectionRate || reason == DropReason::kAddressExhausted ||
-         reason == DropReason::kPoolExhausted || reason == DropReason::kTableFull;
-}
-
 bool is_fragment(const Frame& frame, const Packet& packet) {
   return is_ip_fragment(frame.data + packet.ip_offset);
 }
@@ -228,7 +222,7 @@ void Translator::send_icmp_error(const Frame& frame, const Packet& packet, const
     message = kTtlExceeded;
   } else if (route.drop_reason == DropReason::kTooBig) {
     message = make_fragmentation_needed(get_mtu(get_egress(key)));  // RFC 4787 REQ-13.
-  } else if (is_limit(route.drop_reason) && is_outbound && !route.outbound) {
+  } else if (get_limit_event(route.drop_reason) && is_outbound && !route.outbound) {
     message = kHostUnreachable;  // RFC 6888 REQ-11.
   } else {
     return;
