@@ -8,9 +8,11 @@
 namespace ftnat {
 namespace {
 
+constexpr std::string_view kHealthFaults = "a stalled worker, a traffic link that is down or a failing disk";
+
 // Why the caught-up replica `name` could not take over within a second. Empty if it could.
 std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_debt) {
-  if (!is_healthy) return fmt::format("{} has a stalled worker or a traffic link that is down", name);
+  if (!is_healthy) return fmt::format("{} has {}", name, kHealthFaults);
   return has_replay_debt ? fmt::format("{} has too much log to replay at a takeover", name) : "";
 }
 
@@ -146,7 +148,7 @@ std::string Member::Protocol::explain_unreachable(NodeIndex peer) const {
 std::string Member::Protocol::explain_primary(const Primary& primary) const {
   std::vector<std::string> reasons;
   if (!context_.host.is_healthy()) {
-    reasons.emplace_back("a worker is stalled or a traffic link is down");
+    reasons.push_back(fmt::format("the primary has {}", kHealthFaults));
   } else if (!primary.has_lease()) {
     reasons.emplace_back("the primary has no lease");
   }

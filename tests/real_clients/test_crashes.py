@@ -161,7 +161,7 @@ def test_clients_survive_two_crashes(network: Network) -> None:
     # iperf3 and traceroute reset their own connections; `near` runs neither.
     assert get_tcp_counter(network, "near", "TcpEstabResets") == 0
     assert get_tcp_counter(network, "near", "TcpOutRsts") == 0
-    for host in (*SUBSCRIBER_HOSTS, "server"):
+    for host in (*SUBSCRIBER_HOSTS, "access", "server"):
         assert get_tcp_counter(network, host, "TcpInCsumErrors") == 0
 
 
@@ -178,7 +178,9 @@ def test_loss_of_a_traffic_link_causes_a_takeover(network: Network) -> None:
         for side in ("inside", "outside"):
             name = group.wait_for_protection()
             network.configure("switch", f"link set {name}-{side} down")
-            group.wait_for_primary(excluded_name=name)
+            primary_name = group.wait_for_primary(excluded_name=name)
+            wait_until(lambda: f"{name} has a stalled worker" in str(group.get_status(primary_name)["reason"]),
+                       "a degraded status")
             check_traceroute(network)
             network.configure("switch", f"link set {name}-{side} up")
 
