@@ -81,3 +81,41 @@ rule. The host had a load average of 47 on 32 cores, so it shows nothing.
 Ten primary crashes at 1% of the reference load, with a hot standby and a 25 ms lease, gave outages of 25 to 42 ms.
 Three inbound cuts gave 37 to 57 ms, and five switchovers lost no packet. The host had a load average above 40 on 32
 cores, so the spread is probably scheduling: in the simulator, a takeover follows the lease within 1 ms.
+
+## A full log stopped the group for good
+
+Found by reading. A node keeps a batch until it is committed, for the audit trail and the disk. A commit can itself need
+a new batch: the cut of a snapshot, if no replica can extend the log, or the first batch of an epoch. A log full of
+uncommitted batches refused both. An idle primary without replicas got there too: ten clock batches a second fill the
+index of a 64 MiB log in 7.3 hours. The simulator's host released uncommitted batches, which hid it. With that corrected,
+1,500 random seeds still passed, and only a scripted test failed.
+
+| Option | Result |
+| --- | --- |
+| Evict uncommitted batches | Not built. It leaves holes in the audit trail, and a replica that was only paused needs a snapshot |
+| Reserve space that only a cut may use | Not built. Each cut drains the streams, the workers refill them, and a few failed fetches use up the reserve |
+| Stop the workers when uncommitted batches take half of the log | Built. A batch takes at most a third, so their last records fit. It halves the time for which established flows pass without any commit |
+
+## What "protected" means
+
+The primary called a replica protection as soon as it had stored the log. It now also needs the replica to be able to
+stand, and to have at most 48 MiB of log for each replay thread: a million state records, under half a second. The debt
+is counted in bytes because a cold replica has not parsed it, so traffic counts make the limit err on the safe side.
+
+An unfinished audit backfill counts only if two nodes have one. The first idea, any one node, would call a group degraded
+for the hours in which a new machine copies 180 days that two others hold. A gap that no peer can fill does not count, or
+the status would never recover.
+
+## A second takeover while the deposed primary fetches: no change
+
+A deposed primary with unreplicated batches fetches a snapshot, 6 s at full scale. If its successor then fails, the third
+node has no replica until a fetch ends. The status says degraded throughout, and the fetching node already delays its vote by
+500 ms, so a shorter pause of the successor causes no takeover. These were considered, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| The fetching node does not vote at all | If the successor has crashed, nobody becomes a primary to fetch from, and the group needs `ftnat recover` |
+| It delays its vote for a whole transfer | Helps a pause of 0.5 to 6 s, and doubles the outage after a crash, which looks the same |
+| Its Acks commit before it has the state | The state would be on one machine, against P1 |
+| The third node appends nothing until a replica is ready, so that a paused successor can be elected again | The fetch needs a sealed cut from it |
+| An undo log, or a second copy of the state at a committed batch | Removes the cause, but costs a write for each change or twice the memory, and is no change to the election |

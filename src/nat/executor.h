@@ -20,7 +20,7 @@ class Executor {
 
   // Judges a packet. With may_create false, one that would open a connection is dropped as overload.
   Decision process(const FlowInput& input, GroupTimeMs now, bool may_create);
-  // The translation of a live connection, for an ICMP error. Changes nothing (RFC 5508 REQ-6).
+  // The translation of a live connection, for an ICMP error. Changes nothing (RFC 4787 REQ-12).
   [[nodiscard]] Decision find(const FlowKey& key, GroupTimeMs now) const;
   // Runs an input that is not a packet. Returns its batch, or 0 if it changed nothing or the stream is full.
   BatchIndex execute(StateRecord record);

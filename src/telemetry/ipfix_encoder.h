@@ -1,4 +1,4 @@
-// Encodes NAT events as IPFIX messages with the templates of RFC 8158.
+// Encodes NAT events as IPFIX messages with the events and elements of RFC 8158.
 #pragma once
 
 #include <memory>
