@@ -119,6 +119,8 @@ void AuditTrail::serve_backfill(BulkChannel& channel, Bytes request) {
 
 void AuditTrail::run_writer(const std::stop_token& stop_token) {
   configure_thread("audit-writer", {});
+  // Without the directory, a lookup before the first write would take the trail for disabled.
+  try_operation("creating the directory", [&] { std::filesystem::create_directories(options_.directory); });
   try_operation("sealing", [&] { std::ranges::for_each(list_audit_files(options_.directory), seal_file); });
   std::uint64_t flush_count = 0;
   for (bool is_stopping = false; !is_stopping;) {

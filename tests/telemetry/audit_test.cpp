@@ -214,6 +214,11 @@ TEST_F(AuditTest, TrailOfManyFilesIsReadInParallel) {
   }
 }
 
+TEST_F(AuditTest, DirectoryExistsBeforeTheFirstRecord) {
+  const AuditTrail trail(make_options("a"));
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(make_options("a").directory); }));
+}
+
 TEST_F(AuditTest, NothingIsCopiedFromPeerThatIsOnlyAhead) {
   for (int index = 0; index < 4; ++index) add_batch({{0, 1}});
   record_batches("a", 1, 2);
