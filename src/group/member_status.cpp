@@ -170,6 +170,9 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
 std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex peer) const {
   const std::string& name = context_.options.node_names[peer];
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  if (heartbeat.state.activity == Activity::kPrimary &&
+      heartbeat.state.claimed_epoch > membership_.get_promised_epoch())
+    return name + " has taken over";
   if (primary.get_sender().is_caught_up(peer))
     return explain_unready_replica(name, heartbeat.state.can_stand,
                                    heartbeat.has_flag(Heartbeat::kHasReplayDebt));
