@@ -47,3 +47,16 @@ A group that is bootstrapped again reuses positions. A node that starts without 
 libfixbuf's network exporter has no timeout, so it encodes into a buffer and we own the socket. Its manual mode refuses to
 export templates ("Must start new message"); automatic mode with a bounded record count works. IPFIX has no
 acknowledgment, so a replicated cursor could not say what arrived either. Sending a 60 s window again needs no protocol.
+
+## A lookup over 180 days
+
+75,000 full files are 5 TB, so `audit_benchmark 150 --pages` writes only the page of each that a lookup reads. Medians of
+five lookups, one run of each version, on 8 shared cores:
+
+| Version | Warm | Cold | Peak memory |
+| --- | --- | --- | --- |
+| One thread; all records of the address are sorted, then filtered by port | 9.5 s | 52.4 s | 1.5 GB |
+| 16 threads; records are filtered by port as they are read | 1.4 s | 6.3 s | 96 MB |
+
+The two changes were not measured apart. Reading only the files near the query's time would be faster still. It was not
+built: a static mapping, a rollback or a clock step can make any earlier or later record decide the answer.

@@ -41,3 +41,10 @@ cut of a later snapshot, and with no load the primary's log did not move on to f
 `kenmare.toml --scale 0.5 --workers 4 --set replication.standby=cold --set replication.log_buffer_mb=48` reproduces it.
 Such a replica now replays, and that command passes. `ColdFollowerTest.ReplaysWhenItsLogFills` drives the follower alone with a
 1 MiB log. With the replay switched off, its append times out.
+
+## A cold replica's fetch from a silent primary
+
+The fetch of an increment blocks for 2 s when the primary falls silent, and the guess was that a takeover waits for it. It
+does not: the blocked thread holds no lock, and the new primary's replica needs batches, not a snapshot. Six takeovers at
+`--scale 0.005` with `cold_snapshot_interval_ms = 10` and a 100 ms lease took 130 to 144 ms. In each, the new primary's
+fetch failed 2 s later. Nothing was changed.
