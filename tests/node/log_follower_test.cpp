@@ -15,6 +15,9 @@ constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 // A cold replica that gets no snapshot. The test's thread stands in for the link thread.
 class ColdFollowerTest : public testing::Test, private CommitListener {
  protected:
+  // Its thread calls this object's virtual functions, so it must end before the destructors run.
+  void TearDown() override { follower_.reset(); }
+
   void start_follower(std::size_t log_bytes) {
     state_.install_policy(derive_policy(state_, {.external_prefixes = {{{0xC6120001}, 32}}}, {}));
     log_ = std::make_unique<BatchLog>(log_bytes);
