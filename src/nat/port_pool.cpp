@@ -39,7 +39,9 @@ PortPool::PortPool(const NatLayout& layout, CaptureSet& captures)
       block_size_(layout.port_block_size),
       blocks_per_address_(kDynamicPortCount / block_size_),
       bitmap_word_count_((block_size_ + kWordBits - 1) / kWordBits),
+      address_word_count_((blocks_per_address_ + kWordBits - 1) / kWordBits),
       large_bitmaps_(count_large_bitmap_words(get_max_block_count(layout))),
+      used_blocks_(std::size_t{Policy::get_max_address_count(layout)} * address_word_count_),
       available_addresses_(kMaxExternalAddressCount / kWordBits) {}
 
 void PortPool::install_policy(const Policy& policy, const Policy* previous) {
@@ -56,6 +58,7 @@ void PortPool::reserve_static_blocks(const Policy& policy, bool is_reserved) {
     if (block == kNoIndex || std::exchange(blocks.get_derived(block).is_reserved, is_reserved) == is_reserved)
       continue;
     addresses.get_derived(get_address_index(block)).reserved_block_count += is_reserved ? 1 : -1;
+    flip_used_bit(block);
   }
 }
 
@@ -65,6 +68,7 @@ void PortPool::prefault(const Policy& policy) const {
   blocks.prefault(block_count);
   quarantines.prefault(block_count);
   large_bitmaps_.prefault(count_large_bitmap_words(block_count));
+  used_blocks_.prefault(std::size_t{policy.get_address_count()} * address_word_count_);
 }
 
 void PortPool::clear() {
@@ -72,6 +76,7 @@ void PortPool::clear() {
   blocks.clear(get_block_count());
   quarantines.clear(get_block_count());
   large_bitmaps_.clear(count_large_bitmap_words(get_block_count()));
+  used_blocks_.clear(std::size_t{get_address_count()} * address_word_count_);
   available_addresses_.clear((get_address_count() + kWordBits - 1) / kWordBits);
   address_count_.set(0);
   policy_ = nullptr;
@@ -122,12 +127,17 @@ std::uint32_t PortPool::choose_address(std::uint64_t hash) const {
   return count_blocks(second) < count_blocks(first) ? second : first;
 }
 
+void PortPool::flip_used_bit(std::uint32_t block) {
+  const std::uint32_t offset = block % blocks_per_address_;
+  get_used_blocks(get_address_index(block))[offset / kWordBits] ^= get_bit(offset);
+}
+
 std::uint32_t PortPool::count_used_blocks(std::uint32_t address_index) const {
   const AddressUsage& usage = addresses.get_derived(address_index);
   return usage.owned_block_count.get() + usage.reserved_block_count;
 }
 
-// Half of the address. It grows so as to stay at most 80% full, which keeps the search short.
+// Half of the address. It grows so as to stay at most 80% full, which keeps the choice hard to guess.
 std::uint32_t PortPool::count_window_blocks(std::uint32_t address_index) const {
   if (!policy_->get_recovery().is_enabled) return blocks_per_address_;
   const std::uint32_t used_count = count_used_blocks(address_index);
@@ -146,11 +156,12 @@ std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64
   }
   const std::uint32_t window_count = count_window_blocks(address_index);
   const std::uint32_t start = reduce_hash(hash, window_count);
-  for (std::uint32_t step = 0; step < window_count; ++step) {
-    const std::uint32_t block = address_index * blocks_per_address_ + (start + step) % window_count;
-    if (is_free(block)) return block;
-  }
-  return kNoIndex;
+  const std::uint32_t first_block = address_index * blocks_per_address_;
+  prefetch_for_write(blocks.locate(first_block + start));  // The likely result, during the bitmap's miss.
+  const std::uint64_t* used_blocks = get_used_blocks(address_index);
+  const std::uint32_t offset =
+      find_set_bit(start, window_count, [used_blocks](std::uint32_t index) { return ~used_blocks[index]; });
+  return offset == kNoIndex ? kNoIndex : first_block + offset;
 }
 
 // In order, so that it reaches the blocks that a lost tail may have taken last: downward from the top, or in
@@ -158,11 +169,15 @@ std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64
 std::uint32_t PortPool::find_reserve_block(std::uint32_t address_index, GroupTimeMs now) const {
   const bool is_downward = policy_->get_recovery().generation % 2 == 1;
   const std::uint32_t window_count = count_window_blocks(address_index);
+  const std::uint64_t* used_blocks = get_used_blocks(address_index);
   for (std::uint32_t step = 0; step < blocks_per_address_; ++step) {
-    const std::uint32_t block =
-        address_index * blocks_per_address_ +
-        (is_downward ? blocks_per_address_ - 1 - step : (window_count + step) % blocks_per_address_);
-    if (is_free(block) && blocks.load(block).row.quarantine_end_tick <= get_current_tick(now)) return block;
+    const std::uint32_t offset =
+        is_downward ? blocks_per_address_ - 1 - step : (window_count + step) % blocks_per_address_;
+    const std::uint32_t block = address_index * blocks_per_address_ + offset;
+    const std::uint64_t word = used_blocks[offset / kWordBits];
+    if (word == UINT64_MAX) step += is_downward ? offset % kWordBits : kWordBits - 1 - offset % kWordBits;
+    if ((word & get_bit(offset)) == 0 && blocks.load(block).row.quarantine_end_tick <= get_current_tick(now))
+      return block;
   }
   return kNoIndex;
 }
@@ -208,6 +223,7 @@ void PortPool::link_block(SubscriberUsage& subscriber, std::uint32_t block) {
   insert_open_block(subscriber, block);
   subscriber.block_count.add();
   addresses.get_derived(get_address_index(block)).owned_block_count.add();
+  flip_used_bit(block);
   update_availability(get_address_index(block));
 }
 
@@ -215,6 +231,7 @@ void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
   remove_open_block(subscriber, block);
   subscriber.block_count.subtract();
   addresses.get_derived(get_address_index(block)).owned_block_count.subtract();
+  flip_used_bit(block);
   update_availability(get_address_index(block));
 }
 

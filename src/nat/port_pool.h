@@ -123,9 +123,10 @@ class PortPool {
   // The blocks of the address that are owned or contain a static mapping.
   [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
   [[nodiscard]] std::uint32_t count_window_blocks(std::uint32_t address_index) const;
-  [[nodiscard]] bool is_free(std::uint32_t block) const {
-    return get_owner(block) == kNoIndex && !blocks.get_derived(block).is_reserved;
+  [[nodiscard]] std::uint64_t* get_used_blocks(std::uint32_t address_index) const {
+    return &used_blocks_[std::size_t{address_index} * address_word_count_];
   }
+  void flip_used_bit(std::uint32_t block);
   // The list element that points to the first open block at or after `block`.
   [[nodiscard]] OptionalIndex& find_list_position(SubscriberUsage& subscriber, std::uint32_t block) const;
   void insert_open_block(SubscriberUsage& subscriber, std::uint32_t block) const;
@@ -136,9 +137,12 @@ class PortPool {
   std::uint32_t block_size_;
   std::uint32_t blocks_per_address_;
   std::uint32_t bitmap_word_count_;
+  std::uint32_t address_word_count_;
   Relaxed<std::uint32_t> address_count_;
   const Policy* policy_ = nullptr;
   LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;
+  // For each address, under its lock: a bit for each block that is owned or contains a static mapping.
+  LargeArray<std::uint64_t> used_blocks_;
   LargeArray<std::atomic<std::uint64_t>>
       available_addresses_;  // A bit for each active address with a free block.
 };
