@@ -1,0 +1,95 @@
+# Power loss on all three nodes
+
+## Problem
+
+After a power loss on all three nodes and `ftnat recover`, one run on separate machines had 362 broken connections, 1,822
+changed translations and 121 double-bound ports. The log was written every 50 ms and synced every 200 ms, by the thread
+that also wrote snapshots. The recovered NAT then gave the ports of the lost tail to other inside endpoints, and
+`ftnat lookup` answered with certainty for the lost interval.
+
+A first packet cannot wait for a disk within its 50 us target, so by default some tail is lost. There are three separate
+questions: how short it can be, how to keep its ports from others, and what it costs to lose nothing.
+
+## A short tail
+
+The log has its own thread, which shares only a lock around the file list with the snapshots.
+
+`ftnat bench --scale 0.02 --workers 2 --no-pin` (4,000 connections a second) on 8 shared CPUs of an AMD EPYC VM, with one
+virtual ext4 disk, three alternating runs. The cores and writes are those of the primary's disk threads. The violations come
+from separate runs with SIGKILL on all three nodes, which keeps the page cache.
+
+| Sync | Syncs/s | Cores | MB/s | First packet median, ms | p99, ms | Broken/changed/double-bound |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 ms (before) | 5 at most | 0.004-0.007 | 0.7-0.8 | 0.54, 0.71, 0.45 | 1.9, 3.1, 1.7 | 22/4/9, 18/20/4, 8/5/1 |
+| **5 ms** | 188-194 | 0.04-0.08 | 1.5-1.6 | 0.50, 0.61, 0.46 | 2.4, 2.3, 1.3 | 0/0/0, 7/8/0, 4/4/0 |
+| Back to back | 797-852 | 0.17-0.19 | 4.0-4.3 | 0.55, 0.57, 0.54 | 1.9, 2.3, 1.5 | Not run |
+| `wait_for_disk` | 1,461-2,901 | 0.19-0.31 | 5.1-9.5 | 2.23, 1.47, 1.34 | 7.8, 8.8, 2.8 | 0/0/0 three times |
+
+A sync takes 0.1 to 0.4 ms of CPU here, whatever its size. Back to back would shorten the tail by about 4 ms for a tenth of a
+core more on each node, so 5 ms is the default and the interval is a setting. Neither shows in the packet latency, but that is
+half a millisecond in this setup and would hide a small effect. The first run of each of the first two rows also refused
+connections (362 and 509), which was not investigated.
+
+With real power loss on separate machines, at 16,000 connections a second, the default gave 0/0/0 in four of six runs, and
+19/98/0 and 35/72/0. `wait_for_disk` gave 0/0/0 in all six. docs/tunnel.md has the setup.
+
+## The ports of the tail
+
+There are two ways to bind a lost port again: its block goes to another subscriber, or its block was already owned and the
+same subscriber gets the port for another inside port. The second is the less harmful. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| Refuse new connections for a timeout | Two hours without service |
+| Sync a block's allocation before its first packet | It puts the disk into the first packet's p99, and a full disk stops service |
+| Compute the tail's choices from the hash | The hash covers the inside port, which is lost |
+| A cursor for each address, which a recovery advances | The skipped blocks return after one lap, not after a timeout |
+| Always take the lowest free block | The best use of the pool, but blocks become predictable (RFC 6888 REQ-15) |
+| Two fixed classes that alternate | It proves nothing once an address is half full |
+| **A random block in a window that grows from half of the address, and the rest from the top after a recovery** | Chosen. It costs one bit of port entropy and no capacity, and it gives way gradually |
+
+- **Stale blocks.** A block row holds the recovery generation in five spare bits of its owner, which are zero in old snapshots.
+  A subscriber with only stale blocks takes a new one while the address is below two thirds. With no such limit the extra blocks
+  of a crowded address would use up the reserve, and trade the lesser harm for the greater.
+- **That choice is a logged input.** It reads the address's count without its lock, so replay could see another value. The
+  record's length already says whether a block was taken.
+- **A released stale block keeps a mark.** Otherwise a block from an earlier quarantine, at the top of the address, would be the
+  first choice again. Holding stale blocks until the end instead would double the pool's use for two hours.
+- **A recovery is recognized by its epoch gap**, in the log and in the audit trail. So neither format changed, old trails get
+  the lookup warning too, and it still works if the elected node fails before its first batch.
+- **Every recovery is treated as lossy.** A primary that kept its memory cannot prove that the other two did not elect a successor.
+
+In `LostTailTest`, the same traffic without the barrier binds more than 100 lost ports again, and none with it.
+
+### Cost of a new connection
+
+`packet_path_benchmark --benchmark_filter=open_connection`, with its policy edited for each column, in ns of CPU. One connection
+in four takes a block there. The machine was busy, and equal runs differ by 20% or more.
+
+| Search | Pool use at the end | Whole address (before) | Window | Quarantine |
+| --- | --- | --- | --- | --- |
+| Block rows | 12% | 1047, 1116, 941 | 1155, 1128, 900 | 1305, 1223, 1109 |
+| Block rows | 48% | 975, 961, 1045 | 1156, 1020, 1097 | 1851, 1649, 1444 |
+| **A bitmap for each address** | 12% | 1144, 942, 913 | 1024, 1047, 949 | 1162, 1117, 993 |
+| **A bitmap for each address** | 48% | 1029, 714, 891 | 1079, 1012, 944 | 1061, 1086, 816 |
+
+The "before" column always searches the rows. The bitmap removes the cost of the ordered search. The window was slower than the
+old search in five of the last six pairs, by a median of 5%; a quiet machine must show whether that is real.
+
+## Wrong guesses
+
+- **A setting, applied by a reload after the upgrade, would do as the switch.** A fleet's agent reloads every new primary, so it
+  would have switched in the middle of an upgrade, and an old replica cannot replay the new choice. Nodes now announce a replay
+  revision in a heartbeat field that old nodes only compare with 0. In a rolling upgrade from 0.1.0 under load, with a switchover
+  and a reload after each step, the reserve came on after the third node, and no replay diverged. Restarting a node with 0.1.0
+  then made it discard its state twice before the primary had switched the reserve off. No packet was lost.
+- **A synced log is durable.** After a restart the log had a new history, which could not be loaded until a full snapshot
+  existed. The `wait_for_disk` test found it as 100 packets dropped at the hold limit after a recovery. By default it would have
+  lost the recovery's own barrier to a second power loss. A restart now extends the loaded history, unless a file was damaged.
+
+## Waiting for the disk
+
+The workers release at the lesser of the committed batch and the primary's durable batch. Only committed batches are written, so
+the sync follows the round trip instead of overlapping it. Counting a replica's sync would hide a slow disk, but needs a new field
+in the acknowledgment. It is off by default because of the latency above: on separate machines with a 20 ms sync, the median
+first packet took 48 ms against 5 to 7 ms. Those runs also refused about 110,000 more connections, for a reason that was not found.
