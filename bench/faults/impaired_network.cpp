@@ -113,6 +113,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   void send_datagram(NodeIndex peer, Bytes payload) override {
     if (control_.is_send_cut) return;
     if (control_.link_delay_ns == 0) return network_->send_datagram(peer, payload);
+    const std::scoped_lock lock(datagram_mutex_);
     links_[peer].sent_datagrams.push(control_.link_delay_ns, payload);
   }
 
@@ -132,7 +133,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   bool poll(PeerListener& listener, std::uint32_t timeout_us) override {
     listener_ = &listener;
     has_delivered_ = false;
-    if (!std::ranges::all_of(links_, &Link::is_empty)) {
+    if (has_queued_payloads()) {
       for (NodeIndex peer = 0; peer < kGroupSize; ++peer) forward_due_payloads(peer);
       timeout_us = has_delivered_ ? 0 : std::min(timeout_us, kQueuePollIntervalUs);
     }
@@ -171,6 +172,11 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
              received_messages.is_empty();
     }
   };
+
+  bool has_queued_payloads() {
+    const std::scoped_lock lock(datagram_mutex_);
+    return !std::ranges::all_of(links_, &Link::is_empty);
+  }
 
   void handle_datagram(NodeIndex peer, Bytes payload) override {
     if (control_.is_receive_cut) return;
@@ -218,7 +224,8 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   void forward_due_payloads(NodeIndex peer) {
     Link& link = links_[peer];
     const MonotonicNs now = get_monotonic_ns();
-    while (link.sent_datagrams.peek_due(now)) network_->send_datagram(peer, link.sent_datagrams.pop());
+    for (const std::scoped_lock lock(datagram_mutex_); link.sent_datagrams.peek_due(now);)
+      network_->send_datagram(peer, link.sent_datagrams.pop());
     while (const auto message = link.sent_messages.peek_due(now)) {
       if (control_.is_send_cut || !network_->send_message(peer, {}, *message)) break;
       link.sent_messages.pop();
@@ -234,6 +241,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   std::unique_ptr<PeerNetwork> network_;
   FaultControl& control_;
   std::array<Link, kGroupSize> links_;
+  std::mutex datagram_mutex_;  // Guards sent_datagrams, which any thread fills.
   PeerListener* listener_ = nullptr;
   std::size_t received_bytes_ = 0;
   bool has_delivered_ = false;

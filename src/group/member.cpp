@@ -138,8 +138,10 @@ void Member::Protocol::send_heartbeats() {
     heartbeat.state.requests_recovery = requests_recovery();
     SentHeartbeat& sent = sent_heartbeats_[peer];
     if (heartbeat.state != sent.state || context_.now_ns >= sent.due_ns) {
-      heartbeat.sequence = ++heartbeat_count_;
+      heartbeat_sequence_ += 1 + LeaseRepeater::kMaxCopyCount;
+      heartbeat.sequence = heartbeat_sequence_;
       context_.network.send_datagram(peer, get_object_bytes(heartbeat));
+      lease_repeater_.record_heartbeat(peer, heartbeat);
       sent = {heartbeat.state, context_.now_ns + context_.heartbeat_interval_ns};
     }
     context_.has_passed(sent.due_ns);
@@ -152,6 +154,10 @@ Member::Member(MemberOptions options, PeerNetwork& network, BatchLog& log, State
 Member::~Member() = default;
 
 bool Member::step(std::uint32_t max_wait_us) { return protocol_->step(max_wait_us); }
+
+void Member::repeat_lease_requests() {
+  protocol_->lease_repeater_.send_due_copies(protocol_->context_.options.read_clock());
+}
 
 std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> target) {
   return protocol_->request_switchover(target);

@@ -1,5 +1,5 @@
 // One node's part in the group: replication, leases, takeover and rejoin. A state machine with no thread,
-// clock or I/O of its own. The link thread makes every call:
+// clock or I/O of its own. The link thread makes every call but repeat_lease_requests():
 //
 //   while (!member.has_stopped()) member.step(is_busy ? 0 : 10'000);
 #pragma once
@@ -25,6 +25,9 @@ class Member {
   // whether it sealed, sent, stored or committed a batch; heartbeats do not count. PeerNetwork::wake() ends
   // the wait, and the primary then calls StateHost::seal_batch() as soon as group commit allows.
   bool step(std::uint32_t max_wait_us);
+
+  // Another thread calls this several times in each lease. See group/lease_repeater.h.
+  void repeat_lease_requests();
 
   // Each of these two returns why it refuses. If it accepts, MemberStatus::operation reports the outcome.
   // On the primary: hands the group to `target`, or to any caught-up replica, without losing a packet.

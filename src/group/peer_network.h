@@ -41,8 +41,7 @@ class PeerNetwork {
  public:
   virtual ~PeerNetwork() = default;
 
-  // Only the link thread calls these four. Only poll() blocks.
-  virtual void send_datagram(NodeIndex peer, Bytes payload) = 0;
+  // Only the link thread calls these three. Only poll() blocks.
   // Sends the concatenation of `header` and `body` as one message. Returns false, having sent nothing, if
   // there is no connection or its bounded send queue is full.
   virtual bool send_message(NodeIndex peer, Bytes header, Bytes body) = 0;
@@ -52,6 +51,7 @@ class PeerNetwork {
   virtual bool poll(PeerListener& listener, std::uint32_t timeout_us) = 0;
 
   // Any thread calls the rest.
+  virtual void send_datagram(NodeIndex peer, Bytes payload) = 0;
   virtual void wake() = 0;
   // Throws std::runtime_error if `peer` cannot be reached.
   virtual std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex peer) = 0;

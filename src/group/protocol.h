@@ -3,6 +3,7 @@
 #pragma once
 
 #include "group/election.h"
+#include "group/lease_repeater.h"
 #include "group/member.h"
 #include "group/primary.h"
 
@@ -53,7 +54,8 @@ class Member::Protocol final : public PeerListener {
   Election election_{context_, membership_, receiver_};
   std::optional<Primary> primary_;
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;
-  std::uint64_t heartbeat_count_ = 0;
+  LeaseRepeater lease_repeater_{context_.network, context_.lease_ns};
+  std::uint64_t heartbeat_sequence_ = 0;
   std::uint64_t takeover_count_ = 0;
 
   bool is_stop_requested_ = false;

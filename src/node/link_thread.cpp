@@ -6,6 +6,7 @@ namespace ftnat {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
+constexpr int kRepeaterChecksPerLease = 6;
 constexpr std::chrono::microseconds kBacklogBatchInterval(150);
 
 }  // namespace
@@ -20,7 +21,15 @@ LinkThread::LinkThread(MemberOptions options, const WorkerEnvironment& environme
       thread_([this, cpus](const std::stop_token& stop_token) {
         configure_thread("link", cpus);
         run(stop_token);
-      }) {}
+      }),
+      repeater_thread_(
+          [this, lease_ms = environment.config.replication.lease_ms](const std::stop_token& stop_token) {
+            configure_thread("lease", {});
+            Event stop_event;
+            const std::stop_callback on_stop(stop_token, [&] { stop_event.signal(); });
+            const auto interval = std::chrono::microseconds(lease_ms) * 1000 / kRepeaterChecksPerLease;
+            while (!stop_event.wait_for(interval)) member_.repeat_lease_requests();
+          }) {}
 
 void LinkThread::run(const std::stop_token& stop_token) {
   MonotonicNs last_work_ns = 0;

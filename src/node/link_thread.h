@@ -22,7 +22,7 @@ class LinkThread {
     return result.get();
   }
 
-  // The longest iteration since the last call. One that nears the lease causes a takeover.
+  // The longest iteration since the last call. One that exceeds the lease interrupts service.
   MonotonicNs take_longest_iteration_ns() { return longest_iteration_ns_.exchange(0); }
 
  private:
@@ -40,6 +40,7 @@ class LinkThread {
   std::mutex caller_mutex_;
   std::atomic<const std::function<void()>*> task_{nullptr};
   std::jthread thread_;
+  std::jthread repeater_thread_;  // On the CPUs of the creating thread. See group/lease_repeater.h.
 };
 
 }  // namespace ftnat

@@ -83,7 +83,8 @@ void Process::run_steps() {
 
 void Process::run_background_work() {
   if (has_exited_) return;
-  if (!is_paused()) {
+  if (world_.settings.repeats_leases) member_->repeat_lease_requests();
+  if (!is_paused() && !has_exited_) {
     network_.connect_peers();
     if (host_.run_background_work()) wake();
   }

@@ -116,7 +116,10 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced
     world.start(settings);
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
         run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults};
-    kSchedules.at(seed % kScheduleCount)(world, result);
+    const auto run_schedule = kSchedules.at(seed % kScheduleCount);
+    // The other schedules check when a paused machine is replaced.
+    world.settings.repeats_leases = run_schedule == run_overlapping_faults && seed / kScheduleCount % 2 == 0;
+    run_schedule(world, result);
   } catch (const Violation& violation) {
     result.violation = violation.what();
   }

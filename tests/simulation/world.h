@@ -34,6 +34,7 @@ struct WorldSettings {
   bool has_drift = false;
   bool is_fence_visible =
       true;  // False: a node reads the fence only at its start and when it first raises it.
+  bool repeats_leases = false;  // During a pause too, which is then one of the link thread alone.
   bool is_replicated = true;
   bool is_traced = false;
 };

@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <atomic>
+#include <mutex>
 
 #include "base/clock.h"
 #include "base/errors.h"
@@ -106,13 +107,15 @@ class SocketNetwork final : public PeerNetwork {
   void send_datagram(NodeIndex peer, Bytes payload) override {
     FTNAT_ASSERT(payload.size() <= kMaxDatagramBytes);
     Link& link = links_[peer];
+    std::unique_lock lock(datagram_mutex_);
     if (!link.codec || !link.address) return;
     Datagram datagram;
     datagram.header = link.codec->create_header(self_, payload);
+    const Endpoint address = *link.address;
+    lock.unlock();
     std::ranges::copy(payload, datagram.payload.begin());
     send_datagram_to(datagram_socket_,
-                     get_object_bytes(datagram).first(sizeof datagram.header + payload.size()),
-                     *link.address);
+                     get_object_bytes(datagram).first(sizeof datagram.header + payload.size()), address);
   }
 
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
@@ -199,7 +202,8 @@ class SocketNetwork final : public PeerNetwork {
   }
 
   // Returns whether the link has a new connection.
-  static bool apply_update(Link& link, PeerUpdate update) {
+  bool apply_update(Link& link, PeerUpdate update) {
+    const std::lock_guard guard(datagram_mutex_);
     if (update.has_new_address) {
       link.stream.close();
       link.codec.reset();
@@ -257,6 +261,7 @@ class SocketNetwork final : public PeerNetwork {
   const FileDescriptor wake_event_;
   MonotonicNs now_ns_ = 0;  // At the start of the latest poll.
   std::array<Link, kGroupSize> links_;
+  std::mutex datagram_mutex_;  // Held to send with, or to replace, a link's codec and address.
   std::array<Datagram, kDatagramBurstCount> datagrams_;
   std::array<iovec, kDatagramBurstCount> datagram_vectors_;
   std::array<mmsghdr, kDatagramBurstCount> datagram_headers_;
