@@ -2,6 +2,7 @@
 #include "io/xdp/xdp_port.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <netinet/if_ether.h>
@@ -12,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/files.h"
 #include "io/xdp/control_socket.h"
 #include "io/xdp/switch_filter.h"
 
@@ -115,6 +117,11 @@ class XdpPortTest : public testing::Test {
     server = std::make_unique<Host>("host-out");
     attach_switch_filter(kGroupId, kNodePorts);
   }
+
+  // For the later tests of this process.
+  void TearDown() override { setns(original_namespace.get(), CLONE_NEWNET); }
+
+  const FileDescriptor original_namespace = open_file("/proc/thread-self/ns/net", O_RDONLY);
 
   std::unique_ptr<TrafficPort> open_port(const std::string& node, std::uint32_t worker_count = 1) {
     settings.segments[0].interface = node + "-in";
