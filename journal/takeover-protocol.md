@@ -119,3 +119,10 @@ node has no replica until a fetch ends. The status says degraded throughout, and
 | Its Acks commit before it has the state | The state would be on one machine, against P1 |
 | The third node appends nothing until a replica is ready, so that a paused successor can be elected again | The fetch needs a sealed cut from it |
 | An undo log, or a second copy of the state at a committed batch | Removes the cause, but costs a write for each change or twice the memory, and is no change to the election |
+
+## A recovery below the fence
+
+Seed 87889 of 100,000 failed once new datagrams had changed its random draws. Two nodes recovered into epoch 1007, and both
+then lost their memory and disks. The third, cut off all along, won a second recovery with epoch 1005. Its voter had read
+1007 from the fence at its start, but heartbeats carry only promises. The fence would have refused 1005, so no packet was
+at risk where there is one. A node now promises the fence's epoch during a recovery, which tells the candidate.

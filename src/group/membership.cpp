@@ -67,6 +67,9 @@ void Membership::handle_conflict(const Incarnation& rival) {
 }
 
 void Membership::advance(bool is_recovering) {
+  // The fence may be the only trace of an epoch whose nodes have lost everything, and the candidate may not
+  // have read it.
+  if (is_recovering) promise_epoch(context_.host.get_fence_epoch());
   if (standing_ == Standing::kAsking) claim_number(is_recovering);
   if (standing_ == Standing::kClaimed) complete_admission();
 }

@@ -19,8 +19,8 @@ class MemberTest : public testing::Test {
   void run_leases(MonotonicNs count) { world_.scheduler.run_for(count * kLeaseNs); }
 
   // Node 0 is then the primary, since it wins ties.
-  void start_group() {
-    world_.start({});
+  void start_group(const WorldSettings& settings = {}) {
+    world_.start(settings);
     bootstrap_group(world_);
     run_leases(8);
     ASSERT_EQ(get_status(0).role, Role::kPrimary);
@@ -138,6 +138,20 @@ TEST_F(MemberTest, RecoveryAfterAPowerLossResumesFromDiskAboveTheFence) {
   EXPECT_GT(status.position.batch, newest.batch);
   world_.start_process(0);
   wait_for_protection(world_);
+}
+
+TEST_F(MemberTest, RecoveryExceedsAFenceThatOnlyTheVotersHaveRead) {
+  start_group({.is_fence_visible = false});
+  const Epoch old_epoch = get_status(0).promised_epoch;
+  world_.fence_epoch = 5000;
+  restart_node(1);
+  restart_node(2);
+  run_leases(4);
+  RunResult result;
+  request_recovery(world_, get_process(1), result);
+  ASSERT_TRUE(world_.run_until([&] { return get_status(0).position.epoch > old_epoch; }, 10 * kLeaseNs));
+  EXPECT_GT(get_status(0).position.epoch, 5000);
+  EXPECT_EQ(get_status(0).takeover_count, 2);
 }
 
 TEST_F(MemberTest, NodeThatMissedARecoveryRejoinsAsAReplica) {
