@@ -8,25 +8,25 @@ namespace ftnat {
 
 SnapshotCapture::SnapshotCapture(std::size_t writer_count, std::size_t max_pre_image_count)
     : queues_(writer_count),
-      is_block_used_(max_pre_image_count / kBlockSize + writer_count),
-      pre_images_(is_block_used_.size() * kBlockSize) {
-  for (Queue& queue : queues_) queue.blocks.resize(is_block_used_.size() + 1);
+      free_blocks_(max_pre_image_count / kBlockSize + writer_count),
+      pre_images_(free_blocks_.size() * kBlockSize) {
+  for (Queue& queue : queues_) queue.blocks.resize(free_blocks_.size() + 1);
+  for (std::uint32_t block = 0; block < free_blocks_.size(); ++block) release_block(block);
 }
 
+// Sequentially consistent: free_end_ publishes an element, and the scan's reads of the block.
 std::optional<std::uint32_t> SnapshotCapture::claim_block() {
-  if (++used_block_count_ > is_block_used_.size()) {
-    --used_block_count_;
-    return std::nullopt;
+  for (std::uint64_t begin = free_begin_; begin != free_end_;) {
+    // The element is overwritten only after another writer has taken it, and then the exchange fails.
+    const std::uint32_t block = free_blocks_[begin % free_blocks_.size()].get();
+    if (free_begin_.compare_exchange_weak(begin, begin + 1)) return block;
   }
-  while (true) {
-    const std::uint32_t block = next_block_++ % is_block_used_.size();
-    if (!is_block_used_[block].exchange(true)) return block;
-  }
+  return std::nullopt;
 }
 
 void SnapshotCapture::release_block(std::uint32_t block) {
-  is_block_used_[block] = false;
-  --used_block_count_;
+  free_blocks_[free_end_ % free_blocks_.size()].set(block);
+  ++free_end_;
 }
 
 void SnapshotCapture::arm(BatchIndex base, BatchIndex cut) {

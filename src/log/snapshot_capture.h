@@ -96,10 +96,11 @@ class SnapshotCapture {
   std::atomic<RowAddress> scan_position_{0};
   std::atomic<BatchIndex> overflowed_cut_{0};
   std::vector<Queue> queues_;
-  std::vector<std::atomic<bool>> is_block_used_;
+  // A ring with room for every block. Writers take from it, and the scanning thread returns to it.
+  std::vector<Relaxed<std::uint32_t>> free_blocks_;
   LargeArray<PreImage> pre_images_;
-  alignas(kCacheLineBytes) std::atomic<std::size_t> used_block_count_{0};
-  std::atomic<std::size_t> next_block_{0};
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> free_begin_{0};
+  std::atomic<std::uint64_t> free_end_{0};
   alignas(kCacheLineBytes) std::size_t drain_writer_ = 0;
 };
 
