@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
+#include "log/stall_timer.h"
 
 namespace ftnat {
 
@@ -37,7 +37,7 @@ void SnapshotCapture::arm(BatchIndex base, BatchIndex cut) {
 }
 
 void SnapshotCapture::save_pre_image(std::size_t writer, RowAddress address, Bytes row, BatchIndex cut) {
-  const MonotonicNs start_ns = get_monotonic_ns();
+  const StallTimer timer;
   Queue& queue = queues_[writer];
   const std::uint64_t head = queue.head.load(std::memory_order_relaxed);  // Relaxed: written only here.
   if (head % kBlockSize == 0) {
@@ -54,18 +54,11 @@ void SnapshotCapture::save_pre_image(std::size_t writer, RowAddress address, Byt
   std::ranges::copy(row, pre_image.row.begin());
   queue.head.store(head + 1, std::memory_order_release);  // Release: the element.
   if (head % kBlockSize + 2 < kBlockSize) prefetch_for_write(&pre_image + 2);
-  queue.max_stall_ns.set(std::max(queue.max_stall_ns.get(), get_monotonic_ns() - start_ns));
 }
 
 void SnapshotCapture::disarm() {
   cut_ = 0;
   drain_pre_images(SIZE_MAX, [](const PreImage&) {});
-}
-
-MonotonicNs SnapshotCapture::get_max_stall_ns() const {
-  MonotonicNs maximum = 0;
-  for (const Queue& queue : queues_) maximum = std::max(maximum, queue.max_stall_ns.get());
-  return maximum;
 }
 
 }  // namespace ftnat

@@ -59,7 +59,8 @@ class SnapshotCapture {
     return true;
   }
 
-  // Writers call this before `row`, which last changed in old_batch, is changed in new_batch.
+  // Writers call this before `row`, which last changed in old_batch, is changed in new_batch. The time of a
+  // copy is added to the calling thread's StallTimer total.
   void preserve_row(std::size_t writer, RowAddress address, Bytes row, BatchIndex old_batch,
                     BatchIndex new_batch) {
     const BatchIndex cut = cut_.load(std::memory_order_acquire);  // Acquire: base_ and scan_position_.
@@ -68,15 +69,12 @@ class SnapshotCapture {
       save_pre_image(writer, address, row, cut);
     }
   }
-  // The longest time that one save_pre_image() took.
-  [[nodiscard]] MonotonicNs get_max_stall_ns() const;
 
  private:
   static constexpr std::size_t kBlockSize = 128;
 
   struct Queue {
     alignas(kCacheLineBytes) std::atomic<std::uint64_t> head{0};
-    Relaxed<MonotonicNs> max_stall_ns;
     std::vector<std::uint32_t> blocks;  // A ring with room for the whole pool and one more.
     alignas(kCacheLineBytes) std::uint64_t tail = 0;
   };

@@ -50,7 +50,7 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
           {"replayed_records", statistics.replayed_record_count},
           {"snapshot_age_s",
            statistics.snapshot_age_s ? nlohmann::json(*statistics.snapshot_age_s) : nlohmann::json()},
-          {"max_snapshot_stall_us", statistics.max_snapshot_stall_us},
+          {"max_snapshot_stall_us", statistics.packets.max_snapshot_stall_ns / 1e3},
           {"disk_error", statistics.disk_error},
           {"is_disk_failing", !statistics.disk_error.empty()},
           {"received_packets", statistics.packets.received_count},

@@ -233,10 +233,6 @@ NodeStatistics Node::get_statistics() const {
                             .disk_error = disk_writer_.get_error()};
   if (const MonotonicNs time_ns = disk_writer_.get_last_snapshot_ns())
     statistics.snapshot_age_s = (get_monotonic_ns() - time_ns) / 1e9;
-  for (const SnapshotCapture& capture : state_.captures) {
-    statistics.max_snapshot_stall_us =
-        std::max(statistics.max_snapshot_stall_us, capture.get_max_stall_ns() / 1e3);
-  }
   return statistics;
 }
 

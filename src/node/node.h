@@ -23,7 +23,6 @@ struct NodeStatistics {
   std::uint64_t replay_debt_bytes = 0;
   std::uint64_t replayed_record_count = 0;
   std::optional<double> snapshot_age_s;  // Of the last snapshot written to disk.
-  double max_snapshot_stall_us = 0;
   std::string disk_error;
 };
 

@@ -1,6 +1,7 @@
 #include "node/worker.h"
 
 #include "base/clock.h"
+#include "log/stall_timer.h"
 
 namespace ftnat {
 namespace {
@@ -122,6 +123,8 @@ bool Worker::process_input(MonotonicNs now_ns) {
     if (holds_all_) output_.raise_burst_dependency(executor_.flush_traffic(output_.get_burst_dependency()));
   }
   if (std::exchange(traffic_flush_ms_, now) != now) executor_.flush_traffic();
+  if (const MonotonicNs stall_ns = StallTimer::take_total_ns(); stall_ns > max_snapshot_stall_ns_.get())
+    max_snapshot_stall_ns_.set(stall_ns);
   return true;
 }
 

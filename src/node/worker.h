@@ -62,6 +62,8 @@ class Worker {
   // Other threads use the rest.
   [[nodiscard]] const PacketCounters& get_counters() const { return counters_; }
   [[nodiscard]] std::uint64_t get_created_count() const { return executor_.get_created_count(); }
+  // The most time that one burst, with its expiry step, has spent on the pre-images of snapshots.
+  [[nodiscard]] MonotonicNs get_max_snapshot_stall_ns() const { return max_snapshot_stall_ns_.get(); }
 
   Event command_event;
   // The last command under which this worker has stopped, with all of its records in its stream.
@@ -89,6 +91,7 @@ class Worker {
   const bool holds_all_;
   const MonotonicNs busy_poll_ns_;
   PacketCounters counters_;
+  Relaxed<MonotonicNs> max_snapshot_stall_ns_;
   Executor executor_;
   Sweeper sweeper_;
   OutputQueue output_;
