@@ -19,9 +19,10 @@ class Faults:
     primary's memory, and `is_lossless` where no packet may be lost.
     """
 
-    def __init__(self, group, traffic, seed, events):
+    def __init__(self, group, traffic, options, events):
         self._group, self._traffic, self._events = group, traffic, events
-        self._random = random.Random(seed)
+        self._random = random.Random(options.seed)
+        self._waits_for_disk = options.wait_for_disk
 
     def apply_fault(self, name):
         primary = self._group.wait_for_protection()
@@ -172,7 +173,10 @@ class Faults:
         return self._kill_and_recover(replicas)
 
     def kill_primary_and_replica(self, primary, replicas):
-        return {"may_lose_state": True, **self._kill_and_recover([primary, replicas[0]])}
+        return {"may_lose_state": not self._waits_for_disk, **self._kill_and_recover([primary, replicas[0]])}
+
+    def kill_group(self, primary, replicas):
+        return {"may_lose_state": not self._waits_for_disk, **self._kill_and_recover([*replicas, primary])}
 
     def read_counters(self):
         """Pauses the traffic and records the subscribers' counters once they have settled."""
@@ -203,3 +207,5 @@ FAULT_NAMES = [
     "switch_over", "reload_and_kill_primary", "end_connections_and_pause_primary", "restart_group",
     "kill_both_replicas", "pause_during_switchover", "reload_during_switchover",
     "pause_primary_during_catch_up"]
+# It survives these only with replication.wait_for_disk.
+MEMORY_LOSS_FAULT_NAMES = ["kill_primary_and_replica", "kill_group"]

@@ -48,10 +48,10 @@ class Group:
     def get_data_directory(self, name):
         return self._options.directory / "group-data" / name
 
-    def start_node(self, name, *arguments):
+    def start_node(self, name, *arguments, executable=None):
         with open(self._options.directory / f"{name}.log", "a") as log:
             self._processes[name] = subprocess.Popen(
-                ["nsenter", f"--net=/run/netns/{name}", self._options.ftnat, "run", "--config",
+                ["nsenter", f"--net=/run/netns/{name}", executable or self._options.ftnat, "run", "--config",
                  self.config_path, "--node", name, *arguments], stdout=log, stderr=log,
                 start_new_session=True)  # A paused member of an orphaned process group gets SIGHUP.
 

@@ -14,7 +14,7 @@ from signal import SIGTERM
 
 import checks
 import settings
-from faults import FAULT_NAMES, Faults
+from faults import FAULT_NAMES, MEMORY_LOSS_FAULT_NAMES, Faults
 from frames import INSIDE
 from group import GATEWAY_ADDRESS, Group
 from record import Record
@@ -32,6 +32,7 @@ def parse_options():
              " remote: send traffic through that group and check it; check: check an existing record")
     add("directory", type=lambda text: Path(text).resolve(), help="holds the configuration, logs and record")
     add("--ftnat", default=os.environ.get("FTNAT"), help="the executable under test")
+    add("--upgrade-from", help="an older executable for each local node's first start")
     add("--wire", default=os.environ.get("PROMISE_WIRE"), help="the promise_wire executable")
     add("--seed", type=int, default=1, help="chooses the traffic and the faults")
     add("--duration", type=float, default=60, help="seconds of random faults or of remote traffic")
@@ -40,6 +41,7 @@ def parse_options():
     add("--output-commit", choices=["all", "dependency"], default="dependency",
         help="replication.output_commit")
     add("--standby", choices=["cold", "hot"], default="hot", help="replication.standby")
+    add("--wait-for-disk", action="store_true", help="replication.wait_for_disk: no recovery may lose state")
     add("--port", choices=["ring", "tunnel"], default="ring", help="datapath.port of a local group")
     add("--max-outage-ms", type=int, default=1000, help="the longest allowed outage")
     add("--nodes", help="for configure: HOST:PORT,HOST:PORT,HOST:PORT")
@@ -85,8 +87,9 @@ def record_traffic(options):
 
 def generate_fault_names(options, generator):
     deadline_s = time.monotonic() + options.duration
+    names = FAULT_NAMES + (MEMORY_LOSS_FAULT_NAMES if options.wait_for_disk else [])
     while True:
-        for name in generator.sample(FAULT_NAMES, len(FAULT_NAMES)):
+        for name in generator.sample(names, len(names)):
             if time.monotonic() > deadline_s:
                 return
             yield name
@@ -97,17 +100,17 @@ def run_local_group(options):
     group, generator = Group(options), random.Random(options.seed)
     with record_traffic(options) as (traffic, events):
         for name in settings.NODE_NAMES:
-            group.start_node(name, "--bootstrap")
+            group.start_node(name, "--bootstrap", executable=options.upgrade_from)
         group.wait_for_protection()
         traffic.is_paused = False
-        faults = Faults(group, traffic, options.seed, events)
+        faults = Faults(group, traffic, options, events)
         for name in options.faults or generate_fault_names(options, generator):
             time.sleep(generator.uniform(0.1, 0.5))
             faults.apply_fault(name)
         time.sleep(0.3)
         faults.read_counters()
         time.sleep(0.3)
-        faults.apply_fault("kill_primary_and_replica")
+        faults.apply_fault(generator.choice(MEMORY_LOSS_FAULT_NAMES))
         time.sleep(0.3 if options.faults else 4)
         traffic.is_paused = True
         time.sleep(0.3)
