@@ -15,10 +15,11 @@ constexpr MonotonicNs kRetryIntervalNs = 5'000'000'000;
 }  // namespace
 
 DiskWriter::DiskWriter(DiskStore& store, SnapshotSource& source, LogFollower& follower, NodeIndex self,
-                       const ReplicationConfig& config, PeerNetwork& network)
+                       const ReplicationConfig& config, PeerNetwork& network, AuditTrail* audit_trail)
     : store_(store),
       source_(source),
       follower_(follower),
+      audit_trail_(audit_trail),
       self_(self),
       snapshot_interval_ns_(MonotonicNs{config.disk_snapshot_interval_s} * 1'000'000'000),
       log_(store, {.sync_interval =
@@ -87,10 +88,13 @@ void DiskWriter::write_snapshot(const std::stop_token& stop_token, bool waits_fo
     for (bool is_committed = !waits_for_commit; !is_committed;
          std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
       check_stop();
-      is_committed = follower_.get_committed_batch() >= result->info.position.batch;
+      is_committed = std::min(follower_.get_committed_batch(), follower_.get_delivered_batch()) >=
+                     result->info.position.batch;
       if (follower_.get_identity().history != result->identity.history)
         throw SnapshotError("its cut was not committed");
     }
+    // The snapshot replaces the log from which a restart would restore the audit records.
+    if (audit_trail_ != nullptr) audit_trail_->flush();
     store_.finish_snapshot(result->identity.history, result->info);
     snapshot_history_ = result->identity.history;
   } catch (const std::runtime_error&) {

@@ -4,6 +4,7 @@
 
 #include "node/disk_log_writer.h"
 #include "node/snapshot_source.h"
+#include "telemetry/audit_trail.h"
 
 namespace ftnat {
 
@@ -11,7 +12,7 @@ class DiskWriter {
  public:
   // With config.wait_for_disk, it wakes the link thread through `network` after each sync.
   DiskWriter(DiskStore& store, SnapshotSource& source, LogFollower& follower, NodeIndex self,
-             const ReplicationConfig& config, PeerNetwork& network);
+             const ReplicationConfig& config, PeerNetwork& network, AuditTrail* audit_trail);
 
   [[nodiscard]] DiskLogWriter& get_log() { return log_; }
   // Stops the threads and writes a snapshot of the state, which no longer changes. Throws std::runtime_error.
@@ -33,6 +34,7 @@ class DiskWriter {
   DiskStore& store_;
   SnapshotSource& source_;
   LogFollower& follower_;
+  AuditTrail* audit_trail_;  // Null if disabled.
   NodeIndex self_;
   MonotonicNs snapshot_interval_ns_;
 

@@ -93,7 +93,7 @@ std::size_t LogFollower::run_round() {
   }
   if (last_batch > log_.get_released_batch())
     log_epoch_.set(log_.get_batch(last_batch).get_header().position.epoch);
-  log_.release_batches(std::min({applied_batch, folded_batch_.load(), delivered_batch_}));
+  log_.release_batches(std::min({applied_batch, folded_batch_.load(), delivered_batch_.load()}));
   return size_bytes;
 }
 

@@ -69,6 +69,7 @@ class LogFollower {
   [[nodiscard]] StateStatus get_status() const { return status_; }
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
+  [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }  // To the listener.
   [[nodiscard]] std::uint64_t get_replay_debt_bytes() const { return replay_debt_bytes_.get(); }
   // Whether a takeover would replay for more than about half a second.
   [[nodiscard]] bool has_excessive_debt() const;
@@ -126,7 +127,7 @@ class LogFollower {
   mutable std::shared_mutex rows_mutex_;
   std::atomic<Content> content_{Content::kRunnable};
   StatePosition applied_;  // The link thread's while the role is kWriting.
-  BatchIndex delivered_batch_;
+  std::atomic<BatchIndex> delivered_batch_;
   std::optional<SnapshotInfo> held_snapshot_;
   std::vector<BatchView> batches_;
   double records_per_byte_ = 0;  // Of the last round of replay.

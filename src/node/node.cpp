@@ -88,7 +88,8 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
                  [this](StatePosition end) { writer_.prepare_epoch(end); }, [this] { network_->wake(); }}),
       writer_(environment_, log_, follower_, workers_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
-      disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_),
+      disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_,
+                   audit_trail_.get()),
       fetcher_(environment_, self, log_, follower_, get_background_replay(),
                [this] { return disk_writer_.is_snapshot_running(); }),
       port_controller_(*port_, workers_.signals),
@@ -135,11 +136,11 @@ std::unique_ptr<AuditTrail> Node::create_audit_trail() {
 
 StatePosition Node::load_state() {
   bool is_first_batch = true;
-  const StatePosition loaded = disk_store_.load(state_, get_background_replay(), [&](BatchView batch) {
-    const LogPosition position = batch.get_header().position;
-    if (std::exchange(is_first_batch, false)) handle_log_reset({position.epoch, position.batch - 1});
-    audit_batch(batch);
-  });
+  const StatePosition loaded =
+      disk_store_.load(state_, get_background_replay(), [&](LogPosition predecessor, BatchView batch) {
+        if (std::exchange(is_first_batch, false)) handle_log_reset(predecessor);
+        audit_batch(batch);
+      });
   log_.reset(loaded.position);
   if (loaded.position.batch == 0 && audit_trail_) {
     // Without a state this node may join a new group. If it is the old one, the peers supply the trail again.

@@ -68,7 +68,7 @@ std::vector<std::pair<DiskStore::StoredFile, SnapshotInfo>> DiskStore::find_snap
 }
 
 StatePosition DiskStore::load(NatState& state, const ReplayOptions& options,
-                              const std::function<void(BatchView)>& visit_batch) {
+                              const BatchVisitor& visit_batch) {
   auto chain = find_snapshot_chain();
   if (!chain.empty() && (chain[0].second.layout_hash != compute_layout_hash(state.layout) ||
                          chain[0].second.max_connections > state.layout.max_connections)) {
@@ -120,10 +120,11 @@ std::uint64_t DiskStore::choose_history() const {
 }
 
 bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
-                           const std::function<void(BatchView)>& visit_batch, StatePosition& end) {
+                           const BatchVisitor& visit_batch, StatePosition& end) {
   Replayer replayer(state);
   bool is_consistent = true;
   const auto replay_file = [&](Bytes bytes) {
+    LogPosition predecessor = end.position;
     std::vector<BatchView> batches;
     // A file ends at its first torn or corrupt batch. Batches after a gap never follow `end`.
     for (auto batch = BatchView::parse(bytes); batch; batch = BatchView::parse(bytes)) {
@@ -137,7 +138,9 @@ bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayO
     is_consistent = replayer.replay(batches, options);
     if (!is_consistent) return;
     fold_counters(state.counters, batches);
-    if (visit_batch) std::ranges::for_each(batches, visit_batch);
+    if (!visit_batch) return;
+    for (const BatchView batch : batches)
+      visit_batch(std::exchange(predecessor, batch.get_header().position), batch);
   };
   for (const StoredFile& file : stored_files_) {
     try {

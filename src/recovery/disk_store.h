@@ -24,13 +24,15 @@ struct StatePosition {
 // usable and what was on disk remains loadable.
 class DiskStore {
  public:
+  using BatchVisitor = std::function<void(LogPosition predecessor, BatchView batch)>;
+
   explicit DiskStore(FileSystem& files);
 
   // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch
-  // replayed. Stops at corrupt data; position (0, 0) means that nothing was usable. Throws InputError if the
-  // state is of another layout.
+  // replayed, with the position before it. Stops at corrupt data; position (0, 0) means that nothing was
+  // usable. Throws InputError if the state is of another layout.
   StatePosition load(NatState& state, const ReplayOptions& options = {},
-                     const std::function<void(BatchView)>& visit_batch = {});
+                     const BatchVisitor& visit_batch = {});
 
   // After load(): a history for the batches that follow. If it is the loaded one, they need no new snapshot.
   [[nodiscard]] std::uint64_t choose_history() const;
@@ -83,7 +85,7 @@ class DiskStore {
   // The newest full snapshot and its consecutive increments.
   std::vector<std::pair<StoredFile, SnapshotInfo>> find_snapshot_chain();
   bool replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
-                  const std::function<void(BatchView)>& visit_batch, StatePosition& end);
+                  const BatchVisitor& visit_batch, StatePosition& end);
   // Releases `lock` during the I/O.
   void remove_files_if(std::unique_lock<std::mutex>& lock,
                        const std::function<bool(const StoredFile&)>& is_obsolete);

@@ -107,13 +107,15 @@ void AuditTrail::request_backfill(LogPosition limit) {
   is_backfill_pending_.set(limit != LogPosition());
 }
 
+void AuditTrail::flush() {
+  std::unique_lock lock(mutex_);
+  const std::uint64_t flush_count = ++requested_flush_count_;
+  wakeup_.notify_all();
+  wakeup_.wait_for(lock, kFlushTimeout, [&] { return completed_flush_count_ >= flush_count; });
+}
+
 void AuditTrail::serve_backfill(BulkChannel& channel, Bytes request) {
-  {
-    std::unique_lock lock(mutex_);
-    const std::uint64_t flush_count = ++requested_flush_count_;
-    wakeup_.notify_all();
-    wakeup_.wait_for(lock, kFlushTimeout, [&] { return completed_flush_count_ >= flush_count; });
-  }
+  flush();
   serve_audit_records(channel, options_.directory, request);
 }
 
@@ -124,18 +126,19 @@ void AuditTrail::run_writer(const std::stop_token& stop_token) {
   try_operation("sealing", [&] { std::ranges::for_each(list_audit_files(options_.directory), seal_file); });
   std::uint64_t flush_count = 0;
   for (bool is_stopping = false; !is_stopping;) {
+    bool is_flushing = false;
     {
       std::unique_lock lock(mutex_);
       if (std::exchange(completed_flush_count_, flush_count) != flush_count) wakeup_.notify_all();
       wakeup_.wait_for(lock, stop_token, std::chrono::milliseconds(options_.flush_interval_ms),
                        [&] { return requested_flush_count_ != flush_count; });
-      flush_count = requested_flush_count_;
+      is_flushing = std::exchange(flush_count, requested_flush_count_) != requested_flush_count_;
       is_stopping = stop_token.stop_requested();
       if (unwritten_blocks_.empty() || is_stopping) {
         std::ranges::move(std::exchange(queue_, {}), std::back_inserter(unwritten_blocks_));
       }
     }
-    if (!try_operation("writing", [&] { write_queued_blocks(); })) {
+    if (!try_operation("writing", [&] { write_queued_blocks(is_flushing); })) {
       statistics_.write_error_count.add();
       journal_ = FileDescriptor();  // Its end may be torn, so the retry starts a new file.
       try_operation("cleanup", [&] {
@@ -148,7 +151,7 @@ void AuditTrail::run_writer(const std::stop_token& stop_token) {
   }
 }
 
-void AuditTrail::write_queued_blocks() {
+void AuditTrail::write_queued_blocks(bool is_flushing) {
   for (; !unwritten_blocks_.empty(); unwritten_blocks_.pop_front()) {
     write_block(unwritten_blocks_.front());
     const std::size_t record_count = unwritten_blocks_.front().records.size();
@@ -156,6 +159,8 @@ void AuditTrail::write_queued_blocks() {
     const std::scoped_lock lock(mutex_);
     queued_record_count_ -= record_count;
   }
+  // write_block() does not sync a block without records.
+  if (is_flushing && journal_.is_open()) check_system_call(fdatasync(journal_.get()), "fdatasync");
 }
 
 void AuditTrail::write_block(const AuditBlock& block) {

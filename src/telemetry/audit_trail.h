@@ -45,6 +45,8 @@ class AuditTrail {
   // The next batch follows `position`, as after loading a snapshot. It may be behind the last batch reported.
   void skip_to(LogPosition position);
 
+  // Any thread. Waits up to 500 ms until the appended batches are durable.
+  void flush();
   // Any thread. `request` is the channel's first message, which starts with kAuditChannelTag.
   void serve_backfill(BulkChannel& channel, Bytes request);
   // Whether the peers may have records that were skipped or dropped here. False for a gap that they share.
@@ -55,7 +57,7 @@ class AuditTrail {
   [[nodiscard]] bool is_after_downtime(const AuditTime& time) const;
   void request_backfill(LogPosition limit);
   void run_writer(const std::stop_token& stop_token);
-  void write_queued_blocks();
+  void write_queued_blocks(bool is_flushing);
   void write_block(const AuditBlock& block);
   void seal_journal();
   void run_maintenance(const std::stop_token& stop_token);

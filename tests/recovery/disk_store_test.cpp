@@ -58,6 +58,18 @@ TEST_F(DiskStoreTest, LoadsSnapshotsAndLogAndTruncatesBehindThem) {
   }
 }
 
+TEST_F(DiskStoreTest, TheFirstReplayedBatchFollowsTheSnapshot) {
+  write_batches(2);
+  write_snapshot();
+  LogPosition expected_predecessor = history_.nat.get_log().get_position();
+  write_batches(3);
+  NatState state(SampleHistory::get_layout(), 1);
+  DiskStore(*files_).load(state, {}, [&](LogPosition predecessor, BatchView batch) {
+    EXPECT_EQ(predecessor, std::exchange(expected_predecessor, batch.get_header().position));
+  });
+  EXPECT_EQ(expected_predecessor.batch, get_last_batch());
+}
+
 TEST_F(DiskStoreTest, LoadsAnEarlierStateAfterCorruptionAndNeverAWrongOne) {
   for (int round = 0; round < 2; ++round) {
     write_batches(3);

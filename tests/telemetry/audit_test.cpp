@@ -159,6 +159,19 @@ TEST_F(AuditTest, GapsAreReportedUntilPeersFillThem) {
   }
 }
 
+TEST_F(AuditTest, FlushWritesTheAppendedBatchesBeforeTheirInterval) {
+  add_random_batches(20);
+  AuditOptions options = make_options("a");
+  options.flush_interval_ms = 3'600'000;
+  AuditTrail trail(options);
+  append_batches(trail, 1, 20);
+  trail.flush();
+  EXPECT_TRUE(wait_until([&] {
+    return compute_coverage(read_audit_directory(options.directory, kNoAddresses)).get_end() ==
+           log_.back().header.position;
+  }));
+}
+
 TEST_F(AuditTest, TrailBackfillsSkippedAndDroppedBatchesByItself) {
   add_random_batches(300);
   record_batches("peer", 1, 300);
