@@ -7,6 +7,7 @@ import bisect
 import heapq
 import ipaddress
 from collections import Counter, defaultdict
+from itertools import accumulate
 
 import settings
 from frames import ICMP, INSIDE, OUTSIDE, TCP, UDP
@@ -182,6 +183,7 @@ def check_live_connections(record):
 
     A packet may be lost in a failure. It was certainly judged, though, if its queue served an earlier packet
     in the same epoch as a later one that opened a connection, and so waited for a commit, without delay.
+    Behind the backlog of a pause it may instead have found the hold queue full.
     """
     emitted, openers, seen_keys = defaultdict(list), defaultdict(list), set()
     for transit in record.transits.values():
@@ -190,6 +192,10 @@ def check_live_connections(record):
             if transit.side == INSIDE and transit.outbound_key not in seen_keys:
                 openers[transit.queue_index].append(transit)
         seen_keys.add(transit.sent[:3])
+    backlog_ends_s = {
+        index: list(accumulate((item.received_s if item.received_s - item.sent_s > PROMPT_S else 0
+                                for item in items), max))
+        for index, items in emitted.items()}
     loss_counts = Counter()
     for transit, binding in find_lost_packets(record):
         earlier, later = emitted[transit.queue_index], openers[transit.queue_index]
@@ -200,6 +206,7 @@ def check_live_connections(record):
             continue
         before, after = earlier[earlier_count - 1], later[later_index]
         if (before.epoch == after.epoch and after.received_s - before.sent_s < PROMPT_S
+                and backlog_ends_s[transit.queue_index][earlier_count - 1] < transit.sent_s
                 and after.generation == binding.transit.generation):
             loss_counts[transit.sent[:3]] += 1
             if loss_counts[transit.sent[:3]] == record.run["significant_loss_count"]:
@@ -234,6 +241,8 @@ def check_outages(record):
 def check_counters(record):
     """A counter includes no packet twice and, with output_commit = "all", every emitted packet."""
     for event in record.find_events("counters"):
+        exact_since_s = max([0] + [recovery["end_s"] for recovery in record.find_events("may_lose_counts")
+                                   if recovery["start_s"] < event["read_s"]])
         lower, upper, owners = Counter(), Counter(), defaultdict(set)
         for binding in record.bindings:
             owners[binding.external].add(binding.inside[0])
@@ -245,8 +254,9 @@ def check_counters(record):
                 addresses = ([transit.emitted.destination[0]] if transit.emitted
                              else owners[transit.sent.destination])
                 keys += [(address, "inbound") for address in addresses]
+            is_required = exact_since_s < transit.sent_s and transit.received_s < event["read_s"]
             for key in keys:
-                for bound in (lower, upper) if transit.received_s < event["read_s"] else (upper,):
+                for bound in (lower, upper) if is_required else (upper,):
                     bound[key, 0] += 1
                     bound[key, 1] += transit.size_bytes
         for address, direction, *counts in event["counters"]:

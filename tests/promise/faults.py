@@ -15,8 +15,8 @@ from traffic import ACTIVE_SUBSCRIBER_COUNT
 class Faults:
     """Each public method except read_counters takes the primary's name and those of the replicas.
 
-    Event fields: `may_stop_service` beyond one failure, `may_lose_state` after a recovery that lacks the
-    primary's memory, and `is_lossless` where no packet may be lost.
+    Event fields: `may_stop_service` beyond one failure, `may_lose_state` and `may_lose_counts` after a
+    recovery that lacks the primary's memory, and `is_lossless` where no packet may be lost.
     """
 
     def __init__(self, group, traffic, options, events):
@@ -64,6 +64,12 @@ class Faults:
 
     def pause_primary(self, primary, _):
         self._pause_nodes([primary], self._random.uniform(1, 3) * LEASE_S)
+
+    def stall_link_thread(self, primary, _):
+        """Shorter or longer than the 2.5 leases for which another thread repeats the lease requests."""
+        lease_count = self._random.uniform(0.5, 4.5)
+        self._group.stall_thread(primary, "link", lease_count * LEASE_S)
+        return {"lease_count": lease_count}
 
     def pause_replica(self, _, replicas):
         self._pause_nodes(replicas[:1], self._random.uniform(0.2, 3) * LEASE_S)
@@ -172,11 +178,15 @@ class Faults:
     def kill_both_replicas(self, _, replicas):
         return self._kill_and_recover(replicas)
 
+    def _recover_without_primary(self, names):
+        return {"may_lose_state": not self._waits_for_disk, "may_lose_counts": True,
+                **self._kill_and_recover(names)}
+
     def kill_primary_and_replica(self, primary, replicas):
-        return {"may_lose_state": not self._waits_for_disk, **self._kill_and_recover([primary, replicas[0]])}
+        return self._recover_without_primary([primary, replicas[0]])
 
     def kill_group(self, primary, replicas):
-        return {"may_lose_state": not self._waits_for_disk, **self._kill_and_recover([*replicas, primary])}
+        return self._recover_without_primary([*replicas, primary])
 
     def read_counters(self):
         """Pauses the traffic and records the subscribers' counters once they have settled."""
@@ -206,6 +216,6 @@ FAULT_NAMES = [
     "isolate_and_kill_primary",
     "switch_over", "reload_and_kill_primary", "end_connections_and_pause_primary", "restart_group",
     "kill_both_replicas", "pause_during_switchover", "reload_during_switchover",
-    "pause_primary_during_catch_up"]
+    "pause_primary_during_catch_up", "stall_link_thread"]
 # It survives these only with replication.wait_for_disk.
 MEMORY_LOSS_FAULT_NAMES = ["kill_primary_and_replica", "kill_group"]

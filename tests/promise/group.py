@@ -1,10 +1,14 @@
 """Three `ftnat run` processes in network namespaces. The caller has private mount and network namespaces."""
+import ctypes
 import json
+import os
 import shutil
 import signal
 import socket
 import subprocess
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import settings
 from settings import NODE_NAMES
@@ -12,10 +16,22 @@ from settings import NODE_NAMES
 ADDRESSES = {name: f"192.0.2.{index + 1}" for index, name in enumerate(NODE_NAMES)}
 GATEWAY_ADDRESS = "192.0.2.9"
 WAIT_TIMEOUT_S = 40
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_ALL = 0x40000000  # __WALL
 
 
 def run_shell(script):
     subprocess.run(["sh", "-ec", script], check=True)
+
+
+def call_ptrace(request, thread_id):
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None) != 0:
+        raise OSError(ctypes.get_errno(), f"ptrace request {request:#x} for thread {thread_id}")
+
+
+def read_thread_name(task_directory):
+    with suppress(OSError):  # The thread has ended.
+        return (task_directory / "comm").read_text().strip()
 
 
 def wait_until(predicate, description):
@@ -58,6 +74,15 @@ class Group:
     def signal_nodes(self, names, signal_number):
         for name in names:
             self._processes[name].send_signal(signal_number)
+
+    def stall_thread(self, name, thread_name, duration_s):
+        thread_id = next(int(task.name) for task in Path(f"/proc/{self._processes[name].pid}/task").iterdir()
+                         if read_thread_name(task) == thread_name)
+        call_ptrace(PTRACE_SEIZE, thread_id)
+        call_ptrace(PTRACE_INTERRUPT, thread_id)
+        os.waitpid(thread_id, WAIT_ALL)
+        time.sleep(duration_s)
+        call_ptrace(PTRACE_DETACH, thread_id)
 
     def stop_nodes(self, names, signal_number):
         self.signal_nodes(names, signal_number)
