@@ -1,13 +1,14 @@
 #include "node/link_thread.h"
 
 #include "base/clock.h"
+#include "base/experiment.h"
 
 namespace ftnat {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
 constexpr int kRepeaterChecksPerLease = 6;
-constexpr std::chrono::microseconds kBacklogBatchInterval(150);
+const std::chrono::microseconds kBacklogBatchInterval(get_experiment_value("FTNAT_BACKLOG_US", 150));
 
 }  // namespace
 
