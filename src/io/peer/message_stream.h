@@ -38,7 +38,12 @@ class MessageStream {
  public:
   void prefault() const;
   void open(Session session);
-  void close() { session_.socket = {}; }
+  // Moves the open stream's bytes to a UDP socket. A lost datagram fails a tag, which closes the stream.
+  void offer_udp();
+  void close() {
+    session_.socket = {};
+    offered_socket_ = {};
+  }
   [[nodiscard]] bool is_open() const { return session_.socket.is_open(); }
   [[nodiscard]] int get_descriptor() const { return session_.socket.get(); }
 
@@ -58,8 +63,12 @@ class MessageStream {
   void send_frame(std::uint32_t length, Bytes header, Bytes body);
   // The byte count of a socket call's result; closes the stream on an error.
   std::size_t check_transfer(ssize_t result);
+  void connect_udp();
+  [[nodiscard]] std::size_t get_max_send_bytes() const;
 
   Session session_;
+  FileDescriptor offered_socket_;  // Until the peer's UDP port has arrived over TCP.
+  bool is_udp_ = false;
   std::uint64_t send_sequence_ = 0;
   std::uint64_t receive_sequence_ = 0;
   ByteQueue input_;

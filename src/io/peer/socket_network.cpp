@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/experiment.h"
 #include "io/peer/connector.h"
 #include "io/peer/datagram_codec.h"
 
@@ -23,6 +24,7 @@ constexpr MonotonicNs kBulkTimeoutNs = 2'000'000'000;
 // Linux doubles it. Bounds what a snapshot can queue ahead of a lease datagram, to 4 ms at 1 Gbit/s.
 constexpr int kBulkSendBufferBytes = 256 << 10;
 constexpr std::size_t kDatagramBurstCount = 32;
+const bool kUsesUdp = get_experiment_value("FTNAT_UDP") != 0;
 
 class SocketBulkChannel final : public BulkChannel {
  public:
@@ -215,6 +217,7 @@ class SocketNetwork final : public PeerNetwork {
     link.silence_timeout_ns = kSilenceTimeoutNs + 2 * update.session->handshake_ns;
     link.last_receive_ns = get_monotonic_ns();
     link.stream.open(std::move(*update.session));
+    if (kUsesUdp) link.stream.offer_udp();
     return true;
   }
 
