@@ -89,6 +89,7 @@ bool MessageStream::send_message(Bytes header, Bytes body) {
   FTNAT_ASSERT(length <= kMaxMessageBytes);
   if (!is_open() || (has_queued_output() && output_.get_bytes().size() + length > kMaxQueuedBytes))
     return false;
+  if (deferred_output_ != nullptr && deferred_output_->size() > kMaxQueuedBytes) return false;
   send_frame(length, header, body);
   return true;
 }
@@ -104,6 +105,11 @@ void MessageStream::send_frame(std::uint32_t length, Bytes header, Bytes body) {
       compute_tag(keys.message, send_sequence_, {header, body, get_object_bytes(length)})};
   ++send_sequence_;
   const std::array<Bytes, 3> parts = {get_object_bytes(frame), header, body};
+  if (deferred_output_ != nullptr) {
+    for (const Bytes part : parts)
+      deferred_output_->insert(deferred_output_->end(), part.begin(), part.end());
+    return;
+  }
   std::size_t sent_bytes = 0;
   std::size_t remaining_bytes = get_max_send_bytes();
   if (!has_queued_output() && remaining_bytes > 0) {
