@@ -52,7 +52,9 @@ void LinkThread::run(const std::stop_token& stop_token) {
       member_.step(0);
       signals_.link_mutex.unlock();
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      signals_.is_link_thread_waiting.set(true);
       for (SpinWait wait; !signals_.link_mutex.try_lock();) wait.pause();
+      signals_.is_link_thread_waiting.set(false);
       continue;
     }
     // A worker wakes this thread only if the flag is set, so one step after setting it must not wait.

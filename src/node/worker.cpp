@@ -155,11 +155,15 @@ void Worker::flush_output() {
 void Worker::step_link() {
   constexpr MonotonicNs kBacklogStepIntervalNs = 200'000;
   const MonotonicNs now_ns = get_monotonic_ns();
-  if (now_ns < signals_.next_link_step_ns.get()) return;
+  if (now_ns < signals_.next_link_step_ns.get() || signals_.is_link_step_running.get() ||
+      signals_.is_link_thread_waiting.get())
+    return;
   std::unique_lock lock(signals_.link_mutex, std::try_to_lock);
   if (!lock || !signals_.step_link) return;
   if (now_ns < signals_.backlog_end_ns.get()) signals_.next_link_step_ns.set(now_ns + kBacklogStepIntervalNs);
+  signals_.is_link_step_running.set(true);
   signals_.step_link();
+  signals_.is_link_step_running.set(false);
   lock.unlock();
   flush_output();
 }

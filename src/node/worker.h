@@ -44,7 +44,9 @@ struct WorkerSignals {
   // With FTNAT_WORKER_IO, whichever thread holds link_mutex runs the group protocol.
   alignas(kCacheLineBytes) std::mutex link_mutex;
   std::function<void()> step_link;  // Empty while there is no link thread.
-  Relaxed<MonotonicNs> next_link_step_ns;
+  alignas(kCacheLineBytes) Relaxed<MonotonicNs> next_link_step_ns;
+  Relaxed<bool> is_link_step_running;  // Keeps the other workers off link_mutex.
+  Relaxed<bool> is_link_thread_waiting;
 };
 
 struct WorkerEnvironment {
