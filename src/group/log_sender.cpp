@@ -1,6 +1,5 @@
 #include "group/log_sender.h"
 
-#include "base/experiment.h"
 #include "base/mutation.h"
 
 namespace ftnat {
@@ -8,9 +7,7 @@ namespace {
 
 // While batches are in flight, the next is sealed after this time, and after as much again for every
 // kBatchesPerIntervalStep of them. A long round trip is thus pipelined, and an outage seals few batches.
-const MonotonicNs kSealIntervalNs = get_experiment_value("FTNAT_SEAL_US", 50) * kMicrosecondNs;
-// Applies the interval also when no batch is in flight.
-const bool kUsesFixedTimer = get_experiment_value("FTNAT_SEAL_TIMER") != 0;
+constexpr MonotonicNs kSealIntervalNs = 50 * kMicrosecondNs;
 constexpr BatchIndex kBatchesPerIntervalStep = 8;
 constexpr MonotonicNs kMaxSealIntervalNs = 10 * kMillisecondNs;
 // While a message to the slower replica is in flight, its next batches are collected for this long.
@@ -59,7 +56,7 @@ bool LogSender::seal_batch_if_due() {
   const LogPosition position = context_.log.get_position();
   const BatchIndex pending_count = position.batch - std::min(position.batch, context_.committed_batch);
   const bool has_first_batch = position.epoch == epoch_;
-  if (has_first_batch && (pending_count > 0 || kUsesFixedTimer)) {
+  if (has_first_batch && pending_count > 0) {
     const MonotonicNs due_ns =
         sealed_ns_ + std::min<MonotonicNs>(kSealIntervalNs * (1 + pending_count / kBatchesPerIntervalStep),
                                            kMaxSealIntervalNs);

@@ -85,7 +85,6 @@ class SnapshotCapture {
     return queue.blocks[index / kBlockSize % queue.blocks.size()];
   }
   void save_pre_image(std::size_t writer, RowAddress address, Bytes row, BatchIndex cut);
-  void copy_pre_image(std::size_t writer, RowAddress address, Bytes row, BatchIndex cut);
   [[nodiscard]] PreImage& get_element(Queue& queue, std::uint64_t index) const {
     return pre_images_[get_block(queue, index) * kBlockSize + index % kBlockSize];
   }

@@ -6,7 +6,6 @@
 
 #include <mutex>
 
-#include "base/experiment.h"
 #include "log/snapshot_capture.h"
 
 namespace ftnat {
@@ -15,9 +14,6 @@ struct CounterRow {
   std::uint64_t packet_count;
   std::uint64_t byte_count;
 };
-
-// 1: the primary's workers add to the table and still log. 2: they do not log, so replicas lack the counts.
-inline const long kInPlaceCounterMode = get_experiment_value("FTNAT_COUNT_IN_PLACE");
 
 class CounterTable {
  public:
@@ -32,12 +28,6 @@ class CounterTable {
   void add(std::uint32_t index, std::uint64_t byte_count) {
     slots_[index].packet_count.add();
     slots_[index].byte_count.add(byte_count);
-  }
-  // Any worker. Relaxed: the counts order nothing.
-  void add_atomically(std::uint32_t index, std::uint64_t byte_count) {
-    auto* row = reinterpret_cast<CounterRow*>(&slots_[index]);
-    std::atomic_ref(row->packet_count).fetch_add(1, std::memory_order_relaxed);
-    std::atomic_ref(row->byte_count).fetch_add(byte_count, std::memory_order_relaxed);
   }
   void restore(std::uint32_t index, const CounterRow& row, BatchIndex /*batch*/ = 0) {
     slots_[index].packet_count.set(row.packet_count);
@@ -59,9 +49,6 @@ class CounterTable {
   void prefault() const { slots_.prefault(); }
   void prefault_copy(std::size_t capture_index) const { copies_[capture_index].rows.prefault(); }
   void clear() const { slots_.clear(); }
-
-  // The epoch whose traffic this node's workers add themselves.
-  std::atomic<Epoch> in_place_epoch{0};
 
  private:
   struct Slot {

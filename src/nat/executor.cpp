@@ -112,16 +112,6 @@ void Executor::report_refusal(DropReason reason, const StateRecord& record) {
 
 BatchIndex Executor::flush_traffic(BatchIndex dependency) {
   const std::size_t entry_count = std::exchange(traffic_entry_count_, 0);
-  if (kInPlaceCounterMode != 0) {
-    const std::uint8_t* begin = &traffic_record_[sizeof(TrafficHeader)];
-    const std::uint8_t* end = begin + entry_count * kTrafficEntryBytes;
-    for (const std::uint8_t* entry = begin; entry < end; entry += kTrafficEntryBytes)
-      prefetch_for_write(state_.counters.locate(load_unaligned<std::uint32_t>(entry)));
-    for (const std::uint8_t* entry = begin; entry < end; entry += kTrafficEntryBytes)
-      state_.counters.add_atomically(load_unaligned<std::uint32_t>(entry),
-                                     load_unaligned<std::uint16_t>(entry + 4));
-    if (kInPlaceCounterMode == 2) return std::max(dependency, stream_.get_last_batch());
-  }
   const std::size_t word_count =
       (sizeof(TrafficHeader) + entry_count * kTrafficEntryBytes + kLogWordBytes - 1) / kLogWordBytes;
   if (entry_count > 0 && stream_.has_space(word_count * kLogWordBytes)) {

@@ -49,12 +49,6 @@ class FlowIndex {
     return matches == 0 ? kNoSlot : bucket.slots[std::countr_zero(matches)].load(std::memory_order_relaxed);
   }
 
-  // predict_slot() for a burst, with the instructions that FTNAT_TAG_MATCH selects: 0 for SSE2, 1 for a
-  // scalar loop, 2 for AVX2 and 3 for AVX-512. Each element of `hashes` and `slots` is stride_bytes after the
-  // last.
-  void predict_slots(const std::uint64_t* hashes, std::uint32_t* slots, std::size_t count,
-                     std::size_t stride_bytes) const;
-
   // The first slot with the hash's tag for which is_match(slot) is true, or kNoSlot.
   template <class Predicate>
   [[nodiscard]] std::uint32_t find(std::uint64_t hash, Predicate is_match) const {

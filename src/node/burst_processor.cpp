@@ -1,14 +1,8 @@
 #include "node/burst_processor.h"
 
-#include <spdlog/spdlog.h>
-#include <x86intrin.h>
-
-#include "base/experiment.h"
 #include "packet/rewrite.h"
 
 namespace ftnat {
-
-const bool kTimesTagMatch = get_experiment_value("FTNAT_TIME_TAG_MATCH") != 0;
 
 BurstProcessor::BurstProcessor(Executor& executor, FragmentCache& fragments, OutputQueue& output)
     : executor_(executor),
@@ -52,20 +46,7 @@ void BurstProcessor::process_burst(std::span<const Frame> frames, GroupTimeMs no
     item.bucket = index.locate(item.hash);
   }
   for (const Item& item : items) prefetch_for_read(item.bucket);
-  if (!kTimesTagMatch) {
-    index.predict_slots(&items_[0].hash, &items_[0].slot, items.size(), sizeof(Item));
-  } else {
-    _mm_lfence();
-    const std::uint64_t start_cycles = __rdtsc();
-    index.predict_slots(&items_[0].hash, &items_[0].slot, items.size(), sizeof(Item));
-    _mm_lfence();
-    tag_match_cycles_ += __rdtsc() - start_cycles;
-    tag_match_count_ += items.size();
-    if (tag_match_count_ >= 8'000'000) {
-      spdlog::info("tag match: {:.2f} TSC cycles per packet", 1.0 * tag_match_cycles_ / tag_match_count_);
-      tag_match_cycles_ = tag_match_count_ = 0;
-    }
-  }
+  for (Item& item : items) item.slot = index.predict_slot(item.hash);
   for (const Item& item : items) prefetch_for_read(state_.connections.locate(item.slot));
   for (std::size_t position = 0; position < frames.size(); ++position) {
     if (!forward_item(frames[position], items[position], now)) defer_item(position, frames[position]);

@@ -46,8 +46,6 @@ class BurstProcessor {
   TimeoutTable timeouts_{};
   std::array<std::uint16_t, 2> egress_mtus_{};  // By the side that a packet arrived on.
   BatchIndex policy_batch_ = 0;
-  std::uint64_t tag_match_cycles_ = 0;
-  std::uint64_t tag_match_count_ = 0;
 
   // The hashes of the deferred packets, so that later packets of their flows are deferred too and stay in
   // order.

@@ -1,15 +1,13 @@
 #include "node/link_thread.h"
 
 #include "base/clock.h"
-#include "base/experiment.h"
 
 namespace ftnat {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
 constexpr int kRepeaterChecksPerLease = 6;
-const bool kHasWorkerIo = get_experiment_value("FTNAT_WORKER_IO") != 0;
-const std::chrono::microseconds kBacklogBatchInterval(get_experiment_value("FTNAT_BACKLOG_US", 150));
+constexpr std::chrono::microseconds kBacklogBatchInterval(150);
 
 }  // namespace
 
@@ -35,8 +33,6 @@ LinkThread::LinkThread(MemberOptions options, const WorkerEnvironment& environme
 
 void LinkThread::run(const std::stop_token& stop_token) {
   MonotonicNs last_work_ns = 0;
-  const std::lock_guard guard(signals_.link_mutex);
-  signals_.step_link = [this] { member_.step(0); };
   while (!stop_token.stop_requested()) {
     const MonotonicNs now_ns = get_monotonic_ns();
     measure_iteration(now_ns);
@@ -46,17 +42,6 @@ void LinkThread::run(const std::stop_token& stop_token) {
       task_ = nullptr;
       task_.notify_one();
     }
-    if (kHasWorkerIo && signals_.command.load().mode == WorkerMode::kRun) {
-      // This thread only keeps the lease and ships the records that no frame waits for.
-      signals_.is_link_asleep = false;
-      member_.step(0);
-      signals_.link_mutex.unlock();
-      std::this_thread::sleep_for(std::chrono::milliseconds(1));
-      signals_.is_link_thread_waiting.set(true);
-      for (SpinWait wait; !signals_.link_mutex.try_lock();) wait.pause();
-      signals_.is_link_thread_waiting.set(false);
-      continue;
-    }
     // A worker wakes this thread only if the flag is set, so one step after setting it must not wait.
     const bool is_idle = now_ns - last_work_ns >= busy_poll_ns_;
     const bool was_asleep = signals_.is_link_asleep;
@@ -64,7 +49,6 @@ void LinkThread::run(const std::stop_token& stop_token) {
     if (member_.step(is_idle && was_asleep ? kIdleWaitUs : 0)) last_work_ns = get_monotonic_ns();
     if (now_ns < signals_.backlog_end_ns.get()) std::this_thread::sleep_for(kBacklogBatchInterval);
   }
-  signals_.step_link = nullptr;
 }
 
 void LinkThread::measure_iteration(MonotonicNs now_ns) {

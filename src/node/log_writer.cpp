@@ -51,7 +51,6 @@ void LogWriter::begin_epoch() {
   workers_.signals.clock_offset_ns =
       static_cast<MonotonicNs>(end_.group_time_ms + 1) * 1'000'000 - get_monotonic_ns();
   workers_.signals.epoch = epoch_.load();
-  if (kInPlaceCounterMode != 0) state_.counters.in_place_epoch = epoch_.load();
   barrier_ = std::exchange(first_barrier_, std::nullopt);
   needs_batch_ = !barrier_;
   last_batch_ns_ = get_monotonic_ns();

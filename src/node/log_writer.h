@@ -32,10 +32,6 @@ class LogWriter {
   // state.
   bool arm_cut(const std::function<void(const StatePosition&)>& arm);
   void wait_for_running_inputs();
-  void run_paused(const std::function<void()>& function) {
-    const std::lock_guard guard(operator_mutex_);
-    workers_.run_paused(function);
-  }
 
   // These three throw std::runtime_error if this node is not the primary, or stops being it.
   // Changes the policy, all or nothing, and returns once that is committed. Throws InputError on a conflict.

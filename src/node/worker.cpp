@@ -1,7 +1,6 @@
 #include "node/worker.h"
 
 #include "base/clock.h"
-#include "base/experiment.h"
 #include "log/stall_timer.h"
 
 namespace ftnat {
@@ -12,7 +11,6 @@ constexpr std::uint32_t kIdleWaitUs = 5000;
 constexpr std::uint32_t kShortWaitUs = 50;
 // A switchover has steered the traffic away. Frames that were in flight then have arrived after this long.
 constexpr MonotonicNs kDrainQuietNs = 3'000'000;
-const bool kHasWorkerIo = get_experiment_value("FTNAT_WORKER_IO") != 0;
 constexpr double kBacklogBurstSize = 48;
 constexpr double kBurstSizeWindow = 64;  // Bursts.
 constexpr MonotonicNs kBacklogNs = 2'000'000;
@@ -80,7 +78,6 @@ bool Worker::serve(bool is_draining) {
   const bool has_worked = is_active && process_input(now_ns);
   wake_link_thread();
   flush_output();
-  if (kHasWorkerIo && output_.get_held_count() > 0) step_link();
   const bool is_waiting = !is_active || output_.has_ready_frames() || output_.get_held_count() > 0;
   if (has_worked) return false;
   const MonotonicNs quiet_ns = now_ns - last_frame_ns_;
@@ -149,23 +146,6 @@ void Worker::flush_output() {
   output_.drop_expired(now);
   // The thread can be paused after this check. The port's fence refuses what it transmits then.
   if (output_.has_ready_frames() && may_emit(now_ns)) output_.transmit(signals_.epoch);
-}
-
-// A worker that holds frames seals, sends and reads acknowledgments, unless another thread is doing so.
-void Worker::step_link() {
-  constexpr MonotonicNs kBacklogStepIntervalNs = 200'000;
-  const MonotonicNs now_ns = get_monotonic_ns();
-  if (now_ns < signals_.next_link_step_ns.get() || signals_.is_link_step_running.get() ||
-      signals_.is_link_thread_waiting.get())
-    return;
-  std::unique_lock lock(signals_.link_mutex, std::try_to_lock);
-  if (!lock || !signals_.step_link) return;
-  if (now_ns < signals_.backlog_end_ns.get()) signals_.next_link_step_ns.set(now_ns + kBacklogStepIntervalNs);
-  signals_.is_link_step_running.set(true);
-  signals_.step_link();
-  signals_.is_link_step_running.set(false);
-  lock.unlock();
-  flush_output();
 }
 
 void Worker::wake_link_thread() {

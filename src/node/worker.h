@@ -41,12 +41,6 @@ struct WorkerSignals {
   Relaxed<MonotonicNs> backlog_end_ns;
   alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch{0};
   alignas(kCacheLineBytes) std::atomic<bool> is_link_asleep{false};
-  // With FTNAT_WORKER_IO, whichever thread holds link_mutex runs the group protocol.
-  alignas(kCacheLineBytes) std::mutex link_mutex;
-  std::function<void()> step_link;  // Empty while there is no link thread.
-  alignas(kCacheLineBytes) Relaxed<MonotonicNs> next_link_step_ns;
-  Relaxed<bool> is_link_step_running;  // Keeps the other workers off link_mutex.
-  Relaxed<bool> is_link_thread_waiting;
 };
 
 struct WorkerEnvironment {
@@ -90,7 +84,6 @@ class Worker {
   void report_backlog(std::size_t burst_size, MonotonicNs now_ns);
   void flush_output();
   void wake_link_thread();
-  void step_link();
 
   WorkerSignals& signals_;
   PortQueue& port_;

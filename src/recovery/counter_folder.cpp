@@ -60,7 +60,6 @@ void fold_counters(CounterTable& counters, std::span<const BatchView> batches) {
       const auto policy = decode_policy(batch.get_body());
       if (policy && policy->resets_rule_counters) counters.reset_rule_counters();
     }
-    if (header.position.epoch != 0 && header.position.epoch == counters.in_place_epoch) continue;
     batch.visit_segments([&](Bytes segment) {
       visit_records(segment, [&](std::uint8_t type, Bytes record) {
         if (type == static_cast<std::uint8_t>(RecordType::kTraffic)) buffer.collect_record(record);

@@ -12,7 +12,6 @@ namespace {
 // Bounds the work of one poll, so that batches cannot delay lease datagrams by more than about 100 us.
 constexpr std::size_t kMaxReadBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxQueuedBytes = ByteQueue::kResidentBytes / 2;
-constexpr std::size_t kUdpPayloadBytes = 65'000;  // Needs the MTU of loopback.
 constexpr std::uint32_t kKeepaliveLength = UINT32_MAX;
 
 // The sequence number is implicit: it counts the frames of one direction.
@@ -53,35 +52,9 @@ void MessageStream::prefault() const {
 
 void MessageStream::open(Session session) {
   session_ = std::move(session);
-  is_udp_ = false;
   send_sequence_ = receive_sequence_ = 0;
   input_.consume(input_.get_bytes().size());
   output_.consume(output_.get_bytes().size());
-}
-
-void MessageStream::offer_udp() {
-  offered_socket_ = create_bound_socket(SOCK_DGRAM, {get_local_endpoint(session_.socket).address, 0});
-  // There is no flow control, so the buffer must cover a pause of the receiver.
-  set_socket_option(offered_socket_, SOL_SOCKET, SO_RCVBUFFORCE, 32 << 20);
-  const std::uint16_t port = get_local_endpoint(offered_socket_).port;
-  if (send(get_descriptor(), &port, sizeof port, MSG_NOSIGNAL) != sizeof port) close();
-}
-
-void MessageStream::connect_udp() {
-  std::uint16_t port = 0;
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  if (recv(get_descriptor(), &port, sizeof port, 0) != sizeof port ||
-      getpeername(get_descriptor(), reinterpret_cast<sockaddr*>(&address), &size) != 0)
-    return close();
-  address.sin_port = htons(port);
-  if (connect(offered_socket_.get(), reinterpret_cast<sockaddr*>(&address), size) != 0) return close();
-  session_.socket = std::exchange(offered_socket_, {});
-  is_udp_ = true;
-}
-
-std::size_t MessageStream::get_max_send_bytes() const {
-  return offered_socket_.is_open() ? 0 : is_udp_ ? kUdpPayloadBytes : SIZE_MAX;
 }
 
 bool MessageStream::send_message(Bytes header, Bytes body) {
@@ -89,7 +62,6 @@ bool MessageStream::send_message(Bytes header, Bytes body) {
   FTNAT_ASSERT(length <= kMaxMessageBytes);
   if (!is_open() || (has_queued_output() && output_.get_bytes().size() + length > kMaxQueuedBytes))
     return false;
-  if (deferred_output_ != nullptr && deferred_output_->size() > kMaxQueuedBytes) return false;
   send_frame(length, header, body);
   return true;
 }
@@ -105,19 +77,11 @@ void MessageStream::send_frame(std::uint32_t length, Bytes header, Bytes body) {
       compute_tag(keys.message, send_sequence_, {header, body, get_object_bytes(length)})};
   ++send_sequence_;
   const std::array<Bytes, 3> parts = {get_object_bytes(frame), header, body};
-  if (deferred_output_ != nullptr) {
-    for (const Bytes part : parts)
-      deferred_output_->insert(deferred_output_->end(), part.begin(), part.end());
-    return;
-  }
   std::size_t sent_bytes = 0;
-  std::size_t remaining_bytes = get_max_send_bytes();
-  if (!has_queued_output() && remaining_bytes > 0) {
+  if (!has_queued_output()) {
     std::array<iovec, parts.size()> vectors;
     for (std::size_t index = 0; index < parts.size(); ++index) {
-      vectors[index] = {const_cast<std::uint8_t*>(parts[index].data()),
-                        std::min(parts[index].size(), remaining_bytes)};
-      remaining_bytes -= vectors[index].iov_len;
+      vectors[index] = {const_cast<std::uint8_t*>(parts[index].data()), parts[index].size()};
     }
     const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     sent_bytes = check_transfer(sendmsg(get_descriptor(), &message, MSG_NOSIGNAL));
@@ -129,25 +93,16 @@ void MessageStream::send_frame(std::uint32_t length, Bytes header, Bytes body) {
     std::memcpy(output_.reserve(rest.size()), rest.data(), rest.size());
     output_.commit(rest.size());
   }
-  if (is_udp_ && has_queued_output()) flush_output();
 }
 
 void MessageStream::flush_output() {
-  const std::size_t max_bytes = std::min(kMaxQueuedBytes / 4, get_max_send_bytes());
-  if (max_bytes == 0) return;
-  for (std::size_t count = kMaxQueuedBytes / 4 / max_bytes; count > 0 && is_open() && has_queued_output();
-       --count) {
-    const Bytes bytes = output_.get_bytes().first(std::min(output_.get_bytes().size(), max_bytes));
-    output_.consume(check_transfer(send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL)));
-  }
+  if (!is_open()) return;
+  const Bytes bytes = output_.get_bytes().first(std::min(output_.get_bytes().size(), kMaxQueuedBytes / 4));
+  output_.consume(check_transfer(send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL)));
 }
 
 bool MessageStream::read_input() {
   if (!is_open()) return false;
-  if (offered_socket_.is_open()) {
-    connect_udp();
-    return false;
-  }
   const ssize_t result = recv(get_descriptor(), input_.reserve(kMaxReadBytes), kMaxReadBytes, 0);
   if (result == 0) close();
   input_.commit(check_transfer(result));

@@ -1,8 +1,6 @@
 // Authenticated, length-prefixed messages on a non-blocking TCP connection. One thread uses a stream.
 #pragma once
 
-#include <sys/socket.h>
-
 #include "base/file_descriptor.h"
 #include "base/memory.h"
 #include "io/peer/handshake.h"
@@ -40,14 +38,7 @@ class MessageStream {
  public:
   void prefault() const;
   void open(Session session);
-  // Moves the open stream's bytes to a UDP socket. A lost datagram fails a tag, which closes the stream.
-  void offer_udp();
-  void close() {
-    // A submitted operation keeps the socket open.
-    if (deferred_output_ != nullptr && is_open()) shutdown(get_descriptor(), SHUT_RDWR);
-    session_.socket = {};
-    offered_socket_ = {};
-  }
+  void close() { session_.socket = {}; }
   [[nodiscard]] bool is_open() const { return session_.socket.is_open(); }
   [[nodiscard]] int get_descriptor() const { return session_.socket.get(); }
 
@@ -63,24 +54,12 @@ class MessageStream {
   // The next complete message, valid until read_input() or open().
   std::optional<Bytes> take_message();
 
-  // For a caller that does the I/O: frames are appended to `output` and not sent.
-  void defer_output(std::vector<std::uint8_t>& output) { deferred_output_ = &output; }
-  void append_input(Bytes bytes) {
-    std::memcpy(input_.reserve(bytes.size()), bytes.data(), bytes.size());
-    input_.commit(bytes.size());
-  }
-
  private:
   void send_frame(std::uint32_t length, Bytes header, Bytes body);
   // The byte count of a socket call's result; closes the stream on an error.
   std::size_t check_transfer(ssize_t result);
-  void connect_udp();
-  [[nodiscard]] std::size_t get_max_send_bytes() const;
 
   Session session_;
-  FileDescriptor offered_socket_;  // Until the peer's UDP port has arrived over TCP.
-  bool is_udp_ = false;
-  std::vector<std::uint8_t>* deferred_output_ = nullptr;
   std::uint64_t send_sequence_ = 0;
   std::uint64_t receive_sequence_ = 0;
   ByteQueue input_;

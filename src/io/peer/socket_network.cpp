@@ -1,6 +1,5 @@
 #include "io/peer/socket_network.h"
 
-#include <liburing.h>
 #include <linux/pkt_sched.h>
 #include <netinet/ip.h>
 #include <sys/eventfd.h>
@@ -10,7 +9,6 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
-#include "base/experiment.h"
 #include "io/peer/connector.h"
 #include "io/peer/datagram_codec.h"
 
@@ -25,9 +23,6 @@ constexpr MonotonicNs kBulkTimeoutNs = 2'000'000'000;
 // Linux doubles it. Bounds what a snapshot can queue ahead of a lease datagram, to 4 ms at 1 Gbit/s.
 constexpr int kBulkSendBufferBytes = 256 << 10;
 constexpr std::size_t kDatagramBurstCount = 32;
-// 1: a step's sends are submitted together. 2: each is submitted at once.
-const long kUringMode = get_experiment_value("FTNAT_URING");
-const bool kUsesUdp = get_experiment_value("FTNAT_UDP") != 0;
 
 class SocketBulkChannel final : public BulkChannel {
  public:
@@ -80,20 +75,6 @@ struct Link {
   // These outlive the connection, so that leases do not depend on TCP.
   std::optional<DatagramCodec> codec;
   std::optional<Endpoint> address;
-  // For io_uring.
-  std::uint32_t generation = 0;  // Of the connection, to recognize the completions of an earlier one.
-  bool is_receiving = false;
-  std::vector<std::uint8_t> receive_buffer;
-  std::vector<std::uint8_t> pending_output;
-  std::vector<std::uint8_t> submitted_output;
-};
-
-enum class Operation : std::uint8_t { kReceive, kSend, kDatagramPoll, kWakePoll };
-struct Completion {
-  std::uint32_t generation;
-  std::uint16_t peer;
-  Operation operation;
-  std::uint8_t reserved = 0;
 };
 
 struct Datagram {
@@ -121,18 +102,6 @@ class SocketNetwork final : public PeerNetwork {
       datagram_vectors_[index] = {&datagrams_[index], sizeof(Datagram)};
       datagram_headers_[index] = {{.msg_iov = &datagram_vectors_[index], .msg_iovlen = 1}};
     }
-    if (kUringMode == 0) return;
-    FTNAT_ASSERT(io_uring_queue_init(64, &ring_, IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG) == 0);
-    for (const NodeIndex peer : peers_) {
-      Link& link = links_[peer];
-      link.receive_buffer.resize(256 << 10);
-      link.stream.defer_output(link.pending_output);
-    }
-    queue_poll(datagram_socket_, Operation::kDatagramPoll);
-    queue_poll(wake_event_, Operation::kWakePoll);
-  }
-  ~SocketNetwork() override {
-    if (kUringMode != 0) io_uring_queue_exit(&ring_);
   }
 
   void send_datagram(NodeIndex peer, Bytes payload) override {
@@ -152,10 +121,6 @@ class SocketNetwork final : public PeerNetwork {
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
     if (!links_[peer].stream.send_message(header, body)) return false;
     links_[peer].last_send_ns = now_ns_;
-    if (kUringMode == 2) {
-      queue_transfers(peer);
-      io_uring_submit(&ring_);
-    }
     return true;
   }
 
@@ -164,7 +129,6 @@ class SocketNetwork final : public PeerNetwork {
   bool poll(PeerListener& listener, std::uint32_t timeout_us) override {
     bool has_delivered = apply_updates(listener);
     now_ns_ = get_monotonic_ns();  // Before the wait: a pause of this thread must not count as silence.
-    if (kUringMode != 0) return poll_ring(listener, has_delivered ? 0 : timeout_us) || has_delivered;
     std::array<pollfd, 4> descriptors = {create_poll_entry(peers_[0]), create_poll_entry(peers_[1]),
                                          pollfd{datagram_socket_.get(), POLLIN},
                                          pollfd{wake_event_.get(), POLLIN}};
@@ -200,84 +164,6 @@ class SocketNetwork final : public PeerNetwork {
   }
 
  private:
-  io_uring_sqe* add_submission(Completion completion) {
-    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-    io_uring_sqe_set_data64(entry, std::bit_cast<std::uint64_t>(completion));
-    return entry;
-  }
-
-  void queue_poll(const FileDescriptor& descriptor, Operation operation) {
-    io_uring_prep_poll_add(add_submission({0, 0, operation}), descriptor.get(), POLLIN);
-  }
-
-  void queue_transfers(NodeIndex peer) {
-    Link& link = links_[peer];
-    if (!link.stream.is_open()) return;
-    const auto index = static_cast<std::uint16_t>(peer);
-    if (link.submitted_output.empty() && !link.pending_output.empty()) {
-      link.submitted_output.swap(link.pending_output);
-      io_uring_prep_send(add_submission({link.generation, index, Operation::kSend}),
-                         link.stream.get_descriptor(), link.submitted_output.data(),
-                         link.submitted_output.size(), MSG_WAITALL | MSG_NOSIGNAL);
-    }
-    if (std::exchange(link.is_receiving, true)) return;
-    io_uring_sqe* entry = add_submission({link.generation, index, Operation::kReceive});
-    io_uring_prep_recv(entry, link.stream.get_descriptor(), link.receive_buffer.data(),
-                       link.receive_buffer.size(), 0);
-    entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
-  }
-
-  // Makes no system call unless there is something to submit or to complete.
-  bool poll_ring(PeerListener& listener, std::uint32_t timeout_us) {
-    for (const NodeIndex peer : peers_) queue_transfers(peer);
-    io_uring_submit(&ring_);
-    io_uring_cqe* entry = nullptr;
-    if (timeout_us != 0) {
-      is_sleeping_ = true;
-      __kernel_timespec timeout{0, std::min(MonotonicNs{timeout_us} * 1000, kKeepaliveIntervalNs)};
-      if (!is_woken_) io_uring_wait_cqe_timeout(&ring_, &entry, &timeout);
-      is_sleeping_ = false;
-      is_woken_.exchange(false);
-    }
-    bool has_delivered = false;
-    while (io_uring_peek_cqe(&ring_, &entry) == 0) {
-      const auto completion = std::bit_cast<Completion>(entry->user_data);
-      const int result = entry->res;
-      io_uring_cqe_seen(&ring_, entry);
-      has_delivered |= handle_completion(listener, completion, result);
-    }
-    for (const NodeIndex peer : peers_) serve_link(listener, peer, 0);
-    return has_delivered;
-  }
-
-  bool handle_completion(PeerListener& listener, Completion completion, int result) {
-    if (completion.operation == Operation::kDatagramPoll) {
-      queue_poll(datagram_socket_, Operation::kDatagramPoll);
-      return deliver_datagrams(listener);
-    }
-    if (completion.operation == Operation::kWakePoll) {
-      queue_poll(wake_event_, Operation::kWakePoll);
-      eventfd_t count = 0;
-      eventfd_read(wake_event_.get(), &count);
-      return false;
-    }
-    Link& link = links_[completion.peer];
-    const bool is_current = completion.generation == link.generation;
-    if (completion.operation == Operation::kSend) {
-      if (is_current && result != std::ssize(link.submitted_output)) link.stream.close();
-      link.submitted_output.clear();
-      return false;
-    }
-    link.is_receiving = false;
-    if (is_current && result <= 0) link.stream.close();
-    if (!is_current || !link.stream.is_open()) return false;
-    link.stream.append_input(Bytes(link.receive_buffer).first(result));
-    link.last_receive_ns = now_ns_;
-    while (const auto message = link.stream.take_message())
-      listener.handle_message(completion.peer, *message);
-    return true;
-  }
-
   [[nodiscard]] pollfd create_poll_entry(NodeIndex peer) const {
     const MessageStream& stream = links_[peer].stream;
     return {stream.get_descriptor(),
@@ -326,13 +212,9 @@ class SocketNetwork final : public PeerNetwork {
     if (update.endpoint) link.address = update.endpoint;
     if (!update.session) return false;
     link.codec.emplace(update.session->keys);
-    link.stream.close();
-    ++link.generation;
-    link.pending_output.clear();
     link.silence_timeout_ns = kSilenceTimeoutNs + 2 * update.session->handshake_ns;
     link.last_receive_ns = get_monotonic_ns();
     link.stream.open(std::move(*update.session));
-    if (kUsesUdp) link.stream.offer_udp();
     return true;
   }
 
@@ -377,7 +259,6 @@ class SocketNetwork final : public PeerNetwork {
   const std::array<NodeIndex, kGroupSize - 1> peers_;
   const FileDescriptor datagram_socket_;
   const FileDescriptor wake_event_;
-  io_uring ring_{};
   MonotonicNs now_ns_ = 0;  // At the start of the latest poll.
   std::array<Link, kGroupSize> links_;
   std::mutex datagram_mutex_;  // Held to send with, or to replace, a link's codec and address.
