@@ -37,12 +37,12 @@ So the replicated log is a single sequence, commit is one number, and the takeov
 ## Cost
 
 All log I/O goes through the link thread. It carried 157 MB/s to each of two replicas on average in
-`connection-storm.toml`, and 220 MB/s at 31 Mpps. Log I/O on the workers, UDP and io_uring were not built: a `send()`
-takes 7 us here, which is a hundred packets of a worker's time.
+`connection-storm.toml`, and 220 MB/s at 31 Mpps. [log-transport.md](log-transport.md) compares it with
+log I/O on the workers, UDP and io_uring.
 
 A writer does wait if the link thread is preempted in the middle of a seal, a window of about a microsecond.
 
 ## Traffic counts
 
-A packet that only reads logs 6 bytes, and each node's follower adds them up. Counting in place was not built: it is a
-contended write to a third random line for every packet, and the replicas would need the log entries anyway.
+A packet that only reads logs 6 bytes, and each node's follower adds them up. [traffic-counters.md](traffic-counters.md)
+compares that with counting in place.

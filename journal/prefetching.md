@@ -27,7 +27,19 @@ first loads.
 and took the slow path with no prefetch. Buckets now have ten 16-bit tags, at 5 B more for each connection. In the
 profile of `uniform.toml`, `find_connection` fell from 9.7% of `process_burst`'s samples to 3.1%.
 
-SSE2 compares the tags in two instructions and is part of every x86-64, so there is no run-time dispatch.
+**Matching the tags.** The commit "Try scalar, AVX2 and AVX-512 tag matching" selects the instructions once for each burst,
+and times that stage in TSC cycles for each packet. Three alternated runs each:
+
+| | Scalar loop | SSE2 | AVX2 | AVX-512 |
+| --- | --- | --- | --- | --- |
+| `packet_path_benchmark` on an idle EPYC of family 25: the stage | 39.3, 39.9, 40.5 | 18.6, 18.3, 18.7 | 15.5, 16.6, 15.6 | Not on that CPU |
+| The same: a whole packet (ns) | 76.7, 76.2, 77.0 | 66.7, 65.8, 66.4 | 66.3, 66.3, 65.7 | |
+| `uniform.toml --workers 4` at 16 Mpps there: the stage, median of six samples | 54, 53, 58 | 40, 41, 46 | 36, 38, 31 | |
+| The benchmark with 1M connections on a busy EPYC of family 26: the stage | 38.0, 42.3, 36.9 | 9.1, 9.4, 7.1 | 6.7, 5.5, 8.4 | 8.8, 8.3, 5.9 |
+| The same: a whole packet (ns) | 68, 81, 64 | 55, 58, 49 | 58, 47, 57 | 63, 63, 49 |
+
+Vectors save 10 ns a packet over the loop. AVX2 shortens the stage by about 3 more cycles in the benchmark, and that does
+not show in the whole packet. SSE2 is part of every x86-64, so it stays, with no run-time dispatch.
 
 **No gain.** Each of these was tried by itself:
 

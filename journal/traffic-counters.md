@@ -1,0 +1,35 @@
+# Traffic counters: folded from the log, or updated in place
+
+## Problem
+
+A packet that only reads logs 6 bytes, and each node's follower adds them to the subscriber's counters. On the primary that
+takes 0.5 of a core at 25 Mpps. A worker could add them itself.
+
+## Options
+
+The commit "Try traffic counters updated in place" has both alternatives. The method and its limits are those of
+[log-transport.md](log-transport.md#method). A worker adds a whole traffic record at a time, with a prefetch loop and then two atomic additions for each packet.
+
+| Rate search | Mpps | Primary's cores | Follower's | Mpps for each core |
+| --- | --- | --- | --- | --- |
+| Folded by the follower | 21.7, 26.9, 23.4 | 5.17, 5.25, 5.24 | 0.49, 0.55, 0.47 | 4.2, 5.1, 4.5 |
+| In place, and logged for the replicas | 16.0, 24.2, 21.7 | 4.74, 4.68, 4.79 | 0.06, 0.05, 0.06 | 3.4, 5.2, 4.5 |
+| In place and not logged | 19.5, 26.4, 23.4 | 4.76, 4.49, 4.77 | 0.05, 0.04, 0.05 | 4.1, 5.9, 4.9 |
+
+| Stated load, in us | First packet's median | First packet's p99 | p99 of all packets |
+| --- | --- | --- | --- |
+| Folded, series 1 | 47, 50, 48 | 205, 1,147, 2,294 | 104, 414, 950 |
+| In place and logged, series 1 | 42, 45, 49 | 129, 137, 117 | 79, 83, 76 |
+| Folded, series 2 | 38, 41, 50 | 104, 133, 137 | 58, 62, 82 |
+| In place and logged, series 2 | 41, 35, 40 | 135, 100, 103 | 75, 56, 57 |
+
+The first series suggested a large gain in the p99. It did not repeat in random order on a quiet host.
+
+## Choice
+
+Folding stays. Counting in place moves the work to the workers and does not remove it: the packets for each core are the
+same, and the highest rate was lower in all three rounds, by 7-26%. A snapshot's counts would also no longer be exactly
+those of its cut, so a node that loads it would count some packets twice or not at all.
+
+Without the log entries the median gain is 10% for each core, less than the runs vary, and a takeover would lose all counts since the
+replica's last snapshot.
