@@ -6,8 +6,8 @@
 namespace ftnat {
 namespace {
 
-// A number that is chosen without asking both peers is an epoch shifted by this much. It is thus above the
-// numbers that the absent peer knows, unless a node restarted a million times.
+// A number is at least an epoch shifted by this much. It is thus above the numbers of earlier epochs, unless
+// a node restarted a million times.
 constexpr int kIncarnationEpochShift = 20;
 // The nonce of an incarnation that a recovery made up for an absent node.
 constexpr std::uint64_t kRetiredNonce = 0;
@@ -83,10 +83,11 @@ void Membership::claim_number(bool is_recovering) {
     number = std::max(number, get_heartbeat(peer).state.incarnations[context_.self].number);
   }
   const bool has_both_answers = answer_count == context_.peers.size();
-  if (!has_both_answers) {
-    if (answer_count == 0 || !(is_recovering || is_mutation_enabled("admit_with_one_peer"))) return;
-    if (is_recovering) number = std::max(number, get_highest_epoch() << kIncarnationEpochShift);
-  }
+  if (!has_both_answers &&
+      (answer_count == 0 || !(is_recovering || is_mutation_enabled("admit_with_one_peer"))))
+    return;
+  // An absent peer, or a stale disk after all three have lost their memory, may know a higher number.
+  number = std::max(number, get_highest_epoch() << kIncarnationEpochShift);
   if (clean_disk_ && has_both_answers && is_clean_disk_current()) {
     merge_incarnations(clean_disk_->incarnations);
     number = std::max(number, clean_disk_->incarnations[context_.self].number);

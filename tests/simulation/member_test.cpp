@@ -154,6 +154,37 @@ TEST_F(MemberTest, RecoveryExceedsAFenceThatOnlyTheVotersHaveRead) {
   EXPECT_EQ(get_status(0).takeover_count, 2);
 }
 
+TEST_F(MemberTest, ADiskFromBeforeAPowerLossDoesNotOutrankTwoCurrentOnes) {
+  const auto stop_group = [&] {
+    for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stop_cleanly();
+    run_leases(8);
+  };
+  const auto start_nodes = [&] {
+    for (NodeIndex node = 0; node < kGroupSize; ++node) world_.start_process(node);
+    run_leases(8);
+  };
+  start_group();
+  for (int count = 0; count < 3; ++count) {
+    stop_group();
+    start_nodes();
+  }
+  stop_group();
+  const DiskImage stale_disk = world_.machines[0].disk;
+  start_nodes();
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).crash();
+  start_nodes();
+  RunResult result;
+  request_recovery(world_, get_process(1), result);
+  wait_for_protection(world_);
+  run_leases(8);
+
+  stop_group();
+  world_.machines[0].disk = stale_disk;
+  start_nodes();
+  EXPECT_TRUE(world_.run_until([&] { return world_.is_protected(); }, 20 * kLeaseNs))
+      << world_.describe_nodes();
+}
+
 TEST_F(MemberTest, NodeThatMissedARecoveryRejoinsAsAReplica) {
   start_group();
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
