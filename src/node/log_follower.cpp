@@ -14,6 +14,8 @@ constexpr std::size_t kStageBytes = std::size_t{256} << 10;
 constexpr double kParallelDebtRecords = 16'000;
 constexpr double kLargeDebtRecords = 120'000;
 constexpr std::size_t kParallelRoundBytes = std::size_t{2} << 20;
+// Long enough to outweigh the wait for the workers' CPUs. A takeover would run the same round on them.
+constexpr std::size_t kLargeRoundBytes = std::size_t{32} << 20;
 constexpr std::size_t kLargeDebtBytes = std::size_t{6} << 20;
 // A million state records. One thread replays over two million a second.
 constexpr std::size_t kExcessiveDebtBytesPerThread = std::size_t{48} << 20;
@@ -114,7 +116,7 @@ std::size_t LogFollower::replay_in_background(BatchIndex last_batch) {
   } else if (debt_records < kLargeDebtRecords || !gains_from_workers) {
     size_bytes = replay_batches(last_batch, kParallelRoundBytes, options_.background_replay);
   } else {
-    size_bytes = replay_batches(last_batch, kLargeDebtBytes, options_.takeover_replay);
+    size_bytes = replay_batches(last_batch, kLargeRoundBytes, options_.takeover_replay);
   }
   if (size_bytes > 0)
     records_per_byte_ =
