@@ -45,6 +45,15 @@ With 25 ms, outages were about 60 ms, but five takeovers without a fault cost ot
 shard lost any, and outages were about 265 ms. The default stays, since it suits a switched network; the sizing guide says
 to set the lease above the network's longest delay.
 
+Repeating a late link thread's lease request did not change that. At 8979bff, 64 machines with 25 ms had 16 takeovers
+without a fault in 75 s, against five in 65 s earlier, on another network that stalled for over 100 ms at times.
+
+## The failed throughput run
+
+The first run on 64 machines delivered 15.883 Mpps and counted 29 broken connections, on a shard whose link lost 12%. The
+checker now retries such handshakes (journal/tunnel.md). In the first of three repeats two links lost 18 and 19%, and their
+handshakes needed 746 attempts beyond the fourth. None stayed unanswered, and no run had a violation.
+
 ## Smaller findings
 
 - Every client used the first etcd endpoint: 0.40 cores there and 0.15 on the others at 16 machines. They now start at a

@@ -90,6 +90,33 @@ connection and dropped the first flow's segments, which were out of the new wind
 On four machines the group was protected before each fault, and the nodes' wall clocks were within 9 ms of the recorder's.
 A switchover there paused emission for 17 to 22 ms at 4b0ea18, and for 21 to 35 ms once it waited for the frames in the tunnel.
 
+## After the work on power loss
+
+The check gained `--wait-for-disk`, `--upgrade-from`, a crash of all three nodes and a stalled link thread. The runs before
+those in docs/promise-check.md:
+
+| Code | Runs | Result |
+| --- | --- | --- |
+| 3109059 | 8 of 60 s, and 16 upgrades | **4 of the 8 failed**: `lookups` once, `live_connections` once, `counters` twice |
+| 3109059 | 11 of one fault, repeated | `counters` failed after every recovery from a disk, and `lookups` once. Three were too short for `coverage` |
+| The audit fixes, with the old checker | 8, and 16 upgrades | `counters` failed twice |
+| 5f6a1bb | 16 of 60 s | **2 failed**: no protection after a clean restart with a stale disk |
+| 8979bff | Four machines, 228 s | **`lookups` failed.** The primary's clock gained 35 ppm, so 8 ms, and a quoted lookup came 2 ms before the block's release by that clock. The clocks are now corrected each second |
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| `lookups` | A restart whose disk log began with an epoch's first batch recorded a predecessor of that same epoch, which never existed. Backfill took the span for complete and spread it, so all three trails had a gap for good | The loader passes the real predecessor |
+| `lookups` | A disk snapshot deleted log whose audit records were still waiting for the 200 ms flush. A crash of all three then left a gap | The trail is flushed first |
+| No protection | After all three lost their memory, incarnation numbers began at 1 again. A stale disk from before that outranked the two current ones | A number is at least the highest known epoch, shifted. A stale disk from the very epoch of the crash can still do it; `ftnat recover` then resumes from the newest state |
+| `counters` | The checker: the log on disk has no traffic counts, by design | docs/guarantees.md says so, and the lower bound starts at that recovery |
+| `live_connections` | The checker: after a pause of 324 ms one worker began 1.5 ms before the first commit, and dropped the tail of its backlog, but only packets that had to be held. That fits a full hold queue of 1,365 frames; the drop counter was not recorded | A packet sent behind a backlog is not judged |
+
+The runs in docs/promise-check.md are from 9974f22. The three upgrades on four machines also passed at 8979bff, where two had a
+takeover without a fault, on a primary that still ran 0.1.0.
+
+The simulator's seeds 1 to 100,000 passed at cd031af. At 3109059, seed 87889 failed: a recovery chose an epoch below a fence
+that only the voter had read. That is fixed. Of seeds 1 to 200,000, only 192073 fails since, which docs/guarantees.md states as a limit.
+
 ## Skewed loads
 
 Single runs at 1ee9781 on those VMs, judged by the bench's checker:

@@ -77,3 +77,45 @@ could not finish catching up within 8 s. With the other primaries, each takeover
 connection that either report quoted was a handshake whose four answers were all lost, which such loss rates
 produce. No run showed a changed translation, a double binding or a stale epoch. The load for the final run was
 set to what the slowest machine carries, and nothing else changed; it had no violation.
+
+## The runs at 1 Mpps, repeated
+
+The checker had since stopped counting an unanswered handshake for 5 s after any lost data packet. That was not as strict as
+before: a NAT that blocks some ports loses data packets too, and then passed the check. A test now shows that.
+
+| Checker | Lost | Result |
+| --- | --- | --- |
+| 15 attempts while data packets are lost. The guess: an attempt fails with p (1 - p), at most 1/4 | 36% | **586 broken.** Of 101,361 handshakes that lost four answers, 48,094, 24,883 and 13,916 lost one, two and three more, and the ratio rose to 3/4. A hairpin needs three packets in a row, so the bound does not hold for it |
+| Attempts continue until one passes or four fail without a data loss | 12%, 12%, 30% | No unanswered handshake after 204,000 further attempts. **1, 6 and 144 broken** ICMP flows, which have the shortest timeout and so only eight keepalives |
+| The same without faults, 150 s | 2%, 21%, 22% | 0, 0 and **4** such flows. In the last run the nodes dropped 116,000 valid packets, at four takeovers, and the network 32 million |
+
+So the first failures were the network's: the handshakes pass when they get more attempts. The keepalive check stays as it
+is, since more keepalives would cost the generator time at full rate. No run had a violation of another kind.
+
+One later run at 0.5 Mpps, on VMs that lost 30% of the packets, had 2,025 unanswered handshakes. Its log was not kept. The
+warm-up has no data packets, so its losses excuse nothing: dropping 25% on purpose on a healthy group gave 476 with the same text.
+
+## Every fault on separate machines
+
+A script on each machine applied the faults by role at fixed times, and used the bench's node wrapper for the stalled worker
+and the exact points. The disk was really full and the clock really set. Runs before those in docs/tunnel.md:
+
+| Code | Run | Result |
+| --- | --- | --- |
+| 332bdba | 33 faults at 0.25 Mpps, hot and cold | **Both failed**, with 300,000 broken connections. The script killed each successor in turn, so two nodes lost their memory, and the group rightly waited for a recovery until the run ended |
+| 332bdba | The same at 0.4 Mpps | No violation. The network lost about 0.5% |
+| 332bdba | Cold again, with the script corrected and one VM replaced | No violation. That VM's host had taken a third of its CPU time, and partial outages of up to 6.6 s came only while it was the primary |
+| 332bdba | 20 partitions, power losses and slow disks | No violation |
+
+The tables there are from 8979bff. Those 20 faults were run once more at 9974f22: no violation, outages of 39 to 58 ms, once
+149 ms, and 258 ms without the gateway.
+
+The first twelve power losses of all three nodes gave a violation in only two runs. The VMs' clocks were up to 48 ms apart,
+so the last node to die had time to sync. The table in docs/tunnel.md is from clocks that were set to within 0.2 ms before each run.
+
+## The soak on eight cores
+
+One 8-core VM does not carry `soak.toml`. Pinned, its one generator CPU offers 4.4 Mpps. With
+`--workers 2 --generator-threads 2 --no-pin` and the default lease and stall timeout, three runs averaged 4.95 to 4.97 Mpps
+without a violation, but the generator fell 0.7, 2.4 and 49 s behind, and there were 0, 1 and 2 takeovers. A node's memory
+stayed between 5.3 and 5.6 GB, `state/` between 1.6 and 4.7 GB with each snapshot cycle, and `audit/` grew from 64 to 66 MB.
