@@ -135,7 +135,8 @@ bool LogFollower::catch_up(BatchIndex last_batch) {
   if (content_ == Content::kRowsOnly) {
     held_snapshot_.reset();
     content_ = Content::kRunnable;
-    if (!state_.rebuild_derived_state(options.thread_count, options.cpus))
+    if (!state_.rebuild_derived_state(std::max(options.thread_count, options_.rebuild_cpus.size()),
+                                      options_.rebuild_cpus))
       discard_state("its snapshot is inconsistent");
   }
   const MonotonicNs replay_start_ns = get_monotonic_ns();

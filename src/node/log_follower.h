@@ -40,6 +40,8 @@ class LogFollower {
     std::uint64_t history;          // Until the first reset.
     ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle on a replica.
     ReplayOptions background_replay;
+    std::vector<int>
+        rebuild_cpus;  // For a cold replica's indexes. Empty: as many threads as takeover_replay.
     // These two run on its thread: with the state at the end of the log, and once the workers own it.
     std::function<void(StatePosition)> prepare_promotion;
     std::function<void()> on_promotion;

@@ -60,6 +60,14 @@ ReplayOptions get_takeover_replay(const Config& config, const NodeConfig& node) 
   return {std::min<std::size_t>(config.datapath.worker_count, cpu_count), node.worker_cpus, true};
 }
 
+// Unlike replay, the rebuild is not limited to one thread for each worker. The caller is on a service CPU.
+std::vector<int> get_rebuild_cpus(const NodeConfig& node) {
+  if (node.worker_cpus.empty()) return {};
+  std::vector<int> cpus = node.service_cpus;
+  cpus.insert(cpus.end(), node.worker_cpus.begin(), node.worker_cpus.end());
+  return cpus;
+}
+
 ReplayOptions get_background_replay() {
   return {std::min(kMaxBackgroundThreadCount, count_available_cpus()), {}, true};
 }
@@ -85,7 +93,8 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
       follower_(state_, log_, loaded_position_, *this,
                 {config_.replication.standby, disk_store_.choose_history(),
                  get_takeover_replay(config_, node_config_), get_background_replay(),
-                 [this](StatePosition end) { writer_.prepare_epoch(end); }, [this] { network_->wake(); }}),
+                 get_rebuild_cpus(node_config_), [this](StatePosition end) { writer_.prepare_epoch(end); },
+                 [this] { network_->wake(); }}),
       writer_(environment_, log_, follower_, workers_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
       disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_,
