@@ -48,3 +48,22 @@ The fetch of an increment blocks for 2 s when the primary falls silent, and the 
 does not: the blocked thread holds no lock, and the new primary's replica needs batches, not a snapshot. Six takeovers at
 `--scale 0.005` with `cold_snapshot_interval_ms = 10` and a 100 ms lease took 130 to 144 ms. In each, the new primary's
 fetch failed 2 s later. Nothing was changed.
+
+## Longer rounds for a large debt
+
+`connection-storm.toml` had outages of 112, 117 and 30 ms. The node's log showed 0.7-1.9M records left to replay at the takeover.
+
+| Change | Records left | Outage (ms) |
+| --- | --- | --- |
+| None | 1.9M, 0.7M | 169, 109 |
+| The workers' CPUs only from 500,000 records. The guess was that using them disturbed the primary | 1.4M, 1.1M | 139, 110 |
+| Never the workers' CPUs | 10.4M, 9.6M | 473, 434 |
+| Rounds of 32 MiB instead of 6 on those CPUs | Not recorded | 54, 37, 40 |
+
+Each round waits until all of its threads have had a turn on CPUs that, on one host, the primary's workers keep busy.
+
+## More CPUs for a cold rebuild
+
+The fault suite with cold standby failed at the reference load: outages of up to 1.6 s with 8 workers, and one of 1,087 ms with 16.
+The rebuild now also uses the service CPUs. A run's first rebuild went from 449, 404 and 394 ms to 372, 320 and 327 (the first
+three are 3.9 s into a run, the others at the suite's first fault), and three runs with 16 workers passed. With 8 it was not rerun.

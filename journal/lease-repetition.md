@@ -22,3 +22,7 @@ and the second takeover of that search lost 851,314 packets.
 Up to three copies, half a lease apart. A link thread can then be late by 2.5 leases, 62 ms by default. The primary still stops
 emitting after one lease, and packets wait in the port. A crash, a pause or a partition stops the copies too, so their
 detection time is unchanged. The cost is that a link thread which hangs by itself is replaced after 62 ms, not 25.
+
+Three soaks afterwards had no takeover. No delay of the primary's link thread in the first exceeded 16 ms, so they do not show that
+the copies are the reason; `OperationsLinkStall` shows that they work. They do not help where the network itself stalls: a fleet on
+such a network still had 16 takeovers in 75 s.
