@@ -143,3 +143,9 @@ between the loads, so these runs show no effect of skew on latency at this rate.
 - The first ThreadSanitizer run had 300 reports in frame buffers. The ring's network end passes a buffer from one worker to
   another, and that synchronization is in another process. The tunnel has private buffers, and gives no such report.
 - A node "exited by itself" with SIGHUP. The check's process group had become orphaned while that node was stopped.
+
+## A quick run that ended too early
+
+One quick run in cold mode passed every promise and failed `coverage`: no block had changed its owner. A block is released about
+5 s of group time after its subscriber's last flow, and the run is not much longer. It now continues its traffic until it has seen such
+a block, for up to 15 s. The check itself is unchanged.

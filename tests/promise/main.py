@@ -107,6 +107,8 @@ def run_local_group(options):
         for name in options.faults or generate_fault_names(options, generator):
             time.sleep(generator.uniform(0.1, 0.5))
             faults.apply_fault(name)
+        # A short list of faults can end before any block is reused, which check_coverage() requires.
+        traffic.block_transfer_event.wait(timeout=15)
         time.sleep(0.3)
         faults.read_counters()
         time.sleep(0.3)
