@@ -66,4 +66,5 @@ Each round waits until all of its threads have had a turn on CPUs that, on one h
 
 The fault suite with cold standby failed at the reference load: outages of up to 1.6 s with 8 workers, and one of 1,087 ms with 16.
 The rebuild now also uses the service CPUs. A run's first rebuild went from 449, 404 and 394 ms to 372, 320 and 327 (the first
-three are 3.9 s into a run, the others at the suite's first fault), and three runs with 16 workers passed. With 8 it was not rerun.
+three are 3.9 s into a run, the others at the suite's first fault), and three runs with 16 workers passed. With 8, two runs
+still failed, each on one outage of 1,080-1,088 ms and on the generator's lag.
