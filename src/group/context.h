@@ -29,8 +29,9 @@ struct GroupContext {
   const MonotonicNs stall_timeout_ns = std::max(500 * kMillisecondNs, 4 * lease_ns);
 
   // The thread may be paused between any two statements, so each step reads the clock twice.
-  MonotonicNs polled_ns = 0;  // Before the poll: what had arrived by then has been read. For expiry.
-  MonotonicNs now_ns = 0;     // After the poll: not before any receipt, and not after any send.
+  MonotonicNs polled_ns = 0;   // Before the poll: what had arrived by then has been read. For expiry.
+  MonotonicNs now_ns = 0;      // After the poll: not before any receipt, and not after any send.
+  MonotonicNs running_ns = 0;  // The time since the start, without this thread's pauses.
 
   MonotonicNs control_timer_ns = 0;  // When leases and elections must be looked at again.
   MonotonicNs log_timer_ns = 0;      // When a batch is due to be sealed or sent.

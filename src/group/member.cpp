@@ -36,6 +36,7 @@ bool Member::Protocol::step(std::uint32_t max_wait_us) {
   context_.network.poll(
       *this, std::clamp<MonotonicNs>((wait_ns + kMicrosecondNs - 1) / kMicrosecondNs, 0, max_wait_us));
   context_.now_ns = context_.options.read_clock();
+  context_.running_ns += std::min(context_.now_ns - previous_ns, context_.lease_ns / 2);
   if (context_.now_ns - previous_ns > context_.lease_ns / 2) {
     election_.handle_pause(previous_ns);
     if (primary_) primary_->handle_pause();
@@ -60,7 +61,7 @@ void Member::Protocol::advance_control() {
   membership_.advance(is_in_recovery);
   if (primary_) advance_primary(*primary_, is_in_recovery);
   if (!primary_) advance_follower(is_in_recovery);
-
+  durability_.advance();
   advance_operation();
   if (context_.options.is_replicated) send_heartbeats();
 }
@@ -128,7 +129,8 @@ void Member::Protocol::send_heartbeats() {
     Heartbeat heartbeat{.state_flags = get_state_flags(),
                         .sent_ns = context_.now_ns,
                         .position = receiver_.get_vote_position(),
-                        .committed_batch = context_.committed_batch};
+                        .committed_batch = context_.committed_batch,
+                        .synced_batch = context_.host.get_synced_batch()};
     membership_.describe(peer, heartbeat);
     if (primary_) {
       primary_->describe(peer, heartbeat.state);

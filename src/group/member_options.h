@@ -29,6 +29,7 @@ static_assert(sizeof(CleanStopState) == 72);
 struct MemberOptions {
   NodeIndex self = 0;
   std::uint32_t lease_ms = 25;
+  std::uint32_t disk_sync_interval_ms = 0;  // A disk that lags by this long is not slow.
   bool is_replicated = true;  // False: this node is the primary alone, and every sealed batch is committed.
   bool bootstrap = false;     // Starts a new group if all three nodes are empty.
   std::uint64_t nonce = 0;    // Random, and different at every start.

@@ -158,6 +158,8 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
       reasons.push_back(std::move(reason));
     audit_copy_count += membership_.get_heartbeat(peer).has_flag(Heartbeat::kLacksAuditRecords) ? 0 : 1;
   }
+  if (std::string reason = durability_.explain_lagging_disks(); !reason.empty())
+    reasons.push_back(std::move(reason));
   if (audit_copy_count < 2)
     reasons.emplace_back("part of the audit trail is not yet copied to a second node");
   if (!primary.has_lease() &&

@@ -11,7 +11,7 @@
 
 namespace ftnat {
 
-constexpr std::uint32_t kGroupProtocolVersion = 1;
+constexpr std::uint32_t kGroupProtocolVersion = 2;
 constexpr std::uint8_t kNoNode = kGroupSize;
 
 // How much of its past a node knows, in the order in which a restarted node passes through.
@@ -61,7 +61,7 @@ struct Announcement {
 
 struct Heartbeat {
   static constexpr std::uint16_t kHasState = 1;  // The sender's state is complete, even if it cannot stand.
-  // The sender's HostBacklog. Only together with kHasState, since release 0.1.0 takes any flag for that one.
+  // The sender's HostBacklog. Only together with kHasState.
   static constexpr std::uint16_t kHasReplayDebt = 2;
   static constexpr std::uint16_t kLacksAuditRecords = 4;
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
@@ -75,9 +75,10 @@ struct Heartbeat {
   MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.
   LogPosition position;          // The position that the sender votes by.
   BatchIndex committed_batch = 0;
+  BatchIndex synced_batch = 0;  // See StateHost::get_synced_batch.
   Announcement state;
 };
-static_assert(sizeof(Heartbeat) == 168 && std::has_unique_object_representations_v<Heartbeat>);
+static_assert(sizeof(Heartbeat) == 176 && std::has_unique_object_representations_v<Heartbeat>);
 
 enum class MessageKind : std::uint32_t { kBatches = 1, kAck = 2 };
 

@@ -2,6 +2,7 @@
 // member.cpp has the steps, and member_status.cpp the operator's view.
 #pragma once
 
+#include "group/durability_tracker.h"
 #include "group/election.h"
 #include "group/lease_repeater.h"
 #include "group/member.h"
@@ -52,6 +53,7 @@ class Member::Protocol final : public PeerListener {
   Membership membership_{context_};
   LogReceiver receiver_{context_, membership_};
   Election election_{context_, membership_, receiver_};
+  DurabilityTracker durability_{context_, membership_};
   std::optional<Primary> primary_;
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;
   LeaseRepeater lease_repeater_{context_.network, context_.lease_ns};

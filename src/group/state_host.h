@@ -33,6 +33,11 @@ class StateHost {
   [[nodiscard]] virtual HostBacklog get_backlog() const = 0;
   // The log is committed up to `batch`. Called in every role; releases held packets and audit records.
   virtual void set_committed_batch(BatchIndex batch) = 0;
+  // The last batch of the current log that this node would load after a power loss. 0 while its disk fails.
+  [[nodiscard]] virtual BatchIndex get_synced_batch() const = 0;
+  // The current log is on two nodes' disks up to `batch`, or on as many as work. Called in every role.
+  // `batch` is committed, and falls only after fetch_state().
+  virtual void set_durable_batch(BatchIndex batch) = 0;
 
   // This node won `epoch` with a ready state. The host replays to the end of the log; only after that does
   // seal_batch() append the epoch's first batch. The caller appends nothing until stop_primary() is true.

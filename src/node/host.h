@@ -25,6 +25,10 @@ class Host final : public StateHost {
     return {follower_.has_excessive_debt(), audit_trail_ != nullptr && audit_trail_->is_backfill_pending()};
   }
   void set_committed_batch(BatchIndex batch) override;
+  [[nodiscard]] BatchIndex get_synced_batch() const override {
+    return disk_log_.is_paused() ? 0 : disk_log_.get_durable_batch(follower_.get_identity().history);
+  }
+  void set_durable_batch(BatchIndex batch) override { workers_.signals.durable_batch = batch; }
   void start_primary(Epoch epoch) override;
   bool seal_batch() override { return writer_.seal_batch(); }
   void set_emit_deadline(MonotonicNs deadline) override;

@@ -171,6 +171,7 @@ StatePosition Node::load_state() {
 MemberOptions Node::create_member_options(bool bootstrap) {
   MemberOptions options{.self = self_,
                         .lease_ms = config_.replication.lease_ms,
+                        .disk_sync_interval_ms = config_.replication.disk_sync_interval_ms,
                         .is_replicated = config_.replication.enabled,
                         .bootstrap = bootstrap,
                         .nonce = generate_random_word(),

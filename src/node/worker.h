@@ -40,6 +40,8 @@ struct WorkerSignals {
   // larger batches and sleeps in between (journal/link-batching.md).
   Relaxed<MonotonicNs> backlog_end_ns;
   alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch{0};
+  // See StateHost::set_durable_batch.
+  alignas(kCacheLineBytes) std::atomic<BatchIndex> durable_batch{0};
   alignas(kCacheLineBytes) std::atomic<bool> is_link_asleep{false};
 };
 

@@ -52,6 +52,8 @@ class Environment final : public PeerNetwork, public StateHost {
     FTNAT_ASSERT(batch <= log.get_last_batch());
     log.release_batches(batch);
   }
+  [[nodiscard]] BatchIndex get_synced_batch() const override { return log.get_released_batch(); }
+  void set_durable_batch(BatchIndex batch) override { FTNAT_ASSERT(batch <= log.get_last_batch()); }
   void start_primary(Epoch epoch) override { epoch_ = epoch; }
   bool seal_batch() override {
     return log.append(BatchView(build_batch({.position = {epoch_, log.get_last_batch() + 1}}, {}).data()));
@@ -84,7 +86,8 @@ class Environment final : public PeerNetwork, public StateHost {
                         .sent_ns = clock_ns,
                         .echo_sent_ns = sent_.sent_ns,
                         .position = draw_position(),
-                        .committed_batch = draw_below(256)};
+                        .committed_batch = draw_below(256),
+                        .synced_batch = draw_below(256)};
     const Epoch epoch = sent_.state.promised_epoch + draw_below(2);
     heartbeat.state = {.incarnations = sent_.state.incarnations,
                        .promised_epoch = epoch,

@@ -1,37 +1,11 @@
 // What an operator sees of a Member: bootstrap, recovery, switchover and takeover time.
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
-#include "tests/simulation/process.h"
-#include "tests/simulation/scenario.h"
+#include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
 namespace {
 
 using testing::HasSubstr;
 using testing::Optional;
-
-class MemberTest : public testing::Test {
- protected:
-  Process& get_process(NodeIndex node) { return *world_.machines[node].process; }
-  Member& get_member(NodeIndex node) { return get_process(node).get_member(); }
-  MemberStatus get_status(NodeIndex node) { return get_member(node).get_status(); }
-  void run_leases(MonotonicNs count) { world_.scheduler.run_for(count * kLeaseNs); }
-
-  // Node 0 is then the primary, since it wins ties.
-  void start_group(const WorldSettings& settings = {}) {
-    world_.start(settings);
-    bootstrap_group(world_);
-    run_leases(8);
-    ASSERT_EQ(get_status(0).role, Role::kPrimary);
-  }
-  void restart_node(NodeIndex node) {
-    get_process(node).crash();
-    world_.start_process(node);
-  }
-
-  World world_{1};
-};
 
 TEST_F(MemberTest, EmptyNodesWaitForABootstrap) {
   world_.start({});

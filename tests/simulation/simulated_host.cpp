@@ -35,7 +35,8 @@ std::optional<CleanStopState> SimulatedHost::load_disk() {
 void SimulatedHost::save_clean_stop(const std::optional<CleanStopState>& state) {
   if (!state) return;
   replay_log();
-  write_snapshot();
+  begin_snapshot();
+  finish_snapshot();
   store_.save_clean_stop(get_object_bytes(*state));
 }
 
@@ -49,6 +50,13 @@ void SimulatedHost::set_committed_batch(BatchIndex batch) {
   world_.checker.record_commit(log_.get_position(), batch);
 }
 
+void SimulatedHost::set_durable_batch(BatchIndex batch) {
+  if (process_.has_exited()) return;
+  if (batch > committed_batch_ || (batch < durable_batch_ && status_ != StateStatus::kLoading))
+    throw Violation(fmt::format("the durable batch goes from {} to {}", durable_batch_, batch));
+  durable_batch_ = batch;
+}
+
 bool SimulatedHost::fetch_state(NodeIndex primary, LogPosition position) {
   if (epoch_ != 0) throw Violation("fetch_state() was called on a primary");
   if (world_.scheduler.draw_percent(30)) return false;
@@ -56,6 +64,7 @@ bool SimulatedHost::fetch_state(NodeIndex primary, LogPosition position) {
   status_ = StateStatus::kLoading;
   log_.reset(position);
   committed_batch_ = 0;
+  open_snapshot_.reset();
   fetch_ = std::make_shared<Transfer>(Transfer{primary, world_.scheduler.get_time_ns() + kFetchTimeoutNs});
   world_.handle_transition(self_);
   return true;
@@ -130,6 +139,7 @@ void SimulatedHost::fold_counters() {
 }
 
 void SimulatedHost::write_disk() {
+  if (world_.scheduler.get_time_ns() < disk_resume_ns_) return;
   const BatchIndex last_batch = std::min(committed_batch_, log_.get_last_batch());
   if (written_batch_ + 1 >= log_.get_first_batch() && written_batch_ < last_batch &&
       world_.scheduler.draw_percent(20)) {
@@ -139,17 +149,18 @@ void SimulatedHost::write_disk() {
     }
     written_batch_ = last_batch;
     store_.append_log(history_, bytes, last_batch);
+    if (world_.scheduler.draw_percent(50)) store_.sync_log();
   }
-  const bool is_at_committed_cut = applied_batch_ == log_.get_last_batch() &&
-                                   committed_batch_ == applied_batch_ &&
-                                   !(epoch_ != 0 && sequencer_.has_records());
-  if (world_.scheduler.get_time_ns() >= next_snapshot_ns_ && is_at_committed_cut &&
-      status_ == StateStatus::kReady) {
-    write_snapshot();
-  }
+  const bool is_at_cut =
+      applied_batch_ == log_.get_last_batch() && !(epoch_ != 0 && sequencer_.has_records());
+  const bool has_gap = written_batch_ + 1 < log_.get_first_batch() || store_.has_log_gap();
+  if (!open_snapshot_ && is_at_cut && (has_gap || world_.scheduler.get_time_ns() >= next_snapshot_ns_))
+    begin_snapshot();
+  if (open_snapshot_ && open_snapshot_->position.batch <= committed_batch_) finish_snapshot();
 }
 
-void SimulatedHost::write_snapshot() {
+void SimulatedHost::begin_snapshot() {
+  open_snapshot_.reset();
   if (applied_batch_ == 0) return;
   fold_counters();
   const BatchIndex base_batch = store_.get_snapshot_base(history_, history_);
@@ -159,8 +170,14 @@ void SimulatedHost::write_snapshot() {
   store_.begin_snapshot();
   for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
     store_.append_snapshot_chunk(chunk);
-  store_.finish_snapshot(history_, scanner.get_info());
-  written_batch_ = applied_batch_;
+  open_snapshot_ = scanner.get_info();
+}
+
+void SimulatedHost::finish_snapshot() {
+  if (!open_snapshot_) return;
+  store_.finish_snapshot(history_, *open_snapshot_);
+  written_batch_ = std::max(written_batch_, open_snapshot_->position.batch);
+  open_snapshot_.reset();
   next_snapshot_ns_ =
       world_.scheduler.get_time_ns() + world_.scheduler.draw_between(50, 500) * kMillisecondNs;
 }

@@ -31,6 +31,7 @@ class SimulatedHost final : public StateHost {
   [[nodiscard]] bool has_committed_state() const {
     return committed_batch_ != 0 && status_ == StateStatus::kReady;
   }
+  [[nodiscard]] BatchIndex get_durable_batch() const { return durable_batch_; }
   [[nodiscard]] BatchLog& get_log() { return log_; }
   [[nodiscard]] const MemoryDisk& get_disk() const { return disk_; }
 
@@ -41,6 +42,7 @@ class SimulatedHost final : public StateHost {
   void lose_state() {
     if (epoch_ == 0 && !fetch_) status_ = StateStatus::kMissing;
   }
+  void stall_disk(MonotonicNs duration_ns) { disk_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns; }
   void set_backlog(HostBacklog backlog) { backlog_ = backlog; }
   void stall_replay(MonotonicNs duration_ns) {
     replay_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns;
@@ -53,6 +55,10 @@ class SimulatedHost final : public StateHost {
   }
   [[nodiscard]] HostBacklog get_backlog() const override { return backlog_; }
   void set_committed_batch(BatchIndex batch) override;
+  [[nodiscard]] BatchIndex get_synced_batch() const override {
+    return status_ == StateStatus::kReady ? store_.get_durable_batch(history_) : 0;
+  }
+  void set_durable_batch(BatchIndex batch) override;
   void start_primary(Epoch epoch) override;
   bool seal_batch() override;
   void set_emit_deadline(MonotonicNs deadline) override;
@@ -86,7 +92,8 @@ class SimulatedHost final : public StateHost {
   void replay_log();
   void fold_counters();
   void write_disk();
-  void write_snapshot();
+  void begin_snapshot();
+  void finish_snapshot();
   [[nodiscard]] std::vector<BatchView> get_batches(BatchIndex after, BatchIndex last) const;
   [[nodiscard]] GroupTimeMs get_group_time_ms() const {
     return world_.scheduler.get_time_ns() / kMillisecondNs;
@@ -111,8 +118,11 @@ class SimulatedHost final : public StateHost {
   BatchIndex folded_batch_ = 0;
   BatchIndex committed_batch_ = 0;
   BatchIndex written_batch_ = 0;  // To disk.
+  BatchIndex durable_batch_ = 0;
+  MonotonicNs disk_resume_ns_ = 0;
   std::uint64_t history_ = 0;
   MonotonicNs next_snapshot_ns_ = 0;
+  std::optional<SnapshotInfo> open_snapshot_;  // Written, and waiting for its cut to commit.
   MonotonicNs replay_resume_ns_ = 0;
   std::shared_ptr<Transfer> fetch_;
 

@@ -20,6 +20,7 @@ NatSettings create_settings() {
 void SimulatedHost::start_primary(Epoch epoch) {
   if (epoch_ != 0 || status_ != StateStatus::kReady)
     throw Violation("P5: start_primary() without a ready state");
+  if (durable_batch_ > committed_batch_) throw Violation("the durable batch is of a replaced log");
   epoch_ = epoch;
   const bool has_debt = applied_batch_ != log_.get_last_batch();
   replayed_ns_ = world_.scheduler.get_time_ns() +

@@ -1,0 +1,58 @@
+#include "group/durability_tracker.h"
+
+#include <fmt/format.h>
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kRequiredDiskCount = 2;
+constexpr MonotonicNs kDiskTimeoutNs = 500 * kMillisecondNs;
+
+std::array<LagDetector, kGroupSize> create_disk_lags(const MemberOptions& options) {
+  const MonotonicNs interval_ns = options.disk_sync_interval_ms * kMillisecondNs;
+  const LagDetector detector(interval_ns + kDiskTimeoutNs, interval_ns + kDiskTimeoutNs / 2);
+  return {detector, detector, detector};
+}
+
+}  // namespace
+
+DurabilityTracker::DurabilityTracker(GroupContext& context, const Membership& membership)
+    : context_(context), membership_(membership), disk_lags_(create_disk_lags(context.options)) {}
+
+// Each epoch has one writer, so of two trusted logs that end in the same epoch, one is a prefix of the other.
+BatchIndex DurabilityTracker::get_synced_batch(NodeIndex node) const {
+  if (node == context_.self) return context_.host.get_synced_batch();
+  const Heartbeat& heartbeat = membership_.get_heartbeat(node);
+  const bool is_same_log = membership_.is_accepted(node) && heartbeat.state.standing == Standing::kVoter &&
+                           heartbeat.position.epoch == context_.log.get_position().epoch;
+  return is_same_log ? heartbeat.synced_batch : 0;
+}
+
+void DurabilityTracker::advance() {
+  const BatchIndex committed_batch = context_.committed_batch;
+  std::array<BatchIndex, kGroupSize> synced_batches{};
+  std::size_t current_count = 0;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    synced_batches[node] = get_synced_batch(node);
+    disk_lags_[node].update(synced_batches[node], committed_batch, context_.running_ns);
+    const bool exists = node == context_.self || context_.options.is_replicated;
+    current_count += exists && !disk_lags_[node].is_lagging() ? 1 : 0;
+  }
+  std::ranges::sort(synced_batches, std::greater());
+  const BatchIndex stored_batch =
+      current_count == 0 ? committed_batch : synced_batches[std::min(current_count, kRequiredDiskCount) - 1];
+  const BatchIndex batch = std::min(std::max(durable_batch_, stored_batch), committed_batch);
+  if (std::exchange(durable_batch_, batch) != batch) context_.host.set_durable_batch(batch);
+}
+
+std::string DurabilityTracker::explain_lagging_disks() const {
+  std::vector<std::string_view> names;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (disk_lags_[node].is_lagging()) names.push_back(context_.options.node_names[node]);
+  }
+  if (kGroupSize - names.size() >= kRequiredDiskCount) return "";
+  return fmt::format("the log is not being synced on two disks: those of {} are behind",
+                     fmt::join(names, " and "));
+}
+
+}  // namespace ftnat

@@ -1,0 +1,104 @@
+// The durable batch: synced on two disks, or on as many as work.
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class DurabilityTest : public MemberTest {
+ protected:
+  SimulatedHost& get_host(NodeIndex node) { return get_process(node).get_host(); }
+  void run_ms(MonotonicNs duration_ms) { world_.scheduler.run_for(duration_ms * kMillisecondNs); }
+  [[nodiscard]] std::size_t count_disks_with(BatchIndex batch) const {
+    return std::ranges::count_if(world_.machines, [&](const Machine& machine) {
+      return machine.process && machine.process->get_host().get_synced_batch() >= batch;
+    });
+  }
+  // Runs for duration_ms, during which the durable batch of `node` must advance and be on disk_count disks.
+  void expect_progress(NodeIndex node, MonotonicNs duration_ms, std::size_t disk_count) {
+    const BatchIndex committed_batch = get_status(node).committed_batch;
+    for (MonotonicNs elapsed_ms = 0; elapsed_ms < duration_ms; ++elapsed_ms) {
+      run_ms(1);
+      ASSERT_GE(count_disks_with(get_host(node).get_durable_batch()), disk_count);
+    }
+    EXPECT_GT(get_host(node).get_durable_batch(), committed_batch);
+  }
+};
+
+TEST_F(DurabilityTest, OneStalledDiskChangesNothing) {
+  start_group();
+  get_host(0).stall_disk(2000 * kMillisecondNs);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) expect_progress(node, 400, 2);
+  EXPECT_TRUE(world_.is_protected());
+}
+
+TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
+  start_group();
+  for (const NodeIndex node : {0, 2}) get_host(node).stall_disk(2000 * kMillisecondNs);
+  run_ms(10);
+  const BatchIndex durable_batch = get_host(0).get_durable_batch();
+  run_ms(350);
+  EXPECT_EQ(get_host(0).get_durable_batch(), durable_batch);
+  run_ms(150);
+  EXPECT_THAT(get_status(0).reason, HasSubstr("disks: those of node 0 and node 2 are behind"));
+  expect_progress(0, 300, 1);
+
+  get_host(1).stall_disk(1200 * kMillisecondNs);
+  run_ms(510);
+  EXPECT_THAT(get_status(0).reason, HasSubstr("node 0 and node 1 and node 2"));
+  expect_progress(0, 20, 0);
+
+  wait_for_protection(world_);
+  run_ms(200);
+  expect_progress(0, 300, 2);
+}
+
+TEST_F(DurabilityTest, APauseOfAllNodesIsNotADiskFailure) {
+  start_group();
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).pause(800 * kMillisecondNs);
+  expect_progress(0, 1200, 2);
+}
+
+TEST_F(DurabilityTest, SurvivesATakeover) {
+  start_group();
+  const BatchIndex durable_batch = get_host(1).get_durable_batch();
+  ASSERT_GT(durable_batch, 0);
+  get_process(0).crash();
+  run_leases(2);
+  ASSERT_TRUE(get_status(1).is_serving);
+  EXPECT_GE(get_host(1).get_durable_batch(), durable_batch);
+  run_ms(200);
+  expect_progress(1, 300, 2);
+}
+
+// The recovered log is shorter than that of node 0, whose reports must not count.
+TEST_F(DurabilityTest, IgnoresTheDiskOfAnAbandonedLog) {
+  start_group();
+  for (const NodeIndex node : {1, 2}) get_host(node).stall_disk(400 * kMillisecondNs);
+  run_ms(390);
+  world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+  for (const NodeIndex node : {1, 2}) restart_node(node);
+  run_leases(4);
+  RunResult result;
+  request_recovery(world_, get_process(1), result);
+  ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kLeaseNs));
+  const NodeIndex primary = world_.find_primary()->get_node();
+  const NodeIndex replica = kGroupSize - primary;
+  get_host(replica).stall_disk(400 * kMillisecondNs);
+  get_host(0).stall_disk(400 * kMillisecondNs);
+  ASSERT_GT(get_host(0).get_synced_batch(), get_status(primary).committed_batch);
+  world_.links = {};
+  run_ms(300);
+  EXPECT_LE(get_host(primary).get_durable_batch(), get_host(replica).get_synced_batch());
+}
+
+TEST_F(DurabilityTest, AnUnreplicatedNodeUsesItsOwnDisk) {
+  world_.start({.packet_interval_ns = 1000 * kLeaseNs, .is_replicated = false});
+
+  world_.start_process(0);
+  expect_progress(0, 300, 1);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
