@@ -41,6 +41,8 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
   if (command == "connections") return list_connections(request, write_line);
   if (command == "subscriber") return show_subscriber(request);
   if (command == "reload") return reload_config();
+  if (command == "reload_peers") return reload_peers();
+  if (command == "addresses") return list_addresses();
   if (command == "recover") return recover_group();
   if (command != "switchover") throw InputError("unknown command: " + command);
   const Epoch old_epoch = node_.get_member_status().epoch;
@@ -137,12 +139,7 @@ nlohmann::json AdminCommands::reload_config() {
   if (member.is_serving && is_different) node_.get_log_writer().change_settings(next.nat);
   // An earlier reload that timed out may have installed these settings without a commit.
   if (member.is_serving && !is_different) node_.get_log_writer().wait_for_commit(member.epoch, policy_batch);
-  for (NodeIndex index = 0; running.replication.enabled && index < kGroupSize; ++index) {
-    if (index == node_.get_index()) continue;
-    node_.get_network().set_peer_address(index, next.nodes[index].host, next.nodes[index].port);
-    const std::scoped_lock lock(nodes_mutex_);
-    nodes_[index] = next.nodes[index];
-  }
+  set_peer_addresses(next.nodes);
   spdlog::info("reloaded {}", running.path.string());
   return {{"node", running.nodes[node_.get_index()].name},
           {"path", running.path.string()},

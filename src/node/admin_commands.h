@@ -19,6 +19,11 @@ class AdminCommands {
   nlohmann::json list_connections(const nlohmann::json& request, const AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
   nlohmann::json reload_config();
+  // Applies only the peer addresses of the file, whatever else it holds.
+  nlohmann::json reload_peers();
+  void set_peer_addresses(const std::vector<NodeConfig>& nodes);
+  // The external addresses of the primary's policy, once that is committed.
+  nlohmann::json list_addresses();
   nlohmann::json recover_group();
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.
   nlohmann::json wait_for_new_primary(Epoch old_epoch);

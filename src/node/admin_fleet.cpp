@@ -1,0 +1,52 @@
+// The requests that a fleet's agent needs beyond the operator's.
+#include "base/address_set.h"
+#include "base/errors.h"
+#include "node/admin_commands.h"
+
+namespace ftnat {
+
+void AdminCommands::set_peer_addresses(const std::vector<NodeConfig>& nodes) {
+  for (NodeIndex index = 0; node_.get_config().replication.enabled && index < kGroupSize; ++index) {
+    if (index == node_.get_index()) continue;
+    node_.get_network().set_peer_address(index, nodes.at(index).host, nodes.at(index).port);
+    const std::scoped_lock lock(nodes_mutex_);
+    nodes_[index] = nodes.at(index);
+  }
+}
+
+nlohmann::json AdminCommands::reload_peers() {
+  const std::scoped_lock reload_lock(reload_mutex_);
+  const Config& running = node_.get_config();
+  const Config next = load_node_list(running.path);
+  if (!std::ranges::equal(running.nodes, next.nodes, {}, &NodeConfig::name, &NodeConfig::name)) {
+    throw InputError(running.path.string() + ": the names of the nodes cannot change while the group runs");
+  }
+  set_peer_addresses(next.nodes);
+  return nlohmann::json::object();
+}
+
+nlohmann::json AdminCommands::list_addresses() {
+  // A reload whose client has timed out may still add addresses.
+  const std::scoped_lock reload_lock(reload_mutex_);
+  const Epoch epoch = node_.get_log_writer().get_open_epoch();
+  std::vector<PoolRange> ranges;
+  BatchIndex policy_batch = 0;
+  node_.read_state([&](const NatState& /*state*/, const Policy& policy) {
+    ranges = policy.get_data().address_ranges;
+    policy_batch = policy.get_batch();
+  });
+  node_.get_log_writer().wait_for_commit(epoch, policy_batch);
+  std::ranges::sort(ranges, {}, &PoolRange::first);
+  const auto format_addresses = [&](AddressState state) {
+    AddressSet addresses;
+    for (const PoolRange& range : ranges) {
+      if (range.state == state) addresses.append_range(range.first, range.count);
+    }
+    return to_string(addresses);
+  };
+  return {{"epoch", epoch},
+          {"active", format_addresses(AddressState::kActive)},
+          {"draining", format_addresses(AddressState::kDraining)}};
+}
+
+}  // namespace ftnat
