@@ -48,6 +48,8 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
           {"log_bytes", statistics.log_bytes},
           {"replay_debt_bytes", statistics.replay_debt_bytes},
           {"replayed_records", statistics.replayed_record_count},
+          {"state_divergences", node.get_log_follower().get_divergence_count()},
+          {"snapshot_fetches", node.get_log_follower().get_reset_count()},
           {"snapshot_age_s",
            statistics.snapshot_age_s ? nlohmann::json(*statistics.snapshot_age_s) : nlohmann::json()},
           {"max_snapshot_stall_us", statistics.packets.max_snapshot_stall_ns / 1e3},

@@ -189,6 +189,7 @@ std::size_t LogFollower::deliver_batches(BatchIndex last_batch, std::size_t max_
 
 void LogFollower::discard_state(std::string_view reason) {
   spdlog::error("discarding the state: {}", reason);
+  divergence_count_.add();
   content_ = Content::kNone;
   held_snapshot_.reset();
   status_ = StateStatus::kMissing;
@@ -197,6 +198,7 @@ void LogFollower::discard_state(std::string_view reason) {
 std::optional<std::uint64_t> LogFollower::try_reset(LogPosition position) {
   const std::unique_lock lock(round_mutex_, std::try_to_lock);
   if (!lock) return std::nullopt;
+  reset_count_.add();
   content_ = Content::kNone;
   held_snapshot_.reset();
   status_ = StateStatus::kLoading;

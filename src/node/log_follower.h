@@ -76,6 +76,9 @@ class LogFollower {
   // Whether a takeover would replay for more than about half a second.
   [[nodiscard]] bool has_excessive_debt() const;
   [[nodiscard]] std::uint64_t get_replayed_record_count() const { return replayed_record_count_.get(); }
+  // How often the state was found inconsistent with the log, and how often try_reset() discarded it.
+  [[nodiscard]] std::uint64_t get_divergence_count() const { return divergence_count_.get(); }
+  [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_.get(); }
   [[nodiscard]] StateIdentity get_identity() const { return {history_, lineage_, load_count_}; }
   // The epoch of the log's last batch, as of the last round.
   [[nodiscard]] Epoch get_log_epoch() const { return log_epoch_.get(); }
@@ -140,6 +143,8 @@ class LogFollower {
   std::atomic<BatchIndex> folded_batch_;
   Counter replay_debt_bytes_;
   Counter replayed_record_count_;
+  Counter divergence_count_;
+  Counter reset_count_;
   Relaxed<Epoch> log_epoch_;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> role_{kFollowing};
   std::atomic<StateStatus> status_{StateStatus::kReady};

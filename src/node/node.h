@@ -39,6 +39,7 @@ class Node final : private CommitListener {
   [[nodiscard]] NodeIndex get_index() const { return self_; }
   [[nodiscard]] PeerNetwork& get_network() const { return *network_; }
   [[nodiscard]] LogWriter& get_log_writer() { return writer_; }
+  [[nodiscard]] const LogFollower& get_log_follower() const { return follower_; }
   // These two are null if disabled.
   [[nodiscard]] const AuditTrail* get_audit_trail() const { return audit_trail_.get(); }
   [[nodiscard]] const IpfixExporter* get_ipfix_exporter() const { return ipfix_exporter_.get(); }
