@@ -39,6 +39,7 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
   const std::string command = request.at("command");
   if (command == "status") return get_status();
   if (command == "connections") return list_connections(request, write_line);
+  if (command == "counters") return list_counters(write_line);
   if (command == "subscriber") return show_subscriber(request);
   if (command == "reload") return reload_config();
   if (command == "reload_peers") return reload_peers();

@@ -17,6 +17,7 @@ class AdminCommands {
 
  private:
   nlohmann::json list_connections(const nlohmann::json& request, const AdminLineSink& write_line);
+  nlohmann::json list_counters(const AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
   nlohmann::json reload_config();
   // Applies only the peer addresses of the file, whatever else it holds.

@@ -1,0 +1,53 @@
+#include <fmt/format.h>
+
+#include "nat/records.h"
+#include "node/admin_commands.h"
+
+namespace ftnat {
+namespace {
+
+// The subscribers that one read of the state scans.
+constexpr std::uint32_t kScanSubscriberCount = 16384;
+
+struct SubscriberCounters {
+  Ipv4Address address;
+  CounterRow outbound;
+  CounterRow inbound;
+};
+
+// Those of the subscribers from first_index that have passed a packet.
+std::vector<SubscriberCounters> read_counters(const NatState& state, std::uint32_t first_index) {
+  std::vector<SubscriberCounters> rows;
+  const std::uint32_t end_index = std::min(first_index + kScanSubscriberCount, state.numbering.get_count());
+  for (std::uint32_t index = first_index; index < end_index; ++index) {
+    const CounterRow outbound = state.counters.load(get_traffic_counter(index, Side::kInside));
+    const CounterRow inbound = state.counters.load(get_traffic_counter(index, Side::kOutside));
+    if (outbound.packet_count + inbound.packet_count == 0) continue;
+    rows.push_back({state.numbering.get_address(index), outbound, inbound});
+  }
+  return rows;
+}
+
+}  // namespace
+
+// Not a snapshot: each subscriber's counters are read at a different time.
+nlohmann::json AdminCommands::list_counters(const AdminLineSink& write_line) {
+  std::uint64_t count = 0;
+  for (std::uint32_t index = 0, end_index = 1; index < end_index; index += kScanSubscriberCount) {
+    std::vector<SubscriberCounters> rows;
+    node_.read_state([&](const NatState& state, const Policy& /*policy*/) {
+      rows = read_counters(state, index);
+      end_index = state.numbering.get_count();
+    });
+    for (const auto& [address, outbound, inbound] : rows) {
+      write_line(fmt::format(
+          R"({{"address":"{}","outbound":{{"packets":{},"bytes":{}}},"inbound":{{"packets":{},"bytes":{}}}}})",
+          to_string(address), outbound.packet_count, outbound.byte_count, inbound.packet_count,
+          inbound.byte_count));
+    }
+    count += rows.size();
+  }
+  return {{"count", count}};
+}
+
+}  // namespace ftnat
