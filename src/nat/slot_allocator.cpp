@@ -53,6 +53,14 @@ std::uint64_t SlotAllocator::get_used_count() const {
   return std::max<std::int64_t>(count, 0);
 }
 
+std::vector<std::uint32_t> SlotAllocator::list_free_slots(std::uint32_t end_slot) const {
+  std::vector<std::uint32_t> free_slots(stack_.data(), stack_.data() + stack_size_);
+  for (const Cache& cache : caches_)
+    free_slots.insert(free_slots.end(), cache.slots.begin(), cache.slots.end());
+  for (std::uint32_t slot = get_end_slot(); slot < end_slot; ++slot) free_slots.push_back(slot);
+  return free_slots;
+}
+
 void SlotAllocator::reset(std::uint32_t end_slot, std::span<const std::uint32_t> free_slots) {
   for (Cache& cache : caches_) {
     cache.slots.clear();

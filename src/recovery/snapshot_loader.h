@@ -2,7 +2,7 @@
 // it.
 #pragma once
 
-#include "recovery/snapshot_scanner.h"
+#include "recovery/snapshot_reader.h"
 
 namespace ftnat {
 
@@ -21,7 +21,7 @@ class SnapshotLoader {
   [[nodiscard]] const SnapshotInfo& get_info() const { return info_; }
 
  private:
-  void load_start(Bytes bytes, Bytes payload);
+  void load_start(Bytes bytes);
   [[nodiscard]] bool load_rows(Bytes payload) const;
 
   NatState& state_;

@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
+#include "recovery/snapshot_diff.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/sample_history.h"
 
@@ -12,6 +13,7 @@ namespace {
 using Buffer = std::vector<std::uint8_t>;
 
 struct Sample {
+  Buffer earlier_snapshot;  // Never edited.
   std::vector<Buffer> chunks;
   std::vector<Buffer> batches;
 };
@@ -19,6 +21,8 @@ struct Sample {
 Sample create_sample() {
   Sample sample;
   SampleHistory history;
+  history.run_batch();
+  sample.earlier_snapshot = history.take_snapshot(0);
   history.run_batch();
   const Buffer snapshot = history.take_snapshot(0);
   for (Bytes rest = snapshot; !rest.empty(); rest = rest.subspan(sample.chunks.back().size())) {
@@ -56,16 +60,25 @@ void edit_sample(Sample& sample, Bytes edits) {
   for (Buffer& batch : sample.batches) finish_batch(load_unaligned<BatchHeader>(batch.data()), batch);
 }
 
-void recover_from(const Sample& sample) {
+// Loads the snapshot into an empty state, or as a diff into the state of the earlier snapshot.
+bool load_sample(NatState& state, const Sample& sample, bool uses_diff) try {
+  Buffer snapshot;
+  for (const Buffer& chunk : sample.chunks) snapshot.insert(snapshot.end(), chunk.begin(), chunk.end());
+  SnapshotLoader(state).load_snapshot(uses_diff ? sample.earlier_snapshot : snapshot);
+  const bool is_valid = state.rebuild_derived_state(1);
+  if (!uses_diff) return is_valid;
+  const ReplayOptions options;
+  SnapshotDiff diff(state);
+  diff.compute(snapshot, 1);
+  return diff.apply([&]() -> const ReplayOptions& { return options; });
+} catch (const SnapshotError&) {
+  return false;
+}
+
+void recover_from(const Sample& sample, bool uses_diff) {
   StandaloneNat nat(SampleHistory::get_layout());
   NatState& state = nat.get_state();
-  SnapshotLoader loader(state);
-  try {
-    for (const Buffer& chunk : sample.chunks) loader.load_chunk(chunk);
-  } catch (const SnapshotError&) {
-    return;
-  }
-  if (!state.rebuild_derived_state(1)) return;
+  if (!load_sample(state, sample, uses_diff)) return;
   for (const Buffer& bytes : sample.batches) {
     const auto batch = BatchView::parse(bytes);
     if (!batch) return;
@@ -77,7 +90,7 @@ void recover_from(const Sample& sample) {
     fold_counters(state.counters, {&*batch, 1});
     if (!Replayer(state).replay({&*batch, 1})) return;
   }
-  nat.resume({1, std::max<BatchIndex>(loader.get_info().position.batch, 100)});
+  nat.resume({1, std::max<BatchIndex>(parse_snapshot_info(sample.chunks[0]).value().position.batch, 100)});
   for (const GroupTimeMs now : {10'000, 20'000}) nat.advance_time(now);
 }
 
@@ -88,6 +101,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const ftnat::Sample original = ftnat::create_sample();
   ftnat::Sample sample = original;
   ftnat::edit_sample(sample, {data, size});
-  ftnat::recover_from(sample);
+  for (const bool uses_diff : {false, true}) ftnat::recover_from(sample, uses_diff);
   return 0;
 }

@@ -1,0 +1,62 @@
+// Moves a state that is ready to run to a later snapshot, and keeps it ready to run: only the rows that
+// differ are stored and linked again. So a cold replica's takeover has no index to rebuild.
+//
+// The rows are stored as a batch would store them, so a snapshot that is being taken of the state stays
+// valid.
+#pragma once
+
+#include "nat/row_links.h"
+#include "recovery/replayer.h"
+#include "recovery/snapshot_reader.h"
+
+namespace ftnat {
+
+class SnapshotDiff {
+ public:
+  // Returns the threads for the next few milliseconds of work.
+  using StepCallback = std::function<const ReplayOptions&()>;
+
+  explicit SnapshotDiff(NatState& state) : state_(state) {}
+
+  // Compares `snapshot` with the state, which it only reads. The snapshot is a full one, or an increment of
+  // the one that the state holds; it must outlive apply(). Throws SnapshotError if it is invalid.
+  void compute(Bytes snapshot, std::size_t thread_count);
+  [[nodiscard]] const SnapshotInfo& get_info() const { return info_; }
+  // The rows that differ, without the counters.
+  [[nodiscard]] std::size_t count_changes() const;
+
+  // No row has changed since compute() began, the counters are folded, and no other writer runs. Returns
+  // false if the rows contradict each other; the state is then unusable.
+  bool apply(const StepCallback& start_step);
+
+ private:
+  static constexpr std::size_t kTableCount = kLinkOrder.size() + 1;
+  struct Change {
+    std::uint32_t slot;
+    const std::uint8_t* row;  // In the snapshot, or all zeros.
+  };
+  using ChangeLists = std::array<std::vector<Change>, kTableCount>;
+  class SlotSet;
+  using SlotSets = std::array<std::unique_ptr<SlotSet>, kTableCount>;
+
+  bool compare_chunk(Bytes payload, const SlotSets& seen_slots);
+  void find_absent_rows(const SlotSets& seen_slots);
+  // Calls process(slot, before, after, thread_index) for each change, with the lines of `before` or `after`
+  // prefetched.
+  template <class Table, class Process>
+  bool process_changes(Table& table, std::span<const Change> changes, bool prefetches_before,
+                       const StepCallback& start_step, Process process);
+  bool unlink_table(TableIndex table_index, const StepCallback& start_step);
+  bool link_table(TableIndex table_index, const StepCallback& start_step);
+  void update_free_slots();
+  void restore_counters(const StepCallback& start_step);
+
+  NatState& state_;
+  SnapshotInfo info_;
+  std::shared_ptr<const Policy> policy_;  // Null if the state has it already.
+  std::mutex mutex_;                      // Covers the next two during compute().
+  ChangeLists changes_;                   // By table index.
+  std::vector<Bytes> counter_payloads_;
+};
+
+}  // namespace ftnat

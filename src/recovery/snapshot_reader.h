@@ -1,0 +1,41 @@
+// Parses a snapshot for a given state, without changing the state. Invalid input throws SnapshotError.
+#pragma once
+
+#include "recovery/snapshot_scanner.h"
+
+namespace ftnat {
+
+SnapshotError describe_invalid_chunk(std::uint64_t index);
+
+// Parses a start chunk, and checks that the snapshot fits the tables of `state`.
+SnapshotInfo read_snapshot_info(const NatState& state, Bytes start_chunk);
+// Compiles the policy of a start chunk that read_snapshot_info() has accepted.
+std::shared_ptr<Policy> read_snapshot_policy(const NatState& state, Bytes start_chunk);
+
+// Calls read_rows(payload) for each rows chunk of a whole snapshot, on several threads. It returns false if
+// the payload is invalid.
+void read_row_chunks(Bytes snapshot, std::size_t thread_count, std::span<const int> cpus,
+                     const std::function<bool(Bytes)>& read_rows);
+
+// Calls visit(table_index, table, end_slot, slot, row_bytes) for each entry of a rows chunk. Returns false if
+// an entry is truncated or of no table, or once visit() does.
+template <class Visitor>
+bool visit_entries(NatState& state, Bytes payload, Visitor visit) {
+  constexpr std::size_t kRowOffset = 1 + sizeof(std::uint32_t);
+  while (!payload.empty()) {
+    std::size_t entry_bytes = 0;
+    state.visit_table(payload[0], [&]<class Table>(Table& table, std::uint32_t end_slot) {
+      constexpr std::size_t kEntryBytes = kRowOffset + sizeof(typename Table::RowType);
+      if (payload.size() >= kEntryBytes &&
+          visit(payload[0], table, end_slot, load_unaligned<std::uint32_t>(&payload[1]),
+                &payload[kRowOffset])) {
+        entry_bytes = kEntryBytes;
+      }
+    });
+    if (entry_bytes == 0) return false;
+    payload = payload.subspan(entry_bytes);
+  }
+  return true;
+}
+
+}  // namespace ftnat
