@@ -12,7 +12,8 @@ namespace {
 // A new attempt starts at this interval while older ones continue, so that neither TCP's SYN back-off nor a
 // long round trip delays a reconnection.
 constexpr MonotonicNs kDialIntervalNs = 50'000'000;
-constexpr MonotonicNs kResolveIntervalNs = kHandshakeTimeoutNs;
+constexpr std::chrono::nanoseconds kResolveInterval(kHandshakeTimeoutNs);
+constexpr std::chrono::milliseconds kResolveRetryInterval(200);
 constexpr std::size_t kMaxQueuedBulkCount = 16;
 
 // Each node states its own address. A replaced machine that returns states the old one, and is refused.
@@ -35,7 +36,9 @@ Connector::Connector(const PeerNetworkOptions& options, std::function<void()> no
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) peers_[peer].address = options.addresses[peer];
   threads_.emplace_back([this] { run_acceptor(); });
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
-    if (peer != options.self) threads_.emplace_back([this, peer] { run_dialer(peer); });
+    if (peer == options.self) continue;
+    threads_.emplace_back([this, peer] { run_resolver(peer); });
+    if (options.self < peer) threads_.emplace_back([this, peer] { run_dialer(peer); });
   }
 }
 
@@ -74,10 +77,12 @@ std::optional<std::string> Connector::get_refusal(NodeIndex peer) const {
 
 Session Connector::dial_bulk_session(NodeIndex peer) {
   std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, kResolveRetryInterval, [&] { return peers_[peer].endpoint.has_value(); });
   const HostPort address = peers_[peer].address;
+  const std::optional<Endpoint> endpoint = peers_[peer].endpoint;
   lock.unlock();
   HandshakeSet handshakes;
-  if (const auto endpoint = resolve_endpoint(address)) {
+  if (endpoint) {
     handshakes.dial_peer(listen_endpoint_.address, *endpoint, Handshake(identity_, peer, Purpose::kBulk));
   }
   std::optional<PendingConnection> connection;
@@ -118,53 +123,56 @@ void Connector::run_acceptor() {
   }
 }
 
-void Connector::run_dialer(NodeIndex peer) {
-  configure_thread("peer-dial", {});
+void Connector::run_resolver(NodeIndex peer) {
+  configure_thread("peer-resolve", {});
+  Peer& state = peers_[peer];
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
-    const HostPort address = peers_[peer].address;
+    const HostPort address = state.address;
+    const auto is_outdated = [&] { return is_stopping_ || address != state.address; };
     lock.unlock();
     const auto endpoint = resolve_endpoint(address);
     lock.lock();
-    if (address != peers_[peer].address) continue;
-    if (!endpoint) {
-      if (!peers_[peer].has_link)
-        peers_[peer].refusal = fmt::format("cannot resolve the host name {}", address.host);
-      changed_.wait_for(lock, std::chrono::nanoseconds(4 * kDialIntervalNs));
-      continue;
+    if (is_outdated()) continue;
+    if (endpoint) {
+      state.endpoint = state.update.endpoint = endpoint;
+      changed_.notify_all();
+      notify_link_();
+    } else if (!state.has_link) {
+      state.refusal = fmt::format("cannot resolve the host name {}", address.host);
     }
-    peers_[peer].update.endpoint = endpoint;
-    notify_link_();
-    if (!peers_[peer].has_link) {
-      lock.unlock();
-      dial_link(peer, address, *endpoint);
-      lock.lock();
-    } else {
-      changed_.wait(
-          lock, [&] { return is_stopping_ || !peers_[peer].has_link || address != peers_[peer].address; });
-    }
+    changed_.wait_for(lock, endpoint ? kResolveInterval : kResolveRetryInterval, is_outdated);
+    changed_.wait(lock, [&] { return is_outdated() || !state.has_link || !state.endpoint; });
   }
 }
 
-bool Connector::needs_link(NodeIndex peer, const HostPort& address) const {
-  return !is_stopping_ && !peers_[peer].has_link && peers_[peer].address == address;
+void Connector::run_dialer(NodeIndex peer) {
+  configure_thread("peer-dial", {});
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, [&] { return is_stopping_ || needs_link(peer); }), !is_stopping_) {
+    const Endpoint endpoint = peers_[peer].endpoint.value_or(Endpoint());
+    lock.unlock();
+    dial_link(peer, endpoint);
+    lock.lock();
+  }
 }
 
-void Connector::dial_link(NodeIndex peer, const HostPort& address, const Endpoint& endpoint) {
+bool Connector::needs_link(NodeIndex peer) const {
+  return !is_stopping_ && !peers_[peer].has_link && peers_[peer].endpoint;
+}
+
+void Connector::dial_link(NodeIndex peer, const Endpoint& endpoint) {
   HandshakeSet handshakes;
-  MonotonicNs now_ns = get_monotonic_ns();
-  MonotonicNs next_dial_ns = now_ns;
-  for (const MonotonicNs end_ns = now_ns + kResolveIntervalNs; now_ns < end_ns; now_ns = get_monotonic_ns()) {
+  for (MonotonicNs next_dial_ns = 0;;) {
+    const MonotonicNs now_ns = get_monotonic_ns();
     if (now_ns >= next_dial_ns) {
       next_dial_ns = now_ns + kDialIntervalNs;
-      if (identity_.index < peer) {
-        handshakes.dial_peer(listen_endpoint_.address, endpoint, Handshake(identity_, peer, Purpose::kLink));
-      }
+      handshakes.dial_peer(listen_endpoint_.address, endpoint, Handshake(identity_, peer, Purpose::kLink));
     }
     auto connection = handshakes.advance_handshakes(next_dial_ns - now_ns);
     const std::lock_guard lock(mutex_);
     if (connection) deliver_connection(*connection);
-    if (!needs_link(peer, address)) return;
+    if (!needs_link(peer) || peers_[peer].endpoint != endpoint) return;
   }
 }
 

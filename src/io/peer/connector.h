@@ -38,6 +38,7 @@ class Connector {
  private:
   struct Peer {
     HostPort address;
+    std::optional<Endpoint> endpoint;  // What `address` last resolved to.
     bool has_link = false;
     PeerUpdate update;
     std::optional<std::string> refusal;
@@ -45,11 +46,14 @@ class Connector {
   };
 
   void run_acceptor();
+  // Resolves the peer's name while it has no link. Nothing else waits for DNS, so while that is slow or down,
+  // links and bulk channels go to the last known endpoint.
+  void run_resolver(NodeIndex peer);
   void run_dialer(NodeIndex peer);
-  // Dials until there is a link, the address changes or it is time to resolve the name again.
-  void dial_link(NodeIndex peer, const HostPort& address, const Endpoint& endpoint);
+  // Dials until there is a link, or the endpoint changes.
+  void dial_link(NodeIndex peer, const Endpoint& endpoint);
   // These need mutex_.
-  [[nodiscard]] bool needs_link(NodeIndex peer, const HostPort& address) const;
+  [[nodiscard]] bool needs_link(NodeIndex peer) const;
   std::optional<Session> admit_connection(PendingConnection& connection);
   void deliver_connection(PendingConnection& connection);
 
