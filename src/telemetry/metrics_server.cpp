@@ -16,9 +16,9 @@ constexpr int kMethodNotAllowed = 405;
 constexpr int kServiceUnavailable = 503;
 constexpr std::chrono::milliseconds kRetryInterval(100);
 
-// A node is healthy if it serves, or could take over.
+// A primary is healthy if it serves, and another node if it could take over.
 void write_health(const nlohmann::json& status, httplib::Response& response) {
-  const bool is_healthy = status.at("is_serving") == true || status.at("is_protected") == true;
+  const bool is_healthy = status.at(status.at("role") == "primary" ? "is_serving" : "is_protected") == true;
   response.status = is_healthy ? kOk : kServiceUnavailable;
   nlohmann::json body;
   for (const char* key : {"node", "role", "is_serving", "is_protected", "reason"}) {

@@ -1,0 +1,38 @@
+#include "io/shared_key.h"
+#include "tests/io/free_port.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+using OperationsHealth = RunningGroup;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+// A lease without a fence: the gateway accepts no epoch.
+TEST_F(OperationsHealth, APrimaryThatEmitsNothingIsUnhealthyAndSaysWhy) {
+  config_.datapath.port = PortKind::kTunnel;
+  config_.tunnel.gateway = to_string(find_free_address());
+  write_config();
+  create_shared_key_file(config_.replication.key_file);
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  nlohmann::json status;
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(config_.nodes, [&](const NodeConfig& node) {
+      status = try_get_node_status(node.admin_socket).value_or(nlohmann::json::object());
+      return status["role"] == "primary" && status["peers"][0]["is_caught_up"] == true &&
+             status["peers"][1]["is_caught_up"] == true;
+    });
+  }));
+  const NodeConfig& primary = config_.nodes[find_node(config_, status["node"].get<std::string>())];
+  EXPECT_EQ(status["is_serving"], false);
+  EXPECT_EQ(status["is_protected"], false);
+  EXPECT_THAT(
+      run_program({"curl", "--silent", "--include", "--noproxy", "*", primary.metrics_address + "/health"})
+          .output,
+      AllOf(HasSubstr("HTTP/1.1 503"), HasSubstr(R"("reason":")"), Not(HasSubstr(R"("reason":"")"))));
+}
+
+}  // namespace
+}  // namespace ftnat
