@@ -21,6 +21,10 @@ Result check_system_call(Result result, const std::string& operation) {
   return result;
 }
 
+// Call it before a last message is printed. Writes the queued log messages, and aborts the process after
+// 200 ms even if standard error is blocked: until then the other threads may renew a lease.
+void prepare_abort();
+
 [[noreturn]] void report_failed_assertion(const char* condition, const char* file, int line);
 
 }  // namespace ftnat

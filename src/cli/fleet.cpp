@@ -13,7 +13,7 @@
 #include "fleet/shard_gateway.h"
 #include "fleet/status.h"
 #include "node/gateway_service.h"
-#include "telemetry/rate_limited_sink.h"
+#include "telemetry/service_logger.h"
 
 namespace ftnat {
 namespace {
@@ -122,7 +122,7 @@ void undrain_machine(const Fleet& fleet, const FleetArguments& arguments) {
 
 void run_shard_gateway(const Fleet& fleet, const FleetArguments& arguments) {
   block_stop_signals();
-  install_rate_limited_logger("gateway");
+  install_service_logger("gateway");
   log_counters_until_stopped(ShardGateway(fleet, arguments.shard, create_gateway_port).get_gateway());
 }
 

@@ -4,14 +4,14 @@
 #include "cli/command.h"
 #include "node/gateway_options.h"
 #include "node/gateway_service.h"
-#include "telemetry/rate_limited_sink.h"
+#include "telemetry/service_logger.h"
 
 namespace ftnat {
 namespace {
 
 void run_gateway(const Config& config) {
   block_stop_signals();
-  install_rate_limited_logger("gateway");
+  install_service_logger("gateway");
   const std::unique_ptr<TrafficPort> network = create_gateway_port(config);
   const GatewayOptions options = load_gateway_options(config);
   Gateway gateway(options, *network);

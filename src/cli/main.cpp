@@ -28,6 +28,13 @@ std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
   return fmt::format("ftnat: \"{}\" is not a subcommand\n\n{}", unknown_arguments.front(), app->help());
 }
 
+// The command has ended, so this may wait for a blocked standard error. Returns exit_code.
+int report_error(const std::exception& error, int exit_code) {
+  spdlog::default_logger_raw()->flush();
+  fmt::print(stderr, "ftnat: {}\n", error.what());
+  return exit_code;
+}
+
 }  // namespace
 
 CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&)) {
@@ -51,10 +58,8 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : ftnat::kInputErrorExitCode;
   } catch (const ftnat::InputError& error) {
-    fmt::print(stderr, "ftnat: {}\n", error.what());
-    return ftnat::kInputErrorExitCode;
+    return ftnat::report_error(error, ftnat::kInputErrorExitCode);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "ftnat: {}\n", error.what());
-    return ftnat::kFailureExitCode;
+    return ftnat::report_error(error, ftnat::kFailureExitCode);
   }
 }

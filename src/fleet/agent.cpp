@@ -11,6 +11,7 @@
 #include "fleet/desired_state.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_runner.h"
+#include "telemetry/service_logger.h"
 
 namespace ftnat {
 namespace {
@@ -156,6 +157,7 @@ class Supervisor {
 
 void run_agent(const Fleet& local_fleet, const std::string& machine) {
   block_stop_signals();
+  install_service_logger("agent");
   get_machine(local_fleet, machine);
   const LocalSettings& local = local_fleet.local;
   Supervisor supervisor(local, machine);

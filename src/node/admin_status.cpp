@@ -4,6 +4,7 @@
 
 #include "node/admin_commands.h"
 #include "node/admin_queries.h"
+#include "telemetry/service_logger.h"
 
 namespace ftnat {
 namespace {
@@ -15,9 +16,20 @@ std::uint64_t read_resident_bytes() {
   return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
+// Why the node is not protected. A primary that emits nothing never is, though it may have a lease.
+std::string explain_status(const MemberStatus& member, bool is_fenced) {
+  if (member.role != Role::kPrimary) return member.reason;
+  if (!member.is_serving)
+    return member.reason.empty() ? "the primary is taking or handing over" : member.reason;
+  if (is_fenced) return member.reason;
+  return fmt::format("the gateway, the switch filter or the ring has not accepted epoch {}{}{}", member.epoch,
+                     member.reason.empty() ? "" : "; ", member.reason);
+}
+
 nlohmann::json describe_node(Node& node, const MemberStatus& member) {
   const Config& config = node.get_config();
   const NodeStatistics statistics = node.get_statistics();
+  const std::string explanation = explain_status(member, statistics.is_fenced);
   auto peers = nlohmann::json::array();
   for (NodeIndex index = 0; config.replication.enabled && index < kGroupSize; ++index) {
     if (index == node.get_index()) continue;
@@ -36,8 +48,8 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
           {"role", get_role_name(member.role)},
           {"epoch", member.epoch},
           {"is_serving", member.is_serving && statistics.is_fenced},
-          {"is_protected", member.is_protected},
-          {"reason", member.reason},
+          {"is_protected", member.is_protected && explanation.empty()},
+          {"reason", explanation},
           {"peers", peers},
           {"takeover_count", member.takeover_count},
           {"last_batch", member.position.batch},
@@ -55,6 +67,7 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
           {"max_snapshot_stall_us", statistics.packets.max_snapshot_stall_ns / 1e3},
           {"disk_error", statistics.disk_error},
           {"is_disk_failing", !statistics.disk_error.empty()},
+          {"dropped_log_messages", get_dropped_log_message_count()},
           {"received_packets", statistics.packets.received_count},
           {"emitted_packets", statistics.packets.emitted_count},
           {"created_connections", statistics.packets.created_connection_count},

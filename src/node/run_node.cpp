@@ -7,7 +7,7 @@
 #include "node/admin_commands.h"
 #include "node/admin_server.h"
 #include "telemetry/metrics.h"
-#include "telemetry/rate_limited_sink.h"
+#include "telemetry/service_logger.h"
 
 namespace ftnat {
 namespace {
@@ -64,7 +64,8 @@ void supervise_node(Node& node) {
 
 void run_node(const Config& config, NodeIndex self, const NodeOptions& options) {
   block_stop_signals();
-  install_rate_limited_logger(config.nodes[self].name);
+  install_service_logger(config.nodes[self].name);
+  pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);
   Node node(config, self, options);
   {

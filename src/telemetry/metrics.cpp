@@ -33,6 +33,7 @@ const std::vector<MetricDefinition> kMetrics = {
     {"/snapshot_age_s", "snapshot_age_seconds", "Time since the last snapshot."},
     {"/max_snapshot_stall_us", "max_snapshot_stall_seconds", "Longest worker stall by a snapshot.", 1e-6},
     {"/is_disk_failing", "disk_failing", "1 if the last write of a snapshot or the log failed."},
+    {"/dropped_log_messages", "dropped_log_messages_total", "Messages that standard error did not accept."},
     {"/received_packets", "received_packets_total", "Packets received."},
     {"/emitted_packets", "emitted_packets_total", "Packets emitted."},
     {"/created_connections", "created_connections_total", "Connections created."},

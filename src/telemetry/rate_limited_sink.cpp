@@ -1,6 +1,5 @@
 #include "telemetry/rate_limited_sink.h"
 
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 namespace ftnat {
@@ -25,12 +24,6 @@ void RateLimitedSink::sink_it_(const spdlog::details::log_msg& message) {
   }
   ++passed_count_;
   output_->log(message);
-}
-
-void install_rate_limited_logger(const std::string& name) {
-  const auto sink =
-      std::make_shared<RateLimitedSink>(std::make_shared<spdlog::sinks::stderr_color_sink_mt>());
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(name, sink));
 }
 
 }  // namespace ftnat

@@ -29,7 +29,4 @@ class RateLimitedSink : public spdlog::sinks::base_sink<std::mutex> {
   std::size_t suppressed_count_ = 0;
 };
 
-// Replaces the default logger by one that is rate-limited, has `name`, and writes to standard error.
-void install_rate_limited_logger(const std::string& name);
-
 }  // namespace ftnat
