@@ -26,6 +26,15 @@ bool FragmentCache::Datagram::add_range(FragmentRange range) {
   return true;
 }
 
+bool FragmentCache::Datagram::add_fragment(FragmentRange range, std::uint32_t digest) {
+  if (!add_range(range)) {
+    const auto seen = std::span(digests).first(std::min(fragment_count, kDigestCount));
+    return std::ranges::find(seen, digest) != seen.end();
+  }
+  digests[fragment_count++ % kDigestCount] = digest;
+  return true;
+}
+
 FragmentCache::Shard::Shard() {
   for (std::size_t index = 0; index < slots.size(); ++index) slots[index].datagram_index = index;
 }
@@ -52,6 +61,9 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const Pack
   key.local_port = load_be16(frame.data + packet.ip_offset + kIpIdentificationOffset);
   key.remote_port = 0;
   const FragmentRange range = get_fragment_range(frame, packet);
+  const std::uint32_t digest =
+      XXH3_64bits_withSeed(frame.data + packet.transport_offset, packet.get_transport_length(),
+                           seed_ + range.begin + range.is_last);
   Shard& shard = shards_[XXH3_64bits_withSeed(&key, sizeof key, seed_) % kShardCount];
   Result result;
 
@@ -59,9 +71,9 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const Pack
   while (shard.used_count > 0 && shard.slots[0].deadline <= now) result.expired_count += shard.remove_slot(0);
   const auto used_slots = std::span(shard.slots).first(shard.used_count);
   std::size_t position = std::ranges::find(used_slots, key, &Slot::key) - used_slots.begin();
-  // An overlap may mean that the sender has reused the identification for another subscriber, so the
-  // fragment starts a new datagram and does not take the old route.
-  if (position < shard.used_count && !shard.get_datagram(position).add_range(range)) {
+  // An overlap with other bytes may mean that the sender has reused the identification for another
+  // subscriber, so the fragment starts a new datagram and does not take the old route.
+  if (position < shard.used_count && !shard.get_datagram(position).add_fragment(range, digest)) {
     result.evicted_count += shard.remove_slot(position);
     position = shard.used_count;
   }
@@ -70,10 +82,16 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const Pack
     position = shard.used_count++;
     shard.slots[position].key = key;
     shard.slots[position].deadline = now + kTimeoutMs;
-    shard.get_datagram(position).add_range(range);
+    shard.get_datagram(position).add_fragment(range, digest);
   }
 
   Datagram& datagram = shard.get_datagram(position);
+  if (first_route && datagram.route && datagram.route->drop_reason == DropReason::kNone) {
+    // A duplicate has its own verdict, but all fragments of a datagram leave with one identification.
+    result.route = first_route;
+    result.route->identification = datagram.route->identification;
+    return result;
+  }
   if (first_route) {
     datagram.route = first_route;
     result.released.swap(datagram.held);

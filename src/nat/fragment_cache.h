@@ -1,6 +1,9 @@
 // Matches later IP fragments, which have no ports, with the route of their first fragment.
 //
 // With the order 2, 3, 1 the cache copies 2 and 3, returns them when 1 arrives, and forgets the datagram.
+// A duplicate has the offset and the bytes of an earlier fragment, and is handled like it. Any other overlap
+// starts a new datagram.
+//
 // The cache is the only unlogged state: losing it drops fragments and misdelivers none. It is bounded, and a
 // full shard evicts its oldest datagram. The fragments of a real datagram arrive close together, so they
 // pass even during a flood of fragments that never complete (RFC 4787 REQ-14).
@@ -53,13 +56,16 @@ class FragmentCache {
 
  private:
   static constexpr std::size_t kCounterCount = 4096;
-  // Adjacent fragments share a range, so 64 KiB in random order at MTU 1500 needs at most 23.
-  static constexpr std::size_t kMaxRangeCount = 48;
+  // 64 KiB at MTU 576 are 119 fragments. Adjacent ones share a range, so any order needs at most 60.
+  static constexpr std::size_t kMaxRangeCount = 64;
+  static constexpr std::size_t kDigestCount = 128;
 
   struct Datagram {
     // Returns false, and changes nothing, if `range` contradicts the fragments seen or needs a range too
     // many.
     bool add_range(FragmentRange range);
+    // Like add_range(), but also accepts a duplicate. `digest` covers the range and its bytes.
+    bool add_fragment(FragmentRange range, std::uint32_t digest);
 
     std::optional<Route> route;
     std::vector<HeldFragment> held;
@@ -68,6 +74,8 @@ class FragmentCache {
     std::uint32_t total_bytes = 0;  // 0 until the last fragment arrives.
     std::size_t range_count = 0;
     std::array<FragmentRange, kMaxRangeCount> ranges;
+    std::size_t fragment_count = 0;
+    std::array<std::uint32_t, kDigestCount> digests;  // A ring with those of the latest fragments.
   };
 
   struct Slot {

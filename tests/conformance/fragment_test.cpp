@@ -1,4 +1,5 @@
 // Fragments: RFC 4787 REQ-13 and REQ-14, and RFC 7857 section 10. Also tags, options and padding.
+#include <map>
 #include <numeric>
 #include <random>
 #include <set>
@@ -38,6 +39,26 @@ class Fragments : public Stateful {
     }
     EXPECT_TRUE(actual == expected_frames) << testing::PrintToString(order);
   }
+
+  // Whether a receiver can reassemble `expected` from the output for these fragments of `spec`.
+  bool is_reassembled(const PacketSpec& spec, const std::vector<std::size_t>& order, PacketSpec expected,
+                      std::size_t fragment_bytes = kFragmentBytes) {
+    const auto build_part = [&](const PacketSpec& datagram, std::size_t index) {
+      return build_fragment_frame(datagram, index * fragment_bytes, (index + 1) * fragment_bytes);
+    };
+    std::map<std::uint16_t, std::set<ByteVector>> frames_by_identification;
+    for (const std::size_t index : order) {
+      send_frame(build_part(spec, index), get_ingress(spec));
+      for (const EmittedFrame& frame : result.frames)
+        frames_by_identification[get_identification(frame)].insert(frame.bytes);
+    }
+    return std::ranges::any_of(frames_by_identification, [&](const auto& entry) {
+      expected.identification = entry.first;
+      std::set<ByteVector> expected_frames;
+      for (const std::size_t index : order) expected_frames.insert(build_part(expected, index));
+      return entry.second == expected_frames;
+    });
+  }
 };
 FTNAT_INSTANTIATE_STATEFUL(Fragments);
 
@@ -52,6 +73,58 @@ TEST_P(Fragments, AnyOrderIsDeliveredEachWay) {
       expect_delivery(enlarge(make_reply(sent)), order, enlarge(reply));
     } while (std::ranges::next_permutation(order).found);
   }
+}
+
+TEST_P(Fragments, DuplicatesInAnyOrderLoseNoDatagram) {
+  const PacketSpec request = make_udp(kSubscriberA, kServer);
+  const PacketSpec sent = deliver(request);
+  const PacketSpec reply = deliver(make_reply(sent));
+  std::uint16_t identification = 0;
+  for (std::vector<std::size_t> order :
+       {std::vector<std::size_t>{0, 0, 1, 2}, {0, 1, 1, 2}, {0, 1, 2, 2}, {0, 0, 1, 1, 2, 2}}) {
+    take_over();
+    do {
+      for (const auto& [spec, expected] : {std::pair(request, sent), std::pair(make_reply(sent), reply)}) {
+        EXPECT_TRUE(is_reassembled(enlarge(spec).with(&PacketSpec::identification, ++identification), order,
+                                   enlarge(expected)))
+            << testing::PrintToString(order);
+      }
+    } while (std::ranges::next_permutation(order).found);
+  }
+}
+
+TEST_P(Fragments, AllDatagramsArriveWithTenPercentDuplication) {
+  const PacketSpec request = make_udp(kSubscriberA, kServer);
+  const PacketSpec sent = deliver(request);
+  const std::array directions = {std::pair(request, sent),
+                                 std::pair(make_reply(sent), deliver(make_reply(sent)))};
+  take_over();
+  std::mt19937 random(1);
+  int reassembled_count = 0;
+  for (std::uint16_t identification = 0; identification < 1000; ++identification) {
+    const std::size_t fragment_count = 2 + random() % 7;
+    std::vector<std::size_t> order;
+    for (std::size_t index = 0; index < fragment_count; ++index)
+      order.insert(order.end(), random() % 10 == 0 ? 2 : 1, index);
+    if (random() % 2 == 0) std::ranges::shuffle(order, random);
+    auto [spec, expected] = directions[random() % 2];
+    spec.payload = expected.payload = make_payload(fragment_count * kFragmentBytes - 100);
+    reassembled_count +=
+        is_reassembled(spec.with(&PacketSpec::identification, identification), order, expected);
+  }
+  EXPECT_EQ(reassembled_count, 1000);
+}
+
+TEST_P(Fragments, LargestDatagramAtTheSmallestMtuSurvivesGapsAndDuplicates) {
+  constexpr std::size_t kSmallFragmentBytes = 552;  // At MTU 576.
+  const PacketSpec request = make_udp(kSubscriberA, kServer);
+  const ByteVector payload = make_payload(65507);
+  std::vector<std::size_t> order;
+  for (const std::size_t first_index : {0, 0, 1}) {
+    for (std::size_t index = first_index; index < 119; index += 2) order.push_back(index);
+  }
+  EXPECT_TRUE(is_reassembled(request.with(&PacketSpec::payload, payload), order,
+                             deliver(request).with(&PacketSpec::payload, payload), kSmallFragmentBytes));
 }
 
 TEST_P(Fragments, LargestDatagramHairpinsInRandomOrder) {
@@ -97,7 +170,8 @@ TEST_F(Conformance, FragmentsShareTheVerdictOfTheFirst) {
 TEST_F(Conformance, ReusedIdentificationDoesNotReachThePreviousSubscriber) {
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   const PacketSpec to_a = enlarge(make_reply(deliver(make_udp(kSubscriberA, kServer))));
-  const PacketSpec to_b = enlarge(make_reply(deliver(make_udp(kSubscriberB, kServer))));
+  const PacketSpec to_b =
+      make_reply(deliver(make_udp(kSubscriberB, kServer))).with(&PacketSpec::payload, ByteVector(2500, 'b'));
   // A's datagram is complete, or has lost its last fragment.
   for (const std::size_t fragment_count : {3, 2}) {
     for (std::size_t index = 0; index < fragment_count; ++index)
