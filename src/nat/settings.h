@@ -22,7 +22,7 @@ enum class Filtering : std::uint8_t { kAddressAndPortDependent, kAddressDependen
 struct Timeouts {
   std::uint32_t tcp_established_ms = 7'440'000;
   std::uint32_t tcp_transitory_ms = 240'000;  // Opening: only one side has sent a SYN.
-  std::uint32_t tcp_closed_ms = 240'000;      // After a FIN from each side, or a RST.
+  std::uint32_t tcp_closed_ms = 120'000;      // After a FIN from each side, or a RST.
   std::uint32_t udp_ms = 300'000;
   std::uint32_t dns_ms = 30'000;  // UDP to remote port 53.
   std::uint32_t icmp_ms = 60'000;
@@ -65,6 +65,8 @@ struct NatLayout {
   std::uint32_t port_block_size = 64;       // 1 to kDynamicPortCount.
   std::uint32_t max_connections = 1'000'000;
   Filtering filtering = Filtering::kAddressAndPortDependent;
+  // Of the group, its nodes and its gateway; sorted. Replay does not read them, so a restart may change them.
+  std::vector<Ipv4Address> own_addresses;
   bool operator==(const NatLayout&) const = default;
 };
 

@@ -44,6 +44,13 @@ PacketSpec make_reply(const PacketSpec& request) {
   return reply;
 }
 
+PacketSpec make_next_segment(PacketSpec syn, std::uint8_t flags, const PacketSpec& acknowledged) {
+  syn.tcp_flags = flags;
+  ++syn.sequence;
+  syn.acknowledgment = acknowledged.sequence + 1;
+  return syn;
+}
+
 // Each takeover creates an engine, whose sparse tables would each fault in a huge page.
 Conformance::Conformance() { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
 
@@ -153,9 +160,10 @@ PacketSpec Conformance::deliver(const PacketSpec& spec) {
   return received;
 }
 
-testing::AssertionResult Conformance::is_translated_to(const PacketSpec& spec, const PacketSpec& expected) {
+testing::AssertionResult Conformance::is_translated_to(const PacketSpec& spec, const PacketSpec& expected,
+                                                       std::optional<Side> ingress) {
   take_over();
-  send_frame(build_frame(spec), get_ingress(spec));
+  send_frame(build_frame(spec), ingress.value_or(get_ingress(spec)));
   const bool is_inbound = layout.inside_prefixes[0].contains(expected.destination.address);
   return has_only_frame(result, build_frame(expected.with(&PacketSpec::ttl, spec.ttl - 1)),
                         is_inbound ? Side::kInside : Side::kOutside);

@@ -31,6 +31,8 @@ inline PacketSpec make_udp(Endpoint source, Endpoint destination) {
 }
 // The answer of the host that received `request`: a SYN-ACK, a UDP datagram or an echo reply.
 PacketSpec make_reply(const PacketSpec& request);
+// The segment that follows the SYN or SYN-ACK `syn`, and acknowledges one sequence number of `acknowledged`.
+PacketSpec make_next_segment(PacketSpec syn, std::uint8_t flags, const PacketSpec& acknowledged);
 
 enum class Takeover : std::uint8_t { kNone, kReplay, kSnapshot };
 inline void PrintTo(Takeover takeover, std::ostream* stream) {
@@ -62,7 +64,8 @@ class Conformance : public testing::Test {
   // Sends a packet that must pass, and returns it as received.
   PacketSpec deliver(const PacketSpec& spec);
   // Sends an ICMP error or any other packet, and compares the only output with `expected`.
-  testing::AssertionResult is_translated_to(const PacketSpec& spec, const PacketSpec& expected);
+  testing::AssertionResult is_translated_to(const PacketSpec& spec, const PacketSpec& expected,
+                                            std::optional<Side> ingress = {});
   // Whether the last packet caused only this error from `reporter`, quoting `quoted` unchanged.
   testing::AssertionResult has_sent_error(Ipv4Address reporter, IcmpMessage message,
                                           const PacketSpec& quoted);

@@ -59,6 +59,23 @@ TEST_P(Stateful, SubscriberAtALimitGetsHostUnreachableAndNothingIsEvicted) {
   }
 }
 
+TEST_F(Conformance, TwentyShortConnectionsASecondFitTheDefaultQuotas) {
+  const NatLayout default_layout;
+  layout.max_connections = default_layout.max_connections;
+  for (std::uint16_t index = 0; index < 20 * 300; ++index) {
+    const PacketSpec syn = make_request(
+        Protocol::kTcp, {kSubscriberA.address, static_cast<std::uint16_t>(1024 + index)}, kServer);
+    ASSERT_EQ(send(syn), "pass") << "connection " << index;
+    const PacketSpec syn_ack = make_reply(received);
+    deliver(syn_ack);
+    const PacketSpec ack = make_next_segment(syn, kTcpAck, syn_ack);
+    deliver(ack);
+    deliver(ack.with(&PacketSpec::tcp_flags, kTcpFin | kTcpAck));
+    deliver(make_next_segment(syn_ack, kTcpFin | kTcpAck, ack));
+    advance_seconds(0.05);
+  }
+}
+
 TEST_P(Stateful, ConnectionRateRefillsEvenly) {
   settings.max_connection_rate_per_subscriber = 2;
   deliver(make_nth_udp(kSubscriberA, 0));

@@ -62,7 +62,7 @@ TEST_P(Tcp, RetransmittedHandshakeAndCloseFromEitherSidePass) {
                        {kServerSide, kTcpSynAck, 500, 101},
                        {kClientSide, kFinAck, 101, 501},
                        {kServerSide, kFinAck, 501, 102},
-                       {kServerSide, kFinAck, 501, 102, "pass", 200},
+                       {kServerSide, kFinAck, 501, 102, "pass", 120},
                        {kClientSide, kTcpAck, 102, 502}});
   run_after_handshake(
       {{kServerSide, kFinAck, 501, 101}, {kClientSide, kFinAck, 101, 502}, {kServerSide, kTcpAck, 502, 102}});
@@ -125,7 +125,7 @@ TEST_P(Tcp, ResetOfAnOpeningConnectionMustAcknowledgeTheSyn) {
 
 TEST_P(Tcp, DataAfterAResetRevivesTheConnection) {
   run_after_handshake({{kServerSide, kTcpRst, 9000, 0},
-                       {kClientSide, kTcpAck, 101, 501, "pass", 240},
+                       {kClientSide, kTcpAck, 101, 501, "pass", 120},
                        {kServerSide, kTcpAck, 501, 101, "pass", 7440}});
 }
 
