@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "config/group_keys.h"
 #include "config/nat_config.h"
+#include "config/own_addresses.h"
 
 namespace ftnat {
 namespace {
@@ -39,6 +40,7 @@ void bind_config(TomlTable& root, Config& config) {
   bind_group_keys(root, config);
   root.bind_table("nat").require_keys({"inside_prefixes", "external_prefixes"});
   bind_nodes(root, config);
+  config.layout.own_addresses = collect_own_addresses(config);
 }
 
 // The default files of "dir/ftnat.toml" are dir/ftnat.key, dir/ftnat.ring and dir/ftnat-data/NODE.

@@ -28,6 +28,11 @@ DropReason check_addresses(const Policy& policy, const FlowKey& key) {
                                                           : DropReason::kInvalidDestination;
 }
 
+// Whether `key` came from the outside and would pass for the inbound leg of a hairpin.
+bool is_forged_hairpin(const Policy& policy, const FlowKey& key) {
+  return key.side == Side::kOutside && policy.is_external(key.remote_address);
+}
+
 DropReason get_first_reason(DropReason first, DropReason second) {
   return first != DropReason::kNone ? first : second;
 }
@@ -48,6 +53,13 @@ ChecksumDelta rewrite_leg(const Frame& frame, const Packet& packet, Side side, E
   }
 }
 
+// An inbound error must not seem to come from a subscriber (RFC 6598), and hosts discard one whose source is
+// not unicast. Returns the delta for the IP header checksum.
+ChecksumDelta replace_invalid_reporter(const Policy& policy, std::uint8_t* ip, const FlowKey& key) {
+  if (check_source(policy, key) == DropReason::kNone && is_unicast(key.remote_address)) return 0;
+  return replace_address(ip, PacketEnd::kSource, policy.get_first_external_address());
+}
+
 }  // namespace
 
 Translator::Translator(Executor& executor, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed)
@@ -56,8 +68,7 @@ Translator::Translator(Executor& executor, FragmentCache& fragments, FrameSink& 
 void Translator::translate(Frame frame, const Packet& packet, GroupTimeMs now, bool may_create) {
   const Policy& policy = executor_.get_policy();
   const FlowKey& key = packet.flow.key;
-  // It would pass for the inbound leg of a hairpin.
-  if (key.side == Side::kOutside && policy.is_external(key.remote_address)) {
+  if (packet.kind != PacketKind::kIcmpError && is_forged_hairpin(policy, key)) {
     return sink_.drop(frame, DropReason::kExternalSourceFromOutside);
   }
   if (packet.kind == PacketKind::kLaterFragment) {
@@ -104,6 +115,11 @@ Side Translator::get_egress(const FlowKey& key) const {
   return is_hairpin ? Side::kInside : get_opposite(key.side);
 }
 
+bool Translator::is_opened_to_own_address(const FlowKey& key, GroupTimeMs now) const {
+  return std::ranges::binary_search(executor_.get_state().layout.own_addresses, key.remote_address) &&
+         executor_.find(key, now).drop_reason != DropReason::kNone;
+}
+
 Route Translator::refuse(DropReason reason) const {
   return {.drop_reason = reason, .required_batch = executor_.get_policy().get_batch()};
 }
@@ -138,8 +154,10 @@ Route Translator::route_flow(const Frame& frame, const Packet& packet, GroupTime
   if (key.side == Side::kInside) {
     const Side egress = get_egress(key);
     const bool is_query_to_pool = egress == Side::kInside && key.protocol == Protocol::kIcmp;
-    const DropReason reason =
-        is_query_to_pool ? DropReason::kUnsolicited : check_ttl_and_mtu(frame, packet, egress);
+    const DropReason reason = is_query_to_pool ? DropReason::kUnsolicited
+                              : egress == Side::kOutside && is_opened_to_own_address(key, now)
+                                  ? DropReason::kInvalidDestination
+                                  : check_ttl_and_mtu(frame, packet, egress);
     if (reason != DropReason::kNone)
       return refuse(get_first_reason(check_addresses(executor_.get_policy(), key), reason));
   }
@@ -148,12 +166,13 @@ Route Translator::route_flow(const Frame& frame, const Packet& packet, GroupTime
   });
 }
 
-// An error changes no state (RFC 5508 REQ-6, RFC 4787 REQ-12).
+// An error changes no state (RFC 5508 REQ-6). Only its quote is judged (RFC 4787 REQ-12a), since a router on
+// either side may have any address.
 Route Translator::route_icmp_error(const Frame& frame, const Packet& packet, GroupTimeMs now) {
   FlowKey key;
-  const DropReason reason = get_first_reason(check_source(executor_.get_policy(), packet.flow.key),
-                                             parse_icmp_error(frame, packet, key));
-  if (reason != DropReason::kNone) return refuse(reason);
+  if (const DropReason reason = parse_icmp_error(frame, packet, key); reason != DropReason::kNone)
+    return refuse(reason);
+  if (is_forged_hairpin(executor_.get_policy(), key)) return refuse(DropReason::kIcmpNoState);
   Route route = find_route(key, [&](const FlowKey& leg_key) { return executor_.find(leg_key, now); });
   if (route.drop_reason != DropReason::kNone) route.drop_reason = DropReason::kIcmpNoState;
   return route;
@@ -196,6 +215,8 @@ void Translator::forward(Frame frame, const Packet& packet, const Route& route) 
     delta += rewrite_leg(frame, packet, side, leg->translated);
     executor_.count_traffic(leg->subscriber, side, packet.ip_length);
   }
+  if (packet.kind == PacketKind::kIcmpError && !route.outbound)
+    delta += replace_invalid_reporter(executor_.get_policy(), ip, packet.flow.key);
   if (route.identification) delta += replace_be16(ip + kIpIdentificationOffset, *route.identification);
   adjust_checksum(ip + kIpChecksumOffset, delta);
   if (packet.ip_length > get_mtu(frame.side)) return emit_fragments(frame, packet, route.required_batch);

@@ -43,6 +43,8 @@ class Translator {
   [[nodiscard]] DropReason check_ttl_and_mtu(const Frame& frame, const Packet& packet, Side egress) const;
   [[nodiscard]] std::uint16_t get_mtu(Side egress) const;
   [[nodiscard]] Side get_egress(const FlowKey& key) const;
+  // Whether the outbound `key` has no connection, and leads to the group, a node or the gateway.
+  [[nodiscard]] bool is_opened_to_own_address(const FlowKey& key, GroupTimeMs now) const;
   [[nodiscard]] Route refuse(DropReason reason) const;
 
   // Runs one leg, or both for a hairpin, through `decide`: Decision(const FlowKey&).

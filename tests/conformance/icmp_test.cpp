@@ -4,6 +4,10 @@
 namespace ftnat::test {
 namespace {
 
+// The subscriber, and access routers with an inside, a private, a public and a pool address.
+constexpr std::array<Ipv4Address, 5> kInsideReporters = {
+    {kSubscriberA.address, {0x644000FE}, {0x0A000001}, kRouter, kFirstExternal}};
+
 // What the subscriber should see quoted: its own packet, with the TTL that it had at the reporter.
 PacketSpec restore_source(const PacketSpec& translated, Endpoint source) {
   return translated.with(&PacketSpec::source, source);
@@ -46,9 +50,33 @@ TEST_P(Stateful, OutboundErrorHasItsQuoteRestoredAndHidesTheReporter) {
     const PacketSpec reply = deliver(make_reply(sent));
     const PacketSpec expected =
         make_icmp_error(sent.source.address, 3, 3, reply.with(&PacketSpec::destination, sent.source));
-    for (const Ipv4Address reporter : {kSubscriberA.address, make_address("100.64.0.254")}) {
-      EXPECT_TRUE(is_translated_to(make_icmp_error(reporter, 3, 3, reply), expected));
-    }
+    for (const Ipv4Address reporter : kInsideReporters)
+      EXPECT_TRUE(is_translated_to(make_icmp_error(reporter, 3, 3, reply), expected, Side::kInside));
+  }
+}
+
+TEST_P(Stateful, InboundErrorFromAnyAddressPassesAndShowsNoInsideSource) {
+  const PacketSpec sent = deliver(make_request(Protocol::kTcp, kSubscriberA, kServer));
+  const Ipv4Address pool_address = make_address("203.0.113.3");
+  const std::pair<Ipv4Address, Ipv4Address> sent_and_shown_reporters[] = {
+      {make_address("10.0.0.1"), make_address("10.0.0.1")},
+      {pool_address, pool_address},
+      {kSubscriberA.address, kFirstExternal},
+      {kSubscriberB.address, kFirstExternal},
+      {Ipv4Address{}, kFirstExternal}};
+  for (const auto& [reporter, shown_reporter] : sent_and_shown_reporters) {
+    EXPECT_TRUE(is_translated_to(make_icmp_error(reporter, 3, 4, sent),
+                                 make_icmp_error(shown_reporter, 3, 4, restore_source(sent, kSubscriberA)),
+                                 Side::kOutside));
+  }
+}
+
+TEST_P(Stateful, ErrorAboutAnExemptConnectionHidesAnInsideReporter) {
+  settings.exempt_destinations = {{kServer.address, 32}};
+  const PacketSpec reply = deliver(make_reply(deliver(make_udp(kSubscriberA, kServer))));
+  for (const Ipv4Address reporter : kInsideReporters) {
+    EXPECT_TRUE(is_translated_to(make_icmp_error(reporter, 3, 4, reply),
+                                 make_icmp_error(kSubscriberA.address, 3, 4, reply), Side::kInside));
   }
 }
 
@@ -100,10 +128,12 @@ TEST_P(Stateful, ErrorAboutNoConnectionIsDroppedSilently) {
   EXPECT_EQ(send(error.with(&PacketSpec::destination, Endpoint{{sent.source.address.value ^ 1}})),
             "malformed");
   EXPECT_EQ(send(error.with(&PacketSpec::ttl, 1)), "ttl_expired");
-  EXPECT_EQ(send(error.with(&PacketSpec::source, kSubscriberB), Side::kOutside),
-            "inside_source_from_outside");
-  EXPECT_EQ(send(make_icmp_error(kRouter, 3, 3, make_udp(kServer, kSubscriberA)), Side::kInside),
-            "source_not_inside");
+  // A quote matches only on the side that its packet left by.
+  EXPECT_EQ(send(error, Side::kInside), "icmp_no_state");
+  EXPECT_EQ(send(make_icmp_error(kRouter, 3, 3, make_udp(kSubscriberA, kServer))), "icmp_no_state");
+  EXPECT_EQ(send(make_icmp_error(kRouter, 3, 3, make_udp(kServer, kSubscriberA))), "icmp_no_state");
+  EXPECT_EQ(send(make_icmp_error(kRouter, 3, 3, make_udp(kServerOtherPort, kSubscriberA)), Side::kInside),
+            "icmp_no_state");
 }
 
 TEST_P(Stateful, ErrorsNeitherRefreshNorDelete) {
@@ -134,10 +164,20 @@ TEST_P(Stateful, ErrorsHairpin) {
   for (const Protocol protocol : {Protocol::kUdp, Protocol::kTcp}) {
     const Endpoint external_b = deliver(make_request(protocol, kSubscriberB, kServer)).source;
     const PacketSpec request = make_request(protocol, kSubscriberA, external_b);
-    EXPECT_TRUE(
-        is_translated_to(make_icmp_error(kSubscriberB.address, 3, 3, deliver(request)),
-                         make_icmp_error(external_b.address, 3, 3, request.with(&PacketSpec::ttl, 63))));
+    const PacketSpec delivered = deliver(request);
+    for (const Ipv4Address reporter : kInsideReporters) {
+      EXPECT_TRUE(is_translated_to(
+          make_icmp_error(reporter, 3, 3, delivered),
+          make_icmp_error(external_b.address, 3, 3, request.with(&PacketSpec::ttl, 63)), Side::kInside));
+    }
   }
+}
+
+TEST_P(Stateful, ErrorFromTheOutsideAboutAHairpinIsDropped) {
+  layout.filtering = Filtering::kEndpointIndependent;
+  const Endpoint external_b = deliver(make_udp(kSubscriberB, kServer)).source;
+  const Endpoint external_a = deliver(make_udp(kSubscriberA, external_b)).source;
+  EXPECT_EQ(send(make_icmp_error(kRouter, 3, 3, make_udp(external_a, external_b))), "icmp_no_state");
 }
 
 TEST_P(Stateful, ExpiredTtlGetsTimeExceededAndOpensNothing) {

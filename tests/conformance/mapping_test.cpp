@@ -203,6 +203,24 @@ TEST_P(Stateful, StaticMappingAdmitsAnyRemoteAndTranslatesBothWays) {
   EXPECT_EQ(deliver(make_udp(kSubscriberA, kServer)).source.address, kExternal.address);
 }
 
+TEST_P(Stateful, NoConnectionIsOpenedToAnOwnAddress) {
+  constexpr Endpoint kExternal = {kFirstExternal, 80};
+  layout.own_addresses = {kServer.address, kOtherServer.address, kFirstExternal};
+  settings.exempt_destinations = {{kOtherServer.address, 32}};
+  settings.static_mappings = {{Protocol::kUdp, kSubscriberB, kExternal}};
+  for (const Protocol protocol : kProtocols) {
+    for (const Endpoint destination : {kServer, kOtherServer}) {
+      const PacketSpec request = make_request(protocol, kSubscriberA, destination);
+      EXPECT_EQ(send(request), "invalid_destination");
+      EXPECT_EQ(send(request.with(&PacketSpec::ttl, 1)), "invalid_destination");
+    }
+  }
+  EXPECT_EQ(get_state().subscribers.get_derived(1).connection_count.get(), 0U);
+  // A node may probe a static mapping, and the group's outside address may be in the pool.
+  EXPECT_EQ(send(make_reply(deliver(make_udp(kServer, kExternal)))), "pass");
+  EXPECT_EQ(deliver(make_udp(kSubscriberA, kExternal)).destination, kSubscriberB);
+}
+
 TEST_F(Conformance, InsideAddressesNeitherLeaveNorEnter) {
   layout.filtering = Filtering::kEndpointIndependent;
   const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;

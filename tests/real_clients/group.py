@@ -21,6 +21,7 @@ DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+net_admin,+net_raw,+ipc_loc
 @dataclass
 class GroupOptions:
     filtering: str = "address_and_port_dependent"
+    inside_prefix: str = "100.64.0.0/23"
     has_switch_filter: bool = True
     has_gateway: bool = False  # The nodes use the tunnel port, and the gateway the interfaces.
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
@@ -36,7 +37,7 @@ class GroupOptions:
         output_commit_line = f'output_commit = "{self.output_commit}"' if self.output_commit else ""
         return f"""
             [nat]
-            inside_prefixes = ["100.64.0.0/23"]
+            inside_prefixes = ["{self.inside_prefix}"]
             external_prefixes = ["{EXTERNAL_PREFIX}"]
             max_connections = 100_000
             filtering = "{self.filtering}"

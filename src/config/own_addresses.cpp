@@ -1,0 +1,24 @@
+#include "config/own_addresses.h"
+
+#include <functional>
+#include <set>
+
+namespace ftnat {
+
+std::vector<Ipv4Address> collect_own_addresses(const Config& config) {
+  std::set<Ipv4Address> addresses;
+  const auto add_host = [&](std::string_view host_port) {
+    if (const auto address = parse_address(host_port.substr(0, host_port.find(':'))))
+      addresses.insert(*address);
+  };
+  for (const SegmentSettings& segment : config.datapath.xdp.segments) addresses.insert(segment.address);
+  if (config.datapath.port == PortKind::kTunnel) add_host(config.tunnel.gateway);
+  for (const NodeConfig& node : config.nodes) {
+    add_host(node.host);
+    add_host(node.metrics_address);
+  }
+  std::erase_if(addresses, std::not_fn(is_unicast));  // No packet to those is translated anyway.
+  return {addresses.begin(), addresses.end()};
+}
+
+}  // namespace ftnat

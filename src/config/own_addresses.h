@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/config.h"
+
+namespace ftnat {
+
+// The addresses that `config` gives to the group, its nodes and its gateway, sorted. Host names are not
+// resolved.
+std::vector<Ipv4Address> collect_own_addresses(const Config& config);
+
+}  // namespace ftnat
