@@ -12,6 +12,7 @@
 #include "nat/policy_change.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
+#include "node/state_migration.h"
 #include "telemetry/audit_retention.h"
 
 namespace ftnat {
@@ -85,9 +86,9 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
       state_(config_.layout, config_.datapath.worker_count + 1),
       log_(get_log_bytes(config_)),
       sequencer_(config_.datapath.worker_count + 1, get_stream_bytes(config_)),
-      initial_policy_(prepare_memory()),
       audit_trail_(create_audit_trail()),
-      files_(open_directory(node_config_.data_directory / "state")),
+      files_(open_state_directory()),
+      initial_policy_(prepare_memory()),
       disk_store_(*files_),
       workers_(environment_, node_config_.worker_cpus),
       follower_(state_, log_, loaded_position_, *this,
@@ -141,6 +142,14 @@ std::unique_ptr<AuditTrail> Node::create_audit_trail() {
       .open_channel = [this](NodeIndex peer) { return network_->open_bulk_channel(peer); }};
   if (config_.replication.enabled) options.peers = {(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize};
   return std::make_unique<AuditTrail>(std::move(options));
+}
+
+// Before the tables are committed, so that a migration has their memory.
+std::unique_ptr<FileSystem> Node::open_state_directory() {
+  auto files = open_directory(node_config_.data_directory / "state");
+  last_wall_time_ms_.set(
+      migrate_node_state(*files, config_.layout, get_background_replay().thread_count, audit_trail_.get()));
+  return files;
 }
 
 StatePosition Node::load_state() {

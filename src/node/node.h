@@ -67,6 +67,7 @@ class Node final : private CommitListener {
   void audit_batch(BatchView batch);
   std::shared_ptr<Policy> prepare_memory();
   std::unique_ptr<AuditTrail> create_audit_trail();
+  std::unique_ptr<FileSystem> open_state_directory();
   StatePosition load_state();
   MemberOptions create_member_options(bool bootstrap);
   void serve_channel(BulkChannel& channel, Bytes request, const std::stop_token& stop_token);
@@ -82,12 +83,12 @@ class Node final : private CommitListener {
   BatchLog log_;
   Sequencer sequencer_;
   const WorkerEnvironment environment_{config_, state_, sequencer_, *port_, *network_};
-  std::shared_ptr<Policy> initial_policy_;
   std::unique_ptr<AuditTrail> audit_trail_;  // Null if disabled.
   std::unique_ptr<IpfixExporter> ipfix_exporter_ = create_ipfix_exporter(config_.telemetry);
   std::vector<NatEvent> events_;
   Relaxed<std::int64_t> last_wall_time_ms_;
   std::unique_ptr<FileSystem> files_;
+  std::shared_ptr<Policy> initial_policy_;
   DiskStore disk_store_;
   std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
   WorkerPool workers_;

@@ -14,7 +14,7 @@
 
 namespace ftnat {
 
-constexpr std::uint16_t kSnapshotFormatVersion = 1;
+constexpr std::uint16_t kSnapshotFormatVersion = 2;
 
 enum class ChunkKind : std::uint16_t { kStart = 1, kRows = 2, kEnd = 3 };
 

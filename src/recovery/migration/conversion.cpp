@@ -1,0 +1,127 @@
+#include "recovery/migration/conversion.h"
+
+namespace ftnat {
+namespace {
+
+Endpoint convert(const version1::Endpoint& endpoint) { return {{endpoint.address}, endpoint.port}; }
+Ipv4Prefix convert(const version1::Prefix& prefix) { return {prefix.address, prefix.length}; }
+PortRange convert(const version1::PortRange& range) { return {range.first, range.last}; }
+PoolRange convert(const version1::PoolRange& range) {
+  return {{range.first}, range.count, static_cast<AddressState>(range.state)};
+}
+StaticMapping convert(const version1::StaticMapping& mapping) {
+  return {static_cast<Protocol>(mapping.protocol), convert(mapping.inside), convert(mapping.external)};
+}
+FirewallRule convert(const version1::FirewallRule& rule);
+
+template <class Element>
+auto convert_list(const std::vector<Element>& elements) {
+  std::vector<decltype(convert(elements[0]))> converted;
+  converted.reserve(elements.size());
+  for (const Element& element : elements) converted.push_back(convert(element));
+  return converted;
+}
+
+FirewallRule convert(const version1::FirewallRule& rule) {
+  return {.is_allowed = rule.is_allowed,
+          .direction = static_cast<RuleDirection>(rule.direction),
+          .protocol = static_cast<Protocol>(rule.protocol),
+          .sources = convert_list(rule.sources),
+          .destinations = convert_list(rule.destinations),
+          .source_ports = convert_list(rule.source_ports),
+          .destination_ports = convert_list(rule.destination_ports)};
+}
+
+NatSettings convert(const version1::Settings& settings) {
+  return {.external_prefixes = convert_list(settings.external_prefixes),
+          .exempt_destinations = convert_list(settings.exempt_destinations),
+          .max_ports_per_subscriber = settings.max_ports_per_subscriber,
+          .max_connections_per_subscriber = settings.max_connections_per_subscriber,
+          .max_connection_rate_per_subscriber = settings.max_connection_rate_per_subscriber,
+          .inside_mtu = settings.inside_mtu,
+          .outside_mtu = settings.outside_mtu,
+          .timeouts = {.tcp_established_ms = settings.timeouts.tcp_established_ms,
+                       .tcp_transitory_ms = settings.timeouts.tcp_transitory_ms,
+                       .tcp_closed_ms = settings.timeouts.tcp_closed_ms,
+                       .udp_ms = settings.timeouts.udp_ms,
+                       .dns_ms = settings.timeouts.dns_ms,
+                       .icmp_ms = settings.timeouts.icmp_ms,
+                       .port_block_quarantine_ms = settings.timeouts.port_block_quarantine_ms},
+          .static_mappings = convert_list(settings.static_mappings),
+          .firewall_rules = convert_list(settings.firewall_rules)};
+}
+
+PolicyData convert(const version1::PolicyData& data) {
+  return {.hash_key = data.hash_key,
+          .settings = convert(data.settings),
+          .address_ranges = convert_list(data.address_ranges),
+          .recovery = {data.recovery.is_enabled, data.recovery.generation, data.recovery.end_tick},
+          .resets_rule_counters = data.resets_rule_counters,
+          .added_mappings = convert_list(data.added_mappings),
+          .removed_mappings = convert_list(data.removed_mappings)};
+}
+
+Connection convert(const version1::ConnectionRow& row) { return std::bit_cast<Connection>(row); }
+SubscriberRow convert(const version1::SubscriberRow& row) {
+  return {
+      .sequence = row.sequence, .paired_address = row.paired_address, .rate_arrival_us = row.rate_arrival_us};
+}
+BlockRow convert(const version1::BlockRow& row) {
+  return {.owner = row.owner, .generation = row.generation, .quarantine_end_tick = row.quarantine_end_tick};
+}
+
+}  // namespace
+
+void convert_rows(const version1::Rows& rows, NatState& state) {
+  const BatchIndex batch = rows.info.batch;
+  const auto policy = std::make_shared<Policy>(state.layout, convert(rows.policy->get_data()));
+  policy->set_batch(rows.info.policy_batch);
+  state.install_policy(policy);
+  std::uint32_t slot = 1;
+  for (std::uint32_t index = 0; index < rows.subscribers.size(); ++index) {
+    const version1::Subscriber& subscriber = rows.subscribers[index];
+    if (!is_unused_row(subscriber.row)) state.subscribers.restore(index, convert(subscriber.row), batch);
+    for (const auto& row : subscriber.connections) state.connections.restore(slot++, convert(row), batch);
+  }
+  state.extend_loaded_slots(slot);
+  for (std::uint32_t index = 0; index < rows.address_sequences.size(); ++index)
+    state.pool.addresses.restore(index, {.sequence = rows.address_sequences[index]}, batch);
+  for (std::uint32_t index = 0; index < rows.blocks.size(); ++index)
+    state.pool.blocks.restore(index, convert(rows.blocks[index]), batch);
+  for (std::uint32_t index = 0; index < rows.counters.size(); ++index)
+    state.counters.restore(index, {rows.counters[index].packet_count, rows.counters[index].byte_count});
+}
+
+BatchHeader convert_batch_header(const version1::BatchHeader& header) {
+  return {.kind = header.kind == version1::BatchHeader::kBarrier ? BatchKind::kBarrier : BatchKind::kRecords,
+          .position = {header.epoch, header.batch},
+          .group_time_ms = header.group_time_ms,
+          .wall_time_ms = header.wall_time_ms};
+}
+
+// Releases come first: a block that one batch both releases and allocates was released first.
+std::vector<NatEvent> convert_batch_events(const version1::Batch& batch) {
+  std::vector<NatEvent> events;
+  const std::int64_t time_ms = batch.header.wall_time_ms;
+  for (const bool is_release : {true, false}) {
+    const auto kind = is_release ? NatEventKind::kPortsReleased : NatEventKind::kPortsAllocated;
+    for (const version1::Record& record : batch.records) {
+      if (!record.has_block() || (record.type == version1::Record::kBlockRelease) != is_release) continue;
+      events.push_back({time_ms,
+                        {record.inside_address},
+                        {record.external_address},
+                        record.first_port,
+                        record.last_port,
+                        kind});
+    }
+    if (batch.policy == nullptr) continue;
+    for (const auto& [protocol, inside, external] :
+         convert_list(is_release ? batch.policy->removed_mappings : batch.policy->added_mappings)) {
+      events.push_back(
+          {time_ms, inside.address, external.address, external.port, external.port, kind, protocol});
+    }
+  }
+  return events;
+}
+
+}  // namespace ftnat

@@ -1,0 +1,18 @@
+// Converts version 1 rows, policies and batches to the current ones. This is the part of the migration that
+// follows changes of src/nat. Every node converts on its own, so the result depends on nothing but the input.
+#pragma once
+
+#include "log/batch.h"
+#include "nat/state.h"
+#include "recovery/migration/version1_state.h"
+
+namespace ftnat {
+
+// Stores `rows` in the empty `state`, without the derived state. The state has a slot for each connection.
+void convert_rows(const version1::Rows& rows, NatState& state);
+
+BatchHeader convert_batch_header(const version1::BatchHeader& header);
+// The audit events of `batch`.
+std::vector<NatEvent> convert_batch_events(const version1::Batch& batch);
+
+}  // namespace ftnat

@@ -1,0 +1,239 @@
+#include "recovery/migration/migration.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <regex>
+
+#include "base/errors.h"
+#include "recovery/disk_store.h"
+#include "recovery/migration/conversion.h"
+#include "recovery/snapshot_scanner.h"
+
+namespace ftnat {
+namespace {
+
+constexpr const char* kCleanStopName = "clean-stop";
+constexpr const char* kUnfinishedCleanStopName = "clean-stop.tmp";
+
+struct StateFile {
+  std::string name;
+  std::uint64_t sequence = 0;
+  std::string history;
+  bool is_log = false;
+  std::uint16_t version = 0;  // 0: unreadable or corrupt.
+};
+
+// A later version may have another checksum, so a plausible header is enough to identify it.
+std::uint16_t parse_version(Bytes bytes, std::uint16_t current_version) {
+  if (const auto header = version1::parse_unit(bytes)) return header->version;
+  if (bytes.size() < sizeof(version1::UnitHeader)) return 0;
+  const auto header = load_unaligned<version1::UnitHeader>(bytes.data());
+  const bool is_plausible = header.version <= UINT8_MAX && header.size_bytes <= bytes.size();
+  return is_plausible && header.version > current_version ? header.version : 0;
+}
+
+// Throws InputError for a later version.
+std::uint16_t read_version(FileSystem& files, const std::string& name) {
+  const std::uint16_t current_version = name.ends_with(".log") ? kLogFormatVersion : kSnapshotFormatVersion;
+  std::uint16_t version = 0;
+  try {
+    files.read_file(name, [&](Bytes bytes) { version = parse_version(bytes, current_version); });
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+  if (version > current_version) {
+    throw InputError(fmt::format(
+        "the saved state {} has format version {}, and this release reads versions up to {}; start "
+        "the release that wrote it, or remove the directory \"state\" in the data directory to "
+        "start without its connections",
+        name, version, current_version));
+  }
+  return version;
+}
+
+// The snapshots and logs, in the order of their creation.
+std::vector<StateFile> list_state_files(FileSystem& files) {
+  static const std::regex name_pattern(R"((\d{1,18})-([0-9a-f]{16})\.(log|snapshot))");
+  std::vector<StateFile> state_files;
+  for (const std::string& name : files.list_files()) {
+    std::smatch match;
+    if (!std::regex_match(name, match, name_pattern)) continue;
+    state_files.push_back(
+        {name, std::stoull(match[1]), match[2], match[3] == "log", read_version(files, name)});
+  }
+  std::ranges::sort(state_files, {}, &StateFile::sequence);
+  return state_files;
+}
+
+class Migration {
+ public:
+  Migration(FileSystem& files, std::vector<StateFile> state_files, const NatLayout& layout,
+            const MigrationOptions& options)
+      : files_(files), state_files_(std::move(state_files)), layout_(layout), options_(options) {}
+
+  // After a failure the state is unusable, so each attempt starts again, with less.
+  void migrate_files() {
+    find_snapshot_chain();
+    while (!chain_.empty()) {
+      NatState state(layout_, 1);
+      SnapshotInfo info{.lineage = generate_random_word()};
+      if (const auto rows = load_rows()) {
+        check_capacity(*rows);
+        convert_rows(*rows, state);
+        info.position = {rows->info.epoch, rows->info.batch};
+        info.group_time_ms = rows->info.group_time_ms;
+      } else {
+        continue;
+      }
+      malloc_trim(0);  // Or the old rows, which are small allocations, would stay resident.
+      if (state.rebuild_derived_state(options_.thread_count)) return write_snapshot(state, info);
+      spdlog::warn("ignoring {}: its rows contradict each other", chain_.back().name);
+      chain_.pop_back();
+    }
+  }
+
+ private:
+  [[nodiscard]] version1::Layout get_old_layout() const {
+    return {layout_.inside_prefixes, layout_.port_block_size};
+  }
+
+  // The newest full snapshot and its consecutive increments.
+  void find_snapshot_chain() {
+    version1::SnapshotInfo last{};
+    for (const StateFile& file : state_files_) {
+      if (file.is_log) continue;
+      std::optional<version1::SnapshotInfo> info;
+      if (file.version == version1::kVersion)
+        files_.read_file(file.name, [&](Bytes bytes) { info = version1::parse_snapshot_info(bytes); });
+      if (!info) {
+        spdlog::warn("ignoring {}: it is corrupt or of another format version", file.name);
+        continue;
+      }
+      if (info->base_batch == 0) chain_.clear();
+      if (info->base_batch == 0 || (!chain_.empty() && chain_.back().history == file.history &&
+                                    last.lineage == info->lineage && last.batch == info->base_batch)) {
+        chain_.push_back(file);
+        last = *info;
+      }
+    }
+    if (!chain_.empty() && last.layout_hash != get_old_layout().compute_hash())
+      throw describe_layout_error("other nat.inside_prefixes or nat.port_block_size");
+  }
+
+  [[nodiscard]] InputError describe_layout_error(const std::string& difference) const {
+    return InputError(
+        fmt::format("the saved state {} has {}; restore those keys, or remove the directory \"state\" in the "
+                    "data directory to start without its connections",
+                    chain_[0].name, difference));
+  }
+
+  void check_capacity(const version1::Rows& rows) const {
+    std::size_t count = 0;
+    for (const version1::Subscriber& subscriber : rows.subscribers) count += subscriber.connections.size();
+    if (count > layout_.max_connections)
+      throw describe_layout_error(fmt::format("{} connections, more than nat.max_connections", count));
+  }
+
+  // Empty if a file is corrupt, which the next attempt leaves out.
+  std::optional<version1::Rows> load_rows() {
+    version1::State state(get_old_layout(), options_.thread_count);
+    std::size_t index = 0;
+    try {
+      for (; index < chain_.size(); ++index)
+        files_.read_file(chain_[index].name, [&](Bytes bytes) { state.load_snapshot(bytes); });
+      --index;
+      state.finish_snapshots();
+    } catch (const version1::DataError& error) {
+      spdlog::warn("ignoring {}: {}", chain_[index].name, error.what());
+      chain_.resize(index);
+      return std::nullopt;
+    }
+    try {
+      if (uses_log_) replay_log(state);
+      return state.take_rows();
+    } catch (const version1::DataError& error) {
+      spdlog::warn("ignoring the log on disk: it does not replay after {}: {}", chain_.back().name,
+                   error.what());
+      uses_log_ = false;
+      return std::nullopt;
+    }
+  }
+
+  void replay_log(version1::State& state) {
+    const auto append_events = [this](const version1::Batch& batch) {
+      options_.append_events({batch.predecessor_epoch, batch.header.batch - 1},
+                             convert_batch_header(batch.header), convert_batch_events(batch));
+    };
+    for (const StateFile& file : state_files_) {
+      if (!file.is_log || file.history != chain_.back().history || file.version != version1::kVersion)
+        continue;
+      files_.read_file(file.name, [&](Bytes bytes) { state.replay_log(bytes, append_events); });
+      options_.flush_events();  // After each file, which bounds the events in memory.
+    }
+  }
+
+  // A full snapshot of a new history supersedes every other snapshot and log, so the store removes them.
+  void write_snapshot(NatState& state, const SnapshotInfo& info) {
+    options_.flush_events();
+    DiskStore store(files_);
+    SnapshotScanner scanner(state, 0, info);
+    try {
+      store.begin_snapshot();
+      for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
+        store.append_snapshot_chunk(chunk);
+      store.finish_snapshot(generate_random_word(), scanner.get_info());
+    } catch (const std::system_error&) {
+      store.abandon_snapshot();
+      throw;
+    }
+    spdlog::info("migrated {} connections at batch {} of epoch {} from format version 1",
+                 state.slots.get_used_count(), info.position.batch, info.position.epoch);
+  }
+
+  FileSystem& files_;
+  std::vector<StateFile> state_files_;
+  const NatLayout& layout_;
+  const MigrationOptions& options_;
+  std::vector<StateFile> chain_;
+  bool uses_log_ = true;
+};
+
+// Its contents are the same in both versions.
+void migrate_clean_stop(FileSystem& files) {
+  std::vector<std::uint8_t> chunk;
+  files.read_file(kCleanStopName, [&](Bytes bytes) {
+    if (const auto payload = version1::parse_chunk(bytes, version1::ChunkHeader::kEnd, 0)) {
+      chunk.resize(sizeof(ChunkHeader));
+      chunk.insert(chunk.end(), payload->begin(), payload->end());
+    }
+  });
+  if (chunk.empty()) return;
+  finish_chunk(ChunkKind::kEnd, 0, chunk);
+  const auto file = files.create_file(kUnfinishedCleanStopName);
+  file->append(chunk);
+  file->sync();
+  files.rename_file(kUnfinishedCleanStopName, kCleanStopName);
+}
+
+}  // namespace
+
+void migrate_state_directory(FileSystem& files, const NatLayout& layout, const MigrationOptions& options) {
+  const bool has_old_clean_stop = std::ranges::count(files.list_files(), kCleanStopName) != 0 &&
+                                  read_version(files, kCleanStopName) == version1::kVersion;
+  std::vector<StateFile> state_files = list_state_files(files);
+  std::vector<std::string> old_names;
+  bool is_superseded = false;
+  for (const StateFile& file : state_files) {
+    if (file.version == version1::kVersion) old_names.push_back(file.name);
+    if (!file.is_log && file.version != 0) is_superseded = file.version != version1::kVersion;
+  }
+  if (!old_names.empty() && is_superseded) {
+    files.remove_files(old_names);  // An earlier migration was interrupted after it had written its snapshot.
+  } else if (!old_names.empty()) {
+    Migration(files, std::move(state_files), layout, options).migrate_files();
+  }
+  if (has_old_clean_stop) migrate_clean_stop(files);
+}
+
+}  // namespace ftnat

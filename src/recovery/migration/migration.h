@@ -1,0 +1,29 @@
+// Brings a state directory to the current format, before a DiskStore opens it.
+//
+// Version 1 snapshots and their log, replayed under the rules of version 1, become one current snapshot. The
+// old files are removed only when that snapshot and the log's audit events are durable, so a migration that
+// is interrupted at any point runs again at the next start.
+#pragma once
+
+#include "log/batch.h"
+#include "nat/events.h"
+#include "nat/settings.h"
+#include "recovery/file_system.h"
+
+namespace ftnat {
+
+struct MigrationOptions {
+  std::size_t thread_count = 1;
+  // Called for each batch of the old log, with the position before it.
+  std::function<void(LogPosition predecessor, const BatchHeader& header, std::span<const NatEvent> events)>
+      append_events = [](auto&&...) {};
+  // Returns once the appended events are durable, or throws.
+  std::function<void()> flush_events = [] {};
+};
+
+// Corrupt files are skipped, as DiskStore::load() skips them. Throws InputError, with nothing changed, if a
+// file is of a later version or the state does not fit `layout`; and std::system_error if a write fails.
+void migrate_state_directory(FileSystem& files, const NatLayout& layout,
+                             const MigrationOptions& options = {});
+
+}  // namespace ftnat

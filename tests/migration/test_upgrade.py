@@ -1,0 +1,93 @@
+"""Real nodes open the data directories that commit f00ffe8 wrote, and answer as f00ffe8 did."""
+import json
+import os
+import signal
+import struct
+from pathlib import Path
+
+import pytest
+
+from local_group import NODE_NAMES, SECOND_POLICY, WAIT_TIMEOUT_S, LocalGroup, wait_until
+from make_fixtures import DROP_TIMEOUT_S, copy_data_directories
+
+FIXTURES = Path(__file__).parents[1] / "fixtures" / "version1"
+VERSION_OFFSET = 12
+POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
+
+
+def create_group(fixture, directory):
+    copy_data_directories(FIXTURES / fixture, directory)
+    return LocalGroup(os.environ["FTNAT"], directory, SECOND_POLICY)
+
+
+def read_expected(fixture):
+    return json.loads((FIXTURES / fixture / "expected.json").read_text())
+
+
+def read_state_files(directory):
+    return {path.name: path.read_bytes() for path in (directory / "state").iterdir()}
+
+
+def check_state(group, expected):
+    state = group.describe_state()
+    assert [row[:-1] for row in state["connections"]] == [row[:-1] for row in expected["connections"]]
+    for row, expected_row in zip(state["connections"], expected["connections"]):
+        assert row[-1] == pytest.approx(expected_row[-1], abs=WAIT_TIMEOUT_S), row
+    for subscriber, expected_subscriber in zip(state["subscribers"], expected["subscribers"], strict=True):
+        assert {key: subscriber[key] for key in expected_subscriber} == expected_subscriber
+    assert [state["pool"][key] for key in POOL_KEYS] == [expected["pool"][key] for key in POOL_KEYS]
+    assert state["firewall_hits"] == expected["firewall_hits"]
+
+
+@pytest.mark.parametrize("fixture", ["clean-stop", "crash"])
+def test_directories_open_whole(fixture, tmp_path):
+    expected = read_expected(fixture)
+    with create_group(fixture, tmp_path) as group:
+        group.start_nodes()
+        if fixture == "crash":
+            group.recover_group()
+        check_state(group, expected)
+        for name in NODE_NAMES:
+            assert "migrated" in (tmp_path / f"{name}.log").read_text()
+            old_names = set(read_state_files(FIXTURES / fixture / name))
+            assert old_names.isdisjoint(read_state_files(tmp_path / name))
+            for endpoint, wall_time, answer in expected["lookups"]:
+                assert group.look_up(name, endpoint, wall_time) == answer, (name, endpoint, wall_time)
+        for side, packet, translation in expected["packets"]:
+            timeout_s = WAIT_TIMEOUT_S if translation else DROP_TIMEOUT_S
+            assert group.translate_packet(side, packet, timeout_s) == translation, packet
+
+        # Each replica has replayed those packets on the state that it migrated, and the new files open too.
+        state = group.describe_state()
+        for name in NODE_NAMES.replace(group.wait_for_primary(), ""):
+            group.run_command("switchover", "--to", name)
+            check_state(group, state)
+        group.stop_nodes(signal.SIGTERM)
+        group.start_nodes()
+        check_state(group, state)
+        for name in NODE_NAMES:
+            assert "discarding the state" not in (tmp_path / f"{name}.log").read_text()
+
+
+def test_a_node_alone_writes_the_events_of_its_old_log_to_its_audit_trail(tmp_path):
+    endpoint, wall_time, answer = read_expected("crash")["lookups"][-1]
+    with create_group("crash", tmp_path) as group:
+        assert group.look_up("b", endpoint, wall_time)[1] == []
+        group.start_nodes(names="b")
+        wait_until(lambda: group.get_status("b"), "status")
+        group.stop_nodes(signal.SIGKILL)
+        assert group.look_up("b", endpoint, wall_time)[1] == answer[1] != []
+
+
+@pytest.mark.parametrize("pattern", ["*.snapshot", "clean-stop"])
+def test_a_later_version_is_refused_and_kept(pattern, tmp_path):
+    with create_group("clean-stop", tmp_path) as group:
+        path = max((tmp_path / "a" / "state").glob(pattern))
+        contents = bytearray(path.read_bytes())
+        struct.pack_into("<H", contents, VERSION_OFFSET, 99)
+        path.write_bytes(contents)
+        files = read_state_files(tmp_path / "a")
+        result = group.run_command("run", "--node", "a", check=False)
+        assert result.returncode == 2
+        assert f"{path.name} has format version 99" in result.stderr
+        assert read_state_files(tmp_path / "a") == files
