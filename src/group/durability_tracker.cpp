@@ -42,7 +42,12 @@ void DurabilityTracker::advance() {
   const BatchIndex stored_batch =
       current_count == 0 ? committed_batch : synced_batches[std::min(current_count, kRequiredDiskCount) - 1];
   const BatchIndex batch = std::min(std::max(durable_batch_, stored_batch), committed_batch);
-  if (std::exchange(durable_batch_, batch) != batch) context_.host.set_durable_batch(batch);
+  const BatchIndex newest_batch =
+      std::min(std::max(newest_synced_batch_, synced_batches[0]), committed_batch);
+  if (batch == durable_batch_ && newest_batch == newest_synced_batch_) return;
+  durable_batch_ = batch;
+  newest_synced_batch_ = newest_batch;
+  context_.host.set_durable_batch(batch, newest_batch);
 }
 
 std::string DurabilityTracker::explain_lagging_disks() const {

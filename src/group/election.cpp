@@ -19,7 +19,10 @@ bool is_electing(const Announcement& state) {
 }  // namespace
 
 std::optional<Epoch> Election::advance(bool is_recovering) {
-  can_stand_ = receiver_.is_ready() && context_.host.is_healthy() && !has_other_successor();
+  if (stalled_replay_progress_ && stalled_replay_progress_ != context_.host.get_replay_progress())
+    stalled_replay_progress_.reset();
+  can_stand_ = receiver_.is_ready() && context_.host.is_healthy() && !stalled_replay_progress_ &&
+               !has_other_successor();
   if (activity_ == Activity::kCandidate && can_stand_ && has_vote()) return win_election();
   release_grant();
   follow_primary();

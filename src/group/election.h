@@ -20,6 +20,8 @@ class Election {
   void handle_pause(MonotonicNs start_ns);
   // For one lease, no node but `successor` stands.
   void name_successor(NodeIndex successor);
+  // This node does not stand until its replay makes progress.
+  void wait_for_replay_progress() { stalled_replay_progress_ = context_.host.get_replay_progress(); }
   void describe(NodeIndex peer, Announcement& state) const;
 
   [[nodiscard]] Activity get_activity() const { return activity_; }
@@ -53,6 +55,7 @@ class Election {
   Activity activity_ = Activity::kIdle;
   Grant grant_;
   bool can_stand_ = false;
+  std::optional<std::uint64_t> stalled_replay_progress_;
   Epoch candidate_epoch_ = 0;  // Of the last candidacy.
   bool is_forced_ = false;
   NodeIndex successor_ = kNoNode;

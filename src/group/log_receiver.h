@@ -28,6 +28,10 @@ class LogReceiver {
   [[nodiscard]] bool is_ready() const {
     return !is_fetching() && context_.host.get_state_status() == StateStatus::kReady;
   }
+  // Whether a batch from `peer` would be stored, and its Ack would count.
+  [[nodiscard]] bool awaits_log(NodeIndex peer) const {
+    return primary_ == peer && session_ != 0 && is_storing();
+  }
   // The primary's answer to the current session.
   [[nodiscard]] SessionState get_session_state() const;
 

@@ -15,6 +15,10 @@ constexpr MonotonicNs kCoalesceIntervalNs = 100 * kMicrosecondNs;
 constexpr MonotonicNs kBlockedRetryNs = kMillisecondNs;
 // Bounds the time that a lagging replica takes from one step. A larger batch is sent by itself.
 constexpr std::size_t kMaxCoalescedBytes = std::size_t{256} << 10;
+// A barrier can have tens of megabytes. It gets the time that it takes at 200 Mbit/s.
+constexpr MonotonicNs kBarrierByteNs = 40;
+// A lossy link stalls again and again, so it counts as slow for this long after each stall.
+constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 
 }  // namespace
 
@@ -70,11 +74,19 @@ bool LogSender::seal_batch_if_due() {
     return false;
   }
   sealed_ns_ = context_.now_ns;
+  record_barrier();
   if (!context_.options.is_replicated || is_mutation_enabled("commit_without_ack")) {
     if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
     context_.commit_batch(context_.log.get_position().batch);
   }
   return true;
+}
+
+void LogSender::record_barrier() {
+  const BatchHeader header = context_.log.get_batch(context_.log.get_position().batch).get_header();
+  if (header.kind != BatchKind::kBarrier) return;
+  barrier_batch_ = header.position.batch;
+  barrier_end_ns_ = std::max(barrier_end_ns_, context_.running_ns) + header.size_bytes * kBarrierByteNs;
 }
 
 bool LogSender::send_batches() {
@@ -129,7 +141,9 @@ void LogSender::check_streams() {
   for (const NodeIndex peer : context_.peers) {
     Stream& stream = streams_[peer];
     if (stream.session != 0 && !membership_.is_current(peer, stream.nonce)) stream = {};
-    if (stream.state != SessionState::kStreaming || count_missing_batches(peer) == 0) {
+    check_link(peer);
+    if (stream.state != SessionState::kStreaming || count_missing_batches(peer) == 0 ||
+        is_barrier_in_transit(stream.received_batch)) {
       stream.stalled_since_ns = 0;
     } else if (stream.stalled_since_ns == 0) {
       stream.stalled_since_ns = context_.now_ns;
@@ -142,12 +156,28 @@ void LogSender::check_streams() {
   }
 }
 
+// A replica that is paused, cut off or restarted stops answering before its batches are overdue.
+void LogSender::check_link(NodeIndex peer) {
+  Link& link = links_[peer];
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  if (const std::uint64_t nonce = heartbeat.state.incarnations[peer].nonce; nonce != link.nonce)
+    link = {nonce};
+  const bool is_peer_current = is_current(peer);
+  const bool should_be_current = membership_.is_usable(peer) && heartbeat.has_flag(Heartbeat::kAwaitsLog) &&
+                                 !is_barrier_in_transit(streams_[peer].received_batch);
+  link.has_fallen_behind = (std::exchange(link.was_current, is_peer_current) || link.has_fallen_behind) &&
+                           should_be_current && !is_peer_current;
+  if (link.has_fallen_behind) link.slow_end_ns = context_.now_ns + kSlowLinkHoldNs;
+}
+
 void LogSender::describe(NodeIndex peer, Announcement& state) const {
   state.session = streams_[peer].session;
   state.session_state = is_caught_up(peer) ? SessionState::kCaughtUp : streams_[peer].state;
 }
 
-bool LogSender::is_caught_up(NodeIndex peer) const {
+bool LogSender::is_caught_up(NodeIndex peer) const { return is_current(peer) && !has_slow_link(peer); }
+
+bool LogSender::is_current(NodeIndex peer) const {
   return streams_[peer].is_stored && streams_[peer].received_batch >= overdue_batch_ &&
          membership_.is_usable(peer);
 }

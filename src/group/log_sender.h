@@ -22,8 +22,16 @@ class LogSender {
 
   // Whether a batch of this epoch is committed.
   [[nodiscard]] bool is_epoch_committed() const { return is_epoch_committed_; }
-  // Whether `peer` is reachable and has stored all that was sealed a lease or two ago.
+  // Whether `peer` is reachable, has stored all that was sealed a lease or two ago, and has no slow link.
   [[nodiscard]] bool is_caught_up(NodeIndex peer) const;
+  // Whether `peer` has recently fallen behind although it answered heartbeats and could store batches.
+  [[nodiscard]] bool has_slow_link(NodeIndex peer) const {
+    return context_.now_ns < links_[peer].slow_end_ns;
+  }
+  // Whether a barrier that `batch` does not include may still be in transit on a link that works.
+  [[nodiscard]] bool is_barrier_in_transit(BatchIndex batch) const {
+    return batch < barrier_batch_ && context_.running_ns < barrier_end_ns_;
+  }
   [[nodiscard]] bool has_stored_log(NodeIndex peer) const;
   [[nodiscard]] std::uint64_t count_missing_batches(NodeIndex peer) const {
     return context_.log.get_position().batch - streams_[peer].received_batch;
@@ -42,6 +50,17 @@ class LogSender {
     MonotonicNs stalled_since_ns = 0;  // 0 after progress.
   };
 
+  // What outlives a stream's resets.
+  struct Link {
+    std::uint64_t nonce = 0;
+    bool was_current = false;  // At the last check.
+    bool has_fallen_behind = false;
+    MonotonicNs slow_end_ns = 0;
+  };
+
+  void record_barrier();
+  void check_link(NodeIndex peer);
+  [[nodiscard]] bool is_current(NodeIndex peer) const;
   [[nodiscard]] bool can_extend(const Ack& ack) const;
   bool send_batches(NodeIndex peer, bool is_urgent);
   [[nodiscard]] Bytes get_adjacent_batches(BatchIndex& last_batch) const;
@@ -50,6 +69,9 @@ class LogSender {
   const Membership& membership_;
   const Epoch epoch_;
   std::array<Stream, kGroupSize> streams_;
+  std::array<Link, kGroupSize> links_;
+  BatchIndex barrier_batch_ = 0;
+  MonotonicNs barrier_end_ns_ = 0;      // In GroupContext::running_ns.
   std::size_t fastest_peer_index_ = 0;  // In context_.peers: the replica whose Ack committed last.
   bool is_epoch_committed_ = false;
   MonotonicNs sealed_ns_ = 0;

@@ -72,6 +72,7 @@ void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
   primary.advance_term(is_recovering);
   if (!primary.is_finished()) return;
   if (const auto successor = primary.get_successor()) election_.name_successor(*successor);
+  if (primary.has_stalled_promotion()) election_.wait_for_replay_progress();
   primary_.reset();
 }
 
@@ -117,16 +118,18 @@ bool Member::Protocol::is_recovering() const {
          });
 }
 
-std::uint16_t Member::Protocol::get_state_flags() const {
+std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   if (!receiver_.is_ready()) return 0;
   const HostBacklog backlog = context_.host.get_backlog();
   return Heartbeat::kHasState | (backlog.has_replay_debt ? Heartbeat::kHasReplayDebt : 0) |
-         (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0);
+         (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
+         (receiver_.awaits_log(peer) ? Heartbeat::kAwaitsLog : 0) |
+         (primary_ && primary_->is_yielding() ? Heartbeat::kIsYielding : 0);
 }
 
 void Member::Protocol::send_heartbeats() {
   for (const NodeIndex peer : context_.peers) {
-    Heartbeat heartbeat{.state_flags = get_state_flags(),
+    Heartbeat heartbeat{.state_flags = get_state_flags(peer),
                         .sent_ns = context_.now_ns,
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch,

@@ -8,7 +8,8 @@
 namespace ftnat {
 namespace {
 
-constexpr std::string_view kHealthFaults = "a stalled worker, a traffic link that is down or a failing disk";
+constexpr std::string_view kHealthFaults =
+    "a stalled worker or replay, a traffic link that is down or a failing disk";
 
 // Why the caught-up replica `name` could not take over within a second. Empty if it could.
 std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_debt) {
@@ -149,6 +150,8 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
   std::vector<std::string> reasons;
   if (!context_.host.is_healthy()) {
     reasons.push_back(fmt::format("the primary has {}", kHealthFaults));
+  } else if (primary.is_yielding()) {
+    reasons.emplace_back("the primary's log commits too slowly, so it lets a replica take over");
   } else if (!primary.has_lease()) {
     reasons.emplace_back("the primary has no lease");
   }
@@ -162,7 +165,7 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
     reasons.push_back(std::move(reason));
   if (audit_copy_count < 2)
     reasons.emplace_back("part of the audit trail is not yet copied to a second node");
-  if (!primary.has_lease() &&
+  if (!primary.has_lease() && !primary.is_yielding() &&
       membership_.is_timely(context_.peers[0]) + membership_.is_timely(context_.peers[1]) > 0) {
     reasons.emplace_back("if two nodes have lost their memory, run `ftnat recover`");
   }
@@ -179,6 +182,7 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
     return explain_unready_replica(name, heartbeat.state.can_stand,
                                    heartbeat.has_flag(Heartbeat::kHasReplayDebt));
   if (!membership_.is_timely(peer)) return explain_unreachable(peer);
+  if (primary.get_sender().has_slow_link(peer)) return fmt::format("the log reaches {} too slowly", name);
   const bool has_restarted = heartbeat.state.standing < Standing::kJoining;
   return name + (has_restarted ? " has restarted and needs answers from both peers" : " is catching up");
 }

@@ -64,6 +64,10 @@ struct Heartbeat {
   // The sender's HostBacklog. Only together with kHasState.
   static constexpr std::uint16_t kHasReplayDebt = 2;
   static constexpr std::uint16_t kLacksAuditRecords = 4;
+  // The sender is a replica of the receiver, and would store and acknowledge a batch that arrived now.
+  static constexpr std::uint16_t kAwaitsLog = 8;
+  // The sender is the primary, and lets its lease end because its log commits too slowly.
+  static constexpr std::uint16_t kIsYielding = 16;
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
   std::uint32_t version = kGroupProtocolVersion;

@@ -11,6 +11,7 @@ namespace {
 constexpr MonotonicNs kUsableLeasePercent = 97;
 constexpr MonotonicNs kProbationLeaseCount = 20;
 constexpr MonotonicNs kQuietLeaseCount = 2;
+constexpr MonotonicNs kYieldLeaseCount = 4;
 
 }  // namespace
 
@@ -21,7 +22,10 @@ Primary::Primary(GroupContext& context, const Membership& membership, Epoch epoc
 }
 
 void Primary::advance_term(bool is_recovering) {
-  if (context_.options.is_replicated) renew_lease();
+  if (context_.options.is_replicated) {
+    check_progress();
+    renew_lease();
+  }
   if (has_newer_epoch() || (is_recovering && !has_lease() && !has_admitted_peer()) ||
       context_.host.get_state_status() == StateStatus::kMissing) {
     step_down();
@@ -53,6 +57,22 @@ bool Primary::advance_log() {
 // an epoch. So the workers stop while there is still space for their last records and for those batches.
 bool Primary::has_log_space() const { return !context_.log.is_half_full_after(context_.committed_batch); }
 
+// A primary whose log is slow stays the primary while its lease ends. If it stepped down, it would have the
+// newest log and win the election. One whose promotion is stuck steps down, since its vote may be needed.
+void Primary::check_progress() {
+  if (context_.log.get_position().epoch == epoch_) {
+    if (!is_yielding() && watchdog_.should_yield())
+      yield_end_ns_ = context_.now_ns + kYieldLeaseCount * context_.lease_ns;
+  } else if (const std::uint64_t progress = context_.host.get_replay_progress();
+             std::exchange(replay_progress_, progress) != progress) {
+    replay_progress_ns_ = context_.running_ns;
+  } else if (context_.running_ns - replay_progress_ns_ >= context_.stall_timeout_ns &&
+             !is_mutation_enabled("wait_for_stalled_promotion")) {
+    has_stalled_promotion_ = true;
+    step_down();
+  }
+}
+
 void Primary::renew_lease() {
   const MonotonicNs usable_ns =
       context_.lease_ns / 100 * (is_mutation_enabled("ignore_clock_drift") ? 100 : kUsableLeasePercent);
@@ -77,6 +97,7 @@ void Primary::renew_lease() {
   // A request whose answer cannot arrive in time would only keep the replicas from taking over.
   const bool expects_answer = (has_timely_peer || is_in_grace) && context_.now_ns >= quiet_end_ns_;
   requests_lease_ = !is_deposed_ && context_.host.is_healthy() &&
+                    (!is_yielding() || is_mutation_enabled("renew_lease_without_commit")) &&
                     (expects_answer || is_mutation_enabled("request_unanswered_lease"));
 }
 

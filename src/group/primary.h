@@ -5,7 +5,7 @@
 //   any phase -----------------------------> kStopping --------------> kFinished   a newer epoch exists
 #pragma once
 
-#include "group/log_sender.h"
+#include "group/commit_watchdog.h"
 
 namespace ftnat {
 
@@ -33,6 +33,9 @@ class Primary {
   [[nodiscard]] const LogSender& get_sender() const { return sender_; }
   [[nodiscard]] bool has_lease() const { return context_.now_ns < lease_end_ns_; }
   [[nodiscard]] bool is_serving() const { return context_.now_ns < emit_deadline_ns_; }
+  [[nodiscard]] bool is_yielding() const { return context_.now_ns < yield_end_ns_; }
+  // Whether the term ends because replay stopped before the epoch's first batch.
+  [[nodiscard]] bool has_stalled_promotion() const { return has_stalled_promotion_; }
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }
   // The target of the switchover that is running or that ended the term.
   [[nodiscard]] std::optional<NodeIndex> get_successor() const { return successor_; }
@@ -40,6 +43,7 @@ class Primary {
  private:
   enum class Phase : std::uint8_t { kServing, kAttracting, kDraining, kStopping, kFlushing, kFinished };
 
+  void check_progress();
   void renew_lease();
   [[nodiscard]] bool has_newer_epoch() const;
   [[nodiscard]] bool has_admitted_peer() const;
@@ -54,6 +58,7 @@ class Primary {
   const Membership& membership_;
   const Epoch epoch_;
   LogSender sender_;
+  CommitWatchdog watchdog_{context_, membership_, sender_};
   Phase phase_ = Phase::kServing;
   MonotonicNs phase_deadline_ns_ = 0;
   bool is_stop_requested_ = false;
@@ -69,6 +74,11 @@ class Primary {
   MonotonicNs grace_end_ns_ = 0;      // Until then, silence is explained by this node's own pause.
   MonotonicNs probation_end_ns_ = 0;  // A lapse before then is a repeated one.
   MonotonicNs quiet_end_ns_ = 0;      // Until then, it lets the replicas' grants run out.
+  MonotonicNs yield_end_ns_ = 0;      // The same, because its log commits too slowly.
+
+  std::uint64_t replay_progress_ = 0;
+  MonotonicNs replay_progress_ns_ = context_.running_ns;  // When replay_progress_ last changed.
+  bool has_stalled_promotion_ = false;
 };
 
 }  // namespace ftnat

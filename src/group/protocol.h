@@ -33,7 +33,7 @@ class Member::Protocol final : public PeerListener {
   void advance_follower(bool is_recovering);
   void advance_operation();
   void send_heartbeats();
-  [[nodiscard]] std::uint16_t get_state_flags() const;
+  [[nodiscard]] std::uint16_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] bool is_group_empty() const;

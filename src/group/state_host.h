@@ -37,11 +37,14 @@ class StateHost {
   [[nodiscard]] virtual BatchIndex get_synced_batch() const = 0;
   // The current log is on two nodes' disks up to `batch`, or on as many as work. Called in every role.
   // `batch` is committed, and falls only after fetch_state().
-  virtual void set_durable_batch(BatchIndex batch) = 0;
+  // newest_synced_batch is committed too, and is on at least one disk.
+  virtual void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) = 0;
 
   // This node won `epoch` with a ready state. The host replays to the end of the log; only after that does
   // seal_batch() append the epoch's first batch. The caller appends nothing until stop_primary() is true.
   virtual void start_primary(Epoch epoch) = 0;
+  // A value that keeps changing unless the thread that replays is blocked.
+  [[nodiscard]] virtual std::uint64_t get_replay_progress() const = 0;
   // Appends one batch to the log if there is anything to append, and returns whether it did. While the
   // workers are stopped and nothing commits, the host appends only what a snapshot or the epoch's start
   // needs.

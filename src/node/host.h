@@ -28,8 +28,11 @@ class Host final : public StateHost {
   [[nodiscard]] BatchIndex get_synced_batch() const override {
     return disk_log_.is_paused() ? 0 : disk_log_.get_durable_batch(follower_.get_identity().history);
   }
-  void set_durable_batch(BatchIndex batch) override { workers_.signals.durable_batch = batch; }
+  void set_durable_batch(BatchIndex batch, BatchIndex /*newest_synced_batch*/) override {
+    workers_.signals.durable_batch = batch;
+  }
   void start_primary(Epoch epoch) override;
+  [[nodiscard]] std::uint64_t get_replay_progress() const override { return follower_.get_cpu_time_ns(); }
   bool seal_batch() override { return writer_.seal_batch(); }
   void set_emit_deadline(MonotonicNs deadline) override;
   bool stop_primary() override;

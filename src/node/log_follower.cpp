@@ -39,6 +39,7 @@ LogFollower::LogFollower(NatState& state, BatchLog& log, StatePosition start, Co
 void LogFollower::start_thread() {
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
     configure_thread("follower", {});
+    cpu_clock_.bind_calling_thread();
     while (!stop_token.stop_requested()) {
       const std::size_t size_bytes = run_round();
       // Also between full rounds, or a thread that waits for round_mutex_ might never get it.

@@ -7,6 +7,7 @@
 #include <shared_mutex>
 
 #include "base/event.h"
+#include "base/thread_cpu_clock.h"
 #include "config/config.h"
 #include "group/state_host.h"
 #include "log/batch_log.h"
@@ -80,6 +81,8 @@ class LogFollower {
   [[nodiscard]] std::uint64_t get_divergence_count() const { return divergence_count_.get(); }
   [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_.get(); }
   [[nodiscard]] StateIdentity get_identity() const { return {history_, lineage_, load_count_}; }
+  // Of its thread, which takes part in all replay.
+  [[nodiscard]] MonotonicNs get_cpu_time_ns() const { return cpu_clock_.read_ns(); }
   // The epoch of the log's last batch, as of the last round.
   [[nodiscard]] Epoch get_log_epoch() const { return log_epoch_.get(); }
 
@@ -146,6 +149,7 @@ class LogFollower {
   Counter divergence_count_;
   Counter reset_count_;
   Relaxed<Epoch> log_epoch_;
+  ThreadCpuClock cpu_clock_;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> role_{kFollowing};
   std::atomic<StateStatus> status_{StateStatus::kReady};
   alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch_{0};

@@ -53,8 +53,11 @@ class Environment final : public PeerNetwork, public StateHost {
     log.release_batches(batch);
   }
   [[nodiscard]] BatchIndex get_synced_batch() const override { return log.get_released_batch(); }
-  void set_durable_batch(BatchIndex batch) override { FTNAT_ASSERT(batch <= log.get_last_batch()); }
+  void set_durable_batch(BatchIndex batch, BatchIndex) override {
+    FTNAT_ASSERT(batch <= log.get_last_batch());
+  }
   void start_primary(Epoch epoch) override { epoch_ = epoch; }
+  [[nodiscard]] std::uint64_t get_replay_progress() const override { return 0; }
   bool seal_batch() override {
     return log.append(BatchView(build_batch({.position = {epoch_, log.get_last_batch() + 1}}, {}).data()));
   }
@@ -82,7 +85,8 @@ class Environment final : public PeerNetwork, public StateHost {
   static std::vector<std::uint8_t> copy_bytes(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
 
   std::vector<std::uint8_t> build_heartbeat(NodeIndex peer) {
-    Heartbeat heartbeat{.sequence = ++sequence_,
+    Heartbeat heartbeat{.state_flags = static_cast<std::uint16_t>(draw_below(32)),
+                        .sequence = ++sequence_,
                         .sent_ns = clock_ns,
                         .echo_sent_ns = sent_.sent_ns,
                         .position = draw_position(),

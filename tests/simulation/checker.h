@@ -42,6 +42,7 @@ class Checker {
   [[nodiscard]] std::size_t count_lost_packets(std::uint64_t first_id, std::uint64_t end_id) const;
   [[nodiscard]] std::uint64_t get_next_packet_id() const { return is_resolved_.size(); }
   [[nodiscard]] std::uint64_t get_emitted_count() const { return emitted_count_; }
+  [[nodiscard]] LogPosition get_committed_position() const { return committed_position_; }
   [[nodiscard]] std::size_t get_epoch_count() const { return epochs_.size(); }
 
   // Since the last call: the longest time from a packet's arrival until it or a later packet was resolved.

@@ -20,7 +20,7 @@ class OverlappingFaults {
           &OverlappingFaults::stall_stream, &OverlappingFaults::pause_node, &OverlappingFaults::stall_host,
           &OverlappingFaults::reset_connection, &OverlappingFaults::switch_over,
           &OverlappingFaults::crash_node, &OverlappingFaults::restart_node,
-          &OverlappingFaults::replace_machine}) {
+          &OverlappingFaults::replace_machine, &OverlappingFaults::impair_links}) {
       if (scheduler_.draw_percent(55)) faults_.push_back(fault);
     }
     if (faults_.empty() || scheduler_.draw_percent(50)) faults_.push_back(&OverlappingFaults::cut_node);
@@ -107,6 +107,15 @@ class OverlappingFaults {
                  .duplicate_percent = static_cast<std::uint32_t>(scheduler_.draw_below(100)),
                  .extra_delay_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs),
                  .jitter_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs)});
+  }
+
+  void impair_links(NodeIndex node, Process&, MonotonicNs duration_ns) {
+    const Link link =
+        create_half_working_link(static_cast<LinkFault>(scheduler_.draw_below(kLinkFaultCount)));
+    for (const NodeIndex peer : {(node + 1) % kGroupSize, (node + 2) % kGroupSize}) {
+      change_link(node, peer, duration_ns, link);
+      if (scheduler_.draw_percent(50)) change_link(peer, node, duration_ns, link);
+    }
   }
 
   void stall_stream(NodeIndex node, Process&, MonotonicNs duration_ns) {

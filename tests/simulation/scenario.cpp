@@ -50,6 +50,33 @@ void wait_for_protection(World& world) {
   }
 }
 
+// A message with one small batch has 72 bytes, and an Ack 56. The log has at least 10,000 bytes a second.
+Link create_half_working_link(LinkFault fault) {
+  if (fault == LinkFault::kLoss) return {.loss_percent = 20};
+  if (fault == LinkFault::kSmallMtu) return {.max_message_bytes = 100};
+  return {.byte_ns = 200 * kMicrosecondNs};
+}
+
+MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns) {
+  Scheduler& scheduler = world.scheduler;
+  std::map<LogPosition, MonotonicNs> seal_times_ns;
+  MonotonicNs served_ns = scheduler.get_time_ns();
+  MonotonicNs longest_ns = 0;
+  for (const MonotonicNs end_ns = served_ns + duration_ns; scheduler.get_time_ns() < end_ns;
+       scheduler.run_for(kMillisecondNs)) {
+    const MonotonicNs now_ns = scheduler.get_time_ns();
+    if (Process* primary = world.find_primary()) {
+      served_ns = now_ns;
+      seal_times_ns.try_emplace(primary->get_host().get_log().get_position(), now_ns);
+    }
+    seal_times_ns.erase(seal_times_ns.begin(),
+                        seal_times_ns.upper_bound(world.checker.get_committed_position()));
+    longest_ns =
+        std::max(longest_ns, now_ns - (seal_times_ns.empty() ? served_ns : seal_times_ns.begin()->second));
+  }
+  return longest_ns;
+}
+
 void wait_for_exit(World& world, NodeIndex node) {
   if (!world.run_until([&] { return !world.machines[node].process; }, 1000 * kMillisecondNs)) {
     throw Violation("a node does not stop:" + world.describe_nodes());

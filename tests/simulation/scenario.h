@@ -39,6 +39,14 @@ void run_partition_rounds(World& world, RunResult& result);
 // One scripted sequence of faults. The same checks.
 void run_scripted_faults(World& world, RunResult& result);
 
+// The faults of a link whose heartbeats still pass.
+enum class LinkFault : std::uint8_t { kLoss, kSmallMtu, kThrottle };
+constexpr std::uint64_t kLinkFaultCount = 3;
+Link create_half_working_link(LinkFault fault);
+// Runs for duration_ns. Returns the longest time for which a sealed batch of the newest epoch stayed
+// uncommitted and no later epoch committed, or for which nobody served.
+MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns);
+
 void wait_for_exit(World& world, NodeIndex node);
 // Runs `ftnat recover` on `process`, and returns why it refuses.
 std::optional<std::string> request_recovery(World& world, Process& process, RunResult& result);

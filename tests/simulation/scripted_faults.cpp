@@ -112,6 +112,24 @@ class ScriptedFaults {
     wait_for_takeover();
   }
 
+  // Heartbeats pass, and the log does not.
+  void stall_primary_log() {
+    world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
+    run_leases(5);
+    wait_for_takeover();
+  }
+
+  // The replica that wins the election cannot replay, and the other one needs its vote.
+  void stall_promotion() {
+    world_.handle_transition = [&world = world_](NodeIndex winner) {
+      world.machines[winner].process->get_host().stall_replay(60 * kLeaseNs);
+      world.scheduler.schedule(0, [&world] { world.handle_transition = [](NodeIndex) {}; });
+    };
+    isolate_node(primary_);
+    run_leases(20);
+    wait_for_takeover();
+  }
+
   void fill_replica_log() {
     Process& replica = get_process(first_);
     const MonotonicNs stall_ns = 1500 * kMillisecondNs;
@@ -171,7 +189,9 @@ void run_scripted_faults(World& world, RunResult& result) {
                                    &ScriptedFaults::restart_within_lease,
                                    &ScriptedFaults::cut_primary_one_way,
                                    &ScriptedFaults::fill_replica_log,
-                                   &ScriptedFaults::reelect_primary_with_unsent_batches};
+                                   &ScriptedFaults::reelect_primary_with_unsent_batches,
+                                   &ScriptedFaults::stall_primary_log,
+                                   &ScriptedFaults::stall_promotion};
   bootstrap_group(world);
   const std::size_t script_index = world.scheduler.draw_below(kScripts.size());
   world.trace("script {}", script_index);

@@ -50,9 +50,10 @@ void SimulatedHost::set_committed_batch(BatchIndex batch) {
   world_.checker.record_commit(log_.get_position(), batch);
 }
 
-void SimulatedHost::set_durable_batch(BatchIndex batch) {
+void SimulatedHost::set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) {
   if (process_.has_exited()) return;
-  if (batch > committed_batch_ || (batch < durable_batch_ && status_ != StateStatus::kLoading))
+  if (std::max(batch, newest_synced_batch) > committed_batch_ ||
+      (batch < durable_batch_ && status_ != StateStatus::kLoading))
     throw Violation(fmt::format("the durable batch goes from {} to {}", durable_batch_, batch));
   durable_batch_ = batch;
 }

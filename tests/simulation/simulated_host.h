@@ -43,6 +43,8 @@ class SimulatedHost final : public StateHost {
     if (epoch_ == 0 && !fetch_) status_ = StateStatus::kMissing;
   }
   void stall_disk(MonotonicNs duration_ns) { disk_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns; }
+  // The next batch is a barrier of size_bytes. Its body is zeroes, so the test must stall replay.
+  void request_reload(std::size_t size_bytes) { reload_bytes_ = size_bytes; }
   void set_backlog(HostBacklog backlog) { backlog_ = backlog; }
   void stall_replay(MonotonicNs duration_ns) {
     replay_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns;
@@ -58,8 +60,11 @@ class SimulatedHost final : public StateHost {
   [[nodiscard]] BatchIndex get_synced_batch() const override {
     return status_ == StateStatus::kReady ? store_.get_durable_batch(history_) : 0;
   }
-  void set_durable_batch(BatchIndex batch) override;
+  void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override;
   void start_primary(Epoch epoch) override;
+  [[nodiscard]] std::uint64_t get_replay_progress() const override {
+    return world_.scheduler.get_time_ns() < replay_resume_ns_ ? 0 : world_.scheduler.get_time_ns();
+  }
   bool seal_batch() override;
   void set_emit_deadline(MonotonicNs deadline) override;
   bool stop_primary() override;
@@ -100,6 +105,7 @@ class SimulatedHost final : public StateHost {
   }
 
   bool append_first_batch();
+  bool append_reload();
   bool seal_records();
   void advance_uploads();
   void emit_packets();
@@ -133,6 +139,7 @@ class SimulatedHost final : public StateHost {
   MonotonicNs next_fence_ns_ = 0;
   MonotonicNs emit_deadline_ns_ = 0;
   MonotonicNs worker_resume_ns_ = 0;
+  std::size_t reload_bytes_ = 0;
   bool is_working_ = false;
   bool is_drained_ = false;
   bool is_seal_pending_ = false;  // The log was full.

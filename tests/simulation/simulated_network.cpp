@@ -5,6 +5,7 @@
 namespace ftnat::simulation {
 namespace {
 
+constexpr MonotonicNs kRetransmissionTimeoutNs = 200 * kMillisecondNs;
 constexpr std::size_t kMaxUnreadBytes = 4096;
 constexpr std::size_t kMaxArrivalCount = 200;  // A full socket buffer drops the newest datagrams.
 
@@ -78,12 +79,22 @@ void SimulatedNetwork::deliver_message(World& world, NodeIndex sender, NodeIndex
   const std::shared_ptr<Process> process = pipe->receiver.lock();
   if (!process || process->get_network().connections_[sender].incoming != pipe) return;
   const Link& link = world.links[sender][receiver];
-  if (link.is_cut || link.is_stream_stalled || world.scheduler.draw_percent(link.loss_percent)) {
+  const auto retry_after = [&](MonotonicNs delay_ns) {
     world.scheduler.schedule(
-        world.scheduler.draw_between(kMillisecondNs, 30 * kMillisecondNs),
-        [&world, sender, receiver, pipe] { deliver_message(world, sender, receiver, pipe); });
-    return;
+        delay_ns, [&world, sender, receiver, pipe] { deliver_message(world, sender, receiver, pipe); });
+  };
+  const MonotonicNs now_ns = world.scheduler.get_time_ns();
+  const std::size_t size_bytes = pipe->messages.front().size();
+  if (link.is_cut || link.is_stream_stalled || size_bytes > link.max_message_bytes)
+    return retry_after(world.scheduler.draw_between(kMillisecondNs, 30 * kMillisecondNs));
+  if (now_ns >= pipe->blocked_end_ns && !std::exchange(pipe->is_first_sent, true)) {
+    pipe->blocked_end_ns = now_ns + static_cast<MonotonicNs>(size_bytes) * link.byte_ns;
+    // From a fast retransmission to a retransmission timeout.
+    while (world.scheduler.draw_percent(link.loss_percent))
+      pipe->blocked_end_ns += world.scheduler.draw_scale(kMillisecondNs, kRetransmissionTimeoutNs);
   }
+  if (now_ns < pipe->blocked_end_ns) return retry_after(pipe->blocked_end_ns - now_ns);
+  pipe->is_first_sent = false;
   process->get_network().add_arrival(
       {Arrival::Kind::kMessage, sender, std::move(pipe->messages.front()), pipe});
   pipe->messages.pop_front();

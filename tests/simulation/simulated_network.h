@@ -33,6 +33,8 @@ class SimulatedNetwork final : public PeerNetwork {
     std::weak_ptr<Process> receiver;
     std::deque<std::vector<std::uint8_t>> messages;  // In flight.
     std::size_t unread_bytes = 0;
+    bool is_first_sent = false;      // The first message is in transit or awaits retransmission,
+    MonotonicNs blocked_end_ns = 0;  // until this time.
   };
   struct Connection {
     std::shared_ptr<Pipe> outgoing;

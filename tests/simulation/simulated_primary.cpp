@@ -32,7 +32,9 @@ bool SimulatedHost::seal_batch() {
   if (epoch_ == 0) throw Violation("seal_batch() was called on a replica");
   if (process_.has_exited()) return false;
   if (log_.get_position().epoch != epoch_)
-    return world_.scheduler.get_time_ns() >= replayed_ns_ && append_first_batch();
+    return world_.scheduler.get_time_ns() >= std::max(replayed_ns_, replay_resume_ns_) &&
+           append_first_batch();
+  if (reload_bytes_ != 0 && !sequencer_.has_records()) return append_reload();
   bool has_new_cut = false;
   for (NodeIndex peer = 0; peer < kGroupSize && !is_seal_pending_; ++peer) {
     Upload& upload = uploads_[peer];
@@ -62,6 +64,17 @@ bool SimulatedHost::append_first_batch() {
   first_batch_ = applied_batch_ = log_.get_last_batch();
   world_.checker.record_epoch(epoch_, parent, digest);
   sweeper_.emplace(executors_[1], 0, 1, kHoldLimitMs);
+  return true;
+}
+
+bool SimulatedHost::append_reload() {
+  const std::vector<std::uint8_t> body(std::exchange(reload_bytes_, 0));
+  if (!append_policy(state_, sequencer_, log_,
+                     {.position = {epoch_, 0}, .group_time_ms = get_group_time_ms()},
+                     derive_policy(state_, create_settings(), {}), body)) {
+    throw Violation("the log has no space for the barrier");
+  }
+  applied_batch_ = log_.get_last_batch();
   return true;
 }
 

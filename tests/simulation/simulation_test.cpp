@@ -73,6 +73,8 @@ INSTANTIATE_TEST_SUITE_P(
         Mutant{"ignore_recorded_order", kOverlapping, "P5"}, Mutant{"commit_without_ack", kScripted, "P1"},
         Mutant{"commit_earlier_epoch", kScripted, "P1"}, Mutant{"emit_before_epoch_commit", kScripted, "P1"},
         Mutant{"extend_log_by_length", kScripted, "P2"}, Mutant{"request_unanswered_lease", kScripted, "P5"},
+        Mutant{"renew_lease_without_commit", kScripted, "P5"},
+        Mutant{"wait_for_stalled_promotion", kScripted, "P5"},
         Mutant{"count_lease_from_receipt", kScripted, "P6"}, Mutant{"ignore_clock_drift", kOverlapping, "P6"},
         Mutant{"vote_during_grant", kScripted, "P6"}, Mutant{"win_without_vote", kScripted, "P2"},
         Mutant{"vote_for_older_log", kScripted, "P2"}, Mutant{"store_after_promise", kScripted, "P2"},

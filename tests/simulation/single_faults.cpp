@@ -32,10 +32,10 @@ class SingleFaults {
     const std::uint64_t first_packet_id = checker.get_next_packet_id();
 
     constexpr std::array kFaults = {
-        &SingleFaults::crash_node,      &SingleFaults::pause_node,   &SingleFaults::cut_links,
-        &SingleFaults::slow_links,      &SingleFaults::stall_worker, &SingleFaults::restart_node,
-        &SingleFaults::replace_machine, &SingleFaults::switch_over,  &SingleFaults::add_scheduling_gaps,
-        &SingleFaults::cut_one_link,    &SingleFaults::restart_group};
+        &SingleFaults::crash_node,      &SingleFaults::pause_node,    &SingleFaults::cut_links,
+        &SingleFaults::slow_links,      &SingleFaults::stall_worker,  &SingleFaults::restart_node,
+        &SingleFaults::replace_machine, &SingleFaults::switch_over,   &SingleFaults::add_scheduling_gaps,
+        &SingleFaults::cut_one_link,    &SingleFaults::restart_group, &SingleFaults::impair_links};
     const std::size_t fault_index = scheduler_.draw_below(kFaults.size());
     world_.trace("fault {} on node {} for {} us", fault_index, node_, duration_ns_ / kMicrosecondNs);
     const Allowance allowance = (this->*kFaults.at(fault_index))();
@@ -45,13 +45,7 @@ class SingleFaults {
     scheduler_.run_for(2 * kLeaseNs);
     wait_for_protection(world_);
 
-    // An election and the first commit take about four round trips. After a loss, the next packet must
-    // arrive.
-    const WorldSettings& settings = world_.settings;
-    const MonotonicNs limit_ns = allowance.detection_ns +
-                                 (allowance.allows_takeover ? settings.max_replay_ns : 0) +
-                                 16 * settings.delay_ns + kMillisecondNs +
-                                 (allowance.allows_loss ? 2 * settings.packet_interval_ns : 0);
+    const MonotonicNs limit_ns = get_limit_ns(allowance);
     if (const MonotonicNs outage_ns = checker.take_longest_outage_ns(); outage_ns > limit_ns) {
       throw Violation(fmt::format("P5: an outage of {} us exceeds {} us", outage_ns / kMicrosecondNs,
                                   limit_ns / kMicrosecondNs));
@@ -66,6 +60,14 @@ class SingleFaults {
 
  private:
   [[nodiscard]] Process& get_process() const { return *world_.machines[node_].process; }
+
+  // An election and the first commit take about four round trips. After a loss, the next packet must arrive.
+  [[nodiscard]] MonotonicNs get_limit_ns(const Allowance& allowance) const {
+    const WorldSettings& settings = world_.settings;
+    return allowance.detection_ns + (allowance.allows_takeover ? settings.max_replay_ns : 0) +
+           16 * settings.delay_ns + kMillisecondNs +
+           (allowance.allows_loss ? 2 * settings.packet_interval_ns : 0);
+  }
 
   // The failure of a replica costs nothing. That of the primary costs lease_percent of a lease, and drift.
   [[nodiscard]] Allowance allow_if_primary(MonotonicNs lease_percent) const {
@@ -109,6 +111,20 @@ class SingleFaults {
     world_.change_links(node_, true, true, [&](Link& link) { link.extra_delay_ns = delay_ns; });
     scheduler_.run_for(duration_ns_);
     return allow_if_primary(330 + 200 * delay_ns / kLeaseNs);
+  }
+
+  // A lag is detected within two timeouts of four leases, and then the lease must end.
+  Allowance impair_links() {
+    const Link impaired =
+        create_half_working_link(static_cast<LinkFault>(scheduler_.draw_below(kLinkFaultCount)));
+    const std::uint64_t directions = 1 + scheduler_.draw_below(3);
+    world_.change_links(node_, (directions & 1) != 0, (directions & 2) != 0,
+                        [&](Link& link) { link = impaired; });
+    const Allowance allowance = allow_if_primary(1000);
+    const MonotonicNs delay_ns = measure_commit_delay(world_, 3 * duration_ns_);
+    if (delay_ns > get_limit_ns(allowance))
+      throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / kMicrosecondNs));
+    return allowance;
   }
 
   Allowance stall_worker() {

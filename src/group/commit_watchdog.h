@@ -1,0 +1,33 @@
+// Decides when a primary that still has its lease should let the replicas take over: when its log commits too
+// slowly although both replicas answer heartbeats and wait for batches. Its own link is then the likely
+// cause, and the two can form a group without it (journal/half-working-links.md).
+#pragma once
+
+#include "group/lag_detector.h"
+#include "group/log_sender.h"
+
+namespace ftnat {
+
+class CommitWatchdog {
+ public:
+  CommitWatchdog(GroupContext& context, const Membership& membership, const LogSender& sender);
+
+  // Called at each control step after the epoch's first batch. True once for each timeout.
+  bool should_yield();
+
+ private:
+  [[nodiscard]] bool can_replicas_take_over() const;
+  [[nodiscard]] LagDetector create_detector() const;
+
+  GroupContext& context_;
+  const Membership& membership_;
+  const LogSender& sender_;
+  LagDetector commit_lag_ = create_detector();
+  MonotonicNs clock_ns_ = 0;  // Runs only while nothing but this node's link explains a lag.
+  MonotonicNs checked_ns_ = 0;
+  // The last primary yielded, and no fast log has been seen since. If every link is too slow for the load,
+  // another takeover would only lose more packets.
+  bool is_suspended_;
+};
+
+}  // namespace ftnat

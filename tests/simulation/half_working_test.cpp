@@ -1,0 +1,124 @@
+// Links on which heartbeats pass while the log does not, and the delays that must not be taken for one.
+#include "group/messages.h"
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+constexpr MonotonicNs kSecondNs = 1000 * kMillisecondNs;
+
+// The fault, and whether it is on the links from the node and on those to it.
+using Impairment = std::tuple<LinkFault, std::pair<bool, bool>>;
+
+class HalfWorkingLinkTest : public MemberTest, public testing::WithParamInterface<Impairment> {
+ protected:
+  void impair_links(NodeIndex node) {
+    const auto [is_outgoing, is_incoming] = std::get<1>(GetParam());
+    world_.change_links(node, is_outgoing, is_incoming,
+                        [](Link& link) { link = create_half_working_link(std::get<0>(GetParam())); });
+  }
+};
+
+TEST_P(HalfWorkingLinkTest, OnThePrimaryCostsOneTakeoverAtMost) {
+  start_group();
+  impair_links(0);
+  EXPECT_LT(measure_commit_delay(world_, 5 * kSecondNs), 250 * kMillisecondNs);
+  EXPECT_LE(world_.checker.get_epoch_count(), 2);
+  world_.links = {};
+  wait_for_protection(world_);
+}
+
+TEST_P(HalfWorkingLinkTest, OnAReplicaCostsNothingAndIsReported) {
+  start_group();
+  impair_links(1);
+  EXPECT_LE(measure_commit_delay(world_, kSecondNs), kMillisecondNs);
+  // An Ack is shorter than the MTU.
+  const bool is_log_affected =
+      std::get<0>(GetParam()) != LinkFault::kSmallMtu || std::get<1>(GetParam()).second;
+  for (int sample = 0; sample < 100; ++sample) {
+    ASSERT_LE(measure_commit_delay(world_, 20 * kMillisecondNs), kMillisecondNs);
+    ASSERT_EQ(get_status(0).is_protected, !is_log_affected) << sample;
+    ASSERT_EQ(get_status(1).is_protected, !is_log_affected) << sample;
+  }
+  EXPECT_EQ(world_.checker.get_epoch_count(), 1);
+  world_.links = {};
+  wait_for_protection(world_);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Simulation, HalfWorkingLinkTest,
+    testing::Combine(testing::Values(LinkFault::kLoss, LinkFault::kSmallMtu, LinkFault::kThrottle),
+                     testing::Values(std::pair(true, false), std::pair(false, true), std::pair(true, true))));
+
+class CommitWatchdogTest : public MemberTest {
+ protected:
+  void set_outgoing_links(NodeIndex node, const Link& link) {
+    world_.change_links(node, true, false, [&](Link& changed) { changed = link; });
+  }
+};
+
+TEST_F(CommitWatchdogTest, SwitchoverToANodeThatCannotSendItsLogIsUndone) {
+  start_group();
+  set_outgoing_links(1, {.max_message_bytes = sizeof(Ack)});
+  ASSERT_EQ(get_member(0).request_switchover(1), std::nullopt);
+  EXPECT_LT(measure_commit_delay(world_, 3 * kSecondNs), 250 * kMillisecondNs);
+  EXPECT_EQ(world_.checker.get_epoch_count(), 3);
+}
+
+TEST_F(CommitWatchdogTest, EachNewFaultIsHandled) {
+  start_group();
+  for (int count = 0; count < 5; ++count) {
+    set_outgoing_links(world_.find_primary()->get_node(), {.is_stream_stalled = true});
+    EXPECT_LT(measure_commit_delay(world_, 300 * kMillisecondNs), 150 * kMillisecondNs);
+    world_.links = {};
+    wait_for_protection(world_);
+  }
+}
+
+TEST_F(CommitWatchdogTest, NetworkThatIsTooSlowEverywhereCausesOneTakeover) {
+  start_group({.log_bytes = 4 << 20});
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    set_outgoing_links(node, {.byte_ns = 50 * kMicrosecondNs});
+  world_.scheduler.run_for(5 * kSecondNs);
+  EXPECT_EQ(world_.checker.get_epoch_count(), 2);
+  EXPECT_NE(world_.find_primary(), nullptr);
+}
+
+TEST_F(CommitWatchdogTest, PrimaryKeepsItsLeaseIfTheReplicasCannotFormAGroup) {
+  start_group({.log_bytes = 4 << 20});
+  get_process(2).crash();
+  set_outgoing_links(0, {.is_stream_stalled = true});
+  EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
+}
+
+TEST_F(CommitWatchdogTest, ReplicasWhoseLogsAreFullCauseNoTakeover) {
+  start_group({.packet_interval_ns = 200 * kMicrosecondNs, .log_bytes = 32 << 10});
+  for (const NodeIndex node : {1, 2}) get_process(node).get_host().stall_replay(2 * kSecondNs);
+  EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * kMillisecondNs);
+  wait_for_protection(world_);
+  EXPECT_EQ(world_.checker.get_epoch_count(), 1);
+}
+
+TEST_F(CommitWatchdogTest, LargeBarrierGetsTheTimeThatItNeeds) {
+  start_group({.log_bytes = 128 << 20});
+  set_outgoing_links(0, {.byte_ns = 30});
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    get_process(node).get_host().stall_replay(9 * kSecondNs);
+  get_process(0).get_host().request_reload(30 << 20);
+  EXPECT_THAT(measure_commit_delay(world_, 2 * kSecondNs),
+              testing::AllOf(testing::Gt(900 * kMillisecondNs), testing::Lt(kSecondNs)));
+  EXPECT_EQ(get_status(0).role, Role::kPrimary);
+  EXPECT_EQ(world_.checker.get_epoch_count(), 1);
+}
+
+TEST_F(CommitWatchdogTest, LongPromotionIsNotInterrupted) {
+  start_group({.max_replay_ns = 20 * kSecondNs, .log_bytes = 4 << 20});
+  get_process(0).crash();
+  run_leases(40);
+  ASSERT_EQ(world_.find_primary(), nullptr);
+  EXPECT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 20 * kSecondNs));
+  EXPECT_EQ(get_status(1).takeover_count + get_status(2).takeover_count, 1);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
