@@ -1,7 +1,8 @@
 #include <fmt/format.h>
 
+#include "base/errors.h"
 #include "cli/command.h"
-#include "config/config.h"
+#include "node/host_check.h"
 
 namespace ftnat {
 namespace {
@@ -18,6 +19,12 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->add_flag("--print", options->should_print, "Print every key with its effective value");
   command->callback([options] {
     const Config config = load_config(options->config_path);
+    try {
+      check_memory(config);
+    } catch (const InputError& error) {
+      // The file may be meant for another machine.
+      fmt::print(stderr, "ftnat: warning: no node can start on this machine: {}\n", error.what());
+    }
     fmt::print("{}", options->should_print ? format_config(config) : options->config_path + " is valid\n");
   });
 });

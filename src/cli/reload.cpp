@@ -1,23 +1,46 @@
 #include <fmt/format.h>
 
 #include "cli/operator_options.h"
+#include "config/nat_config.h"
 #include "node/admin_client.h"
 
 namespace ftnat {
 namespace {
 
 void print_reply(const nlohmann::json& reply) {
-  const std::string outcome = reply["is_applied"] == true
-                                  ? "applied to the group"
-                                  : "read; only the primary applies [nat] and [firewall]";
+  const char* outcome = reply["is_applied"] == true   ? "applied to the group"
+                        : reply["is_pending"] == true ? "read; only the primary applies [nat] and [firewall]"
+                                                      : "read; its [nat] and [firewall] are in force already";
   fmt::print("{}: {} {}\n", format_cell(reply["node"]), format_cell(reply["path"]), outcome);
   if (reply["restart_keys"].empty()) return;
   fmt::print("  These changes take effect when the node restarts: {}\n",
              fmt::join(reply["restart_keys"].get<std::vector<std::string>>(), ", "));
 }
 
+// The command succeeds only if the settings of every file involved are the group's.
+void check_outcome(const OperatorOptions& options, const std::optional<std::string>& digest,
+                   const nlohmann::json& replies, const nlohmann::json& newest_status) {
+  const auto is_pending = [](const nlohmann::json& reply) { return reply["is_pending"] == true; };
+  const nlohmann::json& first = replies[0];
+  if (first["is_applied"] == false && std::ranges::any_of(replies, is_pending))
+    throw std::runtime_error("[nat] and [firewall] were not applied: " +
+                             describe_primary_location(newest_status));
+  const auto reject_file = [&](const std::string& path) {
+    throw std::runtime_error(
+        fmt::format("[nat] and [firewall] of {} were not applied: they differ from those of {}, "
+                    "which node {} reads",
+                    path, format_cell(first["path"]), format_cell(first["node"])));
+  };
+  const std::string group_digest = first.at("settings_digest");
+  if (digest && digest != group_digest) reject_file(options.config_path);
+  for (const nlohmann::json& reply : replies) {
+    if (reply.at("settings_digest") != group_digest) reject_file(reply["path"]);
+  }
+}
+
 void reload_nodes(const OperatorOptions& options) {
-  if (options.socket_path.empty()) load_config(options.config_path);
+  std::optional<std::string> digest;
+  if (options.socket_path.empty()) digest = compute_settings_digest(load_config(options.config_path).nat);
   std::vector<NodeStatus> nodes = query_nodes(options);
   std::erase_if(nodes, [](const NodeStatus& entry) { return entry.status.is_null(); });
   // The primary goes first, so that no other node changes if it refuses.
@@ -30,11 +53,7 @@ void reload_nodes(const OperatorOptions& options) {
     if (!options.is_json) print_reply(replies.back());
   }
   if (options.is_json) print_json(replies);
-  const auto is_pending = [](const nlohmann::json& reply) { return reply["is_pending"] == true; };
-  if (replies[0]["is_applied"] == false && std::ranges::any_of(replies, is_pending)) {
-    throw std::runtime_error("[nat] and [firewall] were not applied: " +
-                             describe_primary_location(find_newest_node(nodes).status));
-  }
+  check_outcome(options, digest, replies, find_newest_node(nodes).status);
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

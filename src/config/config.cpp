@@ -7,6 +7,7 @@
 #include "config/group_keys.h"
 #include "config/nat_config.h"
 #include "config/own_addresses.h"
+#include "config/validation.h"
 
 namespace ftnat {
 namespace {
@@ -66,31 +67,6 @@ void apply_defaults(Config& config) {
   }
 }
 
-void validate_nodes(const TomlDocument& document, const Config& config) {
-  const std::vector<NodeConfig>& nodes = config.nodes;
-  if (nodes.size() > kGroupSize || (config.replication.enabled && nodes.size() != kGroupSize)) {
-    document.reject("node",
-                    fmt::format("expected 3 [[node]] tables (1 to 3 with replication.enabled = false), "
-                                "or none for three nodes on loopback, found {}",
-                                nodes.size()));
-  }
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    for (std::size_t other = 0; other < index; ++other) {
-      const auto check_distinct = [&](std::string_view key, bool is_equal) {
-        if (!is_equal) return;
-        document.reject(fmt::format("node[{}].{}", index, key),
-                        fmt::format("expected a value that differs from node[{}].{}", other, key));
-      };
-      const bool is_same_host = nodes[index].host == nodes[other].host;
-      check_distinct("name", nodes[index].name == nodes[other].name);
-      check_distinct("address", is_same_host && nodes[index].port == nodes[other].port);
-      check_distinct("data_directory",
-                     is_same_host && nodes[index].data_directory == nodes[other].data_directory);
-      check_distinct("admin_socket", is_same_host && nodes[index].admin_socket == nodes[other].admin_socket);
-    }
-  }
-}
-
 Config read_config(TomlDocument& document, const std::filesystem::path& path) {
   Config config;
   config.path = std::filesystem::absolute(path).lexically_normal();
@@ -98,7 +74,8 @@ Config read_config(TomlDocument& document, const std::filesystem::path& path) {
   document.check_keys();
   apply_defaults(config);
   validate_nat(document.get_root(), config.layout, config.nat);
-  validate_nodes(document, config);
+  validate_group(document.get_root(), config);
+  validate_nodes(document.get_root(), config);
   return config;
 }
 

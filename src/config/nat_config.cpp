@@ -1,7 +1,11 @@
 #include "config/nat_config.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <map>
+
+#include "nat/policy.h"
 
 namespace ftnat {
 namespace {
@@ -24,7 +28,10 @@ TomlType<PortRange> make_port_range_type() {
     return PortRange{static_cast<std::uint16_t>(*first), static_cast<std::uint16_t>(*last)};
   };
   return {R"(a port from 0 to 65535 or an ascending range such as "8000-8999")", parse,
-          [](const PortRange& range) { return fmt::format(R"("{}-{}")", range.first, range.last); }};
+          [](const PortRange& range) {
+            return range.first == range.last ? fmt::to_string(range.first)
+                                             : fmt::format(R"("{}-{}")", range.first, range.last);
+          }};
 }
 
 void bind_static_mapping(TomlTable& table, StaticMapping& mapping) {
@@ -32,6 +39,19 @@ void bind_static_mapping(TomlTable& table, StaticMapping& mapping) {
   table.bind_enum("protocol", mapping.protocol, {{"tcp", Protocol::kTcp}, {"udp", Protocol::kUdp}});
   table.bind("inside", mapping.inside, make_endpoint_type());
   table.bind("external", mapping.external, make_endpoint_type());
+}
+
+// An absent list matches everything. An empty one reads as "nothing", so it is neither accepted nor written.
+template <class Value>
+void bind_rule_list(TomlTable& table, const std::string& key, std::vector<Value>& values,
+                    const TomlType<Value>& type) {
+  if (table.is_writing() && values.empty()) return;
+  table.bind_list(key, values, type);
+  if (table.has_key(key) && values.empty() && !table.is_stored()) {
+    table.reject(key,
+                 "expected at least one element, found []; remove the key to match everything, or the "
+                 "rule to match nothing");
+  }
 }
 
 void bind_firewall_rule(TomlTable& table, FirewallRule& rule) {
@@ -46,10 +66,10 @@ void bind_firewall_rule(TomlTable& table, FirewallRule& rule) {
                    {"tcp", Protocol::kTcp},
                    {"udp", Protocol::kUdp},
                    {"icmp", Protocol::kIcmp}});
-  table.bind_list("sources", rule.sources, make_prefix_type());
-  table.bind_list("destinations", rule.destinations, make_prefix_type());
-  table.bind_list("source_ports", rule.source_ports, make_port_range_type());
-  table.bind_list("destination_ports", rule.destination_ports, make_port_range_type());
+  bind_rule_list(table, "sources", rule.sources, make_prefix_type());
+  bind_rule_list(table, "destinations", rule.destinations, make_prefix_type());
+  bind_rule_list(table, "source_ports", rule.source_ports, make_port_range_type());
+  bind_rule_list(table, "destination_ports", rule.destination_ports, make_port_range_type());
   if (rule.protocol == Protocol::kIcmp && !(rule.source_ports.empty() && rule.destination_ports.empty())) {
     table.reject("protocol", R"(a rule with ports needs "tcp", "udp" or "any", found "icmp")");
   }
@@ -88,12 +108,12 @@ void check_prefixes(const TomlTable& root, const NatLayout& layout, const NatSet
 void check_static_endpoints(const TomlTable& root, const std::vector<StaticMapping>& mappings,
                             const std::string& key, Endpoint StaticMapping::*member,
                             const std::vector<Ipv4Prefix>& prefixes) {
+  const AddressNumbering addresses(prefixes);
   std::map<std::pair<Protocol, Endpoint>, std::size_t> first_indexes;
   for (std::size_t index = 0; index < mappings.size(); ++index) {
     const Endpoint endpoint = mappings[index].*member;
     const std::string key_path = fmt::format("nat.static_mapping[{}].{}", index, key);
-    if (std::ranges::none_of(prefixes,
-                             [&](const auto& prefix) { return prefix.contains(endpoint.address); })) {
+    if (!addresses.find_index(endpoint.address)) {
       root.reject(key_path, fmt::format("expected an address in nat.{}_prefixes, found {}", key,
                                         to_string(endpoint.address)));
     }
@@ -149,11 +169,18 @@ void validate_nat(const TomlTable& root, NatLayout& layout, const NatSettings& s
   check_count(root, "nat.exempt_destinations", settings.exempt_destinations.size(), 0, kMaxPrefixCount,
               "prefixes");
   check_count(root, "firewall.rule", settings.firewall_rules.size(), 0, kMaxFirewallRuleCount, "rules");
+  check_count(root, "firewall.rule", count_rule_elements(settings.firewall_rules), 0,
+              kMaxFirewallElementCount, "prefixes and port ranges in all rules together");
   const std::vector<StaticMapping>& mappings = settings.static_mappings;
   check_count(root, "nat.static_mapping", mappings.size(), 0, kMaxStaticMappingCount, "mappings");
   check_static_endpoints(root, mappings, "inside", &StaticMapping::inside, layout.inside_prefixes);
   check_static_endpoints(root, mappings, "external", &StaticMapping::external, settings.external_prefixes);
   std::ranges::sort(layout.inside_prefixes);
+}
+
+std::string compute_settings_digest(const NatSettings& settings) {
+  const std::vector<std::uint8_t> bytes = encode_policy({.settings = settings});
+  return fmt::format("{:016x}", XXH3_64bits(bytes.data(), bytes.size()));
 }
 
 }  // namespace ftnat

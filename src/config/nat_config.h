@@ -13,4 +13,7 @@ void bind_nat_keys(TomlTable& root, NatLayout& layout, NatSettings& settings);
 // Checks the invariants of nat/settings.h that involve several values, then sorts inside_prefixes.
 void validate_nat(const TomlTable& root, NatLayout& layout, const NatSettings& settings);
 
+// Equal for equal settings.
+std::string compute_settings_digest(const NatSettings& settings);
+
 }  // namespace ftnat

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "config/toml_limits.h"
 
 namespace ftnat {
 namespace {
@@ -27,6 +28,8 @@ toml::table parse_text(std::string_view text, const std::filesystem::path& path)
   if (text.find('\r') != std::string_view::npos && text.find('\n') == std::string_view::npos) {
     throw InputError(fmt::format("{}:1: lines end in CR; save it with LF or CRLF", path.string()));
   }
+  if (const auto excess = find_toml_excess(text))
+    throw InputError(fmt::format("{}:{}: {}", path.string(), excess->line, excess->problem));
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
@@ -99,6 +102,8 @@ void TomlTable::require_keys(std::initializer_list<std::string> keys) {
 
 bool TomlTable::is_writing() const { return document_.is_writing_; }
 
+bool TomlTable::is_stored() const { return document_.is_stored_; }
+
 void TomlTable::reject(const std::string& key, const std::string& problem) const {
   document_.reject(get_key_path(key), problem);
 }
@@ -160,6 +165,10 @@ void TomlDocument::apply_override(const std::string& assignment) {
   }
   std::string key_path = assignment.substr(0, equals);
   std::erase(key_path, ' ');
+  if (std::cmp_greater_equal(std::ranges::count(key_path, '.'), kMaxTomlDepth)) {
+    throw InputError(fmt::format("--set {}: a key has over {} dotted parts",
+                                 key_path.substr(0, kMaxQuotedValueLength), kMaxTomlDepth));
+  }
   overridden_paths_.insert(key_path);
   toml::table* table = &source_;
   std::istringstream components(key_path);
@@ -171,6 +180,7 @@ void TomlDocument::apply_override(const std::string& assignment) {
   }
   const std::string text = assignment.substr(equals + 1);
   try {
+    if (const auto excess = find_toml_excess("value = " + text)) reject(key_path, excess->problem);
     table->insert_or_assign(key, toml::parse("value = " + text).at("value"));
   } catch (const toml::parse_error&) {
     table->insert_or_assign(key, text);

@@ -40,7 +40,9 @@ class TomlTable {
       values.clear();
       if (!node->is_array()) return values.push_back(parse_node(key, *node, type));
       for (const toml::node& element : *node->as_array()) {
-        values.push_back(parse_node(fmt::format("{}[{}]", key, values.size()), element, type));
+        std::optional<Value> value = type.parse(element);
+        if (!value) reject_value(fmt::format("{}[{}]", key, values.size()), element, type.description);
+        values.push_back(*std::move(value));
       }
     }
     if (!is_writing()) return;
@@ -75,6 +77,8 @@ class TomlTable {
   void require_keys(std::initializer_list<std::string> keys);
   [[nodiscard]] bool has_key(const std::string& key) const { return source_ && source_->contains(key); }
   [[nodiscard]] bool is_writing() const;
+  // See TomlDocument::mark_stored().
+  [[nodiscard]] bool is_stored() const;
   [[noreturn]] void reject(const std::string& key, const std::string& problem) const;
 
  private:
@@ -121,6 +125,8 @@ class TomlDocument {
   TomlDocument& operator=(const TomlDocument&) = delete;
 
   TomlTable& get_root() { return root_; }
+  // The text was accepted once, perhaps by an earlier release, and keeps the meaning that it had then.
+  void mark_stored() { is_stored_ = true; }
   // Call after binding. Fails on a key that nothing bound, and then on an absent required key.
   void check_keys() const;
   // key_path is such as "node[1].name". An absent key is reported at the line of its table.
@@ -133,6 +139,7 @@ class TomlDocument {
 
   std::filesystem::path path_;
   bool is_writing_ = false;
+  bool is_stored_ = false;
   toml::table source_;
   std::set<std::string> overridden_paths_;
   TomlTable root_;

@@ -13,6 +13,7 @@ constexpr std::uint32_t kMaxExternalAddressCount = 1U << 18;  // Addresses in ex
 constexpr std::uint32_t kMaxConnectionCount = 1U << 30;
 constexpr std::uint32_t kMaxConnectionsPerSubscriber = 500'000;
 constexpr std::uint32_t kMaxFirewallRuleCount = 1U << 15;
+constexpr std::uint32_t kMaxFirewallElementCount = 1U << 22;  // Prefixes and port ranges, in all rules.
 constexpr std::uint32_t kMaxStaticMappingCount = 1U << 16;
 constexpr std::uint32_t kFirstDynamicPort = 1024;
 constexpr std::uint32_t kDynamicPortCount = 65536 - kFirstDynamicPort;
@@ -58,6 +59,15 @@ struct FirewallRule {
   std::vector<PortRange> destination_ports;
   bool operator==(const FirewallRule&) const = default;
 };
+
+inline std::size_t count_rule_elements(const std::vector<FirewallRule>& rules) {
+  std::size_t count = 0;
+  for (const FirewallRule& rule : rules) {
+    count += rule.sources.size() + rule.destinations.size() + rule.source_ports.size() +
+             rule.destination_ports.size();
+  }
+  return count;
+}
 
 // The settings that size and shape the tables. Equal on all nodes; a reload cannot change them.
 struct NatLayout {

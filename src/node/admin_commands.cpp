@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
-#include "config/toml_table.h"
+#include "config/nat_config.h"
+#include "io/shared_key.h"
 #include "node/admin_queries.h"
+#include "node/host_check.h"
 #include "telemetry/wall_time.h"
 
 namespace ftnat {
@@ -31,6 +33,14 @@ std::vector<std::string> find_restart_keys(const Config& running, Config next, N
     }
   }
   return keys;
+}
+
+void apply_settings(Node& node, Epoch epoch, const NatSettings& settings) {
+  std::shared_ptr<const Policy> policy;
+  node.read_state([&](const NatState& state, const Policy& /*policy*/) { policy = state.share_policy(); });
+  if (policy->get_settings() != settings) return node.get_log_writer().change_settings(settings);
+  // An earlier reload that timed out may have installed these settings without a commit.
+  node.get_log_writer().wait_for_commit(epoch, policy->get_batch());
 }
 
 }  // namespace
@@ -128,24 +138,23 @@ nlohmann::json AdminCommands::reload_config() {
   const Config& running = node_.get_config();
   const Config next = load_config(running.path);
   const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
+  check_memory(next);
+  if (next.replication.key_file != running.replication.key_file) load_shared_key(next.replication.key_file);
   const MemberStatus member = node_.get_member_status();
-  bool is_different = false;
-  BatchIndex policy_batch = 0;
-  if (member.is_serving || member.role == Role::kReplica) {
-    node_.read_state([&](const NatState& /*state*/, const Policy& policy) {
-      is_different = policy.get_settings() != next.nat;
-      policy_batch = policy.get_batch();
-    });
+  bool is_in_force = member.is_serving;
+  if (member.is_serving) {
+    apply_settings(node_, member.epoch, next.nat);
+  } else if (member.role == Role::kReplica) {
+    const auto policy = node_.wait_for_current_policy();
+    is_in_force = policy && policy->get_settings() == next.nat;
   }
-  if (member.is_serving && is_different) node_.get_log_writer().change_settings(next.nat);
-  // An earlier reload that timed out may have installed these settings without a commit.
-  if (member.is_serving && !is_different) node_.get_log_writer().wait_for_commit(member.epoch, policy_batch);
   set_peer_addresses(next.nodes);
   spdlog::info("reloaded {}", running.path.string());
   return {{"node", running.nodes[node_.get_index()].name},
           {"path", running.path.string()},
           {"is_applied", member.is_serving},
-          {"is_pending", !member.is_serving && (is_different || member.role != Role::kReplica)},
+          {"is_pending", !is_in_force},
+          {"settings_digest", compute_settings_digest(next.nat)},
           {"restart_keys", restart_keys}};
 }
 

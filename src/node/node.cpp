@@ -8,8 +8,10 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "config/log_size.h"
 #include "io/shared_key.h"
 #include "nat/policy_change.h"
+#include "node/host_check.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "node/state_migration.h"
@@ -18,7 +20,7 @@
 namespace ftnat {
 namespace {
 
-constexpr std::size_t kMinLogBytes = std::size_t{64} << 20;
+constexpr MonotonicNs kPolicyTimeoutNs = 8'000'000'000;  // Several of a cold replica's snapshot intervals.
 constexpr std::size_t kMaxBackgroundThreadCount = 4;
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {
@@ -33,21 +35,6 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
 template <class Component, class Wrapper>
 std::unique_ptr<Component> apply_wrapper(std::unique_ptr<Component> component, const Wrapper& wrapper) {
   return wrapper ? wrapper(std::move(component)) : std::move(component);
-}
-
-// The log must cover a snapshot transfer, whose duration and log rate both grow with the table. A cold
-// replica also keeps the log of the interval before.
-std::size_t get_log_bytes(const Config& config) {
-  if (config.replication.log_buffer_mb != 0) return std::size_t{config.replication.log_buffer_mb} << 20;
-  const std::size_t bytes_per_connection = config.replication.standby == Standby::kCold ? 64 : 24;
-  return std::max(kMinLogBytes, bytes_per_connection * config.layout.max_connections);
-}
-
-// A batch holds at most all of every stream, and must leave most of the log to others.
-std::size_t get_stream_bytes(const Config& config) {
-  const std::size_t max_batch_bytes = std::min(get_log_bytes(config) / 3, kMaxMessageBytes * 3 / 4);
-  return std::min(Stream::kMaxCapacityBytes,
-                  std::bit_floor(max_batch_bytes / (config.datapath.worker_count + 1)));
 }
 
 std::size_t count_available_cpus() {
@@ -117,16 +104,7 @@ std::shared_ptr<Policy> Node::prepare_memory() {
   HashKey hash_key;
   fill_random_bytes(hash_key);
   auto policy = derive_policy(state_, config_.nat, hash_key);
-  const std::size_t required_bytes =
-      state_.estimate_size_bytes(policy->get_address_count()) + log_.get_capacity_bytes();
-  const std::size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  if (required_bytes > physical_bytes) {
-    throw InputError(
-        fmt::format("the tables need {} MiB and this machine has {} MiB; reduce nat.max_connections, "
-                    "nat.inside_prefixes or nat.external_prefixes, or raise nat.port_block_size",
-                    required_bytes >> 20, physical_bytes >> 20));
-  }
-  spdlog::info("committing {} MiB of tables and log", required_bytes >> 20);
+  spdlog::info("committing {} MiB of tables and log", check_memory(config_) >> 20);
   state_.prefault();
   state_.pool.prefault(*policy);
   log_.prefault();
@@ -221,6 +199,7 @@ void Node::handle_committed_batches(std::span<const BatchView> batches, std::uin
 }
 
 void Node::audit_batch(BatchView batch) {
+  if (batch.get_header().kind == BatchKind::kBarrier) last_barrier_batch_ = batch.get_header().position.batch;
   last_wall_time_ms_.set(batch.get_header().wall_time_ms);
   events_.clear();
   extract_events(batch, events_);
@@ -229,6 +208,7 @@ void Node::audit_batch(BatchView batch) {
 }
 
 void Node::handle_log_reset(LogPosition position) {
+  last_barrier_batch_ = 0;
   if (audit_trail_) audit_trail_->skip_to(position);
 }
 
@@ -274,6 +254,17 @@ void Node::run_operation(const std::function<std::optional<std::string>(Member&)
     operation = get_member_status().operation;
   } while (operation.state == OperationStatus::State::kRunning);
   if (operation.state == OperationStatus::State::kFailed) throw std::runtime_error(operation.error);
+}
+
+std::shared_ptr<const Policy> Node::wait_for_current_policy() const {
+  const BatchIndex last_batch = log_.get_last_batch();
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kPolicyTimeoutNs;
+  for (; get_monotonic_ns() < deadline_ns; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    if (follower_.get_delivered_batch() < last_batch) continue;
+    auto policy = state_.share_policy();
+    if (policy && policy->get_batch() >= last_barrier_batch_) return policy;
+  }
+  return nullptr;
 }
 
 void Node::read_state(const std::function<void(const NatState&, const Policy&)>& function) const {

@@ -60,6 +60,9 @@ class Node final : private CommitListener {
   // Calls function(state, policy), which may read rows and counts but takes no lock, and must be brief: a
   // snapshot load waits for it. Throws std::runtime_error if the node has no state.
   void read_state(const std::function<void(const NatState&, const Policy&)>& function) const;
+  // On a replica: the policy of the last barrier in its log, which a cold one installs only with its next
+  // snapshot. Null if that takes too long.
+  [[nodiscard]] std::shared_ptr<const Policy> wait_for_current_policy() const;
 
  private:
   void handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) override;
@@ -87,6 +90,7 @@ class Node final : private CommitListener {
   std::unique_ptr<IpfixExporter> ipfix_exporter_ = create_ipfix_exporter(config_.telemetry);
   std::vector<NatEvent> events_;
   Relaxed<std::int64_t> last_wall_time_ms_;
+  std::atomic<BatchIndex> last_barrier_batch_{0};  // Committed, since the log's last reset.
   std::unique_ptr<FileSystem> files_;
   std::shared_ptr<Policy> initial_policy_;
   DiskStore disk_store_;

@@ -6,6 +6,7 @@
 #include "nat/policy_change.h"
 #include "node/admin_commands.h"
 #include "node/admin_server.h"
+#include "node/host_check.h"
 #include "telemetry/metrics.h"
 #include "telemetry/service_logger.h"
 
@@ -63,6 +64,7 @@ void supervise_node(Node& node) {
 }  // namespace
 
 void run_node(const Config& config, NodeIndex self, const NodeOptions& options) {
+  check_node_may_run(config, self);
   block_stop_signals();
   install_service_logger(config.nodes[self].name);
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.

@@ -17,8 +17,6 @@
 namespace ftnat {
 namespace {
 
-constexpr std::uint32_t kMaxMtu = kMaxXdpBufferBytes - kXdpHeadroomBytes - kMaxEthernetHeaderBytes;
-
 // Empty if the interface has no such property.
 std::optional<ifreq> query_interface(const std::string& name, unsigned long request, void* data = nullptr) {
   const FileDescriptor descriptor(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
@@ -76,12 +74,9 @@ Interface inspect_interface(const std::string& name, const XdpSettings& settings
                    "has an IPv4 address, but ftnat takes all of its IPv4 traffic; use a dedicated interface, "
                    "or run `ip -4 address flush dev {0}`");
   interface.mtu = query_interface(name, SIOCGIFMTU).value().ifr_mtu;
-  require_property(required_mtu <= kMaxMtu, name,
-                   "cannot carry an MTU of {1} over AF_XDP; set its MTU in [nat] to at most {2}",
-                   required_mtu, kMaxMtu);
-  require_property(interface.mtu >= required_mtu && interface.mtu <= kMaxMtu, name,
+  require_property(interface.mtu >= required_mtu && interface.mtu <= kMaxXdpMtu, name,
                    "has MTU {1}, and needs {2} (its MTU in [nat]) to {3}; run `ip link set {0} mtu {2}`",
-                   interface.mtu, required_mtu, kMaxMtu);
+                   interface.mtu, required_mtu, kMaxXdpMtu);
   interface.queue_count = get_queue_count(name);
   require_property(interface.queue_count >= worker_count && interface.queue_count <= kMaxQueueCount, name,
                    "has {1} queue(s), and needs {2} (worker_count) to {3}; run `ethtool -L {0} combined {2}` "

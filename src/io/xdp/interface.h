@@ -8,6 +8,7 @@ namespace ftnat {
 // An AF_XDP buffer has 2,048 or 4,096 bytes, and the kernel keeps this many in front of the frame.
 constexpr std::size_t kXdpHeadroomBytes = 256;
 constexpr std::size_t kMaxXdpBufferBytes = 4096;
+constexpr std::uint32_t kMaxXdpMtu = kMaxXdpBufferBytes - kXdpHeadroomBytes - kMaxEthernetHeaderBytes;
 
 struct Interface {
   std::string name;
@@ -22,7 +23,7 @@ int find_interface_index(const std::string& name);
 
 // Throws std::runtime_error if the interface is down.
 // Throws InputError, with the command that corrects it, if the interface cannot serve `worker_count` workers
-// and packets of `required_mtu` bytes.
+// and packets of `required_mtu` bytes, which is at most kMaxXdpMtu.
 Interface inspect_interface(const std::string& name, const XdpSettings& settings, std::uint32_t worker_count,
                             std::uint32_t required_mtu);
 

@@ -29,8 +29,13 @@ constexpr MonotonicNs kProbeIntervalNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kFilterTimeoutNs = 2000 * kMillisecondNs;
 constexpr MonotonicNs kWarningIntervalNs = 30'000 * kMillisecondNs;
 
-std::vector<Ipv4Address> list_on_link_addresses(std::span<const Ipv4Prefix> pool, const Ipv4Prefix& subnet,
-                                                std::size_t max_count) {
+}  // namespace
+
+std::vector<Ipv4Address> list_on_link_addresses(const XdpSettings& settings, Side side,
+                                                std::span<const Ipv4Prefix> pool) {
+  const SegmentSettings& link = settings.segments.at(static_cast<std::size_t>(side));
+  const Ipv4Prefix& subnet = link.subnet;
+  const std::size_t max_count = kMaxAnnouncementCount / settings.vlans.size();
   std::vector<Ipv4Address> addresses;
   for (const Ipv4Prefix& prefix : pool) {
     if (!prefix.overlaps(subnet)) continue;
@@ -46,23 +51,19 @@ std::vector<Ipv4Address> list_on_link_addresses(std::span<const Ipv4Prefix> pool
     }
   }
   std::ranges::sort(addresses);
+  if (link.gateway && std::ranges::binary_search(addresses, *link.gateway))
+    throw InputError(fmt::format("the gateway {} is in external_prefixes", to_string(*link.gateway)));
   return addresses;
 }
-
-}  // namespace
 
 Segment::Segment(const Interface& interface, const XdpSettings& settings, Side side,
                  std::span<const Ipv4Prefix> pool)
     : interface_(interface),
       settings_(settings),
       link_(settings_.segments.at(static_cast<std::size_t>(side))),
-      pool_addresses_(
-          list_on_link_addresses(pool, link_.subnet, kMaxAnnouncementCount / settings.vlans.size())),
+      pool_addresses_(list_on_link_addresses(settings, side, pool)),
       socket_(interface),
       next_warning_time_(get_monotonic_ns() + kFilterTimeoutNs) {
-  if (link_.gateway && std::ranges::binary_search(pool_addresses_, *link_.gateway)) {
-    throw InputError(fmt::format("the gateway {} is in external_prefixes", to_string(*link_.gateway)));
-  }
   thread_ = std::jthread([this](const std::stop_token& stop_token) { serve(stop_token); });
 }
 

@@ -13,10 +13,15 @@
 
 namespace ftnat {
 
+// The addresses of `pool` in the subnet of `side`, sorted. Throws InputError if there are too many to
+// announce, or if one is the gateway.
+std::vector<Ipv4Address> list_on_link_addresses(const XdpSettings& settings, Side side,
+                                                std::span<const Ipv4Prefix> pool);
+
 // Any thread may call any method. A thread of its own reads the control socket and runs the timers.
 class Segment {
  public:
-  // Also answers for the addresses of `pool` that are on-link. Throws InputError if there are too many.
+  // Also answers for the addresses of `pool` that are on-link.
   Segment(const Interface& interface, const XdpSettings& settings, Side side,
           std::span<const Ipv4Prefix> pool);
 

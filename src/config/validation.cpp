@@ -1,0 +1,135 @@
+#include "config/validation.h"
+
+#include "base/errors.h"
+#include "config/log_size.h"
+#include "io/socket.h"
+#include "io/xdp/interface.h"
+#include "io/xdp/segment.h"
+#include "nat/policy.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::size_t kMebibyte = std::size_t{1} << 20;
+// What sun_path has left after "/proc/self/fd/N/".
+constexpr std::size_t kMaxSocketNameLength = 80;
+constexpr std::array kSideNames = {"inside", "outside"};
+
+void check_pool_size(const TomlTable& root, const Config& config) {
+  const std::uint32_t address_count = AddressNumbering(config.nat.external_prefixes).get_count();
+  const std::uint32_t max_count = Policy::get_max_address_count(config.layout);
+  if (address_count <= max_count) return;
+  root.reject("nat.external_prefixes",
+              fmt::format("expected at most {} addresses with nat.port_block_size = {}, found {}", max_count,
+                          config.layout.port_block_size, address_count));
+}
+
+void check_log_size(const TomlTable& root, const Config& config) {
+  if (config.replication.log_buffer_mb == 0) return;
+  const std::size_t required_mb = (get_required_log_bytes(config) + kMebibyte - 1) / kMebibyte;
+  if (config.replication.log_buffer_mb >= required_mb) return;
+  root.reject("replication.log_buffer_mb",
+              fmt::format("expected 0, or at least {} for {} workers and {} firewall rules, found {}",
+                          required_mb, config.datapath.worker_count, config.nat.firewall_rules.size(),
+                          config.replication.log_buffer_mb));
+}
+
+void check_xdp_settings(const TomlTable& root, const Config& config) {
+  for (const auto& [key, mtu] : {std::pair("nat.inside_mtu", config.nat.inside_mtu),
+                                 std::pair("nat.outside_mtu", config.nat.outside_mtu)}) {
+    if (mtu > kMaxXdpMtu)
+      root.reject(key, fmt::format(R"(expected at most {} with port = "xdp", found {})", kMaxXdpMtu, mtu));
+  }
+  try {
+    list_on_link_addresses(config.datapath.xdp, Side::kOutside, config.nat.external_prefixes);
+  } catch (const InputError& error) {
+    root.reject("nat.external_prefixes", error.what());
+  }
+}
+
+bool has_xdp_gateway(const Config& config) {
+  return config.datapath.port == PortKind::kTunnel && config.gateway.port == PortKind::kXdp;
+}
+
+// `node` is null for the gateway. `path` is the table in which a name can be set.
+void check_interfaces(const TomlTable& root, const Config& config, const NodeConfig* node,
+                      const std::string& path) {
+  std::array<std::string, 2> names;
+  for (std::size_t side = 0; side < names.size(); ++side) {
+    const bool is_overridden = node != nullptr && !node->interfaces[side].empty();
+    names[side] = is_overridden ? node->interfaces[side] : config.datapath.xdp.segments[side].interface;
+    if (names[side].empty())
+      root.reject(fmt::format("datapath.xdp.{}.interface", kSideNames[side]), "expected an interface name");
+  }
+  if (names[0] == names[1])
+    root.reject(path, fmt::format("its inside and outside interfaces are both {}", names[0]));
+}
+
+// Whether two processes would bind one port of one machine.
+bool is_same_endpoint(const HostPort& first, const HostPort& second) {
+  const Endpoint listen_endpoint = get_listen_endpoint(first);
+  return listen_endpoint == get_listen_endpoint(second) &&
+         (listen_endpoint.address != Ipv4Address() || is_equal_ignoring_case(first.host, second.host));
+}
+
+void check_node(const TomlTable& root, const Config& config, std::size_t index) {
+  const NodeConfig& node = config.nodes[index];
+  const std::string path = fmt::format("node[{}]", index);
+  if (config.datapath.port == PortKind::kXdp) check_interfaces(root, config, &node, path);
+  const auto [gateway_host, gateway_port] = parse_host_port(config.tunnel.gateway).value();
+  if (config.datapath.port == PortKind::kTunnel && config.replication.enabled &&
+      is_same_endpoint({node.host, node.port}, {gateway_host, gateway_port})) {
+    root.reject("tunnel.gateway", fmt::format("expected a value that differs from {}.address", path));
+  }
+  const std::size_t name_length = node.admin_socket.filename().string().size();
+  const std::filesystem::path relative_directory = node.data_directory.lexically_relative(node.admin_socket);
+  if (name_length == 0 || name_length > kMaxSocketNameLength || *relative_directory.begin() != "..") {
+    root.reject(path + ".admin_socket",
+                fmt::format("expected a file name of 1 to {} characters that is not a directory of "
+                            "data_directory, found {}",
+                            kMaxSocketNameLength, node.admin_socket.string()));
+  }
+}
+
+void check_distinct_nodes(const TomlTable& root, const Config& config, std::size_t index, std::size_t other) {
+  const NodeConfig& first = config.nodes[index];
+  const NodeConfig& second = config.nodes[other];
+  const auto check_distinct = [&](std::string_view key, bool is_equal) {
+    if (!is_equal) return;
+    root.reject(fmt::format("node[{}].{}", index, key),
+                fmt::format("expected a value that differs from node[{}].{}", other, key));
+  };
+  const auto is_loopback = [](const NodeConfig& node) {
+    return get_listen_endpoint({node.host, node.port}).address != Ipv4Address();
+  };
+  const bool is_same_host =
+      is_equal_ignoring_case(first.host, second.host) || (is_loopback(first) && is_loopback(second));
+  check_distinct("name", first.name == second.name);
+  check_distinct("address", is_same_endpoint({first.host, first.port}, {second.host, second.port}));
+  check_distinct("data_directory", is_same_host && first.data_directory / "" == second.data_directory / "");
+  check_distinct("admin_socket", is_same_host && first.admin_socket == second.admin_socket);
+}
+
+}  // namespace
+
+void validate_group(const TomlTable& root, const Config& config) {
+  check_pool_size(root, config);
+  check_log_size(root, config);
+  if (config.datapath.port == PortKind::kXdp || has_xdp_gateway(config)) check_xdp_settings(root, config);
+}
+
+void validate_nodes(const TomlTable& root, const Config& config) {
+  const std::size_t node_count = config.nodes.size();
+  if (node_count > kGroupSize || (config.replication.enabled && node_count != kGroupSize)) {
+    root.reject("node", fmt::format("expected 3 [[node]] tables (1 to 3 with replication.enabled = false), "
+                                    "or none for three nodes on loopback, found {}",
+                                    node_count));
+  }
+  if (has_xdp_gateway(config)) check_interfaces(root, config, nullptr, "datapath.xdp");
+  for (std::size_t index = 0; index < node_count; ++index) {
+    check_node(root, config, index);
+    for (std::size_t other = 0; other < index; ++other) check_distinct_nodes(root, config, index, other);
+  }
+}
+
+}  // namespace ftnat

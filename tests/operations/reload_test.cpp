@@ -1,0 +1,84 @@
+// What `reload`, `check-config` and `run` refuse, and what their exit codes promise.
+#include "base/files.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+using testing::HasSubstr;
+
+const FirewallRule kDenyRule{.destinations = {{kServer.address, 32}}};
+
+class OperationsReload : public RunningGroup {
+ protected:
+  [[nodiscard]] int reload_node(NodeIndex node) const {
+    return run_command({"reload", "--node", config_.nodes[node % kGroupSize].name}).exit_code;
+  }
+
+  [[nodiscard]] nlohmann::json request_reload(NodeIndex node) const {
+    return send_admin_request(config_.nodes[node].admin_socket, {{"command", "reload"}}, 60'000);
+  }
+};
+
+TEST_F(OperationsReload, ThePrimarySurvivesAndRefusesFilesThatNoNodeCouldStartWith) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  std::string deep_key;
+  for (int index = 0; index < 200'000; ++index) deep_key += "a.";
+  Config small_log = config_;
+  small_log.replication.log_buffer_mb = 1;
+  small_log.datapath.worker_count = 16;
+  for (const std::string& text : {format_config(small_log), deep_key + "a = 1\n" + format_config(config_)}) {
+    replace_file(config_.path, text);
+    EXPECT_EQ(run_command({"check-config"}).exit_code, 2);
+    EXPECT_THROW(static_cast<void>(request_reload(primary)), InputError);
+  }
+  config_.replication.key_file = directory_.get_path() / "missing.key";
+  write_config();
+  EXPECT_THROW(static_cast<void>(request_reload(primary)), InputError);
+  EXPECT_EQ(wait_until_protected(), primary);
+}
+
+TEST_F(OperationsReload, FailsOnAColdReplicaThatStillHoldsTheFilesOlderRules) {
+  config_.replication.standby = Standby::kCold;
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  EXPECT_TRUE(wait_until([&] { return reload_node(primary + 1) == 0; }));
+  config_.nat.firewall_rules = {kDenyRule};
+  write_config();
+  EXPECT_EQ(request_reload(primary)["is_applied"], true);
+  config_.nat.firewall_rules = {};
+  write_config();
+  EXPECT_EQ(reload_node(primary + 1), 1);
+}
+
+TEST_F(OperationsReload, FailsIfTheNodesReadOtherRulesThanTheCommandsFile) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  config_.path = directory_.get_path() / "edited.toml";
+  write_config();
+  EXPECT_EQ(reload_node(primary + 1), 0);
+  config_.nat.firewall_rules = {kDenyRule};
+  write_config();
+  EXPECT_EQ(reload_node(primary + 1), 1);
+  const CommandResult result = run_command({"reload"});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("edited.toml were not applied"));
+}
+
+TEST_F(OperationsReload, WithoutReplicationOnlyTheFirstNodeRuns) {
+  config_.replication.enabled = false;
+  write_config();
+  const RingNetwork ring(config_.datapath.ring_file,
+                         RingLayout{.queue_count = config_.datapath.worker_count});
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  EXPECT_EQ(nodes_[1]->wait_for_exit(10'000), 2);
+  EXPECT_EQ(nodes_[2]->wait_for_exit(10'000), 2);
+  EXPECT_TRUE(wait_until([&] {
+    const auto status = try_get_node_status(config_.nodes[0].admin_socket);
+    return status && status->at("is_serving") == true;
+  }));
+}
+
+}  // namespace
+}  // namespace ftnat
