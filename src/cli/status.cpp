@@ -79,8 +79,9 @@ void print_usage(const json& status, const json& rates) {
   fmt::print("Table        {} of {} entries\n", get_text(status, "table_entries"),
              get_text(status, "table_capacity"));
   if (const json pool = status.value("pool", json()); !pool.is_null()) {
-    fmt::print("Pool         {} of {} port blocks on {} addresses\n", get_text(pool, "used_blocks"),
-               get_text(pool, "total_blocks"), get_text(pool, "addresses"));
+    fmt::print("Pool         {} of {} port blocks on {} addresses, and {} spare\n",
+               get_text(pool, "used_blocks"), get_text(pool, "total_blocks"), get_text(pool, "addresses"),
+               get_text(pool, "spare_blocks"));
     if (pool["draining_addresses"] != 0) {
       fmt::print("Draining     {} port blocks on {} addresses\n", get_text(pool, "draining_blocks"),
                  get_text(pool, "draining_addresses"));

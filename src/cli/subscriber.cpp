@@ -21,6 +21,10 @@ void show_subscriber(const OperatorOptions& options, const std::string& address)
     fmt::print("{:13}{} packets, {} bytes\n", heading, format_cell(reply[key]["packets"]),
                format_cell(reply[key]["bytes"]));
   }
+  for (const nlohmann::json& block : reply["spare_blocks"]) {
+    fmt::print("Spare block  {}:{}-{}\n", format_cell(block["external_address"]),
+               format_cell(block["first_port"]), format_cell(block["last_port"]));
+  }
   if (reply["blocks"].empty()) return;
   fmt::print("\n");
   print_table(reply["blocks"],

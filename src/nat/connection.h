@@ -21,6 +21,8 @@ struct Connection {
   static constexpr std::uint8_t kHairpin = 0x04;  // The remote address is in the external pool.
   static constexpr std::uint8_t kHasOutbound = 0x08;  // The subscriber has sent on it.
   static constexpr std::uint8_t kTerminated = 0x10;   // Ended by the operator.
+  // No packet has left yet, and none may until two disks have the row (port_reservations.h).
+  static constexpr std::uint8_t kWaitsForDisk = 0x80;
 
   std::array<Ipv4Address, 2> local_addresses;  // By Side: the inside endpoint, then the external one.
   std::array<std::uint16_t, 2> local_ports;
@@ -63,8 +65,8 @@ struct Connection {
     const bool is_tcp = protocol == Protocol::kTcp;
     const bool needs_refresh =
         (is_tcp | (input.key.side == Side::kInside)) & (now + timeouts[timeout_class] > deadline_ms);
-    return (now < deadline_ms) & ((flags & (kTerminated | kHasOutbound)) == kHasOutbound) & !needs_refresh &
-           (!is_tcp | tcp.is_steady(input.key.side, input.tcp));
+    return (now < deadline_ms) & ((flags & (kTerminated | kWaitsForDisk | kHasOutbound)) == kHasOutbound) &
+           !needs_refresh & (!is_tcp | tcp.is_steady(input.key.side, input.tcp));
   }
   // Starts the timer and the TCP state from the connection's first packet.
   void open(const FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts);

@@ -15,7 +15,8 @@ Decision get_passing_decision(const Connection& connection, Side side, BatchInde
 
 Decision Executor::find(const FlowKey& key, GroupTimeMs now) const {
   const auto [slot, version] = state_.find_connection(key);
-  if (slot == kNoSlot || !version.row.is_live(now)) return {.drop_reason = DropReason::kUnsolicited};
+  if (slot == kNoSlot || !version.row.is_live(now) || version.row.has_flag(Connection::kWaitsForDisk))
+    return {.drop_reason = DropReason::kUnsolicited};
   return get_passing_decision(version.row, key.side, std::max(version.batch, get_policy().get_batch()));
 }
 
@@ -27,7 +28,7 @@ Decision Executor::process(const FlowInput& input, GroupTimeMs now, bool may_cre
     if (located.drop_reason != DropReason::kNone) return located;
     return process_locked({.subscriber = located.subscriber, .input = input, .time_ms = now}, may_create);
   }
-  if (version.row.is_live(now)) {
+  if (version.row.is_live(now) && !version.row.has_flag(Connection::kWaitsForDisk)) {
     Connection advanced = version.row;
     const DropReason reason = advanced.advance(input, now, policy.get_timeouts());
     if (advanced == version.row) {
@@ -67,9 +68,22 @@ Decision Executor::locate_subscriber(const FlowKey& key) const {
 
 Decision Executor::process_locked(StateRecord record, bool may_create) {
   if (!stream_.has_space(sizeof record)) return {.drop_reason = DropReason::kLogFull};
-  // New connections leave half of the stream to the established ones.
-  may_create = may_create && stream_.has_space(stream_.get_capacity_bytes() / 2);
-  Transaction transaction(state_, writer_, record);
+  Decision decision;
+  bool needs_reservation = false;
+  {
+    Transaction transaction(state_, writer_, record, durable_batch_);
+    decision = decide(transaction, record, may_create && has_space_for_creation());
+    needs_reservation = transaction.is_insertion() && transaction.get_ports().needs_reservation();
+  }
+  if (record.has_pool_access()) {
+    const std::uint32_t address_index = *get_policy().find_address_index(record.pool.external_address);
+    if (!state_.pool.has_room(address_index)) release_spare_block(address_index, record.time_ms);
+  }
+  if (needs_reservation) reserve_ports(record.subscriber, record.time_ms);
+  return decision;
+}
+
+Decision Executor::decide(Transaction& transaction, const StateRecord& record, bool may_create) {
   const bool is_change = transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused);
   const BatchIndex batch = is_change ? commit(transaction, record) : transaction.get_dependency();
   if (transaction.is_insertion()) created_count_.add();
@@ -77,6 +91,10 @@ Decision Executor::process_locked(StateRecord record, bool may_create) {
   Decision decision = get_passing_decision(transaction.get_connection(), record.input.key.side, batch);
   decision.drop_reason = transaction.get_drop_reason();
   if (decision.drop_reason != DropReason::kNone) report_refusal(decision.drop_reason, record);
+  if (transaction.is_insertion() && record.waits_for_disk) {
+    decision.drop_reason = DropReason::kDiskWait;
+    disk_wait_count_.add();
+  }
   return decision;
 }
 
@@ -84,6 +102,27 @@ BatchIndex Executor::execute(StateRecord record) {
   if (!stream_.has_space(sizeof record)) return 0;
   Transaction transaction(state_, writer_, record);
   return transaction.plan(CreationMode::kRefused) ? commit(transaction, record) : 0;
+}
+
+bool Executor::reserve_ports(std::uint32_t subscriber, GroupTimeMs now) {
+  return execute({.type = RecordType::kReservation, .subscriber = subscriber, .time_ms = now}) != 0;
+}
+
+bool Executor::release_block(std::uint32_t block, GroupTimeMs now) {
+  const PortPool& pool = state_.pool;
+  const std::uint32_t owner = pool.get_owner(block);
+  const PoolAccess access{.external_address = get_policy().get_address(pool.get_address_index(block)),
+                          .first_port = pool.get_first_port(block)};
+  return owner != kNoIndex &&
+         execute({.type = RecordType::kBlockRelease, .subscriber = owner, .time_ms = now, .pool = access}) !=
+             0;
+}
+
+bool Executor::release_spare_block(std::uint32_t address_index, GroupTimeMs now) {
+  // The stream's length stands in for a random number, so that no block is always the first to go.
+  const std::uint32_t block =
+      state_.pool.find_spare_block(address_index, stream_.get_appended_bytes() * 0x9E3779B97F4A7C15ULL);
+  return block != kNoIndex && release_block(block, now);
 }
 
 BatchIndex Executor::commit(Transaction& transaction, const StateRecord& record) {

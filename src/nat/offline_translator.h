@@ -36,6 +36,9 @@ class OfflineTranslator : private FrameSink {
  private:
   void emit(Frame frame, BatchIndex required_batch) override;
   void drop(Frame frame, DropReason reason) override;
+  void wait_for_disk(Frame frame, Ipv4Address /*local_address*/, BatchIndex /*batch*/) override {
+    drop(frame, DropReason::kDiskWait);
+  }
   void discard(Frame frame) override;
   void count_drop(DropReason reason) override { result_.drops.push_back(reason); }
   std::optional<Frame> allocate() override { return create_frame(UINT16_MAX); }

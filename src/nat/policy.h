@@ -24,13 +24,12 @@ struct PoolRange {
   AddressState state = AddressState::kActive;
 };
 
-// Keeps the ports that a lost log tail may have bound from other inside endpoints. See port_pool.h.
+// See recovery_quarantine.h.
 struct RecoveryQuarantine {
   static constexpr std::uint32_t kGenerationBitCount = 5;
 
-  bool is_enabled = true;        // False while the group has a node of replay revision 1.
   std::uint32_t generation = 0;  // Changes at each recovery.
-  Tick end_tick = kNoTick;
+  Tick end_tick = kNoTick;       // kNoTick: the group has had no recovery.
 
   [[nodiscard]] bool is_active(GroupTimeMs now) const { return get_current_tick(now) < end_tick; }
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "nat/recovery_quarantine.h"
 
 namespace ftnat {
 namespace {
@@ -73,15 +74,8 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
 }
 
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now) {
-  const auto previous = state.share_policy();
-  RecoveryQuarantine recovery = previous->get_recovery();
-  // The parity chooses the end of the reserve that is used. It is even only if the lost tail used the other.
-  recovery.generation = (recovery.generation + 1) | (recovery.is_active(now) ? 0 : 1);
-  recovery.generation %= 1U << RecoveryQuarantine::kGenerationBitCount;
-  // No lost connection would have lasted longer without a packet.
-  const GroupTimeMs timeout_ms = std::ranges::max(previous->get_timeouts());
-  recovery.end_tick = std::max(recovery.end_tick, get_tick_after(now + timeout_ms + timeout_ms / 8));
-  return derive_policy(state, previous->get_settings(), {}, recovery);
+  return derive_policy(state, state.share_policy()->get_settings(), {},
+                       start_recovery_quarantine(state, now));
 }
 
 bool has_drained_address(const NatState& state, const Policy& policy) {

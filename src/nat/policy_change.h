@@ -13,7 +13,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
                                       const HashKey& hash_key,
                                       std::optional<RecoveryQuarantine> recovery = {});
 
-// The policy that starts a recovery quarantine at `now`. The state's policy has the quarantine enabled.
+// The policy that starts a recovery quarantine at `now`.
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now);
 
 // Whether a draining address has no port block left, so that deriving the policy again would retire it.

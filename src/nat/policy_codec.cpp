@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NatSettings, external_prefixes, exempt_destin
                                    max_ports_per_subscriber, max_connections_per_subscriber,
                                    max_connection_rate_per_subscriber, inside_mtu, outside_mtu, timeouts,
                                    static_mappings, firewall_rules)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryQuarantine, is_enabled, generation, end_tick)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryQuarantine, generation, end_tick)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyData, hash_key, settings, address_ranges, recovery,
                                    resets_rule_counters, added_mappings, removed_mappings)
 // NOLINTEND(readability-identifier-naming)
@@ -45,7 +45,6 @@ std::optional<PolicyData> decode_policy(Bytes bytes) {
   if (length > bytes.size()) return std::nullopt;
   try {
     auto json = nlohmann::json::parse(bytes.data(), bytes.data() + length);
-    json.emplace("recovery", RecoveryQuarantine{.is_enabled = false});  // Replay revision 1 has none.
     auto data = json.get<PolicyData>();
     if (data.recovery.generation >> RecoveryQuarantine::kGenerationBitCount != 0 ||
         data.settings.firewall_rules.size() > kMaxFirewallRuleCount ||

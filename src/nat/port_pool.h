@@ -6,17 +6,13 @@
 // ends (RFC 6888 REQ-8). Only taking and returning a block need the address's lock; the rest needs the
 // subscriber's.
 //
-// `ftnat recover` may resume from a log that has lost its tail, whose ports are still in use at the
-// endpoints. So blocks normally come from the low part of an address, its window, and the rest is a reserve
-// that the tail cannot have used. During the recovery quarantine (journal/power-loss.md):
+// A spare block was taken for reserved ports (port_reservations.h) and has never had a mapping. Spare blocks
+// fill an address up to one half at most. Beyond that, each block that a mapping needs replaces one of them.
 //
-//   - new blocks come from the reserve;
-//   - a block from before the recovery is stale: its free ports are not used while the address has spare
-//   blocks;
-//   - a stale block that is released is the last choice.
-//
-// None of this refuses a connection while a port is free.
+// A group is up to 64 adjacent ports of one block, and sets of ports are bitmaps of one group.
 #pragma once
+
+#include <ranges>
 
 #include "nat/expiry_schedule.h"
 #include "nat/policy.h"
@@ -31,16 +27,14 @@ struct AddressRow {
 struct AddressUsage {
   SpinLock lock;
   Relaxed<std::uint32_t> owned_block_count;
-  std::uint32_t reserved_block_count;    // Blocks that contain the port of a static mapping.
+  std::uint32_t static_block_count;      // Blocks that contain the port of a static mapping.
   std::array<std::uint8_t, 24> padding;  // Gives each address its own cache line.
 };
 
 struct BlockRow {
   std::uint32_t owner : 32 - RecoveryQuarantine::kGenerationBitCount;  // 1 + the subscriber; 0: free.
-  std::uint32_t generation
-      : RecoveryQuarantine::kGenerationBitCount;  // That of the policy when it was taken.
-  // Meaningful while no port is in use. For a free block: the end of the recovery quarantine, if it was
-  // stale.
+  std::uint32_t generation : RecoveryQuarantine::kGenerationBitCount;  // See recovery_quarantine.h.
+  // The block is not returned before then. kNoTick until its last port has been freed for the first time.
   Tick quarantine_end_tick;
 };
 static_assert(sizeof(BlockRow) == 8 &&
@@ -51,6 +45,10 @@ struct BlockUsage {
   Relaxed<std::uint16_t> port_count;
   bool is_reserved;
   Relaxed<std::uint64_t> bitmap;  // The ports in use, if the block has at most 64.
+};
+
+struct QuarantineRow {
+  std::uint64_t bits;  // See recovery_quarantine.h.
 };
 
 class PortPool {
@@ -73,6 +71,15 @@ class PortPool {
   [[nodiscard]] std::uint16_t get_first_port(std::uint32_t block) const {
     return kFirstDynamicPort + block % blocks_per_address_ * block_size_;
   }
+  [[nodiscard]] std::ranges::iota_view<std::uint32_t, std::uint32_t> get_groups(std::uint32_t block) const {
+    return {block * groups_per_block_, (block + 1) * groups_per_block_};
+  }
+  [[nodiscard]] std::uint32_t get_block(std::uint32_t group) const {
+    return groups_per_block_ == 1 ? group : group / groups_per_block_;
+  }
+  [[nodiscard]] std::uint16_t get_port(std::uint32_t group, std::uint32_t bit) const;
+  // The slots of quarantined_ports that may be in use: none until the first recovery.
+  [[nodiscard]] std::uint32_t get_quarantined_group_count() const { return quarantined_group_count_.get(); }
   // The block that contains `external`, or kNoIndex.
   [[nodiscard]] std::uint32_t find_block(const Policy& policy, Endpoint external) const;
   // The subscriber that owns `block`, or kNoIndex.
@@ -80,29 +87,35 @@ class PortPool {
     return blocks.load(block).row.owner - 1;
   }
 
-  // An address with a free block, or kNoIndex. Takes no lock, so the result is logged as an input.
+  // These six take no lock, so what depends on them is logged as an input.
+  // An active address with a free block, or kNoIndex.
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash) const;
   [[nodiscard]] bool is_available(std::uint32_t address_index) const;
-  // A free block of the address, whose lock the caller holds, or kNoIndex.
-  [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash,
-                                              GroupTimeMs now) const;
-  // The same during a recovery quarantine, without the last choice.
-  [[nodiscard]] std::uint32_t find_reserve_block(std::uint32_t address_index, GroupTimeMs now) const;
-  // Whether the address can afford a block for a subscriber who has free ports in a stale one. Takes no lock,
-  // so the result is logged as an input.
-  [[nodiscard]] bool has_spare_blocks(std::uint32_t address_index) const;
-  // Whether an owned block was taken before the last recovery.
-  [[nodiscard]] bool is_stale(std::uint32_t block) const {
-    return blocks.load(block).row.generation != policy_->get_recovery().generation;
+  // Whether at most half of the address would be in use with one more block.
+  [[nodiscard]] bool has_room(std::uint32_t address_index) const {
+    return 2 * (count_used_blocks(address_index) + 1) <= blocks_per_address_;
   }
-  // The subscriber's first block on the address with a free port, or kNoIndex.
-  [[nodiscard]] std::uint32_t find_open_block(const SubscriberUsage& subscriber, std::uint32_t address_index,
-                                              bool skips_stale = false) const;
-  // A free port of a block that has one.
-  [[nodiscard]] std::uint16_t find_free_port(std::uint32_t block, std::uint64_t hash) const;
-  [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
+  [[nodiscard]] bool is_spare(std::uint32_t block) const;
+  // The first spare block of the address at or after an offset that `hash` chooses, or kNoIndex.
+  [[nodiscard]] std::uint32_t find_spare_block(std::uint32_t address_index, std::uint64_t hash) const;
+  [[nodiscard]] std::uint32_t count_spare_blocks(std::uint32_t address_index) const;
 
-  // These four keep the derived state in step with the rows.
+  // A free block of the address, whose lock the caller holds, or kNoIndex.
+  [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash) const;
+  // The block after `block` in its owner's list of blocks with an unbound port, or kNoIndex.
+  [[nodiscard]] std::uint32_t get_next_open_block(std::uint32_t block) const {
+    return blocks.get_derived(block).next_open_block.get();
+  }
+  [[nodiscard]] std::uint64_t get_bound_ports(std::uint32_t group) const {
+    return groups_per_block_ == 1 ? blocks.get_derived(group).bitmap.get() : large_bitmaps_[group].get();
+  }
+  [[nodiscard]] std::uint64_t get_unbound_ports(std::uint32_t group) const;
+  [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
+  // Keeps `block` with its owner, whose lock the caller holds, until end_tick at least.
+  void delay_release(std::uint32_t block, Tick end_tick, BatchIndex batch, std::size_t writer);
+
+  // These five keep the derived state in step with the rows.
+  void update_spare_bit(std::uint32_t block) { set_spare_bit(block, is_spare(block)); }
   void link_block(SubscriberUsage& subscriber, std::uint32_t block);
   void unlink_block(SubscriberUsage& subscriber, std::uint32_t block);
   void link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port);
@@ -110,23 +123,31 @@ class PortPool {
 
   RowTable<AddressRow, AddressUsage> addresses;
   RowTable<BlockRow, BlockUsage> blocks;
-  ExpirySchedule quarantines;  // By block.
+  RowTable<QuarantineRow> quarantined_ports;  // By group.
+  ExpirySchedule quarantines;                 // By block.
 
  private:
+  // A bit for each of 64 blocks of one address.
+  struct BlockBits {
+    std::uint64_t used;  // Owned, or containing a static mapping. Under the address's lock.
+    std::atomic<std::uint64_t> spare;
+  };
+
   [[nodiscard]] Relaxed<std::uint64_t>* get_bitmap(std::uint32_t block) const {
-    return bitmap_word_count_ == 1 ? &blocks.get_derived(block).bitmap
-                                   : &large_bitmaps_[std::size_t{block} * bitmap_word_count_];
+    return groups_per_block_ == 1 ? &blocks.get_derived(block).bitmap
+                                  : &large_bitmaps_[std::size_t{block} * groups_per_block_];
   }
   [[nodiscard]] std::size_t count_large_bitmap_words(std::size_t block_count) const {
-    return bitmap_word_count_ == 1 ? 0 : block_count * bitmap_word_count_;
+    return groups_per_block_ == 1 ? 0 : block_count * groups_per_block_;
   }
   // The blocks of the address that are owned or contain a static mapping.
   [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
-  [[nodiscard]] std::uint32_t count_window_blocks(std::uint32_t address_index) const;
-  [[nodiscard]] std::uint64_t* get_used_blocks(std::uint32_t address_index) const {
-    return &used_blocks_[std::size_t{address_index} * address_word_count_];
+  [[nodiscard]] BlockBits* get_block_bits(std::uint32_t address_index) const {
+    return &block_bits_[std::size_t{address_index} * address_word_count_];
   }
   void flip_used_bit(std::uint32_t block);
+  void set_spare_bit(std::uint32_t block, bool is_spare);
+  [[nodiscard]] std::uint32_t choose_candidate(std::uint64_t hash) const;
   // The list element that points to the first open block at or after `block`.
   [[nodiscard]] OptionalIndex& find_list_position(SubscriberUsage& subscriber, std::uint32_t block) const;
   void insert_open_block(SubscriberUsage& subscriber, std::uint32_t block) const;
@@ -136,13 +157,14 @@ class PortPool {
 
   std::uint32_t block_size_;
   std::uint32_t blocks_per_address_;
-  std::uint32_t bitmap_word_count_;
+  std::uint32_t groups_per_block_;
   std::uint32_t address_word_count_;
   Relaxed<std::uint32_t> address_count_;
+  Relaxed<std::uint32_t> quarantined_group_count_;
   const Policy* policy_ = nullptr;
   LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;
-  // For each address, under its lock: a bit for each block that is owned or contains a static mapping.
-  LargeArray<std::uint64_t> used_blocks_;
+  LargeArray<BlockBits> block_bits_;
+  std::vector<std::uint32_t> active_addresses_;
   LargeArray<std::atomic<std::uint64_t>>
       available_addresses_;  // A bit for each active address with a free block.
 };

@@ -5,8 +5,11 @@
 namespace ftnat {
 
 void TransactionPrefetcher::add_input(RecordType type, const FlowKey& key, std::uint32_t subscriber) {
-  inputs_.push_back({key, state_.flow_index.compute_hash(key), subscriber, kNoSlot, type});
   if (subscriber != kNoIndex) list_.add_write(state_.subscribers.locate(subscriber));
+  if (type == RecordType::kReservation || type == RecordType::kBlockRelease) {
+    return list_.add_write(state_.reservations.locate(subscriber));
+  }
+  inputs_.push_back({key, state_.flow_index.compute_hash(key), subscriber, kNoSlot, type});
   list_.add_read(state_.flow_index.locate(inputs_.back().hash));
 }
 
@@ -46,6 +49,7 @@ void TransactionPrefetcher::add_second_level(Input& input) {
   list_.add_write(state_.flow_index.locate(input.hash));
   state_.mappings.add_prefetches(
       MappingKey::for_mapping(input.subscriber, input.key.protocol, input.key.local_port), list_);
+  list_.add_write(state_.reservations.locate(input.subscriber));
   const std::uint32_t block = state_.subscribers.get_derived(input.subscriber).first_open_block.get();
   if (block != kNoIndex) list_.add_write(state_.pool.blocks.locate(block));
 }
@@ -57,16 +61,19 @@ void TransactionPrefetcher::add_third_level(const Input& input) {
       state_.add_link_prefetches(state_.connections.load(input.slot).row, list_);
     return;
   }
-  const std::uint32_t block = state_.subscribers.get_derived(input.subscriber).first_open_block.get();
-  if (block == kNoIndex || input.key.side != Side::kInside) return;
+  if (input.key.side != Side::kInside) return;
+  const ReservedPorts set = state_.reservations.load(input.subscriber).row.sets[0];
+  const std::uint32_t block = state_.pool.get_block(set.group);
+  if (set.bits == 0 || block >= state_.pool.get_block_count()) return;
+  list_.add_write(state_.pool.blocks.locate(block));
   // The inbound key of a new connection, unless another of the subscriber's records runs first.
   const Policy& policy = state_.get_policy();
-  const std::uint64_t port_hash =
-      compute_port_hash(policy, input.key, state_.subscribers.load(input.subscriber).row.sequence);
+  const std::uint64_t port_hash = compute_port_hash(policy, {input.key.local_address, input.key.local_port},
+                                                    state_.subscribers.load(input.subscriber).row.sequence);
   FlowKey inbound_key = input.key;
   inbound_key.side = Side::kOutside;
   inbound_key.local_address = policy.get_address(state_.pool.get_address_index(block));
-  inbound_key.local_port = state_.pool.find_free_port(block, port_hash);
+  inbound_key.local_port = state_.pool.get_port(set.group, choose_bit(set.bits, port_hash));
   list_.add_write(state_.flow_index.locate(state_.flow_index.compute_hash(inbound_key)));
 }
 

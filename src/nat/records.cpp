@@ -35,15 +35,11 @@ bool StateRecord::decode(Bytes bytes) {
 void extract_events(BatchView batch, std::vector<NatEvent>& events) {
   const BatchHeader header = batch.get_header();
   if (header.kind == BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
-  const std::size_t first_event = events.size();
+  std::vector<StateRecord> pool_records;
   batch.visit_segments([&](Bytes segment) {
     visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
       if (is_state_record(type) && bytes.size() == sizeof(StateRecord)) {
-        const auto record = load_unaligned<StateRecord>(bytes.data());
-        const auto kind = record.type == RecordType::kBlockRelease ? NatEventKind::kPortsReleased
-                                                                   : NatEventKind::kPortsAllocated;
-        events.push_back({header.wall_time_ms, record.pool.inside_address, record.pool.external_address,
-                          record.pool.first_port, record.pool.last_port, kind});
+        pool_records.push_back(load_unaligned<StateRecord>(bytes.data()));
       } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
         const auto notice = load_unaligned<NoticeRecord>(bytes.data());
         events.push_back({.wall_time_ms = header.wall_time_ms,
@@ -52,11 +48,18 @@ void extract_events(BatchView batch, std::vector<NatEvent>& events) {
       }
     });
   });
-  // Streams are not ordered inside a batch. A block that it both releases and allocates was released first,
-  // since a release follows a quarantine.
-  if (events.size() - first_event < 2) return;
-  std::stable_partition(events.begin() + first_event, events.end(),
-                        [](const NatEvent& event) { return event.kind == NatEventKind::kPortsReleased; });
+  // Streams are not ordered inside a batch, and a spare block can change hands several times in one.
+  std::ranges::sort(pool_records, [](const StateRecord& left, const StateRecord& right) {
+    if (left.pool.external_address != right.pool.external_address)
+      return left.pool.external_address < right.pool.external_address;
+    return static_cast<std::int32_t>(left.pool.address_sequence - right.pool.address_sequence) < 0;
+  });
+  for (const StateRecord& record : pool_records) {
+    const auto kind = record.type == RecordType::kBlockRelease ? NatEventKind::kPortsReleased
+                                                               : NatEventKind::kPortsAllocated;
+    events.push_back({header.wall_time_ms, record.pool.inside_address, record.pool.external_address,
+                      record.pool.first_port, record.pool.last_port, kind});
+  }
 }
 
 void append_state_records(BatchView batch, std::vector<std::uint8_t>& output) {

@@ -14,15 +14,16 @@ enum class RecordType : std::uint8_t {
   kPacket = 1,
   kExpiry = 2,        // Removes the connection with this key.
   kTermination = 3,   // The operator ends the connection with this key.
-  kBlockRelease = 4,  // The quarantine of the block in the PoolAccess has ended.
+  kBlockRelease = 4,  // Returns the block in the PoolAccess, which has no mapping, to the pool.
+  kReservation = 5,   // Reserves ports for the subscriber.
   // Unordered.
-  kTraffic = 5,  // A TrafficHeader and its entries.
-  kNotice = 6,   // A NoticeRecord.
+  kTraffic = 6,  // A TrafficHeader and its entries.
+  kNotice = 7,   // A NoticeRecord.
 };
 
 constexpr bool is_state_record(std::uint8_t type) {
   return type >= static_cast<std::uint8_t>(RecordType::kPacket) &&
-         type <= static_cast<std::uint8_t>(RecordType::kBlockRelease);
+         type <= static_cast<std::uint8_t>(RecordType::kReservation);
 }
 
 // The second lock of a record that takes or returns a port block.
@@ -42,13 +43,15 @@ struct StateRecord {
   std::uint32_t subscriber = 0;
   std::uint32_t subscriber_sequence = 0;  // The subscriber's sequence number before the record.
   FlowInput input;
-  GroupTimeMs time_ms = 0;
+  GroupTimeMs time_ms : 63 = 0;
+  // An input: the disks did not yet have the record that set the new connection's port aside.
+  std::uint64_t waits_for_disk : 1 = 0;
   PoolAccess pool;  // Stored only if word_count covers it.
 
   static constexpr std::uint8_t kShortWordCount = 6;
   static constexpr std::uint8_t kLongWordCount = 8;
   [[nodiscard]] bool has_pool_access() const { return word_count == kLongWordCount; }
-  // False if `bytes`, a record of one of the four types, has the wrong size.
+  // False if `bytes`, a record of one of the five types, has the wrong size.
   bool decode(Bytes bytes);
 };
 static_assert(sizeof(StateRecord) == StateRecord::kLongWordCount * kLogWordBytes);

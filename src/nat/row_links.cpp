@@ -44,7 +44,10 @@ bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const
   if (after.owner > state.numbering.get_count() || state.pool.blocks.get_derived(slot).is_reserved)
     return false;
   state.pool.quarantines.schedule(slot, std::max<Tick>(after.quarantine_end_tick, 1));
-  if (before.owner == after.owner) return true;
+  if (before.owner == after.owner) {
+    state.pool.update_spare_bit(slot);
+    return true;
+  }
   SubscriberUsage& usage = state.subscribers.get_derived(after.owner - 1);
   const std::lock_guard subscriber_guard(usage.lock);
   const std::lock_guard address_guard(

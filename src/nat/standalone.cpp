@@ -1,6 +1,7 @@
 #include "nat/standalone.h"
 
 #include "base/errors.h"
+#include "nat/idle_reserver.h"
 #include "nat/policy_change.h"
 
 namespace ftnat {
@@ -35,8 +36,10 @@ void StandaloneNat::seal_batch() {
 }
 
 void StandaloneNat::reload(const NatSettings& settings) {
+  const auto policy = derive_policy(state_, settings, {});
+  while (!release_conflicting_spare_blocks(executor_, *policy, header_.group_time_ms)) seal_batch();
   seal_batch();
-  install_policy(derive_policy(state_, settings, {}));
+  install_policy(policy);
 }
 
 void StandaloneNat::start_recovery_quarantine() {

@@ -35,6 +35,7 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count)
                create_capture(layout, writer_count)},
       counters(get_traffic_counter(numbering.get_count(), Side::kInside)),
       subscribers(kSubscriberTable, numbering.get_count(), captures),
+      reservations(kReservationTable, numbering.get_count(), captures),
       connections(kConnectionTable, get_slot_count(layout), captures),
       pool(layout, captures),
       flow_index(2 * get_nominal_size(layout)),
@@ -46,6 +47,7 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count)
 void NatState::prefault() const {
   counters.prefault();
   subscribers.prefault(subscribers.get_slot_count());
+  reservations.prefault(reservations.get_slot_count());
   connections.prefault(get_nominal_size(layout));
   flow_index.prefault();
   mappings.prefault();
@@ -55,7 +57,7 @@ void NatState::prefault() const {
 
 std::size_t NatState::estimate_size_bytes(std::size_t address_count) const {
   return counters.get_slot_count() * sizeof(CounterRow) +
-         subscribers.get_slot_count() * subscribers.get_slot_bytes() +
+         subscribers.get_slot_count() * (subscribers.get_slot_bytes() + reservations.get_slot_bytes()) +
          get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick) + sizeof(std::uint32_t)) +
          flow_index.get_size_bytes() + mappings.get_size_bytes() + pool.estimate_size_bytes(address_count);
 }
@@ -85,7 +87,8 @@ FoundConnection NatState::find_connection(const FlowKey& key) const {
 bool NatState::has_permission(const Connection& connection) const {
   return layout.filtering != Filtering::kAddressAndPortDependent &&
          connection.has_flag(Connection::kHasOutbound) &&
-         !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kTerminated) &&
+         !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kTerminated |
+                              Connection::kWaitsForDisk) &&
          connection.protocol != Protocol::kIcmp;
 }
 
@@ -153,6 +156,7 @@ void NatState::clear() {
   if (policy_ == nullptr) return;  // Nothing is stored before a policy.
   counters.clear();
   subscribers.clear(subscribers.get_slot_count());
+  reservations.clear(reservations.get_slot_count());
   connections.clear(get_connection_end_slot());
   expiries.clear(get_connection_end_slot());
   pool.clear();
@@ -178,7 +182,8 @@ std::uint64_t NatState::compute_digest() const {
   for (std::uint32_t index = 0; index < subscribers.get_slot_count(); ++index) {
     if (subscribers.get_batch(index) == 0) continue;
     const SubscriberUsage& usage = subscribers.get_derived(index);
-    digest += hash_values(index, subscribers.load(index).row, usage.connection_count.get(),
+    digest += hash_values(index, subscribers.load(index).row,
+                          reservations.load(index).row.copy_without_batches(), usage.connection_count.get(),
                           usage.port_count.get(), usage.block_count.get(), usage.first_open_block.get());
   }
   for (std::uint32_t index = 0; index < pool.get_address_count(); ++index) {
@@ -189,6 +194,10 @@ std::uint64_t NatState::compute_digest() const {
     if (pool.get_owner(block) == kNoIndex) continue;
     digest +=
         hash_values(block, pool.blocks.load(block).row, pool.blocks.get_derived(block).port_count.get());
+  }
+  for (std::uint32_t group = 0; group < pool.get_quarantined_group_count(); ++group) {
+    if (const QuarantineRow row = pool.quarantined_ports.load(group).row; row.bits != 0)
+      digest += hash_values(group, row);
   }
   return digest;
 }

@@ -1,4 +1,4 @@
-// All state of the NAT, shared by all workers. The rows of the five tables and the policy are the logged
+// All state of the NAT, shared by all workers. The rows of the tables and the policy are the logged
 // state; the indexes, counts and schedules are derived from them and rebuilt after a snapshot is loaded.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include "nat/flow_index.h"
 #include "nat/mapping_table.h"
 #include "nat/port_pool.h"
+#include "nat/port_reservations.h"
 #include "nat/slot_allocator.h"
 
 namespace ftnat {
@@ -58,9 +59,11 @@ class NatState {
   void visit_table(std::uint32_t table_index, Visitor visit) {
     if (table_index == kCounterTable) visit(counters, counters.get_slot_count());
     if (table_index == kSubscriberTable) visit(subscribers, subscribers.get_slot_count());
+    if (table_index == kReservationTable) visit(reservations, reservations.get_slot_count());
     if (table_index == kAddressTable) visit(pool.addresses, pool.get_address_count());
     if (table_index == kConnectionTable) visit(connections, get_connection_end_slot());
     if (table_index == kBlockTable) visit(pool.blocks, pool.get_block_count());
+    if (table_index == kQuarantineTable) visit(pool.quarantined_ports, pool.get_quarantined_group_count());
   }
   [[nodiscard]] std::uint32_t get_connection_end_slot() const {
     return std::max(slots.get_end_slot(), loaded_end_slot_.get());
@@ -75,6 +78,7 @@ class NatState {
   CaptureSet captures;
   CounterTable counters;
   SubscriberTable subscribers;
+  ReservationTable reservations;
   RowTable<Connection> connections;
   PortPool pool;
   FlowIndex flow_index;

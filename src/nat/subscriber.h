@@ -38,9 +38,11 @@ using SubscriberTable = RowTable<SubscriberRow, SubscriberUsage>;
 // first.
 enum TableIndex : std::uint8_t {
   kSubscriberTable,
+  kReservationTable,
   kAddressTable,
   kConnectionTable,
   kBlockTable,
+  kQuarantineTable,
   kCounterTable
 };
 

@@ -14,12 +14,14 @@ constexpr double kMaxRecordCredit = 8 * ExpirySchedule::kPageSlots;
 
 }  // namespace
 
-Sweeper::Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms)
+Sweeper::Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms,
+                 bool renews_reservations)
     : executor_(executor),
       state_(executor.get_state()),
       share_index_(share_index),
       share_count_(share_count),
-      grace_ms_(grace_ms) {
+      grace_ms_(grace_ms),
+      renews_reservations_(renews_reservations) {
   due_connections_.reserve(kGroupSlots + ExpirySchedule::kPageSlots);
   due_blocks_.reserve(kGroupSlots + ExpirySchedule::kPageSlots);
 }
@@ -147,17 +149,19 @@ void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now
     const BlockRow row = pool.blocks.load(due.slot).row;
     Tick tick = kNoTick;
     // A block that is in use is scheduled again when its last port is freed.
-    if (row.owner != 0 && pool.blocks.get_derived(due.slot).port_count.get() == 0) {
+    if (row.owner != 0 && pool.blocks.get_derived(due.slot).port_count.get() == 0 &&
+        !pool.is_spare(due.slot)) {
       record_credit_ -= 1;
-      const PoolAccess block{
-          .external_address = state_.get_policy().get_address(pool.get_address_index(due.slot)),
-          .first_port = pool.get_first_port(due.slot)};
-      if (executor_.execute({.type = RecordType::kBlockRelease,
-                             .subscriber = row.owner - 1U,
-                             .time_ms = now,
-                             .pool = block}) == 0) {
+      if (!executor_.release_block(due.slot, now)) {
+        const RecoveryQuarantine& recovery = state_.get_policy().get_recovery();
+        const bool is_stream_full = !executor_.get_stream().has_space(sizeof(StateRecord));
         tick = std::max(due.tick, row.quarantine_end_tick);
+        // The block has reserved ports from before the recovery.
+        if (!is_stream_full && tick <= get_current_tick(now) && row.generation != recovery.generation)
+          tick = std::max(tick, recovery.end_tick);
         has_failed_ |= tick <= get_current_tick(now);
+      } else if (renews_reservations_) {
+        record_credit_ -= executor_.reserve_ports(row.owner - 1, now) ? 1 : 0;
       }
     }
     pool.quarantines.reschedule(due, tick);

@@ -9,8 +9,10 @@ namespace ftnat {
 // Each of share_count sweepers owns the schedule pages p with p % share_count == share_index.
 class Sweeper {
  public:
-  // A connection is removed, and its port freed, no sooner than grace_ms after its deadline.
-  Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms);
+  // A connection is removed, and its port freed, no sooner than grace_ms after its deadline. With
+  // renews_reservations, a subscriber whose reserved ports leave with a block gets new ones.
+  Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms,
+          bool renews_reservations = false);
 
   // Does some microseconds of work, paced to visit each page once a second. It takes longer if that would
   // exceed the rate of new connections by more than a replica's one replay thread absorbs.
@@ -45,6 +47,7 @@ class Sweeper {
   std::size_t share_index_;
   std::size_t share_count_;
   GroupTimeMs grace_ms_;
+  bool renews_reservations_;
   GroupTimeMs paced_time_ms_ = 0;
   double page_credit_ = 0;
   double record_credit_ = 0;

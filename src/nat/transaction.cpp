@@ -2,29 +2,25 @@
 
 #include <xxhash.h>
 
+#include "nat/recovery_quarantine.h"
+
 namespace ftnat {
 namespace {
 
 constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
-constexpr int kAddressAttemptCount = 4;
 
 Endpoint get_local_endpoint(const FlowKey& key) { return {key.local_address, key.local_port}; }
 
 }  // namespace
 
-std::uint64_t compute_port_hash(const Policy& policy, const FlowKey& outbound_key,
-                                std::uint32_t subscriber_sequence) {
-  return policy.compute_keyed_hash(
-      std::uint64_t{outbound_key.local_address.value} << 32 | subscriber_sequence, outbound_key.local_port);
-}
-
-Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& record)
+Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& record, BatchIndex durable_batch)
     : state_(state),
       policy_(state.get_policy()),
       writer_(writer),
       record_(record),
       usage_(state.subscribers.get_derived(record.subscriber)),
-      subscriber_guard_(usage_.lock) {
+      subscriber_guard_(usage_.lock),
+      durable_batch_(durable_batch) {
   const auto version = state.subscribers.load(record.subscriber);
   subscriber_ = version.row;
   dependency_ = std::max(version.batch, policy_.get_batch());
@@ -43,7 +39,10 @@ bool Transaction::plan(CreationMode mode) {
       change_ = plan_termination();
       break;
     case RecordType::kBlockRelease:
-      change_ = plan_block_release();
+      change_ = ports_.plan_release() ? Change::kPortsOnly : Change::kNone;
+      break;
+    case RecordType::kReservation:
+      change_ = ports_.plan_reservation(mode == CreationMode::kReplay) ? Change::kPortsOnly : Change::kNone;
       break;
     default:
       break;
@@ -62,6 +61,14 @@ bool Transaction::find_own_connection() {
 
 Transaction::Change Transaction::plan_packet() {
   const bool exists = find_own_connection();
+  if (before_.has_flag(Connection::kWaitsForDisk)) {
+    if (const BatchIndex batch = state_.connections.get_batch(slot_); batch > durable_batch_) {
+      drop_reason_ = DropReason::kDiskWait;
+      dependency_ = batch;
+      return Change::kNone;
+    }
+    after_.flags &= ~Connection::kWaitsForDisk;
+  }
   if (exists && before_.is_live(record_.time_ms)) {
     drop_reason_ = after_.advance(record_.input, record_.time_ms, policy_.get_timeouts());
     return after_ == before_ ? Change::kNone : Change::kUpdate;
@@ -159,6 +166,8 @@ DropReason Transaction::plan_insertion() {
     if (const DropReason reason = plan_mapping(); reason != DropReason::kNone) return reason;
   }
   const bool is_replay = mode_ == CreationMode::kReplay;
+  if (!is_replay) record_.waits_for_disk = get_port_batch() > durable_batch_;
+  if (record_.waits_for_disk) after_.flags |= Connection::kWaitsForDisk;
   slot_ = state_.slots.allocate(writer_,
                                 is_replay ? state_.get_replay_slot_limit() : state_.layout.max_connections);
   if (slot_ == kNoSlot) return DropReason::kTableFull;
@@ -184,74 +193,18 @@ DropReason Transaction::plan_mapping() {
   }
   if (usage_.port_count.get() >= policy_.get_settings().max_ports_per_subscriber)
     return DropReason::kPortQuota;
-  if (subscriber_.paired_address > policy_.get_address_count() ||
-      (subscriber_.paired_address != 0 &&
-       policy_.get_address_state(subscriber_.paired_address - 1) != AddressState::kActive)) {
-    subscriber_.paired_address = 0;  // Its address is draining.
-  }
-  const std::uint64_t hash = compute_port_hash(policy_, key, subscriber_.sequence);
-  std::uint32_t block = state_.pool.find_open_block(usage_, subscriber_.paired_address - 1);
-  if (block == kNoIndex) {
-    if (const DropReason reason = plan_block(hash); reason != DropReason::kNone) return reason;
-    block = block_;
-  } else if (policy_.get_recovery().is_active(record_.time_ms)) {
-    block = avoid_stale_block(block);
-  }
-  after_.set_local_endpoint(Side::kOutside, {policy_.get_address(subscriber_.paired_address - 1),
-                                             state_.pool.find_free_port(block, hash)});
-  return DropReason::kNone;
+  const DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay);
+  after_.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
+  return reason;
 }
 
-// The lost log tail may have bound any free port of a stale block. Returns the block to use in place of
-// open_block.
-std::uint32_t Transaction::avoid_stale_block(std::uint32_t open_block) {
-  const PortPool& pool = state_.pool;
-  const std::uint32_t address_index = subscriber_.paired_address - 1;
-  if (const std::uint32_t block = pool.find_open_block(usage_, address_index, true); block != kNoIndex)
-    return block;
-  const bool takes_block =
-      mode_ == CreationMode::kReplay ? record_.has_pool_access() : pool.has_spare_blocks(address_index);
-  if (!takes_block) return open_block;
-  lock_address(address_index);
-  block_ = pool.find_reserve_block(address_index, record_.time_ms);
-  return block_ == kNoIndex ? open_block : block_;
-}
-
-std::uint32_t Transaction::choose_address(std::uint64_t hash) const {
-  if (mode_ == CreationMode::kReplay)
-    return policy_.find_address_index(record_.pool.external_address).value_or(kNoIndex);
-  const auto static_index = policy_.find_static_address_index(record_.input.key.local_address);
-  if (static_index && state_.pool.is_available(*static_index)) return *static_index;
-  return state_.pool.choose_address(std::rotl(hash, 16));
-}
-
-DropReason Transaction::plan_block(std::uint64_t hash) {
-  if (subscriber_.paired_address != 0) {
-    lock_address(subscriber_.paired_address - 1);
-    block_ = state_.pool.find_free_block(subscriber_.paired_address - 1, hash, record_.time_ms);
-    // RFC 7857 section 4: a full paired address does not spill.
-    return block_ == kNoIndex ? DropReason::kAddressExhausted : DropReason::kNone;
-  }
-  // Another worker can take an address's last block between the choice and the lock.
-  for (int attempt = 0; attempt < kAddressAttemptCount; ++attempt) {
-    const std::uint32_t address_index = choose_address(hash);
-    if (address_index == kNoIndex) break;
-    lock_address(address_index);
-    block_ = state_.pool.find_free_block(address_index, hash, record_.time_ms);
-    if (block_ != kNoIndex) {
-      subscriber_.paired_address = address_index + 1;
-      return DropReason::kNone;
-    }
-    address_guard_.unlock();
-  }
-  return DropReason::kPoolExhausted;
-}
-
-void Transaction::lock_address(std::uint32_t address_index) {
-  address_guard_ = std::unique_lock(state_.pool.addresses.get_derived(address_index).lock);
-  const auto version = state_.pool.addresses.load(address_index);
-  address_ = version.row;
-  dependency_ = std::max(dependency_, version.batch);
+// A batch that is not before the one that set the new connection's external port aside for its subscriber.
+BatchIndex Transaction::get_port_batch() const {
+  if (after_.has_flag(Connection::kStatic)) return policy_.get_batch();
+  if (ports_.has_bound_port()) return ports_.get_reservation_batch();
+  // An inbound connection needs a permission, which a connection that waits does not give.
+  if (record_.input.key.side == Side::kOutside || after_.has_flag(Connection::kExempt)) return 0;
+  return state_.reservations.load(record_.subscriber).row.unsynced_batch;
 }
 
 Transaction::Change Transaction::plan_expiry() {
@@ -266,37 +219,14 @@ Transaction::Change Transaction::plan_termination() {
   return Change::kUpdate;
 }
 
-Transaction::Change Transaction::plan_block_release() {
-  PortPool& pool = state_.pool;
-  const std::uint32_t block =
-      pool.find_block(policy_, {record_.pool.external_address, record_.pool.first_port});
-  if (block == kNoIndex || pool.get_owner(block) != record_.subscriber ||
-      pool.blocks.get_derived(block).port_count.get() != 0 ||
-      pool.blocks.load(block).row.quarantine_end_tick > get_current_tick(record_.time_ms)) {
-    return Change::kNone;
-  }
-  block_ = block;
-  lock_address(pool.get_address_index(block));
-  if (usage_.block_count.get() == 1) subscriber_.paired_address = 0;
-  return Change::kReleaseBlock;
-}
-
 void Transaction::complete_record() {
   record_.subscriber_sequence = subscriber_.sequence++;
-  record_.decision_hash = XXH3_64bits_withSeed(
-      &after_, sizeof after_, std::uint64_t{block_} << 8 | static_cast<std::uint8_t>(change_));
-  record_.word_count = block_ == kNoIndex ? StateRecord::kShortWordCount : StateRecord::kLongWordCount;
-  if (block_ == kNoIndex) return;
-  const PortPool& pool = state_.pool;
-  const std::uint16_t first_port = pool.get_first_port(block_);
-  record_.pool = {policy_.get_address(pool.get_address_index(block_)),
-                  static_cast<std::uint32_t>(address_.sequence++),
-                  state_.numbering.get_address(record_.subscriber), first_port,
-                  static_cast<std::uint16_t>(first_port + pool.get_block_size() - 1)};
+  record_.decision_hash = XXH3_64bits_withSeed(&after_, sizeof after_,
+                                               ports_.complete_record() + static_cast<std::uint8_t>(change_));
 }
 
 void Transaction::apply(BatchIndex batch) {
-  if (block_ != kNoIndex) apply_block_change(batch);
+  ports_.apply(batch, writer_);
   if (change_ == Change::kRemove) {
     apply_removal(batch);
   } else if (change_ == Change::kInsert) {
@@ -311,33 +241,19 @@ void Transaction::apply(BatchIndex batch) {
   state_.subscribers.store(record_.subscriber, subscriber_, batch, writer_);
 }
 
-void Transaction::apply_block_change(BatchIndex batch) {
-  PortPool& pool = state_.pool;
-  const RecoveryQuarantine& recovery = policy_.get_recovery();
-  if (change_ == Change::kReleaseBlock) {
-    const bool is_quarantined = recovery.is_active(record_.time_ms) && pool.is_stale(block_);
-    pool.unlink_block(usage_, block_);
-    pool.blocks.store(block_, {.quarantine_end_tick = is_quarantined ? recovery.end_tick : kNoTick}, batch,
-                      writer_);
-  } else {
-    pool.blocks.store(block_, {.owner = record_.subscriber + 1, .generation = recovery.generation}, batch,
-                      writer_);
-    pool.link_block(usage_, block_);
-  }
-  pool.addresses.store(pool.get_address_index(block_), address_, batch, writer_);
-  address_guard_.unlock();
-}
-
 void Transaction::apply_removal(BatchIndex batch) {
+  PortPool& pool = state_.pool;
+  if (pool.get_quarantined_group_count() != 0 &&
+      !before_.has_flag(Connection::kStatic | Connection::kExempt)) {
+    record_quarantined_ports(state_, pool.find_block(policy_, before_.get_local_endpoint(Side::kOutside)),
+                             record_.time_ms, batch, writer_);
+  }
   const std::uint32_t idle_block = state_.unlink_connection(slot_, before_);
   state_.connections.store(slot_, {}, batch, writer_);
   state_.slots.release(writer_, slot_);
   if (idle_block == kNoIndex) return;
-  BlockRow row = state_.pool.blocks.load(idle_block).row;
-  row.quarantine_end_tick =
-      get_tick_after(record_.time_ms + policy_.get_settings().timeouts.port_block_quarantine_ms);
-  state_.pool.blocks.store(idle_block, row, batch, writer_);
-  state_.pool.quarantines.schedule(idle_block, row.quarantine_end_tick);
+  const GroupTimeMs quarantine_ms = policy_.get_settings().timeouts.port_block_quarantine_ms;
+  pool.delay_release(idle_block, get_tick_after(record_.time_ms + quarantine_ms), batch, writer_);
 }
 
 }  // namespace ftnat

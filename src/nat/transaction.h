@@ -6,22 +6,22 @@
 #pragma once
 
 #include "nat/decision.h"
-#include "nat/records.h"
-#include "nat/state.h"
+#include "nat/port_transaction.h"
 
 namespace ftnat {
 
 enum class CreationMode : std::uint8_t {
   kAllowed,
   kRefused,  // Overload: a packet that would open a connection is dropped.
-  kReplay,   // The record shows that the table had room, and whether and where a block was taken.
+  kReplay,   // The table had room. The record shows where a block was taken, and a wait for the disks.
 };
 
 class Transaction {
  public:
   // `record` has its type, its time, its input and a subscriber in range; a block release also has its pool
-  // access.
-  Transaction(NatState& state, std::size_t writer, StateRecord& record);
+  // access. Two disks have the log up to durable_batch.
+  Transaction(NatState& state, std::size_t writer, StateRecord& record,
+              BatchIndex durable_batch = kMaxBatchIndex);
 
   // Returns whether the input changes the state. If so, it fills in the rest of the record, and the caller
   // must call apply().
@@ -35,14 +35,14 @@ class Transaction {
   [[nodiscard]] const Connection& get_connection() const { return after_; }
   // The firewall rule that judged the packet, or kNoIndex.
   [[nodiscard]] std::uint32_t get_rule() const { return rule_; }
+  [[nodiscard]] const PortTransaction& get_ports() const { return ports_; }
 
  private:
-  enum class Change : std::uint8_t { kNone, kUpdate, kInsert, kRemove, kReleaseBlock };
+  enum class Change : std::uint8_t { kNone, kUpdate, kInsert, kRemove, kPortsOnly };
 
   Change plan_packet();
   Change plan_expiry();
   Change plan_termination();
-  Change plan_block_release();
   bool find_own_connection();
   DropReason plan_opening();
   DropReason admit_outbound();
@@ -51,13 +51,9 @@ class Transaction {
   DropReason charge_connection_rate();
   DropReason plan_insertion();
   DropReason plan_mapping();
-  DropReason plan_block(std::uint64_t hash);
-  std::uint32_t avoid_stale_block(std::uint32_t open_block);
-  std::uint32_t choose_address(std::uint64_t hash) const;
-  void lock_address(std::uint32_t address_index);
+  [[nodiscard]] BatchIndex get_port_batch() const;
   void complete_record();
   void apply_removal(BatchIndex batch);
-  void apply_block_change(BatchIndex batch);
 
   NatState& state_;
   const Policy& policy_;
@@ -65,7 +61,7 @@ class Transaction {
   StateRecord& record_;
   SubscriberUsage& usage_;
   std::lock_guard<SpinLock> subscriber_guard_;
-  std::unique_lock<SpinLock> address_guard_;
+  BatchIndex durable_batch_;
 
   CreationMode mode_ = CreationMode::kAllowed;
   Change change_ = Change::kNone;
@@ -73,16 +69,10 @@ class Transaction {
   std::uint32_t rule_ = kNoIndex;
   BatchIndex dependency_;
   SubscriberRow subscriber_;
-  AddressRow address_{};
-  std::uint32_t block_ = kNoIndex;  // The block that is taken or returned.
+  PortTransaction ports_{state_, record_, subscriber_, dependency_};
   std::uint32_t slot_ = kNoSlot;
   Connection before_{};
   Connection after_{};
 };
-
-// The hash that chooses the block and the port of a new mapping. It covers the subscriber's sequence number,
-// so that an inside port maps differently each time.
-std::uint64_t compute_port_hash(const Policy& policy, const FlowKey& outbound_key,
-                                std::uint32_t subscriber_sequence);
 
 }  // namespace ftnat

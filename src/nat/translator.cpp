@@ -83,6 +83,8 @@ void Translator::translate(Frame frame, const Packet& packet, GroupTimeMs now, b
                 : packet.kind == PacketKind::kReverseQuery
                     ? refuse(get_first_reason(check_addresses(policy, key), query_reason))
                     : route_flow(frame, packet, now, may_create);
+  if (route.drop_reason == DropReason::kDiskWait)
+    return sink_.wait_for_disk(frame, key.local_address, route.required_batch);
   if (route.drop_reason == DropReason::kNone) {
     route.drop_reason = check_ttl_and_mtu(frame, packet, route.get_egress());
   }

@@ -13,7 +13,7 @@ namespace ftnat {
 class Executor;
 
 // Takes the translator's results. Each frame that translate() or allocate() gave to the translator is
-// passed to exactly one of emit(), drop() and discard().
+// passed to exactly one of emit(), drop(), wait_for_disk() and discard().
 class FrameSink {
  public:
   virtual ~FrameSink() = default;
@@ -21,6 +21,8 @@ class FrameSink {
   // `frame` may leave by frame.side once required_batch is committed.
   virtual void emit(Frame frame, BatchIndex required_batch) = 0;
   virtual void drop(Frame frame, DropReason reason) = 0;
+  // `frame` is unchanged, and must be translated again once two disks have `batch`.
+  virtual void wait_for_disk(Frame frame, Ipv4Address local_address, BatchIndex batch) = 0;
   // The packet lives on in the fragment cache or in its fragments.
   virtual void discard(Frame frame) = 0;
   // A packet that had been discarded is lost.

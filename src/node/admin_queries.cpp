@@ -26,7 +26,7 @@ nlohmann::json describe_block(const PortPool& pool, const Policy& policy, std::u
       {"first_port", pool.get_first_port(block)},
       {"last_port", pool.get_first_port(block) + pool.get_block_size() - 1},
       {"used_ports", used_port_count}};
-  if (used_port_count == 0)
+  if (used_port_count == 0 && !pool.is_spare(block))
     description["released_in_s"] = get_seconds_until(row.quarantine_end_tick * kTickMs, now);
   return description;
 }
@@ -93,7 +93,8 @@ QueryResult<nlohmann::json> describe_subscriber(const NatState& state, const Pol
                                       {"max_connections", settings.max_connections_per_subscriber},
                                       {"ports", usage.port_count.get()},
                                       {"max_ports", settings.max_ports_per_subscriber},
-                                      {"blocks", nlohmann::json::array()}}};
+                                      {"blocks", nlohmann::json::array()},
+                                      {"spare_blocks", nlohmann::json::array()}}};
   for (const auto& [name, side] : {std::pair("outbound", Side::kInside), {"inbound", Side::kOutside}}) {
     const CounterRow counter = state.counters.load(get_traffic_counter(*index, side));
     result.value[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
@@ -104,7 +105,8 @@ QueryResult<nlohmann::json> describe_subscriber(const NatState& state, const Pol
   for (std::uint32_t block = 0; block < block_count && usage.block_count.get() != 0; ++block) {
     const BlockRow row = pool.blocks.load(block).row;
     if (row.owner == *index + 1)
-      result.value["blocks"].push_back(describe_block(pool, policy, block, row, now));
+      result.value[pool.is_spare(block) ? "spare_blocks" : "blocks"].push_back(
+          describe_block(pool, policy, block, row, now));
   }
   result.batch = std::max(policy.get_batch(), state.subscribers.get_batch(*index));
   return result;
@@ -114,20 +116,23 @@ nlohmann::json describe_pool(const NatState& state, const Policy& policy, GroupT
   std::uint64_t active_count = 0;
   std::uint64_t draining_count = 0;
   std::uint64_t used_block_count = 0;
+  std::uint64_t spare_block_count = 0;
   std::uint64_t draining_block_count = 0;
   for (std::uint32_t index = 0; index < policy.get_address_count(); ++index) {
     const std::uint32_t owned_count = state.pool.addresses.get_derived(index).owned_block_count.get();
     const bool is_active = policy.get_address_state(index) == AddressState::kActive;
-    (is_active ? used_block_count : draining_block_count) += owned_count;
+    const std::uint32_t spare_count = std::min(owned_count, state.pool.count_spare_blocks(index));
+    spare_block_count += spare_count;
+    (is_active ? used_block_count : draining_block_count) += owned_count - spare_count;
     active_count += is_active ? 1 : 0;
-    draining_count += !is_active && owned_count != 0 ? 1 : 0;
+    draining_count += !is_active && owned_count != spare_count ? 1 : 0;
   }
   return {{"addresses", active_count},
           {"total_blocks", active_count * state.pool.get_blocks_per_address()},
           {"used_blocks", used_block_count},
+          {"spare_blocks", spare_block_count},
           {"draining_addresses", draining_count},
           {"draining_blocks", draining_block_count},
-          {"has_recovery_reserve", policy.get_recovery().is_enabled},
           {"recovery_quarantine_s", get_seconds_until(policy.get_recovery().end_tick * kTickMs, now)}};
 }
 

@@ -71,6 +71,7 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
           {"received_packets", statistics.packets.received_count},
           {"emitted_packets", statistics.packets.emitted_count},
           {"created_connections", statistics.packets.created_connection_count},
+          {"disk_waits", statistics.packets.disk_wait_count},
           {"drops", drops}};
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
+#include "nat/idle_reserver.h"
 #include "nat/policy_change.h"
 
 namespace ftnat {
@@ -37,9 +38,10 @@ void LogWriter::start(Epoch epoch) {
 void LogWriter::prepare_epoch(StatePosition end) {
   const auto previous = state_.share_policy();
   std::shared_ptr<Policy> policy = previous ? nullptr : initial_policy_;
-  if (previous && previous->get_recovery().is_enabled && is_recovery(end.position, epoch_))
+  if (previous && is_recovery(end.position, epoch_))
     policy = derive_recovery_policy(state_, end.group_time_ms);
   std::optional<Barrier> barrier;
+  if (previous && policy) state_.pool.prefault(*policy);
   if (policy) barrier = {policy, encode_policy(policy->get_data())};
   const std::lock_guard guard(seal_mutex_);
   first_barrier_ = std::move(barrier);
@@ -130,26 +132,36 @@ Epoch LogWriter::get_open_epoch() const {
   return epoch;
 }
 
-void LogWriter::change_settings(const std::optional<NatSettings>& settings,
-                                std::optional<bool> has_recovery_quarantine) {
+void LogWriter::change_settings(const std::optional<NatSettings>& settings) {
   const std::lock_guard settings_guard(settings_mutex_);
   const Epoch epoch = get_open_epoch();
   const auto previous = state_.share_policy();  // Also keeps its destruction off the link thread.
   if (previous == nullptr) throw std::runtime_error("this node is not the primary");
-  RecoveryQuarantine recovery = previous->get_recovery();
-  recovery.is_enabled = has_recovery_quarantine.value_or(recovery.is_enabled);
-  const auto policy = derive_policy(state_, settings.value_or(previous->get_settings()), {}, recovery);
+  const auto policy = derive_policy(state_, settings.value_or(previous->get_settings()), {});
   state_.pool.prefault(*policy);
   Barrier barrier{policy, encode_policy(policy->get_data())};
   {
     const std::lock_guard operator_guard(operator_mutex_);
     if (get_open_epoch() != epoch) throw std::runtime_error("the primary changed; nothing was applied");
+    release_conflicting_blocks(*policy);
     workers_.run_paused([&] {
+      release_conflicting_blocks(*policy);  // The few that the workers have taken since.
       check_policy_conflicts(state_, *policy);
       append_barrier(std::move(barrier));
     });
   }
   wait_for_commit(epoch, policy->get_batch());
+}
+
+void LogWriter::release_conflicting_blocks(const Policy& policy) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kBarrierTimeoutNs;
+  while (!release_conflicting_spare_blocks(operator_executor_, policy,
+                                           workers_.signals.get_group_time(get_monotonic_ns()))) {
+    if (get_monotonic_ns() >= deadline_ns)
+      throw std::runtime_error("the log does not accept changes now; nothing was applied");
+    network_.wake();
+    std::this_thread::yield();
+  }
 }
 
 void LogWriter::append_barrier(Barrier barrier) {

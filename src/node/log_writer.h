@@ -35,9 +35,8 @@ class LogWriter {
 
   // These three throw std::runtime_error if this node is not the primary, or stops being it.
   // Changes the policy, all or nothing, and returns once that is committed. Throws InputError on a conflict.
-  // It keeps what has no value here, and always retires the addresses that have drained.
-  void change_settings(const std::optional<NatSettings>& settings,
-                       std::optional<bool> has_recovery_quarantine = {});
+  // Without `settings` it keeps the current ones. It always retires the addresses that have drained.
+  void change_settings(const std::optional<NatSettings>& settings);
   // Ends the live connections with these outbound keys. Returns their number once that is committed.
   std::size_t terminate_connections(std::span<const FlowKey> keys);
   void wait_for_commit(Epoch epoch, BatchIndex batch) const;
@@ -52,6 +51,7 @@ class LogWriter {
 
   void begin_epoch();
   bool append_batch(MonotonicNs now_ns);
+  void release_conflicting_blocks(const Policy& policy);
   void append_barrier(Barrier barrier);
 
   NatState& state_;

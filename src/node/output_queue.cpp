@@ -55,6 +55,7 @@ void OutputQueue::drop_expired(GroupTimeMs now) {
   for (; end != held_.end() && now >= end->time_ms + kHoldLimitMs; ++end)
     drop(end->frame, DropReason::kHoldTimeout);
   held_.erase(held_.begin(), end);
+  disk_waits_.drop_expired(now);
   release_discarded();
 }
 
@@ -69,6 +70,7 @@ void OutputQueue::drop_all(DropReason reason) {
   drop_ready(reason);
   for (const HeldFrame& held : held_) drop(held.frame, reason);
   held_.clear();
+  disk_waits_.drop_all(reason);
   committed_batch_ = 0;
   release_discarded();
 }

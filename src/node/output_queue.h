@@ -8,7 +8,7 @@
 
 #include "base/threads.h"
 #include "io/traffic_port.h"
-#include "nat/translator.h"
+#include "node/disk_wait_queue.h"
 
 namespace ftnat {
 
@@ -36,6 +36,9 @@ class OutputQueue final : public FrameSink {
     count_drop(reason);
     discard(frame);
   }
+  void wait_for_disk(Frame frame, Ipv4Address local_address, BatchIndex batch) override {
+    disk_waits_.push(frame, local_address, batch, burst_time_ms_);
+  }
   void discard(Frame frame) override { discarded_.push_back(frame); }
   void count_drop(DropReason reason) override { counters_.drops[static_cast<std::size_t>(reason)].add(); }
   std::optional<Frame> allocate() override { return port_.allocate(); }
@@ -55,7 +58,10 @@ class OutputQueue final : public FrameSink {
   // Drops every frame and forgets what was committed.
   void drop_all(DropReason reason);
 
-  [[nodiscard]] bool is_empty() const { return ready_.empty() && held_.empty() && discarded_.empty(); }
+  [[nodiscard]] DiskWaitQueue& get_disk_waits() { return disk_waits_; }
+  [[nodiscard]] bool is_empty() const {
+    return disk_waits_.is_empty() && ready_.empty() && held_.empty() && discarded_.empty();
+  }
   [[nodiscard]] bool has_ready_frames() const { return !ready_.empty(); }
   [[nodiscard]] std::size_t get_held_count() const { return held_.size(); }
   [[nodiscard]] std::size_t get_hold_capacity() const { return hold_capacity_; }
@@ -82,6 +88,7 @@ class OutputQueue final : public FrameSink {
   std::vector<Frame> ready_;
   std::vector<Frame> discarded_;
   std::vector<HeldFrame> held_;  // Oldest first.
+  DiskWaitQueue disk_waits_{*this};
 };
 
 }  // namespace ftnat

@@ -15,27 +15,13 @@ namespace {
 
 constexpr std::uint32_t kSupervisionIntervalMs = 100;
 
-// Whether both peers can replay a log with the recovery quarantine. Empty if one has not said yet.
-std::optional<bool> get_quarantine_support(const Node& node, const MemberStatus& status) {
-  std::optional<bool> is_supported = true;
-  for (NodeIndex peer = 0; node.get_config().replication.enabled && peer < kGroupSize; ++peer) {
-    const std::uint16_t revision = status.peers[peer].replay_revision;
-    if (peer == node.get_index()) continue;
-    if (revision == 1) return false;
-    if (revision == 0) is_supported.reset();
-  }
-  return is_supported;
-}
-
-// Retires drained addresses, and enables the recovery quarantine at the end of a rolling upgrade.
-void maintain_policy(Node& node, const MemberStatus& status) {
+void retire_drained_addresses(Node& node) {
   try {
-    const std::optional<bool> is_supported = get_quarantine_support(node, status);
-    bool is_outdated = false;
+    bool has_drained = false;
     node.read_state([&](const NatState& state, const Policy& policy) {
-      is_outdated = has_drained_address(state, policy) || is_supported == !policy.get_recovery().is_enabled;
+      has_drained = has_drained_address(state, policy);
     });
-    if (is_outdated) node.get_log_writer().change_settings(std::nullopt, is_supported);
+    if (has_drained) node.get_log_writer().change_settings(std::nullopt);
   } catch (const std::runtime_error& error) {
     spdlog::warn("the policy is not updated yet: {}", error.what());
   }
@@ -57,7 +43,7 @@ void supervise_node(Node& node) {
           "the link thread was delayed for {} ms; give it a CPU of its own or raise replication.lease_ms",
           delay_ms);
     }
-    if (status.is_serving && round % 10 == 0) maintain_policy(node, status);
+    if (status.is_serving && round % 10 == 0) retire_drained_addresses(node);
   }
 }
 

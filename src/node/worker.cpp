@@ -29,7 +29,8 @@ Worker::Worker(const WorkerEnvironment& environment, WorkerSignals& signals, Fra
                  environment.config.replication.output_commit == OutputCommit::kAll),
       busy_poll_ns_(MonotonicNs{environment.config.datapath.busy_poll_us} * 1000),
       executor_(environment.state, environment.sequencer.get_stream(index), index),
-      sweeper_(executor_, index, environment.config.datapath.worker_count, kHoldLimitMs),
+      sweeper_(executor_, index, environment.config.datapath.worker_count, kHoldLimitMs, true),
+      reserver_(executor_, index, environment.config.datapath.worker_count),
       output_(port_, counters_),
       processor_(executor_, fragments, output_) {}
 
@@ -78,7 +79,8 @@ bool Worker::serve(bool is_draining) {
   const bool has_worked = is_active && process_input(now_ns);
   wake_link_thread();
   flush_output();
-  const bool is_waiting = !is_active || output_.has_ready_frames() || output_.get_held_count() > 0;
+  const bool is_waiting = !is_active || output_.has_ready_frames() || output_.get_held_count() > 0 ||
+                          !output_.get_disk_waits().is_empty();
   if (has_worked) return false;
   const MonotonicNs quiet_ns = now_ns - last_frame_ns_;
   if (quiet_ns < busy_poll_ns_) {
@@ -108,13 +110,13 @@ bool Worker::process_input(MonotonicNs now_ns) {
     return false;
   }
   const GroupTimeMs now = signals_.get_group_time(now_ns);
-  const std::size_t count = port_.receive(frames_);
-  if (count == 0 && !sweeper_.is_due(now)) return false;
+  const std::size_t count = receive_frames();
+  if (count == 0 && !sweeper_.is_due(now) && !reserver_.is_due(now)) return false;
   const std::lock_guard guard(gate);
   if (sweeper_.is_due(now)) sweeper_.sweep_step(now);
+  if (reserver_.is_due(now)) reserver_.run_step(now);
   if (count > 0) {
     last_frame_ns_ = now_ns;
-    counters_.received.add(count);
     if (!holds_all_) report_backlog(count, now_ns);
     const bool may_create = !port_.is_congested() &&
                             (holds_all_ || output_.get_held_count() < output_.get_hold_capacity() * 3 / 4);
@@ -126,6 +128,16 @@ bool Worker::process_input(MonotonicNs now_ns) {
   if (const MonotonicNs stall_ns = StallTimer::take_total_ns(); stall_ns > max_snapshot_stall_ns_.get())
     max_snapshot_stall_ns_.set(stall_ns);
   return true;
+}
+
+std::size_t Worker::receive_frames() {
+  const BatchIndex durable_batch = signals_.durable_batch;
+  executor_.set_durable_batch(durable_batch);
+  DiskWaitQueue& disk_waits = output_.get_disk_waits();
+  if (disk_waits.has_synced_frames(durable_batch)) return disk_waits.pop_synced(durable_batch, frames_);
+  const std::size_t count = port_.receive(frames_);
+  counters_.received.add(count);
+  return count;
 }
 
 // One long burst follows any scheduling gap, so only a high average counts.

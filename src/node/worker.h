@@ -4,6 +4,7 @@
 #include "base/event.h"
 #include "config/config.h"
 #include "group/peer_network.h"
+#include "nat/idle_reserver.h"
 #include "nat/sweeper.h"
 #include "node/burst_processor.h"
 
@@ -64,6 +65,7 @@ class Worker {
   // Other threads use the rest.
   [[nodiscard]] const PacketCounters& get_counters() const { return counters_; }
   [[nodiscard]] std::uint64_t get_created_count() const { return executor_.get_created_count(); }
+  [[nodiscard]] std::uint64_t get_disk_wait_count() const { return executor_.get_disk_wait_count(); }
   // The most time that one burst, with its expiry step, has spent on the pre-images of snapshots.
   [[nodiscard]] MonotonicNs get_max_snapshot_stall_ns() const { return max_snapshot_stall_ns_.get(); }
 
@@ -83,6 +85,7 @@ class Worker {
   [[nodiscard]] bool may_receive();
   // Returns whether there was work.
   bool process_input(MonotonicNs now_ns);
+  std::size_t receive_frames();
   void report_backlog(std::size_t burst_size, MonotonicNs now_ns);
   void flush_output();
   void wake_link_thread();
@@ -96,6 +99,7 @@ class Worker {
   Relaxed<MonotonicNs> max_snapshot_stall_ns_;
   Executor executor_;
   Sweeper sweeper_;
+  IdleReserver reserver_;
   OutputQueue output_;
   BurstProcessor processor_;
   std::array<Frame, kMaxBurstSize> frames_;

@@ -76,6 +76,7 @@ PacketStatistics WorkerPool::get_statistics() const {
     statistics.received_count += counters.received.get();
     statistics.emitted_count += counters.emitted.get();
     statistics.created_connection_count += worker->get_created_count();
+    statistics.disk_wait_count += worker->get_disk_wait_count();
     statistics.max_snapshot_stall_ns =
         std::max(statistics.max_snapshot_stall_ns, worker->get_max_snapshot_stall_ns());
     for (std::size_t reason = 0; reason < kDropReasonCount; ++reason)

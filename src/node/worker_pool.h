@@ -9,6 +9,7 @@ struct PacketStatistics {
   std::uint64_t received_count = 0;
   std::uint64_t emitted_count = 0;
   std::uint64_t created_connection_count = 0;
+  std::uint64_t disk_wait_count = 0;
   MonotonicNs max_snapshot_stall_ns = 0;
   std::array<std::uint64_t, kDropReasonCount> drop_counts{};
 };

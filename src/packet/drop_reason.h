@@ -41,6 +41,7 @@ namespace ftnat {
   REASON(kLogFull, "log_full")                                       \
   REASON(kHoldQueueFull, "hold_queue_full")                          \
   REASON(kHoldTimeout, "hold_timeout")                               \
+  REASON(kDiskWait, "disk_wait")                                     \
   REASON(kNotPrimary, "not_primary")                                 \
   REASON(kTransmitFailed, "transmit_failed")
 

@@ -79,7 +79,7 @@ TEST_P(Stateful, FilteringIsSelectable) {
 
 TEST_P(Stateful, FilteringTellsApartOnePortOnADrainingAndAnActiveAddress) {
   layout.port_block_size = kDynamicPortCount / 2 + 1;  // One block on each address.
-  settings.max_ports_per_subscriber = 1000;
+  layout.max_connections = settings.max_ports_per_subscriber = 10'000;
   for (const Filtering filtering : {Filtering::kAddressDependent, Filtering::kEndpointIndependent}) {
     layout.filtering = filtering;
     settings.external_prefixes = {make_prefix("203.0.113.0/32")};
@@ -90,8 +90,8 @@ TEST_P(Stateful, FilteringTellsApartOnePortOnADrainingAndAnActiveAddress) {
     std::uint16_t external_port = 0;
     for (Endpoint inside{kSubscriberA.address, 1}; mappings_by_port[external_port].size() < 2;
          ++inside.port) {
-      ASSERT_LT(inside.port, 1000);
-      if (inside.port == 500) {
+      ASSERT_LT(inside.port, 10'000);
+      if (inside.port == 5000) {
         settings.external_prefixes = {make_prefix("203.0.113.1/32")};
         reload_settings();
       }

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "nat/idle_reserver.h"
 #include "nat/policy_change.h"
 #include "nat/sweeper.h"
 #include "recovery/snapshot_scanner.h"
@@ -68,13 +69,16 @@ class ConcurrentNat {
   void run_worker(std::size_t index, std::uint64_t seed, std::size_t input_count) {
     std::mt19937_64 random(seed);
     Executor executor(state, sequencer.get_stream(index), index);
-    Sweeper sweeper(executor, 0, 1, 0);
+    Sweeper sweeper(executor, 0, 1, 0, true);
+    IdleReserver reserver(executor, index, kWorkerCount);
     for (std::size_t step = 0; step < input_count; ++step) {
       std::this_thread::yield();
       const std::lock_guard guard(gates_[index]);
       const GroupTimeMs now = clock_++ / 8;
       // Every worker sweeps all pages, so that blocks are released whichever workers are scheduled.
       sweeper.sweep_all(now);
+      reserver.run_step(now);
+      executor.set_durable_batch(log.get_last_batch());
       // The active subscribers change over time, so that blocks fall idle and change hands.
       const std::uint32_t subscriber = (now / 200 + random() % 12) % 32;
       const bool is_tcp = random() % 2 == 0;

@@ -55,7 +55,7 @@ PolicyData convert(const version1::PolicyData& data) {
   return {.hash_key = data.hash_key,
           .settings = convert(data.settings),
           .address_ranges = convert_list(data.address_ranges),
-          .recovery = {data.recovery.is_enabled, data.recovery.generation, data.recovery.end_tick},
+          .recovery = {data.recovery.generation, data.recovery.end_tick},
           .resets_rule_counters = data.resets_rule_counters,
           .added_mappings = convert_list(data.added_mappings),
           .removed_mappings = convert_list(data.removed_mappings)};
@@ -67,6 +67,7 @@ SubscriberRow convert(const version1::SubscriberRow& row) {
       .sequence = row.sequence, .paired_address = row.paired_address, .rate_arrival_us = row.rate_arrival_us};
 }
 BlockRow convert(const version1::BlockRow& row) {
+  if (row.owner == 0) return {};
   return {.owner = row.owner, .generation = row.generation, .quarantine_end_tick = row.quarantine_end_tick};
 }
 

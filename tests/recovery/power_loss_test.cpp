@@ -1,0 +1,236 @@
+// Seeded power losses. The log on the disks lags, a power loss keeps any prefix that includes the durable
+// one, and the NAT resumes from it. The test remembers what the outside has seen.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "recovery/replayer.h"
+#include "recovery/snapshot_loader.h"
+#include "tests/recovery/sample_history.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::uint32_t kTimeoutMs = 3000;
+constexpr GroupTimeMs kStepMs = 25;  // One batch.
+constexpr std::uint32_t kFirstInside = 0x64400000;
+
+struct Scenario {
+  std::uint32_t block_size = 64;
+  std::uint32_t active_percent = 30;  // Subscribers that send, as a share of the pool's blocks.
+  bool waits_for_disk = true;
+  bool starts_quarantine = true;
+};
+
+struct Outcome {
+  std::size_t double_bound_count = 0;
+  std::size_t unaudited_count = 0;  // Packets whose port the surviving log gives to nobody or to another.
+  std::size_t lost_mapping_count = 0;
+  std::size_t emitted_count = 0;
+};
+
+class PowerLossRun {
+ public:
+  PowerLossRun(const Scenario& scenario, std::uint64_t seed)
+      : scenario_(scenario),
+        random_(seed),
+        layout_{
+            {{Ipv4Address{kFirstInside}, 20}}, scenario.block_size, 100'000, Filtering::kAddressDependent} {
+    const NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+                               .timeouts = {kTimeoutMs, 500, 500, kTimeoutMs, 500, 500, 200}};
+    adopt(std::make_unique<StandaloneNat>(layout_, settings, seed));
+  }
+
+  Outcome run() {
+    for (int step = 0; step < 500; ++step) {
+      run_step();
+      if (random_() % 80 == 0) lose_power();
+    }
+    check_audit_events();
+    check_replicas();
+    return outcome_;
+  }
+
+ private:
+  struct Binding {
+    Endpoint inside;
+    GroupTimeMs expiry_ms;  // On the real clock.
+    BatchIndex batch;
+  };
+  struct Emission {
+    Ipv4Address inside_address;
+    std::uint16_t external_port;
+    BatchIndex batch;  // The last one that the log may need to explain it.
+  };
+
+  void adopt(std::unique_ptr<StandaloneNat> nat) {
+    reserver_.reset();
+    sweeper_.reset();
+    nat_ = std::move(nat);
+    reserver_.emplace(nat_->get_executor(), 0, 1);
+    sweeper_.emplace(nat_->get_executor(), 0, 1, 0, true);
+  }
+
+  void run_step() {
+    now_ += kStepMs;
+    real_time_ms_ += kStepMs;
+    sweeper_->sweep_all(now_);
+    nat_->advance_time(now_);
+    while (reserver_->is_due(now_)) reserver_->run_step(now_);
+    for (const FlowKey& key : std::exchange(waiting_keys_, {})) send(key);
+    const std::uint32_t active_count =
+        std::max(2U, kDynamicPortCount / scenario_.block_size * scenario_.active_percent / 100);
+    for (int index = 0; index < 40; ++index) {
+      // The active subscribers drift, and a few send in bursts. Few inside ports make mappings recur.
+      const auto subscriber = static_cast<std::uint32_t>(
+          (real_time_ms_ * active_count / (8 * kTimeoutMs) + random_() % active_count) % 4096);
+      for (int count = random_() % 40 == 0 ? 30 : 1; count > 0; --count) {
+        send({{kFirstInside + subscriber},
+              {0xC6130000 + static_cast<std::uint32_t>(random_() % 2)},
+              static_cast<std::uint16_t>(random_() % (scenario_.block_size * 2)),
+              80,
+              Protocol::kUdp});
+      }
+    }
+    collect_batches();
+    if (random_() % 4 == 0) durable_batch_ = batches_.size() - random_() % 2;
+    if (scenario_.waits_for_disk) nat_->get_executor().set_durable_batch(durable_batch_);
+  }
+
+  void send(const FlowKey& key) {
+    const Decision decision = nat_->get_executor().process({key}, now_, true);
+    if (decision.drop_reason == DropReason::kDiskWait) waiting_keys_.push_back(key);
+    if (decision.drop_reason != DropReason::kNone) return;
+    const Endpoint inside{key.local_address, key.local_port};
+    const BatchIndex open_batch = nat_->get_log().get_last_batch() + 1;
+    Binding& binding = bindings_[decision.translated.port];
+    const bool is_live = binding.expiry_ms > real_time_ms_;
+    outcome_.double_bound_count += is_live && binding.inside != inside ? 1 : 0;
+    binding = {inside, real_time_ms_ + kTimeoutMs, is_live ? binding.batch : open_batch};
+    emissions_.push_back({inside.address, decision.translated.port, open_batch});
+    ++outcome_.emitted_count;
+  }
+
+  void collect_batches() {
+    nat_->seal_batch();
+    while (batches_.size() < nat_->get_log().get_last_batch()) {
+      const Bytes bytes = nat_->get_log().get_batch(batches_.size() + 1).get_bytes();
+      batches_.emplace_back(bytes.begin(), bytes.end());
+    }
+  }
+
+  [[nodiscard]] std::unique_ptr<StandaloneNat> replay_log() const {
+    auto nat = std::make_unique<StandaloneNat>(layout_);
+    std::vector<BatchView> views;
+    for (const auto& batch : batches_) views.emplace_back(batch.data());
+    EXPECT_TRUE(Replayer(nat->get_state()).replay(views));
+    nat->resume(views.back().get_header().position);
+    return nat;
+  }
+
+  void lose_power() {
+    const BatchIndex first_batch = std::max<BatchIndex>(durable_batch_, 1);
+    batches_.resize(first_batch + random_() % (batches_.size() - first_batch + 1));
+    for (Emission& emission : emissions_)
+      emission.batch = std::min<BatchIndex>(emission.batch, batches_.size());
+    for (const auto& [port, binding] : bindings_)
+      outcome_.lost_mapping_count +=
+          binding.expiry_ms > real_time_ms_ && binding.batch > batches_.size() ? 1 : 0;
+    waiting_keys_.clear();
+    now_ = BatchView(batches_.back().data()).get_header().group_time_ms;
+    adopt(replay_log());
+    nat_->advance_time(now_);
+    if (scenario_.starts_quarantine) nat_->start_recovery_quarantine();
+    collect_batches();
+    if (scenario_.waits_for_disk) nat_->get_executor().set_durable_batch(durable_batch_);
+  }
+
+  void check_audit_events() {
+    std::map<std::uint16_t, Ipv4Address> owners;  // By first port.
+    auto emission = emissions_.begin();
+    for (BatchIndex batch = 1; batch <= batches_.size(); ++batch) {
+      std::vector<NatEvent> events;
+      extract_events(BatchView(batches_[batch - 1].data()), events);
+      for (const NatEvent& event : events) {
+        if (event.kind == NatEventKind::kPortsAllocated) {
+          EXPECT_TRUE(owners.emplace(event.first_port, event.inside_address).second);
+        } else if (event.kind == NatEventKind::kPortsReleased) {
+          EXPECT_EQ(owners.erase(event.first_port), 1);
+        }
+      }
+      for (; emission != emissions_.end() && emission->batch == batch; ++emission) {
+        const auto owner = owners.find(emission->external_port -
+                                       (emission->external_port - kFirstDynamicPort) % scenario_.block_size);
+        outcome_.unaudited_count +=
+            owner == owners.end() || owner->second != emission->inside_address ? 1 : 0;
+      }
+    }
+    EXPECT_TRUE(emission == emissions_.end());
+  }
+
+  void check_replicas() {
+    const std::uint64_t digest = nat_->get_state().compute_digest();
+    EXPECT_EQ(replay_log()->get_state().compute_digest(), digest);
+    SnapshotScanner scanner(nat_->get_state(), 0, {.position = nat_->get_log().get_position()});
+    NatState loaded(layout_, 1);
+    SnapshotLoader(loaded).load_snapshot(scan_snapshot(scanner));
+    EXPECT_TRUE(loaded.rebuild_derived_state(1));
+    EXPECT_EQ(loaded.compute_digest(), digest);
+  }
+
+  Scenario scenario_;
+  std::mt19937_64 random_;
+  NatLayout layout_;
+  std::unique_ptr<StandaloneNat> nat_;
+  std::optional<IdleReserver> reserver_;
+  std::optional<Sweeper> sweeper_;
+  GroupTimeMs now_ = 0;
+  GroupTimeMs real_time_ms_ = 0;
+  BatchIndex durable_batch_ = 0;
+  std::deque<std::vector<std::uint8_t>> batches_;
+  std::vector<FlowKey> waiting_keys_;
+  std::map<std::uint16_t, Binding> bindings_;
+  std::vector<Emission> emissions_;
+  Outcome outcome_;
+};
+
+Outcome run_seeds(const Scenario& scenario) {
+  Outcome total;
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    const Outcome outcome =
+        PowerLossRun(scenario, seed * 1000 + scenario.block_size + scenario.active_percent).run();
+    total.double_bound_count += outcome.double_bound_count;
+    total.unaudited_count += outcome.unaudited_count;
+    total.lost_mapping_count += outcome.lost_mapping_count;
+    total.emitted_count += outcome.emitted_count;
+  }
+  return total;
+}
+
+class PowerLossAtAnyFill : public testing::TestWithParam<std::tuple<std::uint32_t, std::uint32_t>> {};
+
+TEST_P(PowerLossAtAnyFill, BindsNoPortTwiceAndLosesNoAuditRecord) {
+  const Outcome outcome = run_seeds({std::get<0>(GetParam()), std::get<1>(GetParam())});
+  EXPECT_EQ(outcome.double_bound_count, 0);
+  EXPECT_EQ(outcome.unaudited_count, 0);
+  EXPECT_GT(outcome.lost_mapping_count, 0);
+  EXPECT_GT(outcome.emitted_count, 10'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(BlockSizeAndActivePercent, PowerLossAtAnyFill,
+                         testing::Combine(testing::Values(20, 64, 200, 4032),
+                                          testing::Values(10, 45, 90, 150)));
+
+TEST(PowerLoss, WithoutTheQuarantinePortsAreBoundTwice) {
+  EXPECT_GT(run_seeds({.starts_quarantine = false}).double_bound_count, 0);
+}
+
+TEST(PowerLoss, WithoutTheWaitPortsAreBoundTwiceAndAuditRecordsAreLost) {
+  const Outcome outcome = run_seeds({.active_percent = 90, .waits_for_disk = false});
+  EXPECT_GT(outcome.double_bound_count, 0);
+  EXPECT_GT(outcome.unaudited_count, 0);
+}
+
+}  // namespace
+}  // namespace ftnat
