@@ -1,12 +1,11 @@
 #include "bench/traffic/endpoints.h"
 
 #include "base/clock.h"
+#include "bench/traffic/tuple_plan.h"
 
 namespace ftnat::bench {
 namespace {
 
-constexpr std::uint32_t kFirstSourcePort = 1024;
-constexpr std::uint32_t kSourcePortCount = 65536 - kFirstSourcePort;
 constexpr std::uint8_t kMaxAttemptCount = 4;
 constexpr MonotonicNs kRetryIntervalNs = kNsPerSecond;
 constexpr MonotonicNs kAttemptWindowNs = (kMaxAttemptCount + 1) * kRetryIntervalNs;
@@ -70,6 +69,19 @@ Connection* find_connection(const PacketRecord& record) {
   return is_current ? connection : nullptr;
 }
 
+void set_tuple(Connection& connection, const Tuple& tuple) {
+  connection.inside_address = tuple.source_address;
+  connection.inside_port = tuple.source_port;
+  connection.peer_address = connection.remote_address = tuple.destination_address;
+  connection.peer_port = connection.remote_port = tuple.destination_port;
+}
+
+// A hash of a hairpin's two inside endpoints, whichever of them opened it.
+std::uint64_t get_hairpin_key(const Connection& hairpin) {
+  return mix_bits(std::uint64_t{hairpin.inside_address} << 16 | hairpin.inside_port) +
+         mix_bits(std::uint64_t{hairpin.peer_address} << 16 | hairpin.peer_port);
+}
+
 void attach_connection(PacketRecord& record, Connection& connection) {
   record.connection = &connection;
   record.connection_id = connection.id;
@@ -115,42 +127,35 @@ Connection Endpoints::create_blank_connection(ConnectionKind kind) {
   return connection;
 }
 
-// A subscriber that has used all source ports starts again with another server port, so tuples stay distinct.
 Connection Endpoints::create_connection(std::uint32_t subscriber_index, ConnectionKind kind,
                                         std::uint32_t server_index, std::uint16_t server_port) {
-  constexpr std::uint32_t kFirstServerPort = 443;
-  constexpr std::uint32_t kServerPortCount = 3000;
-  Connection connection = create_blank_connection(kind);
-  const std::uint32_t opened_count = subscribers_[subscriber_index].opened_count++;
-  connection.inside_address = subscribers_.get_address(subscriber_index);
-  connection.inside_port = kFirstSourcePort + (opened_count + subscriber_index * 7919ULL) % kSourcePortCount;
-  if (server_port == 0) server_port = kFirstServerPort + opened_count / kSourcePortCount % kServerPortCount;
+  if (server_port == 0) server_port = kUsualServerPort;
   if (kind == ConnectionKind::kDns) server_port = 53;
   if (kind == ConnectionKind::kEcho) server_port = 0;
-  connection.peer_address = connection.remote_address =
-      scenario_.options.addresses.first_server.value + server_index;
-  connection.peer_port = connection.remote_port = server_port;
+  Connection connection = create_blank_connection(kind);
+  set_tuple(connection,
+            plan_fresh_tuple({subscribers_.get_address(subscriber_index),
+                              scenario_.options.addresses.first_server.value + server_index, 0, server_port},
+                             subscribers_[subscriber_index].opened_count++));
   return connection;
 }
 
 Connection Endpoints::create_reusing_connection(const Connection& live, std::uint32_t server_index,
                                                 MonotonicNs time_ns) {
-  constexpr std::uint32_t kFirstServerPort = 4096;
-  constexpr std::uint32_t kServerPortCount = 65536 - kFirstServerPort;
   Connection connection = create_blank_connection(live.kind);
-  connection.inside_address = live.inside_address;
-  connection.inside_port = live.inside_port;
+  Subscriber& subscriber = subscribers_[subscribers_.get_index(live.inside_address)];
+  set_tuple(connection, plan_reusing_tuple(
+                            {live.inside_address,
+                             scenario_.options.addresses.first_server.value + server_index, live.inside_port},
+                            subscriber.opened_count++));
   // RFC 4787 REQ-1: the mapping is the same, for as long as `live` keeps it even if it closes at once.
   connection.external_address = live.external_address;
   connection.external_port = live.external_port;
   connection.expiry_ms[0] = get_earlier(live.expiry_ms[0], to_wrapping_ms(time_ns) + closing_timeout_ms_);
-  connection.peer_address = connection.remote_address =
-      scenario_.options.addresses.first_server.value + server_index;
-  connection.peer_port = connection.remote_port = kFirstServerPort + reuse_count_++ % kServerPortCount;
   return connection;
 }
 
-Connection Endpoints::create_hairpin(const Connection& live, const Connection& other_live) {
+std::optional<Connection> Endpoints::create_hairpin(const Connection& live, const Connection& other_live) {
   Connection connection = create_blank_connection(ConnectionKind::kHairpin);
   connection.inside_address = live.inside_address;
   connection.inside_port = live.inside_port;
@@ -161,11 +166,13 @@ Connection Endpoints::create_hairpin(const Connection& live, const Connection& o
   connection.peer_address = other_live.inside_address;
   connection.peer_port = other_live.inside_port;
   connection.expiry_ms = {live.expiry_ms[0], other_live.expiry_ms[0]};
+  if (hairpin_keys_.contains(get_hairpin_key(connection))) return std::nullopt;
   return connection;
 }
 
 void Endpoints::open(const Connection& connection, MonotonicNs time_ns) {
   ++subscribers_[subscribers_.get_index(connection.inside_address)].live_count;
+  if (connection.kind == ConnectionKind::kHairpin) hairpin_keys_.insert(get_hairpin_key(connection));
   send_step(add_transient(connection), time_ns);
 }
 
@@ -526,6 +533,7 @@ void Endpoints::release_bindings(Connection& connection) {
 
 void Endpoints::end_life(Connection& connection) {
   release_bindings(connection);
+  if (connection.kind == ConnectionKind::kHairpin) hairpin_keys_.erase(get_hairpin_key(connection));
   --subscribers_[subscribers_.get_index(connection.inside_address)].live_count;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <queue>
+#include <unordered_set>
 
 #include "bench/traffic/slot_table.h"
 #include "bench/traffic/subscriber_table.h"
@@ -13,15 +14,16 @@ class Endpoints {
  public:
   Endpoints(Scenario& scenario, std::size_t thread_index, PacketChecker& checker, Random& random);
 
-  // These three return a connection that the caller may adjust and then passes to open().
+  // These three return a connection that the caller may adjust and then passes to open(). No other
+  // live connection has its 5-tuple: see tuple_plan.h.
   // From a fresh source port. A server_port of 0 selects the usual one.
   Connection create_connection(std::uint32_t subscriber_index, ConnectionKind kind,
                                std::uint32_t server_index, std::uint16_t server_port = 0);
   // From the source port of `live`, toward another server endpoint.
   Connection create_reusing_connection(const Connection& live, std::uint32_t server_index,
                                        MonotonicNs time_ns);
-  // Between the mappings of two live UDP connections.
-  Connection create_hairpin(const Connection& live, const Connection& other_live);
+  // Between the mappings of two live UDP connections. Empty if a hairpin already joins them.
+  std::optional<Connection> create_hairpin(const Connection& live, const Connection& other_live);
 
   void open(const Connection& connection, MonotonicNs time_ns);
   // Sends the first packet of `connection`, which the NAT must deny.
@@ -117,7 +119,7 @@ class Endpoints {
   Epoch epoch_ = 0;
   MonotonicNs last_data_loss_ns_ = 0;
   std::uint32_t last_connection_id_ = 0;
-  std::uint32_t reuse_count_ = 0;
+  std::unordered_set<std::uint64_t> hairpin_keys_;  // Of those that are opening or established.
   std::uint64_t control_packet_count_ = 0;
   std::uint64_t live_count_ = 0;
 

@@ -6,10 +6,10 @@
 namespace ftnat::bench {
 
 struct Subscriber {
-  std::uint32_t live_count;     // Opening and established connections.
-  std::uint32_t opened_count;   // Source ports drawn so far.
-  std::uint32_t binding_count;  // In force.
-  bool has_overrun_quota;
+  std::uint32_t live_count;         // Opening and established connections.
+  std::uint32_t binding_count;      // In force.
+  std::uint64_t opened_count : 63;  // The serial of its next connection.
+  bool has_overrun_quota : 1;
 };
 
 // A subscriber's index counts only this thread's subscribers.
