@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "bench/report/verdict.h"
+
 namespace ftnat::bench {
 namespace {
 
@@ -14,25 +16,9 @@ constexpr double kResolution = 1.02;
 constexpr double kMaxFinalLatencyUs = 5000;
 constexpr std::size_t kFinalSampleDivisor = 5;  // A backlog lasts through the period's last fifth.
 
-std::uint64_t count_drops(const GroupUsage& usage, std::initializer_list<const char*> reasons) {
-  std::uint64_t count = 0;
-  for (const char* reason : reasons) count += usage.drops.contains(reason) ? usage.drops.at(reason) : 0;
-  return count;
-}
-
-// A connection that a quota or the pool refuses is no loss. Where there are such, only the nodes can tell
-// which of the other refusals were for lack of capacity.
 double get_loss_share(const Measurement& measurement) {
   const PeriodResult& period = measurement.period;
-  const GroupUsage& usage = measurement.usage;
-  const bool has_policy_refusals = count_drops(usage, {"port_quota", "connection_quota", "connection_rate",
-                                                       "address_exhausted", "pool_exhausted"}) > 0;
-  const std::uint64_t lost_count =
-      period.lost_packets + period.outage_lost_packets +
-      (has_policy_refusals
-           ? count_drops(usage, {"overload", "table_full", "log_full", "hold_queue_full", "hold_timeout"})
-           : period.refusal_packets);
-  return static_cast<double>(lost_count) /
+  return static_cast<double>(period.lost_packets + period.outage_lost_packets) /
          static_cast<double>(std::max<std::uint64_t>(period.valid_packets, 1));
 }
 
@@ -53,7 +39,7 @@ RateLimit find_rate_limit(const Measurement& measurement) {
   const PeriodResult& period = measurement.period;
   // A NAT whose queues are full holds the generator back too.
   if (period.is_generator_behind)
-    return count_drops(measurement.usage, {"overload"}) > 0 ? RateLimit::kNat : RateLimit::kGenerator;
+    return measurement.usage.drops.contains("overload") ? RateLimit::kNat : RateLimit::kGenerator;
   return get_loss_share(measurement) >= kMaxLossShare || has_final_backlog(period) ? RateLimit::kNat
                                                                                    : RateLimit::kNone;
 }
@@ -90,7 +76,7 @@ void add_search_result(Report& report, const MaxRateResult& result) {
   report["max_rate_pps"] = result.rate_pps > 0 ? std::llround(result.measurement.period.offered_pps) : 0;
   report["max_rate_limit"] = get_name(result.limit);
   report["max_rate_trials"] = result.trials;
-  if (result.rate_pps == 0) add_failure(report, "no rate was sustained");
+  if (result.rate_pps == 0) add_failure(report, "max_rate", "no rate was sustained");
 }
 
 }  // namespace ftnat::bench

@@ -7,7 +7,6 @@
 
 namespace ftnat::bench {
 
-constexpr double kMaxLossShare = 1e-5;
 constexpr double kTrialDurationS = 2;
 constexpr std::size_t kMaxTrialCount = 18;
 

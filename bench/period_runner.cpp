@@ -15,11 +15,26 @@ constexpr MonotonicNs kProgressIntervalNs = 2'500'000'000;
 constexpr std::chrono::milliseconds kPollInterval(5);
 constexpr double kMinSearchRatePps = 10'000;
 
+// Only a connection that opens in the crash window can show that a packet left before its commit. Returns how
+// many to open for `record` on top of a low connection rate.
+std::uint32_t count_crash_connections(const Workload& workload, const FaultRecord& record) {
+  constexpr double kMinConnectionCount = 24;
+  const Fault& fault = record.fault;
+  if (fault.action != FaultAction::kKill || fault.target == FaultTarget::kGateway ||
+      fault.target == FaultTarget::kReplica || fault.during != FaultPhase::kAny || !workload.trace.empty() ||
+      workload.connections_per_second == 0) {
+    return 0;
+  }
+  return std::lround(
+      std::max(0.0, kMinConnectionCount - workload.connections_per_second * convert_to_s(kCrashWindowNs)));
+}
+
 }  // namespace
 
 Measurement PeriodRunner::run_workload(LocalGroup& group) {
   const Workload& workload = plan_.workload;
-  FaultInjector injector(workload, group, [this](const FaultRecord& record) {
+  FaultInjector injector(workload, group, [&](const FaultRecord& record) {
+    traffic_.open_connections(count_crash_connections(workload, record));
     traffic_.mark_fault(record.started_at,
                         record.fault.action == FaultAction::kSlowLink ? 2 * record.fault.delay_ms : 0);
     print_progress(fmt::format("fault: {} {} (node {})", get_name(record.fault.action),
@@ -66,9 +81,9 @@ MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate,
 }
 
 MonotonicNs PeriodRunner::start_period(const PeriodSpec& spec) {
-  const MonotonicNs start = traffic_.start_period(spec);
+  start_ns_ = traffic_.start_period(spec);
   if (monitor_ != nullptr) monitor_->reset_usage();
-  return start;
+  return start_ns_;
 }
 
 void PeriodRunner::wait_while(MonotonicNs start, const std::function<bool(double)>& is_running) {
@@ -89,8 +104,11 @@ void PeriodRunner::wait_while(MonotonicNs start, const std::function<bool(double
 }
 
 Measurement PeriodRunner::finish_period() {
-  GroupUsage usage = monitor_ != nullptr ? monitor_->get_usage() : GroupUsage();
-  return {.period = traffic_.finish_period(), .usage = std::move(usage)};
+  if (monitor_ == nullptr) return {.period = traffic_.finish_period(), .start_ns = start_ns_};
+  GroupUsage usage = monitor_->get_usage();
+  return {.period = traffic_.finish_period([this] { return monitor_->get_history().refusals; }),
+          .usage = std::move(usage),
+          .start_ns = start_ns_};
 }
 
 }  // namespace ftnat::bench

@@ -32,6 +32,7 @@ class PeriodRunner {
   TrafficRun& traffic_;
   std::function<void()> check_health_;
   GroupMonitor* monitor_;
+  MonotonicNs start_ns_ = 0;  // Of the current period.
 };
 
 }  // namespace ftnat::bench

@@ -1,8 +1,5 @@
 #include "bench/runner.h"
 
-#include <fmt/format.h>
-
-#include "base/clock.h"
 #include "base/threads.h"
 #include "bench/faults/fault_injector.h"
 #include "bench/faults/fault_plan.h"
@@ -10,44 +7,10 @@
 #include "bench/period_runner.h"
 #include "bench/progress.h"
 #include "bench/run_setup.h"
-#include "bench/time_units.h"
+#include "bench/run_verdict.h"
 
 namespace ftnat::bench {
 namespace {
-
-constexpr double kTakeoverGraceS = 3;  // Plus two leases.
-
-void count_takeovers(Measurement& measurement, LocalGroup& group) {
-  const std::vector<MonotonicNs> times = group.get_monitor().get_takeover_times();
-  const double grace_s = kTakeoverGraceS + 2 * group.get_config().replication.lease_ms / 1000.0;
-  measurement.takeover_count = times.size();
-  measurement.unplanned_takeover_count =
-      count_unplanned_takeovers(times, measurement.faults, convert_to_ns(grace_s));
-}
-
-// A fault that did not happen as the workload says must not look like one that was survived.
-void check_faults(Report& report, const Workload& workload, const std::vector<FaultRecord>& records) {
-  const std::size_t planned_count = list_all_faults(workload).size();
-  if (records.size() < planned_count) {
-    add_failure(report, fmt::format("{} of {} faults did not start before the end of the period",
-                                    planned_count - records.size(), planned_count));
-  }
-  for (const FaultRecord& record : records) {
-    if (!record.error.empty()) add_failure(report, "the switchover was refused: " + record.error);
-  }
-}
-
-void check_outages(Report& report, const Measurement& measurement, double max_outage_ms) {
-  std::vector<Outage> outages = measurement.period.unmarked_outages;
-  for (std::size_t index = 0; index < measurement.faults.size(); ++index) {
-    if (!is_multiple_failure(measurement.faults[index].fault))
-      outages.push_back(measurement.period.faults[index]);
-  }
-  for (const Outage& outage : outages) {
-    if (outage.outage_ms <= max_outage_ms) continue;
-    add_failure(report, fmt::format("an outage of {:.0f} ms at {:.1f} s", outage.outage_ms, outage.start_s));
-  }
-}
 
 BenchResult measure_group(const BenchOptions& options, const TrafficPlan& plan, TrafficRun& traffic,
                           LocalGroup& group) {
@@ -63,11 +26,8 @@ BenchResult measure_group(const BenchOptions& options, const TrafficPlan& plan, 
   }
   Measurement measurement = search ? search->measurement : runner.run_workload(group);
   RunResult totals = traffic.finish_run(make_progress_printer("probing", check_processes));
-  count_takeovers(measurement, group);
 
-  Report report = build_report(measurement, totals);
-  check_faults(report, plan.workload, measurement.faults);
-  if (options.max_outage_ms) check_outages(report, measurement, *options.max_outage_ms);
+  Report report = judge_run(options, plan.workload, std::move(measurement), totals, group);
   if (search) add_search_result(report, *search);
   return {std::move(report), std::move(totals.port_samples)};
 }

@@ -136,6 +136,7 @@ struct Workload {
   bool prefill_waiting_entries = true;
   double packets_per_second = 5'000'000;
   double connections_per_second = 200'000;
+  bool is_overload = false;  // The rates are above the NAT's capacity on purpose.
   double subscriber_skew = 0.7;
   std::uint32_t max_connections_per_subscriber = 1000;
   double flow_skew = 0.9;
@@ -157,6 +158,8 @@ struct Workload {
   std::vector<Fault> fault_sequence;
   RandomFaults random_faults;
   double fault_interval_s = 1;
+
+  [[nodiscard]] bool may_overload() const { return is_overload || !bursts.empty(); }
   bool operator==(const Workload&) const = default;
 };
 

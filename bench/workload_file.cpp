@@ -214,6 +214,7 @@ void bind_workload(TomlTable& root, Workload& workload) {
   root.bind_bool("prefill_waiting_entries", workload.prefill_waiting_entries);
   root.bind_number("packets_per_second", workload.packets_per_second, 0, kMaxRate);
   root.bind_number("connections_per_second", workload.connections_per_second, 0, kMaxRate);
+  root.bind_bool("is_overload", workload.is_overload);
   root.bind_number("subscriber_skew", workload.subscriber_skew, 0, kMaxSkew);
   root.bind_integer("max_connections_per_subscriber", workload.max_connections_per_subscriber, 1,
                     kMaxConnectionsPerSubscriber);

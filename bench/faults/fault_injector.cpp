@@ -210,12 +210,14 @@ std::size_t FaultInjector::inject(const Fault& fault, Nodes& nodes, std::mt19937
     return record_start(fault, nodes, group_.get_control(first_node).stopped_at_ns);
   }
   const MonotonicNs start = get_monotonic_ns();
-  const bool is_suspended = fault.action == FaultAction::kKill || fault.action == FaultAction::kPause;
+  const bool is_immediate = fault.during != FaultPhase::kTakeover;
   for (const NodeIndex node : nodes) {
-    if (is_suspended && fault.during != FaultPhase::kTakeover) group_.suspend_node(node);
+    if (fault.action == FaultAction::kPause && is_immediate) group_.suspend_node(node);
     set_impairment(fault, node, true, random);
   }
-  const std::size_t index = record_start(fault, nodes, start);
+  const std::size_t index = fault.action == FaultAction::kKill && is_immediate
+                                ? crash_nodes(fault, nodes)
+                                : record_start(fault, nodes, start);
   if (fault.action == FaultAction::kStop) group_.stop_nodes(nodes);
   if (fault.action == FaultAction::kSwitchover) request_switchover(fault, first_node, index);
   if (fault.during == FaultPhase::kCatchUp) {
@@ -226,6 +228,20 @@ std::size_t FaultInjector::inject(const Fault& fault, Nodes& nodes, std::mt19937
     const Nodes replicas = {(first_node + 1) % kGroupSize, (first_node + 2) % kGroupSize};
     nodes = {wait_for_stop(replicas, StopPoint::kAfterFence, [&] { group_.suspend_node(first_node); })};
     group_.resume_node(first_node);
+  }
+  return index;
+}
+
+std::size_t FaultInjector::crash_nodes(const Fault& fault, const Nodes& nodes) {
+  const MonotonicNs start = get_monotonic_ns();
+  std::array<bool, kGroupSize> was_cut{};
+  for (const NodeIndex node : nodes) was_cut[node] = group_.get_control(node).is_send_cut.exchange(true);
+  const std::size_t index = record_start(fault, nodes, start);
+  std::this_thread::sleep_for(std::chrono::nanoseconds(start + kCrashWindowNs - get_monotonic_ns()));
+  for (const NodeIndex node : nodes) group_.suspend_node(node);
+  for (const NodeIndex node : nodes) {
+    group_.wait_until_suspended(node);
+    if (!was_cut[node]) group_.get_control(node).is_send_cut = false;
   }
   return index;
 }

@@ -46,6 +46,9 @@ class FaultInjector {
   void update_record(std::size_t index, const std::function<void(FaultRecord&)>& update);
   // Returns the index of the fault's record. May replace `nodes` with the node that was stopped.
   std::size_t inject(const Fault& fault, Nodes& nodes, std::mt19937_64& random);
+  // Cuts the nodes' outgoing links, and stops them kCrashWindowNs later. Returns the index of the fault's
+  // record.
+  std::size_t crash_nodes(const Fault& fault, const Nodes& nodes);
   // Arms `point` on `nodes` and returns the first of them that stops there.
   NodeIndex wait_for_stop(const Nodes& nodes, StopPoint point, const std::function<void()>& trigger);
   void request_switchover(const Fault& fault, NodeIndex node, std::size_t record_index);

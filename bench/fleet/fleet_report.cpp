@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "bench/report/verdict.h"
 #include "bench/runner.h"
 
 namespace ftnat::bench {
@@ -47,6 +48,10 @@ void add_shard(PeriodResult& period, RunResult& totals, const std::string& name,
   add_figure(period.connections_per_second, shard.at("connections_per_second"));
   add_figure(period.live_connections, shard.at("live_connections"));
   add_figure(period.lost_packets, shard.at("lost_packets"));
+  // A report from version 0.1.0 lacks these three.
+  period.valid_packets += shard.value("valid_packets", std::uint64_t{0});
+  period.refusal_packets += shard.value("refused_packets", std::uint64_t{0});
+  period.slow_threshold_us = std::max(period.slow_threshold_us, shard.value("slow_threshold_us", 0.0));
   add_figure(totals.checked_packets, shard.at("checked_packets"));
   add_figure(totals.probed_connections, shard.at("probed_connections"));
   add_figure(totals.refused_connections, shard.at("refused_connections"));
@@ -90,18 +95,13 @@ Report find_redundancy_time(const Report& intervals, const std::string& shard, d
   return nullptr;
 }
 
-void add_outages(Report& report, const std::string& name, const Report& shard, double max_outage_ms) {
+void add_outages(Report& report, const std::string& name, const Report& shard) {
   for (Report outage : shard.at("unplanned_outages")) {
     const double wall_time_ms =
         shard.at("start_wall_time_ms").get<double>() + outage.at("at_s").get<double>() * 1000;
     outage["target"] = name;
     outage["redundancy_restored_s"] =
         find_redundancy_time(report["unprotected_intervals"], name, wall_time_ms);
-    if (outage.at("has_service_resumed") != true)
-      add_failure(report, fmt::format("shard {} did not resume", name));
-    if (outage.at("outage_ms") > max_outage_ms) {
-      add_failure(report, fmt::format("shard {} had an outage above {} ms", name, max_outage_ms));
-    }
     report["faults"].push_back(std::move(outage));
   }
 }
@@ -110,15 +110,16 @@ void check_completeness(Report& report, const std::vector<std::string>& expected
                         const std::multiset<std::string>& names) {
   for (const std::string& name : expected_shards) {
     if (names.count(name) != 1)
-      add_failure(report, fmt::format("shard {} has {} reports", name, names.count(name)));
+      add_failure(report, "shard_reports", fmt::format("shard {} has {} reports", name, names.count(name)));
   }
-  if (names.size() > expected_shards.size()) add_failure(report, "there are more reports than shards");
+  if (names.size() > expected_shards.size())
+    add_failure(report, "shard_reports", "there are more reports than shards");
   std::set<std::int64_t> start_times;
   for (const Report& shard : report["shards"])
     start_times.insert(shard.at("start_wall_time_ms").get<std::int64_t>());
   const std::int64_t skew_ms = start_times.empty() ? 0 : *start_times.rbegin() - *start_times.begin();
   if (skew_ms > kMaxStartSkewMs) {
-    add_failure(report,
+    add_failure(report, "shard_reports",
                 fmt::format("the periods started {} ms apart; give all the same --start-at", skew_ms));
   }
 }
@@ -159,8 +160,11 @@ Report merge_fleet_reports(const std::vector<Report>& parts, const std::vector<s
   report["nodes"] = {{"drops", Report::object()}};
   report["fleet_format_version"] = kFleetReportFormatVersion;
   report["unprotected_intervals"] = intervals;
-  for (const auto& [name, shard] : shards.items())
-    add_outages(report, name, shard, max_outage_ms.value_or(INFINITY));
+  for (const auto& [name, shard] : shards.items()) {
+    add_outages(report, name, shard);
+    check_service(report, shard,
+                  {.max_outage_ms = max_outage_ms, .has_external_faults = true, .subject = "shard " + name});
+  }
   report["shards"] = std::move(shards);
   check_completeness(report, expected_shards, names);
   return report;

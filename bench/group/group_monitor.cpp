@@ -11,6 +11,11 @@ namespace ftnat::bench {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval(50);
+// A node that stops answering may go on refusing for this long, unobserved.
+constexpr MonotonicNs kMaxUnobservedNs = 1'000'000'000;
+// The drop reasons of a quota or the pool.
+constexpr std::array kRefusalReasons = {"port_quota", "connection_quota", "connection_rate",
+                                        "address_exhausted", "pool_exhausted"};
 
 std::uint64_t get_count(const nlohmann::json& object, const std::string& key) {
   return object.value(key, std::uint64_t{0});
@@ -50,17 +55,31 @@ void GroupMonitor::record_status(Node& node, const nlohmann::json& status, Monot
     node.log_bytes = {node.log_bytes.amount + get_increase("log_bytes"),
                       node.log_bytes.duration_s + interval_s};
   }
-  const nlohmann::json previous_drops = previous.value("drops", nlohmann::json::object());
-  for (const auto& [reason, count] : status.at("drops").items()) {
-    const std::uint64_t previous_count = get_count(previous_drops, reason);
-    if (count > previous_count) usage_.drops[reason] += count.get<std::uint64_t>() - previous_count;
-  }
+  record_drops(previous, status, node.requested_at);
+  const std::uint64_t fetch_count = std::llround(get_increase("snapshot_fetches"));
+  usage_.snapshot_fetches += fetch_count;
+  history_.snapshot_fetch_times.insert(history_.snapshot_fetch_times.end(), fetch_count, get_monotonic_ns());
+  history_.divergence_count += std::llround(get_increase("state_divergences"));
   usage_.table_entries = std::max(usage_.table_entries, get_count(status, "table_entries"));
   usage_.resident_bytes = std::max(usage_.resident_bytes, get_count(status, "resident_bytes"));
   usage_.max_snapshot_stall_us =
       std::max(usage_.max_snapshot_stall_us, get_count(status, "max_snapshot_stall_us"));
   node.status = status;
   node.requested_at = requested_at;
+}
+
+void GroupMonitor::record_drops(const nlohmann::json& previous, const nlohmann::json& status,
+                                MonotonicNs since) {
+  const nlohmann::json previous_drops = previous.value("drops", nlohmann::json::object());
+  std::uint64_t refusal_count = 0;
+  for (const auto& [reason, count] : status.at("drops").items()) {
+    const std::uint64_t previous_count = get_count(previous_drops, reason);
+    if (count <= previous_count) continue;
+    const std::uint64_t increase = count.get<std::uint64_t>() - previous_count;
+    usage_.drops[reason] += increase;
+    if (std::ranges::count(kRefusalReasons, reason) != 0) refusal_count += increase;
+  }
+  if (refusal_count > 0) history_.refusals.push_back({since, get_monotonic_ns(), refusal_count});
 }
 
 std::optional<nlohmann::json> GroupMonitor::get_status(NodeIndex node) const {
@@ -70,6 +89,9 @@ std::optional<nlohmann::json> GroupMonitor::get_status(NodeIndex node) const {
 
 void GroupMonitor::invalidate_status(NodeIndex node) {
   const std::scoped_lock lock(mutex_);
+  const MonotonicNs requested_at = nodes_[node].requested_at;
+  if (nodes_[node].is_valid() && nodes_[node].status.value().at("role") == "primary")
+    history_.refusals.push_back({requested_at, requested_at + kMaxUnobservedNs});
   nodes_[node].invalidated_at = get_monotonic_ns();
 }
 
@@ -110,6 +132,15 @@ std::vector<MonotonicNs> GroupMonitor::get_takeover_times() const {
   const std::scoped_lock lock(mutex_);
   if (epoch_start_times_.empty()) return {};
   return {epoch_start_times_.begin() + 1, epoch_start_times_.end()};
+}
+
+GroupHistory GroupMonitor::get_history() const {
+  const MonotonicNs start = get_monotonic_ns();
+  const auto is_current = [start](const Node& node) { return !node.is_valid() || node.requested_at > start; };
+  for (;; std::this_thread::sleep_for(kPollInterval / 10)) {
+    const std::scoped_lock lock(mutex_);
+    if (std::ranges::all_of(nodes_, is_current)) return history_;
+  }
 }
 
 void GroupMonitor::reset_usage() {

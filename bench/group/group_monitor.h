@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "bench/traffic/results.h"
 
 namespace ftnat::bench {
 
@@ -24,7 +25,15 @@ struct GroupUsage {
   std::uint64_t table_entries = 0;
   std::uint64_t resident_bytes = 0;
   std::uint64_t max_snapshot_stall_us = 0;
-  std::map<std::string, std::uint64_t> drops;  // By reason, summed over the nodes.
+  std::uint64_t snapshot_fetches = 0;          // This and the drops are summed over the nodes.
+  std::map<std::string, std::uint64_t> drops;  // By reason.
+};
+
+// What the nodes have reported since they started.
+struct GroupHistory {
+  std::vector<RefusalWindow> refusals;
+  std::vector<MonotonicNs> snapshot_fetch_times;  // When each was observed.
+  std::uint64_t divergence_count = 0;             // Of states that disagreed with the log.
 };
 
 // Any thread may call any method.
@@ -44,6 +53,8 @@ class GroupMonitor {
 
   // When each takeover was observed. The group's first epoch is not one.
   [[nodiscard]] std::vector<MonotonicNs> get_takeover_times() const;
+  // Waits until each node that answers has given a status that was requested after the call.
+  [[nodiscard]] GroupHistory get_history() const;
   void reset_usage();
   [[nodiscard]] GroupUsage get_usage() const;
 
@@ -62,6 +73,7 @@ class GroupMonitor {
   };
 
   void record_status(Node& node, const nlohmann::json& status, MonotonicNs requested_at);
+  void record_drops(const nlohmann::json& previous, const nlohmann::json& status, MonotonicNs since);
 
   mutable std::mutex mutex_;
   std::vector<Node> nodes_;
@@ -69,6 +81,7 @@ class GroupMonitor {
   Rate primary_cpu_s_;
   Rate replica_cpu_s_;
   GroupUsage usage_;
+  GroupHistory history_;
   std::vector<std::jthread> threads_;
 };
 

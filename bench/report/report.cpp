@@ -26,6 +26,7 @@ Report describe_outage(const Outage& outage) {
   return {{"at_s", round_figure(outage.start_s)},
           {"outage_ms", round_figure(outage.outage_ms)},
           {"lost_packets", outage.lost_packets},
+          {"loss_ms", round_figure(outage.loss_ms)},
           {"has_service_resumed", outage.has_ended}};
 }
 
@@ -49,6 +50,7 @@ Report describe_nodes(const Measurement& measurement) {
   const GroupUsage& usage = measurement.usage;
   return {{"takeovers", measurement.takeover_count},
           {"unplanned_takeovers", measurement.unplanned_takeover_count},
+          {"snapshot_fetches", usage.snapshot_fetches},
           {"primary_cores", round_figure(usage.primary_cores)},
           {"replica_cores", round_figure(usage.replica_cores)},
           {"table_entries", usage.table_entries},
@@ -85,6 +87,7 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
   Report report = {{"format_version", kReportFormatVersion},
                    {"passed", true},
                    {"failures", Report::array()},
+                   {"failed_checks", Report::array()},
                    {"setup", Report::object()},
                    {"violations", Report::object()},
                    {"violation_examples", totals.violation_examples},
@@ -96,8 +99,12 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
                    {"live_connections", period.live_connections},
                    {"checked_packets", totals.checked_packets},
                    {"probed_connections", totals.probed_connections},
+                   {"valid_packets", period.valid_packets},
                    {"lost_packets", period.lost_packets},
+                   {"refused_packets", period.refusal_packets},
                    {"refused_connections", totals.refused_connections},
+                   {"is_overloaded_on_purpose", measurement.is_overloaded_on_purpose},
+                   {"slow_threshold_us", period.slow_threshold_us},
                    {"is_generator_behind", period.is_generator_behind},
                    {"max_generator_lag_ms", round_figure(period.max_generator_lag_ms)},
                    {"latency_us",
@@ -110,12 +117,13 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
   for (std::size_t index = 0; index < kViolationNames.size(); ++index) {
     const std::uint64_t count = totals.violations[index];
     report["violations"][kViolationNames[index]] = count;
-    if (count > 0) add_failure(report, fmt::format("{} = {}", kViolationNames[index], count));
+    if (count > 0) add_failure(report, "violations", fmt::format("{} = {}", kViolationNames[index], count));
   }
   if (period.is_generator_behind) {
-    add_failure(report, fmt::format("the generator fell {:.0f} ms behind; lower --scale, or use --no-pin if "
-                                    "other work shares the CPUs",
-                                    period.max_generator_lag_ms));
+    add_failure(report, "generator",
+                fmt::format("the generator fell {:.0f} ms behind; lower --scale, or use --no-pin if "
+                            "other work shares the CPUs",
+                            period.max_generator_lag_ms));
   }
   for (std::size_t index = 0; index < measurement.faults.size(); ++index) {
     report["faults"].push_back(describe_fault(measurement.faults[index], period.faults.at(index)));
@@ -126,9 +134,11 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
   return report;
 }
 
-void add_failure(Report& report, const std::string& reason) {
+void add_failure(Report& report, const std::string& check, const std::string& reason) {
   report["passed"] = false;
   report["failures"].push_back(reason);
+  Report& checks = report["failed_checks"];
+  if (std::find(checks.begin(), checks.end(), check) == checks.end()) checks.push_back(check);
 }
 
 }  // namespace ftnat::bench

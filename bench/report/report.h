@@ -19,12 +19,14 @@ struct Measurement {
   GroupUsage usage;
   std::size_t takeover_count = 0;
   std::size_t unplanned_takeover_count = 0;
+  MonotonicNs start_ns = 0;
+  bool is_overloaded_on_purpose = false;
 };
 
-// "failures" lists the violations, and a generator that fell behind.
+// "failures" lists the violations, and a generator that fell behind. verdict.h has the other checks.
 Report build_report(const Measurement& measurement, const RunResult& totals);
-// Adds to "failures" and clears "passed".
-void add_failure(Report& report, const std::string& reason);
+// Adds `reason` to "failures" and the name of its check to "failed_checks", and clears "passed".
+void add_failure(Report& report, const std::string& check, const std::string& reason);
 
 // A table of text. The first row is the header.
 struct ReportTable {

@@ -97,15 +97,17 @@ std::vector<ReportTable> build_tables(const Report& report) {
       tabulate_keys("Traffic", report,
                     {"max_rate_pps", "max_rate_limit", "offered_pps", "delivered_pps", "delivered_gbps",
                      "connections_per_second", "live_connections", "checked_packets", "probed_connections",
-                     "lost_packets", "refused_connections"}),
+                     "lost_packets", "refused_packets", "refused_connections", "slow_threshold_us"}),
       tabulate_objects("Latency (us)", report["latency_us"], {"p50", "p99", "p999", "max"}, get_key),
       tabulate_scalars("Nodes", report["nodes"]),
       tabulate_scalars("Drops by reason", report["nodes"]["drops"]),
       tabulate_objects("Faults", report["faults"],
-                       {"at_s", "outage_ms", "lost_packets", "redundancy_restored_s"}, get_outage_label),
+                       {"at_s", "outage_ms", "loss_ms", "lost_packets", "redundancy_restored_s"},
+                       get_outage_label),
       tabulate_objects(fmt::format("Outages without a fault: {}", outages.size()),
                        Report(outages.begin(), outages.begin() + listed_outage_count),
                        {"at_s", "outage_ms", "lost_packets"}, get_outage_label),
+      tabulate_scalars("Subscribers' counters", report.value("counters", Report::object())),
       tabulate_scalars("Violations", report["violations"])};
   std::erase_if(tables, [](const ReportTable& table) { return table.rows.size() == 1; });
   return tables;

@@ -190,6 +190,12 @@ MonotonicNs Generator::stage_due_events(MonotonicNs start_ns, MonotonicNs limit_
   return std::min(next_ns, trace_.get_next_ns());
 }
 
+void Generator::open_requested_connections(MonotonicNs time_ns) {
+  if (thread_index_ != 0) return;
+  for (; served_request_count_ < control_.requested_connection_count; ++served_request_count_)
+    synthetic_.open_live_connection(time_ns);
+}
+
 PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   const TrafficOptions& options = scenario_.options;
   PeriodPart part{std::make_unique<PeriodRecorder>(start_ns, spec.duration_s)};
@@ -213,6 +219,7 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
 
     end_ns = control_.period_end_ns;
     checker_.set_period_end(end_ns);
+    open_requested_connections(part.last_send_ns);
     const MonotonicNs next_ns = stage_due_events(start_ns, std::min(part.last_send_ns, end_ns));
     if (next_ns >= part.last_send_ns || checker_.is_blocked())
       next_poll_ns = part.last_send_ns + poll_interval_ns;

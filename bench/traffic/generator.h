@@ -10,6 +10,8 @@ namespace ftnat::bench {
 struct alignas(2 * kCacheLineBytes) GeneratorControl {
   std::atomic<bool> is_cancelled{false};  // Every run_ method returns soon.
   std::atomic<MonotonicNs> period_end_ns{0};
+  // Connections that thread 0 opens at once, on top of the period's rate.
+  std::atomic<std::uint64_t> requested_connection_count{0};
 };
 
 struct PeriodPart {
@@ -58,6 +60,7 @@ class alignas(2 * kCacheLineBytes) Generator {
   void send_base_packet(MonotonicNs time_ns);
   // Stages a batch of the events that are due before limit_ns. Returns the time of the first that it left.
   MonotonicNs stage_due_events(MonotonicNs start_ns, MonotonicNs limit_ns);
+  void open_requested_connections(MonotonicNs time_ns);
   bool probe_direction(std::uint8_t direction, bool probes_all);
 
   const Scenario& scenario_;
@@ -73,6 +76,7 @@ class alignas(2 * kCacheLineBytes) Generator {
   std::uint64_t excess_packet_count_ = 0;  // Sent outside the base stream, which skips as many data packets.
   bool may_sleep_ = true;
   std::uint64_t last_delivered_count_ = 0;
+  std::uint64_t served_request_count_ = 0;  // Of GeneratorControl::requested_connection_count.
   Counter completed_count_;
   Counter total_count_;
 };

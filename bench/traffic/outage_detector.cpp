@@ -31,7 +31,7 @@ std::uint64_t count_lost(const Bin& bin, double refusal_share) {
 }  // namespace
 
 OutageDetector::OutageDetector(std::span<const Bin> bins, MonotonicNs start_ns)
-    : bins_(bins), start_ns_(start_ns), is_in_outage_(bins.size()) {
+    : bins_(bins), start_ns_(start_ns), fault_indexes_(bins.size(), kNoFault) {
   while (!bins_.empty() && bins_.back().offered_count == 0) bins_ = bins_.first(bins_.size() - 1);
   std::vector<std::uint32_t> latencies_us;
   for (const Bin& bin : bins_) {
@@ -50,13 +50,13 @@ std::vector<Outage> OutageDetector::measure_faults(const std::vector<MarkedFault
       const std::size_t index = get_bin_index(other.time_ns);
       if (index > get_bin_index(fault.time_ns)) limit = std::min(limit, index);
     }
-    outages.push_back(measure_fault(fault, limit));
+    outages.push_back(measure_fault(fault, outages.size(), limit));
   }
   return outages;
 }
 
-// Disturbances that start at or after `limit` belong to a later fault.
-Outage OutageDetector::measure_fault(const MarkedFault& fault, std::size_t limit) {
+// `number` is the fault's index. Disturbances that start at or after `limit` belong to a later fault.
+Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t number, std::size_t limit) {
   const std::size_t fault_index = get_bin_index(fault.time_ns);
   const std::size_t first = fault_index - std::min(fault_index, kInFlightMs);
   const Criteria criteria{slow_latency_us_ + fault.added_latency_ms * 1000,
@@ -81,9 +81,7 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::size_t limit
   outage.outage_ms = static_cast<double>(end) - outage.start_s * 1000;
   outage.has_ended = end < bins_.size();
   for (std::size_t index = first; index < end; ++index) {
-    if (!is_in_outage_[index])
-      outage.lost_packets += bins_[index].lost_counts[0] + bins_[index].lost_counts[1];
-    is_in_outage_[index] = true;
+    if (!is_in_outage(index)) fault_indexes_[index] = number;
   }
   return outage;
 }
@@ -95,13 +93,13 @@ std::vector<Outage> OutageDetector::find_unmarked_outages() const {
   // Only losses identify an outage: slow bins around it would dilute its share of lost packets.
   while (const auto losses = find_disturbance(next, bins_.size(), {INFINITY, criteria.refusal_share})) {
     next = losses->end;
-    if (is_in_outage_[losses->first]) continue;
+    if (is_in_outage(losses->first)) continue;
     if (losses->lost_count < kMinUnmarkedLossCount || 2 * losses->lost_count < losses->valid_count) continue;
     const Disturbance outage = find_disturbance(losses->first, bins_.size(), criteria).value();
     next = outage.end;
-    outages.push_back({static_cast<double>(outage.first) / 1000,
-                       static_cast<double>(outage.end - outage.first), outage.lost_count,
-                       outage.end < bins_.size()});
+    outages.push_back({.start_s = static_cast<double>(outage.first) / 1000,
+                       .outage_ms = static_cast<double>(outage.end - outage.first),
+                       .has_ended = outage.end < bins_.size()});
   }
   return outages;
 }
@@ -110,7 +108,7 @@ double OutageDetector::get_refusal_share(std::size_t first, std::size_t end) con
   double valid_count = 0;
   double lost_count = 0;
   for (std::size_t index = first; index < end; ++index) {
-    if (is_in_outage_[index]) continue;
+    if (is_in_outage(index)) continue;
     valid_count += bins_[index].valid_counts[1];
     lost_count += bins_[index].lost_counts[1];
   }

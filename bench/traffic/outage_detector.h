@@ -16,14 +16,22 @@ class OutageDetector {
 
   OutageDetector(std::span<const PeriodRecorder::Bin> bins, MonotonicNs start_ns);
 
-  // One outage for each fault, in the same order. Call it once, before the other methods.
+  // One outage for each fault, in the same order. Call it once, before the other methods. No method
+  // sets an outage's lost_packets or loss_ms, which the caller adds up from the bins.
   std::vector<Outage> measure_faults(const std::vector<MarkedFault>& faults);
   // The other disturbances that lost at least half of their valid packets.
   [[nodiscard]] std::vector<Outage> find_unmarked_outages() const;
   // Whether the losses of a bin belong to a marked fault.
-  [[nodiscard]] bool is_in_outage(std::size_t bin_index) const { return is_in_outage_[bin_index]; }
+  [[nodiscard]] bool is_in_outage(std::size_t bin_index) const {
+    return fault_indexes_[bin_index] != kNoFault;
+  }
+  // Which one. Requires is_in_outage(bin_index).
+  [[nodiscard]] std::size_t get_fault_index(std::size_t bin_index) const { return fault_indexes_[bin_index]; }
+  [[nodiscard]] double get_slow_latency_us() const { return slow_latency_us_; }
 
  private:
+  static constexpr std::uint32_t kNoFault = UINT32_MAX;
+
   struct Criteria {
     double slow_latency_us = 0;
     double refusal_share = 0;  // Of first packets, in normal operation.
@@ -41,13 +49,13 @@ class OutageDetector {
   // The first disturbance that starts in [first, end). It may continue past `end`.
   [[nodiscard]] std::optional<Disturbance> find_disturbance(std::size_t first, std::size_t end,
                                                             const Criteria& criteria) const;
-  Outage measure_fault(const MarkedFault& fault, std::size_t limit);
+  Outage measure_fault(const MarkedFault& fault, std::uint32_t number, std::size_t limit);
   [[nodiscard]] std::size_t get_bin_index(MonotonicNs time_ns) const;
 
   std::span<const PeriodRecorder::Bin> bins_;  // Up to the last in which a packet was offered.
   MonotonicNs start_ns_;
   double slow_latency_us_ = 0;
-  std::vector<bool> is_in_outage_;
+  std::vector<std::uint32_t> fault_indexes_;  // By bin.
 };
 
 }  // namespace ftnat::bench

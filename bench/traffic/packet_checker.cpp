@@ -9,6 +9,7 @@ namespace {
 constexpr unsigned kSequenceBits = 34;
 constexpr std::uint64_t kSequenceMask = (std::uint64_t{1} << kSequenceBits) - 1;
 constexpr std::size_t kPrefetchDistance = 16;
+constexpr std::size_t kEthernetHeaderBytes = 14;
 
 // Whether every byte of `frame` after the first kBuiltBytes is kBufferFillByte.
 [[gnu::always_inline]] inline bool has_intact_fill(Bytes frame) {
@@ -58,6 +59,16 @@ bool is_awaited(const PacketRecord& record) {
   return !record.is_emitted && !record.was_lost && record.packet_class < PacketClass::kOptional;
 }
 
+// In how many subscribers' counters the packet counts if it is emitted.
+unsigned count_subscribers(const PacketRecord& record) {
+  return 2 - record.is_from_outside - record.is_to_outside;
+}
+
+// The same, if the NAT may not filter the packet.
+unsigned count_valid_subscribers(const PacketRecord& record) {
+  return record.packet_class < PacketClass::kOptional ? count_subscribers(record) : 0;
+}
+
 }  // namespace
 
 PacketChecker::PacketChecker(Scenario& scenario, std::size_t thread_index, NetworkLink& link)
@@ -70,6 +81,7 @@ PacketChecker::PacketChecker(Scenario& scenario, std::size_t thread_index, Netwo
   records_.prefault();
   overdue_records_.prefault();
   overdue_sequences_.prefault();
+  totals_.epoch_tails.emplace_back();
 }
 
 void PacketChecker::set_period(PeriodRecorder* recorder, MonotonicNs start_ns, MonotonicNs end_ns) {
@@ -124,6 +136,7 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
     if (record.scheduled_ns >= period_start_ns_ && record.scheduled_ns < period_end_ns_) {
       record.period_number = period_number_;
       recorder_->record_offered(record.packet_class, record.scheduled_ns);
+      if (frame.data == nullptr) recorder_->record_full_queue();
     }
     if (frame.data != nullptr) {
       write_frame(record, frame);
@@ -151,6 +164,7 @@ void PacketChecker::write_frame(const PacketRecord& staged, Frame& frame) {
     overdue_sequences_[index] = next_sequence_ - records_.size();
   }
   record = staged;
+  totals_.unemitted_count += count_valid_subscribers(staged);
   build_frame(staged.spec, get_tag(next_sequence_++), kInitialTtl, frame.data);
   frame.length = staged.spec.get_wire_length();
   frame.side = staged.is_from_outside ? Side::kOutside : Side::kInside;
@@ -240,7 +254,10 @@ void PacketChecker::check_frames(std::span<const EmittedFrame> frames, Monotonic
         return fmt::format("epoch {} emitted after epoch {}", emitted.epoch, highest_epoch_);
       });
     }
-    highest_epoch_ = std::max(highest_epoch_, emitted.epoch);
+    if (emitted.epoch > highest_epoch_) {
+      highest_epoch_ = emitted.epoch;
+      totals_.epoch_tails.push_back({.epoch = emitted.epoch});
+    }
     check_frame({emitted.frame.data, emitted.frame.length}, emitted.frame.side, now_ns);
   }
 }
@@ -258,7 +275,6 @@ void PacketChecker::check_forwarded_frames() {
 }
 
 void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_ns) {
-  constexpr std::size_t kEthernetHeaderBytes = 14;
   const std::uint64_t tag = frame.size() < kEthernetHeaderBytes ? kNoTag : read_tag(frame.data());
   const std::size_t owner = tag >> kSequenceBits;
   if (owner != thread_index_ && owner < scenario_.inboxes.size()) {
@@ -270,7 +286,7 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_n
   }
   const std::uint64_t sequence = next_sequence_ - ((next_sequence_ - tag) & kSequenceMask);
   PacketRecord* found = owner == thread_index_ ? find_record(sequence) : nullptr;
-  if (found == nullptr) return check_untagged_frame(frame, side);
+  if (found == nullptr) return check_untagged_frame(frame, side, now_ns);
 
   PacketRecord& record = *found;
   const auto describe = [&] { return to_string(record.spec); };
@@ -282,6 +298,7 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_n
     recorder_->record_delivered(record.packet_class, record.scheduled_ns, now_ns, frame.size());
   }
   last_emitted_sequences_[record.queue_index] = sequence;
+  count_emission(record, now_ns);
   if (verify_frame(record, sequence, frame, side)) {
     if (record.connection != nullptr) prefetch_for_write(record.connection);
     deliveries_.push_back(
@@ -292,13 +309,26 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_n
   record.is_emitted = 1;
 }
 
+void PacketChecker::count_emission(const PacketRecord& record, MonotonicNs now_ns) {
+  const TrafficCount count{1, record.spec.length - kEthernetHeaderBytes};
+  // The receiver of an inbound packet, or else the sender; and then the receiver of a hairpin packet.
+  totals_.emitted_traffic.add(
+      record.is_from_outside ? record.expected.destination_address : record.spec.tuple.source_address,
+      record.is_from_outside, count);
+  if (count_subscribers(record) == 2)
+    totals_.emitted_traffic.add(record.expected.destination_address, true, count);
+  totals_.unemitted_count -= count_valid_subscribers(record);
+  totals_.epoch_tails.back().add(now_ns, count_subscribers(record));
+}
+
 // The only packet that the NAT itself sends in a workload is the answer to a refused connection.
-void PacketChecker::check_untagged_frame(Bytes frame, Side side) {
+void PacketChecker::check_untagged_frame(Bytes frame, Side side, MonotonicNs now_ns) {
   const std::optional<Ipv4Address> destination =
       frame.size() < kIcmpErrorFrameBytes ? std::nullopt : parse_host_unreachable(frame);
   const std::uint32_t first_subscriber = scenario_.options.addresses.first_subscriber.value;
   if (destination && side == Side::kInside &&
       destination->value - first_subscriber < scenario_.workload.subscriber_count) {
+    if (recorder_ != nullptr && now_ns >= period_start_ns_) recorder_->record_unreachable(now_ns);
     return;
   }
   report_violation(Violation::kCorruptPackets, [&] {

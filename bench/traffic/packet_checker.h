@@ -104,7 +104,8 @@ class PacketChecker {
   void check_frames(std::span<const EmittedFrame> frames, MonotonicNs now_ns);
   void check_forwarded_frames();
   void check_frame(MutableBytes frame, Side side, MonotonicNs now_ns);
-  void check_untagged_frame(Bytes frame, Side side);
+  void count_emission(const PacketRecord& record, MonotonicNs now_ns);
+  void check_untagged_frame(Bytes frame, Side side, MonotonicNs now_ns);
   // Returns whether the frame is a translation of the packet, and reports it as corrupt if not.
   bool verify_frame(PacketRecord& record, std::uint64_t sequence, MutableBytes frame, Side side);
   [[nodiscard]] bool match_fragment_identification(const PacketRecord& record, std::uint64_t sequence) const;

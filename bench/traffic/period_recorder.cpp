@@ -1,8 +1,58 @@
 #include "bench/traffic/period_recorder.h"
 
-#include "bench/traffic/outage_detector.h"
+#include "bench/traffic/refusal_matcher.h"
 
 namespace ftnat::bench {
+namespace {
+
+using Bin = PeriodRecorder::Bin;
+
+// `bins` as if the first packets that a quota or the pool refused had not been sent.
+std::vector<Bin> remove_refusals(const std::vector<Bin>& bins, MonotonicNs start_ns,
+                                 const std::vector<MarkedFault>& faults,
+                                 const std::vector<RefusalWindow>& refusals) {
+  // The outages of established connections do not depend on the refusals.
+  std::vector<Bin> result = bins;
+  for (Bin& bin : result) bin.lost_counts[1] = 0;
+  OutageDetector detector(result, start_ns);
+  detector.measure_faults(faults);
+  const std::vector<std::uint32_t> refused_counts = match_refusals(bins, start_ns, refusals, detector);
+  for (std::size_t index = 0; index < bins.size(); ++index) {
+    result[index].lost_counts[1] = bins[index].lost_counts[1] - refused_counts[index];
+    result[index].valid_counts[1] -= refused_counts[index];
+  }
+  return result;
+}
+
+void add_losses(Outage& outage, const Bin& bin, std::size_t bin_index) {
+  for (std::size_t class_index = 0; class_index < bin.lost_counts.size(); ++class_index) {
+    if (bin.lost_counts[class_index] == 0) continue;
+    outage.lost_packets += bin.lost_counts[class_index];
+    const double time_ms = static_cast<double>(bin_index) + bin.last_loss_offsets_us[class_index] / 1000.0;
+    outage.loss_ms = std::max(outage.loss_ms, time_ms - outage.start_s * 1000);
+  }
+}
+
+// Each outage also has the losses of kInFlightMs on either side: a first packet that is lost there may be
+// taken for a refusal when the outage is delimited.
+void add_unmarked_losses(std::vector<Outage>& outages, std::span<const Bin> bins,
+                         const OutageDetector& detector) {
+  constexpr std::size_t kMarginMs = OutageDetector::kInFlightMs;
+  const auto get_first_index = [](const Outage& outage) -> std::size_t {
+    return std::llround(outage.start_s * 1000);
+  };
+  std::size_t index = 0;
+  for (auto outage = outages.begin(); outage != outages.end(); ++outage) {
+    const std::size_t first = get_first_index(*outage);
+    const std::size_t limit = outage + 1 == outages.end() ? bins.size() : get_first_index(outage[1]);
+    const std::size_t end = std::min<std::size_t>(limit, first + std::llround(outage->outage_ms) + kMarginMs);
+    for (index = std::max(index, first - std::min(first, kMarginMs)); index < end; ++index) {
+      if (!detector.is_in_outage(index)) add_losses(*outage, bins[index], index);
+    }
+  }
+}
+
+}  // namespace
 
 PeriodRecorder::PeriodRecorder(MonotonicNs start_ns, double duration_s) : start_ns_(start_ns) {
   constexpr double kMaxReservedS = 3600;
@@ -19,7 +69,10 @@ void PeriodRecorder::merge(const PeriodRecorder& other) {
     for (std::size_t class_index = 0; class_index < bin.valid_counts.size(); ++class_index) {
       bin.valid_counts[class_index] += addend.valid_counts[class_index];
       bin.lost_counts[class_index] += addend.lost_counts[class_index];
+      bin.last_loss_offsets_us[class_index] =
+          std::max(bin.last_loss_offsets_us[class_index], addend.last_loss_offsets_us[class_index]);
     }
+    bin.has_unreachable |= addend.has_unreachable;
     bin.max_latency_us = std::max(bin.max_latency_us, addend.max_latency_us);
     bin.delivered_count += addend.delivered_count;
     bin.max_delivered_latency_us = std::max(bin.max_delivered_latency_us, addend.max_delivered_latency_us);
@@ -27,6 +80,7 @@ void PeriodRecorder::merge(const PeriodRecorder& other) {
   }
   delivered_bytes_ += other.delivered_bytes_;
   hairpin_count_ += other.hairpin_count_;
+  full_queue_count_ += other.full_queue_count_;
   for (const std::size_t selection : {kAllPackets, kFirstPackets}) {
     fast_latencies_[selection].merge(other.fast_latencies_[selection]);
     for (std::size_t slice = 0; slice < other.slow_latencies_[selection].size(); ++slice) {
@@ -47,24 +101,33 @@ void PeriodRecorder::add_slow_count(std::size_t selection, std::size_t slice, st
   latencies.max_ns = std::max(latencies.max_ns, max_ns);
 }
 
-PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedFault>& faults) const {
+PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedFault>& faults,
+                                     const std::vector<RefusalWindow>& refusals) const {
   PeriodResult result;
   result.duration_s = elapsed_s;
   result.connections_per_second = static_cast<double>(hairpin_count_);
-  OutageDetector detector(bins_, start_ns_);
+  const std::vector<Bin> bins = remove_refusals(bins_, start_ns_, faults, refusals);
+  OutageDetector detector(bins, start_ns_);
   result.faults = detector.measure_faults(faults);
   result.unmarked_outages = detector.find_unmarked_outages();
-  for (const Outage& outage : result.faults) result.outage_lost_packets += outage.lost_packets;
-  for (std::size_t index = 0; index < bins_.size(); ++index) {
-    const Bin& bin = bins_[index];
+  result.slow_threshold_us = detector.get_slow_latency_us();
+  result.full_queue_packets = full_queue_count_;
+  add_unmarked_losses(result.unmarked_outages, bins, detector);
+  for (std::size_t index = 0; index < bins.size(); ++index) {
+    const Bin& bin = bins[index];
+    const std::uint32_t refused_count = bins_[index].valid_counts[1] - bin.valid_counts[1];
     result.offered_pps += bin.offered_count;
     result.delivered_pps += bin.delivered_count;
     result.connections_per_second += bin.valid_counts[1] - bin.lost_counts[1];
-    result.valid_packets += bin.valid_counts[0] + bin.valid_counts[1];
-    if (detector.is_in_outage(index)) continue;
-    result.lost_packets += bin.lost_counts[0];
-    result.refusal_packets += bin.lost_counts[1];
+    result.valid_packets += bin.valid_counts[0] + bin.valid_counts[1] + refused_count;
+    result.refusal_packets += refused_count;
+    if (detector.is_in_outage(index)) {
+      add_losses(result.faults[detector.get_fault_index(index)], bin, index);
+    } else {
+      result.lost_packets += bin.lost_counts[0] + bin.lost_counts[1];
+    }
   }
+  for (const Outage& outage : result.faults) result.outage_lost_packets += outage.lost_packets;
   result.offered_pps /= elapsed_s;
   result.delivered_pps /= elapsed_s;
   result.connections_per_second /= elapsed_s;

@@ -57,21 +57,32 @@ class PeriodRecorder {
   // A count of -1 takes back the loss of a packet that was emitted after its timeout.
   void record_lost(PacketClass packet_class, MonotonicNs scheduled_ns, int count) {
     if (packet_class > PacketClass::kFirst) return;
-    get_bin(scheduled_ns).lost_counts[static_cast<std::size_t>(packet_class)] += count;
+    const auto class_index = static_cast<std::size_t>(packet_class);
+    Bin& bin = get_bin(scheduled_ns);
+    bin.lost_counts[class_index] += count;
+    const auto offset_us = static_cast<std::uint16_t>((scheduled_ns - start_ns_) % kNsPerMs / 1000);
+    bin.last_loss_offsets_us[class_index] = std::max(bin.last_loss_offsets_us[class_index], offset_us);
   }
+
+  void record_full_queue() { ++full_queue_count_; }
+  // The NAT has answered a refused connection with an ICMP host unreachable.
+  void record_unreachable(MonotonicNs now_ns) { get_bin(now_ns).has_unreachable = true; }
 
   void merge(const PeriodRecorder& other);
   // Fills every field that follows from the counts. The rates are over elapsed_s.
-  [[nodiscard]] PeriodResult analyze(double elapsed_s, const std::vector<MarkedFault>& faults) const;
+  [[nodiscard]] PeriodResult analyze(double elapsed_s, const std::vector<MarkedFault>& faults,
+                                     const std::vector<RefusalWindow>& refusals) const;
 
   // Of the packets scheduled in one millisecond, except for the fields that say otherwise.
   struct Bin {
     std::uint32_t offered_count = 0;
     std::array<std::uint32_t, 2> valid_counts{};  // Indexed by PacketClass.
     std::array<std::uint32_t, 2> lost_counts{};
+    std::array<std::uint16_t, 2> last_loss_offsets_us{};  // From the start of the millisecond.
     std::uint32_t max_latency_us = 0;
-    std::uint32_t delivered_count = 0;  // This and the next two are of the packets delivered in it.
+    std::uint32_t delivered_count = 0;  // This and the next three are of the packets delivered in it.
     std::uint32_t max_delivered_latency_us = 0;
+    bool has_unreachable = false;
     std::uint64_t latency_sum_us = 0;
   };
 
@@ -112,6 +123,7 @@ class PeriodRecorder {
   std::vector<Bin> bins_;
   std::uint64_t delivered_bytes_ = 0;
   std::uint64_t hairpin_count_ = 0;
+  std::uint64_t full_queue_count_ = 0;
   // Indexed by kAllPackets or kFirstPackets, and then by slice.
   std::array<LatencyHistogram, 2> fast_latencies_;
   std::array<std::deque<SlowLatencies>, 2> slow_latencies_;

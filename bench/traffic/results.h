@@ -7,6 +7,7 @@
 
 #include "base/address.h"
 #include "bench/traffic/latency_histogram.h"
+#include "bench/traffic/traffic_totals.h"
 
 namespace ftnat::bench {
 
@@ -43,6 +44,15 @@ struct Outage {
   double outage_ms = 0;
   std::uint64_t lost_packets = 0;
   bool has_ended = true;  // False: service had not resumed at the end of the period.
+  double loss_ms = 0;     // From start_s to the scheduled time of the last lost packet, or 0.
+};
+
+// An interval in which the NAT refused first packets because of a quota or the pool.
+struct RefusalWindow {
+  MonotonicNs start_ns = 0;
+  MonotonicNs end_ns = INT64_MAX;
+  // As the nodes counted them. Empty: unknown, so the NAT's ICMP answers must show when it refused any.
+  std::optional<std::uint64_t> count;
 };
 
 // `subscriber` sent a packet that the NAT emitted from `external` at wall_time_ms.
@@ -62,7 +72,9 @@ struct PeriodResult {
   std::uint64_t valid_packets = 0;        // Offered packets that the NAT should emit.
   std::uint64_t lost_packets = 0;         // Outside marked faults' outages, and not refusals.
   std::uint64_t outage_lost_packets = 0;  // The sum over `faults`.
-  std::uint64_t refusal_packets = 0;      // First packets of connections, not emitted, outside outages.
+  std::uint64_t refusal_packets = 0;      // First packets that a quota or the pool refused.
+  std::uint64_t full_queue_packets = 0;   // Offered packets for which the NAT's queue had no room.
+  double slow_threshold_us = 0;           // A higher latency counts toward an outage.
   bool is_generator_behind = false;       // The generator could not offer the load. It fails the run.
   double max_generator_lag_ms = 0;
   LatencyHistogram latency_all;
@@ -82,6 +94,9 @@ struct RunResult {
   std::uint64_t refused_connections = 0;
   std::vector<PortSample> port_samples;
   std::vector<Ipv4Address> external_addresses;  // Those that were seen in a binding, in order.
+  TrafficTotals emitted_traffic;
+  std::uint64_t unemitted_count = 0;   // The counts of valid packets that were sent and never emitted.
+  std::vector<EpochTail> epoch_tails;  // Of each thread and epoch.
 };
 
 }  // namespace ftnat::bench

@@ -55,6 +55,9 @@ void add_totals(RunResult& sum, const RunResult& addend) {
   sum.checked_packets += addend.checked_packets;
   sum.probed_connections += addend.probed_connections;
   sum.refused_connections += addend.refused_connections;
+  sum.emitted_traffic.merge(addend.emitted_traffic);
+  sum.unemitted_count += addend.unemitted_count;
+  std::ranges::copy(addend.epoch_tails, std::back_inserter(sum.epoch_tails));
   std::ranges::copy(addend.port_samples, std::back_inserter(sum.port_samples));
   if (sum.violation_examples.size() < kMaxExampleCount) {
     std::ranges::copy(addend.violation_examples, std::back_inserter(sum.violation_examples));
@@ -153,13 +156,17 @@ void TrafficRun::mark_fault(MonotonicNs time_ns, double added_latency_ms) {
   state_->faults.push_back({time_ns, added_latency_ms});
 }
 
+void TrafficRun::open_connections(std::uint32_t count) {
+  state_->control.requested_connection_count += count;
+}
+
 void TrafficRun::stop_period() {
   // A later time than any thread has staged a packet for.
   const MonotonicNs end_ns = std::max(get_monotonic_ns(), state_->period_start_ns) + kNsPerMs;
   state_->control.period_end_ns = std::min(state_->control.period_end_ns.load(), end_ns);
 }
 
-PeriodResult TrafficRun::finish_period() {
+PeriodResult TrafficRun::finish_period(const RefusalSource& list_refusals) {
   // A scheduling gap at the very end does not lower the rates.
   constexpr MonotonicNs kIgnoredFinalLagNs = 20 * kNsPerMs;
   State& state = *state_;
@@ -171,7 +178,8 @@ PeriodResult TrafficRun::finish_period() {
     end_ns = std::max(end_ns, part.last_send_ns - kIgnoredFinalLagNs);
   }
   PeriodResult result =
-      sum.analyze(static_cast<double>(end_ns - state.period_start_ns) / kNsPerSecond, state.faults);
+      sum.analyze(static_cast<double>(end_ns - state.period_start_ns) / kNsPerSecond, state.faults,
+                  list_refusals ? list_refusals() : std::vector<RefusalWindow>(1));
   for (const PeriodPart& part : state.parts) {
     result.live_connections += part.live_count;
     result.is_generator_behind |= part.is_behind;

@@ -75,6 +75,8 @@ struct Progress {
 // Called about ten times a second, on the caller's thread. It may throw to abandon the run.
 using ProgressCallback = std::function<void(const Progress&)>;
 
+using RefusalSource = std::function<std::vector<RefusalWindow>()>;
+
 // A value for the NAT's max_connections that holds the workload: live and waiting entries, and bursts,
 // over measured periods that total Workload::duration_s.
 std::uint64_t estimate_table_entries(const Workload& workload, const TrafficOptions& options);
@@ -100,10 +102,13 @@ class TrafficRun {
   // Records that a fault is injected at time_ns, in the current period. Latency up to added_latency_ms above
   // the usual, as a slow link causes, is not part of its outage. The time may be in the past.
   void mark_fault(MonotonicNs time_ns, double added_latency_ms = 0);
+  // Opens `count` more connections now, in the current period. Not for a trace. Any thread may call it.
+  void open_connections(std::uint32_t count);
   // Ends the current period now, if it has not ended. finish_period() follows.
   void stop_period();
-  // Blocks until the period has ended and each of its packets has been emitted or has timed out.
-  PeriodResult finish_period();
+  // Blocks until the period has ended and each of its packets has been emitted or has timed out. Then it asks
+  // list_refusals() which lost first packets are no losses. By default only the NAT's ICMP answers show that.
+  PeriodResult finish_period(const RefusalSource& list_refusals = {});
   // Frames that the NAT has emitted so far. Any thread may call it.
   [[nodiscard]] std::uint64_t get_delivered_count() const;
   // Probes every live connection in each direction and stops the threads.

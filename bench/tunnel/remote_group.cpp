@@ -9,6 +9,7 @@
 #include "bench/group/group_config.h"
 #include "bench/period_runner.h"
 #include "bench/progress.h"
+#include "bench/report/verdict.h"
 #include "bench/run_setup.h"
 #include "bench/tunnel/gateway_process.h"
 #include "io/shared_key.h"
@@ -137,11 +138,13 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   PeriodRunner runner(plan, traffic, check_gateway);
   std::optional<MaxRateResult> search;
   if (options.finds_max_rate) search = runner.find_max_rate(options.holds_connection_rate);
-  const Measurement measurement = search ? search->measurement : runner.run_load();
+  Measurement measurement = search ? search->measurement : runner.run_load();
+  measurement.is_overloaded_on_purpose = !search && plan.workload.may_overload();
   RunResult totals = traffic.finish_run(make_progress_printer("probing", check_gateway));
   epoch_recorder = {};
 
   Report report = build_report(measurement, totals);
+  check_service(report, report, {.max_outage_ms = options.max_outage_ms, .has_external_faults = true});
   if (search) add_search_result(report, *search);
   report["setup"] = describe_setup(options, setup);
   report["start_wall_time_ms"] = start_wall_time_ms;

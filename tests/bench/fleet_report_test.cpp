@@ -45,6 +45,12 @@ TEST(FleetReport, FailsOnAMissingRepeatedOrLateReport) {
               ElementsAre(testing::HasSubstr("2000 ms apart")));
 }
 
+TEST(FleetReport, FailsIfAShardLosesPacketsOutsideItsOutages) {
+  EXPECT_THAT(
+      get_failures({make_part("s0", 1), make_part("s1", 2, {.valid_packets = 1000, .lost_packets = 1})}),
+      ElementsAre(testing::HasSubstr("shard s1 lost 1 of 1,000 packets")));
+}
+
 TEST(FleetReport, JoinsAnOutageWithAnotherGeneratorsRedundancyRecord) {
   Report recorder = make_part("s0", 1);
   recorder["unprotected_intervals"] = {
@@ -53,7 +59,8 @@ TEST(FleetReport, JoinsAnOutageWithAnotherGeneratorsRedundancyRecord) {
   const std::vector<Report> parts = {
       recorder, make_part("s1", 2, {.unmarked_outages = {{.start_s = 2, .outage_ms = 150}}})};
   EXPECT_EQ(merge_fleet_reports(parts, {"s0", "s1"}, {}).at("faults").at(0).at("redundancy_restored_s"), 6.5);
-  EXPECT_THAT(get_failures(parts), ElementsAre("shard s1 had an outage above 100 ms"));
+  EXPECT_THAT(get_failures(parts),
+              ElementsAre("shard s1 took 150 ms to resume after the outage at 2.0 s, above 100 ms"));
 }
 
 }  // namespace

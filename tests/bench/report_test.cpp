@@ -78,12 +78,10 @@ TEST(MaxRateSearch, ABacklogOrASlowGeneratorFailsATrialWithoutLoss) {
   EXPECT_EQ(find_rate_limit({period}), RateLimit::kGenerator);
 }
 
-TEST(MaxRateSearch, ARefusalIsALossUnlessAQuotaOrThePoolExplainsIt) {
+TEST(MaxRateSearch, ARefusalByAQuotaOrThePoolIsNoLoss) {
   Measurement measurement{.period = {.valid_packets = 1'000'000, .refusal_packets = 500}};
-  EXPECT_EQ(find_rate_limit(measurement), RateLimit::kNat);
-  measurement.usage.drops["port_quota"] = 490;
   EXPECT_EQ(find_rate_limit(measurement), RateLimit::kNone);
-  measurement.usage.drops["overload"] = 10;
+  measurement.period.lost_packets = 10;
   EXPECT_EQ(find_rate_limit(measurement), RateLimit::kNat);
 }
 

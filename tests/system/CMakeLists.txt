@@ -3,6 +3,16 @@ find_program(PYTEST pytest-3 REQUIRED)
 
 add_executable(ftnat_mutant mutant.cpp)
 target_link_libraries(ftnat_mutant PRIVATE ftnat_cli)
+# Routes calls of the function with this mangled name to mutant.cpp.
+function(wrap_in_mutant macro symbol)
+  target_compile_definitions(ftnat_mutant PRIVATE ${macro}="${symbol}")
+  target_link_options(ftnat_mutant PRIVATE LINKER:--wrap=${symbol})
+endfunction()
+wrap_in_mutant(RUN_NODE_SYMBOL _ZN5ftnat8run_nodeERKNS_6ConfigEjRKNS_11NodeOptionsE)
+wrap_in_mutant(FOLD_COUNTERS_SYMBOL
+  _ZN5ftnat13fold_countersERNS_12CounterTableESt4spanIKNS_9BatchViewELm18446744073709551615EE)
+wrap_in_mutant(REPLAY_SYMBOL
+  _ZN5ftnat8Replayer6replayESt4spanIKNS_9BatchViewELm18446744073709551615EERKNS_13ReplayOptionsE)
 
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})

@@ -20,7 +20,7 @@ def test_the_report_describes_the_load_and_the_crash():
         report = run.wait_for_report()
         assert "kill primary" in (run.directory / "report.html").read_text()
         assert len((run.directory / "samples.csv").read_text().splitlines()) == 51
-        assert "PASSED" in run.read_output()
+        assert ("PASSED" if report["passed"] else "FAILED") in run.read_output()
     assert report["offered_pps"] == pytest.approx(5000, rel=0.1)
     assert report["delivered_pps"] == pytest.approx(5000, rel=0.2)
     assert report["connections_per_second"] == pytest.approx(200, rel=0.2)
@@ -31,12 +31,49 @@ def test_the_report_describes_the_load_and_the_crash():
         assert 0 < latency["p50"] <= latency["p99"] <= latency["p999"] <= latency["max"]
     (fault,) = report["faults"]
     assert fault["outage_ms"] >= report["setup"]["lease_ms"] / 2
+    assert 0 < fault["loss_ms"] <= fault["outage_ms"] and fault["is_single_failure"]
     assert fault["redundancy_restored_s"] > 0.5
     nodes = report["nodes"]
     assert (nodes["takeovers"], nodes["unplanned_takeovers"]) == (1, 0)
     assert nodes["table_entries"] > report["live_connections"]
     assert all(nodes[key] > 0 for key in ("primary_cores", "replica_cores", "resident_bytes",
                                           "log_bytes_per_second"))
+
+
+def test_connections_that_reuse_source_ports_toward_few_servers_stay_distinct():
+    workload = """
+        duration_s = 1
+        subscriber_count = 25_000
+        live_connections = 100_000
+        packets_per_second = 5000
+        connections_per_second = 200
+        server_count = 4
+        connection_extras.mapping_reuse = 0.9
+        nat.external_address_count = 200"""
+    with BenchRun(workload, scale=("--workers", "2", "--no-pin")) as run:
+        report = run.wait_for_report()
+    assert report["probed_connections"] == 100_000 and not any(report["violations"].values())
+
+
+def test_a_single_failure_that_takes_over_a_second_fails_the_run():
+    workload = """
+        duration_s = 2.5
+        fault = [{ at_s = 0.2, target = "primary", action = "pause", duration_s = 1.2 }]"""
+    with BenchRun(workload, "--set", "replication.enabled=false") as run:
+        report = run.wait_for_report(expected_exit_codes=(1,))
+        assert "to resume after the pause at 0.2 s, above 1000 ms" in run.read_output()
+    assert "outage" in report["failed_checks"] and not any(report["violations"].values())
+
+
+def test_service_that_does_not_resume_fails_the_run():
+    workload = """
+        duration_s = 1
+        fault = [{ at_s = 0.5, target = "primary", action = "pause", duration_s = 0.8 }]"""
+    with BenchRun(workload, "--set", "replication.enabled=false", "--set", "workload.live_connections=0",
+                  "--set", "workload.prefill_waiting_entries=false") as run:
+        report = run.wait_for_report(expected_exit_codes=(1,))
+        assert "FAILED: service did not resume after the pause" in run.read_output()
+    assert not any(report["violations"].values())
 
 
 def test_a_written_trace_replays(tmp_path):

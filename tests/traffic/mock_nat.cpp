@@ -224,6 +224,7 @@ MockNat::Mapping* MockNat::create_mapping(const Key& inside) {
   std::uint32_t& count = mapping_counts_[inside.second.address];
   const bool is_at_quota =
       count >= workload_.nat.max_ports_per_subscriber && defect_ != Defect::kIgnoresQuota;
+  refusal_count_ += is_at_quota;
   if (is_at_quota || defect_ == Defect::kRefusesNew) return nullptr;
   ++count;
   ++created_mapping_count_;

@@ -45,6 +45,7 @@ class MockNat {
   // Input frames with a wrong checksum.
   [[nodiscard]] std::uint64_t get_bad_input_count() const { return bad_input_count_; }
   [[nodiscard]] std::uint64_t get_created_mapping_count() const { return created_mapping_count_; }
+  [[nodiscard]] std::uint64_t get_refusal_count() const { return refusal_count_; }  // At the quota.
 
  private:
   using Key = std::pair<std::uint8_t, Endpoint>;  // With the IP protocol.
@@ -79,6 +80,7 @@ class MockNat {
   std::atomic<Defect> defect_ = Defect::kNone;
   std::atomic<std::uint64_t> bad_input_count_ = 0;
   std::atomic<std::uint64_t> created_mapping_count_ = 0;
+  std::atomic<std::uint64_t> refusal_count_ = 0;
   std::jthread thread_;
 };
 

@@ -91,7 +91,8 @@ TEST(BindingTableTest, AgreesWithAMap) {
 // Three seconds with 100 packets in each millisecond, every tenth a first packet. get_latency_ms returns the
 // latency of the packet scheduled at time_ms, or nothing if it is lost.
 PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
-                            const std::function<std::optional<double>(double, PacketClass)>& get_latency_ms) {
+                            const std::function<std::optional<double>(double, PacketClass)>& get_latency_ms,
+                            const std::vector<RefusalWindow>& refusals = {}) {
   PeriodRecorder recorder(0, 3);
   for (MonotonicNs index = 0; index < 300'000; ++index) {
     const MonotonicNs time_ns = index * 10'000;
@@ -104,7 +105,7 @@ PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
       recorder.record_lost(packet_class, time_ns, 1);
     }
   }
-  return recorder.analyze(3, faults);
+  return recorder.analyze(3, faults, refusals);
 }
 
 const std::vector<MarkedFault> kFault = {{kNsPerSecond}};
@@ -119,6 +120,8 @@ TEST(OutageAnalysisTest, RunsUntilTheBacklogHasDrained) {
       });
   EXPECT_DOUBLE_EQ(result.faults[0].outage_ms, 40);
   EXPECT_EQ(result.faults[0].lost_packets, 3100U);
+  EXPECT_DOUBLE_EQ(result.faults[0].loss_ms, 29.99);
+  EXPECT_EQ(result.slow_threshold_us, 1000);
   EXPECT_EQ(result.lost_packets, 1U);
   EXPECT_EQ(result.latency_all.get_max_us(), 5000);
 }
@@ -133,12 +136,58 @@ TEST(OutageAnalysisTest, RunsUntilNewConnectionsPass) {
 
 TEST(OutageAnalysisTest, SteadyRefusalsDoNotExtendIt) {
   int first_count = 0;
-  const PeriodResult result = analyze_period(kFault, [&](double time_ms, PacketClass packet_class) {
-    const bool is_refused = packet_class == PacketClass::kFirst && ++first_count % 5 == 0;
-    return is_refused || (time_ms >= 1000 && time_ms < 1030) ? std::nullopt : std::optional(0.01);
-  });
+  const PeriodResult result = analyze_period(
+      kFault,
+      [&](double time_ms, PacketClass packet_class) {
+        const bool is_refused = packet_class == PacketClass::kFirst && ++first_count % 5 == 0;
+        return is_refused || (time_ms >= 1000 && time_ms < 1030) ? std::nullopt : std::optional(0.01);
+      },
+      {{.count = 6000}});
   EXPECT_DOUBLE_EQ(result.faults[0].outage_ms, 30);
   EXPECT_EQ(result.lost_packets, 0U);
+  EXPECT_EQ(result.faults[0].lost_packets, 3000U - 60);
+}
+
+TEST(OutageAnalysisTest, RefusalsThatStartAfterAFaultAreNoOutage) {
+  const auto get_latency_ms = [](double time_ms, PacketClass packet_class) {
+    const bool is_refused = packet_class == PacketClass::kFirst && time_ms >= 1100 && time_ms < 2500;
+    return is_refused || (time_ms >= 1000 && time_ms < 1030) ? std::nullopt : std::optional(0.01);
+  };
+  const PeriodResult result = analyze_period(kFault, get_latency_ms, {{.count = 14'000}});
+  EXPECT_DOUBLE_EQ(result.faults[0].outage_ms, 30);
+  EXPECT_EQ(result.faults[0].lost_packets, 3000U);
+  EXPECT_EQ(result.lost_packets, 0U);
+}
+
+TEST(OutageAnalysisTest, AFirstPacketIsLostUnlessARefusalAtItsTimeExplainsIt) {
+  const auto count_losses = [](const std::vector<RefusalWindow>& refusals) {
+    const auto get_latency_ms = [](double time_ms, PacketClass packet_class) {
+      const bool is_lost = packet_class == PacketClass::kFirst && time_ms >= 500 && time_ms < 510;
+      return is_lost ? std::nullopt : std::optional(0.01);
+    };
+    return analyze_period({}, get_latency_ms, refusals).lost_packets;
+  };
+  EXPECT_EQ(count_losses({}), 100U);
+  EXPECT_EQ(count_losses({{455 * kNsPerMs, 505 * kNsPerMs, 45}, {505 * kNsPerMs, 555 * kNsPerMs, 55}}), 0U);
+  EXPECT_EQ(count_losses({{500 * kNsPerMs, 550 * kNsPerMs, 99}}), 1U);
+  EXPECT_EQ(count_losses({{0, 499 * kNsPerMs, 100}, {2 * kNsPerSecond, 3 * kNsPerSecond, 100}}), 100U);
+  EXPECT_EQ(count_losses({RefusalWindow()}), 100U) << "the NAT sent no host unreachable";
+}
+
+TEST(OutageAnalysisTest, WithoutTheNodesCountsAHostUnreachableShowsARefusal) {
+  PeriodRecorder recorder(0, 1);
+  for (const MonotonicNs time_ms : {100, 110, 500}) {
+    recorder.record_offered(PacketClass::kFirst, time_ms * kNsPerMs);
+    recorder.record_lost(PacketClass::kFirst, time_ms * kNsPerMs, 1);
+  }
+  recorder.record_unreachable(100 * kNsPerMs);
+  const PeriodResult result = recorder.analyze(1, {}, {RefusalWindow()});
+  EXPECT_EQ(result.refusal_packets, 2U);
+  EXPECT_EQ(result.lost_packets, 1U);
+}
+
+TEST(OutageAnalysisTest, ASlowRunReportsItsHigherThreshold) {
+  EXPECT_EQ(analyze_period({}, [](double, PacketClass) { return 2; }).slow_threshold_us, 6000);
 }
 
 TEST(OutageAnalysisTest, ReportsNoOutageAndAnUnendedOne) {

@@ -46,7 +46,8 @@ class TrafficRunTest : public testing::Test {
   }
 
   void finish() {
-    period = run->finish_period();
+    period = run->finish_period(
+        [this] { return std::vector<RefusalWindow>{{.count = nat->get_refusal_count()}}; });
     totals = run->finish_run({});
   }
 
@@ -318,6 +319,15 @@ TEST_F(TrafficRunTest, LossWithNoMarkedFaultIsCountedAndFound) {
   expect_no_violation();
   EXPECT_GT(period.lost_packets, 500U);
   EXPECT_EQ(period.unmarked_outages.size(), 1U);
+}
+
+TEST_F(TrafficRunTest, FirstPacketsThatNoQuotaRefusedAreLost) {
+  start();
+  start_period();
+  inject_defect(Defect::kRefusesNew, 100ms, false);
+  finish();
+  EXPECT_GT(period.lost_packets, 20U);
+  EXPECT_EQ(period.refusal_packets, 0U);
 }
 
 TEST_F(TrafficRunTest, RandomLossIsNoViolation) {

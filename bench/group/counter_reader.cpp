@@ -1,0 +1,60 @@
+#include "bench/group/counter_reader.h"
+
+#include <future>
+
+#include "node/admin_client.h"
+
+namespace ftnat::bench {
+namespace {
+
+constexpr std::uint32_t kReplyTimeoutMs = 30'000;
+// The delay before each attempt doubles, so the attempts span three seconds.
+constexpr std::chrono::milliseconds kFirstDelay(50);
+constexpr int kAttemptCount = 6;
+
+TrafficTotals read_counters(const NodeConfig& node) {
+  TrafficTotals totals;
+  send_admin_request(
+      node.admin_socket, {{"command", "counters"}}, kReplyTimeoutMs, [&](std::string_view text) {
+        const auto line = nlohmann::json::parse(text);
+        const Ipv4Address address = parse_address(line.at("address").get<std::string>()).value();
+        for (const bool is_inbound : {false, true}) {
+          const nlohmann::json& counter = line.at(is_inbound ? "inbound" : "outbound");
+          totals.add(address.value, is_inbound, {counter.at("packets"), counter.at("bytes")});
+        }
+      });
+  return totals;
+}
+
+CounterComparison compare_node_counters(const NodeConfig& node, const TrafficTotals& emitted,
+                                        const CounterAllowance& allowance) {
+  for (int attempt = 0;; ++attempt) {
+    std::this_thread::sleep_for(kFirstDelay * (1 << attempt));
+    const CounterComparison comparison(read_counters(node), emitted);
+    if (comparison.is_within(allowance) || attempt + 1 == kAttemptCount) return comparison;
+  }
+}
+
+}  // namespace
+
+std::map<std::string, CounterComparison> compare_group_counters(LocalGroup& group,
+                                                                const TrafficTotals& emitted,
+                                                                const CounterAllowance& allowance) {
+  const Config& config = group.get_config();
+  const std::optional<NodeIndex> primary = group.get_monitor().find_primary();
+  if (!primary) throw std::runtime_error("no node is the primary");
+  const bool includes_replicas =
+      config.replication.standby == Standby::kHot && group.get_monitor().is_protected(0);
+  std::map<std::string, std::future<CounterComparison>> tasks;
+  for (NodeIndex node = 0; node < group.get_node_count(); ++node) {
+    if (node != primary && !includes_replicas) continue;
+    tasks[config.nodes[node].name] = std::async(std::launch::async, [&, node] {
+      return compare_node_counters(config.nodes[node], emitted, allowance);
+    });
+  }
+  std::map<std::string, CounterComparison> comparisons;
+  for (auto& [name, task] : tasks) comparisons.emplace(name, task.get());
+  return comparisons;
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,58 @@
+#include "bench/report/verdict.h"
+
+#include <fmt/format.h>
+
+namespace ftnat::bench {
+namespace {
+
+// The name of a check, and why it failed.
+using Failures = std::vector<std::pair<std::string, std::string>>;
+
+void check_outage(Failures& failures, const Report& outage, double limit_ms, const std::string& subject) {
+  const std::string cause =
+      fmt::format("{} at {:.1f} s", outage.value("action", "outage"), outage.at("at_s").get<double>());
+  const double outage_ms = outage.at("outage_ms");
+  if (outage.at("has_service_resumed") != true) {
+    failures.emplace_back("resumption", fmt::format("{} did not resume after the {}", subject, cause));
+  } else if (outage_ms > limit_ms) {
+    failures.emplace_back("outage", fmt::format("{} took {:.0f} ms to resume after the {}, above {:.0f} ms",
+                                                subject, outage_ms, cause, limit_ms));
+  }
+}
+
+void check_outages(Failures& failures, const Report& figures, const ServiceRules& rules) {
+  const double optional_limit_ms = rules.max_outage_ms.value_or(INFINITY);
+  const double limit_ms = rules.has_external_faults ? rules.max_outage_ms.value_or(kMaxOutageMs)
+                                                    : std::min(optional_limit_ms, kMaxOutageMs);
+  for (const Report& fault : figures.at("faults"))
+    check_outage(failures, fault, fault.at("is_single_failure") == true ? limit_ms : INFINITY, rules.subject);
+  const bool is_overloaded = figures.value("is_overloaded_on_purpose", false);
+  for (const Report& outage : figures.at("unplanned_outages"))
+    check_outage(failures, outage, is_overloaded ? optional_limit_ms : limit_ms, rules.subject);
+}
+
+void check_losses(Failures& failures, const Report& figures, const ServiceRules& rules) {
+  // A shard's report from version 0.1.0 has no valid_packets.
+  const double valid_count = figures.value(
+      "valid_packets", figures.at("offered_pps").get<double>() * figures.at("duration_s").get<double>());
+  double lost_count = figures.at("lost_packets");
+  for (const Report& outage : figures.at("unplanned_outages")) {
+    if (rules.has_external_faults) lost_count -= outage.at("lost_packets").get<double>();
+  }
+  if (figures.value("is_overloaded_on_purpose", false) || lost_count <= valid_count * kMaxLossShare) return;
+  failures.emplace_back("loss",
+                        fmt::format("{} lost {} of {} packets outside {}outages, above {:g}%", rules.subject,
+                                    format_count(lost_count), format_count(valid_count),
+                                    rules.has_external_faults ? "" : "the faults' ", kMaxLossShare * 100));
+}
+
+}  // namespace
+
+void check_service(Report& report, const Report& figures, const ServiceRules& rules) {
+  Failures failures;
+  check_outages(failures, figures, rules);
+  check_losses(failures, figures, rules);
+  for (const auto& [check, reason] : failures) add_failure(report, check, reason);
+}
+
+}  // namespace ftnat::bench

@@ -1,0 +1,23 @@
+// The checks of service that a run must pass, besides having no violation. They read the report, so that they
+// apply to a shard's report from another machine too.
+#pragma once
+
+#include "bench/report/report.h"
+
+namespace ftnat::bench {
+
+constexpr double kMaxLossShare = 1e-5;
+
+struct ServiceRules {
+  std::optional<double> max_outage_ms;  // --max-outage-ms
+  // The bench does not control the nodes, so each unplanned outage is taken for a single failure. Since it
+  // may be more, max_outage_ms can then raise the limit too.
+  bool has_external_faults = false;
+  std::string subject = "service";  // What the reasons name.
+};
+
+// Adds a failure to `report` for each outage in `figures` that did not end or was too long, and for too many
+// lost packets outside outages. `figures` may be `report` itself.
+void check_service(Report& report, const Report& figures, const ServiceRules& rules);
+
+}  // namespace ftnat::bench

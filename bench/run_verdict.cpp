@@ -1,0 +1,94 @@
+#include "bench/run_verdict.h"
+
+#include <fmt/format.h>
+
+#include "bench/faults/fault_plan.h"
+#include "bench/group/counter_reader.h"
+#include "bench/report/verdict.h"
+#include "bench/time_units.h"
+
+namespace ftnat::bench {
+namespace {
+
+// How long after a fault a takeover or a snapshot fetch may follow from it.
+MonotonicNs get_grace_ns(const Config& config) {
+  constexpr double kGraceS = 3;  // Plus two leases.
+  return convert_to_ns(kGraceS + 2 * config.replication.lease_ms / 1000.0);
+}
+
+// A burst that the NAT carried is no overload, and excuses no loss.
+bool is_overloaded_on_purpose(const Workload& workload, const Measurement& measurement) {
+  const bool has_slow_workers = std::ranges::any_of(measurement.faults, [](const FaultRecord& record) {
+    return record.fault.action == FaultAction::kSlowWorkers;
+  });
+  const bool is_overloaded =
+      measurement.usage.drops.contains("overload") || measurement.period.full_queue_packets > 0;
+  return workload.is_overload || has_slow_workers || (!workload.bursts.empty() && is_overloaded);
+}
+
+// A fault that did not happen as the workload says must not look like one that was survived.
+void check_faults(Report& report, const Workload& workload, const std::vector<FaultRecord>& records) {
+  const std::size_t planned_count = list_all_faults(workload).size();
+  if (records.size() < planned_count) {
+    add_failure(report, "faults",
+                fmt::format("{} of {} faults did not start before the end of the period",
+                            planned_count - records.size(), planned_count));
+  }
+  for (const FaultRecord& record : records) {
+    if (!record.error.empty()) add_failure(report, "faults", "the switchover was refused: " + record.error);
+  }
+}
+
+// An overload may leave a replica so far behind that it needs a snapshot, and so may the warm-up.
+void check_states(Report& report, const Measurement& measurement, GroupHistory history, bool has_overload,
+                  const Config& config) {
+  if (history.divergence_count > 0) {
+    add_failure(report, "replay",
+                fmt::format("a node's state diverged from the log {} times", history.divergence_count));
+  }
+  std::vector<MonotonicNs>& times = history.snapshot_fetch_times;
+  std::erase_if(times, [&](MonotonicNs time) { return has_overload || time < measurement.start_ns; });
+  if (const std::size_t count = count_unexplained_fetches(times, measurement.faults, get_grace_ns(config))) {
+    add_failure(report, "snapshot_fetch",
+                fmt::format("a node discarded its state {} times with no fault that explains it", count));
+  }
+}
+
+void check_group_counters(Report& report, const Measurement& measurement, const RunResult& totals,
+                          const GroupHistory& history, LocalGroup& group) {
+  const CounterAllowance allowance = compute_counter_allowance(totals, measurement.faults, history.refusals);
+  try {
+    check_counters(report, compare_group_counters(group, totals.emitted_traffic, allowance), allowance);
+  } catch (const std::runtime_error& error) {
+    add_failure(report, "counters", fmt::format("cannot read the subscribers' counters: {}", error.what()));
+  }
+}
+
+}  // namespace
+
+Report judge_run(const BenchOptions& options, const Workload& workload, Measurement measurement,
+                 const RunResult& totals, LocalGroup& group) {
+  const Config& config = group.get_config();
+  const GroupHistory history = group.get_monitor().get_history();
+  const std::vector<MonotonicNs> takeover_times = group.get_monitor().get_takeover_times();
+  measurement.takeover_count = takeover_times.size();
+  measurement.unplanned_takeover_count =
+      count_unplanned_takeovers(takeover_times, measurement.faults, get_grace_ns(config));
+  measurement.is_overloaded_on_purpose =
+      !options.finds_max_rate && is_overloaded_on_purpose(workload, measurement);
+
+  Report report = build_report(measurement, totals);
+  for (std::size_t index = 0; index < measurement.faults.size(); ++index) {
+    report["faults"][index]["is_single_failure"] =
+        is_single_failure(measurement.faults, index, measurement.period.faults[index].outage_ms,
+                          config.replication.wait_for_disk);
+  }
+  check_faults(report, workload, measurement.faults);
+  check_service(report, report, {.max_outage_ms = options.max_outage_ms});
+  check_states(report, measurement, history, measurement.is_overloaded_on_purpose || options.finds_max_rate,
+               config);
+  check_group_counters(report, measurement, totals, history, group);
+  return report;
+}
+
+}  // namespace ftnat::bench

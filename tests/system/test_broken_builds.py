@@ -1,0 +1,71 @@
+"""The bench fails each build with a defect, and names the defect."""
+
+from contextlib import ExitStack
+
+import pytest
+from bench_process import FTNAT_MUTANT, BenchRun
+
+STEADY_LOAD = "duration_s = 1.5"
+SMALL_BURST = """
+duration_s = 1.5
+burst = [{ at_s = 0, duration_s = 1.5, kind = "scan", rate = 1_000_000 }]
+"""
+# Nothing delays the log, so only the kill itself can lose records.
+CRASHES = """
+duration_s = 1
+fault_interval_s = 0.3
+fault_sequence = [{ target = "primary", action = "kill", duration_s = 0.1, count = 4 }]
+"""
+RUNS = {
+    "correct": ("none", STEADY_LOAD),
+    "drop_packets": ("drop_packets", STEADY_LOAD),
+    "drop_packets_in_burst": ("drop_packets", SMALL_BURST),
+    "skip_records": ("skip_records", STEADY_LOAD),
+    "lose_counts": ("lose_counts", STEADY_LOAD),
+    "lose_counts_and_crash": ("lose_counts", CRASHES),
+    "release_before_commit": ("release_before_commit", CRASHES),
+}
+
+
+@pytest.fixture(scope="module")
+def runs():
+    with ExitStack() as stack:
+        yield {name: stack.enter_context(
+                   BenchRun(workload, program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation}))
+               for name, (mutation, workload) in RUNS.items()}
+
+
+def wait_for_failure(run, check, reason):
+    report = run.wait_for_report(expected_exit_codes=(1,))
+    assert report["passed"] is False and check in report["failed_checks"]
+    assert reason in run.read_output().partition("FAILED: ")[2]
+    return report
+
+
+def test_the_correct_build_passes_with_exact_counters_on_every_node(runs):
+    report = runs["correct"].wait_for_report()
+    assert report["passed"] and report["slow_threshold_us"] >= 1000
+    assert report["counters"]["checked_nodes"] == 3
+    assert report["counters"]["missing_packets"] == report["counters"]["allowed_missing_packets"] == 0
+    assert report["counters"]["extra_packets"] == 0
+
+
+@pytest.mark.parametrize("name", ["drop_packets", "drop_packets_in_burst"])
+def test_a_build_that_drops_one_percent_of_the_packets_fails(runs, name):
+    report = wait_for_failure(runs[name], "loss", "above 0.001%")
+    assert report["lost_packets"] == pytest.approx(report["valid_packets"] / 100, rel=0.3)
+
+
+def test_a_build_whose_replicas_skip_records_fails_without_a_fault(runs):
+    wait_for_failure(runs["skip_records"], "replay", "diverged from the log")
+
+
+@pytest.mark.parametrize("name", ["lose_counts", "lose_counts_and_crash"])
+def test_a_build_that_loses_traffic_counts_fails(runs, name):
+    report = wait_for_failure(runs[name], "counters", "the subscribers' counters on node")
+    assert not any(report["violations"].values())
+
+
+def test_a_build_that_releases_packets_before_commit_fails_at_a_kill(runs):
+    report = wait_for_failure(runs["release_before_commit"], "violations", "broken_connections")
+    assert report["violations"]["broken_connections"] > 0
