@@ -85,17 +85,24 @@ void check_fleet(const Fleet& fleet, const FleetArguments& /*arguments*/) {
 
 void apply_fleet(const Fleet& fleet, const FleetArguments& arguments) {
   FleetStore store(fleet);
+  std::int64_t version = 0;
   do {
     store.refresh();
     const DesiredState& current = store.get_desired_state();
     if (current.fleet) check_fleet_change(*current.fleet, current.placement, fleet);
-  } while (!store.write_file(fleet));
+    // The wall time also orders this file after those that a restored etcd has lost.
+    version = std::max(current.file_version + 1, get_wall_time_ms());
+  } while (!store.write_file(fleet, version));
   check_fleet(fleet, arguments);
 }
 
 void write_drain(FleetStore& store, const std::string& machine, std::optional<Drain> drain) {
   store.refresh();
-  get_machine(store.get_fleet(), machine);
+  // A removed machine that never confirmed its removal can still be declared dead.
+  const bool is_voter =
+      std::ranges::any_of(store.get_desired_state().ledger.voter_sets,
+                          [&](const auto& entry) { return entry.second.contains(machine); });
+  if (!is_voter) get_machine(store.get_fleet(), machine);
   store.set_drain(machine, drain);
 }
 
@@ -103,7 +110,7 @@ void drain_machine(const Fleet& fleet, const FleetArguments& arguments) {
   FleetStore store(fleet);
   write_drain(store, arguments.machine, arguments.is_forced ? Drain::kForced : Drain::kSafe);
   const auto get_state = [&](const json& status) -> std::string {
-    return status.at("machines").at(arguments.machine).at("state");
+    return status.at("machines").value(arguments.machine, json{{"state", "drained"}}).at("state");
   };
   const std::string state = get_state(wait_for_status(
       store, arguments.wait_s, [&](const json& status) { return get_state(status) == "drained"; }));
@@ -141,14 +148,16 @@ void add_fleet_command(CLI::App& app) {
       *app.add_subcommand("fleet", "Run many groups on shared machines")->require_subcommand(1);
   const auto arguments = std::make_shared<FleetArguments>();
   const auto add_command = [&](const char* name, const char* description,
-                               void (*run)(const Fleet&, const FleetArguments&)) {
+                               void (*run)(const Fleet&, const FleetArguments&),
+                               FileUse use = FileUse::kInUse) {
     CLI::App* command = parent.add_subcommand(name, description);
     command->add_option("--config", arguments->path, "The fleet file")->required();
-    return command->callback([=] { run(load_fleet(arguments->path), *arguments); });
+    return command->callback([=] { run(load_fleet(arguments->path, use), *arguments); });
   };
-  add_command("check", "Validate the fleet file", check_fleet);
-  add_command("up", "Run etcd and every machine's agent on this host",
-              [](const Fleet& fleet, const FleetArguments&) { run_local_fleet(fleet); });
+  add_command("check", "Validate the fleet file", check_fleet, FileUse::kNew);
+  add_command(
+      "up", "Run etcd and every machine's agent on this host",
+      [](const Fleet& fleet, const FleetArguments&) { run_local_fleet(fleet); }, FileUse::kNew);
   add_command("agent", "Run the members that are placed on one machine",
               [](const Fleet& fleet, const FleetArguments& given) { run_agent(fleet, given.machine); })
       ->add_option("--machine", arguments->machine, "This machine's name")
@@ -157,7 +166,7 @@ void add_fleet_command(CLI::App& app) {
       ->add_option("--shard", arguments->shard, "The shard's name")
       ->required();
   add_command("apply", "Store the fleet file in etcd: add or remove machines and shards, change settings",
-              apply_fleet);
+              apply_fleet, FileUse::kNew);
   CLI::App* status = add_command("status", "Show the machines and the shards", show_status);
   status->add_flag("--json", arguments->is_json, "Print JSON");
   status->add_option("--wait", arguments->wait_s,

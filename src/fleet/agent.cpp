@@ -19,7 +19,8 @@ namespace {
 // What the etcd thread hands to the main thread.
 struct Instructions {
   std::shared_ptr<const DesiredState> desired;
-  std::set<MemberId> bootstrap_members;
+  std::string ledger_digest;
+  std::set<std::pair<GroupId, MemberId>> bootstrap_members;
   bool is_current = false;
 };
 
@@ -35,6 +36,12 @@ std::map<std::string, NodeIndex> find_local_members(const DesiredState& desired,
   return members;
 }
 
+// Whether the member's agent was free to start it under `desired`.
+bool could_start(const DesiredState& desired, const std::string& shard, NodeIndex index, GroupId group_id) {
+  return desired.is_placed(shard) && desired.placement.shards.at(shard).group_id == group_id &&
+         !get_member_pool(desired, shard, index).configured.is_empty();
+}
+
 // The agent's exchange with etcd. It blocks while etcd is down, so it runs on its own thread.
 class EtcdSession {
  public:
@@ -43,10 +50,10 @@ class EtcdSession {
         machine_(std::move(machine)),
         cache_path_(cache_path),
         store_(local_fleet) {
-    instructions_.desired = std::make_shared<DesiredState>(load_desired_state(cache_path, local_fleet.path));
+    set_desired_state(load_desired_state(cache_path, local_fleet.path));
   }
 
-  void run_step(const MachineReport& report) {
+  void run_step(const AgentReport& report) {
     instructions_.is_current = step_.run([&] {
       if (get_monotonic_ns() >= next_renewal_ns_) renew_lease();
       if (report != written_report_) store_.write_report(machine_, report);
@@ -60,9 +67,16 @@ class EtcdSession {
   [[nodiscard]] const Instructions& get_instructions() const { return instructions_; }
 
  private:
+  void set_desired_state(const DesiredState& desired) {
+    instructions_.desired = std::make_shared<DesiredState>(desired);
+    instructions_.ledger_digest = desired.ledger.compute_digest();
+  }
+
   void renew_lease() {
     const MonotonicNs start_ns = get_monotonic_ns();
-    if (!store_.renew_lease()) written_report_.reset();
+    if (!store_.renew_lease() || (written_report_ && !store_.has_report(machine_, *written_report_))) {
+      written_report_.reset();
+    }
     const std::optional<ControllerTerm> term = store_.campaign(machine_);
     if (term && (!term_ || term_->revision != term->revision)) {
       spdlog::info("machine {} is the controller", machine_);
@@ -77,20 +91,21 @@ class EtcdSession {
   void adopt_desired_state() {
     const DesiredState& known = *instructions_.desired;
     const DesiredState& stored = store_.get_desired_state();
-    if (stored.placement.last_member_id < known.placement.last_member_id) {
-      if (store_.restore_desired_state(known)) spdlog::warn("etcd had lost the placement; restored it");
+    if (const std::optional<DesiredState> repaired = repair_desired_state(known, stored)) {
+      if (store_.restore_desired_state(*repaired)) spdlog::warn("etcd had lost changes; wrote them back");
       return;
     }
-    if (!stored.fleet) return void(store_.write_file(local_fleet_));
+    if (!stored.fleet) return void(store_.write_file(parse_fleet(local_fleet_.text, local_fleet_.path), 0));
     for (const auto& [shard, index] : find_local_members(stored, machine_)) {
-      const MemberPlacement& member = stored.placement.shards.at(shard).members[index];
-      if (member.may_bootstrap && member.id > known.placement.last_member_id &&
-          store_.claim_bootstrap(member.id)) {
-        instructions_.bootstrap_members.insert(member.id);
+      const ShardPlacement& placement = stored.placement.shards.at(shard);
+      const MemberPlacement& member = placement.members[index];
+      if (member.may_bootstrap && could_start(stored, shard, index, placement.group_id) &&
+          !could_start(known, shard, index, placement.group_id) && store_.claim_bootstrap(member.id)) {
+        instructions_.bootstrap_members.emplace(placement.group_id, member.id);
       }
     }
     save_desired_state(cache_path_, stored);
-    instructions_.desired = std::make_shared<DesiredState>(stored);
+    set_desired_state(stored);
     is_adopted_ = true;
   }
 
@@ -102,7 +117,7 @@ class EtcdSession {
   Instructions instructions_;
   bool is_adopted_ = false;  // instructions_ has the store's desired state.
   MonotonicNs next_renewal_ns_ = 0;
-  std::optional<MachineReport> written_report_;
+  std::optional<AgentReport> written_report_;
   std::optional<ControllerTerm> term_;
   ControllerTimers timers_;
 };
@@ -117,31 +132,36 @@ class Supervisor {
     for (auto& [shard, runner] : runners_) runner.request_stop();
   }
 
-  MachineReport follow_instructions(const Instructions& instructions) {
+  AgentReport follow_instructions(const Instructions& instructions) {
     const DesiredState& desired = *instructions.desired;
     const std::map<std::string, NodeIndex> members = find_local_members(desired, machine_);
     // Retiring comes first, because a new member may have the same slot.
     for (auto entry = runners_.begin(); entry != runners_.end();) {
       auto& [shard, runner] = *entry;
-      const MemberId id = runner.get_report().id;
-      if (members.contains(shard) && desired.placement.shards.at(shard).members[members.at(shard)].id == id) {
+      const MemberReport member = runner.get_report();
+      if (members.contains(shard) && desired.placement.shards.at(shard).group_id == member.group_id &&
+          desired.placement.shards.at(shard).members[members.at(shard)].id == member.id) {
         ++entry;
         continue;
       }
-      spdlog::info("retiring member {} of shard {}: it is no longer placed here", id, shard);
+      spdlog::info("retiring member {} of shard {}: it is no longer placed here", member.id, shard);
       runner.retire();
       entry = runners_.erase(entry);
     }
-    MachineReport report;
+    AgentReport report{.ledger_digest = instructions.ledger_digest};
     for (const auto& [shard, index] : members) {
-      const MemberAssignment assignment{desired.fleet, desired.placement.shards.at(shard),
-                                        instructions.is_current};
-      const bool should_bootstrap =
-          instructions.bootstrap_members.contains(assignment.placement.members[index].id);
+      const ShardPlacement& placement = desired.placement.shards.at(shard);
+      const MemberAssignment assignment{.fleet = desired.fleet,
+                                        .placement = placement,
+                                        .pool = get_member_pool(desired, shard, index),
+                                        .ledger_digest = instructions.ledger_digest,
+                                        .may_bootstrap = instructions.bootstrap_members.contains(
+                                            {placement.group_id, placement.members[index].id}),
+                                        .is_current = instructions.is_current};
       MemberRunner& runner =
-          runners_.try_emplace(shard, local_, key_, shard, index, assignment, should_bootstrap).first->second;
+          runners_.try_emplace(shard, local_, key_, shard, index, assignment).first->second;
       runner.set_assignment(assignment);
-      report[shard] = runner.get_report();
+      report.members[shard] = runner.get_report();
     }
     return report;
   }
@@ -171,7 +191,7 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
   // No shard name starts with a dot.
   EtcdSession session(local_fleet, machine, directory / ".desired.json");
   SharedValue<Instructions> instructions(session.get_instructions());
-  SharedValue<MachineReport> report(supervisor.follow_instructions(instructions.get()));
+  SharedValue<AgentReport> report(supervisor.follow_instructions(instructions.get()));
   const std::jthread etcd_thread = start_background_loop(local.poll_interval_ms, [&] {
     session.run_step(report.get());
     instructions.set(session.get_instructions());

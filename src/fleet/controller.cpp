@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
+#include "base/hash.h"
+#include "fleet/address_planner.h"
 
 namespace ftnat {
 namespace {
@@ -30,6 +32,18 @@ void log_changes(const Placement& before, const Placement& after) {
     if (shard.switchover_epoch > previous.switchover_epoch) {
       spdlog::info("controller: shard {} switches over to machine {}", name,
                    shard.members[shard.switchover_target].machine);
+    }
+  }
+}
+
+void log_changes(const AddressLedger& before, const AddressLedger& after) {
+  for (const auto& [id, claim] : before.claims) {
+    const AddressClaim next = after.claims.contains(id) ? after.claims.at(id) : AddressClaim{};
+    if (next.is_granted && !claim.is_granted) {
+      spdlog::info("controller: shard {} may use {}", claim.shard, to_string(next.usable));
+    }
+    if (next.held != claim.held) {
+      spdlog::info("controller: shard {} has retired {}", claim.shard, to_string(claim.held - next.held));
     }
   }
 }
@@ -65,13 +79,25 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
   return timers;
 }
 
+std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetState& state,
+                                               const ExpiredTimers& timers,
+                                               const std::function<std::uint64_t()>& generate_id) {
+  Placement placement = plan_placement(fleet, state, timers, find_blocked_shards(fleet, state));
+  for (auto& [name, shard] : placement.shards) {
+    if (!state.placement.shards.contains(name)) shard.group_id = generate_id();
+  }
+  return {std::move(placement), plan_addresses(fleet, state, generate_id)};
+}
+
 void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers) {
   const Fleet& fleet = store.get_fleet();
   const FleetState state = store.read_state();
   if (is_placement_outdated(state)) return;
-  const Placement placement = plan_placement(fleet, state, timers.update(fleet, state, get_monotonic_ns()));
-  if (placement != state.placement && store.write_placement(placement, term)) {
+  const auto [placement, ledger] =
+      plan_round(fleet, state, timers.update(fleet, state, get_monotonic_ns()), generate_random_word);
+  if ((placement != state.placement || ledger != state.ledger) && store.write_plan(placement, ledger, term)) {
     log_changes(state.placement, placement);
+    log_changes(state.ledger, ledger);
   }
 }
 

@@ -1,5 +1,7 @@
-// The elected agent's loop: reads etcd, keeps the timers, and stores what plan_placement() decides.
+// The elected agent's loop: reads etcd, keeps the timers, and stores what the planners decide.
 #pragma once
+
+#include <functional>
 
 #include "fleet/planner.h"
 #include "fleet/store.h"
@@ -17,6 +19,11 @@ class ControllerTimers {
   std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's epoch and generation.
   MonotonicNs unchanged_since_ = 0;
 };
+
+// The next placement and ledger. generate_id returns random values.
+std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetState& state,
+                                               const ExpiredTimers& timers,
+                                               const std::function<std::uint64_t()>& generate_id);
 
 // One round of decisions, from the desired state of the store's last refresh().
 void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers);

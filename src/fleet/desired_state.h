@@ -10,12 +10,18 @@ namespace ftnat {
 
 struct DesiredState {
   std::shared_ptr<const Fleet> fleet;  // Null until a file is stored in etcd.
+  std::int64_t file_version = 0;  // Grows with each `ftnat fleet apply`. 0 for a file that an agent stored.
   Placement placement;
+  AddressLedger ledger;
 
   [[nodiscard]] bool is_placed(const std::string& shard) const {
     return fleet && fleet->shards.contains(shard) && placement.shards.contains(shard);
   }
 };
+
+// Empty if `stored` has everything in `known`, an agent's copy. Otherwise etcd has lost data, and the result
+// is the state to write back: both ledgers, the newer placement, and the newest file that fits it.
+std::optional<DesiredState> repair_desired_state(const DesiredState& known, const DesiredState& stored);
 
 // `desired.fleet` is not null.
 void save_desired_state(const std::filesystem::path& path, const DesiredState& desired);

@@ -237,7 +237,7 @@ void check_shard_change(const std::string& name, const Config& current, const Fl
   }
 }
 
-// The two groups would apply the change at different times, and both could use an address in between.
+// A pool cannot be empty, so two shards that exchanged their addresses would wait for each other for ever.
 void check_address_handover(const std::string& name, const Shard& shard, const Fleet& current) {
   for (const auto& [owner_name, owner] : current.shards) {
     for (const Ipv4Prefix& prefix : shard.config.nat.external_prefixes) {
@@ -245,7 +245,7 @@ void check_address_handover(const std::string& name, const Shard& shard, const F
       if (owner_name == name || std::ranges::none_of(owner.config.nat.external_prefixes, overlaps)) continue;
       throw InputError(
           fmt::format("external prefix {} of shard {} is still used by shard {}; remove it there, "
-                      "apply, and wait until its connections have ended",
+                      "apply, and then add it here",
                       to_string(prefix), name, owner_name));
     }
   }
@@ -260,12 +260,13 @@ const Value& get_named_value(const std::map<std::string, Value>& values, const s
 
 }  // namespace
 
-Fleet load_fleet(const std::filesystem::path& path) {
-  return parse_fleet(read_input_file(path, kMaxFileBytes), path);
+Fleet load_fleet(const std::filesystem::path& path, FileUse use) {
+  return parse_fleet(read_input_file(path, kMaxFileBytes), path, use);
 }
 
-Fleet parse_fleet(std::string text, const std::filesystem::path& path) {
+Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse use) {
   TomlDocument document(text, path, {});
+  if (use == FileUse::kInUse) document.mark_stored();
   TomlTable& root = document.get_root();
   Fleet fleet{.path = std::filesystem::absolute(path).lexically_normal(), .text = std::move(text)};
   const std::string stem = std::filesystem::path(fleet.path).replace_extension();
@@ -301,7 +302,7 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path) {
   return fleet;
 }
 
-void check_fleet_change(const Fleet& current, const Placement& placement, const Fleet& next) {
+void check_running_members(const Fleet& current, const Placement& placement, const Fleet& next) {
   for (const auto& [name, shard] : placement.shards) {
     if (!next.shards.contains(name)) continue;
     if (!current.shards.contains(name)) {
@@ -312,6 +313,10 @@ void check_fleet_change(const Fleet& current, const Placement& placement, const 
     }
     check_shard_change(name, current.shards.at(name).config, next);
   }
+}
+
+void check_fleet_change(const Fleet& current, const Placement& placement, const Fleet& next) {
+  check_running_members(current, placement, next);
   for (const auto& [name, shard] : next.shards) check_address_handover(name, shard, current);
 }
 

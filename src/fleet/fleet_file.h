@@ -6,11 +6,16 @@
 
 namespace ftnat {
 
-Fleet load_fleet(const std::filesystem::path& path);
+// kInUse skips the checks that an earlier release did not make, since a fleet may be running with the file.
+enum class FileUse : std::uint8_t { kNew, kInUse };
+
+Fleet load_fleet(const std::filesystem::path& path, FileUse use = FileUse::kNew);
 // Parses `text` as if it were the contents of `path`.
-Fleet parse_fleet(std::string text, const std::filesystem::path& path);
+Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse use = FileUse::kNew);
 
 // Checks that `next` can replace `current` while the members of `placement` run.
+void check_running_members(const Fleet& current, const Placement& placement, const Fleet& next);
+// The same, and that `next` moves no external address between shards in one step.
 void check_fleet_change(const Fleet& current, const Placement& placement, const Fleet& next);
 
 // For a name that the user gave.

@@ -24,6 +24,18 @@ Config make_group_config(const LocalSettings& local, const Fleet& fleet, const s
   return config;
 }
 
+void retire_data_directory(const std::filesystem::path& data_directory) {
+  const std::filesystem::path retired = data_directory.parent_path() / "retired";
+  if (std::filesystem::exists(retired)) {
+    const auto get_numbered_path = [&](int number) { return fmt::format("{}-{}", retired.string(), number); };
+    int number = 1;
+    while (std::filesystem::exists(get_numbered_path(number))) ++number;
+    std::filesystem::remove_all(retired / "state");
+    std::filesystem::rename(retired, get_numbered_path(number));
+  }
+  std::filesystem::rename(data_directory, retired);
+}
+
 SharedKey derive_shard_key(const SharedKey& fleet_key, const std::string& shard) {
   const std::string message = "ftnat shard key 1 " + shard;
   SharedKey key;

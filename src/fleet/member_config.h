@@ -1,7 +1,8 @@
 // Derives a shard's group configuration and key from the fleet file and the placement.
 //
 // An agent keeps a shard's files in <data_directory>/<machine>/<shard>/: ftnat.toml, ftnat.key, admin.sock,
-// node.log, the node's data directory member-<id>/, and retired/, that of the last member removed from there.
+// node.log, the node's data directory member-<id>/, retired/, that of the last member removed from there, and
+// retired-<number>/ with the audit trails of the earlier ones.
 #pragma once
 
 #include "fleet/fleet.h"
@@ -13,6 +14,10 @@ namespace ftnat {
 // `local` is from this process's copy of the file; `fleet` is the one in etcd.
 Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
                          const ShardPlacement& placement);
+
+// Renames a member's data directory to retired/ beside it. An earlier retired/ becomes retired-1/, retired-2/
+// and so on, and loses only its snapshots and log.
+void retire_data_directory(const std::filesystem::path& data_directory);
 
 // A slot passes from one shard to another, so each shard has its own key: stale peers are refused.
 SharedKey derive_shard_key(const SharedKey& fleet_key, const std::string& shard);

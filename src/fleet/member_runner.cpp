@@ -20,18 +20,20 @@ constexpr std::uint32_t kRetireTimeoutMs = 2000;
 }  // namespace
 
 MemberRunner::MemberRunner(const LocalSettings& local, const SharedKey& fleet_key, const std::string& shard,
-                           NodeIndex index, const MemberAssignment& assignment, bool should_bootstrap)
+                           NodeIndex index, const MemberAssignment& assignment)
     : local_(local),
       key_(derive_shard_key(fleet_key, shard)),
       shard_(shard),
       index_(index),
       assignment_(assignment),
-      shared_report_({.id = assignment.placement.members[index].id}),
-      should_bootstrap_(should_bootstrap),
+      shared_report_(
+          {.id = assignment.placement.members[index].id, .group_id = assignment.placement.group_id}),
       report_(shared_report_.get()),
       route_hook_(local.route_hook, shard),
       file_step_("configuration of shard " + shard),
       start_step_("node of shard " + shard),
+      peer_step_("peer addresses of shard " + shard),
+      pool_step_("pool of shard " + shard),
       reload_step_("reload of shard " + shard),
       switchover_step_("switchover of shard " + shard),
       thread_(start_background_loop(local.route_hook.empty() ? local.poll_interval_ms : kHookPollIntervalMs,
@@ -47,7 +49,7 @@ void MemberRunner::request_stop() {
 
 void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   request_stop();
-  route_hook_.update_routes(assignment_.get().fleet->shards.at(shard_), 0);
+  update_routes(assignment_.get(), 0);
   if (process_) process_->wait_for_exit(timeout_ms);
   process_.reset();
 }
@@ -55,23 +57,30 @@ void MemberRunner::stop_node(std::uint32_t timeout_ms) {
 void MemberRunner::retire() {
   stop_node(kRetireTimeoutMs);
   if (config_.nodes.empty()) return;
-  file_step_.run([&] {
-    const std::filesystem::path retired_directory = config_.path.parent_path() / "retired";
-    std::filesystem::remove_all(retired_directory);
-    std::filesystem::rename(config_.nodes[index_].data_directory, retired_directory);
-  });
+  file_step_.run([&] { retire_data_directory(config_.nodes[index_].data_directory); });
 }
 
 void MemberRunner::run_step() {
   const MemberAssignment assignment = assignment_.get();
   const bool is_file_current = file_step_.run([&] { write_config(assignment); });
-  if (is_file_current && (process_ || get_monotonic_ns() >= next_start_ns_)) {
-    start_step_.run([&] { start_node(); });
-  }
+  const bool may_start =
+      is_file_current && !assignment.pool.configured.is_empty() && get_monotonic_ns() >= next_start_ns_;
+  if (process_ || may_start) start_step_.run([&] { start_node(assignment); });
   read_status();
-  route_hook_.update_routes(assignment.fleet->shards.at(shard_), served_epoch_);
-  if (is_file_current) reload_step_.run([&] { reload_node(assignment); });
-  report_.error = file_step_.get_error() + start_step_.get_error() + reload_step_.get_error();
+  update_routes(assignment, served_epoch_);
+  if (is_file_current && peer_step_.run([&] { reload_peers(); }) &&
+      pool_step_.run([&] { read_pool(assignment); })) {
+    report_.ledger_digest = assignment.ledger_digest;
+    // A refusal stays in the report until the next attempt.
+    if (report_.role != "primary" || get_monotonic_ns() >= next_reload_ns_) {
+      reload_step_.run([&] { reload_settings(assignment); });
+      pool_step_.run([&] { read_pool(assignment); });
+    }
+  } else {
+    report_.ledger_digest.clear();
+  }
+  report_.error =
+      file_step_.get_error() + start_step_.get_error() + peer_step_.get_error() + reload_step_.get_error();
   shared_report_.set(report_);
 
   if (assignment.is_current && report_.is_serving && report_.is_protected &&
@@ -85,9 +94,13 @@ void MemberRunner::run_step() {
 }
 
 void MemberRunner::write_config(const MemberAssignment& assignment) {
-  if (assignment.fleet == written_.fleet && assignment.placement.members == written_.placement.members)
+  if (assignment.pool.configured.is_empty() ||
+      (assignment.fleet == written_.fleet && assignment.placement.members == written_.placement.members &&
+       assignment.pool.configured == written_.pool.configured)) {
     return;
+  }
   Config config = make_group_config(local_, *assignment.fleet, shard_, assignment.placement);
+  config.nat = restrict_to_addresses(std::move(config.nat), assignment.pool.configured);
   const std::filesystem::path directory = config.nodes[index_].admin_socket.parent_path();
   config.path = directory / "ftnat.toml";
   const std::string text = format_config(config);
@@ -95,23 +108,25 @@ void MemberRunner::write_config(const MemberAssignment& assignment) {
     std::filesystem::create_directories(config.nodes[index_].data_directory);
     replace_file(directory / config.replication.key_file, format_shared_key(key_), 0600);
     replace_file(config.path, text);
-    is_reload_needed_ = true;
+    are_peers_outdated_ = true;
+    reloaded_epoch_ = 0;
+    next_reload_ns_ = 0;
   }
   config_ = std::move(config);
   written_ = assignment;
 }
 
 // Throws if the node has exited.
-void MemberRunner::start_node() {
+void MemberRunner::start_node(const MemberAssignment& assignment) {
   const std::filesystem::path log_path = config_.path.parent_path() / "node.log";
   if (!process_) {
     next_start_ns_ = get_monotonic_ns() + kRetryIntervalNs;
     std::vector<std::string> arguments = {get_executable_path(), "run",    "--config",
                                           config_.path,          "--node", config_.nodes[index_].name};
-    if (should_bootstrap_) arguments.emplace_back("--bootstrap");
+    if (assignment.may_bootstrap && !has_started_) arguments.emplace_back("--bootstrap");
     process_.emplace(arguments, log_path);
-    should_bootstrap_ = false;
-    is_reload_needed_ = false;
+    has_started_ = true;
+    are_peers_outdated_ = false;
     report_.generation = written_.placement.get_generation();
     spdlog::info("started member {} of shard {} as process {}", report_.id, shard_, process_->get_pid());
   } else if (const std::optional<int> exit_code = process_->wait_for_exit(0)) {
@@ -132,21 +147,63 @@ void MemberRunner::read_status() {
   for (const json& peer : status.value("peers", json::array())) {
     report_.is_peer_caught_up[find_node(config_, peer.value("name", ""))] = peer.value("is_caught_up", false);
   }
+  report_.reason = report_.role == "primary" ? status.value("reason", "") : "";
   if (report_.role != "primary") served_epoch_ = 0;
   if (report_.is_serving) served_epoch_ = report_.epoch;
 }
 
-// Only a primary applies the NAT settings, so a new one reloads too, in case the file changed during the
-// takeover. It does not while etcd is unreachable: its file might undo a newer change.
-void MemberRunner::reload_node(const MemberAssignment& assignment) {
+void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch) {
+  const Shard& shard = assignment.fleet->shards.at(shard_);
+  const std::vector<Ipv4Prefix>& file_prefixes = shard.config.nat.external_prefixes;
+  const AddressSet& routed = assignment.pool.routed;
+  // Without addresses there is nothing to announce, but a crashed agent's routes must be withdrawn.
+  if (routed.is_empty()) return route_hook_.update_routes(shard, file_prefixes, 0);
+  route_hook_.update_routes(
+      shard, routed == AddressSet(file_prefixes) ? file_prefixes : routed.get_prefixes(), epoch);
+}
+
+// Separate from the NAT settings, which the group may refuse: a replacement must join all the same.
+void MemberRunner::reload_peers() {
   if (!process_) return;
-  const bool is_new_primary = report_.is_serving && assignment.is_current && report_.epoch != reloaded_epoch_;
-  if (is_reload_needed_ || is_new_primary) {
-    send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload"}}, kOperationTimeoutMs);
-    is_reload_needed_ = false;
-    reloaded_epoch_ = served_epoch_;
+  if (are_peers_outdated_) {
+    send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload_peers"}},
+                       kOperationTimeoutMs);
+    are_peers_outdated_ = false;
   }
   report_.generation = written_.placement.get_generation();
+}
+
+// The reported pool is never older than the reported epoch and ledger.
+void MemberRunner::read_pool(const MemberAssignment& assignment) {
+  const bool is_primary = report_.role == "primary";
+  if (is_primary && pool_epoch_ == report_.epoch && report_.ledger_digest == assignment.ledger_digest &&
+      get_monotonic_ns() < next_pool_read_ns_) {
+    return;
+  }
+  report_.pool = {};
+  pool_epoch_ = 0;
+  if (!is_primary) return;
+  const json reply = send_admin_request(config_.nodes[index_].admin_socket, {{"command", "addresses"}});
+  if (reply.at("epoch") != report_.epoch) return;
+  const AddressSet draining = reply.at("draining");
+  report_.pool = reply.at("active").get<AddressSet>() | draining;
+  pool_epoch_ = report_.epoch;
+  next_pool_read_ns_ = draining.is_empty() ? INT64_MAX : get_monotonic_ns() + kRetryIntervalNs;
+}
+
+// Only a primary applies the NAT settings, so a new one reloads too, in case the file changed during the
+// takeover. It does not while etcd is unreachable: its file might undo a newer change.
+void MemberRunner::reload_settings(const MemberAssignment& assignment) {
+  if (pool_epoch_ == 0 || pool_epoch_ == reloaded_epoch_ || !assignment.is_current ||
+      !assignment.pool.may_reload(report_.pool)) {
+    return;
+  }
+  const Epoch epoch = std::exchange(pool_epoch_, 0);
+  report_.pool = {};
+  next_reload_ns_ = get_monotonic_ns() + kRetryIntervalNs;
+  const json reply =
+      send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload"}}, kOperationTimeoutMs);
+  if (reply.at("is_applied") == true) reloaded_epoch_ = epoch;
 }
 
 }  // namespace ftnat

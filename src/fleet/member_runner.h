@@ -4,6 +4,7 @@
 
 #include "base/child_process.h"
 #include "fleet/member_config.h"
+#include "fleet/member_pool.h"
 #include "fleet/route_hook.h"
 
 namespace ftnat {
@@ -11,6 +12,9 @@ namespace ftnat {
 struct MemberAssignment {
   std::shared_ptr<const Fleet> fleet;
   ShardPlacement placement;
+  MemberPool pool;
+  std::string ledger_digest;  // Of the ledger that `pool` follows from.
+  bool may_bootstrap = false;
   bool is_current = false;  // The agent's last exchange with etcd succeeded.
 };
 
@@ -18,7 +22,7 @@ class MemberRunner {
  public:
   // Only the first process gets --bootstrap. `local` outlives the runner.
   MemberRunner(const LocalSettings& local, const SharedKey& fleet_key, const std::string& shard,
-               NodeIndex index, const MemberAssignment& assignment, bool should_bootstrap);
+               NodeIndex index, const MemberAssignment& assignment);
   // Waits for the node to stop cleanly.
   ~MemberRunner();
 
@@ -33,9 +37,12 @@ class MemberRunner {
  private:
   void run_step();
   void write_config(const MemberAssignment& assignment);
-  void start_node();
+  void start_node(const MemberAssignment& assignment);
   void read_status();
-  void reload_node(const MemberAssignment& assignment);
+  void update_routes(const MemberAssignment& assignment, Epoch epoch);
+  void reload_peers();
+  void read_pool(const MemberAssignment& assignment);
+  void reload_settings(const MemberAssignment& assignment);
   void stop_node(std::uint32_t timeout_ms);
 
   const LocalSettings& local_;
@@ -46,19 +53,24 @@ class MemberRunner {
   SharedValue<MemberReport> shared_report_;
 
   // The rest belongs to thread_ until it has been joined.
-  bool should_bootstrap_;
+  bool has_started_ = false;
   MemberReport report_;
-  Config config_;                  // What the file holds.
-  MemberAssignment written_;       // What config_ follows from.
-  bool is_reload_needed_ = false;  // The file has changed since the node read it.
-  Epoch served_epoch_ = 0;         // Not 0 while the node is the primary and has served in its epoch.
-  Epoch reloaded_epoch_ = 0;
+  Config config_;                    // What the file holds.
+  MemberAssignment written_;         // What config_ follows from.
+  bool are_peers_outdated_ = false;  // The file has changed since the node read its peer addresses.
+  Epoch served_epoch_ = 0;           // Not 0 while the node is the primary and has served in its epoch.
+  Epoch reloaded_epoch_ = 0;         // In which the node applied the current file. 0 if it has not.
+  Epoch pool_epoch_ = 0;             // In which report_.pool was read. 0 if it must be read again.
   std::optional<ChildProcess> process_;
   MonotonicNs next_start_ns_ = 0;
+  MonotonicNs next_reload_ns_ = 0;
+  MonotonicNs next_pool_read_ns_ = 0;
   MonotonicNs next_switchover_ns_ = 0;
   RouteHook route_hook_;
   RetriedStep file_step_;
   RetriedStep start_step_;
+  RetriedStep peer_step_;
+  RetriedStep pool_step_;
   RetriedStep reload_step_;
   RetriedStep switchover_step_;
   std::jthread thread_;

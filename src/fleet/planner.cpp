@@ -36,8 +36,8 @@ class Planner {
     }
   }
 
-  Placement plan() {
-    add_new_shards();
+  Placement plan(const std::set<std::string>& blocked_shards) {
+    add_new_shards(blocked_shards);
     for_each_member(&Planner::replace_failed_member);
     if (!is_repair_waiting_) for_each_member(&Planner::move_drained_member);
     // The counts are unreliable while primaries change, and acting on them makes primaries oscillate.
@@ -124,14 +124,14 @@ class Planner {
     return true;
   }
 
-  void add_new_shards() {
+  void add_new_shards(const std::set<std::string>& blocked_shards) {
     const bool is_machine_missing = std::ranges::any_of(fleet_.machines, [&](const auto& entry) {
       return is_lost(entry.first) && !state_.drains.contains(entry.first);
     });
     if (is_machine_missing && !timers_.may_place_without_lost_machines) return;
     std::vector<std::string> shards;
     for (const auto& [name, shard] : fleet_.shards) {
-      if (!placement_.shards.contains(name)) shards.push_back(name);
+      if (!placement_.shards.contains(name) && !blocked_shards.contains(name)) shards.push_back(name);
     }
     allocator_.add_shards(shards);
   }
@@ -242,8 +242,9 @@ class Planner {
 
 }  // namespace
 
-Placement plan_placement(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers) {
-  return Planner(fleet, state, timers).plan();
+Placement plan_placement(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers,
+                         const std::set<std::string>& blocked_shards) {
+  return Planner(fleet, state, timers).plan(blocked_shards);
 }
 
 }  // namespace ftnat

@@ -20,7 +20,8 @@ struct ExpiredTimers {
 };
 
 // The next placement. Every member of state.placement is in a slot of a machine of `fleet`, unless its shard
-// has been removed from `fleet`.
-Placement plan_placement(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers);
+// has been removed from `fleet`. The new shards in blocked_shards are not placed.
+Placement plan_placement(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers,
+                         const std::set<std::string>& blocked_shards = {});
 
 }  // namespace ftnat

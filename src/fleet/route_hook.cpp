@@ -22,13 +22,14 @@ std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
 RouteHook::RouteHook(std::vector<std::string> command, const std::string& shard_name)
     : command_(std::move(command)), shard_name_(shard_name), step_("route_hook of shard " + shard_name) {}
 
-void RouteHook::update_routes(const Shard& shard, Epoch epoch) {
+void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>& external_prefixes,
+                              Epoch epoch) {
   if (command_.empty()) return;
   std::vector<std::string> arguments = command_;
-  arguments.insert(arguments.end(),
-                   {epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch),
-                    std::to_string(shard.vlan), join_prefixes(shard.config.layout.inside_prefixes),
-                    join_prefixes(shard.config.nat.external_prefixes)});
+  arguments.insert(
+      arguments.end(),
+      {epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch), std::to_string(shard.vlan),
+       join_prefixes(shard.config.layout.inside_prefixes), join_prefixes(external_prefixes)});
   const bool is_retry_due =
       !step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kRetryIntervalNs;
   if (arguments == last_arguments_ && !is_retry_due) return;

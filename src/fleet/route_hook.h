@@ -15,7 +15,7 @@ class RouteHook {
 
   // Runs the program unless its last run succeeded with the same arguments. `epoch` is 0 to withdraw. The
   // first call always runs it, which removes the routes of an agent that crashed.
-  void update_routes(const Shard& shard, Epoch epoch);
+  void update_routes(const Shard& shard, const std::vector<Ipv4Prefix>& external_prefixes, Epoch epoch);
 
  private:
   const std::vector<std::string> command_;

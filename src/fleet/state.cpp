@@ -8,7 +8,9 @@ const MemberReport* find_report(const FleetState& state, const std::string& shar
   const auto machine = state.reports.find(member.machine);
   if (machine == state.reports.end()) return nullptr;
   const auto report = machine->second.find(shard);
-  return report != machine->second.end() && report->second.id == member.id ? &report->second : nullptr;
+  const bool is_reported = report != machine->second.end() && report->second.id == member.id &&
+                           report->second.group_id == state.placement.shards.at(shard).group_id;
+  return is_reported ? &report->second : nullptr;
 }
 
 }  // namespace

@@ -9,11 +9,9 @@
 #include <string>
 
 #include "base/types.h"
+#include "fleet/address_ledger.h"
 
 namespace ftnat {
-
-// Numbers every assignment of a member to a slot. Never reused within a fleet.
-using MemberId = std::uint64_t;
 
 struct MemberPlacement {
   MemberId id = 0;
@@ -27,6 +25,7 @@ struct ShardPlacement {
   std::array<MemberPlacement, kGroupSize> members;
   Epoch switchover_epoch = 0;  // If not 0, the primary of this epoch hands over to switchover_target.
   NodeIndex switchover_target = 0;
+  GroupId group_id = 0;
 
   // Grows with each replacement of a member.
   [[nodiscard]] MemberId get_generation() const {
@@ -45,13 +44,17 @@ struct Placement {
 // The part of a node's status that changes only with an event, so that a steady fleet writes nothing to etcd.
 struct MemberReport {
   MemberId id = 0;
-  MemberId generation = 0;  // Of the placement whose addresses the node uses.
+  GroupId group_id = 0;
+  MemberId generation = 0;    // Of the placement whose addresses the node uses.
+  std::string ledger_digest;  // The node had a file that follows from this ledger before the rest was read.
   std::string role = "stopped";
   Epoch epoch = 0;
   bool is_serving = false;
   bool is_protected = false;
   std::array<bool, kGroupSize> is_peer_caught_up{};  // On a primary.
-  std::string error;                                 // Why the agent could not start or reload the node.
+  std::string reason;                                // On a primary: why the group is not protected.
+  AddressSet pool;    // On a primary: the active and draining addresses. Empty if they are not known.
+  std::string error;  // Why the agent could not start or reload the node.
   bool operator==(const MemberReport&) const = default;
 };
 
@@ -63,8 +66,10 @@ enum class Drain : std::uint8_t { kSafe, kForced };
 
 struct FleetState {
   Placement placement;
-  std::map<std::string, MachineReport> reports;  // By machine name. A machine without one is lost.
-  std::map<std::string, Drain> drains;           // By machine name.
+  AddressLedger ledger;
+  std::map<std::string, MachineReport> reports;       // By machine name. A machine without one is lost.
+  std::map<std::string, std::string> ledger_digests;  // By machine name, of the ledger on its disk.
+  std::map<std::string, Drain> drains;                // By machine name.
 };
 
 struct ShardHealth {
@@ -77,16 +82,26 @@ struct ShardHealth {
   // The member is caught up, and its agent reports that it uses the current placement.
   std::array<bool, kGroupSize> is_confirmed{};
 
-  [[nodiscard]] bool is_protected() const { return std::ranges::count(is_confirmed, true) == kGroupSize; }
+  // Every member is confirmed, and the primary finds nothing else wrong, such as a single audit trail.
+  [[nodiscard]] bool is_protected() const {
+    return std::ranges::count(is_confirmed, true) == kGroupSize && reports[*primary]->is_protected;
+  }
+  // The active and draining addresses, if a primary reports them.
+  [[nodiscard]] std::optional<AddressSet> find_pool() const {
+    return primary && !reports[*primary]->pool.is_empty() ? std::optional(reports[*primary]->pool)
+                                                          : std::nullopt;
+  }
 };
 
 // `shard` is in state.placement. The result points into state.reports.
 ShardHealth get_shard_health(const FleetState& state, const std::string& shard);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberPlacement, id, machine, slot, may_bootstrap)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardPlacement, members, switchover_epoch, switchover_target)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShardPlacement, members, switchover_epoch, switchover_target,
+                                                group_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, last_member_id, shards)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, id, generation, role, epoch, is_serving, is_protected,
-                                   is_peer_caught_up, error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, generation, ledger_digest, role,
+                                                epoch, is_serving, is_protected, is_peer_caught_up, reason,
+                                                pool, error)
 
 }  // namespace ftnat

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "fleet/address_planner.h"
+
 namespace ftnat {
 namespace {
 
@@ -19,13 +21,15 @@ std::string describe_member_problem(const FleetState& state, const std::string& 
                                   : "starting");
 }
 
-json make_shard_status(const FleetState& state, const std::string& name) {
+// address_reason is empty if the shard has all of its external addresses.
+json make_shard_status(const FleetState& state, const std::string& name, const std::string& address_reason) {
   if (!state.placement.shards.contains(name)) {
-    return {{"state", "unplaced"},
-            {"epoch", 0},
-            {"primary", ""},
-            {"members", json::array()},
-            {"reason", "waiting for free slots in 3 failure domains"}};
+    return {
+        {"state", "unplaced"},
+        {"epoch", 0},
+        {"primary", ""},
+        {"members", json::array()},
+        {"reason", address_reason.empty() ? "waiting for free slots in 3 failure domains" : address_reason}};
   }
   const ShardPlacement& placement = state.placement.shards.at(name);
   const ShardHealth health = get_shard_health(state, name);
@@ -41,6 +45,8 @@ json make_shard_status(const FleetState& state, const std::string& name) {
                        {"is_caught_up", health.is_caught_up[index]}});
     problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index]));
   }
+  if (health.primary) problems.push_back(health.reports[*health.primary]->reason);
+  problems.push_back(address_reason);
   if (health.is_protected() && !health.is_serving) {
     problems.emplace_back("the primary waits for its gateway or switch filter");
   }
@@ -70,9 +76,10 @@ json make_fleet_status(const Fleet& fleet, const FleetState& state, const std::s
   json shards = json::object();
   std::map<std::string, std::size_t> member_counts;
   std::map<std::string, std::size_t> primary_counts;
+  std::map<std::string, std::string> address_reasons = explain_missing_addresses(fleet, state);
   bool is_protected = true;
   for (const auto& [name, shard] : fleet.shards) {
-    json& status = shards[name] = make_shard_status(state, name);
+    json& status = shards[name] = make_shard_status(state, name, address_reasons[name]);
     status["vlan"] = shard.vlan;
     for (const json& member : status["members"]) ++member_counts[member["machine"]];
     ++primary_counts[status["primary"]];

@@ -12,13 +12,36 @@ namespace {
 
 using nlohmann::json;
 
-constexpr const char* kFileKey = "desired/file";
-constexpr const char* kPlacementKey = "desired/placement";
+constexpr const char* kDesiredPrefix = "desired/";
+// Under kDesiredPrefix.
+constexpr const char* kFileKey = "file";
+constexpr const char* kFileVersionKey = "file_version";
+constexpr const char* kPlacementKey = "placement";
+constexpr const char* kLedgerKey = "ledger";
+constexpr const char* kWriteKeyPrefix = "write-";
+
 constexpr const char* kControllerKey = "live/controller";
 
 std::string make_random_token() {
   std::random_device random;
   return fmt::format("{:08x}{:08x}", random(), random());
+}
+
+std::map<std::string, EtcdRevision> get_revisions(const std::map<std::string, EtcdEntry>& entries) {
+  std::map<std::string, EtcdRevision> revisions;
+  for (const auto& [key, entry] : entries) revisions[key] = entry.revision;
+  return revisions;
+}
+
+// 0 if the file was replaced without its version.
+std::int64_t parse_file_version(const EtcdEntry& version, const EtcdEntry& file) {
+  if (version.revision == 0) return 0;
+  const json value = json::parse(version.value);
+  return value.at("digest") == compute_text_digest(file.value) ? value.at("version").get<std::int64_t>() : 0;
+}
+
+std::string format_members(const MachineReport& members) {
+  return json(members).dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -31,21 +54,20 @@ FleetStore::FleetStore(const Fleet& local_fleet)
       client_(local_fleet.local) {}
 
 bool FleetStore::refresh() {
-  auto entries = client_.get_entries(prefix_ + "desired/", false);
-  if (entries["file"].revision == file_revision_ && entries["placement"].revision == placement_revision_) {
-    return false;
+  if (get_revisions(client_.get_entries(prefix_ + kDesiredPrefix, false)) == revisions_) return false;
+  auto entries = client_.get_entries(prefix_ + kDesiredPrefix);
+  auto revisions = get_revisions(entries);
+  const EtcdEntry& file = entries[kFileKey];
+  DesiredState desired{.file_version = parse_file_version(entries[kFileVersionKey], file)};
+  if (desired_.fleet && desired_.fleet->text == file.value) {
+    desired.fleet = desired_.fleet;
+  } else if (file.revision != 0) {
+    desired.fleet = std::make_shared<Fleet>(parse_fleet(file.value, path_, FileUse::kInUse));
   }
-  entries = client_.get_entries(prefix_ + "desired/");
-  const EtcdEntry& file = entries["file"];
-  const EtcdEntry& placement = entries["placement"];
-  DesiredState desired{.fleet = desired_.fleet};
-  if (file.revision != file_revision_) {
-    desired.fleet = file.revision == 0 ? nullptr : std::make_shared<Fleet>(parse_fleet(file.value, path_));
-  }
-  if (placement.revision != 0) desired.placement = json::parse(placement.value);
+  if (revisions.contains(kPlacementKey)) desired.placement = json::parse(entries[kPlacementKey].value);
+  if (revisions.contains(kLedgerKey)) desired.ledger = json::parse(entries[kLedgerKey].value);
   desired_ = std::move(desired);
-  file_revision_ = file.revision;
-  placement_revision_ = placement.revision;
+  revisions_ = std::move(revisions);
   return true;
 }
 
@@ -56,11 +78,13 @@ const Fleet& FleetStore::get_fleet() const {
 }
 
 FleetState FleetStore::read_state() {
-  FleetState state{.placement = desired_.placement};
+  FleetState state{.placement = desired_.placement, .ledger = desired_.ledger};
   for (const auto& [key, entry] : client_.get_entries(prefix_ + "live/")) {
     const std::string machine = key.substr(key.find('/') + 1);
     if (key.starts_with("machines/")) {
       json::parse(entry.value).get_to(state.reports[machine]);
+    } else if (key.starts_with("ledgers/")) {
+      state.ledger_digests[machine] = entry.value;
     } else if (key.starts_with("drains/")) {
       state.drains[machine] = entry.value == "forced" ? Drain::kForced : Drain::kSafe;
     }
@@ -73,24 +97,47 @@ ControllerTerm FleetStore::read_controller() {
   return {entry.value, entry.revision};
 }
 
+void FleetStore::add_file(EtcdTransaction& transaction, const Fleet& fleet, std::int64_t version) const {
+  transaction.puts[prefix_ + kDesiredPrefix + kFileKey] = fleet.text;
+  transaction.puts[prefix_ + kDesiredPrefix + kFileVersionKey] =
+      json{{"version", version}, {"digest", compute_text_digest(fleet.text)}}.dump();
+}
+
+void FleetStore::add_plan(EtcdTransaction& transaction, const Placement& placement,
+                          const AddressLedger& ledger) const {
+  transaction.puts[prefix_ + kDesiredPrefix + kPlacementKey] = json(placement).dump();
+  transaction.puts[prefix_ + kDesiredPrefix + kLedgerKey] = json(ledger).dump();
+}
+
 bool FleetStore::commit_desired_state(EtcdTransaction transaction) {
-  transaction.expected_revisions[prefix_ + kFileKey] = file_revision_;
-  transaction.expected_revisions[prefix_ + kPlacementKey] = placement_revision_;
+  const std::string prefix = prefix_ + kDesiredPrefix;
+  for (const char* key : {kFileKey, kPlacementKey}) transaction.expected_revisions[prefix + key] = 0;
+  for (const auto& [key, revision] : revisions_) {
+    transaction.expected_revisions[prefix + key] = revision;
+    if (key.starts_with(kWriteKeyPrefix)) transaction.deletes.push_back(prefix + key);
+  }
+  transaction.puts[prefix + kWriteKeyPrefix + make_random_token()] = "";
   return client_.commit(transaction);
 }
 
-bool FleetStore::write_file(const Fleet& fleet) {
-  return commit_desired_state({.puts = {{prefix_ + kFileKey, fleet.text}}});
+bool FleetStore::write_file(const Fleet& fleet, std::int64_t version) {
+  EtcdTransaction transaction;
+  add_file(transaction, fleet, version);
+  return commit_desired_state(std::move(transaction));
 }
 
-bool FleetStore::write_placement(const Placement& placement, const ControllerTerm& term) {
-  return commit_desired_state({.expected_revisions = {{prefix_ + kControllerKey, term.revision}},
-                               .puts = {{prefix_ + kPlacementKey, json(placement).dump()}}});
+bool FleetStore::write_plan(const Placement& placement, const AddressLedger& ledger,
+                            const ControllerTerm& term) {
+  EtcdTransaction transaction{.expected_revisions = {{prefix_ + kControllerKey, term.revision}}};
+  add_plan(transaction, placement, ledger);
+  return commit_desired_state(std::move(transaction));
 }
 
 bool FleetStore::restore_desired_state(const DesiredState& desired) {
-  return commit_desired_state({.puts = {{prefix_ + kFileKey, desired.fleet->text},
-                                        {prefix_ + kPlacementKey, json(desired.placement).dump()}}});
+  EtcdTransaction transaction;
+  add_file(transaction, *desired.fleet, desired.file_version);
+  add_plan(transaction, desired.placement, desired.ledger);
+  return commit_desired_state(std::move(transaction));
 }
 
 void FleetStore::set_drain(const std::string& machine, std::optional<Drain> drain) {
@@ -105,9 +152,15 @@ bool FleetStore::renew_lease() {
   return false;
 }
 
-void FleetStore::write_report(const std::string& machine, const MachineReport& report) {
-  const std::string value = json(report).dump(-1, ' ', false, json::error_handler_t::replace);
-  client_.commit({.puts = {{prefix_ + "live/machines/" + machine, value}}, .lease = lease_});
+void FleetStore::write_report(const std::string& machine, const AgentReport& report) {
+  client_.commit({.puts = {{prefix_ + "live/machines/" + machine, format_members(report.members)},
+                           {prefix_ + "live/ledgers/" + machine, report.ledger_digest}},
+                  .lease = lease_});
+}
+
+bool FleetStore::has_report(const std::string& machine, const AgentReport& report) {
+  return read_entry("live/machines/" + machine).value == format_members(report.members) &&
+         read_entry("live/ledgers/" + machine).value == report.ledger_digest;
 }
 
 EtcdEntry FleetStore::read_entry(const std::string& key) { return client_.get_entries(prefix_ + key)[""]; }

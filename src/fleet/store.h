@@ -1,11 +1,14 @@
 // The fleet's keys in etcd, under /ftnat/<fleet name>/v1/:
 //
 //   desired/file            The text of the fleet file.
+//   desired/file_version    The version and the digest of that text, as JSON.
 //   desired/placement       Placement, as JSON.
-//   live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease.
-//   live/drains/<name>      "safe" or "forced".
-//   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
-//   bootstraps/<member id>  Exists once that member has been given --bootstrap.
+//   desired/ledger          AddressLedger, as JSON.
+//   desired/write-<random>  Empty. Replaced by each write above, since a restored etcd uses its revisions
+//   again. live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease. live/ledgers/<name>
+//   The digest of the ledger on the machine's disk. Written with its report. live/drains/<name>      "safe"
+//   or "forced". live/controller         The name of the machine whose agent is the controller. Owned by its
+//   lease. bootstraps/<member id>  Exists once that member has been given --bootstrap.
 #pragma once
 
 #include "fleet/desired_state.h"
@@ -18,38 +21,49 @@ struct ControllerTerm {
   EtcdRevision revision = 0;
 };
 
+// What an agent publishes. It has stopped the members that it does not list.
+struct AgentReport {
+  MachineReport members;
+  std::string ledger_digest;
+  bool operator==(const AgentReport&) const = default;
+};
+
 // Not thread-safe. Every call may throw EtcdError.
 class FleetStore {
  public:
   // Uses the [fleet] table and the path of local_fleet.
   explicit FleetStore(const Fleet& local_fleet);
 
-  // Reads the file and the placement again if either has changed, and returns whether it did.
+  // Reads the desired state again if it has changed, and returns whether it did.
   bool refresh();
   [[nodiscard]] const DesiredState& get_desired_state() const { return desired_; }
   // Throws InputError if no file is stored.
   [[nodiscard]] const Fleet& get_fleet() const;
-  // The placement of the last refresh(), with the current reports and drains.
+  // The placement and the ledger of the last refresh(), with the current reports and drains.
   FleetState read_state();
   ControllerTerm read_controller();
 
-  // These three return false, having changed nothing, if the file or the placement has changed since the last
+  // These three return false, having changed nothing, if the desired state has changed since the last
   // refresh(), or if `term` has ended.
-  bool write_file(const Fleet& fleet);
-  bool write_placement(const Placement& placement, const ControllerTerm& term);
+  bool write_file(const Fleet& fleet, std::int64_t version);
+  bool write_plan(const Placement& placement, const AddressLedger& ledger, const ControllerTerm& term);
   bool restore_desired_state(const DesiredState& desired);
 
   void set_drain(const std::string& machine, std::optional<Drain> drain);
 
   // An agent's lease. Returns false if it had to grant a new one: the report must be written again.
   bool renew_lease();
-  void write_report(const std::string& machine, const MachineReport& report);
+  void write_report(const std::string& machine, const AgentReport& report);
+  // False if etcd has lost `report`, as after a restore from a backup that has the same lease.
+  bool has_report(const std::string& machine, const AgentReport& report);
   // Makes `machine` the controller if there is none. Returns the term if this store's lease holds it.
   std::optional<ControllerTerm> campaign(const std::string& machine);
   // True for one FleetStore object only, however many ask.
   bool claim_bootstrap(MemberId member);
 
  private:
+  void add_file(EtcdTransaction& transaction, const Fleet& fleet, std::int64_t version) const;
+  void add_plan(EtcdTransaction& transaction, const Placement& placement, const AddressLedger& ledger) const;
   bool commit_desired_state(EtcdTransaction transaction);
   EtcdEntry read_entry(const std::string& key);
   EtcdEntry create_entry(const std::string& key, const std::string& value, EtcdLease lease);
@@ -60,8 +74,7 @@ class FleetStore {
   const std::string claim_token_;
   EtcdClient client_;
   DesiredState desired_;
-  EtcdRevision file_revision_ = 0;
-  EtcdRevision placement_revision_ = 0;
+  std::map<std::string, EtcdRevision> revisions_;  // Of the keys under desired/ at the last refresh().
   EtcdLease lease_ = 0;
 };
 

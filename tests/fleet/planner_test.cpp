@@ -6,6 +6,7 @@
 
 #include "fleet/allocator.h"
 #include "fleet/controller.h"
+#include "fleet/status.h"
 
 namespace ftnat {
 namespace {
@@ -341,6 +342,20 @@ TEST(FleetPlanner, SpreadsPrimariesOnlyAfterTheRebalanceDelay) {
   }
   model.run_until_stable();
   EXPECT_EQ(model.get_max_primary_count(), 1);
+}
+
+TEST(FleetHealth, FollowsThePrimaryWhenItIsNotProtected) {
+  FleetModel model = start_fleet(make_fleet(4, 4, 1, 1));
+  MemberReport& primary = model.state.reports["m0001"]["s0"];
+  ASSERT_EQ(primary.role, "primary");
+  primary.is_protected = false;
+  primary.reason = "part of the audit trail is not yet copied to a second node";
+  const nlohmann::json status = make_fleet_status(model.fleet, model.state, "")["shards"]["s0"];
+  EXPECT_EQ(status["state"], "degraded");
+  EXPECT_EQ(status["reason"], primary.reason);
+  // That member may have the only copy.
+  model.state.drains["m0000"] = Drain::kSafe;
+  EXPECT_EQ(plan_placement(model.fleet, model.state, model.timers), model.state.placement);
 }
 
 TEST(FleetHealth, IgnoresTheReportOfADeposedPrimary) {

@@ -47,7 +47,7 @@ class FleetStoreTest : public testing::Test {
                                      "[fleet]\nmachine_timeout_s = 2\netcd_endpoints = ['{}', '{}']",
                                      get_url(unused_port_), url),
                          "fleet.toml");
-    ASSERT_TRUE(wait_until([&] { return FleetStore(fleet_).write_file(fleet_); }));
+    ASSERT_TRUE(wait_until([&] { return FleetStore(fleet_).write_file(fleet_, 0); }));
   }
   void TearDown() override {
     etcd_.reset();
@@ -66,7 +66,7 @@ TEST_F(FleetStoreTest, RefusesAControllerWhoseLeaseHasExpired) {
   first.refresh();
   second.refresh();
   first.renew_lease();
-  first.write_report("m1", {{"north", {.id = 4}}});
+  first.write_report("m1", {.members = {{"north", {.id = 4}}}});
   const std::optional<ControllerTerm> first_term = first.campaign("m1");
   ASSERT_TRUE(first_term);
   second.renew_lease();
@@ -77,9 +77,9 @@ TEST_F(FleetStoreTest, RefusesAControllerWhoseLeaseHasExpired) {
   ASSERT_TRUE(wait_until([&] { return second.renew_lease() && (second_term = second.campaign("m2")); }));
   EXPECT_TRUE(second.read_state().reports.empty());
   EXPECT_FALSE(first.renew_lease());
-  EXPECT_FALSE(first.write_placement({.last_member_id = 1}, *first_term));
-  EXPECT_TRUE(second.write_placement({.last_member_id = 2}, *second_term));
-  EXPECT_FALSE(first.write_file(fleet_)) << "it was validated against an older placement";
+  EXPECT_FALSE(first.write_plan({.last_member_id = 1}, {}, *first_term));
+  EXPECT_TRUE(second.write_plan({.last_member_id = 2}, {}, *second_term));
+  EXPECT_FALSE(first.write_file(fleet_, 1)) << "it was validated against an older placement";
   EXPECT_TRUE(first.refresh());
   EXPECT_FALSE(first.refresh());
   EXPECT_EQ(first.get_desired_state().placement.last_member_id, 2);

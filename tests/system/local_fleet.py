@@ -1,0 +1,146 @@
+"""Runs a small fleet on one host."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+from bench_process import FTNAT, ROOT, wait_until
+
+SHARDS = ("s0", "s1")
+WORKLOAD = (ROOT / "workloads/kenmare.toml", "--scale", "0.0004", "--workers", "1", "--duration", "240")
+SETTINGS = """
+[fleet]
+etcd_endpoints = ["http://{network}.100:23790"]
+machine_timeout_s = 2
+poll_interval_ms = 100
+route_hook = ["sh", "-c", 'echo "$PPID $*" >> "$0"', "{directory}/routes"]
+[controller]
+rebalance_delay_s = 1
+rebalance_members = false
+[replication]
+lease_ms = 300
+worker_stall_timeout_ms = 2000
+[datapath]
+busy_poll_us = 0
+"""
+
+
+def read_arguments(pid):
+    return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+
+
+def has_exited(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return not read_arguments(pid)
+    return True
+
+
+def kill_process(pid):
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: has_exited(pid))
+
+
+class LocalFleet:
+    """`ftnat fleet up` on its own loopback addresses, and the processes that a test starts beside it."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.data_directory = directory / "fleet-data"
+        self.network = f"127.{random.randrange(10, 250)}.{random.randrange(250)}"
+        self.processes = []
+        self.shard_tables = self.run_ftnat(
+            "bench", *WORKLOAD, "--print-shards", "2", "--gateway-hosts", f"{self.network}.100")
+        self.write_file(machine_count=4)
+
+    def write_file(self, machine_count):
+        machines = "".join(f'[[machine]]\nname = "m{index}"\nhost = "{self.network}.{index + 1}"\n'
+                           for index in range(machine_count))
+        settings = SETTINGS.format(network=self.network, directory=self.directory)
+        (self.directory / "fleet.toml").write_text(settings + machines + self.shard_tables)
+
+    def run_ftnat(self, *arguments):
+        return subprocess.check_output([FTNAT, *arguments], cwd=self.directory, text=True, timeout=90)
+
+    def run_command(self, *arguments):
+        return self.run_ftnat("fleet", *arguments, "--config", "fleet.toml")
+
+    def start_process(self, name, *arguments):
+        with open(self.directory / f"{name}.log", "a") as log:
+            self.processes.append(subprocess.Popen(arguments, cwd=self.directory, stdout=log, stderr=log))
+        return self.processes[-1]
+
+    def start_all(self):
+        self.start_process("up", FTNAT, "fleet", "up", "--config", "fleet.toml")
+        wait_until((self.data_directory / "agent-m3.pid").exists)
+
+    def start_generator(self, shard, *options):
+        return self.start_process(shard, FTNAT, "bench", *WORKLOAD, "--fleet", "fleet.toml",
+                                  "--shards", shard, *options)
+
+    def wait_for_traffic(self, shard):
+        wait_until(lambda: "measuring" in (self.directory / f"{shard}.log").read_text(), 60)
+
+    def start_agent(self, machine, path="fleet.toml"):
+        return self.start_process(machine, FTNAT, "fleet", "agent", "--config", path, "--machine", machine)
+
+    def read_pid(self, name):
+        return int((self.data_directory / f"{name}.pid").read_text())
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json"))
+
+    def wait_for_balance(self, empty_machine=None):
+        """Returns the status once all shards are protected, apart from each other and off empty_machine."""
+        def get_balanced_status():
+            status = json.loads(self.run_command("status", "--json", "--wait", "60"))
+            machines = status["machines"]
+            is_empty = not empty_machine or machines[empty_machine]["member_count"] == 0
+            is_spread = all(machine["primary_count"] <= 1 for machine in machines.values())
+            is_idle = not any(shard["reason"] for shard in status["shards"].values())
+            return is_empty and is_spread and is_idle and status
+        return wait_until(get_balanced_status)
+
+    def get_node_status(self, machine, shard):
+        """Asks the node itself, without etcd. Returns {} if it does not answer."""
+        with contextlib.suppress(OSError, ValueError), socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(2)
+            connection.connect(str(self.data_directory / machine / shard / "admin.sock"))
+            connection.sendall(b'{"command": "status"}\n')
+            return json.loads(connection.makefile().readline())
+        return {}
+
+    def find_node_pids(self, machines, shards=SHARDS):
+        statuses = [self.get_node_status(machine, shard) for machine in machines for shard in shards]
+        return [status["pid"] for status in statuses if status]
+
+    def stop_processes(self):
+        # Agents and nodes are killed with their parents.
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        for pattern in ("*.log", "fleet-data/agent-*.log", "fleet-data/*/*/node.log"):
+            for log_path in sorted(self.directory.glob(pattern)):
+                print(f"== {log_path}", *log_path.read_text().splitlines()[-40:], sep="\n")
+
+
+@contextlib.contextmanager
+def create_fleet():
+    """Yields a LocalFleet that has not been started."""
+    directory = Path(tempfile.mkdtemp(prefix="ftnat-fleet-"))
+    fleet = LocalFleet(directory)
+    try:
+        yield fleet
+    finally:
+        fleet.stop_processes()
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+def get_machines(status, shard):
+    return [member["machine"] for member in status["shards"][shard]["members"]]

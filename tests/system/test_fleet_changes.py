@@ -1,0 +1,280 @@
+"""Changes to a running fleet's file, and to the contents of its etcd."""
+
+import base64
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+
+import pytest
+
+from bench_process import FTNAT, ROOT, wait_until
+from local_fleet import SHARDS, create_fleet, get_machines, kill_process, read_arguments
+
+FIXTURE_DIRECTORY = ROOT / "tests/fleet/data/f00ffe8"
+KEY_PREFIX = "/ftnat/ftnat/v1/"
+MOVED_PREFIX = "198.18.0.0/30"
+S1_PREFIXES = '"198.18.0.7/32", "198.18.0.8/30", "198.18.0.12/31"'
+# An agent follows a change within a few polls of 100 ms.
+OBSERVATION_S = 3
+
+
+@pytest.fixture
+def fleet():
+    """Two protected shards under traffic, with 7 external addresses each. MOVED_PREFIX is in s0."""
+    with create_fleet() as local_fleet:
+        local_fleet.start_all()
+        for shard in SHARDS:
+            local_fleet.start_generator(shard)
+        for shard in SHARDS:
+            local_fleet.wait_for_traffic(shard)
+        local_fleet.wait_for_balance()
+        remove_quarantine(local_fleet)
+        assert get_pool_sizes(local_fleet) == [7, 7]
+        yield local_fleet
+
+
+def edit_file(fleet, original, replacement):
+    path = fleet.directory / "fleet.toml"
+    assert original in path.read_text()
+    path.write_text(path.read_text().replace(original, replacement))
+
+
+def remove_quarantine(fleet):
+    edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
+    fleet.run_command("apply")
+
+
+def remove_prefix_from_s0(fleet):
+    edit_file(fleet, f'"{MOVED_PREFIX}", ', "")
+    fleet.run_command("apply")
+
+
+def add_prefix_to_s1(fleet):
+    edit_file(fleet, S1_PREFIXES, f'"{MOVED_PREFIX}", {S1_PREFIXES}')
+    fleet.run_command("apply")
+
+
+def find_primary(fleet, shard):
+    """Returns the machine and the status of the node, or None. Does not need etcd."""
+    statuses = {machine: fleet.get_node_status(machine, shard) for machine in ("m0", "m1", "m2", "m3")}
+    return next(((machine, status) for machine, status in statuses.items() if "pool" in status), None)
+
+
+def get_pool(fleet, shard):
+    return wait_until(lambda: find_primary(fleet, shard))[1]["pool"]
+
+
+def get_pool_sizes(fleet):
+    return [get_pool(fleet, shard)["addresses"] for shard in SHARDS]
+
+
+def run_group_command(fleet, shard, *arguments):
+    machine, _ = wait_until(lambda: find_primary(fleet, shard))
+    return fleet.run_ftnat(*arguments, "--socket", fleet.data_directory / machine / shard / "admin.sock")
+
+
+def assert_pool_sizes_stay(fleet, expected_sizes):
+    deadline = time.monotonic() + OBSERVATION_S
+    while time.monotonic() < deadline:
+        assert get_pool_sizes(fleet) == expected_sizes
+        time.sleep(0.02)
+
+
+def finish_draining(fleet):
+    # New connections would keep the subscribers' port blocks in use.
+    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nfirewall.rule = [{action = "deny"}]\n')
+    fleet.run_command("apply")
+
+    def end_connections():
+        run_group_command(fleet, "s0", "connections", "--external", MOVED_PREFIX, "--end")
+        pool = get_pool(fleet, "s0")
+        return pool["addresses"] == 3 and pool["draining_addresses"] == 0
+    wait_until(end_connections)
+
+
+def finish_move(fleet):
+    finish_draining(fleet)
+    wait_until(lambda: get_pool_sizes(fleet) == [3, 11])
+
+
+def call_etcd(fleet, method, **members):
+    body = json.dumps({name: base64.b64encode(value.encode()).decode() for name, value in members.items()})
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{fleet.network}.100:23790/v3/kv/{method}", body.encode(), timeout=5) as reply:
+        return json.load(reply)
+
+
+def read_stored_file(fleet):
+    """Returns None while etcd is down or has no file."""
+    with contextlib.suppress(OSError, KeyError):
+        entry, = call_etcd(fleet, "range", key=KEY_PREFIX + "desired/file")["kvs"]
+        return base64.b64decode(entry["value"]).decode()
+    return None
+
+
+class EtcdBackup:
+    """A copy of etcd's data directory, with its revisions and leases."""
+
+    def __init__(self, fleet):
+        self.fleet = fleet
+        self.pid = fleet.read_pid("etcd-0")
+        self.arguments = read_arguments(self.pid)
+        self.data_directory = fleet.data_directory / ".etcd-0"
+        os.kill(self.pid, signal.SIGSTOP)
+        shutil.copytree(self.data_directory, fleet.directory / "backup",
+                        ignore=shutil.ignore_patterns("*.tmp"))
+        os.kill(self.pid, signal.SIGCONT)
+
+    def restore(self):
+        kill_process(self.pid)
+        shutil.rmtree(self.data_directory)
+        shutil.copytree(self.fleet.directory / "backup", self.data_directory)
+        self.pid = self.fleet.start_process("etcd", *self.arguments).pid
+        wait_until(lambda: read_stored_file(self.fleet))
+
+
+def test_an_address_moves_only_after_its_shard_has_retired_it(fleet):
+    remove_prefix_from_s0(fleet)
+    add_prefix_to_s1(fleet)
+    wait_until(lambda: get_pool(fleet, "s0")["draining_addresses"] == 4)
+    assert_pool_sizes_stay(fleet, [3, 7])
+    reason = fleet.get_status()["shards"]["s1"]["reason"]
+    assert reason == f"{MOVED_PREFIX} is not used until shard s0 has retired it"
+    routes_path = fleet.directory / "routes"
+    assert not any(" s1 " in line and "198.18.0.0/" in line for line in routes_path.read_text().splitlines())
+    finish_move(fleet)
+    wait_until(lambda: any(" announce s1 " in line and MOVED_PREFIX in line
+                           for line in routes_path.read_text().splitlines()))
+
+
+def test_agents_undo_a_restore_of_etcd(fleet):
+    backup = EtcdBackup(fleet)
+    remove_prefix_from_s0(fleet)
+    wait_until(lambda: get_pool(fleet, "s0")["draining_addresses"] == 4)
+    add_prefix_to_s1(fleet)
+    finish_move(fleet)
+    backup.restore()
+    assert_pool_sizes_stay(fleet, [3, 11])
+    wait_until(lambda: read_stored_file(fleet) == (fleet.directory / "fleet.toml").read_text())
+    wait_until(lambda: fleet.get_status()["shards"]["s1"]["reason"] == "")
+
+
+def test_a_file_applied_to_a_restored_etcd_takes_no_address_in_use(fleet):
+    remove_prefix_from_s0(fleet)
+    finish_draining(fleet)
+    backup = EtcdBackup(fleet)
+    edit_file(fleet, S1_PREFIXES, f'"{MOVED_PREFIX}"')
+    fleet.run_command("apply")
+    wait_until(lambda: get_pool_sizes(fleet) == [3, 4])
+    run_group_command(fleet, "s1", "connections", "--all", "--end")
+    wait_until(lambda: run_group_command(fleet, "s1", "connections", "--external", MOVED_PREFIX, "--json"))
+
+    # The agents cannot repair etcd before the command, so it finds the prefix unused.
+    agent_pids = [fleet.read_pid(f"agent-m{index}") for index in range(4)]
+    for pid in agent_pids:
+        os.kill(pid, signal.SIGSTOP)
+    backup.restore()
+    edit_file(fleet, f'"{MOVED_PREFIX}"', S1_PREFIXES)
+    edit_file(fleet, '"198.18.0.4/31"', f'"{MOVED_PREFIX}", "198.18.0.4/31"')
+    fleet.run_command("apply")
+    for pid in agent_pids:
+        os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: get_pool(fleet, "s1")["addresses"] == 7)
+    assert_pool_sizes_stay(fleet, [3, 7])
+
+
+def test_a_removed_shard_keeps_its_addresses_until_it_has_stopped(fleet):
+    # Two agents miss the removal, so their members go on.
+    status = fleet.get_status()
+    machines = [name for name in get_machines(status, "s0") if name != status["shards"]["s1"]["primary"]][:2]
+    for machine in machines:
+        os.kill(fleet.read_pid(f"agent-{machine}"), signal.SIGSTOP)
+    text = (fleet.directory / "fleet.toml").read_text()
+    edit_file(fleet, text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')], "")
+    fleet.run_command("apply")
+    add_prefix_to_s1(fleet)
+    assert_pool_sizes_stay(fleet, [7, 7])
+    wait_until(lambda: "the removed shard s0 has stopped" in fleet.get_status()["shards"]["s1"]["reason"])
+    for machine in machines:
+        os.kill(fleet.read_pid(f"agent-{machine}"), signal.SIGCONT)
+    wait_until(lambda: get_pool(fleet, "s1")["addresses"] == 11)
+    assert not fleet.find_node_pids(machines, ["s0"])
+
+
+def test_a_replacement_joins_while_a_setting_is_refused(fleet):
+    listing = run_group_command(fleet, "s0", "connections", "--protocol", "tcp", "--json")
+    endpoints = sorted({json.loads(line)["inside"] for line in listing.splitlines()})[:200]
+    mappings = ", ".join(f'{{protocol = "tcp", inside = "{endpoint}", external = "198.18.0.6:{port}"}}'
+                         for port, endpoint in enumerate(endpoints, 1))
+    edit_file(fleet, 'name = "s0"\n', f'name = "s0"\nnat.static_mapping = [{mappings}]\n')
+    fleet.run_command("apply")
+    wait_until(lambda: "still has connections" in fleet.get_status()["shards"]["s0"]["reason"])
+    status = fleet.get_status()
+    machine = next(name for name in get_machines(status, "s0") if name != status["shards"]["s0"]["primary"])
+    kill_process(fleet.read_pid(f"agent-{machine}"))
+
+    def is_replaced():
+        shard = fleet.get_status()["shards"]["s0"]
+        return all(member["machine"] != machine and member["is_caught_up"] for member in shard["members"])
+    wait_until(is_replaced)
+    wait_until(lambda: "still has connections" in fleet.get_status()["shards"]["s0"]["reason"])
+
+
+def test_a_machine_keeps_every_retired_audit_trail(fleet):
+    machine = get_machines(fleet.get_status(), "s1")[0]
+    shard_directory = fleet.data_directory / machine / "s1"
+    first_trail, = shard_directory.glob("member-*/audit")
+    (first_trail / "marker").write_text("first")
+    for _ in range(2):
+        fleet.run_command("drain", machine, "--wait", "60")
+        fleet.run_command("undrain", machine)
+        other_machine = get_machines(fleet.get_status(), "s1")[0]
+        fleet.run_command("drain", other_machine, "--wait", "60")
+        fleet.run_command("undrain", other_machine)
+        assert machine in get_machines(fleet.get_status(), "s1")
+    assert [path.read_text() for path in shard_directory.glob("retired*/audit/marker")] == ["first"]
+    assert any((shard_directory / "retired/audit").iterdir())
+
+
+def test_keys_written_by_f00ffe8_open():
+    with create_fleet() as fleet:
+        def read_fixture(name):
+            return (FIXTURE_DIRECTORY / name).read_text().replace("127.9.9.", f"{fleet.network}.")
+        url = f"http://{fleet.network}.100:23790"
+        fleet.start_process("etcd", "etcd", "--data-dir=etcd", f"--listen-client-urls={url}",
+                            f"--advertise-client-urls={url}", f"--listen-peer-urls={url[:-1]}1")
+        wait_until(lambda: "ready to serve client" in (fleet.directory / "etcd.log").read_text())
+        keys = json.loads(read_fixture("etcd_keys.json"))
+        for key, value in keys.items():
+            call_etcd(fleet, "put", key=key, value=value)
+        new_file = (fleet.directory / "fleet.toml").read_text()
+        (fleet.directory / "fleet.toml").write_text(keys[KEY_PREFIX + "desired/file"])
+        expected_status = json.loads(read_fixture("status.json"))
+        assert fleet.get_status() == expected_status
+
+        # The leases have expired. The nodes' disks are not part of the fixture, so each group is recovered.
+        call_etcd(fleet, "deleterange", key=KEY_PREFIX + "live/controller")
+        fleet.run_ftnat("keygen", "fleet.key")
+        (fleet.data_directory / "m0").mkdir(parents=True)
+        (fleet.data_directory / "m0/.desired.json").write_text(read_fixture("desired.json"))
+        for machine in expected_status["machines"]:
+            fleet.start_agent(machine)
+        for shard in SHARDS:
+            machines = get_machines(expected_status, shard)
+            wait_until(lambda: len(fleet.find_node_pids(machines, [shard])) == 3)
+            socket_path = fleet.data_directory / machines[0] / shard / "admin.sock"
+            wait_until(lambda: subprocess.run([FTNAT, "recover", "--socket", socket_path]).returncode == 0)
+        assert get_pool_sizes(fleet) == [7, 7]
+        assert read_stored_file(fleet) == keys[KEY_PREFIX + "desired/file"]
+        (fleet.directory / "fleet.toml").write_text(new_file)
+        remove_quarantine(fleet)
+        remove_prefix_from_s0(fleet)
+        add_prefix_to_s1(fleet)
+        wait_until(lambda: get_pool_sizes(fleet) == [3, 11])
+        status = fleet.get_status()
+        assert all(get_machines(status, shard) == get_machines(expected_status, shard) for shard in SHARDS)
