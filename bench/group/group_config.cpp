@@ -1,9 +1,13 @@
 #include "bench/group/group_config.h"
 
+#include <fmt/format.h>
+#include <sys/un.h>
+
 #include <bit>
 #include <cmath>
 #include <random>
 
+#include "base/errors.h"
 #include "io/socket.h"
 
 namespace ftnat::bench {
@@ -26,15 +30,26 @@ Filtering convert_filtering(FilteringMode mode) {
   return Filtering::kAddressAndPortDependent;
 }
 
-// Returns a port that is free for UDP and TCP. It stays reserved while `sockets` is not destroyed.
-std::uint16_t reserve_port(std::vector<FileDescriptor>& sockets) {
+// Keeps every other bench from choosing `port` until this process ends, also while no node has bound it. The
+// lock is a name in the abstract socket namespace. Throws std::system_error if it is taken.
+void lock_port(std::uint16_t port) {
+  static std::vector<FileDescriptor> locks;
+  FileDescriptor lock(check_system_call(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(address.sun_path + 1, "ftnat-bench-port-{}", port);
+  check_system_call(::bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                    fmt::format("cannot lock port {}", port));
+  locks.push_back(std::move(lock));
+}
+
+// Returns a port that is free for UDP and TCP.
+std::uint16_t reserve_port() {
   std::random_device random;
   for (int attempt = 1;; ++attempt) {
     const auto port = std::uniform_int_distribution(kFirstCandidatePort, kLastCandidatePort)(random);
     try {
-      for (const int type : {SOCK_DGRAM, SOCK_STREAM}) {
-        sockets.push_back(create_bound_socket(type, {kLoopback, port}));
-      }
+      for (const int type : {SOCK_DGRAM, SOCK_STREAM}) create_bound_socket(type, {kLoopback, port});
+      lock_port(port);
       return port;
     } catch (const std::system_error&) {
       if (attempt == kMaxPortAttemptCount) throw;
@@ -85,19 +100,18 @@ Config build_workload_config(const Workload& workload, const TrafficOptions& tra
 
 void add_local_nodes(Config& config, const std::filesystem::path& directory, const CpuPlan& cpus) {
   config.path = directory / kConfigFileName;
-  std::vector<FileDescriptor> sockets;
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
     NodeConfig& node = config.nodes.emplace_back();
     node.name = static_cast<char>('a' + index);
     node.host = to_string(kLoopback);
-    node.port = reserve_port(sockets);
-    node.metrics_address = to_string(Endpoint{kLoopback, reserve_port(sockets)});
+    node.port = reserve_port();
+    node.metrics_address = to_string(Endpoint{kLoopback, reserve_port()});
     node.data_directory = directory / node.name;
     node.worker_cpus = cpus.worker_cpus;
     node.service_cpus = cpus.service_cpus;
     if (cpus.is_pinned()) node.link_cpus = {cpus.link_cpus[index]};
   }
-  config.tunnel.gateway = to_string(Endpoint{kLoopback, reserve_port(sockets)});
+  config.tunnel.gateway = to_string(Endpoint{kLoopback, reserve_port()});
   config.gateway.thread_count = std::max<std::size_t>(cpus.gateway_thread_count, 1);
   config.gateway.cpus = cpus.gateway_cpus;
   if (cpus.is_pinned()) return;

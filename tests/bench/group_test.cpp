@@ -2,6 +2,7 @@
 
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "bench/faults/fault_record.h"
 #include "bench/group/group_config.h"
@@ -58,6 +59,19 @@ TEST(GroupConfig, OverridesApplyAndAnUnprotectedGroupHasOneNode) {
   EXPECT_EQ(result.replication.standby, Standby::kHot);
   EXPECT_EQ(result.nat, config.nat);
   EXPECT_EQ(result.nat.timeouts.udp_ms, 120'000);
+}
+
+TEST(GroupConfig, GroupsWhoseNodesHaveNotStartedShareNoPort) {
+  std::set<std::string> addresses;
+  for (int round = 0; round < 70; ++round) {
+    Config config;
+    add_local_nodes(config, "/run/bench", {});
+    ASSERT_TRUE(addresses.insert(config.tunnel.gateway).second);
+    for (const NodeConfig& node : config.nodes) {
+      ASSERT_TRUE(addresses.insert(node.host + ":" + std::to_string(node.port)).second);
+      ASSERT_TRUE(addresses.insert(node.metrics_address).second);
+    }
+  }
 }
 
 TEST(FaultRecord, ATakeoverIsPlannedOnlyNearAFaultThatCanCauseIt) {
