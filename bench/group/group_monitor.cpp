@@ -59,6 +59,8 @@ void GroupMonitor::record_status(Node& node, const nlohmann::json& status, Monot
   const std::uint64_t fetch_count = std::llround(get_increase("snapshot_fetches"));
   usage_.snapshot_fetches += fetch_count;
   history_.snapshot_fetch_times.insert(history_.snapshot_fetch_times.end(), fetch_count, get_monotonic_ns());
+  usage_.created_connections += std::llround(get_increase("created_connections"));
+  usage_.disk_waits += std::llround(get_increase("disk_waits"));
   history_.divergence_count += std::llround(get_increase("state_divergences"));
   usage_.table_entries = std::max(usage_.table_entries, get_count(status, "table_entries"));
   usage_.resident_bytes = std::max(usage_.resident_bytes, get_count(status, "resident_bytes"));

@@ -51,6 +51,8 @@ Report describe_nodes(const Measurement& measurement) {
   return {{"takeovers", measurement.takeover_count},
           {"unplanned_takeovers", measurement.unplanned_takeover_count},
           {"snapshot_fetches", usage.snapshot_fetches},
+          {"created_connections", usage.created_connections},
+          {"disk_waits", usage.disk_waits},
           {"primary_cores", round_figure(usage.primary_cores)},
           {"replica_cores", round_figure(usage.replica_cores)},
           {"table_entries", usage.table_entries},

@@ -35,6 +35,7 @@ def test_the_report_describes_the_load_and_the_crash():
     assert fault["redundancy_restored_s"] > 0.5
     nodes = report["nodes"]
     assert (nodes["takeovers"], nodes["unplanned_takeovers"]) == (1, 0)
+    assert 0 <= nodes["disk_waits"] <= nodes["created_connections"] < 2000, "the warm-up must not count"
     assert nodes["table_entries"] > report["live_connections"]
     assert all(nodes[key] > 0 for key in ("primary_cores", "replica_cores", "resident_bytes",
                                           "log_bytes_per_second"))
