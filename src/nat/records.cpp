@@ -62,9 +62,13 @@ void extract_events(BatchView batch, std::vector<NatEvent>& events) {
   }
 }
 
-void append_state_records(BatchView batch, std::vector<std::uint8_t>& output) {
+bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output) {
   const auto append = [&output](Bytes bytes) { output.insert(output.end(), bytes.begin(), bytes.end()); };
-  if (batch.get_header().kind == BatchKind::kBarrier) return append(batch.get_bytes());
+  if (batch.get_header().kind == BatchKind::kBarrier) {
+    append(batch.get_bytes());
+    return false;
+  }
+  bool is_awaited = false;
   const std::size_t batch_offset = output.size();
   output.resize(batch_offset + sizeof(BatchHeader));
   batch.visit_segments([&](Bytes segment) {
@@ -72,13 +76,17 @@ void append_state_records(BatchView batch, std::vector<std::uint8_t>& output) {
     auto header = load_unaligned<SegmentHeader>(segment.data() - sizeof(SegmentHeader));
     append(get_object_bytes(header));
     visit_records(segment, [&](std::uint8_t type, Bytes record) {
-      if (is_state_record(type)) append(record);
+      if (!is_state_record(type)) return;
+      append(record);
+      StateRecord decoded;
+      is_awaited |= decoded.decode(record) && decoded.waits_for_disk;
     });
     header.size_bytes = output.size() - segment_offset - sizeof header;
     std::memcpy(&output[segment_offset], &header, sizeof header);
     if (header.size_bytes == 0) output.resize(segment_offset);
   });
   finish_batch(batch.get_header(), MutableBytes(output).subspan(batch_offset));
+  return is_awaited;
 }
 
 }  // namespace ftnat

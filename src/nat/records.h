@@ -85,7 +85,8 @@ static_assert(sizeof(NoticeRecord) == kLogWordBytes);
 // Appends the audit events of `batch` to `events`.
 void extract_events(BatchView batch, std::vector<NatEvent>& events);
 
-// Appends to `output` a batch at the same position with only the records that change state.
-void append_state_records(BatchView batch, std::vector<std::uint8_t>& output);
+// Appends to `output` a batch at the same position with only the records that change state. Returns whether
+// a packet waits for one of them to reach the disks.
+bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output);
 
 }  // namespace ftnat

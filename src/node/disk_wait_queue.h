@@ -13,8 +13,8 @@ namespace ftnat {
 class DiskWaitQueue {
  public:
   static constexpr std::size_t kCapacityBytes = std::size_t{8} << 20;
-  // Twice the time after which the group stops waiting for a failed disk.
-  static constexpr GroupTimeMs kTimeoutMs = 1000;
+  // Above the time after which the group stops waiting for a failed disk, at any disk_sync_interval_ms.
+  static constexpr GroupTimeMs kTimeoutMs = 2000;
 
   // `sink` provides the buffers and counts the drops.
   explicit DiskWaitQueue(FrameSink& sink) : sink_(sink) {}

@@ -5,7 +5,6 @@
 namespace ftnat {
 namespace {
 
-namespace fs = std::filesystem;
 using testing::HasSubstr;
 
 class OperationsPowerLoss : public RunningGroup {
@@ -59,33 +58,26 @@ class OperationsPowerLoss : public RunningGroup {
     return result.output;
   }
 
-  // Copies each node's state and audit trail from the directories with one suffix to those with another.
-  void copy_disks(const std::string& source_suffix, const std::string& target_suffix) const {
-    for (const NodeConfig& node : config_.nodes) {
-      for (const std::string name : {"state", "audit"}) {
-        fs::remove_all(node.data_directory / (name + target_suffix));
-        fs::copy(node.data_directory / (name + source_suffix), node.data_directory / (name + target_suffix));
-      }
-    }
-  }
-
   [[nodiscard]] CommandResult look_up(Endpoint external, std::int64_t time_ms) const {
     return run_command({"lookup", to_string(external), "--at", format_wall_time(time_ms)});
   }
 };
 
-TEST_F(OperationsPowerLoss, ThePortsOfALostTailAreNotReusedAndItsLookupsAreUncertain) {
+// The nodes keep a second of log in memory, so SIGKILL loses what a power loss would.
+TEST_F(OperationsPowerLoss, ACrowdedAddressBindsNoLostPortAgainAndLosesNoAuditRecord) {
+  config_.replication.disk_sync_interval_ms = 1000;
   start_group_and_wait_for_snapshots();
-  const auto kept = open_connections(0, 100, 5000);
+  const auto kept = open_connections(0, 250, 5000);
+  for (const std::uint32_t first_subscriber : {250, 500}) open_connections(first_subscriber, 250, 5000);
   const std::int64_t kept_time_ms = get_wall_time_ms();
-  // Waits until a trail has passed that time. The log is written at least as often.
-  ASSERT_EQ(look_up(kept.begin()->first, kept_time_ms + 500).exit_code, 0);
-  copy_disks("", ".synced");
-  std::map<Endpoint, Endpoint> lost;
-  for (std::uint16_t port = 6000; port < 6010; ++port) lost.merge(open_connections(50, 100, port));
+  ASSERT_EQ(look_up(kept.begin()->first, kept_time_ms + 500).exit_code, 0);  // Waits until that time.
+  // These subscribers have no reserved ports, so their packets leave only once the disks have the log.
+  std::map<Endpoint, Endpoint> lost = open_connections(750, 100, 5000);
+  const auto new_holders = lost;
+  for (std::uint16_t port = 6000; port < 6006; ++port) lost.merge(open_connections(0, 250, port));
   const std::int64_t lost_time_ms = get_wall_time_ms();
+  for (const auto& node : nodes_) node->send_signal(SIGKILL);
   nodes_ = {};
-  copy_disks(".synced", "");
 
   EXPECT_THAT(
       restart_and_recover(),
@@ -96,10 +88,13 @@ TEST_F(OperationsPowerLoss, ThePortsOfALostTailAreNotReusedAndItsLookupsAreUncer
     for (const auto& [external, inside] : open_connections(0, 250, port))
       EXPECT_FALSE(lost.contains(external)) << to_string(external);
   }
-  for (const auto& [external, inside] : {*lost.begin(), *lost.rbegin()}) {
+  for (const auto& [external, inside] : open_connections(1000, 150, 5000))
+    EXPECT_FALSE(lost.contains(external)) << to_string(external);
+  for (const auto& [external, inside] : {*new_holders.begin(), *new_holders.rbegin(), *lost.begin()}) {
     const CommandResult result = look_up(external, lost_time_ms);
     EXPECT_EQ(result.exit_code, 3);
     EXPECT_THAT(result.output, HasSubstr("until the recovery at"));
+    EXPECT_THAT(result.output, HasSubstr(to_string(inside.address) + " "));
   }
   EXPECT_EQ(look_up(kept.begin()->first, kept_time_ms).exit_code, 0);
   EXPECT_EQ(look_up(kept.begin()->first, get_wall_time_ms()).exit_code, 0);

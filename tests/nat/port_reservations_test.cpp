@@ -1,0 +1,201 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "nat/idle_reserver.h"
+#include "nat/standalone.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::uint32_t kFirstInside = 0x64400000;
+constexpr std::uint32_t kFirstExternal = 0xC6120000;
+constexpr std::uint32_t kBlockCount = kDynamicPortCount / 64;
+
+// One worker's view. The disks have nothing beyond the last sync_disks().
+class PortReservations : public testing::Test {
+ protected:
+  void start_nat() {
+    nat_.emplace(layout_, settings_, 1);
+    reserver_.emplace(nat_->get_executor(), 0, 1);
+    sweeper_.emplace(nat_->get_executor(), 0, 1, 0, true);
+    sync_disks();
+  }
+
+  void sync_disks() {
+    nat_->seal_batch();
+    nat_->get_executor().set_durable_batch(nat_->get_log().get_last_batch());
+  }
+
+  void run_idle(GroupTimeMs duration_ms) {
+    for (const GroupTimeMs end_ms = now_ + duration_ms; now_ < end_ms; now_ += 10) {
+      sweeper_->sweep_all(now_);
+      while (reserver_->is_due(now_)) reserver_->run_step(now_);
+      sync_disks();
+    }
+  }
+
+  Decision send(std::uint32_t subscriber, std::uint16_t port, std::uint16_t remote_port = 80) {
+    if (!nat_->get_executor().has_space_for_creation()) nat_->seal_batch();
+    return nat_->get_executor().process(
+        {{{kFirstInside + subscriber}, {0xC6130001}, port, remote_port, Protocol::kUdp}}, now_, true);
+  }
+
+  Decision send_with_sync(std::uint32_t subscriber, std::uint16_t port) {
+    const Decision decision = send(subscriber, port);
+    if (decision.drop_reason != DropReason::kDiskWait) return decision;
+    sync_disks();
+    return send(subscriber, port);
+  }
+
+  PortPool& get_pool() { return nat_->get_state().pool; }
+  std::uint32_t count_owned_blocks(std::uint32_t address_index) {
+    return get_pool().addresses.get_derived(address_index).owned_block_count.get();
+  }
+
+  NatLayout layout_{{{Ipv4Address{kFirstInside}, 21}}, 64, 200'000, Filtering::kEndpointIndependent};
+  NatSettings settings_{.external_prefixes = {{Ipv4Address{kFirstExternal}, 29}},
+                        .timeouts = {.udp_ms = 1000, .port_block_quarantine_ms = 500}};
+  GroupTimeMs now_ = 1;
+  std::optional<StandaloneNat> nat_;
+  std::optional<IdleReserver> reserver_;
+  std::optional<Sweeper> sweeper_;
+};
+
+TEST_F(PortReservations, NothingUsesAPortBeforeTheDisksKnowIt) {
+  start_nat();
+  const Decision first = send(0, 1000);
+  ASSERT_EQ(first.drop_reason, DropReason::kDiskWait);
+  const FlowKey inbound{first.translated.address, {0xC6130002},  first.translated.port, 9,
+                        Protocol::kUdp,           Side::kOutside};
+  EXPECT_EQ(send(0, 1000).drop_reason, DropReason::kDiskWait);      // The same connection.
+  EXPECT_EQ(send(0, 1000, 81).drop_reason, DropReason::kDiskWait);  // The same mapping.
+  EXPECT_EQ(send(0, 1001).drop_reason, DropReason::kDiskWait);      // A port whose reservation is not synced.
+  EXPECT_EQ(nat_->get_executor().process({inbound}, now_, true).drop_reason, DropReason::kUnsolicited);
+  sync_disks();
+  EXPECT_EQ(send(0, 1000).drop_reason, DropReason::kNone);
+  EXPECT_EQ(send(0, 1000).translated, first.translated);
+  EXPECT_EQ(send(0, 1000, 82).drop_reason, DropReason::kNone);
+  EXPECT_EQ(send(0, 1002).drop_reason, DropReason::kNone);
+  EXPECT_EQ(nat_->get_executor().process({inbound}, now_, true).drop_reason, DropReason::kNone);
+  EXPECT_EQ(nat_->get_executor().get_disk_wait_count(), 3);
+}
+
+TEST_F(PortReservations, ANewStaticMappingWaitsForItsReload) {
+  start_nat();
+  settings_.static_mappings = {{Protocol::kUdp, {{kFirstInside}, 53}, {{kFirstExternal}, 53}}};
+  nat_->reload(settings_);
+  EXPECT_EQ(send(0, 53).drop_reason, DropReason::kDiskWait);
+  sync_disks();
+  EXPECT_EQ(send(0, 53).drop_reason, DropReason::kNone);
+}
+
+TEST_F(PortReservations, IdleSubscribersDoNotWaitBeforeOrAfterTheirBlockIsReleased) {
+  start_nat();
+  run_idle(100);
+  std::set<Endpoint> externals;
+  for (int round = 0; round < 2; ++round) {
+    for (std::uint32_t subscriber = 0; subscriber < 2048; ++subscriber) {
+      for (std::uint16_t port = 0; port < 2 * ReservationRow::kMinSetSize; ++port) {
+        const Decision decision = send(subscriber, port);
+        ASSERT_EQ(decision.drop_reason, DropReason::kNone);
+        externals.insert(decision.translated);
+      }
+    }
+    run_idle(3000);
+    EXPECT_EQ(nat_->get_state().slots.get_used_count(), 0);
+  }
+  EXPECT_GT(externals.size(), 2048 * 3 * ReservationRow::kMinSetSize);
+}
+
+TEST_F(PortReservations, TheirNumberFollowsTheRate) {
+  start_nat();
+  run_idle(100);
+  // 1,000 new mappings a second, with a sync every 20 ms.
+  for (std::uint16_t port = 0; port < 3000; ++port, ++now_) {
+    if (port % 20 == 0) sync_disks();
+    const DropReason reason = send(0, port).drop_reason;
+    ASSERT_TRUE(port < 200 || reason == DropReason::kNone) << port << " " << get_name(reason);
+  }
+}
+
+TEST_F(PortReservations, SpareBlocksGiveWaySoThatEveryPortIsUsable) {
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}};
+  settings_.max_ports_per_subscriber = 128;
+  start_nat();
+  run_idle(100);
+  EXPECT_EQ(get_pool().count_spare_blocks(0), kBlockCount / 2);
+  for (std::uint32_t subscriber = 1000; subscriber < 1000 + kBlockCount; ++subscriber) {
+    for (std::uint16_t port = 0; port < 64; ++port)
+      ASSERT_EQ(send_with_sync(subscriber, port).drop_reason, DropReason::kNone) << subscriber;
+  }
+  EXPECT_EQ(send(0, 0).drop_reason, DropReason::kPoolExhausted);
+}
+
+TEST_F(PortReservations, TheyCountTowardNoQuota) {
+  settings_.max_ports_per_subscriber = 100;
+  start_nat();
+  run_idle(100);
+  for (std::uint16_t port = 0; port < 100; ++port)
+    ASSERT_EQ(send_with_sync(0, port).drop_reason, DropReason::kNone);
+  EXPECT_EQ(send(0, 100).drop_reason, DropReason::kPortQuota);
+  EXPECT_EQ(nat_->get_state().subscribers.get_derived(0).block_count.get(), 2);
+}
+
+TEST_F(PortReservations, TheyLeaveADrainingAddress) {
+  start_nat();
+  run_idle(100);
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal + 8}, 29}};
+  nat_->reload(settings_);
+  run_idle(100);
+  for (std::uint32_t index = 0; index < 8; ++index) EXPECT_EQ(count_owned_blocks(index), 0);
+  for (std::uint32_t subscriber = 0; subscriber < 2048; ++subscriber) {
+    const Decision decision = send(subscriber, 1);
+    ASSERT_EQ(decision.drop_reason, DropReason::kNone);
+    ASSERT_GE(decision.translated.address.value, kFirstExternal + 8);
+  }
+}
+
+TEST_F(PortReservations, SpareBlocksGiveWayToStaticMappings) {
+  start_nat();
+  run_idle(100);
+  for (std::uint16_t index = 0; index < 200; ++index) {
+    settings_.static_mappings.push_back({Protocol::kUdp,
+                                         {{kFirstInside + index}, 53},
+                                         {{kFirstExternal}, static_cast<std::uint16_t>(2000 + 64 * index)}});
+  }
+  nat_->reload(settings_);
+  sync_disks();
+  for (std::uint32_t subscriber = 0; subscriber < 200; ++subscriber) {
+    EXPECT_EQ(send(subscriber, 53).translated, settings_.static_mappings[subscriber].external);
+    EXPECT_EQ(send_with_sync(subscriber, 1).translated.address.value, kFirstExternal);
+  }
+}
+
+TEST_F(PortReservations, NewSubscribersSpreadEvenlyWhicheverPrefixAReloadRemoves) {
+  layout_.inside_prefixes = {{Ipv4Address{kFirstInside}, 19}};
+  const std::vector<Ipv4Prefix> prefixes = {{Ipv4Address{kFirstExternal}, 24},
+                                            {Ipv4Address{kFirstExternal + 512}, 24},
+                                            {Ipv4Address{kFirstExternal + 1024}, 28}};
+  for (const auto& kept :
+       {std::vector{prefixes[0]}, {prefixes[1]}, {prefixes[2]}, {prefixes[0], prefixes[2]}}) {
+    settings_.external_prefixes = prefixes;
+    start_nat();
+    settings_.external_prefixes = kept;
+    nat_->reload(settings_);
+    std::map<Ipv4Address, std::uint32_t> counts;
+    for (std::uint32_t subscriber = 0; subscriber < 8192; ++subscriber) {
+      const Decision decision = send_with_sync(subscriber, 1);
+      ASSERT_EQ(decision.drop_reason, DropReason::kNone);
+      ++counts[decision.translated.address];
+    }
+    const std::uint32_t address_count = AddressNumbering(kept).get_count();
+    EXPECT_EQ(counts.size(), address_count);
+    for (const auto& [address, count] : counts)
+      EXPECT_LE(count, 8192 / address_count + 5) << to_string(address);
+  }
+}
+
+}  // namespace
+}  // namespace ftnat
