@@ -172,6 +172,7 @@ std::optional<Connection> Endpoints::create_hairpin(const Connection& live, cons
 
 void Endpoints::open(const Connection& connection, MonotonicNs time_ns) {
   ++subscribers_[subscribers_.get_index(connection.inside_address)].live_count;
+  opened_count_.add();
   if (connection.kind == ConnectionKind::kHairpin) hairpin_keys_.insert(get_hairpin_key(connection));
   send_step(add_transient(connection), time_ns);
 }

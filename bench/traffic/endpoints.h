@@ -60,6 +60,8 @@ class Endpoints {
     return transients_.size() - free_transients_.size();
   }
   [[nodiscard]] std::uint64_t get_live_count() const { return live_count_; }
+  // The calls of open() so far. Any thread may call it.
+  [[nodiscard]] std::uint64_t get_opened_count() const { return opened_count_.get(); }
   SlotTable& get_slots() { return slots_; }
   SubscriberTable& get_subscribers() { return subscribers_; }
 
@@ -122,6 +124,7 @@ class Endpoints {
   std::unordered_set<std::uint64_t> hairpin_keys_;  // Of those that are opening or established.
   std::uint64_t control_packet_count_ = 0;
   std::uint64_t live_count_ = 0;
+  Counter opened_count_;
 
   std::uint32_t keepalive_slot_ = 0;
   MonotonicNs keepalive_sweep_start_ns_ = 0;

@@ -34,9 +34,10 @@ class alignas(2 * kCacheLineBytes) Generator {
   PeriodPart run_period(const PeriodSpec& spec, MonotonicNs start_ns);
   void run_final_probe();
 
-  // Any thread may call these two.
+  // Any thread may call these three.
   [[nodiscard]] Progress get_progress() const { return {completed_count_.get(), total_count_.get()}; }
   [[nodiscard]] std::uint64_t get_delivered_count() const { return checker_.get_delivered_count(); }
+  [[nodiscard]] std::uint64_t get_opened_count() const { return endpoints_.get_opened_count(); }
   RunResult& get_totals() { return checker_.get_totals(); }
   const std::vector<bool>& get_seen_external_addresses() {
     return endpoints_.get_subscribers().get_seen_external_addresses();

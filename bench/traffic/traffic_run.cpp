@@ -133,7 +133,8 @@ void TrafficRun::warm_up(const ProgressCallback& report_progress) {
     }
     if (report_progress) report_progress(progress);
   });
-  if (delivered_count == 0 && state_->get_progress().total_count != 0) {
+  const auto has_opened = [](const auto& thread) { return thread->get_generator().get_opened_count() != 0; };
+  if (delivered_count == 0 && std::ranges::any_of(state_->threads, has_opened)) {
     throw std::runtime_error("the NAT emitted no valid packet during the warm-up");
   }
 }

@@ -361,6 +361,13 @@ TEST_F(TrafficRunTest, WarmUpFailsIfNothingIsEmitted) {
   EXPECT_THROW(start(Defect::kDropsAll), std::runtime_error);
 }
 
+TEST_F(TrafficRunTest, WarmUpWithNothingToOpenSucceeds) {
+  workload.mix = {.tcp = 0, .udp = 0, .dns = 1, .icmp_echo = 0};
+  run_workload();
+  expect_flawless_run();
+  EXPECT_NEAR(period.connections_per_second, 475, 30);
+}
+
 TEST_F(TrafficRunTest, TraceSendsEachFlowsPacketsAndBytes) {
   workload.packet_extras = {0, 0, 0, 0};
   workload.duration_s = 1;
