@@ -46,7 +46,7 @@ void add_bench_command(CLI::App& app) {
   command->add_option("--report", options->report_path, "Writes the report as JSON");
   command->add_option("--html", options->html_path, "Writes the report as a page with plots");
   command->add_option("--max-outage-ms", options->max_outage_ms,
-                      "Fails the run on a longer outage, unless two nodes had failed");
+                      "Fails the run on a longer outage after a single failure (default 1000)");
   CLI::Option* find_max_rate = command->add_flag("--find-max-rate", options->finds_max_rate,
                                                  "Searches for the highest rate that loses under 0.001%");
   command->add_flag("--hold-connection-rate", options->holds_connection_rate, "Raises only the packet rate")
