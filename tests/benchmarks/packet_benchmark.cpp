@@ -7,6 +7,7 @@
 #include "nat/firewall.h"
 #include "nat/fragment_cache.h"
 #include "packet/rewrite.h"
+#include "tests/nat/large_rules.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat::test {
@@ -83,6 +84,29 @@ void measure_firewall(benchmark::State& state) {
   }
 }
 BENCHMARK(measure_firewall)->Arg(1)->Arg(100)->Arg(10'000)->Arg(kMaxFirewallRuleCount);
+
+// The arguments are a RuleShape and the elements of each rule.
+std::vector<FirewallRule> make_rules(const benchmark::State& state) {
+  return make_large_rules(static_cast<RuleShape>(state.range(0)), kMaxFirewallRuleCount, state.range(1));
+}
+
+void measure_large_firewall_build(benchmark::State& state) {
+  const std::vector<FirewallRule> rules = make_rules(state);
+  while (state.KeepRunning()) benchmark::DoNotOptimize(Firewall(rules));
+}
+BENCHMARK(measure_large_firewall_build)->ArgsProduct({{0, 1, 2}, {20, 128}})->Unit(benchmark::kMillisecond);
+
+void measure_large_firewall_lookup(benchmark::State& state) {
+  const Firewall firewall(make_rules(state));
+  std::mt19937 random(1);
+  while (state.KeepRunning()) {
+    Endpoint destination = draw_endpoint(random);
+    destination.address.value = 0x0A000000 | destination.address.value >> 8;
+    benchmark::DoNotOptimize(
+        firewall.find_rule(Side::kInside, Protocol::kTcp, draw_endpoint(random), destination));
+  }
+}
+BENCHMARK(measure_large_firewall_lookup)->ArgsProduct({{0, 1, 2}, {20, 128}});
 
 // One iteration is a datagram of two 1,000-byte fragments in reverse order.
 void measure_fragment_cache(benchmark::State& state) {

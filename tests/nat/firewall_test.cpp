@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 namespace ftnat {
 namespace {
@@ -44,10 +45,10 @@ class RuleGenerator {
   Endpoint draw_endpoint() {
     return {{draw(2 * spread_) - spread_}, static_cast<std::uint16_t>(draw(2 * spread_) - spread_)};
   }
-  FirewallRule draw_rule() {
+  FirewallRule draw_rule(std::uint32_t max_element_count = 3) {
     FirewallRule rule = {.direction = static_cast<RuleDirection>(draw(3)), .protocol = kProtocols[draw(4)]};
     const std::uint32_t present_lists = draw(15) + 1;
-    for (std::uint32_t count = draw(3) + 1; count > 0; --count) {
+    for (std::uint32_t count = draw(max_element_count) + 1; count > 0; --count) {
       if (present_lists & 1) rule.sources.push_back(draw_prefix());
       if (present_lists & 2) rule.destinations.push_back(draw_prefix());
       if (present_lists & 4) rule.source_ports.push_back(draw_range());
@@ -88,6 +89,42 @@ TEST(Firewall, FindsTheSameRuleAsALinearScan) {
       highest_match = std::max(highest_match, expected.value_or(0));
     }
     EXPECT_GE(highest_match, rule_count / 2) << "the inputs must reach late rules";
+  }
+}
+
+// With these many ranges the intervals are sampled. Each packet is aimed at the edge of one rule.
+TEST(Firewall, FindsTheSameRuleAsALinearScanWithLongLists) {
+  for (const std::uint32_t spread : {300U, 30'000U, 3'000'000U}) {
+    RuleGenerator generator(spread, spread);
+    std::vector<FirewallRule> rules(2000);
+    std::ranges::generate(rules, [&] { return generator.draw_rule(100); });
+    for (FirewallRule& rule : rules) {
+      if (rule.sources.empty() || generator.draw(4) != 0) continue;
+      Ipv4Prefix& prefix = rule.sources[0];  // One that spans many intervals.
+      prefix = {{prefix.address.value >> 8 << 8}, 24};
+    }
+    const Firewall firewall(rules);
+    std::set<std::optional<std::uint32_t>> results;
+    for (int index = 0; index < 1500; ++index) {
+      const FirewallRule& rule = rules[generator.draw(rules.size())];
+      const auto aim_endpoint = [&](const auto& prefixes, const auto& ranges) {
+        Endpoint endpoint = generator.draw_endpoint();
+        if (!prefixes.empty())
+          endpoint.address.value =
+              prefixes[generator.draw(prefixes.size())].address.value + generator.draw(3);
+        if (!ranges.empty())
+          endpoint.port = ranges[generator.draw(ranges.size())].last + generator.draw(3) - 1;
+        return endpoint;
+      };
+      const Endpoint source = aim_endpoint(rule.sources, rule.source_ports);
+      const Endpoint destination = aim_endpoint(rule.destinations, rule.destination_ports);
+      const auto side = static_cast<Side>(generator.draw(2));
+      const Protocol protocol = kProtocols[generator.draw(3)];
+      const auto expected = scan_rules(rules, side, protocol, source, destination);
+      ASSERT_EQ(firewall.find_rule(side, protocol, source, destination), expected) << "spread " << spread;
+      results.insert(expected);
+    }
+    EXPECT_GT(results.size(), 50U) << "the inputs must reach many rules";
   }
 }
 
