@@ -200,11 +200,11 @@ std::optional<std::uint32_t> Firewall::find_rule(Side side, Protocol protocol, E
 
 std::uint64_t Firewall::set_matching_bits(std::span<const Range> ranges, std::uint32_t value,
                                           std::span<std::uint64_t> words) {
-  constexpr std::size_t kGroupSize = 16;
+  constexpr std::size_t kRangesPerGroup = 16;
   std::uint64_t summary = 0;
-  for (std::size_t first = 0; first < ranges.size(); first += kGroupSize) {
+  for (std::size_t first = 0; first < ranges.size(); first += kRangesPerGroup) {
     // One branch for a group: either almost no range has the value, or it is unpredictable which do.
-    const auto group = ranges.subspan(first, std::min(kGroupSize, ranges.size() - first));
+    const auto group = ranges.subspan(first, std::min(kRangesPerGroup, ranges.size() - first));
     std::uint32_t matches = 0;
     for (const Range& range : group) matches = 2 * matches + (range.contains(value) ? 1 : 0);
     for (; matches != 0; matches &= matches - 1) {
