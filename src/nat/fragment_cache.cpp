@@ -39,14 +39,35 @@ FragmentCache::Shard::Shard() {
   for (std::size_t index = 0; index < slots.size(); ++index) slots[index].datagram_index = index;
 }
 
-std::size_t FragmentCache::Shard::remove_slot(std::size_t position) {
-  Datagram& datagram = get_datagram(position);
+void FragmentCache::set_held_bytes(Shard& shard, std::size_t position, std::size_t size_bytes) {
+  const std::size_t change = size_bytes - std::exchange(shard.get_datagram(position).held_bytes, size_bytes);
+  shard.held_bytes += change;
+  if (change != 0) usage_->add_bytes(shard.slots[position].account, static_cast<std::int32_t>(change));
+}
+
+std::size_t FragmentCache::remove_slot(Shard& shard, std::size_t position) {
+  set_held_bytes(shard, position, 0);
+  usage_->add_bytes(shard.slots[position].account, -FragmentUsage::kDatagramBytes);
+  Datagram& datagram = shard.get_datagram(position);
   const std::size_t fragment_count = datagram.held.size();
-  held_bytes -= datagram.held_bytes;
   datagram = {};
-  std::rotate(slots.begin() + position, slots.begin() + position + 1, slots.begin() + used_count);
-  --used_count;
+  const auto slots = std::span(shard.slots).first(shard.used_count--);
+  std::rotate(slots.begin() + position, slots.begin() + position + 1, slots.end());
   return fragment_count;
+}
+
+std::size_t FragmentCache::evict_datagram(Shard& shard, bool needs_bytes) {
+  std::size_t victim = 0;
+  int victim_rank = -1;
+  for (std::size_t position = 0; position < shard.used_count; ++position) {
+    if (needs_bytes && shard.get_datagram(position).held_bytes == 0) continue;
+    const Slot& slot = shard.slots[position];
+    if (const int rank = usage_->compute_eviction_rank(slot.account, slot.is_admitted); rank > victim_rank) {
+      victim = position;
+      victim_rank = rank;
+    }
+  }
+  return remove_slot(shard, victim);
 }
 
 FragmentCache::FragmentCache(std::uint64_t seed) : seed_(seed) {
@@ -68,20 +89,22 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const Pack
   Result result;
 
   const std::scoped_lock lock(shard.mutex);
-  while (shard.used_count > 0 && shard.slots[0].deadline <= now) result.expired_count += shard.remove_slot(0);
+  while (shard.used_count > 0 && shard.slots[0].deadline <= now)
+    result.expired_count += remove_slot(shard, 0);
   const auto used_slots = std::span(shard.slots).first(shard.used_count);
   std::size_t position = std::ranges::find(used_slots, key, &Slot::key) - used_slots.begin();
   // An overlap with other bytes may mean that the sender has reused the identification for another
   // subscriber, so the fragment starts a new datagram and does not take the old route.
   if (position < shard.used_count && !shard.get_datagram(position).add_fragment(range, digest)) {
-    result.evicted_count += shard.remove_slot(position);
+    result.evicted_count += remove_slot(shard, position);
     position = shard.used_count;
   }
   if (position == shard.used_count) {
-    if (shard.used_count == kDatagramsPerShard) result.evicted_count += shard.remove_slot(0);
+    if (shard.used_count == kDatagramsPerShard) result.evicted_count += evict_datagram(shard, false);
     position = shard.used_count++;
-    shard.slots[position].key = key;
-    shard.slots[position].deadline = now + kTimeoutMs;
+    Slot& slot = shard.slots[position];
+    slot = {key, now + kTimeoutMs, slot.datagram_index, usage_->find_account(key)};
+    usage_->add_bytes(slot.account, FragmentUsage::kDatagramBytes);
     shard.get_datagram(position).add_fragment(range, digest);
   }
 
@@ -95,17 +118,17 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const Pack
   if (first_route) {
     datagram.route = first_route;
     result.released.swap(datagram.held);
-    shard.held_bytes -= std::exchange(datagram.held_bytes, 0);
+    shard.slots[position].is_admitted = first_route->drop_reason == DropReason::kNone;
+    set_held_bytes(shard, position, 0);
   }
   result.route = datagram.route;
   if (!datagram.route) {
     datagram.held.push_back({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}});
-    const std::size_t size_bytes = sizeof(HeldFragment) + datagram.held.back().bytes.size();
-    datagram.held_bytes += size_bytes;
-    shard.held_bytes += size_bytes;
-    while (shard.held_bytes > kHeldBytesPerShard) result.evicted_count += shard.remove_slot(0);
+    set_held_bytes(shard, position,
+                   datagram.held_bytes + sizeof(HeldFragment) + datagram.held.back().bytes.size());
+    while (shard.held_bytes > kHeldBytesPerShard) result.evicted_count += evict_datagram(shard, true);
   } else if (datagram.received_bytes == datagram.total_bytes) {
-    shard.remove_slot(position);
+    remove_slot(shard, position);
   }
   return result;
 }
@@ -120,7 +143,7 @@ std::size_t FragmentCache::clear() {
   std::size_t fragment_count = 0;
   for (Shard& shard : shards_) {
     const std::scoped_lock lock(shard.mutex);
-    while (shard.used_count > 0) fragment_count += shard.remove_slot(shard.used_count - 1);
+    while (shard.used_count > 0) fragment_count += remove_slot(shard, shard.used_count - 1);
   }
   return fragment_count;
 }

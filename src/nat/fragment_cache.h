@@ -5,16 +5,18 @@
 // starts a new datagram.
 //
 // The cache is the only unlogged state: losing it drops fragments and misdelivers none. It is bounded, and a
-// full shard evicts its oldest datagram. The fragments of a real datagram arrive close together, so they
+// full shard evicts a datagram of whoever uses most of the cache, the oldest among equals. So real datagrams
 // pass even during a flood of fragments that never complete (RFC 4787 REQ-14).
 #pragma once
 
 #include <array>
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <random>
 #include <vector>
 
+#include "nat/fragment_usage.h"
 #include "nat/route.h"
 #include "packet/fragment.h"
 
@@ -81,14 +83,14 @@ class FragmentCache {
   struct Slot {
     FlowKey key;  // The identification is its local port.
     GroupTimeMs deadline = 0;
-    std::size_t datagram_index = 0;
+    std::uint16_t datagram_index = 0;
+    FragmentUsage::Account account;
+    bool is_admitted = false;  // Its first fragment has passed.
   };
 
   // `slots` has the datagrams in use first, oldest first. The rest name the free elements of `datagrams`.
   struct alignas(kCacheLineBytes) Shard {
     Shard();
-    // Returns the number of held fragments deleted.
-    std::size_t remove_slot(std::size_t position);
     Datagram& get_datagram(std::size_t position) { return datagrams[slots[position].datagram_index]; }
 
     std::mutex mutex;
@@ -98,7 +100,14 @@ class FragmentCache {
     std::array<Datagram, kDatagramsPerShard> datagrams;
   };
 
+  // These two return the number of held fragments deleted.
+  std::size_t remove_slot(Shard& shard, std::size_t position);
+  // With needs_bytes, only a datagram that holds fragments is a candidate.
+  std::size_t evict_datagram(Shard& shard, bool needs_bytes);
+  void set_held_bytes(Shard& shard, std::size_t position, std::size_t size_bytes);
+
   std::uint64_t seed_;
+  std::unique_ptr<FragmentUsage> usage_ = std::make_unique<FragmentUsage>(seed_);
   std::vector<Shard> shards_{kShardCount};
   std::array<std::atomic<std::uint16_t>, kCounterCount> identifications_;
 };
