@@ -35,8 +35,11 @@ void IdleReserver::run_step(GroupTimeMs now) {
     addresses_ = get_share(policy.get_address_count());
     subscribers_ = get_share(state_.numbering.get_count());
   }
+  Stream& stream = executor_.get_stream();
   for (int count = 0; count < kVisitsPerStep && credit_ >= 1; ++count) {
-    credit_ = executor_.has_space_for_creation() && visit_next(now) ? credit_ - 1 : 0;
+    // An eighth of the stream at most, so that it never causes a packet to be dropped as overload.
+    const bool has_space = stream.has_space(stream.get_capacity_bytes() / 8 * 7);
+    credit_ = has_space && visit_next(now) ? credit_ - 1 : 0;
   }
 }
 

@@ -32,6 +32,7 @@ Worker::Worker(const WorkerEnvironment& environment, WorkerSignals& signals, Fra
       sweeper_(executor_, index, environment.config.datapath.worker_count, kHoldLimitMs, true),
       reserver_(executor_, index, environment.config.datapath.worker_count),
       output_(port_, counters_),
+      shedder_(port_, executor_, output_, signals_.committed_batch, holds_all_),
       processor_(executor_, fragments, output_) {}
 
 void Worker::run() {
@@ -118,10 +119,9 @@ bool Worker::process_input(MonotonicNs now_ns) {
   if (count > 0) {
     last_frame_ns_ = now_ns;
     if (!holds_all_) report_backlog(count, now_ns);
-    const bool may_create = !port_.is_congested() &&
-                            (holds_all_ || output_.get_held_count() < output_.get_hold_capacity() * 3 / 4);
+    const auto [frames, may_create] = shedder_.admit_burst(std::span(frames_).first(count), now);
     output_.begin_burst(now, holds_all_);
-    processor_.process_burst(std::span(frames_).first(count), now, may_create);
+    processor_.process_burst(frames, now, may_create);
     if (holds_all_) output_.raise_burst_dependency(executor_.flush_traffic(output_.get_burst_dependency()));
   }
   if (std::exchange(traffic_flush_ms_, now) != now) executor_.flush_traffic();

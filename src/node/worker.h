@@ -6,7 +6,7 @@
 #include "group/peer_network.h"
 #include "nat/idle_reserver.h"
 #include "nat/sweeper.h"
-#include "node/burst_processor.h"
+#include "node/load_shedder.h"
 
 namespace ftnat {
 
@@ -101,6 +101,7 @@ class Worker {
   Sweeper sweeper_;
   IdleReserver reserver_;
   OutputQueue output_;
+  LoadShedder shedder_;
   BurstProcessor processor_;
   std::array<Frame, kMaxBurstSize> frames_;
   double mean_burst_size_ = 0;

@@ -3,7 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "nat/policy_change.h"
-#include "node/burst_processor.h"
+#include "node/load_shedder.h"
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
 #include "tests/packet/packet_builder.h"
@@ -22,8 +22,10 @@ class DiscardingQueue final : public PortQueue {
   void release(std::span<const Frame> /*frames*/) override {}
   std::optional<Frame> allocate() override { return std::nullopt; }
   void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
-  [[nodiscard]] bool is_congested() const override { return false; }
+  [[nodiscard]] bool is_congested() const override { return has_backlog; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 4 * kMaxBurstSize; }
+
+  bool has_backlog = false;
 };
 
 void prefault_state(const NatState& state, const Policy& policy) {
@@ -51,7 +53,7 @@ class Fixture {
     }
     const std::uint64_t emitted_count = counters_.emitted.get();
     output_.begin_burst(1, false);
-    processor_.process_burst(frames, 1, true);
+    processor_.process_burst(shedder_.admit_burst(frames, 1).frames, 1, true);
     output_.release_committed(UINT64_MAX, 1);
     output_.drop_expired(1);
     output_.transmit(1);
@@ -67,6 +69,7 @@ class Fixture {
 
   NatState state{{{{{0x64400000}, 11}}, 64, 20'000'000}, 16};
   BatchLog log{std::size_t{1500} << 20};
+  DiscardingQueue port;
   BatchIndex last_opening_batch = 0;
   std::vector<Header> data_headers;
   alignas(kCacheLineBytes) std::array<Header, kMaxBurstSize> buffers{};
@@ -74,9 +77,10 @@ class Fixture {
  private:
   Sequencer sequencer_{1, Stream::kMaxCapacityBytes};
   Executor executor_{state, sequencer_.get_stream(0), 0};
-  DiscardingQueue port_;
   PacketCounters counters_;
-  OutputQueue output_{port_, counters_};
+  OutputQueue output_{port, counters_};
+  std::atomic<BatchIndex> committed_batch_{kMaxBatchIndex};
+  LoadShedder shedder_{port, executor_, output_, committed_batch_, false};
   FragmentCache fragments_;
   BurstProcessor processor_{executor_, fragments_, output_};
 };
@@ -150,6 +154,25 @@ void fold_counter(benchmark::State& benchmark_state) {
     fold_counters(fixture.state.counters, batches);
 }
 BENCHMARK(fold_counter)->Iterations(1);
+
+// Arguments: whether the port is congested, and the percentage of the packets that are of one flow.
+void shed_load(benchmark::State& benchmark_state) {
+  Fixture& fixture = get_fixture();
+  std::vector<Header> headers = fixture.data_headers;
+  std::mt19937 random(1);
+  for (Header& header : headers) {
+    if (static_cast<std::int64_t>(random() % 100) < benchmark_state.range(1))
+      header = fixture.data_headers[0];
+  }
+  fixture.port.has_backlog = benchmark_state.range(0) != 0;
+  std::size_t emitted_count = 0;
+  for (std::size_t offset = 0; benchmark_state.KeepRunningBatch(kMaxBurstSize); offset += kMaxBurstSize)
+    emitted_count += fixture.run_burst(headers, offset);
+  fixture.port.has_backlog = false;
+  benchmark_state.counters["emitted"] = {static_cast<double>(emitted_count),
+                                         benchmark::Counter::kAvgIterations};
+}
+BENCHMARK(shed_load)->Iterations(kConnectionCount)->ArgsProduct({{0, 1}, {0, 50, 90, 100}});
 
 void replay_record(benchmark::State& benchmark_state) {
   const Fixture& fixture = get_fixture();

@@ -1,0 +1,67 @@
+// Finds the sources that account for most of a load, in fixed memory.
+//
+// A source is a 64-bit hash. Each slot has one source and its count, and any other source that hashes there
+// wears that count down before it takes the slot. So a count is never too high, and a quiet source is never
+// taken for a heavy one.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+namespace ftnat {
+
+class LoadMeter {
+ public:
+  [[nodiscard]] std::uint32_t get_count(std::uint64_t source) const {
+    const Slot& slot = slots_[source % kSlotCount];
+    return slot.tag == get_tag(source) ? slot.count : 0;
+  }
+  // The count from which a source is heavy: at least 1/share_divisor of the total, and within a factor of 8
+  // of the heaviest, so that the heaviest ones lose first.
+  [[nodiscard]] std::uint32_t get_threshold(std::uint32_t share_divisor) const {
+    return std::max({kMinHeavyCount, total_ / share_divisor, max_count_ / 8});
+  }
+  [[nodiscard]] std::uint32_t get_total() const { return total_; }
+
+  void add_to_total(std::uint32_t weight) { total_ += weight; }
+  void add_to_source(std::uint64_t source, std::uint32_t weight) {
+    Slot& slot = slots_[source % kSlotCount];
+    if (slot.tag == get_tag(source)) {
+      slot.count += weight;
+    } else if (slot.count > weight) {
+      slot.count -= weight;
+    } else {
+      slot = {get_tag(source), weight};
+    }
+    max_count_ = std::max(max_count_, slot.count);
+  }
+  // Gives `source` the count of another that it belongs to, unless its slot has a higher one.
+  void raise_count(std::uint64_t source, std::uint32_t count) {
+    Slot& slot = slots_[source % kSlotCount];
+    if (slot.count < count) slot = {get_tag(source), count};
+  }
+  // Divides every count by 2^shift. `shift` is below 32.
+  void decay_counts(unsigned shift) {
+    for (Slot& slot : slots_) slot.count >>= shift;
+    total_ >>= shift;
+    max_count_ >>= shift;
+  }
+
+ private:
+  static constexpr std::size_t kSlotCount = 4096;
+  static constexpr std::uint32_t kMinHeavyCount = 64;  // Below this, a sample shows nothing.
+
+  struct Slot {
+    std::uint32_t tag;
+    std::uint32_t count;
+  };
+
+  static std::uint32_t get_tag(std::uint64_t source) { return source >> 32; }
+
+  std::array<Slot, kSlotCount> slots_{};
+  std::uint32_t total_ = 0;
+  std::uint32_t max_count_ = 0;
+};
+
+}  // namespace ftnat

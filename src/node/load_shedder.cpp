@@ -1,0 +1,153 @@
+#include "node/load_shedder.h"
+
+#include <bitset>
+
+namespace ftnat {
+namespace {
+
+// The cost of a packet that needs the Translator or waits for a commit, where any other costs 1.
+constexpr std::uint32_t kSlowWeight = 4;
+// The samples lose half of their weight after this time or at this total.
+constexpr GroupTimeMs kHalfLifeMs = 250;
+constexpr std::uint32_t kMaxTotalWeight = 32'768;
+// Every packet is sampled at first, and about one in 24 in the end.
+constexpr std::uint32_t kWeightPerSampleGap = 512;
+
+}  // namespace
+
+LoadShedder::LoadShedder(const PortQueue& port, Executor& executor, OutputQueue& output,
+                         const std::atomic<BatchIndex>& committed_batch, bool holds_all)
+    : port_(port),
+      stream_(executor.get_stream()),
+      state_(executor.get_state()),
+      output_(output),
+      committed_batch_(committed_batch),
+      holds_all_(holds_all),
+      work_sources_(state_.layout.port_block_size),
+      held_sources_(state_.layout.port_block_size) {}
+
+bool LoadShedder::is_held_above(std::size_t eighth_count) const {
+  return !holds_all_ && output_.get_held_count() >= output_.get_hold_capacity() * eighth_count / 8;
+}
+
+bool LoadShedder::is_stream_above(std::size_t eighth_count) const {
+  return !stream_.has_space(stream_.get_capacity_bytes() / 8 * (8 - eighth_count));
+}
+
+LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, GroupTimeMs now) {
+  const bool is_congested = port_.is_congested();
+  unbroken_frame_count_ = is_congested ? unbroken_frame_count_ + frames.size() : 0;
+  // Sampling starts early, so that it covers the packets that fill the queue.
+  if (!is_congested && !is_held_above(2) && !is_stream_above(2)) [[likely]]
+    return {frames};
+  decay_samples(now);
+  sample_burst(frames, now, is_held_above(2));
+  if (is_congested) {
+    if (now > std::exchange(congestion_time_ms_, now) + kHalfLifeMs) recent_frame_count_ = 0;
+    recent_frame_count_ += frames.size();
+  }
+  // A backlog from a pause or a switchover drains by itself, and must cost no established packet.
+  const bool drops_established =
+      is_stream_above(3) || (is_congested && recent_frame_count_ > port_.get_buffer_count());
+  if (is_congested || drops_established)
+    frames = frames.first(drop_heavy_frames(frames, work_sources_, drops_established));
+  if (is_held_above(5)) frames = frames.first(drop_heavy_frames(frames, held_sources_, true));
+  return {frames, !is_held_above(6) && (!is_congested || is_congestion_explained())};
+}
+
+// Heavy sources with less than half of the load explain it only while dropping them brings relief.
+bool LoadShedder::is_congestion_explained() const {
+  const bool has_relief = unbroken_frame_count_ <= 2 * port_.get_buffer_count();
+  return work_sources_.get_heavy_share() >= (has_relief ? 0.125 : 0.5);
+}
+
+void LoadShedder::decay_samples(GroupTimeMs now) {
+  const auto time_shift =
+      static_cast<unsigned>(std::min<GroupTimeMs>((now - decay_time_ms_) / kHalfLifeMs, 31));
+  if (time_shift != 0) decay_time_ms_ = now;
+  for (LoadSources* sources : {&work_sources_, &held_sources_}) {
+    if (time_shift != 0 || sources->get_total_weight() >= kMaxTotalWeight)
+      sources->decay_samples(std::max(time_shift, 1U));
+  }
+}
+
+void LoadShedder::prefetch_connections(std::size_t packet_count) const {
+  const FlowIndex& index = state_.flow_index;
+  const auto packets = std::span(packets_).first(packet_count);
+  for (const Packet& packet : packets) prefetch_for_read(index.locate(index.compute_hash(packet.flow.key)));
+  for (const Packet& packet : packets)
+    prefetch_for_read(state_.connections.locate(index.predict_slot(index.compute_hash(packet.flow.key))));
+}
+
+void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, bool samples_held) {
+  const Policy& policy = state_.get_policy();
+  const std::uint32_t max_gap =
+      1 + (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
+  std::size_t count = 0;
+  for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
+    Packet& packet = packets_[count];
+    const bool is_valid =
+        parse_packet(frames[next_sample_index_], packet) == DropReason::kNone &&
+        (packet.flow.key.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address));
+    samples_[count] = is_valid ? LoadSample{packet.flow.key, classify_unconnected(packet), 0, kSlowWeight}
+                               : LoadSample{.weight = 1};
+  }
+  next_sample_index_ -= frames.size();
+  prefetch_connections(count);
+  const auto samples = std::span(samples_).first(count);
+  std::bitset<kMaxBurstSize> is_held;
+  for (std::size_t index = 0; index < count; ++index) {
+    LoadSample& sample = samples[index];
+    is_held[index] = sample.load_class != LoadClass::kInvalid;
+    if (sample.load_class != LoadClass::kOpening) continue;
+    const auto [slot, version] = state_.find_connection(sample.key);
+    if (slot == kNoSlot) continue;
+    const bool is_steady = version.row.is_steady(packets_[index].flow, now, policy.get_timeouts());
+    sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
+    is_held[index] = !is_steady || (samples_held && version.batch > committed_batch_.load());
+  }
+  work_sources_.add_samples(samples);
+  if (!samples_held) return;
+  for (std::size_t index = 0; index < count; ++index)
+    samples[index].weight = is_held[index] ? kSlowWeight : 0;
+  held_sources_.add_samples(samples);
+}
+
+std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
+                                           bool drops_established) {
+  const bool checks_connections = drops_established && sources.has_heavy_source(LoadClass::kConnection);
+  const bool checks_others = drops_established && sources.has_heavy_source(LoadClass::kOther);
+  const bool checks_openings = sources.has_heavy_source(LoadClass::kOpening);
+  if (!checks_connections && !checks_others && !checks_openings) return frames.size();
+  std::bitset<kMaxBurstSize> is_dropped;
+  // The packets that are of a heavy source unless they have a connection. They stay in packets_.
+  std::array<std::uint16_t, kMaxBurstSize> opening_indexes;
+  std::size_t opening_count = 0;
+  for (const Frame& frame : frames) prefetch_for_read(frame.data);
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    Packet& packet = packets_[opening_count];
+    if (parse_packet(frames[index], packet) != DropReason::kNone) continue;
+    const FlowKey& key = packet.flow.key;
+    if (classify_unconnected(packet) == LoadClass::kOther) {
+      is_dropped[index] = checks_others && sources.is_heavy(key, LoadClass::kOther);
+    } else if (checks_connections && sources.is_heavy(key, LoadClass::kConnection)) {
+      is_dropped[index] = true;
+    } else if (checks_openings && sources.is_heavy(key, LoadClass::kOpening)) {
+      opening_indexes[opening_count++] = index;
+    }
+  }
+  prefetch_connections(opening_count);
+  for (std::size_t index = 0; index < opening_count; ++index)
+    is_dropped[opening_indexes[index]] = state_.find_connection(packets_[index].flow.key).slot == kNoSlot;
+  std::size_t kept_count = 0;
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    if (is_dropped[index]) {
+      output_.drop(frames[index], DropReason::kOverload);
+    } else {
+      frames[kept_count++] = frames[index];
+    }
+  }
+  return kept_count;
+}
+
+}  // namespace ftnat

@@ -1,0 +1,80 @@
+// Attributes a load to its sources from a sample of the packets, and recognizes the packets of the heavy
+// ones.
+//
+// A packet is charged to a chain of sources, from the narrowest, up to the first that is heavy. So a flood at
+// one connection does not cost its subscriber the others, and a flood from one host does not close its
+// target.
+//
+//   Of a connection       the flow, the subscriber
+//   Any other, outbound   the subscriber
+//   Any other, inbound    the remote host, the port block that it is sent to, the whole outside
+//
+// The others are of two classes with sources of their own: those that could open a connection, and the rest
+// (later fragments and ICMP errors). A server is never a source for the connections that subscribers opened.
+#pragma once
+
+#include "nat/state.h"
+#include "node/load_meter.h"
+#include "packet/parse.h"
+
+namespace ftnat {
+
+enum class LoadClass : std::uint8_t {
+  kConnection,
+  kOpening,
+  kOther,
+  kInvalid,  // Dropped in any case, and without a source that could be trusted.
+};
+
+struct LoadSample {
+  FlowKey key;
+  LoadClass load_class = LoadClass::kInvalid;
+  std::uint32_t subscriber = 0;  // Of a connection.
+  std::uint32_t weight = 0;      // 0: not part of this load.
+};
+
+// The class of a valid packet that has no connection.
+constexpr LoadClass classify_unconnected(const Packet& packet) {
+  const bool has_ports = packet.kind == PacketKind::kFlow || packet.kind == PacketKind::kFirstFragment;
+  return has_ports ? LoadClass::kOpening : LoadClass::kOther;
+}
+
+class LoadSources {
+ public:
+  explicit LoadSources(std::uint32_t port_block_size) : port_block_size_(port_block_size) {}
+
+  void add_samples(std::span<const LoadSample> samples);
+  // Halves the past `shift` times.
+  void decay_samples(unsigned shift);
+
+  // Whether a packet with `key` is of a heavy source, if it is of load_class. Needs no look-up in the state.
+  [[nodiscard]] bool is_heavy(const FlowKey& key, LoadClass load_class) const;
+  // Whether a heavy source has packets of load_class.
+  [[nodiscard]] bool has_heavy_source(LoadClass load_class) const {
+    return heavy_weights_[static_cast<std::size_t>(load_class)] > meter_.get_total() / kOpeningShareDivisor;
+  }
+  // The part of the load, from 0 to 1, that is invalid or of heavy sources.
+  [[nodiscard]] double get_heavy_share() const;
+  [[nodiscard]] std::uint32_t get_total_weight() const { return meter_.get_total(); }
+
+ private:
+  // A source is heavy from one part in this many of the load. The bar for openings is low, since the
+  // alternative is to refuse everyone's. It is high for the rest, which includes a popular server's
+  // fragments.
+  static constexpr std::uint32_t kConnectionShareDivisor = 16;
+  static constexpr std::uint32_t kOpeningShareDivisor = 512;
+  static constexpr std::uint32_t kOtherShareDivisor = 6;
+
+  enum class Scope : std::uint8_t { kFlow, kSubscriber, kSender, kBlock, kOutside };
+
+  [[nodiscard]] std::uint64_t hash_source(Scope scope, const LoadSample& sample) const;
+  [[nodiscard]] bool is_heavy(Scope scope, const LoadSample& sample) const;
+  static std::span<const Scope> get_chain(const LoadSample& sample);
+
+  std::uint32_t port_block_size_;
+  TableHash hash_;
+  std::array<std::uint32_t, 4> heavy_weights_{};  // By LoadClass.
+  LoadMeter meter_;
+};
+
+}  // namespace ftnat
