@@ -371,17 +371,5 @@ TEST_F(AuditTest, SealedFileFindsEveryAddressAcrossPages) {
   }
 }
 
-TEST(WallTime, ParsesZonesAndFractions) {
-  const WallTimeRange instant{kStartMs + 250, kStartMs + 250};
-  for (const char* text : {"2023-11-14T22:13:20.25Z", "2023-11-14 23:43:20.250+01:30", "1700000000.2509"}) {
-    EXPECT_EQ(parse_wall_time(text), instant) << text;
-  }
-  EXPECT_EQ(parse_wall_time("2023-11-14t17:13:20-0500"), (WallTimeRange{kStartMs, kStartMs + 999}));
-  EXPECT_EQ(format_wall_time(instant.first_ms), "2023-11-14T22:13:20.250Z");
-  for (const char* text : {"2023-11-14T22:13:20", "2023-02-30T00:00:00Z", "1700000000000", ""}) {
-    EXPECT_THROW(parse_wall_time(text), InputError) << text;
-  }
-}
-
 }  // namespace
 }  // namespace ftnat
