@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kNoHolderExitCode = 1;
 constexpr int kUncertainExitCode = 3;
+constexpr int kUnreadableExitCode = 4;
 // How long a running node may take to write the batches up to a recent time.
 constexpr std::int64_t kMaxTrailDelayMs = 2500;
 
@@ -30,7 +31,9 @@ std::vector<std::filesystem::path> find_directories(const Options& options) {
   std::vector<std::filesystem::path> directories;
   for (const NodeConfig& node : select_nodes(options.common)) {
     const std::filesystem::path directory = node.data_directory / kAuditDirectoryName;
-    if (std::filesystem::exists(directory)) directories.push_back(directory);
+    // A directory that cannot be examined is kept, so that the lookup reports why.
+    if (std::error_code error; std::filesystem::exists(directory, error) || error)
+      directories.push_back(directory);
   }
   if (directories.empty()) {
     throw InputError(
@@ -39,15 +42,21 @@ std::vector<std::filesystem::path> find_directories(const Options& options) {
   return directories;
 }
 
-// The answer with the fewest warnings, preferring a trail that has reached the query's time.
+LookupResult look_up_in_directory(const std::filesystem::path& directory, const LookupQuery& query) try {
+  return look_up_port(directory, query);
+} catch (const std::runtime_error& error) {
+  return {.warnings = {error.what()}, .has_unreadable_file = true};
+}
+
+// The answer with the fewest warnings, preferring a readable trail that has reached the query's time.
 LookupResult look_up_in_directories(const std::vector<std::filesystem::path>& directories,
                                     const LookupQuery& query) {
   const auto get_rank = [](const LookupResult& result) {
-    return std::pair(result.warnings.size(), result.is_after_end);
+    return std::tuple(result.has_unreadable_file, result.warnings.size(), result.is_after_end);
   };
   std::optional<LookupResult> best;
   for (const std::filesystem::path& directory : directories) {
-    LookupResult result = look_up_port(directory, query);
+    LookupResult result = look_up_in_directory(directory, query);
     if (!best || get_rank(result) < get_rank(*best)) best = std::move(result);
     if (best->warnings.empty()) break;
   }
@@ -73,20 +82,24 @@ void print_result(const LookupResult& result, const LookupQuery& query, bool is_
   nlohmann::json holdings = nlohmann::json::array();
   for (const Holding& holding : result.holdings) holdings.push_back(describe_holding(holding));
   if (is_json) {
-    return print_json(
-        {{"holdings", holdings}, {"is_certain", result.warnings.empty()}, {"warnings", result.warnings}});
+    return print_json({{"holdings", holdings},
+                       {"is_certain", result.warnings.empty()},
+                       {"warnings", result.warnings},
+                       {"query_start", format_wall_time(query.time.first_ms)},
+                       {"query_end", format_wall_time(query.time.last_ms)}});
   }
-  if (holdings.empty()) {
-    fmt::print("No subscriber is on record for {} at {}\n", to_string(query.external),
-               format_wall_time(query.time.first_ms));
-  } else {
+  if (!holdings.empty()) {
     print_table(holdings, {"subscriber", "external_address", "first_port", "last_port", "protocol",
                            "allocated_at", "released_at"});
+  } else if (!result.has_unreadable_file) {
+    fmt::print("No subscriber is on record for {} at {}\n", to_string(query.external),
+               format_wall_time(query.time.first_ms));
   }
   for (const std::string& warning : result.warnings) fmt::print("Uncertain: {}\n", warning);
 }
 
-void run_lookup(const Options& options) {
+// Returns the exit code.
+int run_lookup(const Options& options) {
   const auto endpoint = parse_endpoint(options.endpoint);
   if (!endpoint) throw InputError(fmt::format("expected ADDRESS:PORT, found \"{}\"", options.endpoint));
   const LookupQuery query{*endpoint, options.protocol, parse_wall_time(options.time)};
@@ -97,8 +110,20 @@ void run_lookup(const Options& options) {
     result = look_up_in_directories(directories, query);
   }
   print_result(result, query, options.common.is_json);
-  if (!result.warnings.empty()) throw CLI::RuntimeError(kUncertainExitCode);
-  if (result.holdings.empty()) throw CLI::RuntimeError(kNoHolderExitCode);
+  if (result.has_unreadable_file)
+    throw std::runtime_error("the audit trail is unreadable: " + result.warnings.back());
+  if (!result.warnings.empty()) return kUncertainExitCode;
+  return result.holdings.empty() ? kNoHolderExitCode : 0;
+}
+
+// main() would give any other failure the exit code of "no subscriber".
+int run_lookup_and_report_failure(const Options& options) try {
+  return run_lookup(options);
+} catch (const InputError&) {
+  throw;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "ftnat: {}\n", error.what());
+  return kUnreadableExitCode;
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -106,13 +131,18 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       app.add_subcommand("lookup", "Find the subscriber that held an external port at a time");
   const auto options = std::make_shared<Options>();
   command->add_option("ADDRESS:PORT", options->endpoint, "The external address and port")->required();
-  command->add_option("--at", options->time, "RFC 3339 with a time zone, Unix seconds, or now")->required();
+  command
+      ->add_option("--at", options->time,
+                   "A date and time with a zone, as in a mail or a log; Unix time; or now")
+      ->required();
   add_protocol_option(*command, options->protocol);
   command->add_option("--directory", options->directory, "Read this audit directory instead of the nodes'")
       ->check(CLI::ExistingDirectory);
   add_node_options(*command, options->common);
-  command->footer("Exit code: 0 one subscriber, 1 none, 2 invalid input, 3 uncertain.");
-  command->callback([options] { run_lookup(*options); });
+  command->footer("Exit code: 0 one subscriber, 1 none, 2 invalid input, 3 uncertain, 4 unreadable trail.");
+  command->callback([options] {
+    if (const int exit_code = run_lookup_and_report_failure(*options)) throw CLI::RuntimeError(exit_code);
+  });
 });
 
 }  // namespace

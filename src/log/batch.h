@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/clock_error.h"
 #include "base/types.h"
 
 namespace ftnat {
@@ -20,7 +21,7 @@ constexpr std::uint16_t kLogFormatVersion = 2;
 constexpr std::uint16_t kReplayRevision = 2;
 constexpr std::size_t kLogWordBytes = 8;
 
-enum class BatchKind : std::uint16_t {
+enum class BatchKind : std::uint8_t {
   kRecords = 0,  // The body is segments.
   kBarrier = 1,  // The body is one opaque change that is ordered against every stream.
 };
@@ -30,6 +31,7 @@ struct BatchHeader {
   std::uint32_t size_bytes = 0;  // Header included.
   std::uint16_t version = kLogFormatVersion;
   BatchKind kind = BatchKind::kRecords;
+  ClockError clock_error = ClockError::kUnmeasured;  // Of wall_time_ms.
   LogPosition position;
   GroupTimeMs group_time_ms = 0;  // Not before the time of any record in the batch.
   std::int64_t wall_time_ms = 0;

@@ -22,7 +22,7 @@ class Host final : public StateHost {
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   [[nodiscard]] bool is_healthy() const override { return is_healthy_; }
   [[nodiscard]] HostBacklog get_backlog() const override {
-    return {follower_.has_excessive_debt(), audit_trail_ != nullptr && audit_trail_->is_backfill_pending()};
+    return {follower_.has_excessive_debt(), audit_trail_ != nullptr && audit_trail_->lacks_records()};
   }
   void set_committed_batch(BatchIndex batch) override;
   [[nodiscard]] BatchIndex get_synced_batch() const override {

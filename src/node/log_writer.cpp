@@ -19,13 +19,14 @@ constexpr std::size_t kTerminationsPerLock = 256;
 }  // namespace
 
 LogWriter::LogWriter(const WorkerEnvironment& environment, BatchLog& log, LogFollower& follower,
-                     WorkerPool& workers, std::shared_ptr<Policy> initial_policy)
+                     WorkerPool& workers, const ClockExchange& clock, std::shared_ptr<Policy> initial_policy)
     : state_(environment.state),
       sequencer_(environment.sequencer),
       network_(environment.network),
       log_(log),
       follower_(follower),
       workers_(workers),
+      clock_(clock),
       initial_policy_(std::move(initial_policy)),
       operator_executor_(state_, sequencer_.get_stream(environment.config.datapath.worker_count),
                          environment.config.datapath.worker_count) {}
@@ -73,9 +74,11 @@ bool LogWriter::append_batch(MonotonicNs now_ns) {
   const bool has_batch = !is_flushed() || (!barrier_ && now_ns - last_batch_ns_ >= kMaxBatchIntervalNs &&
                                            follower_.get_committed_batch() >= log_.get_last_batch());
   if (!has_batch && !barrier_) return false;
-  const BatchHeader header{.position = {epoch_, 0},
+  const VotedTime time = clock_.get_time(now_ns);
+  const BatchHeader header{.clock_error = time.error,
+                           .position = {epoch_, 0},
                            .group_time_ms = workers_.signals.get_group_time(now_ns),
-                           .wall_time_ms = get_wall_time_ms()};
+                           .wall_time_ms = time.wall_ms};
   if (has_batch) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;

@@ -4,6 +4,7 @@
 
 #include "node/log_follower.h"
 #include "node/worker_pool.h"
+#include "telemetry/clock_exchange.h"
 
 namespace ftnat {
 
@@ -12,7 +13,7 @@ class LogWriter {
   // initial_policy starts a new group. The operator's inputs use the stream and writer index after the
   // workers'.
   LogWriter(const WorkerEnvironment& environment, BatchLog& log, LogFollower& follower, WorkerPool& workers,
-            std::shared_ptr<Policy> initial_policy);
+            const ClockExchange& clock, std::shared_ptr<Policy> initial_policy);
 
   // Only the link thread calls these; see StateHost.
   void start(Epoch epoch);
@@ -60,6 +61,7 @@ class LogWriter {
   BatchLog& log_;
   LogFollower& follower_;
   WorkerPool& workers_;
+  const ClockExchange& clock_;
   const std::shared_ptr<Policy> initial_policy_;
 
   std::mutex settings_mutex_;  // One change of settings at a time.

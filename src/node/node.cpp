@@ -15,7 +15,6 @@
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "node/state_migration.h"
-#include "telemetry/audit_retention.h"
 
 namespace ftnat {
 namespace {
@@ -68,7 +67,8 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
       self_(self),
       node_config_(config_.nodes[self]),
       directory_lock_(lock_directory(node_config_.data_directory)),
-      network_(apply_wrapper(create_peer_network(config_, self), options.wrap_network)),
+      network_(std::make_unique<ClockExchange>(
+          apply_wrapper(create_peer_network(config_, self), options.wrap_network), self)),
       port_(apply_wrapper(create_traffic_port(config_, self), options.wrap_port)),
       state_(config_.layout, config_.datapath.worker_count + 1),
       log_(get_log_bytes(config_)),
@@ -83,7 +83,7 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
                  get_takeover_replay(config_, node_config_), get_background_replay(),
                  get_rebuild_cpus(node_config_), [this](StatePosition end) { writer_.prepare_epoch(end); },
                  [this] { network_->wake(); }}),
-      writer_(environment_, log_, follower_, workers_, initial_policy_),
+      writer_(environment_, log_, follower_, workers_, *network_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
       disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_,
                    audit_trail_.get()),
@@ -135,16 +135,12 @@ StatePosition Node::load_state() {
   const StatePosition loaded =
       disk_store_.load(state_, get_background_replay(), [&](LogPosition predecessor, BatchView batch) {
         if (std::exchange(is_first_batch, false)) handle_log_reset(predecessor);
+        identify_audit_group(true);
         audit_batch(batch);
       });
   log_.reset(loaded.position);
-  if (loaded.position.batch == 0 && audit_trail_) {
-    // Without a state this node may join a new group. If it is the old one, the peers supply the trail again.
-    audit_trail_.reset();
-    archive_audit_files(node_config_.data_directory / kAuditDirectoryName);
-    audit_trail_ = create_audit_trail();
-  }
   handle_log_reset(loaded.position);
+  if (loaded.position.batch != 0) identify_audit_group(true);
   if (const auto policy = state_.share_policy()) {
     spdlog::info("loaded {} connections at batch {} of epoch {}", state_.slots.get_used_count(),
                  loaded.position.batch, loaded.position.epoch);
@@ -194,6 +190,8 @@ void Node::stop() {
 
 void Node::handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) {
   if (ipfix_exporter_) ipfix_exporter_->set_primary(!follower_.is_following());
+  // Until a fetch ends, the policy may be that of an earlier group.
+  if (follower_.get_status() == StateStatus::kReady) identify_audit_group(false);
   for (const BatchView batch : batches) audit_batch(batch);
   disk_writer_.get_log().queue_batches(batches, history);
 }
@@ -205,6 +203,15 @@ void Node::audit_batch(BatchView batch) {
   extract_events(batch, events_);
   if (audit_trail_) audit_trail_->append(batch.get_header(), events_);
   if (ipfix_exporter_) ipfix_exporter_->append(batch.get_header().group_time_ms, events_);
+}
+
+void Node::identify_audit_group(bool is_from_disk) {
+  if (!audit_trail_ || audit_trail_->has_group()) return;
+  if (const auto policy = state_.share_policy()) {
+    audit_trail_->set_group(
+        describe_audit_group(policy->get_data().hash_key, policy->get_settings().static_mappings),
+        is_from_disk);
+  }
 }
 
 void Node::handle_log_reset(LogPosition position) {

@@ -68,6 +68,7 @@ class Node final : private CommitListener {
   void handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) override;
   void handle_log_reset(LogPosition position) override;
   void audit_batch(BatchView batch);
+  void identify_audit_group(bool is_from_disk);
   std::shared_ptr<Policy> prepare_memory();
   std::unique_ptr<AuditTrail> create_audit_trail();
   std::unique_ptr<FileSystem> open_state_directory();
@@ -80,7 +81,7 @@ class Node final : private CommitListener {
   const NodeIndex self_;
   const NodeConfig& node_config_;
   FileDescriptor directory_lock_;
-  std::unique_ptr<PeerNetwork> network_;
+  std::unique_ptr<ClockExchange> network_;
   std::unique_ptr<TrafficPort> port_;
   NatState state_;
   BatchLog log_;

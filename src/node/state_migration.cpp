@@ -7,14 +7,14 @@
 namespace ftnat {
 namespace {
 
-// A single flush() may time out, and does not report an error.
-void wait_until_written(AuditTrail& trail, std::uint64_t record_count) {
+// A single flush() may time out on a slow disk.
+void wait_until_written(AuditTrail& trail) {
   const AuditStatistics& statistics = trail.get_statistics();
-  do {
-    trail.flush();
+  for (bool is_written = false; !is_written;) {
+    is_written = trail.flush();
     if (statistics.write_error_count.get() != 0 || statistics.dropped_record_count.get() != 0)
       throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail");
-  } while (statistics.written_record_count.get() < record_count);
+  }
 }
 
 }  // namespace
@@ -23,17 +23,16 @@ std::int64_t migrate_node_state(FileSystem& files, const NatLayout& layout, std:
                                 AuditTrail* audit_trail) try {
   std::int64_t wall_time_ms = 0;
   LogPosition position;
-  std::uint64_t record_count = 0;
   const auto append_events = [&](LogPosition predecessor, const BatchHeader& header,
-                                 std::span<const NatEvent> events) {
+                                 std::span<const NatEvent> events, Bytes hash_key) {
     wall_time_ms = header.wall_time_ms;
     if (audit_trail == nullptr) return;
     if (std::exchange(position, header.position) != predecessor) audit_trail->skip_to(predecessor);
+    if (!audit_trail->has_group()) audit_trail->set_group(describe_audit_group(hash_key, {}), true);
     audit_trail->append(header, events);
-    record_count += events.size();
   };
   const auto flush_events = [&] {
-    if (audit_trail != nullptr) wait_until_written(*audit_trail, record_count);
+    if (audit_trail != nullptr) wait_until_written(*audit_trail);
   };
   migrate_state_directory(files, layout, {thread_count, append_events, flush_events});
   return wall_time_ms;

@@ -16,7 +16,9 @@ bool try_merge_spans(AuditSpan& span, const AuditSpan& next) {
     return false;
   }
   const bool is_adjacent = next.predecessor.batch == span.last.batch;
-  if (is_adjacent && get_clock_step_ms(span.last_time, next.first_time) != 0) return false;
+  if (is_adjacent &&
+      (next.clock_error != span.clock_error || get_clock_step_ms(span.last_time, next.first_time) != 0))
+    return false;
   if (next.last > span.last) {
     span.last = next.last;
     span.last_time = next.last_time;

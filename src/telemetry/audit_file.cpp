@@ -1,9 +1,11 @@
 #include "telemetry/audit_file.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
 #include <future>
 #include <random>
 
@@ -15,41 +17,57 @@ namespace {
 
 constexpr std::size_t kPageRecordCount = 2048;
 constexpr std::size_t kPageBytes = kAuditBlockHeaderBytes + kPageRecordCount * sizeof(AuditRecord);
+// A long trail has tens of thousands of files, and an SSD serves many requests at once.
+constexpr std::size_t kMaxThreadCount = 16;
 constexpr std::size_t kMinFilesPerThread = 64;
 constexpr std::string_view kExtension = ".audit";
 
+// Throws std::system_error if the file is unreadable.
 class BlockReader {
  public:
-  explicit BlockReader(const std::filesystem::path& path) : stream_(path, std::ios::binary | std::ios::ate) {
-    // Retention may have removed the file since it was listed.
-    if (!stream_ && errno != ENOENT) check_system_call(-1, "cannot open " + path.string());
-    remaining_bytes_ = std::max<std::streamoff>(stream_.tellg(), 0);
-    stream_.seekg(0);
+  explicit BlockReader(const std::filesystem::path& path)
+      : file_(open_file(path, O_RDONLY)), operation_("cannot read " + path.string()) {
+    struct stat status {};
+    check_system_call(fstat(file_.get(), &status), operation_);
+    size_bytes_ = status.st_size;
   }
 
-  void skip_bytes(std::size_t size_bytes) {
-    stream_.seekg(static_cast<std::streamoff>(size_bytes), std::ios::cur);
-    remaining_bytes_ -= std::min(size_bytes, remaining_bytes_);
-  }
+  void skip_bytes(std::size_t size_bytes) { offset_ = std::min(offset_ + size_bytes, size_bytes_); }
 
   std::optional<AuditBlock> read_block() {
     buffer_.clear();
     if (!fill_buffer(kAuditBlockHeaderBytes)) return std::nullopt;
     const auto size_bytes = get_audit_block_size(buffer_);
-    return size_bytes && fill_buffer(*size_bytes) ? decode_audit_block(buffer_) : std::nullopt;
+    const bool is_truncated = size_bytes && !fill_buffer(*size_bytes);
+    std::optional<AuditBlock> block = decode_audit_block(buffer_);
+    has_invalid_block_ = !block && (!is_truncated || is_audit_index(buffer_));
+    return block;
   }
+
+  // False for the torn end of a journal.
+  [[nodiscard]] bool has_invalid_block() const { return has_invalid_block_; }
 
  private:
   bool fill_buffer(std::size_t size_bytes) {
-    const std::size_t offset = buffer_.size();
-    if (size_bytes - offset > remaining_bytes_) return false;
-    remaining_bytes_ -= size_bytes - offset;
+    std::size_t filled_bytes = buffer_.size();
+    if (size_bytes - filled_bytes > size_bytes_ - offset_) return false;
     buffer_.resize(size_bytes);
-    return stream_.read(reinterpret_cast<char*>(buffer_.data() + offset), size_bytes - offset).good();
+    while (filled_bytes < size_bytes) {
+      const std::size_t length = check_system_call(
+          pread(file_.get(), &buffer_[filled_bytes], size_bytes - filled_bytes, static_cast<off_t>(offset_)),
+          operation_);
+      if (length == 0) return false;
+      filled_bytes += length;
+      offset_ += length;
+    }
+    return true;
   }
 
-  std::ifstream stream_;
-  std::size_t remaining_bytes_;
+  FileDescriptor file_;
+  std::string operation_;
+  std::size_t size_bytes_ = 0;
+  std::size_t offset_ = 0;
+  bool has_invalid_block_ = false;
   std::vector<std::uint8_t> buffer_;
 };
 
@@ -81,43 +99,55 @@ bool read_pages(BlockReader& reader, const std::vector<Ipv4Address>& page_addres
 
 }  // namespace
 
-AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses) {
+AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses) try {
   BlockReader reader(path);
   AuditFile file{.path = path};
   while (const auto block = reader.read_block()) {
     add_block(*block, addresses, file);
     if (!block->is_index) continue;
     file.is_sealed = true;
-    if (!read_pages(reader, block->page_addresses, addresses, file)) return {.path = path, .is_sealed = true};
+    if (read_pages(reader, block->page_addresses, addresses, file)) return file;
+    file = {.path = path, .is_sealed = true};
     break;
   }
+  if (file.is_sealed || reader.has_invalid_block()) {
+    file.defect = FileDefect::kDamaged;
+    file.error = path.string() + " is damaged";
+  }
   return file;
+} catch (const std::system_error& error) {
+  // Retention may have removed the file since it was listed.
+  if (error.code() == std::errc::no_such_file_or_directory) return {.path = path};
+  return {.path = path, .defect = FileDefect::kUnreadable, .error = error.what()};
 }
 
 std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> paths;
   if (!std::filesystem::exists(directory)) return paths;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().extension() == kExtension) paths.push_back(entry.path());
+    if (entry.path().native().ends_with(kExtension)) paths.push_back(entry.path());
   }
-  std::ranges::sort(paths);
+  std::ranges::sort(paths, {}, &std::filesystem::path::native);
   return paths;
 }
 
-std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses,
-                                            std::size_t max_thread_count) {
-  const std::vector<std::filesystem::path> paths = list_audit_files(directory);
-  const std::size_t thread_count = std::min(max_thread_count, paths.size() / kMinFilesPerThread + 1);
-  std::vector<AuditFile> files(paths.size());
-  const auto read_files = [&](std::size_t first_index) {
-    for (std::size_t index = first_index; index < paths.size(); index += thread_count)
-      files[index] = read_audit_file(paths[index], addresses);
+void run_file_operations(std::size_t count, const std::function<void(std::size_t)>& operation) {
+  const std::size_t thread_count = std::min(kMaxThreadCount, count / kMinFilesPerThread + 1);
+  const auto run_operations = [&](std::size_t first_index) {
+    for (std::size_t index = first_index; index < count; index += thread_count) operation(index);
   };
-  std::vector<std::future<void>> readers;  // They pass an exception on.
+  std::vector<std::future<void>> tasks;
   for (std::size_t index = 1; index < thread_count; ++index)
-    readers.push_back(std::async(std::launch::async, read_files, index));
-  read_files(0);
-  for (std::future<void>& reader : readers) reader.get();
+    tasks.push_back(std::async(std::launch::async, run_operations, index));
+  run_operations(0);
+  for (std::future<void>& task : tasks) task.get();
+}
+
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses) {
+  const std::vector<std::filesystem::path> paths = list_audit_files(directory);
+  std::vector<AuditFile> files(paths.size());
+  run_file_operations(paths.size(),
+                      [&](std::size_t index) { files[index] = read_audit_file(paths[index], addresses); });
   return files;
 }
 
@@ -148,6 +178,19 @@ void write_sealed_audit_file(AuditFile file) {
     encode_audit_block({.records = {page.begin(), page.end()}}, contents);
   }
   replace_file(file.path, {reinterpret_cast<const char*>(contents.data()), contents.size()}, 0640);
+}
+
+void repair_audit_file(const std::filesystem::path& path) {
+  AuditFile file = read_audit_file(path, kAllAddresses);
+  if (file.defect == FileDefect::kUnreadable) throw std::runtime_error(file.error);
+  if (!file.spans.empty()) {
+    if (!file.is_sealed) write_sealed_audit_file(std::move(file));
+  } else if (file.defect == FileDefect::kDamaged) {
+    spdlog::error("audit trail: {}", file.error);
+    std::filesystem::rename(path, path.string() + ".damaged");
+  } else {
+    std::filesystem::remove(path);
+  }
 }
 
 }  // namespace ftnat

@@ -48,7 +48,7 @@ bool is_valid_span(const AuditSpan& span) {
   const auto times = {span.first_time.wall_ms, span.first_time.group_ms, span.last_time.wall_ms,
                       span.last_time.group_ms};
   return span.predecessor.epoch <= span.last.epoch && span.predecessor.batch < span.last.batch &&
-         std::ranges::all_of(times, is_valid_time);
+         span.clock_error <= ClockError::kUnbounded && std::ranges::all_of(times, is_valid_time);
 }
 
 bool is_valid_record(const AuditRecord& record) {
@@ -80,6 +80,8 @@ std::optional<std::size_t> get_audit_block_size(Bytes header_bytes) {
   return sizeof header + header.span_count * sizeof(AuditSpan) + header.page_count * sizeof(Ipv4Address) +
          header.record_count * sizeof(AuditRecord);
 }
+
+bool is_audit_index(Bytes header) { return load_unaligned<BlockHeader>(header.data()).is_index != 0; }
 
 std::optional<AuditBlock> decode_audit_block(Bytes bytes) {
   if (get_audit_block_size(bytes) != bytes.size()) return std::nullopt;

@@ -6,9 +6,11 @@
 // holds every record of those batches. All integers are little-endian.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
+#include "base/clock_error.h"
 #include "nat/events.h"
 
 namespace ftnat {
@@ -23,22 +25,29 @@ struct AuditTime {
   bool operator==(const AuditTime&) const = default;
 };
 
-// The batches after `predecessor` up to `last`. They have one epoch, and the wall clock did not step.
+// The batches after `predecessor` up to `last`. They have one epoch and one clock error, and the wall clock
+// did not step.
 struct AuditSpan {
   // The group was not serving before the first batch, so wall time that group time lacks is not a clock step.
-  static constexpr std::uint64_t kFollowsDowntime = 1;
+  // Set only if the clock error is unmeasured.
+  static constexpr std::uint32_t kFollowsDowntime = 1;
   // Stands for the whole log up to `last`. Its records are the allocations still in force there.
-  static constexpr std::uint64_t kBaseline = 2;
+  static constexpr std::uint32_t kBaseline = 2;
   // A baseline that was computed from a trail with a gap.
-  static constexpr std::uint64_t kIncomplete = 4;
+  static constexpr std::uint32_t kIncomplete = 4;
+  // A baseline that replaced a clock error, a clock step, a recovery or the release of a static mapping, so
+  // that its records do not settle a time before its end.
+  static constexpr std::uint32_t kLossy = 8;
 
   LogPosition predecessor;
   LogPosition last;
   AuditTime first_time;
   AuditTime last_time;
-  std::uint64_t flags = 0;
+  std::uint32_t flags = 0;
+  ClockError clock_error = ClockError::kUnmeasured;
+  std::array<std::uint8_t, 3> reserved{};
 
-  [[nodiscard]] bool has_flag(std::uint64_t flag) const { return (flags & flag) != 0; }
+  [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] LogPosition get_first() const { return {last.epoch, predecessor.batch + 1}; }
   bool operator==(const AuditSpan&) const = default;
 };
@@ -61,6 +70,8 @@ struct AuditBlock {
 void encode_audit_block(const AuditBlock& block, std::vector<std::uint8_t>& output);
 // The size of the block that starts with `header`, or nothing if that is no header of this format version.
 std::optional<std::size_t> get_audit_block_size(Bytes header);
+// Whether `header` is that of a sealed file's first block. get_audit_block_size() has accepted it.
+bool is_audit_index(Bytes header);
 // Checks the size, the checksum and the ranges of the fields.
 std::optional<AuditBlock> decode_audit_block(Bytes bytes);
 

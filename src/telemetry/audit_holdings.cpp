@@ -55,7 +55,9 @@ class HoldingBuilder {
       holdings_.back().end_ms = entry.event.wall_time_ms;
     }
     is_held_ = entry.event.kind == NatEventKind::kPortsAllocated;
-    if (is_held_) holdings_.push_back({.allocation = entry.event, .start = entry.position});
+    if (is_held_)
+      holdings_.push_back(
+          {.allocation = entry.event, .start_ms = entry.event.wall_time_ms, .start = entry.position});
   }
 
   const std::vector<AuditGap>& gaps_;

@@ -16,10 +16,12 @@ struct LookupResult {
   std::vector<Holding> holdings;
   // Why `holdings` may be wrong or incomplete. If empty, all holdings belong to one subscriber.
   std::vector<std::string> warnings;
-  bool is_after_end = false;  // The trail has not reached the query's time. One of the warnings says so.
+  // One of the warnings says so for each of these.
+  bool is_after_end = false;  // The trail has not reached the end of the query's time.
+  bool has_unreadable_file = false;
 };
 
-// Also searches the directory's archives (see archive_audit_files()).
+// Also searches the directory's archives. Throws std::runtime_error if a directory is unreadable.
 LookupResult look_up_port(const std::filesystem::path& directory, const LookupQuery& query);
 
 }  // namespace ftnat

@@ -1,8 +1,9 @@
-// Decodes an audit block, and derives coverage and holdings from spans and records that pass the decoder.
+// Decodes an audit block, and derives coverage, holdings and an answer from spans and records that pass the
+// decoder.
 #include <xxhash.h>
 
 #include "base/errors.h"
-#include "telemetry/audit_holdings.h"
+#include "telemetry/audit_port_history.h"
 
 namespace ftnat {
 namespace {
@@ -14,7 +15,12 @@ std::vector<std::uint8_t> build_block(Bytes input) {
     if (input[0] % 2 == 0) {
       const LogPosition predecessor{input[1] % 4U, input[2]};
       const LogPosition last{predecessor.epoch + input[3] % 2, predecessor.batch + input[4] + 1};
-      block.spans.push_back({predecessor, last, {input[5] * 100, 0}, {0, input[3]}, input[0] / 32U});
+      block.spans.push_back({predecessor,
+                             last,
+                             {input[5] * 100, 0},
+                             {0, input[3]},
+                             input[0] / 16U,
+                             static_cast<ClockError>(input[0] % 16)});
     } else {
       const auto kind = static_cast<NatEventKind>(1 + input[2] % 2);
       block.records.push_back({input[1], {input[3], {input[4] % 4U}, {input[5] % 2U}, 0, 0, kind}});
@@ -34,6 +40,10 @@ void process_block(Bytes bytes) {
   for (const Holding& holding : build_holdings(collect_events(files, coverage), coverage)) {
     FTNAT_ASSERT(holding.allocation.kind == NatEventKind::kPortsAllocated);
   }
+  const PortHistory history(files, {}, {.time = {100, 1099}});
+  if (history.is_empty()) return;
+  const LookupResult result = history.look_up();
+  FTNAT_ASSERT(!result.warnings.empty() || history.get_extent().last_ms >= 1099);
 }
 
 }  // namespace

@@ -4,3 +4,8 @@ add_dependencies(operations_tests ftnat)
 target_compile_definitions(operations_tests PRIVATE FTNAT_PROGRAM="$<TARGET_FILE:ftnat>"
                                                     FTNAT_ALERTS_FILE="${PROJECT_SOURCE_DIR}/packaging/alerts.yml")
 target_sources(operations_tests PRIVATE running_group.cpp)
+
+add_executable(skewed_node skewed_node.cpp)
+target_link_libraries(skewed_node PRIVATE ftnat_node)
+add_dependencies(operations_tests skewed_node)
+target_compile_definitions(operations_tests PRIVATE FTNAT_SKEWED_NODE="$<TARGET_FILE:skewed_node>")

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 
@@ -5,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "base/files.h"
 #include "base/threads.h"
 #include "telemetry/audit_file.h"
 #include "tests/io/free_port.h"
@@ -15,6 +17,7 @@ namespace {
 
 constexpr std::size_t kSampleCount = 10'000;
 constexpr std::uint32_t kBlockSize = 16;
+constexpr std::int64_t kHourMs = 3'600'000;
 
 // A packet that was emitted at time_ms or shortly before.
 struct Observation {
@@ -70,6 +73,13 @@ std::set<std::string> decode_allocations(const std::filesystem::path& directory)
 
 class OperationsAudit : public RunningGroup {
  protected:
+  OperationsAudit() {
+    config_.layout.port_block_size = kBlockSize;
+    config_.nat.external_prefixes = {parse_prefix("203.0.113.0/31").value()};
+    config_.nat.timeouts.udp_ms = 200;
+    config_.nat.timeouts.port_block_quarantine_ms = 100;
+  }
+
   // Opens connections from ever new subscribers, so that blocks change hands, until `is_done`.
   void run_traffic(const std::function<bool()>& is_done) {
     ASSERT_TRUE(wait_until(
@@ -103,12 +113,61 @@ class OperationsAudit : public RunningGroup {
     }
   }
 
-  void check_lookup(const Observation& observation, const NodeConfig& node) const {
+  [[nodiscard]] CommandResult look_up(const Observation& observation, const NodeConfig& node) const {
     const std::string time = fmt::format("{}.{:03}", observation.time_ms / 1000, observation.time_ms % 1000);
-    const CommandResult result =
-        run_command({"lookup", to_string(observation.external), "--at", time, "--node", node.name});
+    return run_command({"lookup", to_string(observation.external), "--at", time, "--node", node.name});
+  }
+
+  void check_lookup(const Observation& observation, const NodeConfig& node) const {
+    const CommandResult result = look_up(observation, node);
     EXPECT_EQ(result.exit_code, 0) << result.output;
-    EXPECT_THAT(result.output, testing::HasSubstr("\n" + to_string(observation.subscriber) + " ")) << time;
+    EXPECT_THAT(result.output, testing::HasSubstr("\n" + to_string(observation.subscriber) + " "))
+        << observation.time_ms;
+  }
+
+  // Expects a certain and right answer from each node for a sample of the observations.
+  void check_sampled_lookups() {
+    wait_until_trails_are_complete();
+    for (std::size_t index = 0; index < 60 && !HasFailure(); ++index)
+      check_lookup(observations_[index * observations_.size() / 60], config_.nodes[index % kGroupSize]);
+  }
+
+  void stop_group() {
+    for (const auto& node : nodes_) node->send_signal(SIGTERM);
+    for (const auto& node : nodes_) node->wait_for_exit(60'000);
+  }
+
+  // Takes effect at once on a node that start_skewed_node() has started.
+  void set_clock_offset(NodeIndex index, std::int64_t offset_ms) const {
+    const std::filesystem::path path = directory_.get_path() / std::to_string(index);
+    write_all(open_file(path, O_WRONLY | O_CREAT), get_object_bytes(offset_ms), path);
+  }
+
+  void start_skewed_node(NodeIndex index, std::int64_t offset_ms) {
+    nodes_[index].reset();
+    set_clock_offset(index, offset_ms);
+    nodes_[index] = std::make_unique<ChildProcess>(
+        std::vector<std::string>{FTNAT_SKEWED_NODE, config_.path, config_.nodes[index].name,
+                                 directory_.get_path() / std::to_string(index)},
+        directory_.get_path() / "nodes.log");
+  }
+
+  void make_primary(NodeIndex index) {
+    ASSERT_TRUE(wait_until([&] {
+      if (wait_until_protected() == index) return true;
+      std::ignore = run_command({"switchover", "--to", config_.nodes[index].name});
+      return false;
+    }));
+  }
+
+  // Removes every node's state, so that the next start is a bootstrap.
+  void discard_group() {
+    stop_group();
+    for (const NodeConfig& node : config_.nodes) std::filesystem::remove_all(node.data_directory / "state");
+  }
+
+  [[nodiscard]] std::filesystem::path get_audit_directory(NodeIndex index) const {
+    return config_.nodes[index].data_directory / kAuditDirectoryName;
   }
 
   std::vector<Observation> observations_;
@@ -119,10 +178,6 @@ TEST_F(OperationsAudit, LookupAndIpfixAreRightAfterTwoCrashes) {
   const Endpoint collector_address = resolve_endpoint(find_free_address()).value();
   const TemporaryDirectory ipfix_directory;
   config_.telemetry.ipfix_collector = to_string(collector_address);
-  config_.layout.port_block_size = kBlockSize;
-  config_.nat.external_prefixes = {parse_prefix("203.0.113.0/31").value()};
-  config_.nat.timeouts.udp_ms = 200;
-  config_.nat.timeouts.port_block_quarantine_ms = 100;
   {
     const std::jthread collector(collect_ipfix, collector_address, ipfix_directory.get_path());
     start_group();
@@ -136,8 +191,7 @@ TEST_F(OperationsAudit, LookupAndIpfixAreRightAfterTwoCrashes) {
       observe_packets(2000);
     }
     wait_until_trails_are_complete();
-    for (const auto& node : nodes_) node->send_signal(SIGTERM);
-    for (const auto& node : nodes_) node->wait_for_exit(60'000);
+    stop_group();
   }
 
   const std::set<std::string> allocations = decode_allocations(ipfix_directory.get_path());
@@ -157,6 +211,148 @@ TEST_F(OperationsAudit, LookupAndIpfixAreRightAfterTwoCrashes) {
       check_lookup(observations_.at(index), config_.nodes[index % kGroupSize]);
     }
   });
+}
+
+TEST_F(OperationsAudit, WrongClockOfARestartedPrimaryIsOutvoted) {
+  start_group();
+  observe_packets(1000);
+  const NodeIndex skewed = (wait_until_protected() + 1) % kGroupSize;
+  start_skewed_node(skewed, kHourMs);
+  make_primary(skewed);
+  observe_packets(3000);
+  set_clock_offset(skewed, -kHourMs);
+  observe_packets(3000);
+  check_sampled_lookups();
+}
+
+TEST_F(OperationsAudit, WrongClockAtABootstrapIsOutvoted) {
+  start_group();
+  const NodeIndex skewed = wait_until_protected();
+  discard_group();
+  start_skewed_node(skewed, -kHourMs);
+  for (const NodeIndex offset : {1, 2}) start_node((skewed + offset) % kGroupSize);
+  make_primary(skewed);
+  observe_packets(3000);
+  check_sampled_lookups();
+}
+
+TEST_F(OperationsAudit, TwoClocksThatDisagreeAfterARecoveryGiveNoWrongAnswer) {
+  start_group();
+  observe_packets(1000);
+  stop_group();
+  start_skewed_node(0, -kHourMs);
+  start_node(1);
+  ASSERT_TRUE(wait_until([&] {
+    std::ignore = run_command({"recover"});
+    return !send_datagrams(make_requests(0, 1), Side::kInside, 50).empty();
+  }));
+  observe_packets(1000);
+  const Observation disputed = observations_.back();
+  start_node(2);
+  wait_until_protected();
+  observations_.clear();
+  observe_packets(3000);
+  for (const NodeConfig& node : config_.nodes) {
+    const CommandResult result = look_up(disputed, node);
+    EXPECT_EQ(result.exit_code, 3) << result.output;
+    EXPECT_THAT(result.output, testing::HasSubstr("clocks disagreed"));
+    EXPECT_THAT(result.output, testing::HasSubstr(to_string(disputed.subscriber)));
+  }
+}
+
+TEST_F(OperationsAudit, OutageAndCleanStopAreNoClockSteps) {
+  start_group();
+  observe_packets(3000);
+  const NodeIndex primary = wait_until_protected();
+  for (const auto& node : nodes_) node->send_signal(SIGSTOP);
+  nodes_[primary].reset();
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize]->send_signal(SIGCONT);
+  observe_packets(3000);
+  start_node(primary);
+  check_sampled_lookups();
+
+  // The clocks show that the stop took an hour, and one disk was replaced in that time.
+  wait_until_protected();
+  stop_group();
+  std::filesystem::remove_all(config_.nodes[primary].data_directory);
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_skewed_node(index, kHourMs);
+  wait_until_protected();
+  const std::size_t first_index = observations_.size();
+  observe_packets(3000);
+  for (Observation& observation : std::span(observations_).subspan(first_index))
+    observation.time_ms += kHourMs;
+  check_sampled_lookups();
+}
+
+TEST_F(OperationsAudit, ReplacedNodeAnswersForAnEarlierGroup) {
+  start_group();
+  observe_packets(100);
+  check_sampled_lookups();
+  const Observation earlier = observations_.front();
+  EXPECT_EQ(look_up({{}, earlier.external, earlier.time_ms - kHourMs}, config_.nodes[0]).exit_code, 3);
+  discard_group();
+  std::filesystem::remove_all(config_.nodes[0].data_directory);
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  observe_packets(100);
+  ASSERT_TRUE(wait_until([&] {
+    const int exit_code = look_up(earlier, config_.nodes[0]).exit_code;
+    EXPECT_NE(exit_code, 1);
+    return exit_code != 3;
+  }));
+  check_sampled_lookups();
+}
+
+TEST_F(OperationsAudit, StartWithoutStateKeepsTheTrailInPlace) {
+  config_.replication.standby = Standby::kCold;
+  start_group();
+  observe_packets(100);
+  check_sampled_lookups();
+  const NodeIndex replica = (wait_until_protected() + 1) % kGroupSize;
+  nodes_[replica].reset();
+  std::filesystem::remove_all(config_.nodes[replica].data_directory / "state");
+  const std::vector<std::filesystem::path> paths = list_audit_files(get_audit_directory(replica));
+  start_node(replica);
+  wait_until_protected();
+  observe_packets(100);
+  check_sampled_lookups();
+  EXPECT_THAT(list_audit_files(get_audit_directory(replica)), testing::IsSupersetOf(paths));
+  for (const auto& entry : std::filesystem::directory_iterator(get_audit_directory(replica)))
+    EXPECT_FALSE(entry.is_directory()) << entry.path();
+}
+
+TEST_F(OperationsAudit, UnreadableFileHasItsOwnExitCode) {
+  start_group();
+  observe_packets(100);
+  wait_until_trails_are_complete();
+  stop_group();
+  const Observation observation = observations_.front();
+  for (const std::filesystem::path& path : list_audit_files(get_audit_directory(0))) {
+    std::filesystem::remove(path);
+    std::filesystem::create_symlink(path, path);
+  }
+  const CommandResult result = look_up(observation, config_.nodes[0]);
+  EXPECT_EQ(result.exit_code, 4);
+  EXPECT_THAT(result.output, testing::HasSubstr("cannot open"));
+  // Without --node, another node's trail answers.
+  const std::string time = fmt::format("{:.3f}", static_cast<double>(observation.time_ms) / 1000);
+  EXPECT_EQ(run_command({"lookup", to_string(observation.external), "--at", time}).exit_code, 0);
+}
+
+TEST_F(OperationsAudit, FailedDiskAtAStartDoesNotStopServiceAndItsBacklogIsWritten) {
+  start_group();
+  discard_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    std::filesystem::remove_all(get_audit_directory(index));
+    std::ofstream(get_audit_directory(index)) << "not a directory";
+    start_node(index);
+  }
+  observe_packets(1000);
+  EXPECT_TRUE(
+      wait_until([&] { return run_command({"status"}).output.find("degraded") != std::string::npos; }));
+  for (NodeIndex index = 0; index < kGroupSize; ++index) std::filesystem::remove(get_audit_directory(index));
+  check_sampled_lookups();
+  wait_until_protected();
 }
 
 }  // namespace

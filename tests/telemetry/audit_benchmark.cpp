@@ -38,6 +38,7 @@ NatEvent make_event(std::uint64_t index) {
 
 void write_trail(const std::filesystem::path& directory, std::uint64_t record_count) {
   AuditTrail trail({.directory = directory, .retention_ms = INT64_MAX / 2});
+  trail.set_group({}, false);
   std::vector<NatEvent> events(kBatchRecordCount);
   for (std::uint64_t first = 0; first < record_count; first += events.size()) {
     for (std::size_t index = 0; index < events.size(); ++index) events[index] = make_event(first + index);

@@ -1,144 +1,16 @@
-#include <gmock/gmock.h>
+#include <fcntl.h>
+#include <sys/stat.h>
 
 #include <fstream>
-#include <random>
 
-#include "telemetry/audit_lookup.h"
-#include "telemetry/audit_retention.h"
-#include "telemetry/audit_trail.h"
-#include "tests/base/test_support.h"
+#include "base/files.h"
+#include "tests/telemetry/audit_fixture.h"
 
 namespace ftnat {
 namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
-
-constexpr std::int64_t kStartMs = 1'700'000'000'000;
-constexpr std::int64_t kDayMs = 86'400'000;
-constexpr std::uint32_t kBlockCount = 40;
-constexpr std::uint32_t kNoSubscriber = 0;
-
-Endpoint get_block_endpoint(std::uint32_t block) {
-  return {{0xCB007100 + block / 4}, static_cast<std::uint16_t>(1024 + block % 4 * 64)};
-}
-
-// Serves a request from a directory at once, and queues the replies.
-class DirectoryChannel : public BulkChannel {
- public:
-  explicit DirectoryChannel(std::filesystem::path directory) : directory_(std::move(directory)) {}
-  void send(Bytes message) override {
-    if (std::exchange(has_request_, true)) {
-      replies_.emplace_back(message.begin(), message.end());
-    } else {
-      serve_audit_records(*this, directory_, message);
-    }
-  }
-  Bytes receive() override { return replies_.at(next_reply_++); }
-
- private:
-  std::filesystem::path directory_;
-  bool has_request_ = false;
-  std::vector<std::vector<std::uint8_t>> replies_;
-  std::size_t next_reply_ = 0;
-};
-
-// A committed log with one batch a second, and the holder of every block after each batch.
-class AuditTest : public testing::Test {
- protected:
-  struct Batch {
-    BatchHeader header;
-    std::vector<NatEvent> events;
-    std::vector<std::uint32_t> holders;
-  };
-
-  // Releases each block of `changes` and gives it to its new subscriber, if any.
-  void add_batch(const std::vector<std::pair<std::uint32_t, std::uint32_t>>& changes = {}) {
-    Batch batch{.header = log_.back().header, .holders = log_.back().holders};
-    batch.header.position = {epoch_, log_.size()};
-    batch.header.group_time_ms = group_time_ms_ += 1000;
-    batch.header.wall_time_ms = kStartMs + group_time_ms_ + clock_offset_ms_;
-    for (const auto& [block, subscriber] : changes) {
-      const auto add_event = [&, endpoint = get_block_endpoint(block)](NatEventKind kind,
-                                                                       std::uint32_t holder) {
-        const std::uint16_t last_port = endpoint.port + 63;
-        if (holder == kNoSubscriber) return;
-        batch.events.push_back(
-            {batch.header.wall_time_ms, {holder}, endpoint.address, endpoint.port, last_port, kind});
-      };
-      add_event(NatEventKind::kPortsReleased, std::exchange(batch.holders[block], subscriber));
-      add_event(NatEventKind::kPortsAllocated, subscriber);
-    }
-    log_.push_back(batch);
-  }
-
-  void add_random_batches(std::size_t count) {
-    for (std::size_t index = 0; index < count; ++index) {
-      if (random_() % 50 == 0) ++epoch_;
-      std::vector<std::pair<std::uint32_t, std::uint32_t>> changes(random_() % 4);
-      // The product makes the high blocks change rarely.
-      for (auto& change : changes) change = {random_() % 7 * (random_() % 7), random_() % 5};
-      add_batch(changes);
-    }
-  }
-
-  [[nodiscard]] AuditOptions make_options(const std::string& node) const {
-    return {
-        .directory = directory_.get_path() / node, .retention_ms = 10'000 * kDayMs, .flush_interval_ms = 1};
-  }
-
-  void append_batches(AuditTrail& trail, std::size_t first, std::size_t last) const {
-    trail.skip_to(log_[first - 1].header.position);
-    for (std::size_t index = first; index <= last; ++index)
-      trail.append(log_[index].header, log_[index].events);
-  }
-
-  // One run of a node that is given the batches from `first` to `last`.
-  void record_batches(const std::string& node, std::size_t first, std::size_t last) const {
-    AuditTrail trail(make_options(node));
-    append_batches(trail, first, last);
-  }
-
-  void backfill(const std::string& node, const std::string& peer) const {
-    DirectoryChannel channel(make_options(peer).directory);
-    fetch_audit_records(channel, make_options(node).directory, log_.back().header.position);
-  }
-
-  [[nodiscard]] LookupResult look_up(const std::string& node, std::uint32_t block,
-                                     std::int64_t time_ms) const {
-    const Endpoint endpoint = get_block_endpoint(block);
-    return look_up_port(make_options(node).directory,
-                        {{endpoint.address, static_cast<std::uint16_t>(endpoint.port + time_ms % 64)},
-                         Protocol::kTcp,
-                         {time_ms, time_ms}});
-  }
-
-  static std::uint32_t get_holder(const LookupResult& result) {
-    return result.holdings.empty() ? kNoSubscriber : result.holdings[0].allocation.inside_address.value;
-  }
-
-  // Expects that every certain answer is right. Returns the count of uncertain ones.
-  std::size_t check_lookups(const std::string& node, std::size_t first_batch = 1) {
-    std::size_t uncertain_count = 0;
-    for (int sample = 0; sample < 300; ++sample) {
-      const Batch& batch = log_[first_batch + random_() % (log_.size() - first_batch - 1)];
-      const std::uint32_t block = random_() % kBlockCount;
-      const LookupResult result = look_up(node, block, batch.header.wall_time_ms + 1 + random_() % 998);
-      uncertain_count += result.warnings.empty() ? 0 : 1;
-      if (!result.warnings.empty()) continue;
-      EXPECT_EQ(get_holder(result), batch.holders[block])
-          << "block " << block << ", batch " << batch.header.position.batch;
-    }
-    return uncertain_count;
-  }
-
-  TemporaryDirectory directory_;
-  std::mt19937 random_{1};
-  std::vector<Batch> log_{{.holders = std::vector<std::uint32_t>(kBlockCount)}};
-  Epoch epoch_ = 1;
-  std::int64_t group_time_ms_ = 0;
-  std::int64_t clock_offset_ms_ = 0;
-};
 
 TEST_F(AuditTest, GapsAreReportedUntilPeersFillThem) {
   add_random_batches(400);
@@ -165,11 +37,9 @@ TEST_F(AuditTest, FlushWritesTheAppendedBatchesBeforeTheirInterval) {
   options.flush_interval_ms = 3'600'000;
   AuditTrail trail(options);
   append_batches(trail, 1, 20);
-  trail.flush();
-  EXPECT_TRUE(wait_until([&] {
-    return compute_coverage(read_audit_directory(options.directory, kNoAddresses)).get_end() ==
-           log_.back().header.position;
-  }));
+  ASSERT_TRUE(wait_until([&] { return trail.flush(); }));
+  EXPECT_EQ(compute_coverage(read_audit_directory(options.directory, kNoAddresses)).get_end(),
+            log_.back().header.position);
 }
 
 TEST_F(AuditTest, TrailBackfillsSkippedAndDroppedBatchesByItself) {
@@ -204,12 +74,12 @@ TEST_F(AuditTest, BackfillIsPendingUntilThePeersHaveSentWhatTheyHave) {
     return std::make_unique<DirectoryChannel>(make_options("peer").directory);
   };
   AuditTrail trail(options);
-  EXPECT_FALSE(trail.is_backfill_pending());
+  EXPECT_FALSE(trail.lacks_records());
   append_batches(trail, 200, 300);
   ASSERT_TRUE(wait_until([&, end_count = attempt_count + 3] { return attempt_count >= end_count; }));
-  EXPECT_TRUE(trail.is_backfill_pending());
+  EXPECT_TRUE(trail.lacks_records());
   is_peer_reachable = true;
-  ASSERT_TRUE(wait_until([&] { return !trail.is_backfill_pending(); }));
+  ASSERT_TRUE(wait_until([&] { return !trail.lacks_records(); }));
   const AuditCoverage coverage = compute_coverage(read_audit_directory(options.directory, kNoAddresses));
   EXPECT_TRUE(coverage.contains(log_[150].header.position));
   EXPECT_FALSE(coverage.contains(log_[50].header.position));
@@ -236,8 +106,8 @@ TEST_F(AuditTest, NothingIsCopiedFromPeerThatIsOnlyAhead) {
   for (int index = 0; index < 4; ++index) add_batch({{0, 1}});
   record_batches("a", 1, 2);
   record_batches("peer", 1, 4);
-  DirectoryChannel channel(make_options("peer").directory);
-  EXPECT_EQ(fetch_audit_records(channel, make_options("a").directory, {}), 0U);
+  log_.resize(1);
+  EXPECT_EQ(backfill("a", "peer"), 0U);
 }
 
 TEST_F(AuditTest, FailedWritesAreRetried) {
@@ -247,8 +117,11 @@ TEST_F(AuditTest, FailedWritesAreRetried) {
     AuditTrail trail(make_options("a"));
     append_batches(trail, 1, 100);
     ASSERT_TRUE(wait_until([&] { return trail.get_statistics().write_error_count.get() > 0; }));
+    EXPECT_TRUE(trail.lacks_records());
+    EXPECT_FALSE(trail.flush());
+    EXPECT_EQ(trail.get_statistics().written_record_count.get(), 0U);
     std::filesystem::remove(make_options("a").directory);
-    ASSERT_TRUE(wait_until([&] { return trail.get_statistics().written_record_count.get() > 0; }));
+    ASSERT_TRUE(wait_until([&] { return trail.flush() && !trail.lacks_records(); }));
   }
   EXPECT_EQ(check_lookups("a"), 0U);
 }
@@ -276,8 +149,7 @@ TEST_F(AuditTest, RetentionKeepsBlocksThatAreStillHeld) {
   for (std::size_t first = 1; first < 400; first += 20) record_batches("a", first, first + 19);
   const std::filesystem::path directory = make_options("a").directory;
   const std::size_t file_count = list_audit_files(directory).size();
-  // The wall clock is far ahead, so the group clock alone keeps the last 100 s.
-  for (int pass = 0; pass < 10; ++pass) apply_audit_retention(directory, 100'000, kStartMs + 1000 * kDayMs);
+  apply_retention("a", 100'000);
   EXPECT_LT(list_audit_files(directory).size(), file_count / 2);
   backfill("replacement", "a");
   for (const char* node : {"a", "replacement"}) {
@@ -331,14 +203,15 @@ TEST_F(AuditTest, NewGroupDoesNotMixWithArchivedGroup) {
   add_batch({{0, 1}, {1, 1}});
   add_batch();
   record_batches("a", 1, 2);
-  archive_audit_files(make_options("a").directory);
-  log_.resize(1);
+  bootstrap_group();
   add_batch({{0, 2}});
   add_batch();
   record_batches("a", 1, 2);
   EXPECT_EQ(get_holder(look_up("a", 0, kStartMs + 1500)), 1U);
-  EXPECT_EQ(get_holder(look_up("a", 0, kStartMs + 3500)), 2U);
-  EXPECT_EQ(get_holder(look_up("a", 1, kStartMs + 3500)), kNoSubscriber);
+  EXPECT_EQ(get_holder(look_up("a", 0, kStartMs + 63'500)), 2U);
+  EXPECT_EQ(get_holder(look_up("a", 1, kStartMs + 63'500)), kNoSubscriber);
+  EXPECT_THAT(look_up("a", 2, kStartMs).warnings, Contains(HasSubstr("trail starts at")));
+  EXPECT_THAT(look_up("a", 2, kStartMs + 30'000).warnings, Contains(HasSubstr("trail ends at")));
 }
 
 TEST_F(AuditTest, StaticMappingTakesPrecedenceForItsProtocol) {
@@ -369,6 +242,157 @@ TEST_F(AuditTest, SealedFileFindsEveryAddressAcrossPages) {
   for (std::uint32_t address = 0; address < 8; ++address) {
     EXPECT_EQ(read_audit_file(file.path, {{address}, {address}}).records.size(), address < 7 ? 3000U : 0U);
   }
+}
+
+TEST_F(AuditTest, NoSubscriberIsCertainOnlyWithinTheTrail) {
+  for (int index = 0; index < 3; ++index) add_batch();
+  record_batches("a", 1, 3);
+  const auto is_certain = [&](std::int64_t first_ms, std::int64_t last_ms) {
+    return look_up_port(make_options("a").directory,
+                        {get_block_endpoint(0), Protocol::kTcp, {kStartMs + first_ms, kStartMs + last_ms}})
+        .warnings.empty();
+  };
+  EXPECT_TRUE(is_certain(1000, 3000));
+  EXPECT_FALSE(is_certain(-kDayMs, -kDayMs));
+  EXPECT_FALSE(is_certain(999, 1500));
+  EXPECT_FALSE(is_certain(2500, 3001));
+}
+
+TEST_F(AuditTest, NoSubscriberIsUncertainWithADamagedOrTruncatedFile) {
+  for (int index = 0; index < 6; ++index) add_batch({{0, 1}});
+  for (const std::size_t first : {1, 3, 5}) record_batches("a", first, first + 1);
+  const std::filesystem::path path = list_audit_files(make_options("a").directory).back();
+  const std::string contents = read_input_file(path, SIZE_MAX);
+  for (const std::string& damaged :
+       {contents.substr(0, 40), contents.substr(0, contents.size() - 1), "x" + contents}) {
+    replace_file(path, damaged);
+    EXPECT_THAT(look_up("a", 1, kStartMs + 1500).warnings, Contains(HasSubstr("is damaged")));
+    EXPECT_THAT(look_up("a", 0, kStartMs + 1500).warnings, testing::IsEmpty());
+  }
+}
+
+TEST_F(AuditTest, BlockThatChangesHandsWithinOneBatchHasOnlyItsLastHolder) {
+  add_batch({{0, 1}});
+  add_batch({{0, 2}, {0, 3}, {1, 4}, {1, kNoSubscriber}});
+  add_batch();
+  record_batches("a", 1, 3);
+  backfill("b", "a");
+  for (const auto& [block, time_ms, holder] :
+       {std::tuple(0, 1999, 1U), {0, 2000, 3}, {1, 1999, 0}, {1, 2000, 0}}) {
+    const LookupResult result = look_up("b", block, kStartMs + time_ms);
+    EXPECT_THAT(result.warnings, testing::IsEmpty()) << time_ms;
+    EXPECT_EQ(get_holder(result), holder) << time_ms;
+  }
+}
+
+TEST_F(AuditTest, TimeBeforeARecoveryIsUncertainAndNamesTheHolder) {
+  add_batch({{0, 1}});
+  add_batch();
+  epoch_ += kRecoveryEpochGap;
+  add_batch({{0, 2}});
+  record_batches("a", 1, 3);
+  const LookupResult result = look_up("a", 0, kStartMs + 2500);
+  EXPECT_EQ(get_holder(result), 1U);
+  EXPECT_THAT(result.warnings, testing::ElementsAre(HasSubstr("until the recovery")));
+}
+
+TEST_F(AuditTest, StaticMappingInAGapOrBeyondRetentionLeavesItsBlockUncertain) {
+  const Endpoint endpoint = get_block_endpoint(0);
+  const auto add_static_event = [&](NatEventKind kind) {
+    add_batch();
+    log_.back().events.push_back({log_.back().header.wall_time_ms,
+                                  {2},
+                                  endpoint.address,
+                                  endpoint.port,
+                                  endpoint.port,
+                                  kind,
+                                  Protocol::kTcp});
+  };
+  add_static_event(NatEventKind::kPortsAllocated);
+  add_batch({{0, 1}});
+  for (int index = 0; index < 2; ++index) add_batch();
+  add_static_event(NatEventKind::kPortsReleased);
+  for (int index = 0; index < 5; ++index) add_batch();
+  // look_up() asks for the block's first port at a multiple of 64 ms.
+  const std::int64_t time_ms = kStartMs + 3200;
+  group_.static_ports = {{endpoint, Protocol::kTcp}};
+  record_batches("gap", 2, 4);
+  EXPECT_THAT(look_up("gap", 0, time_ms).warnings, Contains(HasSubstr("gap")));
+  EXPECT_THAT(look_up("gap", 0, time_ms + 1).warnings, testing::IsEmpty());
+  record_batches("expired", 1, 6);
+  record_batches("expired", 7, 10);
+  EXPECT_EQ(get_holder(look_up("expired", 0, time_ms)), 2U);
+  apply_retention("expired", 2000);
+  EXPECT_THAT(look_up("expired", 0, time_ms).warnings, Contains(HasSubstr("retention")));
+}
+
+TEST_F(AuditTest, BatchesWaitForTheirGroupAndFilesFollowIt) {
+  add_random_batches(50);
+  record_batches("a", 1, 40);
+  const std::filesystem::path directory = make_options("a").directory;
+  const auto paths = list_audit_files(directory);
+  AuditTrail trail(make_options("a"));
+  trail.append({.position = {9, 900}}, {});
+  EXPECT_FALSE(trail.flush());
+  trail.skip_to({});
+  trail.set_group({.id = 2}, true);  // A stale disk.
+  ASSERT_TRUE(wait_until([&] { return trail.flush(); }));
+  EXPECT_THAT(list_audit_files(directory), testing::IsEmpty());
+  append_batches(trail, 41, 50);
+  ASSERT_TRUE(wait_until([&] { return trail.flush(); }));
+  EXPECT_THAT(list_audit_files(directory), testing::IsSupersetOf(paths));
+  EXPECT_EQ(list_group_directories(directory).size(), 1U);
+  EXPECT_EQ(check_lookups("a"), 0U);
+}
+
+TEST_F(AuditTest, FilesWithoutALabelBelongOnlyToAStoredState) {
+  add_random_batches(10);
+  for (const bool is_from_disk : {true, false}) {
+    const std::string node = is_from_disk ? "stored" : "empty";
+    record_batches(node, 1, 10);
+    std::filesystem::remove(make_options(node).directory / "group.json");
+    AuditTrail trail(make_options(node));
+    trail.set_group(group_, is_from_disk);
+    ASSERT_TRUE(wait_until([&] { return trail.flush(); }));
+    EXPECT_EQ(list_group_directories(make_options(node).directory).size(), is_from_disk ? 1U : 2U);
+    EXPECT_EQ(check_lookups(node), 0U);
+  }
+}
+
+TEST_F(AuditTest, HangingDiskBlocksNoCallerAndItsBacklogIsWritten) {
+  add_random_batches(100);
+  AuditOptions options = make_options("a");
+  options.write_timeout_ms = 1;
+  // Opening a FIFO for writing blocks until it has a reader.
+  const std::filesystem::path fifo = options.directory / "group.json.tmp";
+  std::filesystem::create_directories(options.directory);
+  ASSERT_EQ(mkfifo(fifo.c_str(), 0600), 0);
+  AuditTrail trail(options);
+  append_batches(trail, 1, 50);
+  EXPECT_TRUE(wait_until([&] { return trail.lacks_records(); }));
+  append_batches(trail, 51, 100);
+  EXPECT_FALSE(trail.flush());
+  const FileDescriptor reader = open_file(fifo, O_RDWR);
+  std::filesystem::remove(fifo);
+  ASSERT_TRUE(wait_until([&] { return trail.flush() && !trail.lacks_records(); }));
+  EXPECT_EQ(check_lookups("a"), 0U);
+}
+
+TEST_F(AuditTest, DirectoryThatIsLostWhileTheNodeRunsIsCopiedAgain) {
+  add_random_batches(100);
+  record_batches("peer", 1, 100);
+  AuditOptions options = make_options("a");
+  options.peers = {1};
+  options.open_channel = [&](NodeIndex) {
+    return std::make_unique<DirectoryChannel>(make_options("peer").directory);
+  };
+  AuditTrail trail(options);
+  append_batches(trail, 1, 50);
+  ASSERT_TRUE(wait_until([&] { return trail.flush(); }));
+  std::filesystem::rename(options.directory, directory_.get_path() / "lost");
+  for (std::size_t index = 51; index <= 100; ++index) trail.append(log_[index].header, log_[index].events);
+  ASSERT_TRUE(wait_until([&] { return trail.flush() && !trail.lacks_records(); }));
+  EXPECT_EQ(check_lookups("a"), 0U);
 }
 
 }  // namespace

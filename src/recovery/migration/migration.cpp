@@ -161,9 +161,10 @@ class Migration {
   }
 
   void replay_log(version1::State& state) {
-    const auto append_events = [this](const version1::Batch& batch) {
+    const auto append_events = [&](const version1::Batch& batch) {
       options_.append_events({batch.predecessor_epoch, batch.header.batch - 1},
-                             convert_batch_header(batch.header), convert_batch_events(batch));
+                             convert_batch_header(batch.header), convert_batch_events(batch),
+                             state.get_hash_key());
     };
     for (const StateFile& file : state_files_) {
       if (!file.is_log || file.history != chain_.back().history || file.version != version1::kVersion)

@@ -14,8 +14,9 @@ namespace ftnat {
 
 struct MigrationOptions {
   std::size_t thread_count = 1;
-  // Called for each batch of the old log, with the position before it.
-  std::function<void(LogPosition predecessor, const BatchHeader& header, std::span<const NatEvent> events)>
+  // Called for each batch of the old log, with the position before it and the policy's hash key.
+  std::function<void(LogPosition predecessor, const BatchHeader& header, std::span<const NatEvent> events,
+                     Bytes hash_key)>
       append_events = [](auto&&...) {};
   // Returns once the appended events are durable, or throws.
   std::function<void()> flush_events = [] {};

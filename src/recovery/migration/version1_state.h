@@ -46,6 +46,7 @@ class State {
   // A full snapshot, then each of its increments.
   void load_snapshot(Bytes file);
   void finish_snapshots();
+  [[nodiscard]] Bytes get_hash_key() const { return rows_.policy->get_data().hash_key; }
   // Takes the batches that follow the state, up to the file's first torn or corrupt one.
   void replay_log(Bytes file, const std::function<void(const Batch&)>& visit_batch);
   Rows take_rows();

@@ -1,0 +1,35 @@
+// A bound on the error of a wall time, in one byte. See telemetry/clock_vote.h for how it is measured.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+namespace ftnat {
+
+// Each other value n, up to kUnbounded, stands for at most 2^n ms.
+enum class ClockError : std::uint8_t {
+  kUnmeasured = 0,  // From a node without peers, or from a release that did not compare clocks.
+  kNegligible = 1,  // At most kNegligibleClockErrorMs.
+  kUnbounded = 52,
+};
+
+constexpr std::int64_t kNegligibleClockErrorMs = 100;
+
+// The failure model lets a monotonic clock drift by 1%.
+constexpr std::int64_t get_max_drift(std::int64_t elapsed) {
+  return (elapsed < 0 ? -elapsed : elapsed) / 100;
+}
+
+constexpr ClockError encode_clock_error(std::int64_t error_ms) {
+  if (error_ms <= kNegligibleClockErrorMs) return ClockError::kNegligible;
+  const auto exponent = static_cast<std::uint8_t>(std::bit_width(static_cast<std::uint64_t>(error_ms - 1)));
+  return std::min(ClockError{exponent}, ClockError::kUnbounded);
+}
+
+// 0 if `error` is negligible or unmeasured.
+constexpr std::int64_t get_max_error_ms(ClockError error) {
+  return error <= ClockError::kNegligible ? 0 : std::int64_t{1} << static_cast<int>(error);
+}
+
+}  // namespace ftnat
