@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "fleet/address_planner.h"
 #include "fleet/member_pool.h"
 #include "tests/fleet/address_model.h"
 
@@ -37,6 +38,87 @@ TEST(FleetAddresses, AreNeverInTwoGroupsWhateverEtcdReturns) {
   }
   EXPECT_GT(handover_count, 3 * kSeedCount);
   EXPECT_GT(complete_count, kSeedCount * 9 / 10);
+}
+
+// Shard s0 on m0 to m2, of five machines. Its file has 192.0.2.0/24, and a claim is pending for that.
+class AddressPlannerTest : public testing::Test {
+ protected:
+  static constexpr LedgerEntryId kClaimId = 1;
+  static constexpr GroupId kGroupId = 7;
+
+  AddressPlannerTest() {
+    fleet_.shards["s0"].config.nat.external_prefixes = addresses_.get_prefixes();
+    state_.placement = {3, {{"s0", {.members = {{{1, "m0"}, {2, "m1"}, {3, "m2"}}}, .group_id = kGroupId}}}};
+    state_.ledger.is_complete = true;
+    state_.ledger.claims[kClaimId] = {"s0", kGroupId, 3, false, addresses_, addresses_};
+    for (const char* machine : {"m0", "m1", "m2", "m3", "m4"}) {
+      fleet_.machines[machine] = {};
+      state_.ledger.voter_sets[2].insert(machine);
+    }
+  }
+
+  void confirm_ledger(std::initializer_list<const char*> machines) {
+    for (const char* machine : machines) state_.ledger_digests[machine] = state_.ledger.compute_digest();
+  }
+  // m0 is the primary of epoch 3.
+  void report_members(const AddressSet& pool) {
+    const ShardPlacement& shard = state_.placement.shards.at("s0");
+    for (const MemberPlacement& member : shard.members) {
+      state_.reports[member.machine]["s0"] = {.id = member.id,
+                                              .group_id = kGroupId,
+                                              .generation = shard.get_generation(),
+                                              .ledger_digest = state_.ledger.compute_digest(),
+                                              .role = member.machine == "m0" ? "primary" : "replica",
+                                              .epoch = 3,
+                                              .pool = pool};
+    }
+  }
+  AddressLedger plan_ledger() {
+    return plan_addresses(fleet_, state_, [this] { return ++last_id_; });
+  }
+
+  const AddressSet addresses_ = *parse_address_set("192.0.2.0/24");
+  const AddressSet other_addresses_ = *parse_address_set("198.51.100.0/24");
+  Fleet fleet_;
+  FleetState state_;
+  LedgerEntryId last_id_ = 100;
+};
+
+TEST_F(AddressPlannerTest, GrantsWithAMajorityOfEachVoterSet) {
+  state_.ledger.voter_sets[3] = {"m0", "m5", "m6"};
+  confirm_ledger({"m0", "m1", "m5"});
+  EXPECT_FALSE(plan_ledger().claims.at(kClaimId).is_granted);
+  state_.ledger_digests.erase("m5");
+  confirm_ledger({"m2"});
+  EXPECT_FALSE(plan_ledger().claims.at(kClaimId).is_granted);
+  state_.drains = {{"m5", Drain::kForced}, {"m6", Drain::kForced}};
+  EXPECT_TRUE(plan_ledger().claims.at(kClaimId).is_granted);
+}
+
+TEST_F(AddressPlannerTest, ReleasesOnlyOnReportsOfOneEpochAndGeneration) {
+  state_.ledger.claims[kClaimId].usable = {};
+  report_members(other_addresses_);
+  EXPECT_FALSE(plan_ledger().claims.contains(kClaimId));
+  state_.reports["m1"]["s0"].epoch = 0;
+  EXPECT_TRUE(plan_ledger().claims.contains(kClaimId));
+  report_members(other_addresses_);
+  state_.reports["m0"]["s0"].generation = 4;
+  EXPECT_TRUE(plan_ledger().claims.contains(kClaimId));
+}
+
+TEST_F(AddressPlannerTest, GivesAReplacementItsOwnClaimBeforeItAddsAnAddress) {
+  state_.ledger.claims[kClaimId].is_granted = true;
+  state_.placement.shards["s0"].members[0].id = 4;
+  const auto get_pool = [&] {
+    return get_member_pool({std::make_shared<Fleet>(fleet_), 0, state_.placement, state_.ledger}, "s0", 0);
+  };
+  EXPECT_TRUE(get_pool().may_reload(addresses_));
+  EXPECT_FALSE(get_pool().may_reload(other_addresses_));
+  report_members(other_addresses_);
+  state_.ledger = plan_ledger();
+  confirm_ledger({"m0", "m1", "m2"});
+  state_.ledger = plan_ledger();
+  EXPECT_TRUE(get_pool().may_reload(other_addresses_));
 }
 
 TEST(FleetAddresses, OmitTheStaticMappingsOfAnAddressThatIsNotGranted) {

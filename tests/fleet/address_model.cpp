@@ -55,16 +55,24 @@ void AddressModel::apply_random_file(std::uint32_t first_address) {
 }
 
 void AddressModel::inject_event() {
-  const std::size_t event = draw_index(8);
+  const std::size_t event = draw_index(10);
   if (event < 3) apply_random_file(0);
   if (event == 3 || event == 4) etcd_ = etcd_history_[draw_index(etcd_history_.size())];
   if (event == 4 || event == 5) {
+    backup_ = etcd_;
     partitioned_machines_.clear();
     for (std::size_t count = draw_index(kMachineCount); count > 0; --count) {
       partitioned_machines_.insert(get_machine_name(draw_index(kMachineCount)));
     }
   }
   if (event == 6) reconnect_machines();
+  // No machine that reaches etcd knows what it has lost.
+  if (event >= 8 && !partitioned_machines_.empty()) {
+    std::swap(etcd_, backup_);
+    for (const auto& [machine, disk] : disks_) {
+      if (partitioned_machines_.erase(machine) == 0) partitioned_machines_.insert(machine);
+    }
+  }
   // Takeovers.
   for (auto& [id, group] : groups_) {
     if (event == 7 && group.epoch != 0) group.epoch += 1 + draw_index(2);

@@ -56,6 +56,7 @@ class AddressModel {
 
   std::mt19937_64 random_;
   DesiredState etcd_;
+  DesiredState backup_;  // From the start of the current partition.
   std::vector<DesiredState> etcd_history_;
   std::map<std::string, DesiredState> disks_;  // By machine name.
   std::map<std::string, std::vector<Report>> report_histories_;

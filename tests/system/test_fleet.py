@@ -12,6 +12,9 @@ import pytest
 from bench_process import wait_until
 from local_fleet import SHARDS, create_fleet, get_machines, has_exited, kill_process, read_arguments
 
+# The test shares its cores, so it asserts on lost packets and leaves the outage's length to the benchmarks.
+OUTAGE_LIMIT = ("--max-outage-ms", "60000")
+
 
 @pytest.fixture
 def fleet():
@@ -118,7 +121,7 @@ def assert_no_second_bootstrap(fleet):
 
 def test_fleet_keeps_every_connection(fleet):
     generators = [
-        fleet.start_generator(shard, "--report", f"{shard}.json", *options)
+        fleet.start_generator(shard, "--report", f"{shard}.json", *OUTAGE_LIMIT, *options)
         for shard, options in zip(SHARDS, (["--record-redundancy"], []))]
     for shard in SHARDS:
         fleet.wait_for_traffic(shard)
@@ -133,7 +136,7 @@ def test_fleet_keeps_every_connection(fleet):
     for generator in generators:
         generator.send_signal(signal.SIGINT)
     assert [generator.wait(60) for generator in generators] == [0, 0]
-    fleet.run_command("merge-reports", "s0.json", "s1.json", "--report", "all.json")
+    fleet.run_command("merge-reports", "s0.json", "s1.json", "--report", "all.json", *OUTAGE_LIMIT)
     report = json.loads((fleet.directory / "all.json").read_text())
     assert not any(report["violations"].values())
     assert report["probed_connections"] > 6000
