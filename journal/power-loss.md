@@ -33,7 +33,9 @@ connections (362 and 509), which was not investigated.
 With real power loss on separate machines, at 16,000 connections a second, the default gave 0/0/0 in four of six runs, and
 19/98/0 and 35/72/0. `wait_for_disk` gave 0/0/0 in all six. docs/tunnel.md has the setup.
 
-## The ports of the tail
+## The ports of the tail, first design: a recovery reserve
+
+This is what f00ffe8 has. [Reserved ports](port-reservations.md) replaced it.
 
 There are two ways to bind a lost port again: its block goes to another subscriber, or its block was already owned and the
 same subscriber gets the port for another inside port. The second is the less harmful. Only the last option was built.

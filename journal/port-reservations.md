@@ -1,0 +1,75 @@
+# Reserved ports
+
+## Problem
+
+The [recovery reserve](power-loss.md) kept a lost log tail's ports from others only while an address was under a third
+full, and the tail's block allocations never reached the audit trail. On an address that is three quarters full,
+`OperationsPowerLoss.ACrowdedAddressBindsNoLostPortAgainAndLosesNoAuditRecord` makes f00ffe8 bind 10 lost ports again, and
+`ftnat lookup` says "no subscriber" for a port that had carried a packet.
+
+The rule that is exact: a port carries no packet until two disks have a record that sets it aside, and a recovery
+quarantines every port that is set aside or bound. The work is in making that cost nothing. The stated load has 16.5M
+blocks, 2M subscribers and 200,000 new connections a second, and its busiest subscriber opens about 770 a second.
+
+## Where the reservations live
+
+Only the last option was built. The others were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| A bitmap in each block's row | The slot doubles from 32 to 64 B: 528 MB, or 26 B for each table entry |
+| A list of ports in the subscriber's cache line | 16 spare bytes are 8 ports: 10 ms for the busiest subscriber |
+| A count, with ports taken in a fixed order | A port that the tail frees, and a block that it returns, both shift the order. Each repair needed another, and first fit reuses a freed port at once |
+| Whole blocks: quarantine every free port of an owned block | Each subscriber needs a second block after a recovery, so a pool above one half refuses connections |
+| Spare blocks that belong to an address, not a subscriber | Exact for ports, but the audit record of who got the block is still in the tail |
+| Spare blocks that are audited only at their first use, and all at once at a recovery | Keeps idle subscribers out of the trail, but needs millions of backdated records, and a second power loss during them |
+| **Two bitmaps of one 64-port group each, in a 64 B row for each subscriber** | Chosen: 134 MB, one more prefetched line for a new mapping, and one more record for each 8 to 64 mappings |
+
+The price is entropy in large blocks: successive mappings come from the same 64 ports. With the default block size nothing changes.
+
+## What a packet does when it has no reservation
+
+| Option | Why not |
+| --- | --- |
+| Create nothing until a reservation is synced | One subscriber gets at most 128 ports for each sync, and 2 with a block size of 1 |
+| Translate it, and hold it like a packet that waits for commit | The hold limit of 250 ms is tied to when ports are freed, and is shorter than a slow disk. Every later packet of the flow needs a second batch number on the fast path |
+| **Bind any free port, flag the connection, copy the packet, and judge it again after the sync** | Chosen. A burst of any size waits for one sync. The flag shares the test for a terminated connection, so the fast path has no new instruction |
+
+Whether a connection waits is a logged input, so replay needs no knowledge of the disks. The copy keeps a stalled disk from
+tying up the port's buffers.
+
+## The quarantine is lazy
+
+A recovery changes only a generation number. A block's ports are recorded just before the block next changes, which is exact
+because nothing else has touched them. Walking all blocks at the barrier would have run on the link thread, or changed the
+state before the barrier was in the log. The generation has five bits, so a recovery picks one that no owned block has.
+
+## Idle subscribers
+
+A used block is still returned at the end of its quarantine, and its subscriber reserves in a fresh one at once. Keeping the old
+block would have saved two records, but would tie a subscriber to the same ports for ever.
+
+Spare blocks stop at half of an address. Above that each block taken on demand returns one spare block, so they are gone
+before the address is full, and no refusal needs a search. A recovery pins the spare blocks, which is the reason for one half
+and not more.
+
+## Cost
+
+`ftnat bench workloads/kenmare.toml --duration 15`, alternated with f00ffe8 on a 32-vCPU AMD EPYC VM. The new column also has
+the first of the other fixes to the state machine, and the fair dropping under overload.
+
+| | f00ffe8 | With reservations |
+| --- | --- | --- |
+| First packet's median, us | 48.6, 50.7, 48.1 | 49.7, 49.2, 46.6 |
+| Connections that waited for a disk, of 3.0M | | 0, 0, 0 |
+| Log, MB/s | 65.9, 65.7, 65.9 | 67.1, 67.1, 67.2 |
+| Bytes for each table entry | 234 | 241 |
+
+## Wrong guesses
+
+- **The batch of a reservation is part of the decision.** With it in the decision hash, `ReplayTest` failed: it merges batches,
+  and was right to. The batch only tells a primary what to wait for, like a row's own batch.
+- **Spare blocks are invisible.** They made half of all new static mappings conflict, kept draining addresses from retiring, and
+  showed as `Draining 13509 port blocks`. They now give way to the first two, and have their own count.
+- **A batch's releases come before its allocations.** A spare block has no quarantine, so either order occurs. The audit events
+  are now sorted by the address's sequence number.
