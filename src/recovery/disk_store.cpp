@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::uint64_t kMaxLogFileBytes = std::uint64_t{128} << 20;
 constexpr std::size_t kMaxIncrementCount = 16;
+constexpr std::size_t kProbeBytes = 4096;
 constexpr const char* kUnfinishedSnapshotName = "snapshot.tmp";
 constexpr const char* kCleanStopName = "clean-stop";
 
@@ -99,7 +100,8 @@ StatePosition DiskStore::load(NatState& state, const ReplayOptions& options,
     if (!uses_log || replay_log(state, chain.back().first.history, options, visit_batch, end)) {
       // Another load might get further in damaged files, and would then join two different logs.
       if (!has_damage_) chain_history_ = chain.back().first.history;
-      chain_end_.position = end.position;
+      chain_end_ = chain.back().second;
+      durable_batch_ = end.position.batch;
       return end;
     }
     report_damage(
@@ -116,7 +118,7 @@ void DiskStore::report_damage(const std::string& message) {
 }
 
 std::uint64_t DiskStore::choose_history() const {
-  return chain_history_ != 0 ? chain_history_ : generate_random_word();
+  return chain_history_ != 0 ? chain_history_.load() : generate_random_word();
 }
 
 bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
@@ -175,6 +177,7 @@ void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last
   log_file_ = std::move(file);
   range.last_batch = last_batch;
   log_range_ = range;
+  update_durable_batch();
 }
 
 void DiskStore::sync_log() {
@@ -193,39 +196,67 @@ void DiskStore::sync_log_file() {
     throw;
   }
   log_range_.synced_batch = log_range_.last_batch;
+  update_durable_batch();
 }
 
-bool DiskStore::does_log_extend_chain() const {
-  return log_range_.history == chain_history_ && log_range_.base_batch <= chain_end_.position.batch;
+// The caller holds mutex_.
+void DiskStore::update_durable_batch() {
+  const bool extends_chain = log_range_.history == chain_history_ && log_range_.base_batch <= durable_batch_;
+  if (extends_chain) durable_batch_ = std::max(durable_batch_.load(), log_range_.synced_batch);
+  gap_end_batch_ =
+      extends_chain || log_range_.last_batch == 0 ? 0 : std::max<BatchIndex>(log_range_.base_batch, 1);
 }
 
 BatchIndex DiskStore::get_durable_batch(std::uint64_t history) const {
-  const auto lock = acquire_lock();
-  if (history != chain_history_) return 0;
-  return std::max(chain_end_.position.batch, does_log_extend_chain() ? log_range_.synced_batch : 0);
+  if (chain_history_ != history) return 0;
+  const BatchIndex batch = durable_batch_;
+  return chain_history_ == history ? batch : 0;
 }
 
-bool DiskStore::has_log_gap() const {
-  const auto lock = acquire_lock();
-  return log_range_.last_batch != 0 && !does_log_extend_chain();
+void DiskStore::probe_disk() {
+  begin_snapshot();
+  append_snapshot_chunk(std::array<std::uint8_t, kProbeBytes>{});
+  snapshot_file_->sync();
+  abandon_snapshot();
 }
 
 void DiskStore::remove_log() {
   auto lock = acquire_lock();
   log_file_.reset();
   log_range_ = {};
+  durable_batch_ = chain_end_.position.batch;
+  update_durable_batch();
   remove_files_if(lock, [](const StoredFile& file) { return file.is_log; });
 }
 
 BatchIndex DiskStore::get_snapshot_base(std::uint64_t history, std::uint64_t lineage) const {
-  const bool extends_chain = history == chain_history_ && lineage == chain_end_.lineage &&
-                             increment_bytes_ < full_bytes_ && increment_count_ < kMaxIncrementCount;
+  const bool extends_chain = can_extend_chain_ && history == chain_history_ &&
+                             lineage == chain_end_.lineage && increment_bytes_ < full_bytes_ &&
+                             increment_count_ < kMaxIncrementCount;
   return extends_chain ? chain_end_.position.batch : 0;
+}
+
+// A disk that was replaced comes back empty.
+void DiskStore::forget_missing_files() {
+  auto lock = acquire_lock();
+  const std::uint64_t end_sequence = next_sequence_;
+  lock.unlock();
+  const std::vector<std::string> names = files_.list_files();
+  lock = acquire_lock();
+  const auto is_missing = [&](const StoredFile& file) {
+    return file.sequence < end_sequence && std::ranges::count(names, file.name) == 0;
+  };
+  if (std::erase_if(stored_files_, is_missing) == 0) return;
+  chain_history_ = 0;
+  log_file_.reset();
+  log_range_ = {};
+  update_durable_batch();
 }
 
 void DiskStore::begin_snapshot() {
   snapshot_file_ = files_.create_file(kUnfinishedSnapshotName);
   snapshot_bytes_ = 0;
+  forget_missing_files();
   const auto lock = acquire_lock();
   snapshot_start_sequence_ = next_sequence_;
 }
@@ -244,12 +275,21 @@ void DiskStore::finish_snapshot(std::uint64_t history, const SnapshotInfo& info)
   std::exchange(snapshot_file_, nullptr)->sync();
   auto lock = acquire_lock();
   const StoredFile snapshot = create_name(history, false);
+  // A rename that fails may have happened, and load() would not get past that file to another increment.
+  stored_files_.push_back(snapshot);
+  can_extend_chain_ = false;
   lock.unlock();
   files_.rename_file(kUnfinishedSnapshotName, snapshot.name);
   lock = acquire_lock();
-  stored_files_.push_back(snapshot);
+  can_extend_chain_ = true;
   const bool is_full = info.base_batch == 0;
+  if (chain_history_ != history) {
+    chain_history_ = 0;
+    durable_batch_ = 0;
+  }
+  durable_batch_ = std::max(durable_batch_.load(), info.position.batch);
   chain_history_ = history;
+  update_durable_batch();
   chain_end_ = info;
   if (is_full) full_bytes_ = snapshot_bytes_;
   increment_bytes_ = is_full ? 0 : increment_bytes_ + snapshot_bytes_;

@@ -40,12 +40,21 @@ class DiskStore {
   // `batches` are consecutive and end with last_batch.
   void append_log(std::uint64_t history, Bytes batches, BatchIndex last_batch);
   void sync_log();
-  // The last batch of `history` that load() would reach after a power loss, or 0.
+  // The next three take no lock, so they do not wait for the disk.
+  // A batch of `history` that load() would reach after a power loss, or 0. It falls only with remove_log(),
+  // or when a snapshot finds that files have disappeared.
   [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t history) const;
   // Whether the log that was last written cannot be replayed until there is a newer snapshot.
-  [[nodiscard]] bool has_log_gap() const;
+  [[nodiscard]] bool has_log_gap() const { return get_gap_end_batch() != 0; }
+  // The earliest cut of such a snapshot, or 0.
+  [[nodiscard]] BatchIndex get_gap_end_batch() const { return gap_end_batch_; }
+
   // Frees the space of the log, when the disk is too full for the snapshot that would supersede it.
   void remove_log();
+  // See FileSystem::reserve_space.
+  void reserve_space(std::size_t size_bytes) { files_.reserve_space(size_bytes); }
+  // Throws unless a file can be written and synced. Abandons any unfinished snapshot.
+  void probe_disk();
 
   // The cut on which the next snapshot of this lineage should build, or 0 for a full snapshot.
   [[nodiscard]] BatchIndex get_snapshot_base(std::uint64_t history, std::uint64_t lineage) const;
@@ -78,7 +87,8 @@ class DiskStore {
   };
 
   [[nodiscard]] std::unique_lock<std::mutex> acquire_lock() const;
-  [[nodiscard]] bool does_log_extend_chain() const;
+  void update_durable_batch();
+  void forget_missing_files();
   void sync_log_file();
   void report_damage(const std::string& message);
   StoredFile create_name(std::uint64_t history, bool is_log);
@@ -92,7 +102,7 @@ class DiskStore {
 
   FileSystem& files_;
   mutable std::mutex turnstile_mutex_;
-  mutable std::mutex mutex_;  // Covers the next five, and the writes to chain_history_ and chain_end_.
+  mutable std::mutex mutex_;  // Covers the next five, and the writes to chain_end_ and the atomics.
   std::vector<StoredFile> stored_files_;  // The logs are in sequence, and so are the snapshots.
   std::uint64_t next_sequence_ = 1;
   std::unique_ptr<OutputFile> log_file_;  // The last log in stored_files_.
@@ -102,9 +112,12 @@ class DiskStore {
   std::uint64_t snapshot_start_sequence_ = 0;
   std::uint64_t snapshot_bytes_ = 0;
   bool has_damage_ = false;
-  // The chain that this process wrote. Until then, the history and the position that it loaded.
-  std::uint64_t chain_history_ = 0;
+  // The history of the snapshots that load() would use; 0 while it changes. Sequentially consistent.
+  std::atomic<std::uint64_t> chain_history_{0};
+  std::atomic<BatchIndex> durable_batch_{0};
+  std::atomic<BatchIndex> gap_end_batch_{0};
   SnapshotInfo chain_end_;
+  bool can_extend_chain_ = false;  // This process wrote the chain, and knows its last file.
   std::uint64_t full_bytes_ = 0;
   std::uint64_t increment_bytes_ = 0;
   std::size_t increment_count_ = 0;

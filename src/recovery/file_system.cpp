@@ -10,6 +10,18 @@ namespace ftnat {
 namespace {
 
 constexpr std::size_t kWritebackBytes = std::size_t{4} << 20;
+constexpr const char* kReserveName = "reserve";
+
+void sync_directory(const std::filesystem::path& directory) {
+  check_system_call(fsync(open_file(directory, O_RDONLY | O_DIRECTORY).get()),
+                    "fsync of " + directory.string());
+}
+
+void create_private_directory(const std::filesystem::path& directory) {
+  if (!std::filesystem::create_directories(directory)) return;
+  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  sync_directory(directory / "..");
+}
 
 // Starts writeback early and drops written pages from the page cache, so that a gigabyte of snapshot neither
 // accumulates as dirty memory nor makes sync() wait for all of it.
@@ -49,6 +61,7 @@ class PosixFileSystem : public FileSystem {
     if (size_bytes == 0) return consume({});
     const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
     check_system_call(fdatasync(file.get()), "fdatasync of " + name);
+    sync_directory(directory_);
     // Populated, so that a read error is reported here and not by SIGBUS.
     void* address = mmap(nullptr, size_bytes, PROT_READ, MAP_PRIVATE, file.get(), 0);
     if (address == MAP_FAILED) check_system_call(-1, "mmap of " + name);
@@ -57,33 +70,37 @@ class PosixFileSystem : public FileSystem {
     consume({static_cast<const std::uint8_t*>(address), size_bytes});
   }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
+    create_private_directory(directory_);  // The disk may have been replaced.
     auto file = std::make_unique<PosixFile>(directory_ / name);
-    sync_directory();
+    sync_directory(directory_);
     return file;
   }
   void rename_file(const std::string& name, const std::string& new_name) override {
     std::filesystem::rename(directory_ / name, directory_ / new_name);
-    sync_directory();
+    sync_directory(directory_);
   }
   void remove_files(std::span<const std::string> names) override {
     for (const std::string& name : names) std::filesystem::remove(directory_ / name);
-    sync_directory();
+    sync_directory(directory_);
+  }
+  void reserve_space(std::size_t size_bytes) override {
+    const std::filesystem::path path = directory_ / kReserveName;
+    if (size_bytes == 0) return remove_files(std::array{std::string(kReserveName)});
+    size_bytes = std::min<std::uintmax_t>(size_bytes, std::filesystem::space(directory_).available / 4);
+    if (size_bytes == 0) return;
+    errno =
+        posix_fallocate(open_file(path, O_WRONLY | O_CREAT, 0600).get(), 0, static_cast<off_t>(size_bytes));
+    if (errno != 0) check_system_call(-1, "cannot allocate " + path.string());
   }
 
  private:
-  void sync_directory() const {
-    check_system_call(fsync(open_file(directory_, O_RDONLY | O_DIRECTORY).get()),
-                      "fsync of " + directory_.string());
-  }
-
   std::filesystem::path directory_;
 };
 
 }  // namespace
 
 std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory) {
-  if (std::filesystem::create_directories(directory))
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  create_private_directory(directory);
   return std::make_unique<PosixFileSystem>(directory);
 }
 

@@ -28,6 +28,9 @@ class FileSystem {
   virtual std::unique_ptr<OutputFile> create_file(const std::string& name) = 0;
   virtual void rename_file(const std::string& name, const std::string& new_name) = 0;
   virtual void remove_files(std::span<const std::string> names) = 0;
+  // Keeps up to size_bytes of the disk allocated, less if it is nearly full; 0 frees them. A disk that cannot
+  // fill up needs none.
+  virtual void reserve_space(std::size_t /*size_bytes*/) {}
 };
 
 // Creates `directory`, readable only by its owner, if it is missing.

@@ -112,6 +112,39 @@ TEST_F(DiskStoreTest, ARestartExtendsTheLogOnlyIfNoFileIsDamaged) {
   EXPECT_NE(damaged.choose_history(), kHistory);
 }
 
+TEST_F(DiskStoreTest, RemovingALoadedLogLowersTheDurableBatch) {
+  write_batches(1);
+  write_snapshot();
+  write_batches(2);
+  NatState state(SampleHistory::get_layout(), 1);
+  DiskStore restarted(*files_);
+  restarted.load(state);
+  EXPECT_EQ(restarted.get_durable_batch(kHistory), get_last_batch());
+  restarted.remove_log();
+  EXPECT_EQ(restarted.get_durable_batch(kHistory), load_and_check());
+}
+
+TEST_F(DiskStoreTest, StartsAgainOnADiskThatComesBackEmpty) {
+  write_batches(1);
+  write_snapshot();
+  write_batches(2);
+  std::filesystem::remove_all(directory_.get_path());
+  store_.begin_snapshot();
+  EXPECT_EQ(store_.get_durable_batch(kHistory), 0);
+  write_snapshot();
+  write_batches(2);
+  EXPECT_EQ(store_.get_durable_batch(kHistory), get_last_batch());
+  EXPECT_EQ(load_and_check(), get_last_batch());
+}
+
+TEST_F(DiskStoreTest, ReservesAndFreesSpace) {
+  store_.reserve_space(65536);
+  ASSERT_EQ(files_->list_files().size(), 1);
+  EXPECT_EQ(file_size(directory_.get_path() / files_->list_files()[0]), 65536);
+  store_.reserve_space(0);
+  EXPECT_TRUE(files_->list_files().empty());
+}
+
 TEST_F(DiskStoreTest, RefusesAStateOfAnotherLayout) {
   write_batches(1);
   write_snapshot();
