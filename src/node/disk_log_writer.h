@@ -12,7 +12,8 @@ namespace ftnat {
 class DiskLogWriter {
  public:
   struct Options {
-    // The least time between the starts of two syncs. A longer one saves I/O, and a power loss loses more.
+    // The least time between the starts of two syncs, unless a packet waits for a queued batch. A longer one
+    // saves I/O, and a power loss loses more.
     std::chrono::microseconds sync_interval;
     // The thread calls these two.
     std::function<void()> on_sync;
@@ -27,11 +28,15 @@ class DiskLogWriter {
   // While it is paused it discards the batches. Returns the previous value.
   bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
-  // DiskStore::get_durable_batch() after the last sync, without its lock. `history` is the node's current
-  // one.
+  // The next three take no lock. `history` is the node's current one.
   [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t history) const {
-    return durable_history_ == history ? durable_batch_.load() : 0;
+    return store_.get_durable_batch(history);
   }
+  // How long the running write and sync have taken so far, or 0.
+  [[nodiscard]] MonotonicNs get_write_duration_ns() const;
+  // Whether a batch that is queued now would soon be durable: the disk has a snapshot of `history` and the
+  // log since, and responds.
+  [[nodiscard]] bool is_current(std::uint64_t history) const;
 
  private:
   void write_queued_batches();
@@ -46,9 +51,9 @@ class DiskLogWriter {
 
   std::vector<std::uint8_t> written_bytes_;
   std::atomic<bool> is_paused_{false};
-  std::atomic<BatchIndex> durable_batch_{0};
-  std::atomic<std::uint64_t> durable_history_{0};  // Written after durable_batch_, and read before it.
+  Relaxed<MonotonicNs> write_start_ns_;  // 0 between writes.
   Event wakeup_;
+  Event awaited_batch_;  // Ends the sync interval.
   std::jthread thread_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "packet/wire.h"
 #include "tests/base/test_support.h"
 #include "tests/recovery/sample_history.h"
 
@@ -109,6 +110,29 @@ TEST_F(DiskLogWriterTest, TheLogDoesNotWaitForASnapshot) {
   blocks_snapshot_.notify_all();
   task.get();
   check_log_is_durable();
+}
+
+TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
+  history_.run_batch();
+  write_snapshot(history_.take_snapshot(0));
+  DiskLogWriter writer(store_, {std::chrono::hours(1), [] {}, [](const auto&) {}});
+  BatchIndex last_batch = history_.nat.get_log().get_last_batch();
+  const auto queue_record = [&](bool waits_for_disk) {
+    const StateRecord record{.word_count = StateRecord::kLongWordCount, .waits_for_disk = waits_for_disk};
+    std::vector<std::uint8_t> body(sizeof(SegmentHeader) + sizeof record);
+    store_unaligned(body.data(), SegmentHeader{.size_bytes = sizeof record});
+    store_unaligned(&body[sizeof(SegmentHeader)], record);
+    const auto batch = build_batch({.position = {1, ++last_batch}}, body);
+    writer.queue_batches(std::array{BatchView(batch.data())}, kHistory);
+  };
+  const auto is_durable = [&] { return writer.get_durable_batch(kHistory) == last_batch; };
+  queue_record(false);
+  ASSERT_TRUE(wait_until(is_durable));
+  queue_record(false);
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_FALSE(is_durable());
+  queue_record(true);
+  EXPECT_TRUE(wait_until(is_durable));
 }
 
 TEST_F(DiskLogWriterTest, NothingAfterAFailedSyncIsDurableUntilASnapshotCoversIt) {
