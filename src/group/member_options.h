@@ -30,9 +30,10 @@ struct MemberOptions {
   NodeIndex self = 0;
   std::uint32_t lease_ms = 25;
   std::uint32_t disk_sync_interval_ms = 0;  // A disk that lags by this long is not slow.
-  bool is_replicated = true;  // False: this node is the primary alone, and every sealed batch is committed.
-  bool bootstrap = false;     // Starts a new group if all three nodes are empty.
-  std::uint64_t nonce = 0;    // Random, and different at every start.
+  bool waits_for_disk = false;  // The host emits nothing that is not synced. Only the status reads it.
+  bool is_replicated = true;    // False: this node is the primary alone, and every sealed batch is committed.
+  bool bootstrap = false;       // Starts a new group if all three nodes are empty.
+  std::uint64_t nonce = 0;      // Random, and different at every start.
   // Present if the last run stopped cleanly. Ignored unless the loaded log ends at its position. Without it,
   // a loaded state (any log position but 0, 0) is used only by request_recover().
   std::optional<CleanStopState> clean_stop;

@@ -11,9 +11,13 @@ namespace {
 constexpr std::string_view kHealthFaults =
     "a stalled worker or replay, a traffic link that is down or a failing disk";
 
+constexpr std::string_view kNoDiskState = "no snapshot on disk yet, which wait_for_disk needs";
+
 // Why the caught-up replica `name` could not take over within a second. Empty if it could.
-std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_debt) {
+std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_debt,
+                                    bool lacks_disk_state) {
   if (!is_healthy) return fmt::format("{} has {}", name, kHealthFaults);
+  if (lacks_disk_state) return fmt::format("{} has {}", name, kNoDiskState);
   return has_replay_debt ? fmt::format("{} has too much log to replay at a takeover", name) : "";
 }
 
@@ -154,6 +158,8 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
     reasons.emplace_back("the primary's log commits too slowly, so it lets a replica take over");
   } else if (!primary.has_lease()) {
     reasons.emplace_back("the primary has no lease");
+  } else if (context_.options.waits_for_disk && context_.host.get_synced_batch() == 0) {
+    reasons.push_back(fmt::format("the primary has {}", kNoDiskState));
   }
   int audit_copy_count = context_.host.get_backlog().lacks_audit_records ? 0 : 1;
   for (const NodeIndex peer : context_.peers) {
@@ -180,7 +186,8 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
     return name + " has taken over";
   if (primary.get_sender().is_caught_up(peer))
     return explain_unready_replica(name, heartbeat.state.can_stand,
-                                   heartbeat.has_flag(Heartbeat::kHasReplayDebt));
+                                   heartbeat.has_flag(Heartbeat::kHasReplayDebt),
+                                   context_.options.waits_for_disk && heartbeat.synced_batch == 0);
   if (!membership_.is_timely(peer)) return explain_unreachable(peer);
   if (primary.get_sender().has_slow_link(peer)) return fmt::format("the log reaches {} too slowly", name);
   const bool has_restarted = heartbeat.state.standing < Standing::kJoining;
@@ -191,7 +198,8 @@ std::string Member::Protocol::explain_replica(NodeIndex primary) const {
   if (!membership_.is_timely(primary)) return explain_unreachable(primary);
   if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) {
     return explain_unready_replica("this node", context_.host.is_healthy(),
-                                   context_.host.get_backlog().has_replay_debt);
+                                   context_.host.get_backlog().has_replay_debt,
+                                   context_.options.waits_for_disk && context_.host.get_synced_batch() == 0);
   }
   return fmt::format("{} from {}", receiver_.is_fetching() ? "fetching a snapshot" : "catching up",
                      context_.options.node_names[primary]);

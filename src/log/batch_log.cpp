@@ -35,9 +35,13 @@ MutableBytes BatchLog::reserve(std::size_t size_bytes) {
     const bool has_bytes = offset + size_bytes - offsets_[first % offsets_.size()] <= capacity;
     const bool has_index = position_.batch + 1 - first < offsets_.size();
     if (has_bytes && has_index) break;
-    if (first > get_released_batch()) return {};
+    if (first > get_released_batch()) {
+      is_full_.store(true, std::memory_order_relaxed);  // Relaxed, here and below: see is_full().
+      return {};
+    }
     evicted_position_ = get_batch(first).get_header().position;
   }
+  is_full_.store(false, std::memory_order_relaxed);
   reserved_offset_ = offset;
   return {&bytes_[offset % capacity], size_bytes};
 }
@@ -69,6 +73,12 @@ bool BatchLog::can_extend(LogPosition position) const {
 std::uint64_t BatchLog::count_bytes_after(BatchIndex index) const {
   if (index >= get_last_batch()) return 0;
   return get_appended_bytes() - offsets_[(index + 1) % offsets_.size()];
+}
+
+double BatchLog::compute_fill_after(BatchIndex index) const {
+  const BatchIndex batch_count = std::max(get_last_batch(), index) - index;
+  return std::max(static_cast<double>(count_bytes_after(index)) / static_cast<double>(bytes_.size()),
+                  static_cast<double>(batch_count) / static_cast<double>(offsets_.size()));
 }
 
 bool BatchLog::is_half_full_after(BatchIndex index) const {

@@ -47,6 +47,12 @@ class BatchLog {
   [[nodiscard]] std::uint64_t count_bytes_after(BatchIndex index) const;
   // Link thread only. Whether the retained batches after `index` take over half of the bytes or of the index.
   [[nodiscard]] bool is_half_full_after(BatchIndex index) const;
+  // The share of the bytes or of the index, whichever is larger, that the unreleased batches after `index`
+  // take.
+  [[nodiscard]] double compute_fill_after(BatchIndex index) const;
+  // Whether the last reserve() failed for unreleased batches. A large batch can fail in a half-empty log.
+  // Relaxed: a hint.
+  [[nodiscard]] bool is_full() const { return is_full_.load(std::memory_order_relaxed); }
   // The ring space used since construction. Relaxed: a statistic.
   [[nodiscard]] std::uint64_t get_appended_bytes() const {
     return end_offset_.load(std::memory_order_relaxed);
@@ -61,6 +67,7 @@ class BatchLog {
   std::uint64_t reserved_offset_ = 0;
   alignas(kCacheLineBytes) std::atomic<BatchIndex> last_batch_{0};
   std::atomic<std::uint64_t> end_offset_{0};
+  std::atomic<bool> is_full_{false};
   alignas(kCacheLineBytes) std::atomic<BatchIndex> released_batch_{0};
 };
 

@@ -48,9 +48,15 @@ void Host::set_committed_batch(BatchIndex batch) {
 
 void Host::release_output() {
   if (epoch_ == 0 || !waits_for_commit_) return;
-  workers_.signals.committed_batch =
-      std::min(epoch_committed_batch_,
-               waits_for_disk_ ? disk_log_.get_durable_batch(follower_.get_identity().history) : UINT64_MAX);
+  BatchIndex synced_batch = UINT64_MAX;
+  if (waits_for_disk_) {
+    // A node that has just fetched its state needs seconds to write it, and a disk may hang. A replica's disk
+    // stands in meanwhile.
+    const std::uint64_t history = follower_.get_identity().history;
+    synced_batch = std::max({workers_.signals.committed_batch.load(), disk_log_.get_durable_batch(history),
+                             disk_log_.is_current(history) ? 0 : newest_synced_batch_});
+  }
+  workers_.signals.committed_batch = std::min(epoch_committed_batch_, synced_batch);
 }
 
 void Host::start_primary(Epoch epoch) {

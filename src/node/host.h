@@ -28,11 +28,12 @@ class Host final : public StateHost {
   [[nodiscard]] BatchIndex get_synced_batch() const override {
     return disk_log_.is_paused() ? 0 : disk_log_.get_durable_batch(follower_.get_identity().history);
   }
-  void set_durable_batch(BatchIndex batch, BatchIndex /*newest_synced_batch*/) override {
+  void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override {
     workers_.signals.durable_batch = batch;
+    newest_synced_batch_ = newest_synced_batch;
   }
   void start_primary(Epoch epoch) override;
-  [[nodiscard]] std::uint64_t get_replay_progress() const override { return follower_.get_cpu_time_ns(); }
+  [[nodiscard]] std::uint64_t get_replay_progress() const override { return follower_.get_progress(); }
   bool seal_batch() override { return writer_.seal_batch(); }
   void set_emit_deadline(MonotonicNs deadline) override;
   bool stop_primary() override;
@@ -59,6 +60,7 @@ class Host final : public StateHost {
   bool is_healthy_ = true;
   Epoch epoch_ = 0;                       // 0 unless this node is the primary.
   BatchIndex epoch_committed_batch_ = 0;  // 0 until a batch commits in epoch_.
+  BatchIndex newest_synced_batch_ = 0;    // On any node's disk.
   bool has_started_workers_ = false;
   std::optional<MonotonicNs> drain_start_ns_;
   std::optional<MonotonicNs> drain_end_ns_;  // When the workers had stopped.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
-#include "recovery/snapshot_loader.h"
 
 namespace ftnat {
 namespace {
@@ -19,6 +18,9 @@ constexpr std::size_t kLargeRoundBytes = std::size_t{32} << 20;
 constexpr std::size_t kLargeDebtBytes = std::size_t{6} << 20;
 // A million state records. One thread replays over two million a second.
 constexpr std::size_t kExcessiveDebtBytesPerThread = std::size_t{48} << 20;
+// A row that moves to another connection is unlinked and linked, at up to 0.5 us each.
+constexpr std::size_t kExcessiveChangeCountPerThread = 750'000;
+constexpr double kMaxColdLogFill = 0.75;
 constexpr std::chrono::microseconds kBusyInterval(1000);
 constexpr std::chrono::microseconds kIdleInterval(10'000);
 
@@ -31,7 +33,7 @@ LogFollower::LogFollower(NatState& state, BatchLog& log, StatePosition start, Co
       listener_(listener),
       options_(std::move(options)),
       replayer_(state),
-
+      diff_(state),
       applied_(start),
       delivered_batch_(start.position.batch),
       folded_batch_(start.position.batch) {}
@@ -73,24 +75,22 @@ std::size_t LogFollower::run_round() {
   }
   std::size_t size_bytes = 0;
   const bool is_hot = options_.standby == Standby::kHot;
-  if (role == kFollowing && is_hot && content_ == Content::kRunnable) {
+  if (role == kFollowing && is_hot && has_state_) {
     size_bytes = replay_in_background(last_batch);
   }
-  // A cold replica whose log filled up could never reach the cut of a later snapshot, so it replays instead.
-  if (role == kFollowing && !is_hot && content_ != Content::kNone &&
-      log_.count_bytes_after(applied_.position.batch) > log_.get_capacity_bytes() / 4 * 3) {
+  if (role == kFollowing && !is_hot && has_state_ && applied_.position.batch < last_batch &&
+      must_cold_replica_replay())
     catch_up(last_batch);
-  }
   if (role_ != role) return 1;
   // The later stages take more than replay did, so that they keep up with it.
   const std::size_t max_bytes = 2 * std::max(kStageBytes, size_bytes);
   const BatchIndex applied_batch =
       role % kRoleCount == kWriting ? last_batch : std::atomic_ref(applied_.position.batch).load();
-  if (content_ == Content::kRunnable) size_bytes += fold_batches(applied_batch, max_bytes);
+  if (has_state_) size_bytes += fold_batches(applied_batch, max_bytes);
   size_bytes += deliver_batches(std::min(last_batch, committed_batch_.load()), max_bytes);
 
-  replay_debt_bytes_.set(log_.count_bytes_after(applied_batch));
-  if (content_ != Content::kNone && (!is_hot || replay_debt_bytes_.get() < kLargeDebtBytes)) {
+  publish_debt(applied_batch);
+  if (has_state_ && (!is_hot || replay_debt_bytes_.get() < kLargeDebtBytes)) {
     auto expected = StateStatus::kLoading;
     status_.compare_exchange_strong(expected, StateStatus::kReady);
   }
@@ -98,6 +98,17 @@ std::size_t LogFollower::run_round() {
     log_epoch_.set(log_.get_batch(last_batch).get_header().position.epoch);
   log_.release_batches(std::min({applied_batch, folded_batch_.load(), delivered_batch_.load()}));
   return size_bytes;
+}
+
+// A log that filled up could never reach the cut of a later snapshot.
+bool LogFollower::must_cold_replica_replay() {
+  return (has_failed_update_.exchange(false) && has_excessive_debt()) || log_.is_full() ||
+         log_.compute_fill_after(applied_.position.batch) > kMaxColdLogFill;
+}
+
+void LogFollower::publish_debt(BatchIndex applied_batch) {
+  applied_batch_.set(applied_batch);
+  replay_debt_bytes_.set(log_.count_bytes_after(applied_batch));
 }
 
 // At a high packet rate most of the log is traffic counts, which replay skips, so the debt is estimated in
@@ -125,28 +136,21 @@ std::size_t LogFollower::replay_in_background(BatchIndex last_batch) {
   return size_bytes;
 }
 
-bool LogFollower::has_excessive_debt() const {
-  return get_replay_debt_bytes() > kExcessiveDebtBytesPerThread * options_.takeover_replay.thread_count;
+double LogFollower::compute_debt_ratio() const {
+  return std::max(static_cast<double>(get_replay_debt_bytes()) / kExcessiveDebtBytesPerThread,
+                  static_cast<double>(pending_change_count_.get()) / kExcessiveChangeCountPerThread) /
+         static_cast<double>(options_.takeover_replay.thread_count);
 }
 
 bool LogFollower::catch_up(BatchIndex last_batch) {
   const MonotonicNs start_ns = get_monotonic_ns();
   const std::uint64_t start_count = replayer_.get_record_count();
-  const ReplayOptions& options = options_.takeover_replay;
-  if (content_ == Content::kRowsOnly) {
-    held_snapshot_.reset();
-    content_ = Content::kRunnable;
-    if (!state_.rebuild_derived_state(std::max(options.thread_count, options_.rebuild_cpus.size()),
-                                      options_.rebuild_cpus))
-      discard_state("its snapshot is inconsistent");
-  }
-  const MonotonicNs replay_start_ns = get_monotonic_ns();
   const GroupTimeMs start_time_ms = applied_.group_time_ms;
-  if (content_ == Content::kRunnable) replay_batches(last_batch, SIZE_MAX, options);
-  if (content_ != Content::kRunnable) return false;
-  spdlog::info("caught up: indexes rebuilt in {:.1f} ms, {} records covering {} ms replayed in {:.1f} ms",
-               (replay_start_ns - start_ns) / 1e6, replayer_.get_record_count() - start_count,
-               applied_.group_time_ms - start_time_ms, (get_monotonic_ns() - replay_start_ns) / 1e6);
+  if (has_state_) replay_batches(last_batch, SIZE_MAX, options_.takeover_replay);
+  if (!has_state_) return false;
+  spdlog::info("caught up: {} records covering {} ms replayed in {:.1f} ms",
+               replayer_.get_record_count() - start_count, applied_.group_time_ms - start_time_ms,
+               (get_monotonic_ns() - start_ns) / 1e6);
   return true;
 }
 
@@ -191,7 +195,7 @@ std::size_t LogFollower::deliver_batches(BatchIndex last_batch, std::size_t max_
 void LogFollower::discard_state(std::string_view reason) {
   spdlog::error("discarding the state: {}", reason);
   divergence_count_.add();
-  content_ = Content::kNone;
+  has_state_ = false;
   held_snapshot_.reset();
   status_ = StateStatus::kMissing;
 }
@@ -200,7 +204,7 @@ std::optional<std::uint64_t> LogFollower::try_reset(LogPosition position) {
   const std::unique_lock lock(round_mutex_, std::try_to_lock);
   if (!lock) return std::nullopt;
   reset_count_.add();
-  content_ = Content::kNone;
+  has_state_ = false;
   held_snapshot_.reset();
   status_ = StateStatus::kLoading;
   history_ = generate_random_word();
@@ -231,14 +235,14 @@ std::unique_lock<std::mutex> LogFollower::lock_between_rounds() {
 
 void LogFollower::run_between_rounds(const std::function<void(std::optional<StatePosition>)>& function) {
   const auto lock = lock_between_rounds();
-  const bool has_position = is_following() && content_ != Content::kNone && applied_.position.batch > 0;
+  const bool has_position = is_following() && has_state_ && applied_.position.batch > 0;
   function(has_position ? std::optional(applied_) : std::nullopt);
 }
 
 bool LogFollower::read_rows(const StateIdentity& identity, const std::function<void()>& function) const {
   if (identity != get_identity()) return false;  // Before the lock too, so that readers cannot starve a load.
   const std::shared_lock lock(rows_mutex_);
-  if (identity != get_identity() || content_ == Content::kNone) return false;
+  if (identity != get_identity() || !has_state_) return false;
   function();
   return true;
 }
@@ -250,31 +254,26 @@ bool LogFollower::write_rows(std::uint64_t history, const std::function<void()>&
   return true;
 }
 
-bool LogFollower::adopt_snapshot(std::uint64_t history, const SnapshotInfo& info, Bytes snapshot) {
-  const auto lock = lock_between_rounds();
+bool LogFollower::can_adopt(std::uint64_t history, const SnapshotInfo& info) const {
   const BatchIndex cut = info.position.batch;
-  if (history != history_ || !is_following() || cut <= applied_.position.batch ||
-      cut > log_.get_last_batch() || log_.get_batch(cut).get_header().position != info.position) {
-    return false;
-  }
-  const bool extends_held = held_snapshot_ && held_snapshot_->lineage == info.lineage &&
-                            held_snapshot_->position.batch == info.base_batch;
-  if (info.base_batch != 0 && !extends_held) return false;
-  ++load_count_;
-  const std::unique_lock rows_lock(rows_mutex_);
-  if (info.base_batch == 0) lineage_ = generate_random_word();
-  try {
-    if (!snapshot.empty())
-      SnapshotLoader(state_).load_snapshot(snapshot, options_.background_replay.thread_count);
-  } catch (const SnapshotError& error) {
-    discard_state(error.what());
-    return false;
-  }
-  const bool is_hot = options_.standby == Standby::kHot;
-  content_ = is_hot ? Content::kRunnable : Content::kRowsOnly;
-  if (!is_hot) held_snapshot_ = info;
+  return history == history_ && is_following() && cut > applied_.position.batch &&
+         cut <= log_.get_last_batch() && log_.get_batch(cut).get_header().position == info.position;
+}
+
+void LogFollower::hold_snapshot(const SnapshotInfo& info) {
+  held_snapshot_ = info;
   applied_ = {info.position, info.group_time_ms};
-  folded_batch_ = cut;
+  folded_batch_ = info.position.batch;
+  publish_debt(info.position.batch);
+}
+
+bool LogFollower::adopt_state(std::uint64_t history, const SnapshotInfo& info) {
+  const auto lock = lock_between_rounds();
+  if (!can_adopt(history, info) || info.base_batch != 0) return false;
+  const std::unique_lock rows_lock(rows_mutex_);
+  lineage_ = generate_random_word();
+  has_state_ = true;
+  hold_snapshot(info);
   return true;
 }
 
@@ -285,7 +284,43 @@ void LogFollower::report_failed_fetch(std::uint64_t history) {
 
 std::optional<SnapshotInfo> LogFollower::get_held_snapshot() {
   const auto lock = lock_between_rounds();
-  return held_snapshot_;
+  const bool is_current = is_following() && held_snapshot_ && held_snapshot_->position == applied_.position;
+  return is_current ? held_snapshot_ : std::nullopt;
+}
+
+bool LogFollower::update_state(std::uint64_t history, Bytes snapshot) {
+  auto lock = lock_between_rounds();
+  if (!is_following()) return false;
+  const LogPosition start = applied_.position;
+  // A takeover does not wait for the comparison, and changes applied_ if it invalidates it.
+  lock.unlock();
+  diff_.compute(snapshot, options_.background_replay.thread_count);
+  const SnapshotInfo& info = diff_.get_info();
+  lock = lock_between_rounds();
+  const bool extends_held =
+      held_snapshot_ && held_snapshot_->lineage == info.lineage && start.batch == info.base_batch;
+  if (status_ != StateStatus::kReady || !can_adopt(history, info) || applied_.position != start ||
+      (info.base_batch != 0 && !extends_held)) {
+    return false;
+  }
+  // A running snapshot may still need the counters of its cut.
+  while (fold_batches(start.batch, kStageBytes) > 0) {
+  }
+  pending_change_count_.set(diff_.count_changes());
+  const bool is_consistent = diff_.apply([this]() -> const ReplayOptions& {
+    update_step_count_.add();
+    // The disk's log must not wait for the update. A takeover does, and lends it the workers' CPUs.
+    deliver_batches(std::min(log_.get_last_batch(), committed_batch_.load()), kParallelRoundBytes);
+    return is_following() ? options_.background_replay : options_.takeover_replay;
+  });
+  pending_change_count_.set(0);
+  if (is_consistent) {
+    hold_snapshot(info);
+  } else {
+    discard_state("the rows of its snapshot contradict each other");
+  }
+  wakeup_.signal();
+  return is_consistent;
 }
 
 }  // namespace ftnat

@@ -13,6 +13,7 @@
 #include "log/batch_log.h"
 #include "recovery/counter_folder.h"
 #include "recovery/disk_store.h"
+#include "recovery/snapshot_diff.h"
 
 namespace ftnat {
 
@@ -28,9 +29,8 @@ class CommitListener {
 
 // Tells whether work that spans several locks still concerns the same rows.
 struct StateIdentity {
-  std::uint64_t history = 0;     // Changes when the log is reset.
-  std::uint64_t lineage = 0;     // Changes when a full snapshot is loaded.
-  std::uint64_t load_count = 0;  // Changes before any snapshot is loaded.
+  std::uint64_t history = 0;  // Changes when the log is reset.
+  std::uint64_t lineage = 0;  // Changes when the state is fetched after a reset.
   bool operator==(const StateIdentity&) const = default;
 };
 
@@ -41,8 +41,6 @@ class LogFollower {
     std::uint64_t history;          // Until the first reset.
     ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle on a replica.
     ReplayOptions background_replay;
-    std::vector<int>
-        rebuild_cpus;  // For a cold replica's indexes. Empty: as many threads as takeover_replay.
     // These two run on its thread: with the state at the end of the log, and once the workers own it.
     std::function<void(StatePosition)> prepare_promotion;
     std::function<void()> on_promotion;
@@ -73,16 +71,20 @@ class LogFollower {
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
   [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }  // To the listener.
+  // The last batch that the state contains, as of the last round.
+  [[nodiscard]] BatchIndex get_applied_batch() const { return applied_batch_.get(); }
   [[nodiscard]] std::uint64_t get_replay_debt_bytes() const { return replay_debt_bytes_.get(); }
-  // Whether a takeover would replay for more than about half a second.
-  [[nodiscard]] bool has_excessive_debt() const;
+  // Whether a takeover would replay, or wait for update_state(), for more than about half a second.
+  [[nodiscard]] bool has_excessive_debt() const { return compute_debt_ratio() > 1; }
+  // The debt as a share of that limit.
+  [[nodiscard]] double compute_debt_ratio() const;
   [[nodiscard]] std::uint64_t get_replayed_record_count() const { return replayed_record_count_.get(); }
   // How often the state was found inconsistent with the log, and how often try_reset() discarded it.
   [[nodiscard]] std::uint64_t get_divergence_count() const { return divergence_count_.get(); }
   [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_.get(); }
-  [[nodiscard]] StateIdentity get_identity() const { return {history_, lineage_, load_count_}; }
-  // Of its thread, which takes part in all replay.
-  [[nodiscard]] MonotonicNs get_cpu_time_ns() const { return cpu_clock_.read_ns(); }
+  [[nodiscard]] StateIdentity get_identity() const { return {history_, lineage_}; }
+  // Keeps growing while replay or update_state() runs. Its thread takes part in all replay.
+  [[nodiscard]] std::uint64_t get_progress() const { return cpu_clock_.read_ns() + update_step_count_.get(); }
   // The epoch of the log's last batch, as of the last round.
   [[nodiscard]] Epoch get_log_epoch() const { return log_epoch_.get(); }
 
@@ -96,15 +98,21 @@ class LogFollower {
   // For a fetch after try_reset(): calls function() with exclusive access to the rows, unless `history` is
   // past.
   bool write_rows(std::uint64_t history, const std::function<void()>& function);
-  // Makes a snapshot the state, once the log has reached it. `snapshot` is empty if write_rows() has loaded
-  // its rows already. Returns false if it does not fit the log or the node's role any more.
-  bool adopt_snapshot(std::uint64_t history, const SnapshotInfo& info, Bytes snapshot);
+  // Makes the rows that write_rows() has loaded and linked the state, once the log has reached their cut.
+  // Returns false if the snapshot does not fit the log or the node's role any more.
+  bool adopt_state(std::uint64_t history, const SnapshotInfo& info);
   void report_failed_fetch(std::uint64_t history);
-  // The info of the primary's snapshot whose rows a cold replica holds, on which the next one can build.
+
+  // The rest is for a cold replica's periodic snapshots.
+  // The info of the primary's snapshot that equals the state, on which the next one can build.
   [[nodiscard]] std::optional<SnapshotInfo> get_held_snapshot();
+  // Moves the state to `snapshot`, once the log has reached its cut. Returns false if it does not fit the
+  // log, the state or the node's role any more. Throws SnapshotError if it is invalid.
+  bool update_state(std::uint64_t history, Bytes snapshot);
+  // The thread then replays the log if has_excessive_debt(), since no snapshot has reduced the debt.
+  void report_failed_update() { has_failed_update_ = true; }
 
  private:
-  enum class Content : std::uint8_t { kNone, kRowsOnly, kRunnable };
   // role_ is one of these, plus kRoleCount times the log's last batch at the request for promotion.
   static constexpr std::uint64_t kFollowing = 0;
   static constexpr std::uint64_t kPromoting = 1;
@@ -121,6 +129,10 @@ class LogFollower {
   std::size_t deliver_batches(BatchIndex last_batch, std::size_t max_bytes);
   // Fills batches_ with the batches in (after, last], up to about max_bytes, and returns their size.
   std::size_t collect_batches(BatchIndex after, BatchIndex last, std::size_t max_bytes);
+  bool must_cold_replica_replay();
+  [[nodiscard]] bool can_adopt(std::uint64_t history, const SnapshotInfo& info) const;
+  void hold_snapshot(const SnapshotInfo& info);
+  void publish_debt(BatchIndex applied_batch);
   void discard_state(std::string_view reason);
 
   NatState& state_;
@@ -128,23 +140,27 @@ class LogFollower {
   CommitListener& listener_;
   const Options options_;
   Replayer replayer_;
+  SnapshotDiff diff_;  // Owned by the caller of update_state().
 
   // Held for each round. It covers the log's readers and the fields below, and comes before rows_mutex_.
   std::mutex round_mutex_;
   std::atomic<int> waiter_count_{0};
   mutable std::shared_mutex rows_mutex_;
-  std::atomic<Content> content_{Content::kRunnable};
+  std::atomic<bool> has_state_{true};
   StatePosition applied_;  // The link thread's while the role is kWriting.
   std::atomic<BatchIndex> delivered_batch_;
-  std::optional<SnapshotInfo> held_snapshot_;
+  std::optional<SnapshotInfo> held_snapshot_;  // Obsolete once applied_ has passed it.
   std::vector<BatchView> batches_;
   double records_per_byte_ = 0;  // Of the last round of replay.
 
   std::atomic<std::uint64_t> history_{options_.history};
   std::atomic<std::uint64_t> lineage_{generate_random_word()};
-  std::atomic<std::uint64_t> load_count_{0};
   std::atomic<BatchIndex> folded_batch_;
+  Relaxed<BatchIndex> applied_batch_;
   Counter replay_debt_bytes_;
+  Counter update_step_count_;
+  std::atomic<bool> has_failed_update_{false};
+  Counter pending_change_count_;  // Of the running update_state().
   Counter replayed_record_count_;
   Counter divergence_count_;
   Counter reset_count_;

@@ -47,14 +47,6 @@ ReplayOptions get_takeover_replay(const Config& config, const NodeConfig& node) 
   return {std::min<std::size_t>(config.datapath.worker_count, cpu_count), node.worker_cpus, true};
 }
 
-// Unlike replay, the rebuild is not limited to one thread for each worker. The caller is on a service CPU.
-std::vector<int> get_rebuild_cpus(const NodeConfig& node) {
-  if (node.worker_cpus.empty()) return {};
-  std::vector<int> cpus = node.service_cpus;
-  cpus.insert(cpus.end(), node.worker_cpus.begin(), node.worker_cpus.end());
-  return cpus;
-}
-
 ReplayOptions get_background_replay() {
   return {std::min(kMaxBackgroundThreadCount, count_available_cpus()), {}, true};
 }
@@ -81,14 +73,13 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
       follower_(state_, log_, loaded_position_, *this,
                 {config_.replication.standby, disk_store_.choose_history(),
                  get_takeover_replay(config_, node_config_), get_background_replay(),
-                 get_rebuild_cpus(node_config_), [this](StatePosition end) { writer_.prepare_epoch(end); },
-                 [this] { network_->wake(); }}),
+                 [this](StatePosition end) { writer_.prepare_epoch(end); }, [this] { network_->wake(); }}),
       writer_(environment_, log_, follower_, workers_, *network_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
       disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_,
                    audit_trail_.get()),
       fetcher_(environment_, self, log_, follower_, get_background_replay(),
-               [this] { return disk_writer_.is_snapshot_running(); }),
+               [this] { return disk_writer_.get_required_batch(); }),
       port_controller_(*port_, workers_.signals),
       host_(config_.replication, follower_, workers_, writer_, port_controller_, fetcher_,
             disk_writer_.get_log(), audit_trail_.get()),
@@ -155,6 +146,7 @@ MemberOptions Node::create_member_options(bool bootstrap) {
   MemberOptions options{.self = self_,
                         .lease_ms = config_.replication.lease_ms,
                         .disk_sync_interval_ms = config_.replication.disk_sync_interval_ms,
+                        .waits_for_disk = config_.replication.wait_for_disk,
                         .is_replicated = config_.replication.enabled,
                         .bootstrap = bootstrap,
                         .nonce = generate_random_word(),

@@ -10,6 +10,9 @@ namespace {
 
 constexpr MonotonicNs kWaitTimeoutNs = 10'000'000'000;
 constexpr std::chrono::milliseconds kRetryDelay(50);
+// An increment is fetched early at these shares, since the debt keeps growing during the fetch.
+constexpr double kIncrementLogFill = 0.25;
+constexpr double kIncrementDebtRatio = 0.5;
 
 struct SnapshotRequest {
   std::uint8_t tag = kSnapshotChannelTag;
@@ -53,7 +56,7 @@ void serve_snapshot(SnapshotSource& source, BulkChannel& channel, Bytes request_
 
 SnapshotFetcher::SnapshotFetcher(const WorkerEnvironment& environment, NodeIndex self, const BatchLog& log,
                                  LogFollower& follower, ReplayOptions rebuild_options,
-                                 std::function<bool()> is_disk_snapshot_running)
+                                 std::function<BatchIndex()> get_required_batch)
     : config_(environment.config.replication),
       state_(environment.state),
       network_(environment.network),
@@ -61,7 +64,7 @@ SnapshotFetcher::SnapshotFetcher(const WorkerEnvironment& environment, NodeIndex
       log_(log),
       follower_(follower),
       rebuild_options_(std::move(rebuild_options)),
-      is_disk_snapshot_running_(std::move(is_disk_snapshot_running)),
+      get_required_batch_(std::move(get_required_batch)),
       // Only address space: the margin is for duplicate entries, port blocks and the policy.
       staging_(3 * estimate_snapshot_bytes(state_) + (std::size_t{1} << 32)) {
   if (config_.enabled && config_.standby == Standby::kCold)
@@ -95,7 +98,11 @@ void SnapshotFetcher::run(const std::stop_token& stop_token) {
     } catch (const std::runtime_error& error) {
       spdlog::warn("fetching a snapshot failed: {}", error.what());
       std::this_thread::sleep_for(kRetryDelay);
-      if (job) follower_.report_failed_fetch(job->history);
+      if (job) {
+        follower_.report_failed_fetch(job->history);
+      } else {
+        follower_.report_failed_update();
+      }
     }
   }
 }
@@ -108,8 +115,10 @@ bool SnapshotFetcher::is_increment_due() const {
     return false;
   }
   const MonotonicNs interval_ns = MonotonicNs{config_.cold_snapshot_interval_ms} * 1'000'000;
-  return debt_bytes > log_.get_capacity_bytes() / 4 ||
-         get_monotonic_ns() - get_last_fetch_ns() >= interval_ns * (is_disk_snapshot_running_() ? 3 : 1);
+  const BatchIndex applied_batch = follower_.get_applied_batch();
+  return log_.compute_fill_after(applied_batch) > kIncrementLogFill ||
+         follower_.compute_debt_ratio() > kIncrementDebtRatio || applied_batch < get_required_batch_() ||
+         get_monotonic_ns() - last_fetch_ns_ >= interval_ns;
 }
 
 void SnapshotFetcher::check_job(const Job& job) const {
@@ -143,17 +152,21 @@ void SnapshotFetcher::fetch_state(const Job& job) {
   const MonotonicNs rebuild_start_ns = get_monotonic_ns();
   write_rows([this] {
     state_.pool.prefault(state_.get_policy());
-    if (config_.standby == Standby::kHot && !state_.rebuild_derived_state(rebuild_options_.thread_count)) {
+    if (!state_.rebuild_derived_state(rebuild_options_.thread_count)) {
       throw SnapshotError("its rows contradict each other");
     }
   });
-  adopt_snapshot(job, loader.get_info(), {});
+  wait_for_cut(job, loader.get_info());
+  if (!follower_.adopt_state(job.history, loader.get_info()))
+    throw SnapshotError("its cut is not in this node's log");
+  last_fetch_ns_ = start_ns;
   spdlog::info("fetched the state at batch {} in {} ms and rebuilt its indexes in {} ms",
                loader.get_info().position.batch, (rebuild_start_ns - start_ns) / 1'000'000,
                (get_monotonic_ns() - rebuild_start_ns) / 1'000'000);
 }
 
 void SnapshotFetcher::fetch_increment(const Job& job) {
+  const MonotonicNs start_ns = get_monotonic_ns();
   std::size_t size_bytes = 0;
   receive_chunks(job, follower_.get_held_snapshot(), [&](Bytes bytes) {
     const auto chunk = parse_chunk(bytes);
@@ -165,18 +178,21 @@ void SnapshotFetcher::fetch_increment(const Job& job) {
   const Bytes snapshot(staging_.data(), size_bytes);
   const auto info = parse_snapshot_info(snapshot);
   if (!info) throw SnapshotError("its first chunk is missing");
-  adopt_snapshot(job, *info, snapshot);
+  wait_for_cut(job, *info);
+  const MonotonicNs update_start_ns = get_monotonic_ns();
+  if (!follower_.update_state(job.history, snapshot))
+    throw SnapshotError("it no longer fits this node's log and state");
+  last_fetch_ns_ = start_ns;
+  spdlog::debug("fetched {} bytes of snapshot in {} ms and applied them in {} ms", size_bytes,
+                (update_start_ns - start_ns) / 1'000'000, (get_monotonic_ns() - update_start_ns) / 1'000'000);
 }
 
-void SnapshotFetcher::adopt_snapshot(const Job& job, const SnapshotInfo& info, Bytes snapshot) {
+void SnapshotFetcher::wait_for_cut(const Job& job, const SnapshotInfo& info) const {
   const MonotonicNs deadline_ns = get_monotonic_ns() + kWaitTimeoutNs / 5;
   while (log_.get_last_batch() < info.position.batch && get_monotonic_ns() < deadline_ns) {
     check_job(job);
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  if (!follower_.adopt_snapshot(job.history, info, snapshot))
-    throw SnapshotError("its cut is not in this node's log");
-  last_fetch_ns_.set(get_monotonic_ns());
 }
 
 }  // namespace ftnat

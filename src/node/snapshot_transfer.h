@@ -16,15 +16,13 @@ void serve_snapshot(SnapshotSource& source, BulkChannel& channel, Bytes request,
 // The thread that fetches a joining node's state, and a cold replica's periodic increments.
 class SnapshotFetcher {
  public:
-  // A cold replica postpones an increment, within limits, while is_disk_snapshot_running() is true.
+  // A cold replica fetches an increment at once if its state is before get_required_batch().
   SnapshotFetcher(const WorkerEnvironment& environment, NodeIndex self, const BatchLog& log,
                   LogFollower& follower, ReplayOptions rebuild_options,
-                  std::function<bool()> is_disk_snapshot_running);
+                  std::function<BatchIndex()> get_required_batch);
 
   // Fetches the state for the log that was reset to `history`. Does not block.
   void request_state(NodeIndex primary, std::uint64_t history);
-  // When the last snapshot was adopted, or 0.
-  [[nodiscard]] MonotonicNs get_last_fetch_ns() const { return last_fetch_ns_.get(); }
 
  private:
   struct Job {
@@ -39,7 +37,7 @@ class SnapshotFetcher {
   // Calls consume(chunk) until it returns true.
   void receive_chunks(const Job& job, const std::optional<SnapshotInfo>& base,
                       const std::function<bool(Bytes)>& consume);
-  void adopt_snapshot(const Job& job, const SnapshotInfo& info, Bytes snapshot);
+  void wait_for_cut(const Job& job, const SnapshotInfo& info) const;
   void check_job(const Job& job) const;
 
   const ReplicationConfig& config_;
@@ -49,12 +47,12 @@ class SnapshotFetcher {
   const BatchLog& log_;
   LogFollower& follower_;
   ReplayOptions rebuild_options_;
-  std::function<bool()> is_disk_snapshot_running_;
+  std::function<BatchIndex()> get_required_batch_;
   // A cold replica keeps its last snapshot usable until the next one is complete.
   LargeArray<std::uint8_t> staging_;
   std::mutex job_mutex_;
   std::optional<Job> job_;
-  Relaxed<MonotonicNs> last_fetch_ns_;
+  MonotonicNs last_fetch_ns_ = 0;  // When the last successful fetch began.
   std::stop_token stop_token_;
   Event wakeup_;
   std::jthread thread_;

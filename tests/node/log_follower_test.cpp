@@ -27,14 +27,15 @@ class ColdFollowerTest : public testing::Test, private CommitListener {
     follower_->start_thread();
   }
 
-  // Appends and commits size_bytes of traffic records. Returns false if the log stays full.
-  bool append_batches(std::size_t size_bytes) {
-    constexpr std::size_t kRecordCount = 32;
-    std::vector<std::uint8_t> body(sizeof(SegmentHeader) + kRecordCount * kMaxRecordBytes);
-    store_unaligned(body.data(), SegmentHeader{.size_bytes = kRecordCount * kMaxRecordBytes});
+  // Appends and commits size_bytes of traffic records, in batches of record_count. Returns false if the log
+  // stays full.
+  bool append_batches(std::size_t size_bytes, std::uint32_t record_count = 32) {
+    std::vector<std::uint8_t> body(sizeof(SegmentHeader) + record_count * kMaxRecordBytes);
+    store_unaligned(body.data(),
+                    SegmentHeader{.size_bytes = static_cast<std::uint32_t>(record_count * kMaxRecordBytes)});
     for (std::size_t offset = sizeof(SegmentHeader); offset < body.size(); offset += kMaxRecordBytes)
       store_unaligned(&body[offset], TrafficHeader{.word_count = UINT8_MAX});
-    for (std::size_t count = size_bytes / body.size(); count > 0; --count) {
+    for (std::size_t count = size_bytes / (sizeof(BatchHeader) + body.size()); count > 0; --count) {
       const auto batch = build_batch({.position = {1, log_->get_last_batch() + 1}}, body);
       if (!wait_until([&] { return log_->append(BatchView(batch.data())); })) return false;
       follower_->set_committed_batch(log_->get_last_batch());
@@ -58,6 +59,17 @@ TEST_F(ColdFollowerTest, ReplaysWhenItsLogFills) {
   EXPECT_EQ(follower_->get_status(), StateStatus::kReady);
 }
 
+TEST_F(ColdFollowerTest, ReplaysWhenSmallBatchesFillTheIndexOfItsLog) {
+  start_follower(kMebibyte);
+  EXPECT_TRUE(append_batches(kMebibyte, 0));
+}
+
+TEST_F(ColdFollowerTest, ReplaysWhenALargeBatchDoesNotFitItsLog) {
+  start_follower(kMebibyte);
+  ASSERT_TRUE(append_batches(kMebibyte * 74 / 100, 1));
+  EXPECT_TRUE(append_batches(kMebibyte / 2, kMebibyte / 3 / kMaxRecordBytes));
+}
+
 TEST_F(ColdFollowerTest, ReportsADebtThatWouldDelayATakeover) {
   start_follower(80 * kMebibyte);
   ASSERT_TRUE(append_batches(40 * kMebibyte));
@@ -65,6 +77,8 @@ TEST_F(ColdFollowerTest, ReportsADebtThatWouldDelayATakeover) {
   EXPECT_FALSE(follower_->has_excessive_debt());
   ASSERT_TRUE(append_batches(10 * kMebibyte));
   EXPECT_TRUE(wait_until([&] { return follower_->has_excessive_debt(); }));
+  follower_->report_failed_update();
+  EXPECT_TRUE(wait_until([&] { return follower_->get_replay_debt_bytes() == 0; }));
 }
 
 }  // namespace
