@@ -13,6 +13,7 @@ namespace {
 // Each queue has its own link, so that no buffer passes between workers through this process, where
 // ThreadSanitizer could not follow it.
 constexpr std::uint32_t kWorkerCount = 2;
+constexpr std::size_t kDrainPollCount = 64;  // A link polls its idle lanes only now and then.
 constexpr std::size_t kMaxOutputBytes = std::size_t{1} << 30;
 constexpr std::size_t kIpSourceOffset = 26;
 constexpr std::size_t kUdpOffset = 34;
@@ -111,6 +112,9 @@ nlohmann::json RunningGroup::run_json_command(std::vector<std::string> arguments
 
 std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<Datagram>& datagrams,
                                                              Side side, std::int64_t timeout_ms) {
+  // A link gives out no buffer of a node that it has not sent to until it has read that node's completions.
+  for (std::size_t poll = 0; poll < kDrainPollCount; ++poll)
+    network_->get_link(poll % kWorkerCount).receive();
   const std::uint32_t first_tag = next_tag_;
   for (const Datagram& datagram : datagrams) {
     test::PacketSpec packet{.source = datagram.source, .destination = datagram.destination};
