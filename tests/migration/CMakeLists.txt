@@ -1,3 +1,6 @@
+add_layer_tests(migration ftnat_recovery)
+target_compile_definitions(migration_tests PRIVATE FTNAT_FIXTURES="${PROJECT_SOURCE_DIR}/tests/fixtures")
+
 find_program(PYTEST pytest-3 REQUIRED)
 
 add_test(NAME Upgrade COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_upgrade.py)

@@ -1,0 +1,152 @@
+// The expected positions and counts are those with which f00ffe8 loads the same files.
+#include "recovery/migration/migration.h"
+
+#include <gtest/gtest.h>
+
+#include "base/errors.h"
+#include "recovery/disk_store.h"
+#include "tests/migration/version1_fixture.h"
+
+namespace ftnat {
+namespace {
+
+using simulation::DiskImage;
+using simulation::MemoryDisk;
+
+struct Loaded {
+  BatchIndex batch = 0;
+  std::uint64_t connection_count = 0;
+  std::uint64_t digest = 0;
+  std::vector<std::uint8_t> clean_stop;
+  std::size_t file_count = 0;
+  bool operator==(const Loaded&) const = default;
+};
+
+Loaded migrate_and_load(DiskImage image, const MigrationOptions& options = {}) {
+  MemoryDisk disk(std::move(image), [] {});
+  migrate_state_directory(disk, get_version1_layout(), options);
+  const std::size_t file_count = disk.list_files().size();
+  NatState state(get_version1_layout(), 1);
+  DiskStore store(disk);
+  const BatchIndex batch = store.load(state).position.batch;
+  return {batch, state.slots.get_used_count(), state.compute_digest(), store.take_clean_stop(), file_count};
+}
+
+class Migration : public testing::Test {
+ protected:
+  void check_loaded(BatchIndex batch, std::uint64_t connection_count) {
+    const Loaded loaded = migrate_and_load(image_);
+    EXPECT_EQ(loaded.batch, batch);
+    EXPECT_EQ(loaded.connection_count, connection_count);
+  }
+  void check_refusal(const NatLayout& layout) {
+    MemoryDisk disk(image_, [] { ADD_FAILURE() << "a refused migration wrote to the disk"; });
+    EXPECT_THROW(migrate_state_directory(disk, layout), InputError);
+  }
+
+  simulation::Scheduler scheduler_{1};
+  DiskImage image_ = read_version1_image("crash/b");
+  std::vector<std::uint8_t>& full_snapshot_ = image_.begin()->second.bytes;
+  std::vector<std::uint8_t>& increment_ = std::next(image_.begin())->second.bytes;
+  std::vector<std::uint8_t>& log_ = image_.rbegin()->second.bytes;
+};
+
+TEST_F(Migration, NodesAtOnePositionGetOneStateOnAnyNumberOfThreads) {
+  check_loaded(592, 117);
+  EXPECT_EQ(migrate_and_load(image_), migrate_and_load(read_version1_image("crash/c"), {.thread_count = 3}));
+  EXPECT_EQ(migrate_and_load(read_version1_image("clean-stop/a")).digest,
+            migrate_and_load(read_version1_image("clean-stop/b")).digest);
+}
+
+// This node was deposed and fetched the state again, and has no snapshot of its new history yet.
+TEST_F(Migration, TheLogOfAnotherHistoryIsLeftOut) {
+  image_ = read_version1_image("crash/a");
+  check_loaded(456, 80);
+}
+
+TEST_F(Migration, ALogEndsAtItsTornBatch) {
+  log_.resize(13'001);
+  check_loaded(459, 81);
+}
+
+TEST_F(Migration, ALogEndsAtItsCorruptBatch) {
+  log_[13'001] ^= 1;
+  check_loaded(459, 81);
+}
+
+TEST_F(Migration, ACorruptIncrementLeavesTheFullSnapshot) {
+  increment_[increment_.size() - 100] ^= 1;
+  check_loaded(132, 28);
+}
+
+TEST_F(Migration, ATornFullSnapshotLeavesNoStateAndEveryFile) {
+  full_snapshot_.pop_back();
+  EXPECT_EQ(migrate_and_load(image_), (Loaded{.file_count = image_.size()}));
+}
+
+TEST_F(Migration, ALogThatDivergesIsIgnored) {
+  MutableBytes batch(log_);
+  const auto get_size = [&] { return load_unaligned<version1::BatchHeader>(batch.data()).size_bytes; };
+  while (get_size() == sizeof(version1::BatchHeader)) batch = batch.subspan(get_size());
+  batch[sizeof(version1::BatchHeader) + 8 + offsetof(version1::Record, decision_hash)] ^= 1;
+  repair_checksum(batch.first(get_size()));
+  check_loaded(347, 56);
+}
+
+TEST_F(Migration, ALogOfALaterVersionIsRefused) {
+  log_[offsetof(version1::UnitHeader, version)] = kLogFormatVersion + 1;
+  check_refusal(get_version1_layout());
+}
+
+TEST_F(Migration, AStateThatDoesNotFitTheConfigurationIsRefused) {
+  NatLayout layout = get_version1_layout();
+  layout.port_block_size = 64;
+  check_refusal(layout);
+  layout = get_version1_layout();
+  layout.max_connections = 100;
+  check_refusal(layout);
+}
+
+TEST_F(Migration, NothingIsWrittenUntilTheAuditEventsAreFlushed) {
+  std::size_t appended_count = 0;
+  std::size_t flushed_count = 0;
+  MemoryDisk disk(image_, [&] { EXPECT_EQ(flushed_count, 28U); });
+  MigrationOptions options{
+      .append_events = [&](auto, auto&, auto events, auto) { appended_count += events.size(); },
+      .flush_events = [] { throw std::system_error(ENOSPC, std::generic_category()); }};
+  EXPECT_THROW(migrate_state_directory(disk, get_version1_layout(), options), std::system_error);
+  appended_count = 0;
+  options.flush_events = [&] { flushed_count = appended_count; };
+  migrate_state_directory(disk, get_version1_layout(), options);
+  EXPECT_EQ(disk.list_files().size(), 1U);
+}
+
+TEST_F(Migration, APowerLossOrAFullDiskAtAnyWriteLosesNothing) {
+  for (const char* node : {"crash/a", "crash/b", "clean-stop/a"}) {
+    const DiskImage image = read_version1_image(node);
+    const Loaded expected = migrate_and_load(image);
+    EXPECT_EQ(expected.clean_stop.empty(), !image.contains("clean-stop"));
+    std::size_t failing_index = 0;
+    for (bool has_failed = true; has_failed; ++failing_index) {
+      SCOPED_TRACE(testing::Message() << node << ", write " << failing_index);
+      std::size_t write_index = 0;
+      DiskImage crash_image;
+      MemoryDisk disk(image, [&] {
+        if (write_index++ != failing_index) return;
+        crash_image = disk.create_crash_image(scheduler_);
+        throw std::system_error(ENOSPC, std::generic_category());
+      });
+      try {
+        migrate_state_directory(disk, get_version1_layout());
+        has_failed = false;
+      } catch (const std::system_error&) {
+        EXPECT_EQ(migrate_and_load(crash_image), expected);
+      }
+      EXPECT_EQ(migrate_and_load(disk.create_crash_image(scheduler_)), expected);
+    }
+    EXPECT_GT(failing_index, 8U);
+  }
+}
+
+}  // namespace
+}  // namespace ftnat

@@ -1,0 +1,38 @@
+// The state directories of tests/fixtures/version1, in memory.
+#pragma once
+
+#include <xxhash.h>
+
+#include "base/files.h"
+#include "nat/settings.h"
+#include "recovery/migration/version1_format.h"
+#include "tests/simulation/memory_disk.h"
+
+namespace ftnat {
+
+// That of local_group.py.
+inline NatLayout get_version1_layout() {
+  return {.inside_prefixes = {parse_prefix("100.64.0.0/24").value()},
+          .port_block_size = 8,
+          .max_connections = 5000,
+          .filtering = Filtering::kEndpointIndependent};
+}
+
+// `node` is a path such as "crash/b".
+inline simulation::DiskImage read_version1_image(const std::string& node) {
+  const auto directory = std::filesystem::path(FTNAT_FIXTURES) / "version1" / node / "state";
+  simulation::DiskImage image;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string contents = read_input_file(entry.path(), 1 << 20);
+    image[entry.path().filename()] = {{contents.begin(), contents.end()}, contents.size()};
+  }
+  return image;
+}
+
+// `unit` is one batch or chunk.
+inline void repair_checksum(MutableBytes unit) {
+  const Bytes covered = unit.subspan(sizeof(version1::UnitHeader::checksum));
+  std::ranges::copy(get_object_bytes(XXH3_64bits(covered.data(), covered.size())), unit.begin());
+}
+
+}  // namespace ftnat
