@@ -1,0 +1,71 @@
+"""Real loss, a real MTU limit and a real rate limit on one node's peer link, made with nftables."""
+import contextlib
+import socket
+import time
+
+import pytest
+
+from group import Group, GroupOptions
+from network import NEAR_ADDRESSES, NODE_NAMES, SERVER_ADDRESS, Network, get_peer_address
+
+SERVER_PORT = 5300
+FAULT_DURATION_S = 4
+BURST_INTERVAL_S = 0.02
+BURST_FLOW_COUNT = 20  # Their batch is longer than 600 bytes. The log has about 80,000 bytes a second.
+MAX_OUTAGE_S = 0.8
+DROP_CONDITIONS = {"loss": "numgen random mod 100 < 20",
+                   "small_mtu": "meta length > 600",
+                   "rate_limit": "meta l4proto tcp limit rate over 30 kbytes/second burst 2 kbytes"}
+
+
+def impair_peer_link(network: Network, name: str, condition: str) -> None:
+    """The rules are on the receiving machines, so that the sender's kernel does not learn of the drops."""
+    for receiver in NODE_NAMES:
+        # A packet that segmentation offload has not split would count as one.
+        network.configure(receiver, "link set peers gso_max_segs 1")
+        sender_match = "" if receiver == name else f"ip saddr {get_peer_address(name)}"
+        network.run(receiver, "nft --file -", f"""table ip faults {{ chain input {{
+            type filter hook input priority 0; iifname peers {sender_match} {condition} drop; }}; }}""")
+
+
+def open_flows(network: Network, group: Group, primary: str) -> tuple[float, list[bool]]:
+    """Returns the longest time in which no new flow passed, and is_protected of `primary` at each burst."""
+    with network.enter("server"):
+        server = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    server.bind((SERVER_ADDRESS, SERVER_PORT))
+    server.setblocking(False)
+    passed_s = start_s = time.monotonic()
+    longest_outage_s = 0.0
+    protection = []
+    flow_count = 0
+    while time.monotonic() < start_s + FAULT_DURATION_S:
+        with network.enter("near"):
+            for flow_count in range(flow_count + 1, flow_count + 1 + BURST_FLOW_COUNT):
+                with socket.socket(type=socket.SOCK_DGRAM) as client:
+                    client.bind((NEAR_ADDRESSES[flow_count % len(NEAR_ADDRESSES)], 10_000 + flow_count))
+                    client.sendto(b"x", (SERVER_ADDRESS, SERVER_PORT))
+        time.sleep(BURST_INTERVAL_S)
+        protection.append(bool(group.get_status(primary).get("is_protected")))
+        longest_outage_s = max(longest_outage_s, time.monotonic() - passed_s)
+        with contextlib.suppress(BlockingIOError):
+            while server.recv(1):
+                passed_s = time.monotonic()
+    return longest_outage_s, protection
+
+
+@pytest.mark.parametrize("is_primary", [True, False], ids=["primary", "replica"])
+@pytest.mark.parametrize("fault", DROP_CONDITIONS)
+def test_half_working_link(network: Network, fault: str, is_primary: bool) -> None:
+    group = Group(network, GroupOptions(lease_ms=100))
+    primary = group.wait_for_protection()
+    replica = next(name for name in NODE_NAMES if name != primary)
+    impair_peer_link(network, primary if is_primary else replica, DROP_CONDITIONS[fault])
+    outage_s, protection = open_flows(network, group, primary)
+    print(f"outage: {outage_s:.3f} s, protected at {sum(protection)} of {len(protection)} bursts")
+    assert outage_s < MAX_OUTAGE_S
+    # A lossy link may carry the log in time for a while.
+    late_protection = protection[len(protection) // 2:]
+    assert sum(late_protection) <= (len(late_protection) // 4 if fault == "loss" else 0)
+    for name in NODE_NAMES:
+        network.run(name, "nft flush ruleset")
+    group.wait_for_protection()
