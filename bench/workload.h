@@ -94,6 +94,9 @@ enum class FaultAction : std::uint8_t {
   kPartitionOneWay,
   kPartitionInbound,
   kSlowLink,
+  kLossyLink,
+  kSmallMtu,
+  kThrottledLink,
   kSwitchover,
   kStop,
   kFullDisk,
@@ -114,9 +117,12 @@ struct Fault {
   std::optional<double> duration_s;
   FaultDisk disk = FaultDisk::kKept;
   FaultPhase during = FaultPhase::kAny;
-  double delay_ms = 0;      // With kSlowLink, kSlowDisk and kSlowWorkers.
-  double offset_s = 0;      // With kClockJump.
-  std::uint32_t count = 1;  // In [[fault_sequence]]: how many times in a row.
+  double delay_ms = 0;          // With kSlowLink, kSlowDisk and kSlowWorkers.
+  double loss_percent = 0;      // With kLossyLink.
+  std::uint32_t mtu_bytes = 0;  // With kSmallMtu.
+  double rate_mbit_s = 0;       // With kThrottledLink.
+  double offset_s = 0;          // With kClockJump.
+  std::uint32_t count = 1;      // In [[fault_sequence]]: how many times in a row.
   bool operator==(const Fault&) const = default;
 };
 

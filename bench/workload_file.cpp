@@ -28,6 +28,9 @@ const EnumNames<FaultAction> kActionNames = {{"kill", FaultAction::kKill},
                                              {"partition_one_way", FaultAction::kPartitionOneWay},
                                              {"partition_inbound", FaultAction::kPartitionInbound},
                                              {"slow_link", FaultAction::kSlowLink},
+                                             {"lossy_link", FaultAction::kLossyLink},
+                                             {"small_mtu", FaultAction::kSmallMtu},
+                                             {"throttled_link", FaultAction::kThrottledLink},
                                              {"switchover", FaultAction::kSwitchover},
                                              {"stop", FaultAction::kStop},
                                              {"full_disk", FaultAction::kFullDisk},
@@ -159,6 +162,9 @@ void bind_fault(TomlTable& table, Fault& fault) {
   table.bind_enum("disk", fault.disk, kDiskNames);
   table.bind_enum("during", fault.during, kPhaseNames);
   table.bind_number("delay_ms", fault.delay_ms, 0, kMaxDelayMs);
+  table.bind_number("loss_percent", fault.loss_percent, 0, 100);
+  table.bind_integer("mtu_bytes", fault.mtu_bytes, 68, 1500);
+  table.bind_number("rate_mbit_s", fault.rate_mbit_s, 0.001, kMaxRate);
   table.bind_number("offset_s", fault.offset_s, -kMaxClockOffsetS, kMaxClockOffsetS);
 
   const auto check_action = [&](const std::string& key, const std::vector<FaultAction>& actions) {
@@ -173,7 +179,12 @@ void bind_fault(TomlTable& table, Fault& fault) {
   if (check_action("delay_ms", {FaultAction::kSlowLink, FaultAction::kSlowDisk, FaultAction::kSlowWorkers})) {
     table.require_keys({"delay_ms"});
   }
-  if (check_action("offset_s", {FaultAction::kClockJump})) table.require_keys({"offset_s"});
+  for (const auto& [key, action] :
+       {std::pair("loss_percent", FaultAction::kLossyLink), std::pair("mtu_bytes", FaultAction::kSmallMtu),
+        std::pair("rate_mbit_s", FaultAction::kThrottledLink),
+        std::pair("offset_s", FaultAction::kClockJump)}) {
+    if (check_action(key, {action})) table.require_keys({key});
+  }
   const bool needs_primary = fault.during == FaultPhase::kTransmit || fault.during == FaultPhase::kTakeover;
   if (needs_primary && fault.target != FaultTarget::kPrimary) {
     table.reject("target", fmt::format(R"(expected "primary" with during = "{}")", get_name(fault.during)));
@@ -312,6 +323,9 @@ Workload scale_workload(Workload workload, double factor) {
     if (burst.subscriber_count) {
       scale_count("subscriber_count", *burst.subscriber_count, kMaxWorkloadSubscriberCount);
     }
+  }
+  for (std::vector<Fault>* faults : {&workload.faults, &workload.fault_sequence}) {
+    for (Fault& fault : *faults) fault.rate_mbit_s *= factor;
   }
   // Rounding subscriber_count down must not leave more connections than the subscribers may hold.
   workload.live_connections =

@@ -27,6 +27,11 @@ struct FaultControl {
   std::atomic<bool> is_receive_cut;   // This node does not hear its peers.
   std::atomic<bool> intercepts_disk;  // Read when the node starts.
   std::atomic<MonotonicNs> link_delay_ns;
+  std::atomic<double> loss_percent;
+  std::atomic<std::uint32_t> mtu_bytes;
+  std::atomic<double> link_bits_per_second;
+  std::atomic<std::uint64_t> link_fault_count;  // Rises whenever one of the last three changes.
+  std::atomic<MonotonicNs> first_mtu_drop_ns;   // Written by the node, if it is 0.
   std::atomic<MonotonicNs> disk_delay_ns;
   std::atomic<MonotonicNs> frame_delay_ns;  // What a worker spends on each frame that it receives.
   std::atomic<std::int64_t> wall_clock_offset_ms;

@@ -209,6 +209,7 @@ std::size_t FaultInjector::inject(const Fault& fault, Nodes& nodes, std::mt19937
     wait_for_stop(nodes, is_transmit ? StopPoint::kBeforeTransmit : StopPoint::kSnapshot, [] {});
     return record_start(fault, nodes, group_.get_control(first_node).stopped_at_ns);
   }
+  if (fault.action == FaultAction::kSmallMtu) return wait_for_mtu_drop(fault, nodes, random);
   const MonotonicNs start = get_monotonic_ns();
   const bool is_immediate = fault.during != FaultPhase::kTakeover;
   for (const NodeIndex node : nodes) {
@@ -244,6 +245,26 @@ std::size_t FaultInjector::crash_nodes(const Fault& fault, const Nodes& nodes) {
     if (!was_cut[node]) group_.get_control(node).is_send_cut = false;
   }
   return index;
+}
+
+std::size_t FaultInjector::wait_for_mtu_drop(const Fault& fault, const Nodes& nodes,
+                                             std::mt19937_64& random) {
+  const MonotonicNs deadline =
+      fault.duration_s ? get_monotonic_ns() + convert_to_ns(*fault.duration_s) : INT64_MAX;
+  for (const NodeIndex node : nodes) {
+    group_.get_control(node).first_mtu_drop_ns = 0;
+    set_impairment(fault, node, true, random);
+  }
+  MonotonicNs start = deadline;
+  wait_until([&] {
+    for (const NodeIndex node : nodes) {
+      if (const MonotonicNs drop_ns = group_.get_control(node).first_mtu_drop_ns)
+        start = std::min(start, drop_ns);
+    }
+    return start <= get_monotonic_ns();
+  });
+  for (const NodeIndex node : nodes) set_impairment(fault, node, start != deadline, random);
+  return record_start(fault, nodes, start);
 }
 
 NodeIndex FaultInjector::wait_for_stop(const Nodes& nodes, StopPoint point,
@@ -292,6 +313,10 @@ void FaultInjector::set_impairment(const Fault& fault, NodeIndex node, bool is_a
   if (action == kPartition || action == kPartitionOneWay) control.is_send_cut = is_active;
   if (action == kPartition || action == kPartitionInbound) control.is_receive_cut = is_active;
   if (action == kSlowLink) control.link_delay_ns = delay_ns;
+  if (action == kLossyLink) control.loss_percent = is_active ? fault.loss_percent : 0;
+  if (action == kSmallMtu) control.mtu_bytes = is_active ? fault.mtu_bytes : 0;
+  if (action == kThrottledLink) control.link_bits_per_second = is_active ? fault.rate_mbit_s * 1e6 : 0;
+  if (action == kLossyLink || action == kSmallMtu || action == kThrottledLink) ++control.link_fault_count;
   if (action == kSlowWorkers) control.frame_delay_ns = delay_ns;
   if (action == kSlowDisk) control.disk_delay_ns = delay_ns;
   if (action == kClockJump)

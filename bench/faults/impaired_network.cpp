@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "bench/faults/link_shaper.h"
 #include "node/snapshot_transfer.h"
 
 namespace ftnat::bench {
@@ -20,28 +21,36 @@ constexpr std::size_t kMinSnapshotChunkBytes = 4096;
 // A node may catch up from the log alone. It is then stopped once it has received this much of the log.
 constexpr std::size_t kCatchUpLogBytes = 32'768;
 
-void wait_until_healed(const std::atomic<bool>& is_cut) {
+// From this node to its peers, or from them to it.
+struct Direction {
+  const std::atomic<bool>& is_cut;
+  LinkShaper shaper;
+};
+
+void wait_until_passed(Direction& direction, std::size_t size_bytes) {
+  LinkShaper::Transit transit;
   const MonotonicNs deadline = get_monotonic_ns() + kBulkTimeoutNs;
-  while (is_cut) {
-    if (get_monotonic_ns() > deadline) throw std::runtime_error("bulk channel timed out in a partition");
+  while (direction.is_cut || !direction.shaper.has_passed(transit, size_bytes, get_monotonic_ns())) {
+    if (get_monotonic_ns() > deadline) throw std::runtime_error("bulk channel timed out on an impaired link");
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }
 
 class ImpairedBulkChannel : public BulkChannel {
  public:
-  ImpairedBulkChannel(std::unique_ptr<BulkChannel> channel, FaultControl& control)
-      : channel_(std::move(channel)), control_(control) {}
+  ImpairedBulkChannel(std::unique_ptr<BulkChannel> channel, FaultControl& control, Direction& outgoing,
+                      Direction& incoming)
+      : channel_(std::move(channel)), control_(control), outgoing_(outgoing), incoming_(incoming) {}
 
   void send(Bytes message) override {
-    cross_link(control_.is_send_cut);
+    cross_link(outgoing_, message.size());
     channel_->send(message);
     if (is_snapshot_chunk(message)) control_.stop_if_armed(StopPoint::kSnapshot);
   }
 
   Bytes receive() override {
     const Bytes message = channel_->receive();
-    cross_link(control_.is_receive_cut);
+    cross_link(incoming_, message.size());
     if (is_snapshot_chunk(message)) {
       control_.stop_if_armed(StopPoint::kCatchUp);
       control_.stop_if_armed(StopPoint::kSnapshot);
@@ -57,16 +66,18 @@ class ImpairedBulkChannel : public BulkChannel {
   }
 
   // Consecutive messages in one direction are pipelined, so only a change of direction pays the delay.
-  void cross_link(const std::atomic<bool>& is_cut) {
-    if (std::exchange(last_direction_, &is_cut) != &is_cut) {
+  void cross_link(Direction& direction, std::size_t size_bytes) {
+    if (std::exchange(last_direction_, &direction) != &direction) {
       std::this_thread::sleep_for(std::chrono::nanoseconds(control_.link_delay_ns));
     }
-    wait_until_healed(is_cut);
+    wait_until_passed(direction, size_bytes);
   }
 
   std::unique_ptr<BulkChannel> channel_;
   FaultControl& control_;
-  const std::atomic<bool>* last_direction_ = nullptr;
+  Direction& outgoing_;
+  Direction& incoming_;
+  const Direction* last_direction_ = nullptr;
   std::optional<std::uint8_t> tag_;
 };
 
@@ -89,6 +100,14 @@ class DelayQueue {
     return entries_.front().payload;
   }
 
+  // The same for a stream, whose first message must also pass `direction`.
+  [[nodiscard]] std::optional<Bytes> peek_passed(Direction& direction, MonotonicNs now) {
+    const std::optional<Bytes> message = peek_due(now);
+    const bool has_passed = message && !direction.is_cut &&
+                            direction.shaper.has_passed(entries_.front().transit, message->size(), now);
+    return has_passed ? message : std::nullopt;
+  }
+
   std::vector<std::uint8_t> pop() {
     std::vector<std::uint8_t> payload = std::move(entries_.front().payload);
     entries_.pop_front();
@@ -100,6 +119,7 @@ class DelayQueue {
   struct Entry {
     MonotonicNs due_at;
     std::vector<std::uint8_t> payload;
+    LinkShaper::Transit transit;
   };
   std::deque<Entry> entries_;
   std::size_t size_bytes_ = 0;
@@ -111,7 +131,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
       : network_(std::move(network)), control_(control) {}
 
   void send_datagram(NodeIndex peer, Bytes payload) override {
-    if (control_.is_send_cut) return;
+    if (control_.is_send_cut || outgoing_.shaper.drops_datagram(payload.size())) return;
     if (control_.link_delay_ns == 0) return network_->send_datagram(peer, payload);
     const std::scoped_lock lock(datagram_mutex_);
     links_[peer].sent_datagrams.push(control_.link_delay_ns, payload);
@@ -119,7 +139,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
 
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
     DelayQueue& queue = links_[peer].sent_messages;
-    if (can_bypass(queue, control_.is_send_cut)) return network_->send_message(peer, header, body);
+    if (can_bypass(queue, outgoing_)) return network_->send_message(peer, header, body);
     if (queue.is_full()) return false;
     queue.push(control_.link_delay_ns, header, body);
     return true;
@@ -144,14 +164,16 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   void wake() override { network_->wake(); }
 
   std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex peer) override {
-    wait_until_healed(control_.is_send_cut);
-    wait_until_healed(control_.is_receive_cut);
-    return std::make_unique<ImpairedBulkChannel>(network_->open_bulk_channel(peer), control_);
+    wait_until_passed(outgoing_, 0);
+    wait_until_passed(incoming_, 0);
+    return std::make_unique<ImpairedBulkChannel>(network_->open_bulk_channel(peer), control_, outgoing_,
+                                                 incoming_);
   }
 
   std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
     std::unique_ptr<BulkChannel> channel = network_->accept_bulk_channel(timeout_ms);
-    return channel ? std::make_unique<ImpairedBulkChannel>(std::move(channel), control_) : nullptr;
+    return channel ? std::make_unique<ImpairedBulkChannel>(std::move(channel), control_, outgoing_, incoming_)
+                   : nullptr;
   }
 
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex peer) const override {
@@ -179,7 +201,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   }
 
   void handle_datagram(NodeIndex peer, Bytes payload) override {
-    if (control_.is_receive_cut) return;
+    if (control_.is_receive_cut || incoming_.shaper.drops_datagram(payload.size())) return;
     if (control_.link_delay_ns == 0) return get_listener().handle_datagram(peer, payload);
     links_[peer].received_datagrams.push(control_.link_delay_ns, payload);
   }
@@ -189,7 +211,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
     if (link.has_overflowed) return;
     received_bytes_ += payload.size();
     if (received_bytes_ >= kCatchUpLogBytes) control_.stop_if_armed(StopPoint::kCatchUp);
-    if (can_bypass(link.received_messages, control_.is_receive_cut)) {
+    if (can_bypass(link.received_messages, incoming_)) {
       get_listener().handle_message(peer, payload);
     } else if (link.received_messages.is_full()) {
       link.has_overflowed = true;
@@ -206,8 +228,9 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
     get_listener().handle_connection_reset(peer);
   }
 
-  [[nodiscard]] bool can_bypass(const DelayQueue& queue, const std::atomic<bool>& is_cut) const {
-    return !is_cut && control_.link_delay_ns == 0 && queue.is_empty();
+  [[nodiscard]] bool can_bypass(const DelayQueue& queue, const Direction& direction) const {
+    return !direction.is_cut && !direction.shaper.is_active() && control_.link_delay_ns == 0 &&
+           queue.is_empty();
   }
 
   // For a delivery, which poll() reports.
@@ -226,20 +249,22 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
     const MonotonicNs now = get_monotonic_ns();
     for (const std::scoped_lock lock(datagram_mutex_); link.sent_datagrams.peek_due(now);)
       network_->send_datagram(peer, link.sent_datagrams.pop());
-    while (const auto message = link.sent_messages.peek_due(now)) {
-      if (control_.is_send_cut || !network_->send_message(peer, {}, *message)) break;
+    while (const auto message = link.sent_messages.peek_passed(outgoing_, now)) {
+      if (!network_->send_message(peer, {}, *message)) break;
       link.sent_messages.pop();
     }
     while (link.received_datagrams.peek_due(now)) {
       get_listener().handle_datagram(peer, link.received_datagrams.pop());
     }
-    while (!control_.is_receive_cut && link.received_messages.peek_due(now)) {
+    while (link.received_messages.peek_passed(incoming_, now)) {
       get_listener().handle_message(peer, link.received_messages.pop());
     }
   }
 
   std::unique_ptr<PeerNetwork> network_;
   FaultControl& control_;
+  Direction outgoing_{control_.is_send_cut, LinkShaper(control_)};
+  Direction incoming_{control_.is_receive_cut, LinkShaper(control_)};
   std::array<Link, kGroupSize> links_;
   std::mutex datagram_mutex_;  // Guards sent_datagrams, which any thread fills.
   PeerListener* listener_ = nullptr;

@@ -1,4 +1,4 @@
-// Partitions and slow links without root: a decorator on one node's PeerNetwork.
+// Partitions, and slow, lossy or throttled links without root: a decorator on one node's PeerNetwork.
 //
 // A cut direction loses its datagrams. Its streams behave as TCP does: they stall, and then either resume
 // without a gap or are reset. Delayed data waits in the node's own memory, so a crash loses it.

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/clock.h"
+#include "bench/faults/link_shaper.h"
 
 namespace ftnat::bench {
 namespace {
@@ -72,6 +73,50 @@ class ImpairedNetworkTest : public testing::Test {
   std::unique_ptr<PeerNetwork> network_ = impair_network(std::unique_ptr<PeerNetwork>(inner_), control_);
   Recorder received_;
 };
+
+TEST_F(ImpairedNetworkTest, ASmallMtuStallsAStreamAtItsFirstLongMessage) {
+  control_.mtu_bytes = 600;
+  exchange(1, 500);
+  exchange(2, 600);
+  exchange(3, 1);
+  EXPECT_THAT(inner_->sent.datagrams, ElementsAre(1, 2, 3));
+  EXPECT_THAT(inner_->sent.messages, ElementsAre(1));
+  EXPECT_THAT(received_.messages, ElementsAre(1));
+  control_.mtu_bytes = 0;
+  network_->poll(received_, 0);
+  EXPECT_THAT(inner_->sent.messages, ElementsAre(1, 2, 3));
+  EXPECT_THAT(received_.messages, ElementsAre(1, 2, 3));
+}
+
+TEST(LinkShaper, LosesItsShareOfDatagramsAndDelaysSomeMessagesByATimeout) {
+  FaultControl control;
+  control.loss_percent = 20;
+  LinkShaper shaper(control);
+  int drop_count = 0;
+  int timeout_count = 0;
+  for (int count = 0; count < 10'000; ++count) {
+    drop_count += shaper.drops_datagram(100) ? 1 : 0;
+    LinkShaper::Transit transit;
+    timeout_count +=
+        !shaper.has_passed(transit, 100, 1) && !shaper.has_passed(transit, 100, 199'000'000) ? 1 : 0;
+  }
+  EXPECT_NEAR(drop_count, 2000, 300);
+  EXPECT_NEAR(timeout_count, 400, 150);
+}
+
+TEST(LinkShaper, StreamsShareTheRateUntilTheFaultEnds) {
+  FaultControl control;
+  control.link_bits_per_second = 8000;
+  LinkShaper shaper(control);
+  std::array<LinkShaper::Transit, 2> transits;
+  for (LinkShaper::Transit& transit : transits) EXPECT_FALSE(shaper.has_passed(transit, 1000, 0));
+  EXPECT_TRUE(shaper.has_passed(transits[0], 1000, 1'000'000'000));
+  EXPECT_FALSE(shaper.has_passed(transits[1], 1000, 1'999'000'000));
+  control.link_bits_per_second = 8e12;
+  ++control.link_fault_count;
+  shaper.has_passed(transits[1], 1000, 1'999'000'000);
+  EXPECT_TRUE(shaper.has_passed(transits[1], 1000, 1'999'000'010));
+}
 
 TEST_F(ImpairedNetworkTest, ACutLosesDatagramsAndStallsMessagesInItsDirectionOnly) {
   set_cuts(true, false);

@@ -49,6 +49,8 @@ def test_every_fault_is_survived(runs, mode):
             assert fault["lost_packets"] == 0, fault
         elif fault["action"] in ("kill", "partition", "partition_one_way", "partition_inbound"):
             assert fault["outage_ms"] > 0, fault
+        elif fault["action"] in ("lossy_link", "small_mtu", "throttled_link"):
+            assert fault["outage_ms"] < 1000, fault
 
 
 def test_a_crash_that_loses_log_in_flight_breaks_nothing(runs):
