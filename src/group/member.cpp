@@ -59,6 +59,8 @@ void Member::Protocol::advance_control() {
   context_.control_timer_ns = context_.now_ns + context_.heartbeat_interval_ns;
   const bool is_in_recovery = is_recovering();
   membership_.advance(is_in_recovery);
+  // A peer that has only just failed must count as down when the witness is chosen.
+  is_stopping_ |= stop_request_ns_ != kNeverNs && membership_.has_polled_peers(stop_request_ns_);
   if (primary_) advance_primary(*primary_, is_in_recovery);
   if (!primary_) advance_follower(is_in_recovery);
   durability_.advance();
@@ -68,7 +70,7 @@ void Member::Protocol::advance_control() {
 
 void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
   if (membership_.is_superseded() || membership_.is_retired()) primary.step_down();
-  if (is_stop_requested_) primary.request_stop();
+  if (is_stopping_) primary.request_stop();
   primary.advance_term(is_recovering);
   if (!primary.is_finished()) return;
   if (const auto successor = primary.get_successor()) election_.name_successor(*successor);
@@ -77,7 +79,7 @@ void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
 }
 
 void Member::Protocol::advance_follower(bool is_recovering) {
-  if (is_stop_requested_ || membership_.is_superseded()) {
+  if (is_stopping_ || membership_.is_superseded()) {
     if (!receiver_.is_fetching() && context_.host.get_state_status() != StateStatus::kMissing) {
       clean_stop_state_ = membership_.get_clean_stop_state();
     }
@@ -171,7 +173,8 @@ std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> t
 std::optional<std::string> Member::request_recover() { return protocol_->request_recover(); }
 
 void Member::request_stop() {
-  protocol_->is_stop_requested_ = true;
+  protocol_->stop_request_ns_ =
+      std::min(protocol_->stop_request_ns_, protocol_->context_.options.read_clock());
   protocol_->context_.request_control_step();
 }
 

@@ -41,7 +41,7 @@ class Member {
   // True in the roles kStopped and kSuperseded.
   [[nodiscard]] bool has_stopped() const;
   // After has_stopped(): what to save once the whole log is on disk. Empty if this node's state is not a
-  // complete replica. The host deletes the saved copy at the next start, before the first step().
+  // complete replica. The host deletes the saved copy at the next start, just before the first step().
   [[nodiscard]] std::optional<CleanStopState> get_clean_stop_state() const;
 
   [[nodiscard]] Epoch get_promised_epoch() const;

@@ -23,8 +23,9 @@ struct CleanStopState {
   Epoch promised_epoch = 0;
   LogPosition position;
   Incarnations incarnations;
+  std::uint64_t witness_mask = 0;  // The bit of the one peer whose answer admits the next run, or 0.
 };
-static_assert(sizeof(CleanStopState) == 72);
+static_assert(sizeof(CleanStopState) == 80);
 
 struct MemberOptions {
   NodeIndex self = 0;

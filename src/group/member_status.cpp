@@ -125,7 +125,6 @@ MemberStatus Member::Protocol::get_status() const {
                                   heartbeat.state.standing == Standing::kVoter,
                               lag};
     status.peers[peer].position = heartbeat.position;
-    status.peers[peer].replay_revision = heartbeat.knows_history;
   }
   if (status.role == Role::kSuperseded) {
     status.reason = "the peers have accepted a later incarnation of this node, and refuse this one";

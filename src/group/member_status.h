@@ -33,9 +33,7 @@ struct PeerStatus {
   bool is_reachable = false;  // A round trip to it completed within the last lease.
   bool is_caught_up = false;
   std::uint64_t lag_batches = 0;
-  // These two are from its last heartbeat.
-  LogPosition position;
-  std::uint16_t replay_revision = 0;  // Its kReplayRevision, or 0 if that is unknown.
+  LogPosition position;  // From its last heartbeat.
 };
 
 struct MemberStatus {

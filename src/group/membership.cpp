@@ -1,7 +1,6 @@
 #include "group/membership.h"
 
 #include "base/mutation.h"
-#include "log/batch.h"
 
 namespace ftnat {
 namespace {
@@ -11,6 +10,8 @@ namespace {
 constexpr int kIncarnationEpochShift = 20;
 // The nonce of an incarnation that a recovery made up for an absent node.
 constexpr std::uint64_t kRetiredNonce = 0;
+// How long a node that has a witness still waits for the other peer, which may know more.
+constexpr MonotonicNs kSecondAnswerLeaseCount = 4;
 
 bool displaces(const Incarnation& rival, const Incarnation& incarnation) {
   return rival.number >= incarnation.number && rival != incarnation;
@@ -40,13 +41,30 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
     if (displaces(rival, get_incarnation()) && (!is_refused || standing_ == Standing::kClaimed)) {
       handle_conflict(rival);
     }
+    if (is_refused && rival.nonce == kRetiredNonce && displaces(rival, get_incarnation()))
+      handle_refused_retirement(peer);
     if (is_refused) return;  // This node's heartbeats tell it so.
     merge_incarnations(heartbeat.state.incarnations);
   }
   last = heartbeat;
+  refused_retirements_[peer].reset();
   heard_epoch_ = std::max({heard_epoch_, heartbeat.state.promised_epoch, heartbeat.position.epoch});
-  knows_history_ |= heartbeat.knows_history != 0 || heartbeat.position != LogPosition();
+  knows_history_ |= heartbeat.has_flag(Heartbeat::kKnowsHistory) || heartbeat.position != LogPosition();
   context_.request_control_step();
+}
+
+// If both peers lose their memory and then recover without this node, their numbers can be below those that
+// it remembers. It forgets those once no other process has spoken for either peer for long.
+void Membership::handle_refused_retirement(NodeIndex peer) {
+  std::optional<Retirement>& retirement = refused_retirements_[peer];
+  retirement = {retirement ? retirement->first_ns : context_.running_ns, context_.running_ns};
+  const bool is_outvoted = std::ranges::all_of(context_.peers, [&](NodeIndex node) {
+    const std::optional<Retirement>& run = refused_retirements_[node];
+    return run && run->last_ns - run->first_ns >= context_.stall_timeout_ns;
+  });
+  if (!is_outvoted) return;
+  for (const NodeIndex node : context_.peers) incarnations_[node] = {};
+  is_retired_ = true;
 }
 
 void Membership::merge_incarnations(const Incarnations& incarnations) {
@@ -83,12 +101,13 @@ void Membership::claim_number(bool is_recovering) {
     number = std::max(number, get_heartbeat(peer).state.incarnations[context_.self].number);
   }
   const bool has_both_answers = answer_count == context_.peers.size();
-  if (!has_both_answers &&
+  const bool is_confirmed = has_both_answers ? is_clean_disk_current() : is_confirmed_by_witness();
+  if (!has_both_answers && !is_confirmed &&
       (answer_count == 0 || !(is_recovering || is_mutation_enabled("admit_with_one_peer"))))
     return;
   // An absent peer, or a stale disk after all three have lost their memory, may know a higher number.
   number = std::max(number, get_highest_epoch() << kIncarnationEpochShift);
-  if (clean_disk_ && has_both_answers && is_clean_disk_current()) {
+  if (clean_disk_ && is_confirmed) {
     merge_incarnations(clean_disk_->incarnations);
     number = std::max(number, clean_disk_->incarnations[context_.self].number);
     promise_epoch(clean_disk_->promised_epoch);
@@ -110,7 +129,34 @@ bool Membership::is_clean_disk_current() const {
     if (displaces(state.incarnations[context_.self], saved)) return false;
     is_unknown_to_running_group &= is_admitted(state.standing) && state.incarnations[context_.self] != saved;
   }
-  return !is_unknown_to_running_group;
+  // Only the witness may have known of a later run. If it has lost its memory, a peer that stopped cleanly
+  // too is believed, or one empty disk would keep a stopped group from starting.
+  const auto has_no_evidence = [&](NodeIndex witness, NodeIndex other) {
+    return is_witness(witness) && !has_memory(witness) &&
+           !get_heartbeat(other).has_flag(Heartbeat::kHasCleanDisk) &&
+           !is_mutation_enabled("trust_witness_without_memory");
+  };
+  const auto [first, second] = context_.peers;
+  return !is_unknown_to_running_group && !has_no_evidence(first, second) && !has_no_evidence(second, first);
+}
+
+bool Membership::is_witness(NodeIndex peer) const {
+  return clean_disk_ &&
+         ((clean_disk_->witness_mask >> peer & 1) != 0 || is_mutation_enabled("accept_any_witness"));
+}
+
+bool Membership::has_memory(NodeIndex peer) const {
+  return is_admitted(get_heartbeat(peer).state.standing) ||
+         get_heartbeat(peer).has_flag(Heartbeat::kHasCleanDisk);
+}
+
+bool Membership::is_confirmed_by_witness() const {
+  return clean_disk_ && context_.running_ns >= kSecondAnswerLeaseCount * context_.lease_ns &&
+         std::ranges::any_of(context_.peers,
+                             [&, saved = clean_disk_->incarnations[context_.self]](NodeIndex peer) {
+                               return is_witness(peer) && is_timely(peer) && has_memory(peer) &&
+                                      get_heartbeat(peer).state.incarnations[context_.self] == saved;
+                             });
 }
 
 void Membership::forget_clean_disk() {
@@ -120,15 +166,19 @@ void Membership::forget_clean_disk() {
 
 void Membership::complete_admission() {
   std::size_t answer_count = 0;
+  bool has_witness_answer = false;
   Epoch highest_promise = 0;
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = get_heartbeat(peer).state;
     const bool is_fresh = is_accepted(peer) || is_mutation_enabled("admit_without_nonce");
     if (!is_fresh || !(clean_disk_ || is_admitted(state.standing))) continue;
     ++answer_count;
+    has_witness_answer |= is_witness(peer);
     highest_promise = std::max(highest_promise, state.promised_epoch);
   }
-  if (answer_count < (is_mutation_enabled("admit_with_one_peer") ? 1 : context_.peers.size())) return;
+  if (!has_witness_answer &&
+      answer_count < (is_mutation_enabled("admit_with_one_peer") ? 1 : context_.peers.size()))
+    return;
   if (!clean_disk_ && !is_mutation_enabled("forget_promise")) promise_epoch(highest_promise);
   const bool is_voter = clean_disk_ || is_mutation_enabled("vote_before_catch_up");
   standing_ = is_voter ? Standing::kVoter : Standing::kJoining;
@@ -150,7 +200,8 @@ void Membership::describe(NodeIndex peer, Heartbeat& heartbeat) const {
   state.standing = standing_;
   state.promised_epoch = promised_epoch_;
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
-  heartbeat.knows_history = knows_history_ ? kReplayRevision : 0;
+  if (knows_history_) heartbeat.state_flags |= Heartbeat::kKnowsHistory;
+  if (clean_disk_) heartbeat.state_flags |= Heartbeat::kHasCleanDisk;
   heartbeat.echo_sent_ns = get_heartbeat(peer).sent_ns;
 }
 
@@ -172,11 +223,26 @@ Epoch Membership::get_highest_epoch() const {
                    context_.log.get_position().epoch, context_.host.get_fence_epoch()});
 }
 
+bool Membership::has_polled_peers(MonotonicNs time_ns) const {
+  return std::ranges::all_of(context_.peers, [&](NodeIndex peer) {
+    return !is_timely(peer) || get_heartbeat(peer).echo_sent_ns >= time_ns;
+  });
+}
+
+// If both peers are down, the one that was heard last has the newer log, and has named this node.
+std::uint64_t Membership::choose_witness() const {
+  if (clean_disk_) return clean_disk_->witness_mask;
+  if (is_usable(context_.peers[0]) && is_usable(context_.peers[1])) return 0;
+  return std::uint64_t{1} << std::ranges::max(context_.peers, {}, [&](NodeIndex peer) {
+           return std::pair(is_usable(peer), get_heartbeat(peer).echo_sent_ns);
+         });
+}
+
 std::optional<CleanStopState> Membership::get_clean_stop_state() const {
   if (is_superseded_ || is_retired_) return std::nullopt;
   if (standing_ == Standing::kAsking) return clean_disk_;
   if (standing_ != Standing::kVoter && !clean_disk_) return std::nullopt;
-  return CleanStopState{promised_epoch_, context_.log.get_position(), incarnations_};
+  return CleanStopState{promised_epoch_, context_.log.get_position(), incarnations_, choose_witness()};
 }
 
 void Membership::retire_absent_peers(Epoch epoch) {

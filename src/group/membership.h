@@ -8,6 +8,10 @@
 //      and acknowledgements in flight included.
 //   3. With a clean disk it is now a voter. Otherwise both peers must know their own promises, and it adopts
 //      the higher one (kJoining). LogReceiver makes it a voter once it has caught up from a primary.
+//
+// A node that stops cleanly while one peer is down names the other as its witness. The next run then needs
+// the witness's answer and no other. The witness thus knows of every later run, and exposes a stale disk
+// alone. If either peer could admit a run, the other would not know of it (journal/restart-with-one-peer.md).
 #pragma once
 
 #include "group/context.h"
@@ -53,6 +57,9 @@ class Membership {
   // Whether the log is known to belong to the group's history. A primary extends only such a log.
   [[nodiscard]] bool is_log_trusted() const { return is_log_trusted_; }
   void trust_log() { is_log_trusted_ = true; }
+  // Whether each peer has either answered a heartbeat that was sent at or after time_ns, or stopped
+  // answering.
+  [[nodiscard]] bool has_polled_peers(MonotonicNs time_ns) const;
   [[nodiscard]] std::optional<CleanStopState> get_clean_stop_state() const;
 
   // After a recovery into `epoch`: the nodes that took no part must forget their state and ask again.
@@ -61,6 +68,17 @@ class Membership {
   void restart_incarnation();
 
  private:
+  // An unbroken run of refused heartbeats that say that a recovery has retired this node.
+  struct Retirement {
+    MonotonicNs first_ns = 0;
+    MonotonicNs last_ns = 0;
+  };
+
+  void handle_refused_retirement(NodeIndex peer);
+  [[nodiscard]] std::uint64_t choose_witness() const;
+  [[nodiscard]] bool is_witness(NodeIndex peer) const;
+  [[nodiscard]] bool has_memory(NodeIndex peer) const;
+  [[nodiscard]] bool is_confirmed_by_witness() const;
   void merge_incarnations(const Incarnations& incarnations);
   void handle_conflict(const Incarnation& rival);
   void claim_number(bool is_recovering);
@@ -71,6 +89,7 @@ class Membership {
   GroupContext& context_;
   std::array<Heartbeat, kGroupSize> heartbeats_;
   Incarnations incarnations_;
+  std::array<std::optional<Retirement>, kGroupSize> refused_retirements_;
   std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.
   Standing standing_ = Standing::kAsking;
   Epoch promised_epoch_ = 0;

@@ -68,12 +68,14 @@ struct Heartbeat {
   static constexpr std::uint16_t kAwaitsLog = 8;
   // The sender is the primary, and lets its lease end because its log commits too slowly.
   static constexpr std::uint16_t kIsYielding = 16;
+  // The sender is not admitted yet, and its incarnations are those that it saved at a clean stop.
+  static constexpr std::uint16_t kHasCleanDisk = 32;
+  static constexpr std::uint16_t kKnowsHistory = 64;  // The sender has heard of a log that was not empty.
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
   std::uint32_t version = kGroupProtocolVersion;
-  // The sender's kReplayRevision, or 0 until it has heard of a log that was not empty.
-  std::uint16_t knows_history = 0;
   std::uint16_t state_flags = 0;
+  std::uint16_t reserved = 0;
   std::uint64_t sequence = 0;
   MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
   MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.

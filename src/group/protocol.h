@@ -60,7 +60,8 @@ class Member::Protocol final : public PeerListener {
   std::uint64_t heartbeat_sequence_ = 0;
   std::uint64_t takeover_count_ = 0;
 
-  bool is_stop_requested_ = false;
+  MonotonicNs stop_request_ns_ = kNeverNs;
+  bool is_stopping_ = false;
   std::optional<CleanStopState> clean_stop_state_;
 
   OperationStatus operation_;

@@ -16,9 +16,6 @@
 namespace ftnat {
 
 constexpr std::uint16_t kLogFormatVersion = 2;
-// Rises when a barrier can switch on a rule that earlier releases would replay differently. Unlike the format
-// version it may differ between peers: the primary uses a rule only once both of them know it.
-constexpr std::uint16_t kReplayRevision = 2;
 constexpr std::size_t kLogWordBytes = 8;
 
 enum class BatchKind : std::uint8_t {

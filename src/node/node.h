@@ -95,7 +95,6 @@ class Node final : private CommitListener {
   std::unique_ptr<FileSystem> files_;
   std::shared_ptr<Policy> initial_policy_;
   DiskStore disk_store_;
-  std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
   WorkerPool workers_;
   const StatePosition loaded_position_ = load_state();
   LogFollower follower_;
@@ -106,6 +105,8 @@ class Node final : private CommitListener {
   PortController port_controller_;
   Host host_;
   BulkServer bulk_server_;
+  // Taken last, so that a start that is refused or interrupted leaves the stop a clean one.
+  const std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
   LinkThread link_;
 };
 

@@ -56,7 +56,7 @@ void run_node(const Config& config, NodeIndex self, const NodeOptions& options) 
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);
   Node node(config, self, options);
-  {
+  try {
     AdminCommands commands(node);
     const AdminServer admin(config.nodes[self].admin_socket,
                             std::bind_front(&AdminCommands::handle_request, &commands));
@@ -65,6 +65,9 @@ void run_node(const Config& config, NodeIndex self, const NodeOptions& options) 
       metrics.emplace(address, [&commands] { return commands.get_status(); });
     }
     supervise_node(node);
+  } catch (const std::runtime_error&) {
+    node.stop();  // Or an admin socket that cannot be opened would cost a recovery.
+    throw;
   }
   node.stop();
 }

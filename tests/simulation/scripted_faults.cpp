@@ -130,6 +130,33 @@ class ScriptedFaults {
     wait_for_takeover();
   }
 
+  // A replica restarts and commits batches while the other is cut off. Then its disk is replaced by the one
+  // from before that run, and only the node that never heard of the run remembers anything.
+  void restore_disk_from_before_unseen_run() {
+    isolate_node(second_);
+    run_leases(1);
+    restart_cleanly(first_);
+    const DiskImage backup = world_.machines[first_].disk;
+    const std::uint64_t emitted_count = world_.checker.get_emitted_count();
+    run_leases(10);
+    scheduler_.run_for(world_.settings.max_replay_ns);
+    if (world_.checker.get_emitted_count() == emitted_count)
+      throw Violation("P5: two nodes do not resume after a clean restart:" + world_.describe_nodes());
+    restart_cleanly(first_, &backup);
+    world_.links = {};
+    const bool loses_memory = scheduler_.draw_percent(50);
+    if (loses_memory) {
+      get_process(primary_).crash();
+      world_.start_process(primary_);
+    } else {
+      isolate_node(primary_);
+    }
+    run_leases(8);
+    world_.links = {};
+    RunResult result;
+    restore_service(world_, result, loses_memory);
+  }
+
   void fill_replica_log() {
     Process& replica = get_process(first_);
     const MonotonicNs stall_ns = 1500 * kMillisecondNs;
@@ -191,7 +218,8 @@ void run_scripted_faults(World& world, RunResult& result) {
                                    &ScriptedFaults::fill_replica_log,
                                    &ScriptedFaults::reelect_primary_with_unsent_batches,
                                    &ScriptedFaults::stall_primary_log,
-                                   &ScriptedFaults::stall_promotion};
+                                   &ScriptedFaults::stall_promotion,
+                                   &ScriptedFaults::restore_disk_from_before_unseen_run};
   bootstrap_group(world);
   const std::size_t script_index = world.scheduler.draw_below(kScripts.size());
   world.trace("script {}", script_index);

@@ -83,7 +83,9 @@ INSTANTIATE_TEST_SUITE_P(
         Mutant{"admit_with_one_peer", kScripted, "P6"}, Mutant{"admit_without_nonce", kScripted, "P6"},
         Mutant{"forget_promise", kScripted, "P6"}, Mutant{"catch_up_from_old_primary", kScripted, "P6"},
         Mutant{"vote_before_catch_up", kScripted, "P2"}, Mutant{"vote_right_after_restart", kScripted, "P6"},
-        Mutant{"trust_stale_disk", kScripted, "P2"}, Mutant{"accept_old_incarnation", kScripted, "P6"}),
+        Mutant{"accept_any_witness", kScripted, "P2"},
+        Mutant{"trust_witness_without_memory", kScripted, "P2"}, Mutant{"trust_stale_disk", kScripted, "P2"},
+        Mutant{"accept_old_incarnation", kScripted, "P6"}),
     testing::PrintToStringParamName());
 
 }  // namespace

@@ -200,13 +200,14 @@ class Migration {
   bool uses_log_ = true;
 };
 
-// Its contents are the same in both versions.
+// Version 2 appends a word that names a witness. 0 names none.
 void migrate_clean_stop(FileSystem& files) {
   std::vector<std::uint8_t> chunk;
   files.read_file(kCleanStopName, [&](Bytes bytes) {
     if (const auto payload = version1::parse_chunk(bytes, version1::ChunkHeader::kEnd, 0)) {
       chunk.resize(sizeof(ChunkHeader));
       chunk.insert(chunk.end(), payload->begin(), payload->end());
+      chunk.resize(chunk.size() + sizeof(std::uint64_t));
     }
   });
   if (chunk.empty()) return;

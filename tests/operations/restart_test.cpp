@@ -1,0 +1,82 @@
+// Clean restarts that resume without `ftnat recover`, with every connection.
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::uint32_t kExitTimeoutMs = 30'000;
+
+class OperationsRestart : public RunningGroup {
+ protected:
+  void SetUp() override {
+    start_group();
+    translations_ = send_datagrams(make_requests(0, 100), Side::kInside);
+    ASSERT_EQ(translations_.size(), 100);
+  }
+
+  void check_connections() {
+    ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(0, 1), Side::kInside, 100).empty(); }));
+    std::vector<Datagram> replies;
+    replies.reserve(translations_.size());
+    for (const auto& [index, datagram] : translations_) replies.push_back({kServer, datagram.source});
+    EXPECT_EQ(send_datagrams(replies, Side::kOutside).size(), replies.size());
+  }
+
+  void stop_group() {
+    for (const auto& node : nodes_) ASSERT_EQ(node->stop(kExitTimeoutMs), 0);
+  }
+
+  void expect_refused_start() {
+    for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+    for (const auto& node : nodes_)
+      EXPECT_THAT(node->wait_for_exit(kExitTimeoutMs), testing::Optional(testing::AnyOf(1, 2)));
+  }
+
+  void restart_group() {
+    write_config();
+    for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+    wait_until_protected();
+  }
+
+  std::map<std::size_t, Datagram> translations_;
+};
+
+TEST_F(OperationsRestart, TwoNodesResumeWhileTheThirdIsDown) {
+  const NodeIndex primary = wait_until_protected();
+  nodes_[(primary + 1) % kGroupSize].reset();
+  for (const NodeIndex index : {(primary + 2) % kGroupSize, primary}) {
+    ASSERT_EQ(nodes_[index]->stop(kExitTimeoutMs), 0);
+    start_node(index);
+    // A primary without a replica still passes old connections until its lease ends.
+    ASSERT_TRUE(wait_until(
+        [&] { return !send_datagrams(make_requests(200 + index, 1), Side::kInside, 100).empty(); }));
+    ASSERT_NO_FATAL_FAILURE(check_connections());
+  }
+  start_node((primary + 1) % kGroupSize);
+  wait_until_protected();
+}
+
+TEST_F(OperationsRestart, GroupResumesAfterAFileThatDoesNotFitItsState) {
+  stop_group();
+  config_.layout.port_block_size *= 2;
+  write_config();
+  expect_refused_start();
+  config_.layout.port_block_size /= 2;
+  restart_group();
+  check_connections();
+}
+
+// A node opens that socket after it has joined the group.
+TEST_F(OperationsRestart, GroupResumesAfterItsAdminSocketsCouldNotBeOpened) {
+  stop_group();
+  const std::vector<NodeConfig> nodes = config_.nodes;
+  for (NodeConfig& node : config_.nodes) node.admin_socket = config_.path / node.name;
+  write_config();
+  expect_refused_start();
+  config_.nodes = nodes;
+  restart_group();
+  check_connections();
+}
+
+}  // namespace
+}  // namespace ftnat

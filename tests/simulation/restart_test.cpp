@@ -1,0 +1,103 @@
+// Restarts that must resume without an operator. The checker would report any lost record.
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+class RestartTest : public MemberTest {
+ protected:
+  void stop_node(NodeIndex node) {
+    get_process(node).stop_cleanly();
+    wait_for_exit(world_, node);
+  }
+  bool wait_for_new_commit() {
+    run_leases(2);
+    const LogPosition position = world_.checker.get_committed_position();
+    return world_.run_until(
+        [&] {
+          return world_.find_primary() != nullptr && world_.checker.get_committed_position() > position;
+        },
+        12 * kLeaseNs);
+  }
+};
+
+// The node that is down, whether it stopped cleanly, and the offset from it to the node that restarts.
+class OneNodeDownTest : public RestartTest,
+                        public testing::WithParamInterface<std::tuple<NodeIndex, bool, NodeIndex>> {
+ protected:
+  void SetUp() override {
+    start_group();
+    if (std::get<1>(GetParam())) return stop_node(down_);
+    get_process(down_).crash();
+  }
+  void TearDown() override {
+    world_.start_process(down_);
+    wait_for_protection(world_);
+  }
+
+  const NodeIndex down_ = std::get<0>(GetParam());
+  const NodeIndex first_ = (down_ + std::get<2>(GetParam())) % kGroupSize;
+  const NodeIndex second_ = kGroupSize - down_ - first_;
+};
+
+// The first stop follows the failure at once.
+TEST_P(OneNodeDownTest, TheOthersRestartInTurn) {
+  for (const NodeIndex node : {first_, first_, second_, first_}) {
+    stop_node(node);
+    world_.start_process(node);
+    ASSERT_TRUE(wait_for_new_commit()) << world_.describe_nodes();
+  }
+}
+
+TEST_P(OneNodeDownTest, TheOthersRestartTogether) {
+  run_leases(4);
+  for (const NodeIndex node : {first_, second_}) stop_node(node);
+  for (const NodeIndex node : {first_, second_}) world_.start_process(node);
+  EXPECT_TRUE(wait_for_new_commit()) << world_.describe_nodes();
+}
+
+TEST_P(OneNodeDownTest, TheWitnessRefusesAStaleDisk) {
+  run_leases(4);
+  stop_node(first_);
+  const DiskImage stale_disk = world_.machines[first_].disk;
+  world_.start_process(first_);
+  ASSERT_TRUE(wait_for_new_commit());
+  stop_node(first_);
+  const DiskImage current_disk = std::exchange(world_.machines[first_].disk, stale_disk);
+  world_.start_process(first_);
+  EXPECT_FALSE(wait_for_new_commit());
+  stop_node(first_);
+  world_.machines[first_].disk = current_disk;
+  world_.start_process(first_);
+  EXPECT_TRUE(wait_for_new_commit());
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, OneNodeDownTest,
+                         testing::Combine(testing::Values(0, 1, 2), testing::Bool(), testing::Values(1, 2)));
+
+// Node 0 wins recoveries without reaching the fence, so its peers take high incarnation numbers. Then they
+// forget those, and recover without it.
+TEST_F(RestartTest, WinnerOfAForgottenRecoveryRejoins) {
+  start_group();
+  const auto recover_replicas = [&] {
+    for (const NodeIndex node : {1, 2}) get_process(node).crash();
+    for (const NodeIndex node : {1, 2}) world_.start_process(node);
+    run_leases(2);
+    RunResult result;
+    ASSERT_EQ(request_recovery(world_, get_process(1), result), std::nullopt);
+    run_leases(2);
+  };
+  get_process(0).get_host().stall_replay(12 * kLeaseNs);
+  for (int count = 0; count < 3; ++count) recover_replicas();
+  const Epoch forgotten_epoch = get_status(0).promised_epoch;
+  world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+  recover_replicas();
+  ASSERT_TRUE(wait_for_new_commit());
+  ASSERT_LT(get_status(1).promised_epoch, forgotten_epoch);
+  world_.links = {};
+  wait_for_protection(world_);
+  EXPECT_EQ(get_status(0).role, Role::kReplica);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
