@@ -31,27 +31,52 @@ void Connection::restart_timer(GroupTimeMs now, const TimeoutTable& timeouts) {
   deadline_ms = now + timeouts[timeout_class] + timeouts[timeout_class] / 8;
 }
 
+void Connection::refresh_timer(GroupTimeMs now, const TimeoutTable& timeouts) {
+  if (now + timeouts[timeout_class] > deadline_ms) restart_timer(now, timeouts);
+}
+
 void Connection::open(const FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts) {
-  flags &= ~(kHasOutbound | kTerminated);
-  if (input.key.side == Side::kInside) flags |= kHasOutbound;
+  flags &= ~(kHasOutbound | kTerminated | kUnverified);
+  flags |= input.key.side == Side::kInside ? kHasOutbound : kUnverified;
   tcp = protocol == Protocol::kTcp ? TcpTracker::open(input.key.side, input.tcp) : TcpTracker{};
   restart_timer(now, timeouts);
 }
 
 DropReason Connection::advance(const FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts) {
-  if (protocol == Protocol::kTcp) {
-    if (const DropReason reason = tcp.track(input.key.side, input.tcp); reason != DropReason::kNone)
-      return reason;
+  if (protocol == Protocol::kTcp) return advance_tcp(input, now, timeouts);
+  if (input.key.side == Side::kInside) {  // RFC 4787 REQ-6: outbound packets refresh.
+    flags |= kHasOutbound;
+    refresh_timer(now, timeouts);
   }
-  const bool is_outbound = input.key.side == Side::kInside;
-  if (is_outbound) flags |= kHasOutbound;
-  // RFC 4787 REQ-6: outbound packets refresh. Inbound ones do so only inside an established TCP window.
-  const TimeoutClass new_class = get_timeout_class(*this);
-  const bool refreshes =
-      new_class == TimeoutClass::kTcpEstablished || (is_outbound && new_class != TimeoutClass::kTcpClosed);
-  if (static_cast<std::uint8_t>(new_class) != timeout_class ||
-      (refreshes && now + timeouts[timeout_class] > deadline_ms)) {
+  return DropReason::kNone;
+}
+
+DropReason Connection::advance_tcp(const FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts) {
+  const bool had_both_syns = tcp.has_both_syns();
+  const bool had_completed_handshake = tcp.has_completed_handshake();
+  ChangeBudget budget(change_budget, now);
+  if (const DropReason reason = tcp.track(input.key.side, input.tcp, budget); reason != DropReason::kNone)
+    return reason;
+  change_budget = budget.get_bits();
+  const bool is_unverified = tcp.get_opener() == Side::kOutside && !tcp.has_completed_handshake();
+  flags = is_unverified ? flags | kUnverified : flags & ~kUnverified;
+
+  // RFC 7857 section 7.1: a RST is no use of the mapping.
+  const bool is_reset = (input.tcp.flags & kTcpRst) != 0;
+  const bool is_use = input.key.side == Side::kInside && !is_reset;
+  if (is_use) flags |= kHasOutbound;
+  const TcpPhase phase = tcp.get_phase();
+  const bool is_first_answer =
+      tcp.has_both_syns() && (!had_both_syns || (had_completed_handshake && phase == TcpPhase::kOpening));
+  if (is_first_answer || static_cast<std::uint8_t>(get_timeout_class(*this)) != timeout_class) {
+    const GroupTimeMs old_deadline_ms = deadline_ms;
     restart_timer(now, timeouts);
+    // Otherwise the remote host could keep a handshake open by resetting and reviving it.
+    const bool may_extend = is_use || is_first_answer || (!is_reset && phase != TcpPhase::kOpening);
+    if (!may_extend && old_deadline_ms < deadline_ms) deadline_ms = old_deadline_ms;
+  } else if (is_use ? phase != TcpPhase::kClosed
+                    : phase == TcpPhase::kEstablished && (input.tcp.flags & (kTcpSyn | kTcpRst)) == 0) {
+    refresh_timer(now, timeouts);  // Inbound segments refresh only inside an established window.
   }
   return DropReason::kNone;
 }

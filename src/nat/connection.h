@@ -21,6 +21,8 @@ struct Connection {
   static constexpr std::uint8_t kHairpin = 0x04;  // The remote address is in the external pool.
   static constexpr std::uint8_t kHasOutbound = 0x08;  // The subscriber has sent on it.
   static constexpr std::uint8_t kTerminated = 0x10;   // Ended by the operator.
+  // Opened from the outside, where the source may be forged, and no TCP handshake has proved it.
+  static constexpr std::uint8_t kUnverified = 0x20;
   // No packet has left yet, and none may until two disks have the row (port_reservations.h).
   static constexpr std::uint8_t kWaitsForDisk = 0x80;
 
@@ -31,7 +33,8 @@ struct Connection {
   Protocol protocol;  // kNone in an unused row.
   std::uint8_t flags;
   std::uint32_t subscriber;
-  GroupTimeMs deadline_ms : 61;
+  GroupTimeMs deadline_ms : 42;  // 139 years.
+  std::uint64_t change_budget : ChangeBudget::kBitCount;
   std::uint64_t timeout_class : 3;
   TcpTracker tcp;
 
@@ -68,12 +71,19 @@ struct Connection {
     return (now < deadline_ms) & ((flags & (kTerminated | kWaitsForDisk | kHasOutbound)) == kHasOutbound) &
            !needs_refresh & (!is_tcp | tcp.is_steady(input.key.side, input.tcp));
   }
+  // Whether `input` can start another connection in this live row. If advance() passes it, it changes the
+  // row.
+  [[nodiscard]] bool is_reopened_by(const FlowInput& input) const {
+    return protocol == Protocol::kTcp && tcp.is_reopening(input.key.side, input.tcp);
+  }
   // Starts the timer and the TCP state from the connection's first packet.
   void open(const FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts);
   // Judges a later packet of a live connection and updates the state. A dropped packet changes nothing.
   DropReason advance(const FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts);
 
  private:
+  DropReason advance_tcp(const FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts);
+  void refresh_timer(GroupTimeMs now, const TimeoutTable& timeouts);
   void restart_timer(GroupTimeMs now, const TimeoutTable& timeouts);
 };
 static_assert(sizeof(Connection) == 48);

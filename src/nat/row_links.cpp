@@ -75,7 +75,7 @@ bool link_row(NatState& state, std::uint32_t slot, const Connection& before, con
     state.expiries.schedule(slot, get_tick_after(after.deadline_ms));
     if (before.flags == after.flags) return true;
     const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);
-    state.update_permission(before, after);
+    state.update_flag_state(before, after);
     return true;
   }
   if (slot == kNoSlot || !is_translated_protocol(after.protocol) ||

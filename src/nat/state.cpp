@@ -99,7 +99,11 @@ MappingKey NatState::get_permission_key(const FlowKey& inbound_key) const {
                                     checks_address ? inbound_key.remote_address : Ipv4Address{});
 }
 
-void NatState::update_permission(const Connection& before, const Connection& after) {
+void NatState::update_flag_state(const Connection& before, const Connection& after) {
+  if (before.has_flag(Connection::kUnverified))
+    subscribers.get_derived(before.subscriber).unverified_count.subtract();
+  if (after.has_flag(Connection::kUnverified))
+    subscribers.get_derived(after.subscriber).unverified_count.add();
   if (has_permission(before) == has_permission(after)) return;
   if (has_permission(before)) {
     mappings.remove_reference(get_permission_key(before.get_key(Side::kOutside)));
@@ -118,7 +122,7 @@ void NatState::link_connection(std::uint32_t slot, const Connection& connection)
       !connection.has_flag(Connection::kStatic)) {
     pool.link_port(usage, pool.find_block(*policy_, external), external.port);
   }
-  update_permission({}, connection);
+  update_flag_state({}, connection);
   expiries.schedule(slot, get_tick_after(connection.deadline_ms));
   for (const Side side : {Side::kInside, Side::kOutside}) {
     flow_index.insert(flow_index.compute_hash(connection.get_key(side)), slot);
@@ -129,7 +133,7 @@ std::uint32_t NatState::unlink_connection(std::uint32_t slot, const Connection& 
   for (const Side side : {Side::kInside, Side::kOutside}) {
     flow_index.erase(flow_index.compute_hash(connection.get_key(side)), slot);
   }
-  update_permission(connection, {});
+  update_flag_state(connection, {});
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   usage.connection_count.subtract();
   if (connection.has_flag(Connection::kExempt) || !mappings.remove_reference(get_mapping_key(connection)) ||
@@ -182,9 +186,10 @@ std::uint64_t NatState::compute_digest() const {
   for (std::uint32_t index = 0; index < subscribers.get_slot_count(); ++index) {
     if (subscribers.get_batch(index) == 0) continue;
     const SubscriberUsage& usage = subscribers.get_derived(index);
-    digest += hash_values(index, subscribers.load(index).row,
-                          reservations.load(index).row.copy_without_batches(), usage.connection_count.get(),
-                          usage.port_count.get(), usage.block_count.get(), usage.first_open_block.get());
+    digest +=
+        hash_values(index, subscribers.load(index).row, reservations.load(index).row.copy_without_batches(),
+                    usage.connection_count.get(), usage.unverified_count.get(), usage.port_count.get(),
+                    usage.block_count.get(), usage.first_open_block.get());
   }
   for (std::uint32_t index = 0; index < pool.get_address_count(); ++index) {
     digest += hash_values(index, pool.addresses.load(index).row,

@@ -43,7 +43,8 @@ class NatState {
   void link_connection(std::uint32_t slot, const Connection& connection);
   std::uint32_t unlink_connection(std::uint32_t slot, const Connection& connection);
   void add_link_prefetches(const Connection& connection, PrefetchList& list) const;
-  void update_permission(const Connection& before, const Connection& after);
+  // Updates what is derived from a connection's flags: its filter permission and the unverified count.
+  void update_flag_state(const Connection& before, const Connection& after);
   // The local address of inbound_key is in the pool.
   [[nodiscard]] MappingKey get_permission_key(const FlowKey& inbound_key) const;
 

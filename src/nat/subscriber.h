@@ -17,15 +17,17 @@ class OptionalIndex {
 };
 
 struct SubscriberRow {
-  std::uint32_t sequence;         // The number of records that have changed this subscriber, modulo 2^32.
-  std::uint32_t paired_address;   // 1 + the index of the address for new mappings (RFC 6888 REQ-2); 0: none.
-  std::uint64_t rate_arrival_us;  // The theoretical arrival time of the connection rate limit (GCRA).
+  std::uint32_t sequence;        // The number of records that have changed this subscriber, modulo 2^32.
+  std::uint32_t paired_address;  // 1 + the index of the address for new mappings (RFC 6888 REQ-2); 0: none.
+  // The theoretical arrival time of the connection rate limit (GCRA), by the Side that opens the connection.
+  std::array<std::uint64_t, 2> rate_arrivals_us;
 };
 
 // `lock` covers the subscriber's row, these fields, and its port blocks, mappings and connections.
 struct SubscriberUsage {
   SpinLock lock;
   Relaxed<std::uint32_t> connection_count;
+  Relaxed<std::uint32_t> unverified_count;  // Those of its connections with Connection::kUnverified.
   Relaxed<std::uint32_t> port_count;
   Relaxed<std::uint32_t> block_count;
   OptionalIndex first_open_block;  // The list of its blocks with a free port, in index order.

@@ -71,6 +71,10 @@ Transaction::Change Transaction::plan_packet() {
   }
   if (exists && before_.is_live(record_.time_ms)) {
     drop_reason_ = after_.advance(record_.input, record_.time_ms, policy_.get_timeouts());
+    if (drop_reason_ == DropReason::kNone && before_.is_reopened_by(record_.input)) {
+      drop_reason_ = judge_first_packet();
+      if (drop_reason_ != DropReason::kNone) return Change::kNone;
+    }
     return after_ == before_ ? Change::kNone : Change::kUpdate;
   }
   // A connection that is past its deadline but not yet removed is judged as a new one, and keeps its mapping.
@@ -88,13 +92,17 @@ DropReason Transaction::plan_opening() {
   after_.subscriber = record_.subscriber;
   after_.set_local_endpoint(input.key.side, get_local_endpoint(input.key));
   if (policy_.is_external(after_.remote_address)) after_.flags |= Connection::kHairpin;
-  DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
+  const DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
   if (reason != DropReason::kNone) return reason;
   if (after_.protocol == Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
     return DropReason::kTcpNoState;
-  if (mode_ == CreationMode::kRefused) return DropReason::kOverload;
   after_.open(input, record_.time_ms, policy_.get_timeouts());
-  reason = check_firewall();
+  return judge_first_packet();
+}
+
+DropReason Transaction::judge_first_packet() {
+  if (mode_ == CreationMode::kRefused) return DropReason::kOverload;
+  const DropReason reason = check_firewall();
   return reason != DropReason::kNone ? reason : charge_connection_rate();
 }
 
@@ -145,23 +153,32 @@ DropReason Transaction::check_firewall() {
   return is_allowed ? DropReason::kNone : DropReason::kFirewallDenied;
 }
 
-// RFC 6888 REQ-5, by the generic cell rate algorithm with a burst of one second.
+// RFC 6888 REQ-5, by the generic cell rate algorithm with a burst of one second. Each direction has the
+// whole rate, so that remote hosts cannot use up the subscriber's.
 DropReason Transaction::charge_connection_rate() {
   const std::uint64_t rate = policy_.get_settings().max_connection_rate_per_subscriber;
   if (rate == 0) return DropReason::kNone;
   const std::uint64_t now_us = record_.time_ms * 1000;
-  const std::uint64_t arrival_us =
-      std::max(subscriber_.rate_arrival_us, now_us) + kMicrosecondsPerSecond / rate;
+  std::uint64_t& last_arrival_us = subscriber_.rate_arrivals_us[to_index(record_.input.key.side)];
+  const std::uint64_t arrival_us = std::max(last_arrival_us, now_us) + kMicrosecondsPerSecond / rate;
   if (arrival_us > now_us + kMicrosecondsPerSecond) return DropReason::kConnectionRate;
-  subscriber_.rate_arrival_us = arrival_us;
+  last_arrival_us = arrival_us;
   return DropReason::kNone;
+}
+
+// Unverified connections count only against further inbound ones, so a flood leaves the subscriber its quota.
+bool Transaction::is_within_connection_quota() const {
+  const std::uint32_t quota = policy_.get_settings().max_connections_per_subscriber;
+  const std::uint32_t count = usage_.connection_count.get();
+  const std::uint32_t unverified_count = usage_.unverified_count.get();
+  if (record_.input.key.side == Side::kOutside)
+    return count < quota && unverified_count < kMaxConnectionsPerSubscriber / 2;
+  return count - unverified_count < quota && count < std::min(2 * quota, kMaxConnectionsPerSubscriber);
 }
 
 // RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
 DropReason Transaction::plan_insertion() {
-  if (usage_.connection_count.get() >= policy_.get_settings().max_connections_per_subscriber) {
-    return DropReason::kConnectionQuota;
-  }
+  if (!is_within_connection_quota()) return DropReason::kConnectionQuota;
   if (record_.input.key.side == Side::kInside && !after_.has_flag(Connection::kExempt)) {
     if (const DropReason reason = plan_mapping(); reason != DropReason::kNone) return reason;
   }
@@ -234,7 +251,7 @@ void Transaction::apply(BatchIndex batch) {
     state_.link_connection(slot_, after_);
   } else if (change_ == Change::kUpdate) {
     state_.connections.store(slot_, after_, batch, writer_);
-    state_.update_permission(before_, after_);
+    state_.update_flag_state(before_, after_);
     if (after_.deadline_ms < before_.deadline_ms)
       state_.expiries.schedule(slot_, get_tick_after(after_.deadline_ms));
   }

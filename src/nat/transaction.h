@@ -47,6 +47,9 @@ class Transaction {
   DropReason plan_opening();
   DropReason admit_outbound();
   DropReason admit_inbound();
+  // What applies to every new connection, also to one that needs no new row.
+  DropReason judge_first_packet();
+  [[nodiscard]] bool is_within_connection_quota() const;
   DropReason check_firewall();
   DropReason charge_connection_rate();
   DropReason plan_insertion();

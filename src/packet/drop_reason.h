@@ -31,6 +31,7 @@ namespace ftnat {
   REASON(kTcpNoState, "tcp_no_state")                                \
   REASON(kTcpOutOfWindow, "tcp_out_of_window")                       \
   REASON(kTcpInvalidFlags, "tcp_invalid_flags")                      \
+  REASON(kTcpSynRate, "tcp_syn_rate")                                \
   REASON(kPortQuota, "port_quota")                                   \
   REASON(kConnectionQuota, "connection_quota")                       \
   REASON(kConnectionRate, "connection_rate")                         \

@@ -137,7 +137,7 @@ TEST_P(Stateful, ErrorAboutNoConnectionIsDroppedSilently) {
 }
 
 TEST_P(Stateful, ErrorsNeitherRefreshNorDelete) {
-  settings.timeouts = {.tcp_established_ms = 80'000, .udp_ms = 80'000, .icmp_ms = 80'000};
+  settings.timeouts = {.tcp_transitory_ms = 80'000, .udp_ms = 80'000, .icmp_ms = 80'000};
   for (const Protocol protocol : kProtocols) {
     const PacketSpec sent = deliver(make_request(protocol, kSubscriberA, kServer));
     const PacketSpec reply = deliver(make_reply(sent));
@@ -149,11 +149,7 @@ TEST_P(Stateful, ErrorsNeitherRefreshNorDelete) {
       EXPECT_EQ(std::pair(result.frames.size(), result.drops.size()), std::pair(1UL, 0UL));
     }
     advance_seconds(10);
-    // An inbound packet would itself refresh a TCP connection, so that one is probed with an error.
-    send_frame(
-        build_frame(protocol == Protocol::kTcp ? make_icmp_error(kRouter, 11, 0, sent) : make_reply(sent)),
-        Side::kOutside);
-    EXPECT_EQ(result.frames.size(), 1U);
+    EXPECT_EQ(send(make_reply(sent)), "pass");
     advance_seconds(10);
     EXPECT_EQ(send(make_reply(sent)), "unsolicited");
   }

@@ -17,10 +17,11 @@ struct Segment {
   std::uint32_t acknowledgment;
   const char* verdict = "pass";
   double delay_s = 0;  // Before the segment.
+  std::uint8_t window_scale = 7;
 };
 using Exchange = std::vector<Segment>;
 
-// One connection between subscriber A and the server. Every SYN has window scale 7.
+// One connection between subscriber A and the server.
 class Tcp : public Stateful {
  protected:
   void run_exchange(const Exchange& segments) {
@@ -34,7 +35,7 @@ class Tcp : public Stateful {
       spec.tcp_flags = segment.flags;
       spec.sequence = segment.sequence;
       spec.acknowledgment = segment.acknowledgment;
-      if (segment.flags & kTcpSyn) spec.tcp_options = {1, 3, 3, 7};
+      if (segment.flags & kTcpSyn) spec.tcp_options = {1, 3, 3, segment.window_scale};
       const std::string verdict = send(spec);
       ASSERT_EQ(verdict, segment.verdict);
       if (verdict != "pass") continue;
@@ -43,14 +44,36 @@ class Tcp : public Stateful {
     }
   }
 
-  // Runs `segments` on a new connection whose next sequence numbers are 101 and 501.
-  void run_after_handshake(const Exchange& segments) {
+  void restart() {
     start_nat();
     external.reset();
-    run_exchange({{kClientSide, kTcpSyn, 100, 0},
-                  {kServerSide, kTcpSynAck, 500, 101},
-                  {kClientSide, kTcpAck, 101, 501}});
+    if (!settings.static_mappings.empty()) external = settings.static_mappings[0].external;
+  }
+
+  // Runs `segments` on a new connection whose next sequence numbers are 101 and 501.
+  void run_after_handshake(const Exchange& segments, Side client = kClientSide) {
+    restart();
+    run_exchange({{client, kTcpSyn, 100, 0},
+                  {get_opposite(client), kTcpSynAck, 500, 101},
+                  {client, kTcpAck, 101, 501}});
     run_exchange(segments);
+  }
+
+  // Calls run(client, server) with the client on each side, and a new NAT each time.
+  template <class Run>
+  void run_each_way(Run run) {
+    settings.static_mappings = {{Protocol::kTcp, kSubscriberA, {kFirstExternal, 80}}};
+    for (const Side client : {Side::kInside, Side::kOutside}) {
+      SCOPED_TRACE(client == Side::kInside ? "outbound" : "inbound");
+      restart();
+      run(client, get_opposite(client));
+    }
+  }
+
+  void reload_rules(std::vector<FirewallRule> rules) {
+    settings.firewall_rules = std::move(rules);
+    reload_settings();
+    settings.firewall_rules.clear();
   }
 
   std::optional<Endpoint> external;
@@ -96,9 +119,30 @@ TEST_P(Tcp, EstablishedAndHalfClosedLast7440Seconds) {
 
 TEST_P(Tcp, OpeningLasts240Seconds) {
   run_exchange({{kClientSide, kTcpSyn, 100, 0}, {kServerSide, kTcpSynAck, 500, 101, "pass", 240}});
-  start_nat();
-  external.reset();
+  restart();
   run_exchange({{kClientSide, kTcpSyn, 100, 0}, {kServerSide, kTcpSynAck, 500, 101, "unsolicited", 270}});
+}
+
+TEST_P(Tcp, IncompleteHandshakeGetsTheTransitoryTimeout) {
+  run_each_way([&](Side client, Side server) {
+    const Segment syn = {client, kTcpSyn, 100, 0};
+    const Segment syn_ack = {server, kTcpSynAck, 500, 101};
+    const Exchange handshakes[] = {{syn, syn_ack},
+                                   {syn, syn_ack, {server, kTcpAck, 501, 101}},
+                                   {syn, syn_ack, {client, kTcpAck, 101, kFar}, {server, kTcpAck, 501, 101}},
+                                   {syn, syn_ack, {client, kTcpAck, kFar, 501}},
+                                   {syn, {server, kTcpSynAck, 500, kFar}, {client, kTcpAck, 101, 501}},
+                                   {syn, {client, kTcpAck, 101, 501}},
+                                   {syn, {server, kTcpSyn, 500, 0}}};
+    for (const Exchange& handshake : handshakes) {
+      restart();
+      run_exchange(handshake);
+      run_exchange({{client, kTcpAck, 101, 501, "tcp_no_state", 270}});
+    }
+    restart();
+    run_exchange(
+        {syn, syn_ack, {client, kTcpAck, 101, 501, "pass", 240}, {server, kTcpAck, 501, 101, "pass", 7440}});
+  });
 }
 
 TEST_P(Tcp, ClosingHasItsOwnTimeout) {
@@ -167,6 +211,148 @@ TEST_P(Tcp, SecondSynAckMayHaveANewSequenceNumber) {
                 {kServerSide, kTcpAck, kFar + 1, 101}});
 }
 
+TEST_P(Tcp, ClientsAckSelectsAmongSynAcks) {
+  run_each_way([&](Side client, Side server) {
+    const Segment syn = {client, kTcpSyn, 100, 0};
+    const Segment chosen = {server, kTcpSynAck, 500, 101, "pass", 0, 10};
+    const Segment second = {server, kTcpSynAck, kFar, 101, "pass", 0, 0};
+    const Segment third = {server, kTcpSynAck, 2 * kFar, 101, "pass", 0, 0};
+    const Segment ack = {client, kTcpAck, 101, 501};
+    const Segment data = {server, kTcpAck, 501, 101};
+    const Exchange handshakes[] = {
+        {syn, syn, chosen, ack, second},           {syn, chosen, ack, syn, second, ack},
+        {syn, syn, chosen, second, ack},           {syn, syn, second, chosen, ack},
+        {syn, second, chosen, ack, third, second}, {syn, chosen, second, third, ack, data},
+        {syn, second, chosen, third, data, ack}};
+    for (const Exchange& handshake : handshakes) {
+      restart();
+      run_exchange(handshake);
+      run_exchange({{server, kTcpAck, 501, 101, "pass", 7440},
+                    {server, kTcpAck, kFar + 1, 101, "tcp_out_of_window"},
+                    {client, kTcpAck, 101 + (65535 << 10), 501}});
+    }
+  });
+}
+
+TEST_P(Tcp, FastOpenPassesDataBeforeTheHandshakeCompletes) {
+  run_each_way([&](Side client, Side server) {
+    run_exchange({{client, kTcpSyn, 100, 0},
+                  {server, kTcpSynAck, 500, 1101},
+                  {server, kTcpAck, 501, 1101},
+                  {client, kTcpAck, 1101, 1961},  // The ACK of the SYN-ACK alone was lost.
+                  {server, kTcpAck, 1961, 1101},
+                  {client, kTcpAck, 1101, 3421, "pass", 7440},
+                  {client, kTcpAck, kFar, 3421, "tcp_out_of_window"}});
+  });
+}
+
+TEST_P(Tcp, ClientThatRestartsWithTheSameIsnCompletesItsHandshake) {
+  run_each_way([&](Side client, Side server) {
+    run_after_handshake({{client, kTcpSyn, 100, 0},
+                         {server, kTcpSynAck, kFar, 101},
+                         {client, kTcpAck, 101, kFar + 1},
+                         {server, kTcpAck, kFar + 1, 101, "pass", 7440}},
+                        client);
+  });
+}
+
+TEST_P(Tcp, DelayedHandshakeLeavesATransferIntact) {
+  run_each_way([&](Side client, Side server) {
+    run_after_handshake({{client, kTcpAck, 8'000'000, 501},
+                         {client, kTcpAck, 16'000'000, 501},
+                         {client, kTcpSyn, 100, 0},
+                         {server, kTcpSynAck, 500, 101},
+                         {client, kTcpAck, 101, 501},
+                         {client, kTcpAck, 24'000'000, 501, "pass", 7440}},
+                        client);
+  });
+}
+
+TEST_P(Tcp, SynOnAUsedTupleIsJudgedByTheFirewall) {
+  run_each_way([&](Side client, Side server) {
+    const Segment fin = {client, kFinAck, 101, 501};
+    const Segment reset = {client, kTcpRst, 101, 0};
+    const Exchange endings[] = {{fin, {server, kFinAck, 501, 102}},
+                                {fin},
+                                {reset},
+                                {{server, kTcpRst, 501, 0}},
+                                {reset, {client, kTcpAck, 101, 501}},
+                                {reset, {client, kTcpSyn, kFar, 0}, {server, kRstAck, 0, kFar + 1}}};
+    for (const Exchange& ending : endings) {
+      run_after_handshake(ending, client);
+      reload_rules({{.is_allowed = false}});
+      run_exchange({{client, kTcpSyn, 100, 0, "firewall_denied"},
+                    {client, kTcpSyn, kFar, 0, "firewall_denied"},
+                    {server, kTcpSyn, 500, 0, "firewall_denied"}});
+      EXPECT_EQ(get_counter(0).packet_count, 3U);
+    }
+    // The connection itself keeps its verdict, open or opening.
+    run_after_handshake({}, client);
+    reload_rules({{.is_allowed = false}});
+    run_exchange({{client, kTcpSyn, kFar, 0, "firewall_denied"},
+                  {server, kTcpSyn, 500, 0, "firewall_denied"},
+                  {client, kTcpSyn, 100, 0},
+                  {client, kTcpRst, 101, 0},
+                  {client, kTcpAck, 101, 501},
+                  {server, kTcpAck, 501, 101, "pass", 7440}});
+    restart();
+    run_exchange({{client, kTcpSyn, 100, 0}});
+    reload_rules({{.is_allowed = false}});
+    run_exchange({{client, kTcpSyn, kFar, 0, "firewall_denied"},
+                  {client, kTcpSyn, 100, 0},
+                  {server, kTcpSynAck, 500, 101}});
+  });
+}
+
+TEST_P(Tcp, RemoteHostCannotReopenAnOutboundTupleAgainstAnInboundRule) {
+  settings.firewall_rules = {{.direction = RuleDirection::kInbound}};
+  run_after_handshake({{kClientSide, kTcpRst, 101, 0},
+                       {kServerSide, kTcpSyn, kFar, 0, "firewall_denied"},
+                       {kClientSide, kTcpSyn, kFar, 0}});
+}
+
+TEST_P(Tcp, SynOnAUsedTupleIsChargedToTheConnectionRate) {
+  settings.max_connection_rate_per_subscriber = 2;
+  run_each_way([&](Side client, Side server) {
+    run_after_handshake(
+        {{client, kTcpRst, 101, 0},
+         {client, kTcpSyn, kFar, 0},
+         {server, kTcpSynAck, 500, kFar + 1},
+         {client, kTcpSyn, kFar, 0},  // A retransmission is free.
+         {client, kTcpAck, kFar + 1, 501},
+         {client, kTcpSyn, 100, 0, client == Side::kInside ? "connection_rate+icmp" : "connection_rate"},
+         {client, kTcpSyn, 100, 0, "pass", 0.5}},
+        client);
+  });
+}
+
+TEST_P(Tcp, NeitherAResetNorAnInboundSynExtendsADeadline) {
+  const Segment expired = {kServerSide, kTcpAck, 501, 101, "unsolicited", 20};
+  run_exchange({{kClientSide, kTcpSyn, 100, 0}, {kClientSide, kTcpRst, kFar, 0, "pass", 250}, expired});
+  restart();
+  run_exchange({{kClientSide, kTcpSyn, 100, 0}, {kClientSide, kTcpRst, 101, 0, "pass", 250}, expired});
+  restart();
+  run_exchange({{kClientSide, kTcpSyn, 100, 0},
+                {kServerSide, kTcpSynAck, 500, 101},
+                {kServerSide, kTcpRst, 501, 0, "pass", 250},
+                {kServerSide, kTcpSynAck, 500, 101},
+                expired});
+  run_after_handshake({{kClientSide, kTcpRst, 101, 0, "pass", 8350}, expired});
+  run_after_handshake({{kServerSide, kTcpSyn, kFar, 0, "pass", 8350}, expired});
+  run_after_handshake({{kClientSide, kTcpRst, 101, 0},
+                       {kServerSide, kTcpAck, 501, 101, "pass", 115},
+                       {kClientSide, kTcpRst, 101, 0},
+                       expired});
+}
+
+TEST_P(Tcp, HandshakeCompletesAfterAForgedReset) {
+  run_exchange({{kClientSide, kTcpSyn, 100, 0},
+                {kServerSide, kRstAck, 0, 5000},
+                {kServerSide, kTcpSynAck, 500, 101},
+                {kClientSide, kTcpAck, 101, 501},
+                {kServerSide, kTcpAck, 501, 101, "pass", 7440}});
+}
+
 TEST_P(Tcp, ForgedSynOrSynAckLeavesTheConnectionIntact) {
   run_after_handshake({{kServerSide, kTcpSyn, kFar, 0},
                        {kServerSide, kTcpAck, 501, 101},
@@ -207,6 +393,7 @@ TEST_P(Tcp, RemoteClientReusesItsPortTowardAStaticMapping) {
   for (const std::uint32_t sequence : {100U, kFar}) {
     run_exchange({{Side::kOutside, kTcpSyn, sequence, 0},
                   {Side::kInside, kTcpSynAck, 2 * sequence, sequence + 1},
+                  {Side::kOutside, kTcpAck, sequence + 1, 2 * sequence + 1},
                   {Side::kOutside, kFinAck, sequence + 1, 2 * sequence + 1, "pass", 1000},
                   {Side::kInside, kFinAck, 2 * sequence + 1, sequence + 2}});
   }

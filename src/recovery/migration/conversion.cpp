@@ -61,10 +61,37 @@ PolicyData convert(const version1::PolicyData& data) {
           .removed_mappings = convert_list(data.removed_mappings)};
 }
 
-Connection convert(const version1::ConnectionRow& row) { return std::bit_cast<Connection>(row); }
+// Version 1 does not store which side opened a connection, and calls it established after a SYN from each
+// side.
+TcpTracker convert(const version1::TcpState& tcp) {
+  using State = version1::TcpState;
+  TcpDescription description{.opener = (tcp.flags & State::kSyn) != 0 ? Side::kInside : Side::kOutside,
+                             .window_scales = tcp.window_scales,
+                             .is_reset = (tcp.flags & State::kReset) != 0,
+                             .has_advanced = (tcp.flags & State::kAdvanced) != 0};
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    const std::uint32_t index = to_index(side);
+    if ((tcp.flags & State::kSyn << index) != 0) description.watermarks[index] = tcp.watermarks[index];
+    description.has_sent_fin[index] = (tcp.flags & State::kFin << index) != 0;
+    if ((tcp.flags & State::kPendingSyn << index) != 0)
+      description.pending_syn = {side, tcp.pending_sequence, tcp.pending_window_scale};
+  }
+  return TcpTracker::restore(description);
+}
+
+Connection convert(const version1::ConnectionRow& row) {
+  auto connection = std::bit_cast<Connection>(row);  // The high bits of its deadline are an unused budget.
+  const bool is_tcp = connection.protocol == Protocol::kTcp;
+  if (is_tcp) connection.tcp = convert(row.tcp);
+  if (is_tcp ? connection.tcp.get_opener() == Side::kOutside : !connection.has_flag(Connection::kHasOutbound))
+    connection.flags |= Connection::kUnverified;
+  return connection;
+}
+
 SubscriberRow convert(const version1::SubscriberRow& row) {
-  return {
-      .sequence = row.sequence, .paired_address = row.paired_address, .rate_arrival_us = row.rate_arrival_us};
+  return {.sequence = row.sequence,
+          .paired_address = row.paired_address,
+          .rate_arrivals_us = {row.rate_arrival_us, 0}};
 }
 BlockRow convert(const version1::BlockRow& row) {
   if (row.owner == 0) return {};

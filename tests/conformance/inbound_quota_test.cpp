@@ -1,0 +1,99 @@
+// Remote hosts cannot use up a subscriber's quota or connection rate, or keep its mappings open.
+#include "tests/conformance/fixture.h"
+
+namespace ftnat::test {
+namespace {
+
+constexpr std::uint16_t kQuota = 4;
+
+Endpoint get_nth_remote(std::uint16_t index) {
+  return {kOtherServer.address, static_cast<std::uint16_t>(2000 + index)};
+}
+
+class InboundQuota : public Stateful {
+ protected:
+  // Starts a NAT in which any port of kOtherServer can reach subscriber A, and returns where. Without a
+  // static mapping, that takes one connection.
+  Endpoint open_port(Protocol protocol, Filtering filtering) {
+    const bool is_static = filtering == Filtering::kAddressAndPortDependent;
+    layout.filtering = filtering;
+    settings.static_mappings.assign(is_static, {protocol, kSubscriberA, {kFirstExternal, 80}});
+    start_nat();
+    return deliver(make_request(protocol, kSubscriberA, kOtherServer)).source;
+  }
+
+  // The number of new connections that the subscriber can open now.
+  int count_own_connections() {
+    int count = 0;
+    while (count < 3 * kQuota && send(make_udp({kSubscriberA.address, ++last_port_}, kServer)) == "pass")
+      ++count;
+    return count;
+  }
+
+  // Sends first packets until one is refused. The subscriber answers with answer_flags, unless that is 0.
+  std::string flood(Protocol protocol, Endpoint external, std::uint8_t answer_flags) {
+    for (std::uint16_t index = 0; index < 3 * kQuota; ++index) {
+      const PacketSpec request = make_request(protocol, get_nth_remote(index), external);
+      if (std::string verdict = send(request); verdict != "pass") return verdict;
+      if (answer_flags == 0) continue;
+      const PacketSpec answer = make_reply(received).with(&PacketSpec::tcp_flags, answer_flags);
+      deliver(answer);
+      deliver(
+          make_next_segment(request, kTcpAck, answer.with(&PacketSpec::sequence, 6000)));  // A wrong guess.
+    }
+    return "pass";
+  }
+
+ private:
+  std::uint16_t last_port_ = 0;
+};
+FTNAT_INSTANTIATE_STATEFUL(InboundQuota);
+
+TEST_P(InboundQuota, FloodLeavesTheSubscriberItsWholeQuotaAndRate) {
+  const std::pair<Protocol, std::uint8_t> floods[] = {{Protocol::kTcp, 0},
+                                                      {Protocol::kTcp, kTcpSynAck},
+                                                      {Protocol::kTcp, kTcpRst | kTcpAck},
+                                                      {Protocol::kUdp, 0},
+                                                      {Protocol::kUdp, kTcpAck}};
+  const NatSettings defaults = settings;
+  for (const auto& [limit, verdict] :
+       {std::pair(&NatSettings::max_connections_per_subscriber, "connection_quota"),
+        std::pair(&NatSettings::max_connection_rate_per_subscriber, "connection_rate")}) {
+    settings = defaults;
+    settings.*limit = kQuota;
+    for (const Filtering filtering : {Filtering::kAddressAndPortDependent, Filtering::kAddressDependent,
+                                      Filtering::kEndpointIndependent}) {
+      if (takeover != Takeover::kNone && filtering == Filtering::kAddressDependent) continue;
+      for (const auto& [protocol, answer_flags] : floods) {
+        EXPECT_EQ(flood(protocol, open_port(protocol, filtering), answer_flags), verdict);
+        EXPECT_EQ(count_own_connections(), kQuota - 1)
+            << verdict << " " << get_name(protocol) << +answer_flags;
+      }
+    }
+  }
+}
+
+TEST_P(InboundQuota, CompletedHandshakesCountAndExpiredOnesDoNot) {
+  settings.max_connections_per_subscriber = kQuota;
+  const Endpoint external = open_port(Protocol::kTcp, Filtering::kAddressAndPortDependent);
+  const PacketSpec syn = make_request(Protocol::kTcp, kServer, external);
+  deliver(make_next_segment(syn, kTcpAck, deliver(make_reply(deliver(syn)))));
+  EXPECT_EQ(flood(Protocol::kTcp, external, kTcpSynAck), "connection_quota");
+  EXPECT_EQ(count_own_connections(), kQuota - 2);
+  advance_seconds(400);
+  EXPECT_EQ(count_own_connections(), kQuota - 1);
+}
+
+TEST_P(InboundQuota, ResetsOfTheSubscriberKeepNoMappingOpen) {
+  const Endpoint external = open_port(Protocol::kTcp, Filtering::kEndpointIndependent);
+  for (std::uint16_t index = 0; index < 2; ++index) {
+    advance_seconds(130);
+    const PacketSpec syn = deliver(make_request(Protocol::kTcp, get_nth_remote(index), external));
+    deliver(make_reply(syn).with(&PacketSpec::tcp_flags, kTcpRst | kTcpAck));
+  }
+  advance_seconds(15);
+  EXPECT_EQ(send(make_request(Protocol::kTcp, get_nth_remote(2), external)), "unsolicited");
+}
+
+}  // namespace
+}  // namespace ftnat::test

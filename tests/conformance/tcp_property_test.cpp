@@ -1,0 +1,292 @@
+// Seeded properties of the TCP tracker: real endpoints lose nothing, and no sequence of segments floods the
+// log.
+#include <fmt/format.h>
+
+#include <functional>
+
+#include "tests/conformance/fixture.h"
+#include "tests/conformance/tcp_model.h"
+
+namespace ftnat::test {
+namespace {
+
+constexpr Endpoint kExternal = {kFirstExternal, 80};
+
+// One 5-tuple on a static mapping, so that either side can open it.
+class TcpProperty : public Conformance {
+ protected:
+  TcpProperty() {
+    layout.max_connections = 4;
+    settings.static_mappings = {{Protocol::kTcp, kSubscriberA, kExternal}};
+  }
+
+  // The tracker reads no payload, so none is built.
+  std::string send_segment(Side side, const TcpSegment& segment) {
+    PacketSpec spec = side == Side::kInside ? make_request(Protocol::kTcp, kSubscriberA, kServer)
+                                            : make_request(Protocol::kTcp, kServer, kExternal);
+    spec.tcp_flags = segment.flags;
+    spec.sequence = segment.sequence;
+    spec.acknowledgment = segment.acknowledgment;
+    if ((segment.flags & kTcpSyn) != 0) spec.tcp_options = {1, 3, 3, segment.window_scale};
+    send_frame(build_frame(spec), side);
+    return result.drops.empty() ? "pass" : std::string(get_name(result.drops[0]));
+  }
+
+  Side draw_side() { return static_cast<Side>(random() % 2); }
+
+  std::mt19937 random;
+};
+
+// Two model endpoints, and a network that delays, reorders, duplicates and loses on both sides of the NAT.
+class TcpEndpoints : public TcpProperty {
+ protected:
+  static constexpr double kStepS = 0.05;  // Each end retransmits about every 30 steps.
+
+  struct Transit {
+    Side sender;
+    TcpSegment segment;
+    std::string verdict;  // Empty before the NAT. A dropped segment travels on, to ask the receiver.
+  };
+
+  static std::string describe(const Transit& transit) {
+    return fmt::format("side {} flags {:02x} sequence {} acknowledgment {}: {}\n", to_index(transit.sender),
+                       transit.segment.flags, transit.segment.sequence, transit.segment.acknowledgment,
+                       transit.verdict);
+  }
+
+  void collect_output() {
+    for (const Side side : {Side::kInside, Side::kOutside}) {
+      for (const TcpSegment& segment : std::exchange(ends[to_index(side)].output, {}))
+        network.push_back({side, segment, ""});
+    }
+  }
+
+  void move_segment(std::size_t index) {
+    Transit transit = network[index];
+    network.erase(network.begin() + index);
+    if (transit.verdict.empty()) {
+      transit.verdict = send_segment(transit.sender, transit.segment);
+      history += describe(transit);
+      return network.push_back(transit);
+    }
+    TcpModel& receiver = ends[to_index(get_opposite(transit.sender))];
+    accepted_count += receiver.accepts(transit.segment);
+    if (transit.verdict == "pass") {
+      receiver.receive(transit.segment);
+      collect_output();
+    } else {
+      ASSERT_FALSE(receiver.accepts(transit.segment)) << describe(transit) << "in this order at the NAT:\n"
+                                                      << history;
+    }
+  }
+
+  void run_step() {
+    advance_seconds(kStepS);
+    TcpModel& end = ends[random() % 2];
+    const std::uint32_t choice = random() % 100;
+    if (choice < 6 || (network.empty() && choice < 50)) {
+      end.retransmit();
+    } else if (network.empty() || (choice < 12 && network.size() < 40)) {
+      end.send_data();
+    } else {
+      const std::size_t index = random() % network.size();
+      const bool is_syn = (network[index].segment.flags & kTcpSyn) != 0;
+      if (choice >= 98) {
+        network.erase(network.begin() + index);
+      } else if (choice >= (is_syn ? 80 : 94)) {
+        network.push_back(Transit(network[index]));
+      } else if (!is_syn || random() % 3 == 0) {  // Handshake segments are the most delayed.
+        move_segment(index);
+      }
+    }
+    collect_output();
+  }
+
+  void drain_network() {
+    collect_output();
+    for (; !network.empty() && !HasFatalFailure(); advance_seconds(kStepS)) move_segment(0);
+  }
+
+  // An open connection must have the established timeout.
+  void check_idle_connection() {
+    for (int round = 0; round < 2; ++round) {
+      drain_network();
+      if (!ends[0].is_open() || !ends[1].is_open()) return;
+      for (TcpModel& end : ends) end.send_keepalive();
+    }
+    drain_network();
+    advance_seconds(300);
+    for (TcpModel& end : ends) end.send_keepalive();
+    drain_network();
+    ++idle_count;
+  }
+
+  // The segments of one connection are still in the network when the next one starts. Those with SYN are not:
+  // with SYN cookies, they would revive the old connection at the endpoints too.
+  void run_connection() {
+    collect_output();
+    std::erase_if(network, [](const Transit& transit) { return (transit.segment.flags & kTcpSyn) != 0; });
+    const std::size_t client = random() % 2;
+    history += "next connection\n";
+    ends[client].connect();
+    if (random() % 6 == 0) {
+      ends[client ^ 1].connect();
+    } else if (random() % 3 != 0) {
+      ends[client ^ 1].discard();
+    }
+    const std::uint32_t step_count = random() % 4 == 0 ? 1500 : random() % 200;
+    const std::uint32_t ending = random() % 4;
+    for (std::uint32_t step = 0; step < step_count && !HasFatalFailure(); ++step) {
+      if (ending == 0 && step + 60 > step_count) ends[random() % 2].send_fin();
+      if (ending == 1 && step + 20 == step_count) ends[random() % 2].abort();
+      run_step();
+    }
+    if (ending == 2) check_idle_connection();
+  }
+
+  std::array<TcpModel, 2> ends{TcpModel(random), TcpModel(random)};
+  std::vector<Transit> network;
+  std::string history;
+  std::size_t accepted_count = 0;
+  std::size_t idle_count = 0;
+};
+
+TEST_F(TcpEndpoints, NoSegmentThatTheReceiverWouldAcceptIsDropped) {
+  for (std::uint32_t seed = 0; seed < 500 && !HasFatalFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    random.seed(seed);
+    start_nat();
+    network.clear();
+    history.clear();
+    ends = {TcpModel(random), TcpModel(random)};
+    for (int index = 0; index < 4 && !HasFatalFailure(); ++index) run_connection();
+  }
+  EXPECT_GT(accepted_count, 50'000U);
+  EXPECT_GT(idle_count, 100U);
+}
+
+class TcpRecords : public TcpProperty {
+ protected:
+  void establish(std::uint8_t window_scale) {
+    start_nat();
+    sequences = {101, 501};
+    ASSERT_EQ(send_segment(Side::kInside, {100, 0, 0, kTcpSyn, window_scale}), "pass");
+    ASSERT_EQ(send_segment(Side::kOutside, {500, 101, 0, kTcpSynAck, window_scale}), "pass");
+    ASSERT_EQ(send_next(Side::kInside, kTcpAck), "pass");
+  }
+
+  // Sends from `side` after moving its sequence number by `distance`, and acknowledges the other's last
+  // segment.
+  std::string send_next(Side side, std::uint8_t flags, std::uint32_t distance = 0) {
+    const std::uint32_t sequence = sequences[to_index(side)] + distance;
+    const bool is_syn = (flags & kTcpSyn) != 0;
+    const std::string verdict = send_segment(side, {sequence, sequences[to_index(get_opposite(side))], 0,
+                                                    flags, static_cast<std::uint8_t>(random() % 15)});
+    if (verdict == "pass") sequences[to_index(side)] = sequence + is_syn;
+    return verdict;
+  }
+
+  std::uint32_t get_record_count() { return get_state().subscribers.load(1).row.sequence; }
+
+  // The records that one second of `send_round` causes.
+  std::uint32_t count_records(const std::function<void()>& send_round, int round_count = 2000) {
+    const std::uint32_t start_count = get_record_count();
+    for (int round = 1; round <= round_count; ++round) {
+      send_round();
+      if (round % (round_count / 10) == 0) advance_seconds(0.1);
+    }
+    return get_record_count() - start_count;
+  }
+
+  std::array<std::uint32_t, 2> sequences{};
+};
+
+TEST_F(TcpRecords, OrdinaryConnectionCostsFiveRecords) {
+  establish(7);
+  for (const std::uint8_t flags : {kTcpAck, std::uint8_t{kTcpFin | kTcpAck}, kTcpAck}) {
+    for (const Side side : {Side::kInside, Side::kOutside}) EXPECT_EQ(send_next(side, flags, 1000), "pass");
+  }
+  EXPECT_EQ(get_record_count(), 5U);
+}
+
+TEST_F(TcpRecords, RepeatedSynsAndResetsCostFewRecords) {
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    establish(7);
+    const auto original_sequences = sequences;
+    EXPECT_LE(count_records([&] { send_next(side, kTcpSyn, random()); }), 63U);
+    sequences = original_sequences;
+    EXPECT_EQ(send_next(side, kTcpAck), "pass");
+    establish(7);
+    EXPECT_LE(count_records([&] { send_next(side, kTcpSynAck, random()); }), 63U);
+    establish(7);
+    EXPECT_LE(count_records([&] {
+                for (const std::uint8_t flags : {kTcpRst, kTcpAck}) EXPECT_EQ(send_next(side, flags), "pass");
+              }),
+              18U);
+    advance_seconds(7000);
+    EXPECT_EQ(send_next(side, kTcpAck), "pass");
+  }
+}
+
+TEST_F(TcpRecords, ForgedSynFloodDoesNotKeepTheSubscriberFromReconnecting) {
+  establish(7);
+  for (std::uint32_t index = 0; index < 1000; ++index)
+    send_segment(Side::kOutside, {index << 20, 0, 0, kTcpSyn});
+  EXPECT_EQ(send_next(Side::kInside, kTcpSyn, 1U << 30), "pass");
+  EXPECT_EQ(send_next(Side::kOutside, kTcpSynAck, 1U << 31), "pass");
+  for (const Side side : {Side::kInside, Side::kOutside}) EXPECT_EQ(send_next(side, kTcpAck), "pass");
+}
+
+TEST_F(TcpRecords, TupleIsReusedThirtyTimesASecond) {
+  for (const Side client : {Side::kInside, Side::kOutside}) {
+    establish(7);
+    for (int index = 0; index < 100; ++index) {
+      ASSERT_EQ(send_next(client, kTcpRst), "pass");
+      ASSERT_EQ(send_next(client, kTcpSyn, random()), "pass");
+      ASSERT_EQ(send_next(get_opposite(client), kTcpSynAck, random()), "pass");
+      ASSERT_EQ(send_next(client, kTcpAck), "pass");
+      advance_seconds(0.034);
+    }
+  }
+}
+
+// One segment stands for 250 kB.
+TEST_F(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
+  for (const std::uint8_t window_scale : {0, 7, 14}) {
+    establish(window_scale);
+    const auto send_round = [&] {
+      for (const Side side : {Side::kInside, Side::kOutside})
+        ASSERT_EQ(send_next(side, kTcpAck, 250'000), "pass");
+    };
+    EXPECT_LE(count_records(send_round, 5000), 255U);
+    EXPECT_LE(count_records(send_round, 5000), 64U);
+  }
+}
+
+// Each seed repeats a short random program, since a flood needs a cycle of states.
+TEST_F(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
+  constexpr std::array<std::uint8_t, 6> kFlags = {kTcpSyn, kTcpSynAck,        kTcpAck,
+                                                  kTcpAck, kTcpFin | kTcpAck, kTcpRst | kTcpAck};
+  for (std::uint32_t seed = 0; seed < 200; ++seed) {
+    random.seed(seed);
+    establish(random() % 15);
+    std::vector<std::tuple<Side, std::uint8_t, std::uint32_t>> program;
+    if (seed % 4 == 0) {
+      const Side client = draw_side();
+      program = {
+          {client, kTcpSyn, random()}, {get_opposite(client), kTcpSynAck, random()}, {client, kTcpAck, 0}};
+    }
+    for (std::uint32_t count = 1 + random() % 6; count > 0; --count) {
+      const std::array<std::uint32_t, 4> distances = {0, 1U << 31, ~0U, (1U << (19 + random() % 12)) + 1};
+      program.emplace_back(draw_side(), kFlags[random() % kFlags.size()],
+                           distances[random() % distances.size()]);
+    }
+    const auto send_round = [&] {
+      for (const auto& [side, flags, distance] : program) send_next(side, flags, distance);
+    };
+    ASSERT_LE(count_records(send_round, 1000), 800U) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace ftnat::test
