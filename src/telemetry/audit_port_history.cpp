@@ -80,8 +80,11 @@ bool PortHistory::is_held_in_segment(const Holding& holding, const ClockSegment&
       starts_in_segment ? timeline_.clamp_time(holding.start, holding.start_ms) : segment.start_ms;
   const std::int64_t end_ms =
       ends_in_segment ? timeline_.clamp_time(holding.end, holding.end_ms) : segment.end_ms;
-  // The millisecond of a release belongs to the next holder, so a holding may have none.
-  if (starts_in_segment && ends_in_segment && start_ms == end_ms) return false;
+  // The millisecond of a release belongs to the next holder, so a holding may have none. Neither has one that
+  // a deposed primary began after the takeover. Only an unmeasured clock can reverse a real holding
+  // unnoticed.
+  if (starts_in_segment && ends_in_segment && (segment.is_measured ? start_ms >= end_ms : start_ms == end_ms))
+    return false;
   const auto [first_ms, last_ms] = std::minmax({start_ms, ends_in_segment ? end_ms - 1 : end_ms});
   return first_ms <= query_.time.last_ms + shift_ms && last_ms >= query_.time.first_ms + shift_ms;
 }

@@ -41,9 +41,10 @@ AuditTimeline::AuditTimeline(const AuditCoverage& coverage)
     const AuditSpan& span = spans_[index];
     const std::int64_t step_ms = index == 0 ? 0 : get_unexplained_step_ms(spans_[index - 1], span);
     if (index == 0 || step_ms != 0 || is_measured(span) != segments_.back().is_measured) {
-      const std::int64_t start_ms = span.first_time.wall_ms;
+      const std::int64_t start_ms = clamp_time(span.get_first(), span.first_time.wall_ms);
       if (index != 0)
-        segments_.back().end_ms = std::max(spans_[index - 1].last_time.wall_ms, start_ms - step_ms);
+        segments_.back().end_ms = std::max(
+            clamp_time(spans_[index - 1].last, spans_[index - 1].last_time.wall_ms), start_ms - step_ms);
       segments_.push_back({.first = span.get_first(),
                            .start_ms = start_ms,
                            .step_ms = step_ms,

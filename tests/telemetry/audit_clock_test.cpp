@@ -24,6 +24,21 @@ class SimulatedGroup {
     }
   }
 
+  // Leaves a gap.
+  void remove_random_file() { files_.erase(files_.begin() + draw(std::ssize(files_))); }
+
+  // Moves the trail to `directory`, where retention folds a part of it.
+  void expire_random_part(const std::filesystem::path& directory) {
+    directory_ = directory;
+    AuditStore store(directory);
+    store.select_group({}, false);
+    std::erase_if(files_, [](const AuditFile& file) { return file.spans.empty(); });
+    store.add_files({}, files_);
+    const std::int64_t retention_ms = draw(group_time_ms_);
+    for (int pass = 0; pass < 3; ++pass)
+      apply_audit_retention(store.list_groups(), retention_ms, read_wall_clock(wrong_node_));
+  }
+
   struct Sample {
     LookupResult result;
     std::set<std::uint32_t> true_holders;  // Within `tolerance_ms` of the query's time.
@@ -34,26 +49,18 @@ class SimulatedGroup {
     const std::uint32_t block = draw(kSimulatedBlockCount);
     const std::int64_t distance_ms = draw(10) == 0 ? draw_offset_ms() : draw(2000) - 1000;
     const std::int64_t time_ms = truth_[draw(std::ssize(truth_))].time_ms + distance_ms;
-    const Endpoint endpoint = get_block_endpoint(block);
-    std::vector<AuditFile> files = files_;
-    for (AuditFile& file : files)
-      std::erase_if(file.records,
-                    [&](const AuditRecord& record) { return record.event.first_port != endpoint.port; });
-    Sample sample{PortHistory(files, {}, {endpoint, Protocol::kTcp, {time_ms, time_ms}}).look_up()};
-    if (get_subscribers(sample.result.holdings).size() > 1) sample.result.warnings.emplace_back("several");
+    Sample sample{look_up({get_block_endpoint(block), Protocol::kTcp, {time_ms, time_ms}})};
     const WallTimeRange window{time_ms - tolerance_ms, time_ms + tolerance_ms};
     sample.is_in_service = WallTimeRange{truth_.front().time_ms, truth_.back().time_ms}.contains(window);
-    // Nothing is known outside the trail, so no certain answer is right there.
-    for (std::size_t index = 0; index + 1 < truth_.size(); ++index) {
-      if (!window.overlaps({truth_[index].time_ms, truth_[index + 1].time_ms})) continue;
-      if (truth_[index + 1].is_recovery) {
-        sample.is_in_service = false;
-      } else {
-        sample.true_holders.insert(truth_[index].holders[block]);
-      }
+    // Nothing is known outside the trail or between a batch and a recovery, so no certain answer is right
+    // there.
+    for (std::size_t index = 0; index < truth_.size(); ++index) {
+      const Truth& truth = truth_[index];
+      const Truth& next = truth_[std::min(index + 1, truth_.size() - 1)];
+      if (window.overlaps({truth.time_ms, next.is_recovery ? truth.time_ms : next.time_ms}))
+        sample.true_holders.insert(truth.holders[block]);
+      if (next.is_recovery && window.overlaps({truth.time_ms, next.time_ms})) sample.is_in_service = false;
     }
-    if (window.overlaps({truth_.back().time_ms, truth_.back().time_ms}))
-      sample.true_holders.insert(truth_.back().holders[block]);
     return sample;
   }
 
@@ -68,6 +75,19 @@ class SimulatedGroup {
     std::array<std::uint32_t, kSimulatedBlockCount> holders;
     bool is_recovery;
   };
+
+  [[nodiscard]] LookupResult look_up(const LookupQuery& query) const {
+    if (!directory_.empty()) return look_up_port(directory_, query);
+    std::vector<AuditFile> files = files_;
+    for (AuditFile& file : files)
+      std::erase_if(file.records, [&](const AuditRecord& record) {
+        return record.event.first_port != query.external.port;
+      });
+    LookupResult result = PortHistory(files, {}, query).look_up();
+    if (get_subscribers(result.holdings).size() > 1)
+      result.warnings.emplace_back("several subscribers match");
+    return result;
+  }
 
   std::int64_t draw(std::int64_t limit) { return static_cast<std::int64_t>(random_() % limit); }
 
@@ -183,6 +203,7 @@ class SimulatedGroup {
   std::uint32_t last_subscriber_ = 0;
   std::vector<AuditFile> files_;
   std::vector<Truth> truth_;
+  std::filesystem::path directory_;  // Empty while the trail is in files_.
 };
 
 std::uint32_t get_first_holder(const LookupResult& result) {
@@ -194,6 +215,9 @@ TEST(AuditClock, CertainAnswerIsRightWhateverOneClockDoes) {
   std::size_t sample_count = 0;
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     SimulatedGroup group(seed, true);
+    const TemporaryDirectory directory;
+    if (seed % 3 == 0) group.remove_random_file();
+    if (seed % 10 == 0) group.expire_random_part(directory.get_path());
     for (int index = 0; index < 100; ++index, ++sample_count) {
       const auto sample = group.look_up_random_time(kNegligibleClockErrorMs + 1);
       if (!sample.result.warnings.empty()) continue;

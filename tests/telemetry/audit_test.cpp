@@ -285,6 +285,21 @@ TEST_F(AuditTest, BlockThatChangesHandsWithinOneBatchHasOnlyItsLastHolder) {
   }
 }
 
+TEST_F(AuditTest, AllocationThatADeposedPrimaryNeverCommittedHasNoHolder) {
+  log_[0].header.clock_error = ClockError::kNegligible;
+  for (int index = 0; index < 3; ++index) add_batch();
+  add_batch({{0, 1}});
+  record_batches("a", 1, 4);
+  log_.resize(2);
+  group_time_ms_ = 1000;
+  epoch_ = 2;
+  for (int index = 0; index < 4; ++index) add_batch();
+  record_batches("a", 2, 5);
+  const LookupResult result = look_up("a", 0, kStartMs + 3000);
+  EXPECT_EQ(get_holder(result), kNoSubscriber);
+  EXPECT_THAT(result.warnings, testing::IsEmpty());
+}
+
 TEST_F(AuditTest, TimeBeforeARecoveryIsUncertainAndNamesTheHolder) {
   add_batch({{0, 1}});
   add_batch();

@@ -86,6 +86,25 @@ TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
               testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
 }
 
+TEST_F(IpfixTest, BurstOfABootstrapIsSentWhole) {
+  constexpr std::size_t kBatchCount = 400;
+  const std::vector<NatEvent> events(10'000, make_event(NatEventKind::kPortsAllocated, 1024));
+  const std::jthread collector([&] {
+    FileDescriptor connection;
+    wait_until(
+        [&] { return (connection = FileDescriptor(accept(listener_.get(), nullptr, nullptr))).is_open(); });
+    for (std::vector<char> buffer(1 << 16); recv(connection.get(), buffer.data(), buffer.size(), 0) > 0;) {
+    }
+  });
+  IpfixExporter exporter(config_);
+  exporter.set_primary(true);
+  for (std::size_t batch = 0; batch < kBatchCount; ++batch) exporter.append(batch, events);
+  const IpfixStatistics& statistics = exporter.get_statistics();
+  EXPECT_TRUE(
+      wait_until([&] { return statistics.sent_event_count.get() == kBatchCount * events.size(); }, 200));
+  EXPECT_EQ(statistics.dropped_event_count.get(), 0U);
+}
+
 TEST(RateLimitedSink, SuppressesRepeatsButNotOtherMessages) {
   const auto output = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
   spdlog::logger logger("test", std::make_shared<RateLimitedSink>(output));
