@@ -56,6 +56,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The audit trail on {{ $labels.instance }} has a gap or cannot be written."
+      - alert: FtnatClockWrong
+        expr: abs(ftnat_wall_clock_offset_seconds) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} differs from those of its peers."
       - alert: FtnatIpfixFailing
         expr: rate(ftnat_ipfix_errors_total[2m]) > 0 or rate(ftnat_ipfix_dropped_events_total[5m]) > 0
         for: 3m

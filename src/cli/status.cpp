@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/clock_error.h"
 #include "cli/operator_options.h"
 #include "node/admin_client.h"
 
@@ -100,6 +101,9 @@ void print_warnings(const json& status) {
     fmt::print("Warning: {}: {}\n", name, format_cell(status["disk_error"]));
   if (status.value("/audit/gaps"_json_pointer, 0) != 0)
     fmt::print("Warning: {}: the audit trail has a gap\n", name);
+  if (const double offset_ms = status.value("wall_clock_offset_ms", 0.0);
+      std::abs(offset_ms) > kNegligibleClockErrorMs)
+    fmt::print("Warning: {}: its wall clock differs from its peers' by {:+.3f} s\n", name, offset_ms / 1000);
 }
 
 std::string summarize_group(const json& status) {

@@ -76,6 +76,7 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
 }
 
 void add_telemetry_status(const Node& node, nlohmann::json& status) {
+  status["wall_clock_offset_ms"] = node.get_network().get_own_offset_ms();
   if (const AuditTrail* trail = node.get_audit_trail()) {
     const AuditStatistics& audit = trail->get_statistics();
     status["audit"] = {{"written_records", audit.written_record_count.get()},

@@ -37,7 +37,7 @@ class Node final : private CommitListener {
 
   [[nodiscard]] const Config& get_config() const { return config_; }
   [[nodiscard]] NodeIndex get_index() const { return self_; }
-  [[nodiscard]] PeerNetwork& get_network() const { return *network_; }
+  [[nodiscard]] ClockExchange& get_network() const { return *network_; }
   [[nodiscard]] LogWriter& get_log_writer() { return writer_; }
   [[nodiscard]] const LogFollower& get_log_follower() const { return follower_; }
   // These two are null if disabled.

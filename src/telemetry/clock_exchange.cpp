@@ -52,6 +52,8 @@ bool ClockExchange::handle_clock_datagram(NodeIndex peer, Bytes payload, Monoton
   if (datagram.nonce == nonce_ && datagram.request_ns >= 0 && datagram.request_ns <= now_ns &&
       datagram.wall_ms > -kMaxWallMs && datagram.wall_ms < kMaxWallMs) {
     vote_.add_sample(peer, datagram.request_ns, now_ns, datagram.wall_ms);
+    const std::int64_t own_wall_ms = get_wall_time_ms();
+    own_offset_ms_.set(own_wall_ms - vote_.get_time(get_monotonic_ns(), own_wall_ms).wall_ms);
     next_request_ns_[peer] = std::max(next_request_ns_[peer], datagram.request_ns + kSampleIntervalNs);
   }
   return true;

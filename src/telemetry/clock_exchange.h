@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/hash.h"
+#include "base/threads.h"
 #include "group/peer_network.h"
 #include "telemetry/clock_vote.h"
 
@@ -15,6 +16,8 @@ class ClockExchange final : public PeerNetwork, private PeerListener {
 
   // Only the link thread calls it.
   [[nodiscard]] VotedTime get_time(MonotonicNs now_ns) const;
+  // Any thread. How far this node's wall clock was ahead of the voted time at the last sample.
+  [[nodiscard]] std::int64_t get_own_offset_ms() const { return own_offset_ms_.get(); }
 
   // Delivers no datagram before the first sample, so that no node becomes the primary without one.
   bool poll(PeerListener& listener, std::uint32_t timeout_us) override;
@@ -49,6 +52,7 @@ class ClockExchange final : public PeerNetwork, private PeerListener {
   const std::uint64_t nonce_ = generate_random_word();
   // Owned by the link thread.
   ClockVote vote_;
+  Relaxed<std::int64_t> own_offset_ms_;
   PeerListener* listener_ = nullptr;
   std::array<MonotonicNs, kGroupSize> next_request_ns_{};
 };

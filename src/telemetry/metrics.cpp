@@ -41,6 +41,7 @@ const std::vector<MetricDefinition> kMetrics = {
     {"/disk_waits", "disk_waits_total", "Connections whose first packet waited for a disk."},
     {"/drops", "dropped_packets_total", "Packets dropped.", 1, "reason"},
     {"/firewall_hits", "firewall_hits_total", "First packets that a rule matched.", 1, "rule"},
+    {"/wall_clock_offset_ms", "wall_clock_offset_seconds", "Own wall clock minus the group's time.", 1e-3},
     {"/audit/written_records", "audit_records_total", "Audit records written."},
     {"/audit/dropped_records", "audit_dropped_records_total", "Audit records that a full queue refused."},
     {"/audit/write_errors", "audit_write_errors_total", "Failed writes of the audit trail."},

@@ -220,6 +220,9 @@ TEST_F(OperationsAudit, WrongClockOfARestartedPrimaryIsOutvoted) {
   start_skewed_node(skewed, kHourMs);
   make_primary(skewed);
   observe_packets(3000);
+  EXPECT_THAT(
+      run_command({"status"}).output,
+      testing::ContainsRegex(config_.nodes[skewed].name + ": its wall clock differs .* by \\+3(599|600)"));
   set_clock_offset(skewed, -kHourMs);
   observe_packets(3000);
   check_sampled_lookups();
@@ -319,6 +322,33 @@ TEST_F(OperationsAudit, StartWithoutStateKeepsTheTrailInPlace) {
   EXPECT_THAT(list_audit_files(get_audit_directory(replica)), testing::IsSupersetOf(paths));
   for (const auto& entry : std::filesystem::directory_iterator(get_audit_directory(replica)))
     EXPECT_FALSE(entry.is_directory()) << entry.path();
+}
+
+TEST_F(OperationsAudit, NodeWithVeryManyFilesIsBackfilled) {
+  start_group();
+  observe_packets(100);
+  wait_until_trails_are_complete();
+  const NodeIndex replica = (wait_until_protected() + 1) % kGroupSize;
+  nodes_[replica]->stop(60'000);
+  // As after a crash, it will fetch a snapshot, and skip the batches before that.
+  ASSERT_TRUE(std::filesystem::remove(config_.nodes[replica].data_directory / "state" / "clean-stop"));
+  AuditFile file = read_audit_file(list_audit_files(get_audit_directory(replica)).at(0), kAllAddresses);
+  for (int index = 0; index < 150'000; ++index) {
+    const std::filesystem::path path = get_audit_directory(replica) / fmt::format("{}.audit", index);
+    // A file system limits the count of links to one file.
+    if (index % 10'000 == 0) {
+      file.path = path;
+      write_sealed_audit_file(file);
+    } else {
+      std::filesystem::create_hard_link(file.path, path);
+    }
+  }
+  observations_.clear();
+  observe_packets(100);
+  start_node(replica);
+  wait_until_protected();
+  wait_until_trails_are_complete();
+  check_lookup(observations_.front(), config_.nodes[replica]);
 }
 
 TEST_F(OperationsAudit, UnreadableFileHasItsOwnExitCode) {
