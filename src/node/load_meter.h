@@ -15,7 +15,7 @@ class LoadMeter {
  public:
   [[nodiscard]] std::uint32_t get_count(std::uint64_t source) const {
     const Slot& slot = slots_[source % kSlotCount];
-    return slot.tag == get_tag(source) ? slot.count : 0;
+    return slot.count * static_cast<std::uint32_t>(slot.tag == get_tag(source));  // Without a branch.
   }
   // The count from which a source is heavy: at least 1/share_divisor of the total, and within a factor of 8
   // of the heaviest, so that the heaviest ones lose first.

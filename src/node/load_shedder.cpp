@@ -13,6 +13,13 @@ constexpr std::uint32_t kMaxTotalWeight = 32'768;
 // Every packet is sampled at first, and about one in 24 in the end.
 constexpr std::uint32_t kWeightPerSampleGap = 512;
 
+void prefetch_connections(const NatState& state, std::span<const FlowKey> keys) {
+  const FlowIndex& index = state.flow_index;
+  for (const FlowKey& key : keys) prefetch_for_read(index.locate(index.compute_hash(key)));
+  for (const FlowKey& key : keys)
+    prefetch_for_read(state.connections.locate(index.predict_slot(index.compute_hash(key))));
+}
+
 }  // namespace
 
 LoadShedder::LoadShedder(const PortQueue& port, Executor& executor, OutputQueue& output,
@@ -71,29 +78,23 @@ void LoadShedder::decay_samples(GroupTimeMs now) {
   }
 }
 
-void LoadShedder::prefetch_connections(std::size_t packet_count) const {
-  const FlowIndex& index = state_.flow_index;
-  const auto packets = std::span(packets_).first(packet_count);
-  for (const Packet& packet : packets) prefetch_for_read(index.locate(index.compute_hash(packet.flow.key)));
-  for (const Packet& packet : packets)
-    prefetch_for_read(state_.connections.locate(index.predict_slot(index.compute_hash(packet.flow.key))));
-}
-
 void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, bool samples_held) {
   const Policy& policy = state_.get_policy();
   const std::uint32_t max_gap =
       1 + (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
   std::size_t count = 0;
   for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
-    Packet& packet = packets_[count];
+    Packet packet;
     const bool is_valid =
         parse_packet(frames[next_sample_index_], packet) == DropReason::kNone &&
         (packet.flow.key.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address));
+    keys_[count] = packet.flow.key;
+    segments_[count] = packet.flow.tcp;
     samples_[count] = is_valid ? LoadSample{packet.flow.key, classify_unconnected(packet), 0, kSlowWeight}
                                : LoadSample{.weight = 1};
   }
   next_sample_index_ -= frames.size();
-  prefetch_connections(count);
+  prefetch_connections(state_, std::span(keys_).first(count));
   const auto samples = std::span(samples_).first(count);
   std::bitset<kMaxBurstSize> is_held;
   for (std::size_t index = 0; index < count; ++index) {
@@ -102,7 +103,7 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, b
     if (sample.load_class != LoadClass::kOpening) continue;
     const auto [slot, version] = state_.find_connection(sample.key);
     if (slot == kNoSlot) continue;
-    const bool is_steady = version.row.is_steady(packets_[index].flow, now, policy.get_timeouts());
+    const bool is_steady = version.row.is_steady({sample.key, segments_[index]}, now, policy.get_timeouts());
     sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
     is_held[index] = !is_steady || (samples_held && version.batch > committed_batch_.load());
   }
@@ -113,41 +114,54 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, b
   held_sources_.add_samples(samples);
 }
 
+void LoadShedder::unmark_connections(std::span<bool> is_heavy) const {
+  std::array<FlowKey, kMaxBurstSize> marked_keys;
+  std::array<std::uint16_t, kMaxBurstSize> indexes;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < is_heavy.size(); count += is_heavy[index++] ? 1 : 0) {
+    marked_keys[count] = keys_[index];
+    indexes[count] = index;
+  }
+  prefetch_connections(state_, std::span(marked_keys).first(count));
+  for (std::size_t index = 0; index < count; ++index)
+    is_heavy[indexes[index]] = state_.find_connection(marked_keys[index]).slot == kNoSlot;
+}
+
+// Dropping a frame must cost less than forwarding it, so no loop over the burst branches on the verdict.
 std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
                                            bool drops_established) {
-  const bool checks_connections = drops_established && sources.has_heavy_source(LoadClass::kConnection);
-  const bool checks_others = drops_established && sources.has_heavy_source(LoadClass::kOther);
-  const bool checks_openings = sources.has_heavy_source(LoadClass::kOpening);
-  if (!checks_connections && !checks_others && !checks_openings) return frames.size();
-  std::bitset<kMaxBurstSize> is_dropped;
-  // The packets that are of a heavy source unless they have a connection. They stay in packets_.
-  std::array<std::uint16_t, kMaxBurstSize> opening_indexes;
-  std::size_t opening_count = 0;
+  const auto is_checked = [&](LoadClass load_class) {
+    return (drops_established || load_class == LoadClass::kOpening) && sources.has_heavy_source(load_class);
+  };
+  constexpr std::array kClasses{LoadClass::kConnection, LoadClass::kOpening, LoadClass::kOther};
+  if (std::ranges::none_of(kClasses, is_checked)) return frames.size();
+  std::array<LoadClass, kMaxBurstSize> classes;
   for (const Frame& frame : frames) prefetch_for_read(frame.data);
   for (std::size_t index = 0; index < frames.size(); ++index) {
-    Packet& packet = packets_[opening_count];
-    if (parse_packet(frames[index], packet) != DropReason::kNone) continue;
-    const FlowKey& key = packet.flow.key;
-    if (classify_unconnected(packet) == LoadClass::kOther) {
-      is_dropped[index] = checks_others && sources.is_heavy(key, LoadClass::kOther);
-    } else if (checks_connections && sources.is_heavy(key, LoadClass::kConnection)) {
-      is_dropped[index] = true;
-    } else if (checks_openings && sources.is_heavy(key, LoadClass::kOpening)) {
-      opening_indexes[opening_count++] = index;
-    }
+    Packet packet;
+    const bool is_valid = parse_packet(frames[index], packet) == DropReason::kNone;
+    classes[index] = is_valid ? classify_unconnected(packet) : LoadClass::kInvalid;
+    keys_[index] = packet.flow.key;
   }
-  prefetch_connections(opening_count);
-  for (std::size_t index = 0; index < opening_count; ++index)
-    is_dropped[opening_indexes[index]] = state_.find_connection(packets_[index].flow.key).slot == kNoSlot;
-  std::size_t kept_count = 0;
-  for (std::size_t index = 0; index < frames.size(); ++index) {
-    if (is_dropped[index]) {
-      output_.drop(frames[index], DropReason::kOverload);
-    } else {
-      frames[kept_count++] = frames[index];
-    }
+  std::array<bool, kMaxBurstSize> is_dropped{};
+  for (const LoadClass load_class : kClasses) {
+    if (!is_checked(load_class)) continue;
+    std::array<bool, kMaxBurstSize> is_heavy{};
+    sources.mark_heavy_keys(std::span(keys_).first(frames.size()), load_class, is_heavy);
+    // Only a look-up tells a packet of a connection from an opening one.
+    const LoadClass parsed_class = load_class == LoadClass::kOther ? load_class : LoadClass::kOpening;
+    for (std::size_t index = 0; index < frames.size(); ++index)
+      is_heavy[index] &= classes[index] == parsed_class;
+    if (load_class == LoadClass::kOpening) unmark_connections(std::span(is_heavy).first(frames.size()));
+    std::ranges::transform(is_dropped, is_heavy, is_dropped.begin(), std::bit_or());
   }
-  return kept_count;
+  std::array<Frame, kMaxBurstSize> dropped_frames;
+  std::size_t dropped_count = 0;
+  for (std::size_t index = 0; index < frames.size(); dropped_count += is_dropped[index++] ? 1 : 0)
+    dropped_frames[dropped_count] = frames[index - dropped_count] = Frame(frames[index]);
+  for (const Frame frame : std::span(dropped_frames).first(dropped_count))
+    output_.drop(frame, DropReason::kOverload);
+  return frames.size() - dropped_count;
 }
 
 }  // namespace ftnat

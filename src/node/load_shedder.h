@@ -38,7 +38,8 @@ class LoadShedder {
   [[nodiscard]] bool is_congestion_explained() const;
   // Returns the number of frames that remain.
   std::size_t drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources, bool drops_established);
-  void prefetch_connections(std::size_t packet_count) const;
+  // `is_heavy` has the packets of keys_ that are of a heavy source unless they have a connection.
+  void unmark_connections(std::span<bool> is_heavy) const;
 
   const PortQueue& port_;
   Stream& stream_;
@@ -56,7 +57,8 @@ class LoadShedder {
   std::size_t unbroken_frame_count_ = 0;
   std::minstd_rand random_{static_cast<std::uint32_t>(generate_random_word())};
   std::size_t next_sample_index_ = 0;
-  std::array<Packet, kMaxBurstSize> packets_{};
+  std::array<FlowKey, kMaxBurstSize> keys_{};
+  std::array<TcpSegment, kMaxBurstSize> segments_{};
   std::array<LoadSample, kMaxBurstSize> samples_{};
 };
 

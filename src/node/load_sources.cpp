@@ -3,6 +3,15 @@
 #include <numeric>
 
 namespace ftnat {
+namespace {
+
+// A source is heavy from one part in this many of the load. The threshold for openings is low, since the
+// alternative is to refuse everyone's. It is high for the rest, which includes a popular server's fragments.
+constexpr std::uint32_t kConnectionShareDivisor = 16;
+constexpr std::uint32_t kOpeningShareDivisor = 512;
+constexpr std::uint32_t kOtherShareDivisor = 6;
+
+}  // namespace
 
 std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sample) {
   static constexpr std::array kConnectionChain{Scope::kFlow, Scope::kSubscriber};
@@ -11,38 +20,36 @@ std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sam
   return std::span(kInboundChain).first(sample.key.side == Side::kInside ? 1 : kInboundChain.size());
 }
 
+// A packet's side is random, so it selects by a mask and not by a branch.
 [[gnu::always_inline]] inline std::uint64_t LoadSources::hash_source(Scope scope,
                                                                      const LoadSample& sample) const {
   const FlowKey& key = sample.key;
-  const bool is_outbound = key.side == Side::kInside;
-  std::uint64_t identity = 0;
   if (scope == Scope::kFlow) {
     const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(key);
     return hash_(words[0], words[1]);
   }
-  if (scope == Scope::kSubscriber) {
-    identity = sample.subscriber;
-  } else if (scope == Scope::kSender) {
-    identity = (is_outbound ? key.local_address : key.remote_address).value;
+  // A flow key has zeros in these bits.
+  const auto kind = (static_cast<std::uint64_t>(scope) << 4 | static_cast<std::uint64_t>(sample.load_class))
+                    << 48;
+  if (scope == Scope::kSubscriber) return hash_(sample.subscriber, kind);
+  const std::uint32_t inbound_mask = 0U - to_index(key.side);
+  std::uint64_t identity = 0;
+  if (scope == Scope::kSender) {
+    identity = (key.local_address.value & ~inbound_mask) | (key.remote_address.value & inbound_mask);
   } else if (scope == Scope::kBlock) {
     // A port below the blocks is of a static mapping, and stands for itself.
-    const std::uint32_t block =
-        key.local_port < kFirstDynamicPort
-            ? key.local_port
-            : kFirstDynamicPort + (key.local_port - kFirstDynamicPort) / port_block_size_;
-    identity = std::uint64_t{key.local_address.value} << 16 | (is_outbound ? 0 : block);
+    const std::uint32_t base = std::min<std::uint32_t>(key.local_port, kFirstDynamicPort);
+    const std::uint32_t block = base + (key.local_port - base) / port_block_size_;
+    identity = std::uint64_t{key.local_address.value} << 16 | (block & inbound_mask);
   }
-  // A flow key has zeros in these bits.
-  const auto kind = static_cast<std::uint64_t>(scope) << 56 | static_cast<std::uint64_t>(sample.load_class)
-                                                                  << 52;
-  return hash_(identity, kind | (scope == Scope::kSubscriber ? 0 : to_index(key.side)));
+  return hash_(identity, kind | to_index(key.side));
 }
 
-[[gnu::always_inline]] inline bool LoadSources::is_heavy(Scope scope, const LoadSample& sample) const {
-  std::uint32_t divisor = kOtherShareDivisor;
-  if (sample.load_class == LoadClass::kConnection) divisor = kConnectionShareDivisor;
-  if (sample.load_class == LoadClass::kOpening && scope != Scope::kOutside) divisor = kOpeningShareDivisor;
-  return meter_.get_count(hash_source(scope, sample)) >= meter_.get_threshold(divisor);
+std::uint32_t LoadSources::get_threshold(LoadClass load_class, Scope scope) const {
+  if (load_class == LoadClass::kConnection) return meter_.get_threshold(kConnectionShareDivisor);
+  if (load_class == LoadClass::kOpening && scope != Scope::kOutside)
+    return meter_.get_threshold(kOpeningShareDivisor);
+  return meter_.get_threshold(kOtherShareDivisor);
 }
 
 // Each scope is charged with all samples before the next, so that the first burst of a flood finds its
@@ -51,7 +58,11 @@ void LoadSources::add_samples(std::span<const LoadSample> samples) {
   const auto find_heavy_level = [this](const LoadSample& sample, std::size_t level_count) {
     const auto chain = get_chain(sample);
     std::size_t level = 0;
-    while (level < std::min(level_count, chain.size()) && !is_heavy(chain[level], sample)) ++level;
+    while (level < std::min(level_count, chain.size()) &&
+           meter_.get_count(hash_source(chain[level], sample)) <
+               get_threshold(sample.load_class, chain[level])) {
+      ++level;
+    }
     return level;
   };
   for (const LoadSample& sample : samples) meter_.add_to_total(sample.weight);
@@ -67,37 +78,59 @@ void LoadSources::add_samples(std::span<const LoadSample> samples) {
   }
   for (const LoadSample& sample : samples) {
     if (sample.weight == 0) continue;
-    if (sample.load_class != LoadClass::kInvalid) {
-      const auto chain = get_chain(sample);
-      const std::size_t level = find_heavy_level(sample, kMaxLevelCount);
-      if (level == chain.size()) continue;
+    const auto chain = get_chain(sample);
+    const std::size_t level =
+        sample.load_class == LoadClass::kInvalid ? 0 : find_heavy_level(sample, kMaxLevelCount);
+    if (level == chain.size()) continue;
+    Scope scope = chain[level];
+    if (scope == Scope::kSubscriber) {
       // A header does not name the subscriber of an inbound packet, but it names one of its blocks.
-      if (chain[level] == Scope::kSubscriber) {
-        meter_.raise_count(hash_source(Scope::kBlock, sample),
-                           meter_.get_count(hash_source(Scope::kSubscriber, sample)));
-      }
+      meter_.raise_count(hash_source(Scope::kBlock, sample), meter_.get_count(hash_source(scope, sample)));
+      scope = Scope::kBlock;
     }
-    heavy_weights_[static_cast<std::size_t>(sample.load_class)] += sample.weight;
+    heavy_weights_[static_cast<std::size_t>(sample.load_class)][static_cast<std::size_t>(scope)] +=
+        sample.weight;
   }
 }
 
 void LoadSources::decay_samples(unsigned shift) {
   meter_.decay_counts(shift);
-  for (std::uint32_t& weight : heavy_weights_) weight >>= shift;
+  for (auto& weights : heavy_weights_) {
+    for (std::uint32_t& weight : weights) weight >>= shift;
+  }
 }
 
-bool LoadSources::is_heavy(const FlowKey& key, LoadClass load_class) const {
-  const LoadSample sample{key, load_class};
-  if (load_class == LoadClass::kConnection)
-    return is_heavy(Scope::kFlow, sample) || is_heavy(Scope::kBlock, sample);
-  return is_heavy(Scope::kSender, sample) ||
-         (key.side == Side::kOutside &&
-          (is_heavy(Scope::kBlock, sample) || is_heavy(Scope::kOutside, sample)));
+bool LoadSources::has_heavy_source(LoadClass load_class, Scope scope) const {
+  return heavy_weights_[static_cast<std::size_t>(load_class)][static_cast<std::size_t>(scope)] >
+         meter_.get_total() / kOpeningShareDivisor;
+}
+
+bool LoadSources::has_heavy_source(LoadClass load_class) const {
+  return std::ranges::any_of(std::array{Scope::kFlow, Scope::kSender, Scope::kBlock, Scope::kOutside},
+                             [&](Scope scope) { return has_heavy_source(load_class, scope); });
+}
+
+template <LoadSources::Scope kScope>
+void LoadSources::mark_scope(std::span<const FlowKey> keys, LoadClass load_class,
+                             std::span<bool> is_heavy) const {
+  if (!has_heavy_source(load_class, kScope)) return;
+  const std::uint32_t threshold = get_threshold(load_class, kScope);
+  for (std::size_t index = 0; index < keys.size(); ++index)
+    is_heavy[index] |= meter_.get_count(hash_source(kScope, {keys[index], load_class})) >= threshold;
+}
+
+void LoadSources::mark_heavy_keys(std::span<const FlowKey> keys, LoadClass load_class,
+                                  std::span<bool> is_heavy) const {
+  mark_scope<Scope::kFlow>(keys, load_class, is_heavy);
+  mark_scope<Scope::kSender>(keys, load_class, is_heavy);
+  mark_scope<Scope::kBlock>(keys, load_class, is_heavy);
+  mark_scope<Scope::kOutside>(keys, load_class, is_heavy);
 }
 
 double LoadSources::get_heavy_share() const {
-  return std::accumulate(heavy_weights_.begin(), heavy_weights_.end(), 0.0) /
-         std::max(meter_.get_total(), 1U);
+  double weight = 0;
+  for (const auto& weights : heavy_weights_) weight = std::accumulate(weights.begin(), weights.end(), weight);
+  return weight / std::max(meter_.get_total(), 1U);
 }
 
 }  // namespace ftnat

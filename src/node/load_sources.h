@@ -47,33 +47,28 @@ class LoadSources {
   // Halves the past `shift` times.
   void decay_samples(unsigned shift);
 
-  // Whether a packet with `key` is of a heavy source, if it is of load_class. Needs no look-up in the state.
-  [[nodiscard]] bool is_heavy(const FlowKey& key, LoadClass load_class) const;
-  // Whether a heavy source has packets of load_class.
-  [[nodiscard]] bool has_heavy_source(LoadClass load_class) const {
-    return heavy_weights_[static_cast<std::size_t>(load_class)] > meter_.get_total() / kOpeningShareDivisor;
-  }
+  // Sets is_heavy[i] if a packet with keys[i] would be of a heavy source, were it of load_class. Needs no
+  // look-up in the state.
+  void mark_heavy_keys(std::span<const FlowKey> keys, LoadClass load_class, std::span<bool> is_heavy) const;
+  [[nodiscard]] bool has_heavy_source(LoadClass load_class) const;
   // The part of the load, from 0 to 1, that is invalid or of heavy sources.
   [[nodiscard]] double get_heavy_share() const;
   [[nodiscard]] std::uint32_t get_total_weight() const { return meter_.get_total(); }
 
  private:
-  // A source is heavy from one part in this many of the load. The bar for openings is low, since the
-  // alternative is to refuse everyone's. It is high for the rest, which includes a popular server's
-  // fragments.
-  static constexpr std::uint32_t kConnectionShareDivisor = 16;
-  static constexpr std::uint32_t kOpeningShareDivisor = 512;
-  static constexpr std::uint32_t kOtherShareDivisor = 6;
-
   enum class Scope : std::uint8_t { kFlow, kSubscriber, kSender, kBlock, kOutside };
+  static constexpr std::size_t kScopeCount = 5;
 
   [[nodiscard]] std::uint64_t hash_source(Scope scope, const LoadSample& sample) const;
-  [[nodiscard]] bool is_heavy(Scope scope, const LoadSample& sample) const;
+  [[nodiscard]] std::uint32_t get_threshold(LoadClass load_class, Scope scope) const;
+  [[nodiscard]] bool has_heavy_source(LoadClass load_class, Scope scope) const;
+  template <Scope kScope>
+  void mark_scope(std::span<const FlowKey> keys, LoadClass load_class, std::span<bool> is_heavy) const;
   static std::span<const Scope> get_chain(const LoadSample& sample);
 
   std::uint32_t port_block_size_;
   TableHash hash_;
-  std::array<std::uint32_t, 4> heavy_weights_{};  // By LoadClass.
+  std::array<std::array<std::uint32_t, kScopeCount>, 4> heavy_weights_{};  // By LoadClass, then by Scope.
   LoadMeter meter_;
 };
 

@@ -12,6 +12,7 @@ namespace ftnat {
 namespace {
 
 constexpr std::size_t kConnectionCount = 8'000'000;
+constexpr std::size_t kFloodPacketCount = 1 << 21;
 constexpr std::size_t kHeaderBytes = 64;
 using Header = std::array<std::uint8_t, kHeaderBytes>;
 
@@ -155,25 +156,6 @@ void fold_counter(benchmark::State& benchmark_state) {
 }
 BENCHMARK(fold_counter)->Iterations(1);
 
-// Arguments: whether the port is congested, and the percentage of the packets that are of one flow.
-void shed_load(benchmark::State& benchmark_state) {
-  Fixture& fixture = get_fixture();
-  std::vector<Header> headers = fixture.data_headers;
-  std::mt19937 random(1);
-  for (Header& header : headers) {
-    if (static_cast<std::int64_t>(random() % 100) < benchmark_state.range(1))
-      header = fixture.data_headers[0];
-  }
-  fixture.port.has_backlog = benchmark_state.range(0) != 0;
-  std::size_t emitted_count = 0;
-  for (std::size_t offset = 0; benchmark_state.KeepRunningBatch(kMaxBurstSize); offset += kMaxBurstSize)
-    emitted_count += fixture.run_burst(headers, offset);
-  fixture.port.has_backlog = false;
-  benchmark_state.counters["emitted"] = {static_cast<double>(emitted_count),
-                                         benchmark::Counter::kAvgIterations};
-}
-BENCHMARK(shed_load)->Iterations(kConnectionCount)->ArgsProduct({{0, 1}, {0, 50, 90, 100}});
-
 void replay_record(benchmark::State& benchmark_state) {
   const Fixture& fixture = get_fixture();
   NatState replica(fixture.state.layout, fixture.state.get_writer_count());
@@ -193,6 +175,30 @@ BENCHMARK(replay_record)
     ->Arg(16)
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
+
+// Arguments: whether the port is congested, and the percentage of the packets that are of one flow. It
+// discards the log, so it runs last.
+void shed_load(benchmark::State& benchmark_state) {
+  Fixture& fixture = get_fixture();
+  std::vector<Header> headers(fixture.data_headers.begin(), fixture.data_headers.begin() + kFloodPacketCount);
+  std::mt19937 random(1);
+  for (Header& header : headers) {
+    if (static_cast<std::int64_t>(random() % 100) < benchmark_state.range(1))
+      header = fixture.data_headers[0];
+  }
+  fixture.log.release_batches(fixture.log.get_last_batch());
+  fixture.port.has_backlog = benchmark_state.range(0) != 0;
+  std::size_t emitted_count = 0;
+  for (std::size_t offset = 0; benchmark_state.KeepRunningBatch(kMaxBurstSize); offset += kMaxBurstSize)
+    emitted_count += fixture.run_burst(headers, offset);
+  benchmark_state.counters["emitted"] = {static_cast<double>(emitted_count),
+                                         benchmark::Counter::kAvgIterations};
+}
+BENCHMARK(shed_load)
+    ->Iterations(kFloodPacketCount)
+    ->Repetitions(9)
+    ->DisplayAggregatesOnly()
+    ->ArgsProduct({{0, 1}, {0, 50, 90}});
 
 }  // namespace
 }  // namespace ftnat
