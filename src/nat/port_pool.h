@@ -12,8 +12,6 @@
 // A group is up to 64 adjacent ports of one block, and sets of ports are bitmaps of one group.
 #pragma once
 
-#include <ranges>
-
 #include "nat/expiry_schedule.h"
 #include "nat/policy.h"
 #include "nat/subscriber.h"
@@ -71,9 +69,8 @@ class PortPool {
   [[nodiscard]] std::uint16_t get_first_port(std::uint32_t block) const {
     return kFirstDynamicPort + block % blocks_per_address_ * block_size_;
   }
-  [[nodiscard]] std::ranges::iota_view<std::uint32_t, std::uint32_t> get_groups(std::uint32_t block) const {
-    return {block * groups_per_block_, (block + 1) * groups_per_block_};
-  }
+  [[nodiscard]] std::uint32_t get_groups_per_block() const { return groups_per_block_; }
+  [[nodiscard]] std::uint32_t get_first_group(std::uint32_t block) const { return block * groups_per_block_; }
   [[nodiscard]] std::uint32_t get_block(std::uint32_t group) const {
     return groups_per_block_ == 1 ? group : group / groups_per_block_;
   }

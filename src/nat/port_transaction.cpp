@@ -66,10 +66,10 @@ std::uint64_t PortTransaction::get_free_ports(std::uint32_t group) const {
 PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash, int expected_count) const {
   GroupPorts best;
   const auto search_block = [&](std::uint32_t block) {
-    const auto groups = pool_.get_groups(block);
-    const std::size_t start = reduce_hash(std::rotl(hash, 48), groups.size());
-    for (std::uint32_t step = 0; step < groups.size() && std::popcount(best.bits) < expected_count; ++step) {
-      const std::uint32_t group = groups.front() + (start + step) % groups.size();
+    const std::uint32_t group_count = pool_.get_groups_per_block();
+    const std::size_t start = reduce_hash(std::rotl(hash, 48), group_count);
+    for (std::uint32_t step = 0; step < group_count && std::popcount(best.bits) < expected_count; ++step) {
+      const std::uint32_t group = pool_.get_first_group(block) + (start + step) % group_count;
       const std::uint64_t bits = get_free_ports(group) & ~reservations_.get_ports(group);
       if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
     }
@@ -187,9 +187,7 @@ bool PortTransaction::plan_release() {
   if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber ||
       pool_.blocks.get_derived(block).port_count.get() != 0 ||
       pool_.blocks.load(block).row.quarantine_end_tick > get_current_tick(record_.time_ms) ||
-      std::ranges::any_of(pool_.get_groups(block), [this](std::uint32_t group) {
-        return get_quarantined_ports(state_, group, record_.time_ms) != 0;
-      })) {
+      has_quarantined_ports(state_, block, record_.time_ms)) {
     return false;
   }
   load_reservations();

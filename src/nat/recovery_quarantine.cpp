@@ -43,6 +43,14 @@ std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, 
          state.reservations.load(row.owner - 1).row.get_ports(group);
 }
 
+bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now) {
+  const PortPool& pool = state.pool;
+  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
+    if (get_quarantined_ports(state, group, now) != 0) return true;
+  }
+  return false;
+}
+
 void record_quarantined_ports(NatState& state, std::uint32_t block, GroupTimeMs now, BatchIndex batch,
                               std::size_t writer) {
   const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
@@ -51,7 +59,7 @@ void record_quarantined_ports(NatState& state, std::uint32_t block, GroupTimeMs 
   if (row.generation == recovery.generation) return;
   row.generation = recovery.generation;
   bool has_ports = false;
-  for (const std::uint32_t group : pool.get_groups(block)) {
+  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
     const std::uint64_t bits = get_quarantined_ports(state, group, now);
     if (bits != pool.quarantined_ports.load(group).row.bits)
       pool.quarantined_ports.store(group, {bits}, batch, writer);
@@ -64,7 +72,7 @@ void record_quarantined_ports(NatState& state, std::uint32_t block, GroupTimeMs 
 void clear_quarantined_ports(NatState& state, std::uint32_t block, BatchIndex batch, std::size_t writer) {
   PortPool& pool = state.pool;
   if (pool.get_quarantined_group_count() == 0) return;
-  for (const std::uint32_t group : pool.get_groups(block)) {
+  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
     if (pool.quarantined_ports.load(group).row.bits != 0)
       pool.quarantined_ports.store(group, {}, batch, writer);
   }

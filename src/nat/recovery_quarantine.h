@@ -18,6 +18,7 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
 
 // The ports of `group` that no new mapping may take at `now`.
 std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, GroupTimeMs now);
+bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now);
 // Call it before the bound or the reserved ports of `block` change.
 void record_quarantined_ports(NatState& state, std::uint32_t block, GroupTimeMs now, BatchIndex batch,
                               std::size_t writer);
