@@ -79,7 +79,7 @@ class Migration {
       NatState state(layout_, 1);
       SnapshotInfo info{.lineage = generate_random_word()};
       if (const auto rows = load_rows()) {
-        check_capacity(*rows);
+        check_capacity(*rows, state);
         convert_rows(*rows, state);
         info.position = {rows->info.epoch, rows->info.batch};
         info.group_time_ms = rows->info.group_time_ms;
@@ -128,10 +128,12 @@ class Migration {
                     chain_[0].name, difference));
   }
 
-  void check_capacity(const version1::Rows& rows) const {
+  // A table may be slightly above its own limit, in slots that a replica had taken for replay.
+  void check_capacity(const version1::Rows& rows, const NatState& state) const {
     std::size_t count = 0;
     for (const version1::Subscriber& subscriber : rows.subscribers) count += subscriber.connections.size();
-    if (count > layout_.max_connections)
+    const bool is_smaller = layout_.max_connections < rows.info.max_connections;
+    if (count > (is_smaller ? layout_.max_connections : state.get_replay_slot_limit()))
       throw describe_layout_error(fmt::format("{} connections, more than nat.max_connections", count));
   }
 
