@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "base/errors.h"
 #include "base/files.h"
@@ -9,7 +10,8 @@
 namespace ftnat {
 namespace {
 
-constexpr std::size_t kWritebackBytes = std::size_t{4} << 20;
+constexpr off_t kWritebackBytes = off_t{1} << 20;
+constexpr off_t kTruncationBytes = off_t{32} << 20;
 constexpr const char* kReserveName = "reserve";
 
 void sync_directory(const std::filesystem::path& directory) {
@@ -23,8 +25,22 @@ void create_private_directory(const std::filesystem::path& directory) {
   sync_directory(directory / "..");
 }
 
-// Starts writeback early and drops written pages from the page cache, so that a gigabyte of snapshot neither
-// accumulates as dirty memory nor makes sync() wait for all of it.
+// A sync of the log waits for the journal transaction that frees a file's blocks, so a large file is freed in
+// several.
+void free_unlinked_file(const FileDescriptor& file, const std::filesystem::path& directory) {
+  struct stat status {};
+  check_system_call(fstat(file.get(), &status), "fstat of a removed file");
+  // A backup may have a hard link to it.
+  if (status.st_nlink != 0 || status.st_size <= kTruncationBytes) return;
+  sync_directory(directory);  // Or a power loss could bring the file back truncated.
+  for (off_t size_bytes = status.st_size - kTruncationBytes; size_bytes > 0; size_bytes -= kTruncationBytes) {
+    check_system_call(ftruncate(file.get(), size_bytes), "truncation of a removed file");
+    check_system_call(fdatasync(file.get()), "fdatasync of a removed file");
+  }
+}
+
+// Writes back as it goes, with at most two ranges in flight, since a sync of the log queues behind whatever a
+// snapshot has submitted (journal/disk-writers.md). Written pages are dropped from the page cache.
 class PosixFile : public OutputFile {
  public:
   explicit PosixFile(std::filesystem::path path)
@@ -32,18 +48,28 @@ class PosixFile : public OutputFile {
 
   void append(Bytes bytes) override {
     write_all(file_, bytes, path_);
-    pending_bytes_ += bytes.size();
-    if (pending_bytes_ < kWritebackBytes) return;
-    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-    pending_bytes_ = 0;
+    size_bytes_ += static_cast<off_t>(bytes.size());
+    if (size_bytes_ - submitted_bytes_ < kWritebackBytes) return;
+    const off_t earlier_bytes = std::exchange(submitted_bytes_, size_bytes_);
+    write_back(earlier_bytes, size_bytes_ - earlier_bytes, SYNC_FILE_RANGE_WRITE);
+    if (earlier_bytes == 0) return;
+    write_back(0, earlier_bytes, SYNC_FILE_RANGE_WAIT_BEFORE);
+    posix_fadvise(file_.get(), 0, earlier_bytes, POSIX_FADV_DONTNEED);
   }
   // Keeps the cache, or the next append would have to read the file's last page from the disk.
   void sync() override { check_system_call(fdatasync(file_.get()), "fdatasync of " + path_.string()); }
 
  private:
+  // A write error that this call reports is not reported again by sync().
+  void write_back(off_t offset, off_t size_bytes, unsigned flags) const {
+    check_system_call(sync_file_range(file_.get(), offset, size_bytes, flags),
+                      "writeback of " + path_.string());
+  }
+
   std::filesystem::path path_;
   FileDescriptor file_;
-  std::size_t pending_bytes_ = 0;
+  off_t size_bytes_ = 0;
+  off_t submitted_bytes_ = 0;
 };
 
 class PosixFileSystem : public FileSystem {
@@ -80,7 +106,12 @@ class PosixFileSystem : public FileSystem {
     sync_directory(directory_);
   }
   void remove_files(std::span<const std::string> names) override {
-    for (const std::string& name : names) std::filesystem::remove(directory_ / name);
+    for (const std::string& name : names) {
+      // Not open if the file is missing or read-only, and then freed at once.
+      const FileDescriptor file(open((directory_ / name).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+      std::filesystem::remove(directory_ / name);
+      if (file.is_open()) free_unlinked_file(file, directory_);
+    }
     sync_directory(directory_);
   }
   void reserve_space(std::size_t size_bytes) override {
