@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "bench/traffic/tuple_plan.h"
+
 namespace ftnat::bench {
 namespace {
 
@@ -60,8 +62,10 @@ std::uint64_t estimate_table_entries(const Workload& workload, const TrafficOpti
   for (const Burst& burst : workload.bursts) {
     if (burst.kind != BurstKind::kConnections && burst.kind != BurstKind::kSynFlood) continue;
     const double subscriber_count = burst.subscriber_count.value_or(workload.subscriber_count);
-    count +=
-        std::min(burst.rate * burst.duration_s, 2 * subscriber_count * workload.nat.max_ports_per_subscriber);
+    // Each time that a subscriber's source ports wrap, its mappings take one more connection each.
+    const double opened_count = burst.rate * burst.duration_s;
+    const double round_count = 2 * subscriber_count + opened_count / kSourcePortCount;
+    count += std::min(opened_count, round_count * workload.nat.max_ports_per_subscriber);
   }
   // A hairpin connection has two entries.
   return static_cast<std::uint64_t>(count * (kMargin + workload.connection_extras.hairpin) + kMinSpareCount);

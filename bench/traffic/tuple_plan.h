@@ -14,6 +14,8 @@ namespace ftnat::bench {
 constexpr std::uint32_t kFirstSpareServer = 0x0A800000;
 // The server port of a synthetic TCP or UDP connection from a fresh source port.
 constexpr std::uint16_t kUsualServerPort = 443;
+constexpr std::uint32_t kFirstSourcePort = 1024;
+constexpr std::uint32_t kSourcePortCount = 65536 - kFirstSourcePort;
 
 inline std::uint32_t choose_server_address(std::uint32_t drawn_address, std::uint64_t round) {
   return round == 0 ? drawn_address : kFirstSpareServer + static_cast<std::uint32_t>(round - 1);
@@ -21,10 +23,8 @@ inline std::uint32_t choose_server_address(std::uint32_t drawn_address, std::uin
 
 // Sets the source port, or echo identifier, of `drawn`.
 inline Tuple plan_fresh_tuple(Tuple drawn, std::uint64_t serial) {
-  constexpr std::uint32_t kFirstPort = 1024;
-  constexpr std::uint32_t kPortCount = 65536 - kFirstPort;
-  drawn.source_port = kFirstPort + (serial + drawn.source_address * 7919ULL) % kPortCount;
-  drawn.destination_address = choose_server_address(drawn.destination_address, serial / kPortCount);
+  drawn.source_port = kFirstSourcePort + (serial + drawn.source_address * 7919ULL) % kSourcePortCount;
+  drawn.destination_address = choose_server_address(drawn.destination_address, serial / kSourcePortCount);
   return drawn;
 }
 

@@ -268,6 +268,13 @@ TEST_F(TrafficRunTest, PrefillOpensTheWaitingEntries) {
   EXPECT_GE(estimate_table_entries(workload, options), nat->get_created_mapping_count());
 }
 
+TEST_F(TrafficRunTest, TableHoldsAFloodWhoseSourcePortsWrap) {
+  const std::uint64_t base_count = estimate_table_entries(workload, options);
+  workload.bursts = {{.duration_s = 10, .kind = BurstKind::kSynFlood, .rate = 64'512, .subscriber_count = 1}};
+  EXPECT_GE(estimate_table_entries(workload, options) - base_count,
+            10 * workload.nat.max_ports_per_subscriber);
+}
+
 TEST_F(TrafficRunTest, BurstsAddToTheBaseLoad) {
   workload.bursts = {
       {.at_s = 0.1, .duration_s = 0.2, .kind = BurstKind::kPackets, .rate = 5000},
