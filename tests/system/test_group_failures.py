@@ -15,8 +15,10 @@ WORKLOADS = {
     "unprotected": """
         duration_s = 1
         fault = [{ at_s = 0.2, target = "primary", action = "kill", duration_s = 0.1, disk = "empty" }]""",
+    # The sequence waits for protection, so the period lasts until the test has run `ftnat recover`.
     "two_nodes_lost": """
         duration_s = 6
+        fault_sequence = [{ target = "replica", action = "clock_jump", offset_s = 0, duration_s = 0 }]
         fault = [
           { at_s = 0.5, target = "replica", action = "kill", duration_s = 0.6, disk = "empty" },
           { at_s = 0.8, target = "primary", action = "kill", duration_s = 0.3, disk = "empty" },
