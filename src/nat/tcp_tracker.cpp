@@ -103,13 +103,7 @@ void TcpTracker::set_pending_syn(Side side, std::uint32_t sequence, std::uint8_t
   alternate_window_scale_ = std::max(alternate_window_scale_, normalize_window_scale(window_scale));
   if (side == Side::kInside || !has_alternate(Side::kInside) || !has_completed_handshake())
     set_alternate(side, sequence);
-}
-
-// An ISN that was displaced during the handshake has no scale of its own.
-TcpSegment TcpTracker::get_pending_syn(Side side) const {
-  return {.sequence = alternate_sequence_,
-          .window_scale = std::max<std::uint8_t>(alternate_window_scale_,
-                                                 has_completed_handshake() ? 0 : get_window_scale(side))};
+  flags_ &= ~kAnswered;
 }
 
 bool TcpTracker::select_isn(Side side, std::uint32_t sequence, std::uint32_t range) {
@@ -149,6 +143,16 @@ void TcpTracker::revive(Side sender) {
   flags_ &= ~(get_flag(kReset, sender) | get_flag(kReset, Side::kOutside));
 }
 
+// Returns the old state. A SYN-ACK of an incomplete handshake may still be accepted, so its scale stays.
+TcpTracker TcpTracker::reopen(Side side, const TcpSegment& syn) {
+  const TcpTracker before = std::exchange(*this, open(side, syn));
+  if (!before.has_completed_handshake()) {
+    for (const Side end : {Side::kInside, Side::kOutside})
+      raise_window_scale(end, before.get_window_scale(end));
+  }
+  return before;
+}
+
 void TcpTracker::track_syn(Side side, const TcpSegment& segment) {
   const TcpPhase phase = get_phase();
   if (phase == TcpPhase::kOpening) {
@@ -158,11 +162,11 @@ void TcpTracker::track_syn(Side side, const TcpSegment& segment) {
     record_syn(side, segment);
     flags_ &= ~(kBothAcknowledged | kAnswered);
   } else if (phase == TcpPhase::kClosed && side == Side::kInside) {
-    const TcpTracker before = std::exchange(*this, open(side, segment));
+    const TcpTracker before = reopen(side, segment);
     // A simultaneous open, unless the other SYN was a duplicate from the closed connection.
     if (before.has_alternate(Side::kOutside) &&
         before.alternate_sequence_ != before.watermarks_[to_index(Side::kOutside)])
-      record_syn(Side::kOutside, before.get_pending_syn(Side::kOutside));
+      record_syn(Side::kOutside, before.get_pending_syn());
   } else if (phase == TcpPhase::kClosed || !is_own_isn(side, segment.sequence)) {
     set_pending_syn(side, segment.sequence, segment.window_scale);
   }
@@ -171,14 +175,17 @@ void TcpTracker::track_syn(Side side, const TcpSegment& segment) {
 void TcpTracker::track_syn_ack(Side side, const TcpSegment& segment) {
   const Side other = get_opposite(side);
   const std::uint32_t acknowledged_isn = segment.acknowledgment - 1;
-  if (get_phase() != TcpPhase::kOpening && has_any_alternate()) {
+  // Only the opener's ISN is stored once a watermark has moved, so a delayed simultaneous open looks new.
+  const bool is_delayed = get_phase() == TcpPhase::kEstablished && has_flag(kAdvanced) &&
+                          is_recent(side, segment.sequence) && is_recent(other, acknowledged_isn);
+  if (get_phase() != TcpPhase::kOpening && has_any_alternate() && !is_delayed) {
     if (answers_pending_syn(side, segment)) {
-      *this = open(other, get_pending_syn(other));
+      reopen(other, get_pending_syn());
     } else if (side == Side::kInside && !acknowledges_syn(segment, watermarks_[to_index(other)]) &&
                !is_own_isn(side, segment.sequence)) {
       // The subscriber answers a SYN whose record another SYN has replaced. Either may be the client's.
-      const TcpTracker before = std::exchange(
-          *this, open(other, {.sequence = acknowledged_isn, .window_scale = alternate_window_scale_}));
+      const TcpTracker before =
+          reopen(other, {.sequence = acknowledged_isn, .window_scale = alternate_window_scale_});
       if (before.has_alternate(other)) set_alternate(other, before.alternate_sequence_);
     }
   }
@@ -201,9 +208,10 @@ void TcpTracker::confirm_tentative_isn(Side side, std::uint32_t sequence) {
   if (!has_flag(kTentative) || !has_flag(kAlternate, side) ||
       sequence - alternate_sequence_ > kMaxUnscaledWindow)
     return;
-  if (!has_flag(kSyn, side)) raise_window_scale(side, kMaxWindowScale);  // Its SYN is forgotten.
-  watermarks_[to_index(side)] = alternate_sequence_;
-  flags_ = (flags_ & ~kAlternateFlags) | get_flag(kSyn, side);
+  const bool is_syn_forgotten = !has_flag(kSyn, side);
+  if (is_syn_forgotten) raise_window_scale(side, kMaxWindowScale);
+  std::swap(watermarks_[to_index(side)], alternate_sequence_);
+  flags_ = (flags_ & ~(is_syn_forgotten ? kAlternateFlags : kTentative)) | get_flag(kSyn, side);
   acknowledge_isn(side);
 }
 

@@ -104,12 +104,17 @@ class TcpTracker {
     return 1U << std::clamp(16 + get_window_scale(get_opposite(sender)), 20, 30);
   }
   [[nodiscard]] bool is_in_window(Side sender, std::uint32_t sequence) const;
+  [[nodiscard]] bool is_recent(Side sender, std::uint32_t sequence) const {
+    return watermarks_[to_index(sender)] - sequence <= 2 * get_window(sender);
+  }
   [[nodiscard]] bool has_alternate(Side side) const {
     return has_flag(kAlternate, side) && !has_flag(kTentative);
   }
   [[nodiscard]] bool has_any_alternate() const { return has_flag(3 * kAlternate) && !has_flag(kTentative); }
   [[nodiscard]] bool is_own_isn(Side side, std::uint32_t sequence) const;
-  [[nodiscard]] TcpSegment get_pending_syn(Side side) const;
+  [[nodiscard]] TcpSegment get_pending_syn() const {
+    return {.sequence = alternate_sequence_, .window_scale = alternate_window_scale_};
+  }
   [[nodiscard]] bool is_progress_since(const TcpTracker& before) const;
   [[nodiscard]] bool answers_pending_syn(Side side, const TcpSegment& segment) const;
   [[nodiscard]] DropReason judge_out_of_window(Side side, const TcpSegment& segment) const;
@@ -122,6 +127,7 @@ class TcpTracker {
   void record_syn(Side side, const TcpSegment& segment);
   void acknowledge_isn(Side side);
   void confirm_tentative_isn(Side side, std::uint32_t sequence);
+  TcpTracker reopen(Side side, const TcpSegment& syn);
   void revive(Side sender);
 
   void track_syn(Side side, const TcpSegment& segment);

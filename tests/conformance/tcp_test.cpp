@@ -268,6 +268,42 @@ TEST_P(Tcp, DelayedHandshakeLeavesATransferIntact) {
   });
 }
 
+TEST_P(Tcp, DelayedSimultaneousOpenLeavesATransferIntact) {
+  const Exchange handshake = {{kClientSide, kTcpSyn, 100, 0},
+                              {kServerSide, kTcpSyn, 500, 0},
+                              {kClientSide, kTcpSynAck, 100, 501},
+                              {kServerSide, kTcpSynAck, 500, 101}};
+  run_exchange(handshake);
+  run_exchange({{kServerSide, kTcpAck, 8'000'000, 101}, {kServerSide, kTcpAck, 16'000'000, 101}});
+  run_exchange(handshake);
+  run_exchange({{kServerSide, kTcpAck, 24'000'000, 101, "pass", 7440}});
+}
+
+// The server refuses a duplicate of the SYN, and the client gets the SYN-ACK first.
+TEST_P(Tcp, HandshakeCompletesAfterTheTrackerHasForgottenItsSynAck) {
+  run_exchange({{kClientSide, kTcpSyn, 100, 0},
+                {kServerSide, kTcpSynAck, 500, 101},
+                {kServerSide, kRstAck, 0, 101},
+                {kClientSide, kTcpSyn, 100, 0},
+                {kClientSide, kTcpAck, 101, 501},
+                {kServerSide, kTcpAck, 501, 101},
+                {kClientSide, kTcpAck, 8'000'000, 501, "pass", 7440}});
+}
+
+TEST_P(Tcp, DelayedAckOfAnAbandonedHandshakeDoesNotBreakTheNextOne) {
+  run_each_way([&](Side client, Side server) {
+    run_exchange({{client, kTcpSyn, 100, 0},
+                  {server, kTcpSynAck, 500, 101},
+                  {client, kTcpSyn, kFar, 0},
+                  {server, kTcpAck, 501, 101},
+                  {client, kTcpAck, 101, 501},
+                  {server, kTcpAck, 501, 101},
+                  {server, kTcpSynAck, 2 * kFar, kFar + 1},
+                  {client, kTcpAck, kFar + 1, 2 * kFar + 1},
+                  {server, kTcpAck, 2 * kFar + 1, kFar + 1, "pass", 7440}});
+  });
+}
+
 TEST_P(Tcp, SynOnAUsedTupleIsJudgedByTheFirewall) {
   run_each_way([&](Side client, Side server) {
     const Segment fin = {client, kFinAck, 101, 501};
