@@ -25,7 +25,9 @@ bool CommitWatchdog::can_replicas_take_over() const {
   bool has_candidate = false;
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    if (!membership_.is_usable(peer) || !heartbeat.has_flag(Heartbeat::kAwaitsLog)) return false;
+    if (!membership_.is_usable(peer) || !heartbeat.has_flag(Heartbeat::kAwaitsLog) ||
+        !heartbeat.has_flag(Heartbeat::kReachesThirdNode))
+      return false;
     has_candidate |= heartbeat.state.can_stand;
   }
   return has_candidate;

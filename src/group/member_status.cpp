@@ -166,6 +166,11 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
       reasons.push_back(std::move(reason));
     audit_copy_count += membership_.get_heartbeat(peer).has_flag(Heartbeat::kLacksAuditRecords) ? 0 : 1;
   }
+  const auto is_cut_from_replica = [&](NodeIndex peer) {
+    return !membership_.get_heartbeat(peer).has_flag(Heartbeat::kReachesThirdNode);
+  };
+  if (reasons.empty() && std::ranges::any_of(context_.peers, is_cut_from_replica))
+    reasons.emplace_back("the replicas do not reach each other, so neither could take over");
   if (std::string reason = durability_.explain_lagging_disks(); !reason.empty())
     reasons.push_back(std::move(reason));
   if (audit_copy_count < 2)

@@ -91,6 +91,15 @@ TEST_F(CommitWatchdogTest, PrimaryKeepsItsLeaseIfTheReplicasCannotFormAGroup) {
   EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
 }
 
+TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
+  start_group({.log_bytes = 4 << 20});
+  world_.links[1][2].is_cut = true;
+  run_leases(1);
+  EXPECT_THAT(get_status(0).reason, testing::HasSubstr("do not reach each other"));
+  set_outgoing_links(0, {.is_stream_stalled = true});
+  EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
+}
+
 TEST_F(CommitWatchdogTest, ReplicasWhoseLogsAreFullCauseNoTakeover) {
   start_group({.packet_interval_ns = 200 * kMicrosecondNs, .log_bytes = 32 << 10});
   for (const NodeIndex node : {1, 2}) get_process(node).get_host().stall_replay(2 * kSecondNs);

@@ -6,6 +6,7 @@ namespace ftnat::simulation {
 namespace {
 
 constexpr MonotonicNs kRetransmissionTimeoutNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kMaxRetryNs = 30 * kMillisecondNs;  // A stream resumes this soon after its link heals.
 constexpr std::size_t kMaxUnreadBytes = 4096;
 constexpr std::size_t kMaxArrivalCount = 200;  // A full socket buffer drops the newest datagrams.
 
@@ -86,14 +87,17 @@ void SimulatedNetwork::deliver_message(World& world, NodeIndex sender, NodeIndex
   const MonotonicNs now_ns = world.scheduler.get_time_ns();
   const std::size_t size_bytes = pipe->messages.front().size();
   if (link.is_cut || link.is_stream_stalled || size_bytes > link.max_message_bytes)
-    return retry_after(world.scheduler.draw_between(kMillisecondNs, 30 * kMillisecondNs));
+    return retry_after(world.scheduler.draw_between(kMillisecondNs, kMaxRetryNs));
   if (now_ns >= pipe->blocked_end_ns && !std::exchange(pipe->is_first_sent, true)) {
     pipe->blocked_end_ns = now_ns + static_cast<MonotonicNs>(size_bytes) * link.byte_ns;
     // From a fast retransmission to a retransmission timeout.
     while (world.scheduler.draw_percent(link.loss_percent))
       pipe->blocked_end_ns += world.scheduler.draw_scale(kMillisecondNs, kRetransmissionTimeoutNs);
   }
-  if (now_ns < pipe->blocked_end_ns) return retry_after(pipe->blocked_end_ns - now_ns);
+  const bool is_healed = link.loss_percent == 0 && link.byte_ns == 0;
+  if (now_ns < pipe->blocked_end_ns && !is_healed)
+    return retry_after(std::min(pipe->blocked_end_ns - now_ns, kMaxRetryNs));
+  pipe->blocked_end_ns = 0;
   pipe->is_first_sent = false;
   process->get_network().add_arrival(
       {Arrival::Kind::kMessage, sender, std::move(pipe->messages.front()), pipe});
