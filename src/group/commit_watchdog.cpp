@@ -34,6 +34,9 @@ bool CommitWatchdog::can_replicas_take_over() const {
 }
 
 bool CommitWatchdog::should_yield() {
+  is_suspended_ |= std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+    return membership_.get_heartbeat(peer).has_flag(Heartbeat::kRefusesLog);
+  });
   is_suspended_ &= !std::ranges::all_of(context_.peers, std::bind_front(&LogSender::is_caught_up, &sender_));
   const MonotonicNs elapsed_ns = context_.running_ns - std::exchange(checked_ns_, context_.running_ns);
   if (!is_suspended_ && can_replicas_take_over() && !sender_.is_barrier_in_transit(context_.committed_batch))

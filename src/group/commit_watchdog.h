@@ -25,8 +25,8 @@ class CommitWatchdog {
   LagDetector commit_lag_ = create_detector();
   MonotonicNs clock_ns_ = 0;  // Runs only while nothing but this node's link explains a lag.
   MonotonicNs checked_ns_ = 0;
-  // The last primary yielded, and no fast log has been seen since. If every link is too slow for the load,
-  // another takeover would only lose more packets.
+  // Until both replicas are caught up, a lag has a cause that a takeover would not remove: a replica's log
+  // was full, or the last primary yielded too, so every link may be too slow for the load.
   bool is_suspended_;
 };
 

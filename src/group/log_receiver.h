@@ -32,6 +32,7 @@ class LogReceiver {
   [[nodiscard]] bool awaits_log(NodeIndex peer) const {
     return primary_ == peer && session_ != 0 && is_storing();
   }
+  [[nodiscard]] bool is_suspended() const { return primary_ && session_ == 0; }
   // The primary's answer to the current session.
   [[nodiscard]] SessionState get_session_state() const;
 

@@ -126,6 +126,7 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   return Heartbeat::kHasState | (backlog.has_replay_debt ? Heartbeat::kHasReplayDebt : 0) |
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
          (membership_.is_timely(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
+         (receiver_.is_suspended() ? Heartbeat::kRefusesLog : 0) |
          (receiver_.awaits_log(peer) ? Heartbeat::kAwaitsLog : 0) |
          (primary_ && primary_->is_yielding() ? Heartbeat::kIsYielding : 0);
 }

@@ -100,8 +100,10 @@ TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
   EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
 }
 
+// The links carry the load, but the backlog takes longer than the timeout to pass them.
 TEST_F(CommitWatchdogTest, ReplicasWhoseLogsAreFullCauseNoTakeover) {
-  start_group({.packet_interval_ns = 200 * kMicrosecondNs, .log_bytes = 32 << 10});
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 256 << 10});
+  set_outgoing_links(0, {.byte_ns = 2 * kMicrosecondNs});
   for (const NodeIndex node : {1, 2}) get_process(node).get_host().stall_replay(2 * kSecondNs);
   EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * kMillisecondNs);
   wait_for_protection(world_);
