@@ -12,6 +12,9 @@
  * Size. With HAS_LEASES an epoch has only its first batch. Without, a node may vote at any time, and only
  * the logs are checked.
  *
+ * Clean restarts. One node may restart MAX_RESTART_COUNT times with its memory saved on disk, and with a witness
+ * as the only peer that answers. A later restart may find the disk of the first.
+ *
  * Mutants. -DMUTANT=name switches off one rule. Most have the name of the simulator's mutant.
  */
 
@@ -21,6 +24,9 @@
 #ifndef MAX_CRASH_COUNT
 #define MAX_CRASH_COUNT 1
 #endif
+#ifndef MAX_RESTART_COUNT
+#define MAX_RESTART_COUNT 0
+#endif
 #ifndef HAS_LEASES
 #define HAS_LEASES 1
 #endif
@@ -28,7 +34,8 @@
 mtype = { none, win_without_vote, vote_for_older_log, vote_during_grant, store_after_promise,
           take_epoch_before_cut, emit_before_epoch_commit, admit_with_one_peer, forget_promise,
           vote_before_catch_up, vote_right_after_restart, accept_old_incarnation, reuse_candidate_epoch,
-          witness };  /* Not a mutant: shows that a restarted node can take over at all. */
+          accept_any_witness, trust_stale_disk,
+          reachability };  /* Not a mutant: shows that a restarted node can take over at all. */
 #ifndef MUTANT
 #define MUTANT none
 #endif
@@ -64,6 +71,16 @@ byte leases[3];                  /* By grantor: one bit for each epoch that may 
 short committed = 1;
 byte crash_count;
 byte crashed_node = 3;
+
+/* The node that restarts cleanly. */
+byte restarted_node = 3;
+byte restart_count;
+byte disk_witness = 3;  /* Not 3: it waits for this peer's answer. */
+bool is_disk_stale;
+byte first_witness;     /* The disk of its first stop. */
+byte first_promised;
+short first_log;
+byte informed_peers;    /* Those that know of a run after that stop. */
 
 #define HAS_LEASE(node) ((leases[NEXT(node)] | leases[PREVIOUS(node)]) & (1 << promised[node]))
 #define MAY_EMIT(node) \
@@ -144,6 +161,34 @@ inline receive_answer(peer) {
   fi
 }
 
+#define HAS_CLEAN_DISK(node) (restarted_node == node && disk_witness != 3)
+
+inline stop_process() {
+  standing[self] = ASKING; answers[self] = 0;
+  if :: is_primary[self] -> END_CLAIM(self, promised[self]) :: else fi;
+  is_primary[self] = false; PROMISE_EPOCH(promised[self]); granted_epoch[self] = 0;
+  is_waiting[self] = (leases[self] != 0);
+  last_candidate_epoch[self] = 0
+}
+
+inline restart_cleanly(peer) {
+  stop_process();
+  if
+  :: restart_count == 0 -> first_witness = peer; first_promised = promised[self]; first_log = log[self]
+  :: else
+  fi;
+  restart_count++; restarted_node = self; disk_witness = peer; is_disk_stale = false
+}
+
+/* A node whose disk is exposed asks both peers, as after a crash. */
+inline receive_witness_answer(peer) {
+  if
+  :: is_disk_stale && (informed_peers & (1 << peer)) && RULE(trust_stale_disk) -> promised[self] = 0; log[self] = 0
+  :: else -> standing[self] = VOTER; informed_peers = informed_peers | (1 << peer)
+  fi;
+  disk_witness = 3
+}
+
 /* The steps of `self` that concern one peer: vote for it, follow it, and ask it. */
 #define PEER_STEPS(peer) \
   :: d_step { MAY_VOTE(self) && MAY_VOTE(peer) && NEXT_EPOCH(peer, self) <= MAX_EPOCH && \
@@ -155,8 +200,12 @@ inline receive_answer(peer) {
        grant_lease() } \
   :: d_step { standing[self] != ASKING && !is_primary[self] && is_primary[peer] && \
               promised[peer] > promised[self] -> PROMISE_EPOCH(promised[peer]) } \
-  :: d_step { standing[self] == ASKING && standing[peer] != ASKING && !(answers[self] & (1 << peer)) -> \
-       receive_answer(peer) }
+  :: d_step { standing[self] == ASKING && !HAS_CLEAN_DISK(self) && standing[peer] != ASKING && \
+              !(answers[self] & (1 << peer)) -> receive_answer(peer) } \
+  :: d_step { restart_count < MAX_RESTART_COUNT && standing[self] == VOTER && \
+              (restarted_node == 3 || restarted_node == self) -> restart_cleanly(peer) } \
+  :: d_step { HAS_CLEAN_DISK(self) && standing[peer] != ASKING && \
+              (disk_witness == peer || !RULE(accept_any_witness)) -> receive_witness_answer(peer) }
 
 proctype run_node(byte self) {
 end:
@@ -192,16 +241,17 @@ end:
   :: d_step { MAY_EMIT(self) ->
        assert(committed & FIRST_BATCH(promised[self]));  /* P1, for all that it has replayed. */
        assert(CONTAINS(log[self], committed));           /* P2, and P6 without the egress fence. */
-       assert(RULE(witness) || crashed_node != self) }
+       assert(RULE(reachability) || crashed_node != self) }
   :: d_step { is_primary[self] -> is_primary[self] = false; END_CLAIM(self, promised[self]) }
 
   /* A crash, which erases the memory and the disk. */
   :: d_step { crash_count < MAX_CRASH_COUNT ->
-       crash_count++; crashed_node = (RULE(witness) -> 3 : self); standing[self] = ASKING; answers[self] = 0;
-       if :: is_primary[self] -> END_CLAIM(self, promised[self]) :: else fi;
-       is_primary[self] = false; PROMISE_EPOCH(0); log[self] = 0; granted_epoch[self] = 0;
-       is_waiting[self] = (leases[self] != 0);
-       last_candidate_epoch[self] = 0 }
+       crash_count++; crashed_node = (RULE(reachability) -> 3 : self); stop_process();
+       promised[self] = 0; log[self] = 0 }
+
+  /* A backup is restored. */
+  :: d_step { HAS_CLEAN_DISK(self) && restart_count > 1 ->
+       is_disk_stale = true; disk_witness = first_witness; promised[self] = first_promised; log[self] = first_log }
   od
 }
 

@@ -1,10 +1,15 @@
 set(check ${PROJECT_SOURCE_DIR}/model/check)
 add_test(NAME Model.Leases COMMAND ${check} none -DMAX_CRASH_COUNT=2)
 add_test(NAME Model.Logs COMMAND ${check} none -DHAS_LEASES=0)
-add_test(NAME Model.RestartedNodeCanTakeOver COMMAND ${check} witness)
+add_test(NAME Model.RestartedNodeCanTakeOver COMMAND ${check} reachability)
+set(restarts -DHAS_LEASES=0 -DMAX_CRASH_COUNT=0 -DMAX_RESTART_COUNT=2 -DMAX_EPOCH=4)
+add_test(NAME Model.CleanRestarts COMMAND ${check} none ${restarts})
 
 foreach(mutant vote_during_grant vote_right_after_restart reuse_candidate_epoch emit_before_epoch_commit)
   add_test(NAME Model.Mutant.${mutant} COMMAND ${check} ${mutant})
+endforeach()
+foreach(mutant accept_any_witness trust_stale_disk)
+  add_test(NAME Model.Mutant.${mutant} COMMAND ${check} ${mutant} ${restarts})
 endforeach()
 foreach(mutant win_without_vote vote_for_older_log store_after_promise take_epoch_before_cut
                admit_with_one_peer forget_promise vote_before_catch_up accept_old_incarnation)
