@@ -51,6 +51,8 @@ void check_losses(Failures& failures, const Report& figures, const ServiceRules&
 void check_service(Report& report, const Report& figures, const ServiceRules& rules) {
   Failures failures;
   check_outages(failures, figures, rules);
+  if (!figures.value("is_probe_complete", true))
+    failures.emplace_back("resumption", rules.subject + " was down during the final probe");
   check_losses(failures, figures, rules);
   for (const auto& [check, reason] : failures) add_failure(report, check, reason);
 }

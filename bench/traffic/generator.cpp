@@ -72,20 +72,24 @@ void Generator::run_idle_step() {
   poll(kClosedLoopMaxDelayNs);
 }
 
-void Generator::run_closed_loop(std::uint64_t count,
-                                const std::function<void(std::uint64_t, MonotonicNs)>& send) {
+bool Generator::run_closed_loop(std::uint64_t count,
+                                const std::function<void(std::uint64_t, MonotonicNs)>& send,
+                                MonotonicNs stall_timeout_ns) {
   // Far above what is in progress without loss. It bounds the retries if the NAT refuses everything.
   constexpr std::size_t kMaxTransientCount = 1 << 20;
   std::uint64_t index = 0;
+  MonotonicNs last_open_ns = get_monotonic_ns();
   poll_until([&] {
     const MonotonicNs now_ns = get_monotonic_ns();
     if (!checker_.has_open_window(now_ns) || endpoints_.get_transient_count() > kMaxTransientCount)
-      return false;
+      return now_ns - last_open_ns > stall_timeout_ns;
+    last_open_ns = now_ns;
     const std::uint64_t end = std::min(count, index + 16 * kBatchSize);
     const std::size_t staged_limit = checker_.get_staged_count() + kBatchSize;
     for (; index < end && checker_.get_staged_count() < staged_limit; ++index) send(index, now_ns);
     return index == count;
   });
+  return index == count;
 }
 
 void Generator::wait_until_settled() {
@@ -237,18 +241,22 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   return part;
 }
 
-// Returns whether it sent anything.
+// Returns whether it sent anything and another attempt may follow.
 bool Generator::probe_direction(std::uint8_t direction, bool probes_all) {
   SlotTable& slots = endpoints_.get_slots();
   std::uint64_t sent_count = 0;
-  run_closed_loop(slots.size(), [&](std::uint64_t index, MonotonicNs time_ns) {
+  const auto send_probe = [&](std::uint64_t index, MonotonicNs time_ns) {
     Connection& slot = slots[index];
     if (probes_all) completed_count_.add(direction);
     if (!endpoints_.is_usable(slot, time_ns) || !(probes_all || is_probe_unanswered(slot, direction))) return;
     slot.unconfirmed_directions |= 1 << kProbeShift << direction;
     endpoints_.send_data(slot, direction, kMinWireBytes, time_ns);
     ++sent_count;
-  });
+  };
+  if (!run_closed_loop(slots.size(), send_probe, convert_to_ns(scenario_.options.stall_timeout_s))) {
+    checker_.get_totals().is_probe_complete = false;
+    return false;
+  }
   wait_until_settled();
   return sent_count != 0;
 }
@@ -261,15 +269,17 @@ void Generator::run_final_probe() {
   total_count_.set(endpoints_.get_slots().size());
   wait_until_settled();
 
-  checker_.get_totals().probed_connections = endpoints_.get_live_count();
+  const std::uint64_t live_count = endpoints_.get_live_count();
   for (const std::uint8_t direction : {kInbound, kOutbound}) {
     for (int attempt = 0; attempt < kAttemptCount && probe_direction(direction, attempt == 0);) ++attempt;
+    if (!checker_.get_totals().is_probe_complete) return;
     for (Connection& slot : endpoints_.get_slots().get_all()) {
       if (!is_probe_unanswered(slot, direction) || control_.is_cancelled) continue;
       endpoints_.end_broken(slot,
                             direction == kInbound ? "no inbound probe passes" : "no outbound probe passes");
     }
   }
+  checker_.get_totals().probed_connections = live_count;
 }
 
 }  // namespace ftnat::bench

@@ -124,6 +124,7 @@ PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedF
     if (detector.is_in_outage(index)) {
       add_losses(result.faults[detector.get_fault_index(index)], bin, index);
     } else {
+      result.lost_first_packets += bin.lost_counts[1];
       result.lost_packets += bin.lost_counts[0] + bin.lost_counts[1];
     }
   }

@@ -71,6 +71,7 @@ struct PeriodResult {
   std::uint64_t live_connections = 0;     // At the end of the period.
   std::uint64_t valid_packets = 0;        // Offered packets that the NAT should emit.
   std::uint64_t lost_packets = 0;         // Outside marked faults' outages, and not refusals.
+  std::uint64_t lost_first_packets = 0;   // Of lost_packets.
   std::uint64_t outage_lost_packets = 0;  // The sum over `faults`.
   std::uint64_t refusal_packets = 0;      // First packets that a quota or the pool refused.
   std::uint64_t full_queue_packets = 0;   // Offered packets for which the NAT's queue had no room.
@@ -91,6 +92,7 @@ struct RunResult {
   std::vector<std::string> violation_examples;  // The first few of each kind, one line each.
   std::uint64_t checked_packets = 0;
   std::uint64_t probed_connections = 0;
+  bool is_probe_complete = true;  // False: the NAT took no packets, so the final probe was abandoned.
   std::uint64_t refused_connections = 0;
   std::vector<PortSample> port_samples;
   std::vector<Ipv4Address> external_addresses;  // Those that were seen in a binding, in order.

@@ -54,6 +54,7 @@ void add_totals(RunResult& sum, const RunResult& addend) {
     sum.violations[index] += addend.violations[index];
   sum.checked_packets += addend.checked_packets;
   sum.probed_connections += addend.probed_connections;
+  sum.is_probe_complete &= addend.is_probe_complete;
   sum.refused_connections += addend.refused_connections;
   sum.emitted_traffic.merge(addend.emitted_traffic);
   sum.unemitted_count += addend.unemitted_count;

@@ -56,7 +56,7 @@ struct TrafficOptions {
   bool is_headers_only = false;    // Every data packet has the smallest size that holds its tag.
   AddressPlan addresses;
   std::uint32_t port_sample_count = 0;  // RunResult::port_samples has up to this many, over all periods.
-  double stall_timeout_s = 20;          // warm_up throws if the NAT emits nothing for this long.
+  double stall_timeout_s = 20;          // The warm-up and the final probe wait this long for the NAT.
   std::vector<TraceFlow> trace;         // Not empty: replaces the synthetic connections and their rates.
 };
 

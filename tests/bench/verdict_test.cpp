@@ -33,6 +33,12 @@ TEST(Verdict, ServiceThatDoesNotResumeFailsEveryKindOfRun) {
   EXPECT_THAT(list_failed_checks({.unmarked_outages = {outage}}, {}, false, true), ElementsAre("resumption"));
 }
 
+TEST(Verdict, AnAbandonedFinalProbeFails) {
+  Report report = build_report({}, {.is_probe_complete = false});
+  check_service(report, report, {});
+  EXPECT_THAT(format_verdict(report), HasSubstr("FAILED: service was down during the final probe"));
+}
+
 TEST(Verdict, ASingleFailureHasOneSecondWhichTheOptionOnlyShortens) {
   EXPECT_THAT(list_failed_checks({.faults = {{.outage_ms = 1000}}}), IsEmpty());
   const PeriodResult slow{.faults = {{.outage_ms = 1001}}};

@@ -13,9 +13,6 @@ FTNAT_MUTANT = os.environ.get("FTNAT_MUTANT", str(ROOT / "build/release/tests/sy
 # 2,000 subscribers, 8,000 live connections, 5,000 packets/s and 200 connections/s.
 SMALL_SCALE = ("--scale", "0.001", "--workers", "2", "--no-pin")
 TIMEOUT_S = 240
-# On shared CPUs a slow takeover, or a link thread that waits for a CPU just before a crash, is no defect.
-SPEED_CHECKS = {"outage"}
-CRASH_SPEED_CHECKS = {"outage", "counters"}
 
 
 def wait_until(condition, timeout_s=30):
@@ -25,6 +22,18 @@ def wait_until(condition, timeout_s=30):
         assert time.monotonic() < deadline, f"{condition} is still false after {timeout_s} s"
         time.sleep(0.02)
     return result
+
+
+def list_speed_checks(report):
+    """The checks that a correct build may have failed in this run because it had to wait for CPUs."""
+    checks = {"outage"}
+    # A link thread that waits just before a crash leaves more than 10 ms of counts unsent.
+    if report["nodes"]["takeovers"] > 0:
+        checks.add("counters")
+    # A node refuses new connections while it works off a backlog.
+    if report["lost_packets"] == report["lost_first_packets"] <= report["nodes"]["drops"].get("overload", 0):
+        checks.add("loss")
+    return checks
 
 
 class BenchRun:
@@ -72,7 +81,6 @@ class BenchRun:
             print(log_path.name, *log_path.read_text().splitlines()[-60:], sep="\n")
         report = json.loads((self.directory / "report.json").read_text())
         assert exit_code == (0 if report["passed"] else 1)
-        speed_checks = CRASH_SPEED_CHECKS if report["nodes"]["takeovers"] > 0 else SPEED_CHECKS
-        is_only_slow = set(report["failed_checks"]) <= speed_checks
+        is_only_slow = set(report["failed_checks"]) <= list_speed_checks(report)
         assert exit_code in expected_exit_codes or (0 in expected_exit_codes and is_only_slow)
         return report

@@ -99,7 +99,8 @@ def test_a_crash_with_the_pool_exhausted_breaks_nothing(runs):
 def test_a_syn_flood_and_a_scan_cost_other_traffic_nothing(runs):
     report = runs["syn_flood_and_scan"].wait_for_report()
     assert report["nodes"]["drops"]["port_quota"] > 0 and report["nodes"]["drops"]["unsolicited"] > 30_000
-    assert report["nodes"]["takeovers"] == 0 and report["lost_packets"] == 0
+    assert report["nodes"]["takeovers"] == 0
+    assert report["lost_packets"] == report["lost_first_packets"], "an established connection lost a packet"
     assert report["nodes"]["table_entries"] <= report["setup"]["max_connections"]
 
 

@@ -334,6 +334,7 @@ TEST_F(TrafficRunTest, FirstPacketsThatNoQuotaRefusedAreLost) {
   inject_defect(Defect::kRefusesNew, 100ms, false);
   finish();
   EXPECT_GT(period.lost_packets, 20U);
+  EXPECT_EQ(period.lost_first_packets, period.lost_packets);
   EXPECT_EQ(period.refusal_packets, 0U);
 }
 
@@ -366,6 +367,17 @@ TEST_F(TrafficRunTest, PeriodCanBeStoppedAndAnotherStarted) {
 TEST_F(TrafficRunTest, WarmUpFailsIfNothingIsEmitted) {
   options.stall_timeout_s = 0.2;
   EXPECT_THROW(start(Defect::kDropsAll), std::runtime_error);
+}
+
+TEST_F(TrafficRunTest, FinalProbeEndsIfTheNatTakesNoPackets) {
+  workload.connections_per_second = 0;
+  options.stall_timeout_s = 2;
+  start();
+  nat->set_defect(Defect::kStalls);
+  start_period();
+  finish();
+  EXPECT_FALSE(totals.is_probe_complete);
+  EXPECT_EQ(totals.probed_connections, 0U);
 }
 
 TEST_F(TrafficRunTest, WarmUpWithNothingToOpenSucceeds) {
