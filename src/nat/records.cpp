@@ -62,7 +62,7 @@ void extract_events(BatchView batch, std::vector<NatEvent>& events) {
   }
 }
 
-bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output) {
+bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts) {
   const auto append = [&output](Bytes bytes) { output.insert(output.end(), bytes.begin(), bytes.end()); };
   if (batch.get_header().kind == BatchKind::kBarrier) {
     append(batch.get_bytes());
@@ -76,10 +76,10 @@ bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output) {
     auto header = load_unaligned<SegmentHeader>(segment.data() - sizeof(SegmentHeader));
     append(get_object_bytes(header));
     visit_records(segment, [&](std::uint8_t type, Bytes record) {
-      if (!is_state_record(type)) return;
+      if (!keeps_counts && !is_state_record(type)) return;
       append(record);
       StateRecord decoded;
-      is_awaited |= decoded.decode(record) && decoded.waits_for_disk;
+      is_awaited |= is_state_record(type) && decoded.decode(record) && decoded.waits_for_disk;
     });
     header.size_bytes = output.size() - segment_offset - sizeof header;
     std::memcpy(&output[segment_offset], &header, sizeof header);

@@ -87,6 +87,7 @@ void extract_events(BatchView batch, std::vector<NatEvent>& events);
 
 // Appends to `output` a batch at the same position with only the records that change state. Returns whether
 // a packet waits for one of them to reach the disks.
-bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output);
+// With keeps_counts it omits no record.
+bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts = false);
 
 }  // namespace ftnat

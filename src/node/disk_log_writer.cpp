@@ -42,7 +42,7 @@ void DiskLogWriter::queue_batches(std::span<const BatchView> batches, std::uint6
     if (std::exchange(queued_history_, history) != history) queued_bytes_.clear();
     for (const BatchView batch : batches) {
       if (queued_bytes_.size() + batch.get_bytes().size() > kMaxQueuedBytes) queued_bytes_.clear();
-      is_awaited |= append_state_records(batch, queued_bytes_);
+      is_awaited |= append_state_records(batch, queued_bytes_, options_.keeps_counts);
       queued_last_batch_ = batch.get_header().position.batch;
     }
   }

@@ -18,12 +18,14 @@ class DiskLogWriter {
     // The thread calls these two.
     std::function<void()> on_sync;
     std::function<void(const std::system_error&)> on_error;
+    // Otherwise traffic counts reach the disk with snapshots only.
+    bool keeps_counts = false;
   };
 
   DiskLogWriter(DiskStore& store, Options options);
   void stop_thread() { thread_ = {}; }
 
-  // Queues the state records of `batches`. Traffic counts reach the disk with snapshots only.
+  // Queues the state records of `batches`.
   void queue_batches(std::span<const BatchView> batches, std::uint64_t history);
   // While it is paused it discards the batches. Returns the previous value.
   bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }

@@ -40,7 +40,8 @@ DiskWriter::DiskWriter(DiskStore& store, SnapshotSource& source, LogFollower& fo
                        [&config, &network] {
                          if (config.wait_for_disk) network.wake();
                        },
-                   .on_error = std::bind_front(&DiskWriter::handle_error, this)}),
+                   .on_error = std::bind_front(&DiskWriter::handle_error, this),
+                   .keeps_counts = config.output_commit == OutputCommit::kAll}),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 void DiskWriter::run(const std::stop_token& stop_token) {
