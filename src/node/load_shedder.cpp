@@ -10,8 +10,10 @@ constexpr std::uint32_t kSlowWeight = 4;
 // The samples lose half of their weight after this time or at this total.
 constexpr GroupTimeMs kHalfLifeMs = 250;
 constexpr std::uint32_t kMaxTotalWeight = 32'768;
-// Every packet is sampled at first, and about one in 24 in the end.
+// Every packet is sampled at first, and about one in 30 in the end: 2 of 5 packets in one burst of 12. Many
+// samples of few bursts cost less than the reverse, since their cache misses overlap.
 constexpr std::uint32_t kWeightPerSampleGap = 512;
+constexpr std::uint32_t kMaxSampleGap = 4;
 
 void prefetch_connections(const NatState& state, std::span<const FlowKey> keys) {
   const FlowIndex& index = state.flow_index;
@@ -80,8 +82,10 @@ void LoadShedder::decay_samples(GroupTimeMs now) {
 
 void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, bool samples_held) {
   const Policy& policy = state_.get_policy();
-  const std::uint32_t max_gap =
-      1 + (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
+  const std::uint32_t interval =
+      (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
+  if (random_() % (1 + interval / kMaxSampleGap) != 0) return;
+  const std::uint32_t max_gap = std::min(1 + interval, kMaxSampleGap);
   std::size_t count = 0;
   for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
     Packet packet;
