@@ -47,6 +47,7 @@ class Conformance : public testing::Test {
   void start_nat(std::uint64_t seed = 1);
   void reload_settings();
   void advance_seconds(double seconds);
+  [[nodiscard]] GroupTimeMs get_time() const { return translator_->get_time(); }
   // Replaces the engine now, as `takeover` says.
   void take_over();
   NatState& get_state() { return nat_->get_state(); }

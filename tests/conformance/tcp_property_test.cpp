@@ -28,7 +28,17 @@ class TcpProperty : public Conformance {
     spec.sequence = segment.sequence;
     spec.acknowledgment = segment.acknowledgment;
     if ((segment.flags & kTcpSyn) != 0) spec.tcp_options = {1, 3, 3, segment.window_scale};
+    const FlowInput input = {
+        {(side == Side::kInside ? kSubscriberA : kExternal).address, kServer.address,
+         (side == Side::kInside ? kSubscriberA : kExternal).port, kServer.port, Protocol::kTcp, side},
+        segment};
+    const Connection before = get_state().find_connection(input.key).version.row;
     send_frame(build_frame(spec), side);
+    // The workers' fast path must agree with the state machine.
+    if (before.has_key(input.key) &&
+        before.is_steady(input, get_time(), get_state().get_policy().get_timeouts())) {
+      EXPECT_TRUE(result.drops.empty() && get_state().find_connection(input.key).version.row == before);
+    }
     return result.drops.empty() ? "pass" : std::string(get_name(result.drops[0]));
   }
 
@@ -180,8 +190,8 @@ class TcpRecords : public TcpProperty {
   std::string send_next(Side side, std::uint8_t flags, std::uint32_t distance = 0) {
     const std::uint32_t sequence = sequences[to_index(side)] + distance;
     const bool is_syn = (flags & kTcpSyn) != 0;
-    const std::string verdict = send_segment(side, {sequence, sequences[to_index(get_opposite(side))], 0,
-                                                    flags, static_cast<std::uint8_t>(random() % 15)});
+    std::string verdict = send_segment(side, {sequence, sequences[to_index(get_opposite(side))], 0, flags,
+                                              static_cast<std::uint8_t>(random() % 15)});
     if (verdict == "pass") sequences[to_index(side)] = sequence + is_syn;
     return verdict;
   }
