@@ -48,12 +48,18 @@ std::optional<Value> parse_value(const std::string& text, const std::string& for
   return stream.fail() ? std::nullopt : std::optional(value);
 }
 
+// Compiles each literal once.
+const std::regex& get_regex(std::string_view pattern) {
+  thread_local std::map<std::string_view, std::regex> cache;
+  return cache.try_emplace(pattern, pattern.begin(), pattern.end()).first->second;
+}
+
 std::string replace_all(const std::string& text, const char* pattern, const char* replacement) {
-  return std::regex_replace(text, std::regex(pattern), replacement);
+  return std::regex_replace(text, get_regex(pattern), replacement);
 }
 
 bool is_match(const std::string& text, const char* pattern) {
-  return std::regex_match(text, std::regex(pattern));
+  return std::regex_match(text, get_regex(pattern));
 }
 
 WallTimeRange add_fraction(std::int64_t time_s, const std::string& digits) {
