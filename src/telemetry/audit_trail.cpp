@@ -229,6 +229,7 @@ void AuditTrail::write_block(const AuditBlock& block) {
     close_journal();
   }
   if (!journal_.is_open()) {
+    store_.select_group(*selected_group_, true);  // Restores the label if the directory was lost.
     const std::filesystem::path path = make_audit_path(options_.directory, span);
     {
       const std::scoped_lock lock(mutex_);

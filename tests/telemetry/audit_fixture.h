@@ -87,6 +87,15 @@ class AuditTest : public testing::Test {
         .directory = directory_.get_path() / node, .retention_ms = 10'000 * kDayMs, .flush_interval_ms = 1};
   }
 
+  [[nodiscard]] AuditOptions make_options_with_peer(const std::string& node, const std::string& peer) const {
+    AuditOptions options = make_options(node);
+    options.peers = {1};
+    options.open_channel = [directory = make_options(peer).directory](NodeIndex) {
+      return std::make_unique<DirectoryChannel>(directory);
+    };
+    return options;
+  }
+
   void append_batches(AuditTrail& trail, std::size_t first, std::size_t last) const {
     trail.skip_to(log_[first - 1].header.position);
     trail.set_group(group_, false);

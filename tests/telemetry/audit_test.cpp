@@ -45,11 +45,7 @@ TEST_F(AuditTest, FlushWritesTheAppendedBatchesBeforeTheirInterval) {
 TEST_F(AuditTest, TrailBackfillsSkippedAndDroppedBatchesByItself) {
   add_random_batches(300);
   record_batches("peer", 1, 300);
-  AuditOptions options = make_options("a");
-  options.peers = {1};
-  options.open_channel = [&](NodeIndex) {
-    return std::make_unique<DirectoryChannel>(make_options("peer").directory);
-  };
+  AuditOptions options = make_options_with_peer("a", "peer");
   options.max_queued_record_count = 3;
   AuditTrail trail(options);
   append_batches(trail, 200, 300);
@@ -197,6 +193,33 @@ TEST_F(AuditTest, ClockStepsGiveNoSilentWrongAnswer) {
       EXPECT_THAT(check_lookups(node), testing::AllOf(testing::Gt(0U), testing::Lt(250U))) << node;
     }
   }
+}
+
+TEST_F(AuditTest, UnmeasuredStepCastsNoDoubtOnMeasuredTimes) {
+  add_random_batches(50);
+  ++epoch_;
+  clock_offset_ms_ += 2000;  // An outage that was recorded as a step.
+  add_random_batches(50);
+  ++epoch_;
+  clock_offset_ms_ += 3'600'000;  // The stop for the upgrade.
+  add_random_batches(100);
+  for (Batch& batch : std::span(log_).subspan(101)) batch.header.clock_error = ClockError::kNegligible;
+  record_batches("a", 1, 200);
+  EXPECT_GT(check_lookups("a"), 0U);
+  EXPECT_EQ(check_lookups("a", 101), 0U);
+}
+
+TEST_F(AuditTest, TimeThatTwoGroupsClaimIsUncertain) {
+  add_batch({{0, 1}});
+  add_batch();
+  record_batches("a", 1, 2);
+  bootstrap_group();
+  clock_offset_ms_ = 100;
+  add_batch({{0, 2}});
+  add_batch();
+  record_batches("a", 1, 2);
+  EXPECT_THAT(look_up("a", 0, kStartMs + 1500).warnings,
+              testing::ElementsAre(HasSubstr("another bootstrap")));
 }
 
 TEST_F(AuditTest, NewGroupDoesNotMixWithArchivedGroup) {
@@ -393,14 +416,24 @@ TEST_F(AuditTest, HangingDiskBlocksNoCallerAndItsBacklogIsWritten) {
   EXPECT_EQ(check_lookups("a"), 0U);
 }
 
+TEST_F(AuditTest, DirectoryThatIsLostBetweenTwoFilesGetsItsLabelAgain) {
+  add_batch();
+  ++epoch_;
+  add_batch();
+  const AuditOptions options = make_options("a");
+  AuditTrail trail(options);
+  append_batches(trail, 1, 1);
+  ASSERT_TRUE(wait_until([&] { return trail.flush(); }));
+  std::filesystem::rename(options.directory, directory_.get_path() / "lost");
+  trail.append(log_[2].header, log_[2].events);
+  ASSERT_TRUE(wait_until([&] { return trail.flush(); }));
+  EXPECT_EQ(read_group_label(options.directory), group_);
+}
+
 TEST_F(AuditTest, DirectoryThatIsLostWhileTheNodeRunsIsCopiedAgain) {
   add_random_batches(100);
   record_batches("peer", 1, 100);
-  AuditOptions options = make_options("a");
-  options.peers = {1};
-  options.open_channel = [&](NodeIndex) {
-    return std::make_unique<DirectoryChannel>(make_options("peer").directory);
-  };
+  AuditOptions options = make_options_with_peer("a", "peer");
   AuditTrail trail(options);
   append_batches(trail, 1, 50);
   ASSERT_TRUE(wait_until([&] { return trail.flush(); }));
