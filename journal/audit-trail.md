@@ -29,7 +29,7 @@ Coverage as one interval of (epoch, batch) is wrong after `ftnat recover`: going
 (3, 101) to (3, 120), which were emitted and which a peer has. So a span belongs to one epoch and names its predecessor.
 A predecessor before the end of the older epoch also tells the lookup which records were undone.
 
-A group that is bootstrapped again reuses positions. A node that starts without state therefore archives its files.
+A group that is bootstrapped again reuses positions, so its files are kept apart: see `audit-groups.md`.
 
 ## What the tests found
 
