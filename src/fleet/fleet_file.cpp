@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "config/group_keys.h"
 #include "config/nat_config.h"
+#include "config/validation.h"
 #include "fleet/allocator.h"
 
 namespace ftnat {
@@ -290,6 +291,7 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
   for (auto& [name, shard, table] : shards) {
     check_group_keys(*table, shard.config);
     validate_nat(*table, shard.config.layout, shard.config.nat);
+    if (use == FileUse::kNew) validate_group(*table, shard.config);
   }
   fleet.machines = index_by_name(machines, kMaxMachineCount);
   fleet.shards = index_by_name(shards, kMaxShardCount);

@@ -17,6 +17,16 @@ std::uint64_t pack_static_key(Side side, Protocol protocol, Endpoint endpoint) {
          static_cast<std::uint64_t>(protocol) << 8 | to_index(side);
 }
 
+// The result is sorted and disjoint.
+std::vector<Ipv4Prefix> remove_nested_prefixes(std::vector<Ipv4Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  std::vector<Ipv4Prefix> outermost;
+  for (const Ipv4Prefix& prefix : prefixes) {
+    if (outermost.empty() || !outermost.back().contains(prefix.address)) outermost.push_back(prefix);
+  }
+  return outermost;
+}
+
 }  // namespace
 
 AddressNumbering::AddressNumbering(std::vector<Ipv4Prefix> prefixes) {
@@ -47,11 +57,15 @@ std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {
   return std::min(kMaxExternalAddressCount, kMaxBlockCount / (kDynamicPortCount / layout.port_block_size));
 }
 
-Policy::Policy(const NatLayout& layout, PolicyData data)
+Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
     : data_(std::move(data)),
       timeouts_(build_timeout_table(data_.settings.timeouts)),
       subscribers_(layout.inside_prefixes),
-      firewall_(data_.settings.firewall_rules) {
+      exempt_prefixes_(remove_nested_prefixes(data_.settings.exempt_destinations)),
+      firewall_(previous != nullptr &&
+                        previous->get_settings().firewall_rules == data_.settings.firewall_rules
+                    ? previous->firewall_
+                    : std::make_shared<Firewall>(data_.settings.firewall_rules)) {
   for (const PoolRange& range : data_.address_ranges) {
     if (addresses_.size() + range.count > get_max_address_count(layout)) {
       throw InputError(
@@ -94,9 +108,8 @@ bool Policy::is_external(Ipv4Address address) const {
 }
 
 bool Policy::is_exempt(Ipv4Address address) const {
-  return std::ranges::any_of(data_.settings.exempt_destinations,
-                             [&](const Ipv4Prefix& prefix) { return prefix.contains(address); }) &&
-         !is_external(address);
+  const auto end = std::ranges::upper_bound(exempt_prefixes_, address, {}, &Ipv4Prefix::address);
+  return end != exempt_prefixes_.begin() && (end - 1)->contains(address) && !is_external(address);
 }
 
 Ipv4Address Policy::get_first_external_address() const {

@@ -46,9 +46,21 @@ struct PolicyData {
   std::vector<StaticMapping> removed_mappings;
 };
 
-std::vector<std::uint8_t> encode_policy(const PolicyData& data);
-// Ignores bytes after the encoding. Empty if `bytes` is not one.
-std::optional<PolicyData> decode_policy(Bytes bytes);
+class Policy;
+
+// Where the reader of an encoded policy finds its firewall rules. See rule_stage.h.
+enum class RuleSource : std::uint8_t { kInline, kPrevious, kStaged };
+
+std::vector<std::uint8_t> encode_rules(const std::vector<FirewallRule>& rules);
+// With kStaged, staged_rules is encode_rules() of the policy's rules.
+std::vector<std::uint8_t> encode_policy(const PolicyData& data, RuleSource source = RuleSource::kInline,
+                                        Bytes staged_rules = {});
+// These three ignore bytes after the encoding. The result is 0 or empty if `bytes` is not one.
+std::size_t get_encoded_policy_size(Bytes bytes);
+std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous = nullptr,
+                                        Bytes staged_rules = {});
+// Only the differences from the previous policy.
+std::optional<PolicyData> decode_policy_differences(Bytes bytes);
 
 // Numbers the addresses of disjoint prefixes. A subscriber is its address's index in the inside prefixes.
 class AddressNumbering {
@@ -67,14 +79,15 @@ class AddressNumbering {
 class Policy {
  public:
   // Throws InputError if the pool has more addresses or port blocks than the tables can number.
-  Policy(const NatLayout& layout, PolicyData data);
+  // It shares the compiled rules of `previous` if they are equal.
+  Policy(const NatLayout& layout, PolicyData data, const Policy* previous = nullptr);
   static std::uint32_t get_max_address_count(const NatLayout& layout);
 
   [[nodiscard]] const PolicyData& get_data() const { return data_; }
   [[nodiscard]] const NatSettings& get_settings() const { return data_.settings; }
   [[nodiscard]] const RecoveryQuarantine& get_recovery() const { return data_.recovery; }
   [[nodiscard]] const TimeoutTable& get_timeouts() const { return timeouts_; }
-  [[nodiscard]] const Firewall& get_firewall() const { return firewall_; }
+  [[nodiscard]] const Firewall& get_firewall() const { return *firewall_; }
   // The batch that installed this policy. Every output waits for it.
   [[nodiscard]] BatchIndex get_batch() const { return batch_; }
   void set_batch(BatchIndex batch) { batch_ = batch; }
@@ -111,7 +124,8 @@ class Policy {
   BatchIndex batch_ = 0;
   TimeoutTable timeouts_;
   AddressNumbering subscribers_;
-  Firewall firewall_;
+  std::vector<Ipv4Prefix> exempt_prefixes_;  // Sorted and disjoint.
+  std::shared_ptr<const Firewall> firewall_;
   std::vector<Ipv4Address> addresses_;
   std::vector<AddressState> address_states_;
   std::vector<IndexedRange> sorted_ranges_;

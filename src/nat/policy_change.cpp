@@ -70,7 +70,8 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
           .added_mappings = subtract_mappings(settings, previous_settings),
-          .removed_mappings = subtract_mappings(previous_settings, settings)});
+          .removed_mappings = subtract_mappings(previous_settings, settings)},
+      previous.get());
 }
 
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now) {

@@ -6,7 +6,7 @@ namespace ftnat {
 namespace {
 
 void extract_static_mapping_events(BatchView batch, std::vector<NatEvent>& events) {
-  const auto policy = decode_policy(batch.get_body());
+  const auto policy = decode_policy_differences(batch.get_body());
   if (!policy) return;
   const auto add_events = [&](const std::vector<StaticMapping>& mappings, NatEventKind kind) {
     for (const auto& [protocol, inside, external] : mappings) {
@@ -76,7 +76,9 @@ bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output, bo
     auto header = load_unaligned<SegmentHeader>(segment.data() - sizeof(SegmentHeader));
     append(get_object_bytes(header));
     visit_records(segment, [&](std::uint8_t type, Bytes record) {
-      if (!keeps_counts && !is_state_record(type)) return;
+      if (!keeps_counts && !is_state_record(type) &&
+          type != static_cast<std::uint8_t>(RecordType::kRuleBytes))
+        return;
       append(record);
       StateRecord decoded;
       is_awaited |= is_state_record(type) && decoded.decode(record) && decoded.waits_for_disk;

@@ -17,8 +17,9 @@ enum class RecordType : std::uint8_t {
   kBlockRelease = 4,  // Returns the block in the PoolAccess, which has no mapping, to the pool.
   kReservation = 5,   // Reserves ports for the subscriber.
   // Unordered.
-  kTraffic = 6,  // A TrafficHeader and its entries.
-  kNotice = 7,   // A NoticeRecord.
+  kTraffic = 6,    // A TrafficHeader and its entries.
+  kNotice = 7,     // A NoticeRecord.
+  kRuleBytes = 8,  // Part of the next barrier's firewall rules, in the order of its stream. See rule_stage.h.
 };
 
 constexpr bool is_state_record(std::uint8_t type) {

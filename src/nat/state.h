@@ -9,6 +9,7 @@
 #include "nat/mapping_table.h"
 #include "nat/port_pool.h"
 #include "nat/port_reservations.h"
+#include "nat/rule_stage.h"
 #include "nat/slot_allocator.h"
 
 namespace ftnat {
@@ -86,6 +87,7 @@ class NatState {
   MappingTable mappings;
   SlotAllocator slots;
   ExpirySchedule expiries;  // By connection slot.
+  RuleStage rule_stage;
 
  private:
   [[nodiscard]] bool has_permission(const Connection& connection) const;

@@ -14,6 +14,9 @@ namespace {
 constexpr MonotonicNs kMaxBatchIntervalNs = 100'000'000;
 constexpr MonotonicNs kBarrierTimeoutNs = 200'000'000;
 constexpr MonotonicNs kCommitTimeoutNs = 5'000'000'000;
+// New rules take at most 260 Mbit/s of each peer link, and one step of them is in flight at a time.
+constexpr std::size_t kRuleStepBytes = std::size_t{32} << 10;
+constexpr std::chrono::milliseconds kRuleStepInterval(1);
 constexpr std::size_t kTerminationsPerLock = 256;
 
 }  // namespace
@@ -43,7 +46,10 @@ void LogWriter::prepare_epoch(StatePosition end) {
     policy = derive_recovery_policy(state_, end.group_time_ms);
   std::optional<Barrier> barrier;
   if (previous && policy) state_.pool.prefault(*policy);
-  if (policy) barrier = {policy, encode_policy(policy->get_data())};
+  if (policy)
+    barrier = {policy,
+               encode_policy(policy->get_data(), previous ? RuleSource::kPrevious : RuleSource::kInline)};
+  state_.rule_stage.set_rules({});  // Of a reload that the last primary did not finish.
   const std::lock_guard guard(seal_mutex_);
   first_barrier_ = std::move(barrier);
 }
@@ -142,10 +148,19 @@ void LogWriter::change_settings(const std::optional<NatSettings>& settings) {
   if (previous == nullptr) throw std::runtime_error("this node is not the primary");
   const auto policy = derive_policy(state_, settings.value_or(previous->get_settings()), {});
   state_.pool.prefault(*policy);
-  Barrier barrier{policy, encode_policy(policy->get_data())};
+  StagedRules rules;
+  const std::shared_ptr<void> unstage(nullptr, [&](void*) { state_.rule_stage.remove_rules(rules); });
+  if (policy->get_data().resets_rule_counters) {
+    rules.buffer =
+        std::make_shared<std::vector<std::uint8_t>>(encode_rules(policy->get_settings().firewall_rules));
+    rules.size_bytes = rules.buffer->size();
+    stage_rules(epoch, rules);
+  }
+  Barrier barrier{
+      policy, encode_policy(policy->get_data(), rules.buffer ? RuleSource::kStaged : RuleSource::kPrevious,
+                            rules.get_bytes())};
   {
-    const std::lock_guard operator_guard(operator_mutex_);
-    if (get_open_epoch() != epoch) throw std::runtime_error("the primary changed; nothing was applied");
+    const auto operator_lock = lock_unapplied_change(epoch);
     release_conflicting_blocks(*policy);
     workers_.run_paused([&] {
       release_conflicting_blocks(*policy);  // The few that the workers have taken since.
@@ -154,6 +169,33 @@ void LogWriter::change_settings(const std::optional<NatSettings>& settings) {
     });
   }
   wait_for_commit(epoch, policy->get_batch());
+}
+
+std::unique_lock<std::mutex> LogWriter::lock_unapplied_change(Epoch epoch) {
+  std::unique_lock lock(operator_mutex_);
+  if (open_epoch_ != epoch) throw std::runtime_error("the primary changed; nothing was applied");
+  return lock;
+}
+
+void LogWriter::stage_rules(Epoch epoch, const StagedRules& rules) try {
+  BatchIndex batch = 0;
+  {
+    const auto operator_lock = lock_unapplied_change(epoch);
+    const std::lock_guard guard(seal_mutex_);
+    state_.rule_stage.set_rules(rules);
+    batch = requested_cut_;  // A snapshot that is armed already lacks the rules, so its cut must too.
+  }
+  Stream& stream = operator_executor_.get_stream();
+  for (std::size_t offset = 0; offset < rules.size_bytes; std::this_thread::sleep_for(kRuleStepInterval)) {
+    wait_for_commit(epoch, batch);
+    const auto operator_lock = lock_unapplied_change(epoch);
+    const std::size_t end = std::min(offset + kRuleStepBytes, rules.size_bytes);
+    while (offset < end && stream.has_space(kMaxRecordBytes))
+      batch = stream.append(rules.build_record(offset), 0);
+    network_.wake();
+  }
+} catch (const std::runtime_error&) {
+  throw std::runtime_error("the primary changed, or no replica stored the rules; nothing was applied");
 }
 
 void LogWriter::release_conflicting_blocks(const Policy& policy) {

@@ -52,6 +52,10 @@ class LogWriter {
 
   void begin_epoch();
   bool append_batch(MonotonicNs now_ns);
+  // Locks operator_mutex_, or throws if `epoch` has ended.
+  std::unique_lock<std::mutex> lock_unapplied_change(Epoch epoch);
+  // Logs `rules` in small steps, while the workers run.
+  void stage_rules(Epoch epoch, const StagedRules& rules);
   void release_conflicting_blocks(const Policy& policy);
   void append_barrier(Barrier barrier);
 

@@ -57,7 +57,7 @@ void fold_counters(CounterTable& counters, std::span<const BatchView> batches) {
     }
     if (header.kind == BatchKind::kBarrier) {
       buffer.apply_additions();
-      const auto policy = decode_policy(batch.get_body());
+      const auto policy = decode_policy_differences(batch.get_body());
       if (policy && policy->resets_rule_counters) counters.reset_rule_counters();
     }
     batch.visit_segments([&](Bytes segment) {

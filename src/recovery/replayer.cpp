@@ -51,10 +51,12 @@ bool Replayer::replay(std::span<const BatchView> batches, const ReplayOptions& o
 }
 
 bool Replayer::replay_barrier(BatchView batch, const ReplayOptions& options) {
-  auto data = decode_policy(batch.get_body());
+  const auto previous = state_.share_policy();
+  auto data = decode_policy(batch.get_body(), previous.get(), state_.rule_stage.get_rules().get_bytes());
+  state_.rule_stage.set_rules({});
   if (!data) return false;
   try {
-    const auto policy = std::make_shared<Policy>(state_.layout, std::move(*data));
+    const auto policy = std::make_shared<Policy>(state_.layout, std::move(*data), previous.get());
     check_policy_conflicts(state_, *policy);
     if (options.prefaults_pool) state_.pool.prefault(*policy);
     policy->set_batch(batch.get_header().position.batch);
@@ -83,6 +85,7 @@ bool Replayer::replay_round(std::span<const BatchView> batches, std::size_t size
   });
   for (const Lane& lane : std::span(lanes_).first(thread_count)) {
     for (const auto& output : lane.outputs) record_count_ += output.size();
+    for (const Bytes record : lane.rule_records) state_.rule_stage.apply_record(record);
   }
   return !has_diverged_;
 }
@@ -90,10 +93,12 @@ bool Replayer::replay_round(std::span<const BatchView> batches, std::size_t size
 void Replayer::divide_records(Lane& lane, std::span<const BatchView> batches) const {
   lane.outputs.resize(lanes_.size());
   for (auto& output : lane.outputs) output.clear();
+  lane.rule_records.clear();
   for (const BatchView batch : batches) {
     const BatchIndex batch_index = batch.get_header().position.batch;
     batch.visit_segments([&](Bytes segment) {
       visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
+        if (type == static_cast<std::uint8_t>(RecordType::kRuleBytes)) lane.rule_records.push_back(bytes);
         if (!is_state_record(type)) return;
         const auto subscriber = load_unaligned<std::uint32_t>(&bytes[offsetof(StateRecord, subscriber)]);
         lane.outputs[reduce_hash(subscriber * 0x9E3779B97F4A7C15ULL, round_thread_count_)].push_back(

@@ -36,7 +36,8 @@ class Replayer {
   struct alignas(kCacheLineBytes) Lane {
     struct alignas(kCacheLineBytes) Output : std::vector<RecordReference> {};
     std::size_t index = 0;
-    std::vector<Output> outputs;  // By the lane that runs them.
+    std::vector<Output> outputs;      // By the lane that runs them.
+    std::vector<Bytes> rule_records;  // Of its range of the batches.
     std::vector<StateRecord> waiting;
     BatchIndex batch = 0;  // Of the waiting records.
   };

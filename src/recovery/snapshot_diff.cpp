@@ -40,6 +40,7 @@ void SnapshotDiff::compute(Bytes snapshot, std::size_t thread_count) {
     if (policy_->get_address_count() < state_.pool.get_address_count()) throw describe_invalid_chunk(0);
     state_.pool.prefault(*policy_);
   }
+  staged_rules_ = read_staged_rules(snapshot);
   counter_payloads_.clear();
   SlotSets seen_slots;
   for (const TableIndex table_index : kLinkOrder) {
@@ -112,6 +113,7 @@ bool SnapshotDiff::apply(const StepCallback& start_step) {
     if (!unlink_table(table_index, start_step)) return false;
   }
   if (policy_) state_.install_policy(policy_);
+  state_.rule_stage.set_rules(std::move(staged_rules_));
   state_.extend_loaded_slots(info_.connection_end_slot);
   for (const TableIndex table_index : kLinkOrder) {
     if (!link_table(table_index, start_step)) return false;

@@ -54,8 +54,9 @@ class SnapshotDiff {
   NatState& state_;
   SnapshotInfo info_;
   std::shared_ptr<const Policy> policy_;  // Null if the state has it already.
-  std::mutex mutex_;                      // Covers the next two during compute().
-  ChangeLists changes_;                   // By table index.
+  StagedRules staged_rules_;
+  std::mutex mutex_;     // Covers the next two during compute().
+  ChangeLists changes_;  // By table index.
   std::vector<Bytes> counter_payloads_;
 };
 

@@ -1,7 +1,8 @@
 // The snapshot format, on disk and between nodes: a sequence of checksummed chunks.
 //
-//   start (SnapshotInfo, then the encoded policy) | rows | rows | ... | end
+//   start (SnapshotInfo, the encoded policy, any staged rules) | rows | rows | ... | end
 //
+// An increment leaves out the firewall rules if its base has the same policy.
 // A rows chunk holds entries of a table index (1 byte), a slot (4 bytes) and that table's row. An entry may
 // appear twice, with the same row. An incremental snapshot has the rows that changed after base_batch, unused
 // ones included, and every counter that is not zero. Indexes are not stored. All integers are little-endian.

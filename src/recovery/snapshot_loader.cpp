@@ -27,6 +27,7 @@ void SnapshotLoader::load_start(Bytes bytes) {
   if (info_.base_batch == 0) state_.clear();
   if (policy->get_address_count() < state_.pool.get_address_count()) throw describe_invalid_chunk(0);
   state_.counters.reset_rule_counters();  // A snapshot leaves out the counters that are zero.
+  state_.rule_stage.set_rules(read_staged_rules(bytes));
   state_.install_policy(policy);
   state_.extend_loaded_slots(info_.connection_end_slot);
 }

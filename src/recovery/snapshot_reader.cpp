@@ -44,13 +44,21 @@ SnapshotInfo read_snapshot_info(const NatState& state, Bytes start_chunk) {
 
 std::shared_ptr<Policy> read_snapshot_policy(const NatState& state, Bytes start_chunk) try {
   const Bytes payload = parse_chunk(start_chunk).value().payload;
-  auto data = decode_policy(payload.subspan(sizeof(SnapshotInfo)));
+  const auto previous = state.share_policy();
+  auto data = decode_policy(payload.subspan(sizeof(SnapshotInfo)), previous.get());
   if (!data) throw describe_invalid_chunk(0);
-  auto policy = std::make_shared<Policy>(state.layout, std::move(*data));
+  auto policy = std::make_shared<Policy>(state.layout, std::move(*data), previous.get());
   policy->set_batch(load_unaligned<SnapshotInfo>(payload.data()).policy_batch);
   return policy;
 } catch (const InputError& error) {
   throw SnapshotError(error.what());
+}
+
+StagedRules read_staged_rules(Bytes start_chunk) {
+  const Bytes bytes = parse_chunk(start_chunk).value().payload.subspan(sizeof(SnapshotInfo));
+  const auto rules = StagedRules::decode(bytes.subspan(get_encoded_policy_size(bytes)));
+  if (!rules) throw describe_invalid_chunk(0);
+  return *rules;
 }
 
 void read_row_chunks(Bytes snapshot, std::size_t thread_count, std::span<const int> cpus,

@@ -11,6 +11,7 @@ SnapshotError describe_invalid_chunk(std::uint64_t index);
 SnapshotInfo read_snapshot_info(const NatState& state, Bytes start_chunk);
 // Compiles the policy of a start chunk that read_snapshot_info() has accepted.
 std::shared_ptr<Policy> read_snapshot_policy(const NatState& state, Bytes start_chunk);
+StagedRules read_staged_rules(Bytes start_chunk);
 
 // Calls read_rows(payload) for each rows chunk of a whole snapshot, on several threads. It returns false if
 // the payload is invalid.

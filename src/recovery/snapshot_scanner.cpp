@@ -15,7 +15,8 @@ SnapshotScanner::SnapshotScanner(NatState& state, std::size_t capture_index, Sna
       capture_index_(capture_index),
       capture_(state.captures[capture_index]),
       info_(info),
-      policy_(state.share_policy()) {
+      policy_(state.share_policy()),
+      staged_rules_(state.rule_stage.get_rules()) {
   capture_.arm(info_.base_batch, info_.position.batch);
   state_.counters.request_copy(capture_index_, info_.position.batch);
 }
@@ -42,7 +43,12 @@ void SnapshotScanner::write_start() {
   info_.policy_batch = policy_->get_batch();
   info_.connection_end_slot = state_.get_connection_end_slot();
   info_.max_connections = state_.layout.max_connections;
-  const auto policy = encode_policy(policy_->get_data());
+  auto policy =
+      encode_policy(policy_->get_data(), info_.base_batch != 0 && info_.policy_batch <= info_.base_batch
+                                             ? RuleSource::kPrevious
+                                             : RuleSource::kInline);
+  const auto staged_rules = staged_rules_.encode();
+  policy.insert(policy.end(), staged_rules.begin(), staged_rules.end());
   size_bytes_ += sizeof info_ + policy.size();
   buffer_.resize(std::max(size_bytes_, sizeof(ChunkHeader) + 2 * kMaxEntryCount * kMaxEntryBytes));
   std::ranges::copy(policy, std::ranges::copy(get_object_bytes(info_), &buffer_[sizeof(ChunkHeader)]).out);

@@ -42,6 +42,7 @@ class SnapshotScanner {
   SnapshotCapture& capture_;
   SnapshotInfo info_;
   std::shared_ptr<const Policy> policy_;
+  StagedRules staged_rules_;
   std::vector<std::uint8_t> buffer_;
   std::size_t size_bytes_ = 0;
   std::uint64_t chunk_index_ = 0;

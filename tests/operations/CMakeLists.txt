@@ -9,3 +9,10 @@ add_executable(skewed_node skewed_node.cpp)
 target_link_libraries(skewed_node PRIVATE ftnat_node)
 add_dependencies(operations_tests skewed_node)
 target_compile_definitions(operations_tests PRIVATE FTNAT_SKEWED_NODE="$<TARGET_FILE:skewed_node>")
+
+# Not a test, and not built by default.
+add_executable(reload_benchmark EXCLUDE_FROM_ALL reload_benchmark.cpp running_group.cpp)
+add_dependencies(reload_benchmark ftnat)
+target_include_directories(reload_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+target_compile_definitions(reload_benchmark PRIVATE FTNAT_PROGRAM="$<TARGET_FILE:ftnat>")
+target_link_libraries(reload_benchmark PRIVATE ftnat_node GTest::gmock GTest::gtest_main)
