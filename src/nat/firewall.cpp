@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/errors.h"
+#include "base/threads.h"
 
 namespace ftnat {
 namespace {
@@ -115,7 +116,13 @@ void Firewall::IntervalLists<Element>::allocate() {
 Firewall::Firewall(std::span<const FirewallRule> rules)
     : chunk_count_((rules.size() + kChunkRuleCount - 1) / kChunkRuleCount) {
   FTNAT_ASSERT(rules.size() <= kMaxFirewallRuleCount);
-  for (std::size_t index = 0; index < kDimensionCount; ++index) build_dimension(rules, index);
+  const std::size_t thread_count = count_rule_elements(rules) > kMaxExactRangeCount ? kDimensionCount : 1;
+  run_on_threads(thread_count, [&](std::size_t thread_index) {
+    for (std::size_t index = thread_index; index < kDimensionCount; index += thread_count)
+      build_dimension(rules, index);
+  });
+  has_partial_ranges_ = std::ranges::any_of(
+      dimensions_, [](const Dimension& dimension) { return !dimension.partial_ranges.is_empty(); });
 }
 
 void Firewall::build_dimension(std::span<const FirewallRule> rules, std::size_t dimension_index) {
@@ -151,16 +158,15 @@ void Firewall::build_dimension(std::span<const FirewallRule> rules, std::size_t 
   boundaries.allocate();
   dimension.partial_ranges.allocate();
   divide_ranges([](auto& lists, std::size_t interval, auto element) { lists.add(interval, element); });
-  has_partial_ranges_ |= !dimension.partial_ranges.is_empty();
   build_bit_vectors(dimension, boundaries);
 }
 
-void Firewall::build_bit_vectors(Dimension& dimension, const IntervalLists<Boundary>& boundaries) {
+void Firewall::build_bit_vectors(Dimension& dimension, const IntervalLists<Boundary>& boundaries) const {
   const std::size_t interval_count = dimension.interval_starts.size();
-  std::size_t max_chunk_count = chunks_.size();
+  std::size_t max_chunk_count = 1;
   for (std::size_t interval = 0; interval < interval_count; ++interval)
     max_chunk_count += std::min(chunk_count_, boundaries.get_list(interval).size());
-  chunks_.reserve(max_chunk_count);
+  dimension.chunks.reserve(max_chunk_count);
   dimension.chunk_indexes.reserve(interval_count * chunk_count_);
   std::vector<int> open_range_counts(chunk_count_ * kChunkRuleCount);  // A rule's ranges may overlap.
   std::vector<Chunk> current_chunks(chunk_count_);
@@ -182,8 +188,8 @@ void Firewall::build_bit_vectors(Dimension& dimension, const IntervalLists<Bound
       current_indexes[chunk] = 0;
       if (current_chunks[chunk] == Chunk{}) continue;
       summary |= std::uint64_t{1} << chunk;
-      current_indexes[chunk] = chunks_.size();
-      chunks_.push_back(current_chunks[chunk]);
+      current_indexes[chunk] = dimension.chunks.size();
+      dimension.chunks.push_back(current_chunks[chunk]);
     }
     dimension.summaries.push_back(summary);
     dimension.chunk_indexes.insert(dimension.chunk_indexes.end(), current_indexes.begin(),
@@ -238,7 +244,7 @@ std::optional<std::uint32_t> Firewall::find_first_match(const Values& values) co
   for (; candidate_chunks != 0; candidate_chunks &= candidate_chunks - 1) {
     const int chunk = std::countr_zero(candidate_chunks);
     const auto get_word = [&](std::size_t index, std::size_t word) {
-      std::uint64_t bits = chunks_[rows[index][chunk]].words[word];
+      std::uint64_t bits = dimensions_[index].chunks[rows[index][chunk]].words[word];
       if constexpr (kHasPartialRanges) bits |= partial_words[index][chunk * kChunkWordCount + word];
       return bits;
     };

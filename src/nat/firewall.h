@@ -75,7 +75,8 @@ class Firewall {
   struct Dimension {
     std::vector<std::uint32_t> interval_starts;  // Sorted; the first is 0.
     std::vector<std::uint64_t> summaries;        // For each interval.
-    std::vector<std::uint32_t> chunk_indexes;    // chunk_count_ for each interval; they index chunks_.
+    std::vector<std::uint32_t> chunk_indexes;    // chunk_count_ for each interval; they index `chunks`.
+    std::vector<Chunk> chunks{1};                // Chunk 0 is empty.
     IntervalLists<Range> partial_ranges;
   };
 
@@ -83,7 +84,7 @@ class Firewall {
   using Values = std::array<std::uint32_t, kDimensionCount>;
 
   void build_dimension(std::span<const FirewallRule> rules, std::size_t dimension_index);
-  void build_bit_vectors(Dimension& dimension, const IntervalLists<Boundary>& boundaries);
+  void build_bit_vectors(Dimension& dimension, const IntervalLists<Boundary>& boundaries) const;
   // Sets the bit of each rule with a range that has `value`, and returns the summary of those bits.
   static std::uint64_t set_matching_bits(std::span<const Range> ranges, std::uint32_t value,
                                          std::span<std::uint64_t> words);
@@ -92,7 +93,6 @@ class Firewall {
 
   bool has_partial_ranges_ = false;
   std::size_t chunk_count_;
-  std::vector<Chunk> chunks_{1};  // Chunk 0 is empty.
   std::array<Dimension, kDimensionCount> dimensions_;
 };
 

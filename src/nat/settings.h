@@ -60,7 +60,7 @@ struct FirewallRule {
   bool operator==(const FirewallRule&) const = default;
 };
 
-inline std::size_t count_rule_elements(const std::vector<FirewallRule>& rules) {
+inline std::size_t count_rule_elements(std::span<const FirewallRule> rules) {
   std::size_t count = 0;
   for (const FirewallRule& rule : rules) {
     count += rule.sources.size() + rule.destinations.size() + rule.source_ports.size() +
