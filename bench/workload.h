@@ -103,11 +103,12 @@ enum class FaultAction : std::uint8_t {
   kSlowDisk,
   kClockJump,
   kStallWorker,
-  kSlowWorkers
+  kSlowWorkers,
+  kBlockedLog
 };
 enum class FaultDisk : std::uint8_t { kKept, kEmpty, kStale, kCorrupt };
 // What the target is doing at the instant of a kill or a pause.
-enum class FaultPhase : std::uint8_t { kAny, kTransmit, kSnapshot, kCatchUp, kTakeover };
+enum class FaultPhase : std::uint8_t { kAny, kTransmit, kSnapshot, kCatchUp, kTakeover, kBlockedLog };
 
 // [[fault]], or [[fault_sequence]] without at_s
 struct Fault {
@@ -130,7 +131,7 @@ struct Fault {
 struct RandomFaults {
   std::uint32_t count = 0;
   std::optional<std::uint64_t> seed;  // Default: the workload's.
-  std::vector<FaultAction> actions;   // Empty: every action but kSlowWorkers.
+  std::vector<FaultAction> actions;   // Empty: every action up to kStallWorker.
   bool operator==(const RandomFaults&) const = default;
 };
 

@@ -35,6 +35,7 @@ const EnumNames<FaultAction> kActionNames = {{"kill", FaultAction::kKill},
                                              {"stop", FaultAction::kStop},
                                              {"full_disk", FaultAction::kFullDisk},
                                              {"slow_disk", FaultAction::kSlowDisk},
+                                             {"blocked_log", FaultAction::kBlockedLog},
                                              {"clock_jump", FaultAction::kClockJump},
                                              {"stall_worker", FaultAction::kStallWorker},
                                              {"slow_workers", FaultAction::kSlowWorkers}};
@@ -46,11 +47,10 @@ const EnumNames<FaultDisk> kDiskNames = {{"kept", FaultDisk::kKept},
                                          {"empty", FaultDisk::kEmpty},
                                          {"stale", FaultDisk::kStale},
                                          {"corrupt", FaultDisk::kCorrupt}};
-const EnumNames<FaultPhase> kPhaseNames = {{"any", FaultPhase::kAny},
-                                           {"transmit", FaultPhase::kTransmit},
-                                           {"snapshot", FaultPhase::kSnapshot},
-                                           {"catch_up", FaultPhase::kCatchUp},
-                                           {"takeover", FaultPhase::kTakeover}};
+const EnumNames<FaultPhase> kPhaseNames = {
+    {"any", FaultPhase::kAny},           {"transmit", FaultPhase::kTransmit},
+    {"snapshot", FaultPhase::kSnapshot}, {"catch_up", FaultPhase::kCatchUp},
+    {"takeover", FaultPhase::kTakeover}, {"blocked_log", FaultPhase::kBlockedLog}};
 
 template <class Enum>
 std::string find_name(const EnumNames<Enum>& names, Enum value) {

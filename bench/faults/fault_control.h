@@ -26,6 +26,8 @@ struct FaultControl {
   std::atomic<bool> is_send_cut;      // The peers do not hear this node.
   std::atomic<bool> is_receive_cut;   // This node does not hear its peers.
   std::atomic<bool> intercepts_disk;  // Read when the node starts.
+  std::atomic<bool> is_log_blocked;
+  std::atomic<bool> has_blocked_log;  // Written by the node, which follows is_log_blocked.
   std::atomic<MonotonicNs> link_delay_ns;
   std::atomic<double> loss_percent;
   std::atomic<std::uint32_t> mtu_bytes;

@@ -146,11 +146,15 @@ void FaultInjector::wait_until_protected(const std::string& context) const {
 
 void FaultInjector::run_fault(const Fault& fault, std::mt19937_64& random) {
   Nodes nodes = fault.target == FaultTarget::kGateway ? Nodes() : choose_nodes(fault.target, random);
+  const Nodes log_nodes =
+      fault.during == FaultPhase::kBlockedLog ? choose_nodes(FaultTarget::kAll, random) : Nodes();
+  set_log_blocked(log_nodes, true);
   const std::size_t index = inject(fault, nodes, random);
   if (fault.action != FaultAction::kSwitchover) {
     if (!fault.duration_s) return;
     sleep_until(get_monotonic_ns() + convert_to_ns(*fault.duration_s));
     heal(fault, nodes, random);
+    set_log_blocked(log_nodes, false);
   }
   update_record(index, [](FaultRecord& record) { record.healed_at = get_monotonic_ns(); });
   // A scheduled fault may overlap one that never heals, so only the period's end limits its wait.
@@ -292,6 +296,16 @@ NodeIndex FaultInjector::wait_for_stop(const Nodes& nodes, StopPoint point,
   return *stopped_node;
 }
 
+void FaultInjector::set_log_blocked(const Nodes& nodes, bool is_blocked) {
+  constexpr MonotonicNs kTimeoutNs = 200'000'000;
+  const MonotonicNs deadline = get_monotonic_ns() + kTimeoutNs;
+  for (const NodeIndex node : nodes) group_.get_control(node).is_log_blocked = is_blocked;
+  for (const NodeIndex node : nodes) {
+    while (group_.get_control(node).has_blocked_log != is_blocked && get_monotonic_ns() < deadline)
+      std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 void FaultInjector::request_switchover(const Fault& fault, NodeIndex node, std::size_t record_index) {
   const std::vector<NodeConfig>& nodes = group_.get_config().nodes;
   nlohmann::json request = {{"command", "switchover"}};
@@ -317,6 +331,7 @@ void FaultInjector::set_impairment(const Fault& fault, NodeIndex node, bool is_a
   if (action == kSmallMtu) control.mtu_bytes = is_active ? fault.mtu_bytes : 0;
   if (action == kThrottledLink) control.link_bits_per_second = is_active ? fault.rate_mbit_s * 1e6 : 0;
   if (action == kLossyLink || action == kSmallMtu || action == kThrottledLink) ++control.link_fault_count;
+  if (action == kBlockedLog) set_log_blocked({node}, is_active);
   if (action == kSlowWorkers) control.frame_delay_ns = delay_ns;
   if (action == kSlowDisk) control.disk_delay_ns = delay_ns;
   if (action == kClockJump)

@@ -54,6 +54,8 @@ class FaultInjector {
   std::size_t wait_for_mtu_drop(const Fault& fault, const Nodes& nodes, std::mt19937_64& random);
   // Arms `point` on `nodes` and returns the first of them that stops there.
   NodeIndex wait_for_stop(const Nodes& nodes, StopPoint point, const std::function<void()>& trigger);
+  // Returns once the nodes have followed, or after 200 ms: one may be paused or down.
+  void set_log_blocked(const Nodes& nodes, bool is_blocked);
   void request_switchover(const Fault& fault, NodeIndex node, std::size_t record_index);
   void set_impairment(const Fault& fault, NodeIndex node, bool is_active, std::mt19937_64& random);
   void heal(const Fault& fault, const Nodes& nodes, std::mt19937_64& random);

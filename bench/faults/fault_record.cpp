@@ -16,7 +16,7 @@ bool is_disk_fault(FaultAction action) {
 bool is_failure(FaultAction action) {
   using enum FaultAction;
   return action != kFullDisk && action != kSlowDisk && action != kClockJump && action != kSwitchover &&
-         action != kSlowWorkers;
+         action != kSlowWorkers && action != kBlockedLog;
 }
 
 bool is_multiple_failure(const Fault& fault) {

@@ -1,6 +1,7 @@
 // The hidden subcommands that `ftnat bench` starts.
 #include "base/clock.h"
 #include "bench/faults/impaired_disk.h"
+#include "bench/faults/impaired_log.h"
 #include "bench/faults/impaired_network.h"
 #include "bench/faults/impaired_port.h"
 #include "bench/group/local_group.h"
@@ -19,6 +20,7 @@ void run_impaired_node(const Config& config, NodeIndex node, bool is_bootstrap) 
   std::signal(SIGXFSZ, SIG_IGN);
   injected_wall_offset_ms = &control.wall_clock_offset_ms;
   if (control.intercepts_disk) bench::intercept_disk_calls(control);
+  bench::intercept_log(control);
   run_node(config, node,
            {.bootstrap = is_bootstrap,
             .wrap_network = [&](auto network) { return bench::impair_network(std::move(network), control); },
