@@ -124,7 +124,7 @@ std::size_t LogFollower::replay_in_background(BatchIndex last_batch) {
   const std::uint64_t start_count = replayer_.get_record_count();
   std::size_t size_bytes = 0;
   if (debt_records < kParallelDebtRecords) {
-    size_bytes = replay_batches(last_batch, kStageBytes, {.prefaults_pool = true});
+    size_bytes = replay_batches(last_batch, kStageBytes, {});
   } else if (debt_records < kLargeDebtRecords || !gains_from_workers) {
     size_bytes = replay_batches(last_batch, kParallelRoundBytes, options_.background_replay);
   } else {

@@ -15,6 +15,7 @@
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "node/state_migration.h"
+#include "recovery/state_copy.h"
 
 namespace ftnat {
 namespace {
@@ -44,11 +45,11 @@ std::size_t count_available_cpus() {
 
 ReplayOptions get_takeover_replay(const Config& config, const NodeConfig& node) {
   const std::size_t cpu_count = node.worker_cpus.empty() ? count_available_cpus() : node.worker_cpus.size();
-  return {std::min<std::size_t>(config.datapath.worker_count, cpu_count), node.worker_cpus, true};
+  return {std::min<std::size_t>(config.datapath.worker_count, cpu_count), node.worker_cpus};
 }
 
 ReplayOptions get_background_replay() {
-  return {std::min(kMaxBackgroundThreadCount, count_available_cpus()), {}, true};
+  return {std::min(kMaxBackgroundThreadCount, count_available_cpus())};
 }
 
 }  // namespace
@@ -123,12 +124,17 @@ std::unique_ptr<FileSystem> Node::open_state_directory() {
 
 StatePosition Node::load_state() {
   bool is_first_batch = true;
-  const StatePosition loaded =
-      disk_store_.load(state_, get_background_replay(), [&](LogPosition predecessor, BatchView batch) {
-        if (std::exchange(is_first_batch, false)) handle_log_reset(predecessor);
-        identify_audit_group(true);
-        audit_batch(batch);
-      });
+  StatePosition loaded;
+  try {
+    loaded = disk_store_.load(state_, get_background_replay(), [&](LogPosition predecessor, BatchView batch) {
+      if (std::exchange(is_first_batch, false)) handle_log_reset(predecessor);
+      identify_audit_group(true);
+      audit_batch(batch);
+    });
+  } catch (const TableTooSmallError&) {
+    if (!config_.replication.enabled || !can_fetch_snapshot(*network_, self_)) throw;
+    spdlog::warn("the saved connections exceed nat.max_connections; fetching the primary's state instead");
+  }
   log_.reset(loaded.position);
   handle_log_reset(loaded.position);
   if (loaded.position.batch != 0) identify_audit_group(true);

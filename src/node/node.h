@@ -38,6 +38,8 @@ class Node final : private CommitListener {
   [[nodiscard]] const Config& get_config() const { return config_; }
   [[nodiscard]] NodeIndex get_index() const { return self_; }
   [[nodiscard]] ClockExchange& get_network() const { return *network_; }
+  // Only for what any thread may call. read_state() gives the rows.
+  [[nodiscard]] const NatState& get_state() const { return state_; }
   [[nodiscard]] LogWriter& get_log_writer() { return writer_; }
   [[nodiscard]] const LogFollower& get_log_follower() const { return follower_; }
   // These two are null if disabled.

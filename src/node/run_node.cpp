@@ -27,9 +27,20 @@ void retire_drained_addresses(Node& node) {
   }
 }
 
+// Commits the memory of the addresses that a replayed reload has added. That can take seconds, so replay,
+// for which a takeover waits, does not.
+void prefault_added_addresses(const Node& node, std::uint32_t& prefaulted_count) {
+  const NatState& state = node.get_state();
+  const auto policy = state.share_policy();
+  if (!policy || policy->get_address_count() <= prefaulted_count) return;
+  state.pool.prefault(*policy);
+  prefaulted_count = policy->get_address_count();
+}
+
 // Logs changes of role and protection until a stop signal.
 void supervise_node(Node& node) {
   std::string last_description;
+  std::uint32_t prefaulted_count = 0;
   for (std::uint64_t round = 0; !wait_for_stop_signal(kSupervisionIntervalMs); ++round) {
     const MemberStatus status = node.get_member_status();
     if (status.role == Role::kSuperseded) throw std::runtime_error(status.reason);
@@ -44,6 +55,7 @@ void supervise_node(Node& node) {
           delay_ms);
     }
     if (status.is_serving && round % 10 == 0) retire_drained_addresses(node);
+    prefault_added_addresses(node, prefaulted_count);
   }
 }
 

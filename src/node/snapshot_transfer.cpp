@@ -54,6 +54,22 @@ void serve_snapshot(SnapshotSource& source, BulkChannel& channel, Bytes request_
   }
 }
 
+bool can_fetch_snapshot(PeerNetwork& network, NodeIndex self) {
+  std::atomic<bool> has_chunk = false;
+  run_on_threads(kGroupSize - 1, [&](std::size_t index) {
+    try {
+      const auto channel = network.open_bulk_channel((self + 1 + index) % kGroupSize);
+      channel->send(get_object_bytes(SnapshotRequest{.receiver = self}));
+      while (!has_chunk) {
+        if (!channel->receive().empty()) has_chunk = true;
+      }
+    } catch (const std::runtime_error& error) {
+      spdlog::info("a peer cannot supply the state: {}", error.what());
+    }
+  });
+  return has_chunk;
+}
+
 SnapshotFetcher::SnapshotFetcher(const WorkerEnvironment& environment, NodeIndex self, const BatchLog& log,
                                  LogFollower& follower, ReplayOptions rebuild_options,
                                  std::function<BatchIndex()> get_required_batch)

@@ -13,6 +13,9 @@ constexpr std::uint8_t kSnapshotChannelTag = 1;
 void serve_snapshot(SnapshotSource& source, BulkChannel& channel, Bytes request,
                     const std::stop_token& stop_token);
 
+// Whether a peer is the primary and starts to send a snapshot. It may take several seconds.
+bool can_fetch_snapshot(PeerNetwork& network, NodeIndex self);
+
 // The thread that fetches a joining node's state, and a cold replica's periodic increments.
 class SnapshotFetcher {
  public:

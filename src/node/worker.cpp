@@ -1,6 +1,7 @@
 #include "node/worker.h"
 
 #include "base/clock.h"
+#include "config/log_size.h"
 #include "log/stall_timer.h"
 
 namespace ftnat {
@@ -17,6 +18,7 @@ constexpr MonotonicNs kBacklogNs = 2'000'000;
 // A burst of hairpins that each take two blocks, with their counts.
 constexpr std::size_t kMaxBurstLogBytes =
     kMaxBurstSize * 2 * (sizeof(StateRecord) + 2 * kTrafficEntryBytes) + kMaxRecordBytes;
+static_assert(kMaxBurstLogBytes < kMinStreamBytes);
 
 }  // namespace
 

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "recovery/counter_folder.h"
 #include "recovery/snapshot_loader.h"
+#include "recovery/state_copy.h"
 
 namespace ftnat {
 namespace {
@@ -71,14 +72,14 @@ std::vector<std::pair<DiskStore::StoredFile, SnapshotInfo>> DiskStore::find_snap
 StatePosition DiskStore::load(NatState& state, const ReplayOptions& options,
                               const BatchVisitor& visit_batch) {
   auto chain = find_snapshot_chain();
-  if (!chain.empty() && (chain[0].second.layout_hash != compute_layout_hash(state.layout) ||
-                         chain[0].second.max_connections > state.layout.max_connections)) {
-    throw InputError(
-        fmt::format("the saved state {} has other nat.inside_prefixes or nat.port_block_size, or a larger "
-                    "nat.max_connections; restore those keys, or remove the directory \"state\" in the data "
-                    "directory to start without its connections",
-                    chain[0].first.name));
+  if (!chain.empty() && chain[0].second.layout_hash != compute_layout_hash(state.layout)) {
+    throw InputError(fmt::format(
+        "the saved state {} has other nat.inside_prefixes or nat.port_block_size; restore those keys, "
+        "or remove the directory \"state\" in the data directory to start without its connections",
+        chain[0].first.name));
   }
+  if (!chain.empty() && chain[0].second.max_connections > state.layout.max_connections)
+    return load_from_larger_table(chain[0].second.max_connections, state, options, visit_batch);
   // After a failure the state is unusable, so each attempt starts again, with less.
   for (bool uses_log = true; !chain.empty();) {
     std::size_t index = 0;
@@ -110,6 +111,23 @@ StatePosition DiskStore::load(NatState& state, const ReplayOptions& options,
   }
   state.clear();
   return {};
+}
+
+// Increments refer to slots, and the log may need the room, so both are applied at the saved size.
+StatePosition DiskStore::load_from_larger_table(std::uint32_t max_connections, NatState& state,
+                                                const ReplayOptions& options,
+                                                const BatchVisitor& visit_batch) {
+  NatLayout layout = state.layout;
+  layout.max_connections = max_connections;
+  NatState saved(layout, state.get_writer_count());
+  const StatePosition end = load(saved, options, visit_batch);
+  try {
+    copy_state(saved, state, options);
+  } catch (const TableTooSmallError&) {
+    chain_history_ = 0;  // What this process logs does not follow the saved state.
+    throw;
+  }
+  return end;
 }
 
 void DiskStore::report_damage(const std::string& message) {

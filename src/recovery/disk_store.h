@@ -30,7 +30,7 @@ class DiskStore {
 
   // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch
   // replayed, with the position before it. Stops at corrupt data; position (0, 0) means that nothing was
-  // usable. Throws InputError if the state is of another layout.
+  // usable. Throws InputError if the state is of another layout, or TableTooSmallError.
   StatePosition load(NatState& state, const ReplayOptions& options = {},
                      const BatchVisitor& visit_batch = {});
 
@@ -90,6 +90,8 @@ class DiskStore {
   void update_durable_batch();
   void forget_missing_files();
   void sync_log_file();
+  StatePosition load_from_larger_table(std::uint32_t max_connections, NatState& state,
+                                       const ReplayOptions& options, const BatchVisitor& visit_batch);
   void report_damage(const std::string& message);
   StoredFile create_name(std::uint64_t history, bool is_log);
   // The newest full snapshot and its consecutive increments.

@@ -35,7 +35,7 @@ bool Replayer::replay(std::span<const BatchView> batches, const ReplayOptions& o
   while (!batches.empty()) {
     std::size_t count = 1;
     if (batches[0].get_header().kind == BatchKind::kBarrier) {
-      if (!replay_barrier(batches[0], options)) return false;
+      if (!replay_barrier(batches[0])) return false;
     } else {
       std::size_t size_bytes = batches[0].get_bytes().size();
       for (; count < batches.size(); ++count) {
@@ -50,7 +50,7 @@ bool Replayer::replay(std::span<const BatchView> batches, const ReplayOptions& o
   return true;
 }
 
-bool Replayer::replay_barrier(BatchView batch, const ReplayOptions& options) {
+bool Replayer::replay_barrier(BatchView batch) {
   const auto previous = state_.share_policy();
   auto data = decode_policy(batch.get_body(), previous.get(), state_.rule_stage.get_rules().get_bytes());
   state_.rule_stage.set_rules({});
@@ -58,7 +58,6 @@ bool Replayer::replay_barrier(BatchView batch, const ReplayOptions& options) {
   try {
     const auto policy = std::make_shared<Policy>(state_.layout, std::move(*data), previous.get());
     check_policy_conflicts(state_, *policy);
-    if (options.prefaults_pool) state_.pool.prefault(*policy);
     policy->set_batch(batch.get_header().position.batch);
     state_.install_policy(policy);
     return true;

@@ -13,7 +13,6 @@ namespace ftnat {
 struct ReplayOptions {
   std::size_t thread_count = 1;  // At most; a short log uses fewer. They take the writer indexes from 0.
   std::vector<int> cpus;         // For the threads other than the caller's. Empty: not pinned.
-  bool prefaults_pool = false;   // Whether to commit the memory of addresses that a policy adds.
 };
 
 class Replayer {
@@ -43,7 +42,7 @@ class Replayer {
   };
   enum class Readiness : std::uint8_t { kReady, kWaitsForSubscriber, kWaitsForAddress };
 
-  bool replay_barrier(BatchView batch, const ReplayOptions& options);
+  bool replay_barrier(BatchView batch);
   bool replay_round(std::span<const BatchView> batches, std::size_t size_bytes, const ReplayOptions& options);
   void divide_records(Lane& lane, std::span<const BatchView> batches) const;
   bool execute_lane(Lane& lane);
