@@ -1,4 +1,6 @@
 // Policies of tens of megabytes. reload_benchmark.cpp measures their outages.
+#include <future>
+
 #include "tests/nat/large_rules.h"
 #include "tests/operations/running_group.h"
 
@@ -9,13 +11,18 @@ class OperationsLargePolicy : public RunningGroup, public testing::WithParamInte
  protected:
   OperationsLargePolicy() { config_.replication.standby = GetParam(); }
 
+  [[nodiscard]] Datagram get_denied_request(std::uint32_t subscriber) const {
+    return {make_requests(subscriber, 1)[0].source,
+            {kServer.address, config_.nat.firewall_rules.back().destination_ports.back().first}};
+  }
+
   void expect_last_rule_in_force() {
-    const Endpoint source = make_requests(60'000, 1)[0].source;
-    const Endpoint denied{kServer.address, config_.nat.firewall_rules.back().destination_ports.back().first};
+    const Datagram denied = get_denied_request(60'000);
+    const Endpoint source = denied.source;
     ASSERT_TRUE(wait_until([&] {
       return send_datagrams({{source, kServer}}, Side::kInside, 100).size() == 1;
     }));
-    EXPECT_THAT(send_datagrams({{source, denied}, {source, kServer}}, Side::kInside, 300),
+    EXPECT_THAT(send_datagrams({denied, {source, kServer}}, Side::kInside, 300),
                 testing::ElementsAre(testing::Key(1)));
   }
 };
@@ -32,6 +39,28 @@ TEST_P(OperationsLargePolicy, AReloadLosesNoPacketAndSurvivesACrash) {
   });
   EXPECT_EQ(try_get_node_status(socket).value()["epoch"], epoch);
   nodes_[primary].reset();
+  expect_last_rule_in_force();
+}
+
+TEST_P(OperationsLargePolicy, ACrashWhileTheRulesTravelAppliesNothingAndTheReloadCanBeRepeated) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  const std::filesystem::path socket = config_.nodes[primary].admin_socket;
+  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, kMaxFirewallRuleCount, 80);
+  write_config();
+  auto reload = std::async(std::launch::async, [&] {
+    send_admin_request(socket, {{"command", "reload"}}, 120'000);
+  });
+  ASSERT_TRUE(wait_until([&] { return try_get_node_status(socket).value()["log_bytes"] > 2'000'000; }, 120));
+  nodes_[primary].reset();
+  EXPECT_THROW(reload.get(), std::runtime_error);
+  EXPECT_TRUE(
+      wait_until([&] { return send_datagrams({get_denied_request(1)}, Side::kInside, 100).size() == 1; }));
+  for (const NodeIndex offset : {1, 2}) {
+    const std::filesystem::path survivor = config_.nodes[(primary + offset) % kGroupSize].admin_socket;
+    if (try_get_node_status(survivor).value()["role"] == "primary")
+      send_admin_request(survivor, {{"command", "reload"}}, 120'000);
+  }
   expect_last_rule_in_force();
 }
 

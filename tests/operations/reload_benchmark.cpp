@@ -17,6 +17,7 @@ struct RuleSet {
   RuleShape shape;
   std::size_t rule_count;
   std::size_t elements_per_rule;
+  std::uint32_t mapping_count = 0;  // Also of exempt destinations.
 };
 
 class ReloadBenchmark : public RunningGroup,
@@ -51,6 +52,13 @@ TEST_P(ReloadBenchmark, Measure) {
   start_group();
   config_.nat.firewall_rules = make_large_rules(rules.shape, rules.rule_count, rules.elements_per_rule);
   config_.nat.firewall_rules.back() = {.destinations = {{kProbeDestination.address, 32}}};
+  for (std::uint32_t index = 0; index < rules.mapping_count; ++index) {
+    const auto port = static_cast<std::uint16_t>(1 + index % 512);
+    config_.nat.static_mappings.push_back(
+        {Protocol::kTcp, {{0x64400000 + index}, 80}, {{0xC6120000 + index / 512}, port}});
+    config_.nat.exempt_destinations.push_back({{0xAC100000 + index}, 32});
+  }
+  if (rules.mapping_count != 0) config_.nat.external_prefixes.push_back({{0xC6120000}, 20});
   write_config();
   const NodeIndex primary = wait_until_protected();
   const std::filesystem::path socket = config_.nodes[primary].admin_socket;
@@ -80,6 +88,8 @@ INSTANTIATE_TEST_SUITE_P(, ReloadBenchmark,
                                                           RuleSet{"Ports80", RuleShape::kPorts, 32'768, 80},
                                                           RuleSet{"Hosts96", RuleShape::kHosts, 32'768, 96},
                                                           RuleSet{"Ports128", RuleShape::kPorts, 32'768, 128},
+                                                          RuleSet{"Mappings", RuleShape::kPorts, 32'768, 128,
+                                                                  kMaxStaticMappingCount},
                                                           RuleSet{"Wide112", RuleShape::kWideRanges, 32'768,
                                                                   112}),
                                           testing::Values(Standby::kHot, Standby::kCold)),
