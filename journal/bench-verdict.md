@@ -9,7 +9,7 @@
 | --- | --- | --- |
 | Drops 1% of the packets | Passed | Fails `loss` |
 | Replicas skip every 10,000th record | Passed | Fails `replay` |
-| Loses the counts of every 100th batch | Passed | Fails `counters` |
+| Loses the counts of every 100th batch (now every 20th) | Passed | Fails `counters` |
 | Releases packets before commit | 1 of 20 kills was caught | 30 of 30 kills |
 
 The mutants wrap three functions with the linker's `--wrap`, so the product has no new switch. The price is three mangled names in
@@ -49,7 +49,7 @@ The limit of 10 ms cannot be applied to the last emission of every former primar
 | --- | --- | --- |
 | Kill, pinned, 1.25 Mpps | 2,141 missing; 10 ms are 12,525 | As stated |
 | One-way partition, lease 200 ms, 50,000 packets/s | 8,192 missing: the primary emits for a whole lease, and its log is discarded | The 10 ms end at the cut. To meet the literal limit, a deposed primary would have to send its counts again |
-| Packets dropped after translation | 794 extra counts for 794 `hold_queue_full` drops | Extra counts are allowed up to the packets lost |
+| Packets dropped after translation | 794 extra counts for 794 `hold_queue_full` drops | Extra counts are allowed up to the packets lost. They can offset missing ones: 1,492 from a warm-up on a busy machine once hid the mutant. Only counting at emission would close that |
 
 ## What random workloads found
 

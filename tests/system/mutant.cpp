@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::uint64_t kDroppedPacketInterval = 100;
 constexpr std::uint64_t kSkippedRecordInterval = 10'000;
-constexpr std::uint64_t kUncountedBatchInterval = 100;
+constexpr std::uint64_t kUncountedBatchInterval = 20;
 
 class LossyQueue final : public bench::ForwardingQueue {
  public:
