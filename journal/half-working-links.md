@@ -52,8 +52,10 @@ With the bench's own faults at `--scale 0.02`, nine faults on the primary gave o
 ## What went wrong
 
 - The bench first reported 1.1 s for the small MTU at `--scale 0.0005`. It measures from the start of a fault, and at that
-  rate the first batch above 600 bytes came 0.6 s later. The fault now starts at its first drop. Padding keepalives to the MTU
-  would expose such a link at once, but would also turn a replica that only cannot send long packets into a dead one.
+  rate the first batch above 600 bytes came 0.6 s later. Starting the bench's clock at the first dropped packet changed
+  the figure's definition, and still gave 1.06 s when that packet belonged to a snapshot. The real fault was that the group said
+  `protected` with a link that would fail at the first burst. The primary now sends a full packet at least every 100 ms. Replicas do
+  not, so one that only cannot send long packets stays useful.
 - The first rule only stopped its clock while a replica's log was full. The backlog of that time then counted as lag, so an
   overload that replay could not follow caused a takeover. A full log now suspends the rule until both replicas have caught up.
 - Three of 12,000 seeds failed because a simulated stream kept its retransmission delay after its link had healed. Real

@@ -33,7 +33,6 @@ struct FaultControl {
   std::atomic<std::uint32_t> mtu_bytes;
   std::atomic<double> link_bits_per_second;
   std::atomic<std::uint64_t> link_fault_count;  // Rises whenever one of the last three changes.
-  std::atomic<MonotonicNs> first_mtu_drop_ns;   // Written by the node, if it is 0.
   std::atomic<MonotonicNs> disk_delay_ns;
   std::atomic<MonotonicNs> frame_delay_ns;  // What a worker spends on each frame that it receives.
   std::atomic<std::int64_t> wall_clock_offset_ms;

@@ -213,7 +213,6 @@ std::size_t FaultInjector::inject(const Fault& fault, Nodes& nodes, std::mt19937
     wait_for_stop(nodes, is_transmit ? StopPoint::kBeforeTransmit : StopPoint::kSnapshot, [] {});
     return record_start(fault, nodes, group_.get_control(first_node).stopped_at_ns);
   }
-  if (fault.action == FaultAction::kSmallMtu) return wait_for_mtu_drop(fault, nodes, random);
   const MonotonicNs start = get_monotonic_ns();
   const bool is_immediate = fault.during != FaultPhase::kTakeover;
   for (const NodeIndex node : nodes) {
@@ -249,26 +248,6 @@ std::size_t FaultInjector::crash_nodes(const Fault& fault, const Nodes& nodes) {
     if (!was_cut[node]) group_.get_control(node).is_send_cut = false;
   }
   return index;
-}
-
-std::size_t FaultInjector::wait_for_mtu_drop(const Fault& fault, const Nodes& nodes,
-                                             std::mt19937_64& random) {
-  const MonotonicNs deadline =
-      fault.duration_s ? get_monotonic_ns() + convert_to_ns(*fault.duration_s) : INT64_MAX;
-  for (const NodeIndex node : nodes) {
-    group_.get_control(node).first_mtu_drop_ns = 0;
-    set_impairment(fault, node, true, random);
-  }
-  MonotonicNs start = deadline;
-  wait_until([&] {
-    for (const NodeIndex node : nodes) {
-      if (const MonotonicNs drop_ns = group_.get_control(node).first_mtu_drop_ns)
-        start = std::min(start, drop_ns);
-    }
-    return start <= get_monotonic_ns();
-  });
-  for (const NodeIndex node : nodes) set_impairment(fault, node, start != deadline, random);
-  return record_start(fault, nodes, start);
 }
 
 NodeIndex FaultInjector::wait_for_stop(const Nodes& nodes, StopPoint point,

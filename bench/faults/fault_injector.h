@@ -49,9 +49,6 @@ class FaultInjector {
   // Cuts the nodes' outgoing links, and stops them kCrashWindowNs later. Returns the index of the fault's
   // record.
   std::size_t crash_nodes(const Fault& fault, const Nodes& nodes);
-  // A small MTU changes nothing until a packet exceeds it, so the fault starts then. If none does within its
-  // duration, it is lifted. Returns the index of the fault's record.
-  std::size_t wait_for_mtu_drop(const Fault& fault, const Nodes& nodes, std::mt19937_64& random);
   // Arms `point` on `nodes` and returns the first of them that stops there.
   NodeIndex wait_for_stop(const Nodes& nodes, StopPoint point, const std::function<void()>& trigger);
   // Returns once the nodes have followed, or after 200 ms: one may be paused or down.

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/clock.h"
 #include "bench/time_units.h"
 
 namespace ftnat::bench {
@@ -15,12 +14,9 @@ constexpr MonotonicNs kRetransmissionTimeoutNs = 200'000'000;
 
 }  // namespace
 
-bool LinkShaper::drops_for_mtu(std::size_t size_bytes) {
+bool LinkShaper::exceeds_mtu(std::size_t size_bytes) const {
   const std::size_t mtu_bytes = control_.mtu_bytes;
-  if (mtu_bytes == 0 || std::min(size_bytes, kSegmentBytes) + kPacketHeaderBytes <= mtu_bytes) return false;
-  MonotonicNs unset_ns = 0;
-  control_.first_mtu_drop_ns.compare_exchange_strong(unset_ns, get_monotonic_ns());
-  return true;
+  return mtu_bytes != 0 && std::min(size_bytes, kSegmentBytes) + kPacketHeaderBytes > mtu_bytes;
 }
 
 bool LinkShaper::draw_loss() { return std::bernoulli_distribution(control_.loss_percent / 100)(random_); }
@@ -28,7 +24,7 @@ bool LinkShaper::draw_loss() { return std::bernoulli_distribution(control_.loss_
 bool LinkShaper::drops_datagram(std::size_t size_bytes) {
   if (!is_active()) return false;
   const std::scoped_lock lock(mutex_);
-  return drops_for_mtu(size_bytes) || draw_loss();
+  return exceeds_mtu(size_bytes) || draw_loss();
 }
 
 bool LinkShaper::has_passed(Transit& transit, std::size_t size_bytes, MonotonicNs now_ns) {
@@ -40,7 +36,7 @@ bool LinkShaper::has_passed(Transit& transit, std::size_t size_bytes, MonotonicN
 }
 
 MonotonicNs LinkShaper::schedule_message(std::size_t size_bytes, MonotonicNs now_ns) {
-  if (drops_for_mtu(size_bytes)) return INT64_MAX;
+  if (exceeds_mtu(size_bytes)) return INT64_MAX;
   const std::scoped_lock lock(mutex_);
   MonotonicNs end_ns = now_ns;
   for (std::size_t offset = 0; offset < size_bytes; offset += kSegmentBytes) {

@@ -17,7 +17,7 @@ class LinkShaper {
     MonotonicNs end_ns = 0;  // 0 until it starts.
   };
 
-  explicit LinkShaper(FaultControl& control) : control_(control) {}
+  explicit LinkShaper(const FaultControl& control) : control_(control) {}
 
   [[nodiscard]] bool is_active() const {
     return control_.loss_percent != 0 || control_.mtu_bytes != 0 || control_.link_bits_per_second != 0;
@@ -29,10 +29,10 @@ class LinkShaper {
 
  private:
   MonotonicNs schedule_message(std::size_t size_bytes, MonotonicNs now_ns);
-  bool drops_for_mtu(std::size_t size_bytes);
+  [[nodiscard]] bool exceeds_mtu(std::size_t size_bytes) const;
   bool draw_loss();
 
-  FaultControl& control_;
+  const FaultControl& control_;
   std::mutex mutex_;
   std::minstd_rand random_{std::random_device()()};
   std::uint64_t fault_number_ = 0;  // Under this fault's rate limit,

@@ -17,6 +17,7 @@ constexpr MonotonicNs kBlockedRetryNs = kMillisecondNs;
 constexpr std::size_t kMaxCoalescedBytes = std::size_t{256} << 10;
 // A barrier can have tens of megabytes. It gets the time that it takes at 200 Mbit/s.
 constexpr MonotonicNs kBarrierByteNs = 40;
+constexpr MonotonicNs kPaddingIntervalNs = 100 * kMillisecondNs;
 // A lossy link stalls again and again, so it counts as slow for this long after each stall.
 constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 
@@ -115,6 +116,7 @@ bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
     stream.next_send_ns = context_.now_ns + kBlockedRetryNs;
   } else {
     stream.sent_batch = last_batch;
+    if (batches.size() >= sizeof(Padding)) stream.long_message_ns = context_.now_ns;
     stream.next_send_ns = context_.now_ns + (last_batch == end_batch ? kCoalesceIntervalNs : 0);
   }
   if (stream.sent_batch != end_batch) context_.set_log_timer(stream.next_send_ns);
@@ -142,6 +144,7 @@ void LogSender::check_streams() {
     Stream& stream = streams_[peer];
     if (stream.session != 0 && !membership_.is_current(peer, stream.nonce)) stream = {};
     check_link(peer);
+    send_padding_if_due(peer);
     if (stream.state != SessionState::kStreaming || count_missing_batches(peer) == 0 ||
         is_barrier_in_transit(stream.received_batch)) {
       stream.stalled_since_ns = 0;
@@ -154,6 +157,16 @@ void LogSender::check_streams() {
       stream = {};
     }
   }
+}
+
+void LogSender::send_padding_if_due(NodeIndex peer) {
+  Stream& stream = streams_[peer];
+  if (stream.state != SessionState::kStreaming ||
+      context_.now_ns - stream.long_message_ns < kPaddingIntervalNs)
+    return;
+  static constexpr Padding kPadding;
+  context_.network.send_message(peer, get_object_bytes(kPadding), {});
+  stream.long_message_ns = context_.now_ns;
 }
 
 // A replica that is paused, cut off or restarted stops answering before its batches are overdue.

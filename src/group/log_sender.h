@@ -48,6 +48,7 @@ class LogSender {
     MonotonicNs next_send_ns = 0;
     bool is_blocked = false;           // The last send failed.
     MonotonicNs stalled_since_ns = 0;  // 0 after progress.
+    MonotonicNs long_message_ns = 0;   // When it last sent a message that fills a packet.
   };
 
   // What outlives a stream's resets.
@@ -60,6 +61,7 @@ class LogSender {
 
   void record_barrier();
   void check_link(NodeIndex peer);
+  void send_padding_if_due(NodeIndex peer);
   [[nodiscard]] bool is_current(NodeIndex peer) const;
   [[nodiscard]] bool can_extend(const Ack& ack) const;
   bool send_batches(NodeIndex peer, bool is_urgent);

@@ -88,7 +88,7 @@ struct Heartbeat {
 };
 static_assert(sizeof(Heartbeat) == 176 && std::has_unique_object_representations_v<Heartbeat>);
 
-enum class MessageKind : std::uint32_t { kBatches = 1, kAck = 2 };
+enum class MessageKind : std::uint32_t { kBatches = 1, kAck = 2, kPadding = 3 };
 
 // From the primary. Whole batches with consecutive indexes follow.
 struct BatchesHeader {
@@ -112,6 +112,14 @@ struct Ack {
   std::uint32_t needs_snapshot = 0;
 };
 static_assert(sizeof(Ack) == 56);
+
+// From the primary, and ignored. It fills a packet, so that a link with a too small MTU stalls at once and
+// not at the first burst of traffic.
+struct Padding {
+  std::uint32_t version = kGroupProtocolVersion;
+  MessageKind kind = MessageKind::kPadding;
+  std::array<std::uint8_t, 1492> bytes{};
+};
 
 // Each returns nothing for another kind, version or size, or for a field that is out of range.
 std::optional<Heartbeat> parse_heartbeat(Bytes payload);

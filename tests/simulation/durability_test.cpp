@@ -36,9 +36,8 @@ TEST_F(DurabilityTest, OneStalledDiskChangesNothing) {
 TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
   start_group();
   for (const NodeIndex node : {0, 2}) get_host(node).stall_disk(2000 * kMillisecondNs);
-  run_ms(10);
-  const BatchIndex durable_batch = get_host(0).get_durable_batch();
-  run_ms(350);
+  const BatchIndex durable_batch = std::max(get_host(0).get_synced_batch(), get_host(2).get_synced_batch());
+  run_ms(360);
   EXPECT_EQ(get_host(0).get_durable_batch(), durable_batch);
   run_ms(150);
   EXPECT_THAT(get_status(0).reason, HasSubstr("disks: those of node 0 and node 2 are behind"));

@@ -65,6 +65,13 @@ TEST_F(CommitWatchdogTest, SwitchoverToANodeThatCannotSendItsLogIsUndone) {
   EXPECT_EQ(world_.checker.get_epoch_count(), 3);
 }
 
+TEST_F(CommitWatchdogTest, SmallMtuIsFoundBeforeABatchExceedsIt) {
+  start_group();
+  set_outgoing_links(0, {.max_message_bytes = 1400});
+  EXPECT_TRUE(world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; },
+                               250 * kMillisecondNs));
+}
+
 TEST_F(CommitWatchdogTest, EachNewFaultIsHandled) {
   start_group();
   for (int count = 0; count < 5; ++count) {
