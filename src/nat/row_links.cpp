@@ -26,16 +26,21 @@ bool is_same_flow(const Connection& left, const Connection& right) {
          left.subscriber == right.subscriber && ((left.flags ^ right.flags) & kMappingFlags) == 0;
 }
 
+void call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t subscriber,
+                           void (PortPool::*function)(SubscriberUsage&, std::uint32_t)) {
+  SubscriberUsage& usage = state.subscribers.get_derived(subscriber);
+  const std::lock_guard subscriber_guard(usage.lock);
+  const std::lock_guard address_guard(
+      state.pool.addresses.get_derived(state.pool.get_address_index(block)).lock);
+  (state.pool.*function)(usage, block);
+}
+
 }  // namespace
 
 bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
   if (before.owner == 0 || before.owner == after.owner) return true;
   if (state.pool.blocks.get_derived(slot).port_count.get() != 0) return false;
-  SubscriberUsage& usage = state.subscribers.get_derived(before.owner - 1);
-  const std::lock_guard subscriber_guard(usage.lock);
-  const std::lock_guard address_guard(
-      state.pool.addresses.get_derived(state.pool.get_address_index(slot)).lock);
-  state.pool.unlink_block(usage, slot);
+  call_with_block_locks(state, slot, before.owner - 1, &PortPool::unlink_block);
   return true;
 }
 
@@ -48,11 +53,7 @@ bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const
     state.pool.update_spare_bit(slot);
     return true;
   }
-  SubscriberUsage& usage = state.subscribers.get_derived(after.owner - 1);
-  const std::lock_guard subscriber_guard(usage.lock);
-  const std::lock_guard address_guard(
-      state.pool.addresses.get_derived(state.pool.get_address_index(slot)).lock);
-  state.pool.link_block(usage, slot);
+  call_with_block_locks(state, slot, after.owner - 1, &PortPool::link_block);
   return true;
 }
 
