@@ -1,7 +1,5 @@
 #include "recovery/snapshot_diff.h"
 
-#include <ranges>
-
 namespace ftnat {
 namespace {
 
@@ -109,8 +107,8 @@ std::size_t SnapshotDiff::count_changes() const {
 }
 
 bool SnapshotDiff::apply(const StepCallback& start_step) {
-  for (const TableIndex table_index : kLinkOrder | std::views::reverse) {
-    if (!unlink_table(table_index, start_step)) return false;
+  for (std::size_t index = kLinkOrder.size(); index-- > 0;) {
+    if (!unlink_table(kLinkOrder[index], start_step)) return false;
   }
   if (policy_) state_.install_policy(policy_);
   state_.rule_stage.set_rules(std::move(staged_rules_));
@@ -168,7 +166,7 @@ bool SnapshotDiff::link_table(TableIndex table_index, const StepCallback& start_
   bool is_valid = true;
   state_.visit_table(table_index, [&]<class Table>(Table& table, std::uint32_t end_slot) {
     if constexpr (!std::same_as<Table, CounterTable>) {
-      const auto store_row = [&](std::uint32_t slot, const auto& before, const auto& after,
+      const auto store_row = [&](std::uint32_t slot, [[maybe_unused]] const auto& before, const auto& after,
                                  std::size_t writer) {
         if (slot >= end_slot) return false;
         table.store(slot, after, info_.position.batch, writer);
