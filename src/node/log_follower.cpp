@@ -78,9 +78,11 @@ std::size_t LogFollower::run_round() {
   if (role == kFollowing && is_hot && has_state_) {
     size_bytes = replay_in_background(last_batch);
   }
-  if (role == kFollowing && !is_hot && has_state_ && applied_.position.batch < last_batch &&
-      must_cold_replica_replay())
-    catch_up(last_batch);
+  if (role == kFollowing && !is_hot && has_state_) {
+    // In rounds, so that the disk's log does not wait for all of it.
+    if (must_cold_replica_replay()) replay_end_batch_ = last_batch;
+    size_bytes = replay_batches(replay_end_batch_, kLargeRoundBytes, options_.takeover_replay);
+  }
   if (role_ != role) return 1;
   // The later stages take more than replay did, so that they keep up with it.
   const std::size_t max_bytes = 2 * std::max(kStageBytes, size_bytes);
@@ -210,6 +212,7 @@ std::optional<std::uint64_t> LogFollower::try_reset(LogPosition position) {
   history_ = generate_random_word();
   log_.reset(position);
   applied_ = {position};
+  replay_end_batch_ = 0;
   folded_batch_ = delivered_batch_ = position.batch;
   committed_batch_ = 0;
   listener_.handle_log_reset(position);

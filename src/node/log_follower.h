@@ -150,6 +150,7 @@ class LogFollower {
   StatePosition applied_;  // The link thread's while the role is kWriting.
   std::atomic<BatchIndex> delivered_batch_;
   std::optional<SnapshotInfo> held_snapshot_;  // Obsolete once applied_ has passed it.
+  BatchIndex replay_end_batch_ = 0;            // A cold replica replays up to here.
   std::vector<BatchView> batches_;
   double records_per_byte_ = 0;  // Of the last round of replay.
 
