@@ -22,7 +22,7 @@ enum class Filtering : std::uint8_t { kAddressAndPortDependent, kAddressDependen
 
 struct Timeouts {
   std::uint32_t tcp_established_ms = 7'440'000;
-  std::uint32_t tcp_transitory_ms = 240'000;  // Opening: only one side has sent a SYN.
+  std::uint32_t tcp_transitory_ms = 240'000;  // Until the handshake is complete.
   std::uint32_t tcp_closed_ms = 120'000;      // After a FIN from each side, or a RST.
   std::uint32_t udp_ms = 300'000;
   std::uint32_t dns_ms = 30'000;  // UDP to remote port 53.

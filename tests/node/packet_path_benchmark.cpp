@@ -136,8 +136,14 @@ void open_connection(benchmark::State& benchmark_state) {
     headers[index] = build_header(inbound_key, kTcpSyn | kTcpAck);
     fixture.data_headers.push_back(build_header(random() % 100 < 65 ? inbound_key : keys[index], kTcpAck));
   }
-  for (std::size_t offset = 0; offset < headers.size(); offset += kMaxBurstSize)
-    fixture.run_burst(headers, offset);
+  const auto send_headers = [&] {
+    for (std::size_t offset = 0; offset < headers.size(); offset += kMaxBurstSize)
+      fixture.run_burst(headers, offset);
+  };
+  send_headers();
+  std::ranges::transform(keys, headers.begin(),
+                         [](const FlowKey& key) { return build_header(key, kTcpAck); });
+  send_headers();
   fixture.last_opening_batch = fixture.log.get_last_batch();
   std::ranges::shuffle(fixture.data_headers, random);
 }
