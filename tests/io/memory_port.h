@@ -54,7 +54,7 @@ class MemoryQueue final : public PortQueue {
   }
   void wait_for_frames(std::uint32_t) override {}
   [[nodiscard]] bool is_congested() const override { return false; }
-  [[nodiscard]] std::size_t get_buffer_count() const override { return UINT32_MAX; }
+  [[nodiscard]] std::size_t get_buffer_count() const override { return 65536; }
 
  private:
   Frame create_frame(std::vector<std::uint8_t> bytes, Side side) {
