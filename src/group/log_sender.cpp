@@ -176,11 +176,13 @@ void LogSender::check_link(NodeIndex peer) {
   if (const std::uint64_t nonce = heartbeat.state.incarnations[peer].nonce; nonce != link.nonce)
     link = {nonce};
   const bool is_peer_current = is_current(peer);
-  const bool should_be_current = membership_.is_usable(peer) && heartbeat.has_flag(Heartbeat::kAwaitsLog) &&
-                                 !is_barrier_in_transit(streams_[peer].received_batch);
-  link.has_fallen_behind = (std::exchange(link.was_current, is_peer_current) || link.has_fallen_behind) &&
-                           should_be_current && !is_peer_current;
-  if (link.has_fallen_behind) link.slow_end_ns = context_.now_ns + kSlowLinkHoldNs;
+  const bool was_current = std::exchange(link.was_current, is_peer_current);
+  if (is_peer_current || !heartbeat.has_flag(Heartbeat::kAwaitsLog) ||
+      is_barrier_in_transit(streams_[peer].received_batch))
+    return;
+  // A lossy link loses heartbeats too, so one that is known to be slow need not answer.
+  if (has_slow_link(peer) || (was_current && membership_.is_usable(peer)))
+    link.slow_end_ns = context_.now_ns + kSlowLinkHoldNs;
 }
 
 void LogSender::describe(NodeIndex peer, Announcement& state) const {

@@ -55,7 +55,6 @@ class LogSender {
   struct Link {
     std::uint64_t nonce = 0;
     bool was_current = false;  // At the last check.
-    bool has_fallen_behind = false;
     MonotonicNs slow_end_ns = 0;
   };
 
