@@ -148,6 +148,12 @@ std::vector<std::uint8_t> encode_rules(const std::vector<FirewallRule>& rules) {
   return write_archive([&](auto& archive) { archive(List(const_cast<std::vector<FirewallRule>&>(rules))); });
 }
 
+std::optional<std::vector<FirewallRule>> decode_rules(Bytes bytes) {
+  std::vector<FirewallRule> rules;
+  const bool is_valid = read_archive(bytes, [&](auto& archive) { archive(List(rules)); });
+  return is_valid && rules.size() <= kMaxFirewallRuleCount ? std::optional(std::move(rules)) : std::nullopt;
+}
+
 std::vector<std::uint8_t> encode_policy(const PolicyData& data, RuleSource source, Bytes staged_rules) {
   std::vector<std::uint8_t> bytes = write_archive([&](auto& archive) {
     auto& members = const_cast<PolicyData&>(data);
@@ -167,7 +173,8 @@ std::size_t get_encoded_policy_size(Bytes bytes) {
   return size_bytes < sizeof(std::uint32_t) || size_bytes > bytes.size() ? 0 : size_bytes;
 }
 
-std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Bytes staged_rules) {
+std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Bytes staged_rules,
+                                        const Policy* staged_policy) {
   PolicyData data;
   std::vector<FirewallRule>& rules = data.settings.firewall_rules;
   const bool is_valid = read_archive(get_contents(bytes), [&](auto& archive) {
@@ -179,8 +186,8 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Byt
     } else if (source == RuleSource::kStaged) {
       XXH64_hash_t hash = 0;
       archive(hash);
-      require(hash == XXH3_64bits(staged_rules.data(), staged_rules.size()) &&
-              read_archive(staged_rules, [&](auto& staged_archive) { staged_archive(List(rules)); }));
+      require(hash == XXH3_64bits(staged_rules.data(), staged_rules.size()) && staged_policy != nullptr);
+      rules = staged_policy->get_settings().firewall_rules;
     } else {
       require(source == RuleSource::kPrevious && previous != nullptr);
       rules = previous->get_settings().firewall_rules;

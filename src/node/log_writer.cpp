@@ -146,16 +146,17 @@ void LogWriter::change_settings(const std::optional<NatSettings>& settings) {
   const Epoch epoch = get_open_epoch();
   const auto previous = state_.share_policy();  // Also keeps its destruction off the link thread.
   if (previous == nullptr) throw std::runtime_error("this node is not the primary");
-  const auto policy = derive_policy(state_, settings.value_or(previous->get_settings()), {});
-  state_.pool.prefault(*policy);
+  const NatSettings& next = settings ? *settings : previous->get_settings();
   StagedRules rules;
   const std::shared_ptr<void> unstage(nullptr, [&](void*) { state_.rule_stage.remove_rules(rules); });
-  if (policy->get_data().resets_rule_counters) {
-    rules.buffer =
-        std::make_shared<std::vector<std::uint8_t>>(encode_rules(policy->get_settings().firewall_rules));
+  if (next.firewall_rules != previous->get_settings().firewall_rules) {
+    rules.buffer = std::make_shared<std::vector<std::uint8_t>>(encode_rules(next.firewall_rules));
     rules.size_bytes = rules.buffer->size();
     stage_rules(epoch, rules);
   }
+  // After the staging, so that the replicas compile the rules while this node does.
+  const auto policy = derive_policy(state_, next, {});
+  state_.pool.prefault(*policy);
   Barrier barrier{
       policy, encode_policy(policy->get_data(), rules.buffer ? RuleSource::kStaged : RuleSource::kPrevious,
                             rules.get_bytes())};

@@ -46,17 +46,23 @@ bool Replayer::replay(std::span<const BatchView> batches, const ReplayOptions& o
       if (!replay_round(batches.first(count), size_bytes, options)) return false;
     }
     batches = batches.subspan(count);
+    compile_staged_rules();
   }
   return true;
 }
 
 bool Replayer::replay_barrier(BatchView batch) {
   const auto previous = state_.share_policy();
-  auto data = decode_policy(batch.get_body(), previous.get(), state_.rule_stage.get_rules().get_bytes());
+  compile_staged_rules();
+  const auto staged_policy = staged_policy_.valid() ? staged_policy_.get() : nullptr;
+  auto data = decode_policy(batch.get_body(), previous.get(), std::exchange(compiled_rules_, {}).get_bytes(),
+                            staged_policy.get());
   state_.rule_stage.set_rules({});
   if (!data) return false;
+  const Policy* const compiled_policy =
+      data->resets_rule_counters && staged_policy ? staged_policy.get() : previous.get();
   try {
-    const auto policy = std::make_shared<Policy>(state_.layout, std::move(*data), previous.get());
+    const auto policy = std::make_shared<Policy>(state_.layout, std::move(*data), compiled_policy);
     check_policy_conflicts(state_, *policy);
     policy->set_batch(batch.get_header().position.batch);
     state_.install_policy(policy);
@@ -64,6 +70,20 @@ bool Replayer::replay_barrier(BatchView batch) {
   } catch (const InputError&) {
     return false;
   }
+}
+
+void Replayer::compile_staged_rules() {
+  const StagedRules rules = state_.rule_stage.get_rules();
+  if (!rules.buffer || rules.size_bytes < rules.buffer->size() || rules.buffer == compiled_rules_.buffer)
+    return;
+  compiled_rules_ = rules;
+  staged_policy_ =
+      std::async(std::launch::async, [rules, layout = state_.layout]() -> std::unique_ptr<Policy> {
+        auto decoded = decode_rules(rules.get_bytes());
+        if (!decoded) return nullptr;
+        return std::make_unique<Policy>(layout,
+                                        PolicyData{.settings = {.firewall_rules = std::move(*decoded)}});
+      });
 }
 
 bool Replayer::replay_round(std::span<const BatchView> batches, std::size_t size_bytes,

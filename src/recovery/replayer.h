@@ -6,6 +6,8 @@
 // pool.
 #pragma once
 
+#include <future>
+
 #include "nat/prefetch.h"
 
 namespace ftnat {
@@ -43,6 +45,9 @@ class Replayer {
   enum class Readiness : std::uint8_t { kReady, kWaitsForSubscriber, kWaitsForAddress };
 
   bool replay_barrier(BatchView batch);
+  // Starts to compile the staged rules, once they are complete, on another thread. So replay, and the disk
+  // log behind it, goes on until their barrier, and a takeover before that does not wait for them.
+  void compile_staged_rules();
   bool replay_round(std::span<const BatchView> batches, std::size_t size_bytes, const ReplayOptions& options);
   void divide_records(Lane& lane, std::span<const BatchView> batches) const;
   bool execute_lane(Lane& lane);
@@ -53,6 +58,8 @@ class Replayer {
 
   NatState& state_;
   std::vector<Lane> lanes_;
+  StagedRules compiled_rules_;
+  std::future<std::unique_ptr<Policy>> staged_policy_;  // Of compiled_rules_. Null if they are invalid.
   std::atomic<bool> has_diverged_{false};
   std::size_t round_thread_count_ = 1;
   bool ignores_order_ = false;

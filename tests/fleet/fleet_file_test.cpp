@@ -129,6 +129,15 @@ TEST(FleetFile, RejectsChangesThatRunningMembersCannotFollow) {
   EXPECT_NO_THROW(check_fleet_change(current, placement, grown));
 }
 
+TEST(FleetFile, KeepsAStoredFileThatWouldBeRefusedAsANewOne) {
+  for (const char* text : {"[[firewall.rule]]\naction = 'deny'\nsources = []\n",
+                           "[replication]\nlog_buffer_mb = 1\n[datapath]\nworker_count = 16\n"}) {
+    const std::string file = std::string(kFile) + text;
+    EXPECT_THROW(parse_fleet(file, "fleet.toml", FileUse::kNew), InputError);
+    EXPECT_NO_THROW(parse_fleet(file, "fleet.toml", FileUse::kInUse));
+  }
+}
+
 TEST(FleetKeys, DependOnTheShardAndTheFleetKey) {
   const SharedKey fleet_key = generate_shared_key();
   EXPECT_EQ(derive_shard_key(fleet_key, "north"), derive_shard_key(fleet_key, "north"));

@@ -1,6 +1,7 @@
 // With the default lease: the longest wait of a new connection during a reload of many rules, and the outage
 // if the primary crashes as soon as they are in force.
 #include <fmt/format.h>
+#include <sys/wait.h>
 
 #include <future>
 
@@ -72,6 +73,8 @@ TEST_P(ReloadBenchmark, Measure) {
          !is_denied(kProbeDestination))
     longest_wait_ms = std::max(longest_wait_ms, measure_wait_ms());
   nodes_[primary]->send_signal(SIGSTOP);
+  siginfo_t information;
+  waitid(P_PID, nodes_[primary]->get_pid(), &information, WSTOPPED | WNOWAIT);
   const double reload_s = (get_monotonic_ns() - start_ns) / 1e9;
   const double outage_ms = measure_wait_ms();
   nodes_[primary].reset();
