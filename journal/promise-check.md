@@ -149,3 +149,32 @@ between the loads, so these runs show no effect of skew on latency at this rate.
 One quick run in cold mode passed every promise and failed `coverage`: no block had changed its owner. A block is released about
 5 s of group time after its subscriber's last flow, and the run is not much longer. It now continues its traffic until it has seen such
 a block, for up to 15 s. The check itself is unchanged.
+
+## Three inferences that had been weakened
+
+Each had failed on a product that kept its documented promises, and each fix excused more than the cause.
+
+| Check | Had failed because | The weak fix also excused | Now |
+| --- | --- | --- | --- |
+| `live_connections` | A hold queue overflowed behind a pause | Every drop behind any backlog, so a connection forgotten at a takeover | One drop for each `hold_queue_full` counted at the time |
+| `counters` | The log on disk had no traffic counts | The loss of every count from before a recovery. Without `wait_for_disk` the counters were not even read after one | The product writes the counts with `output_commit = "all"`. Only packets after `complete_until` may be missing, and none with `wait_for_disk` |
+| `lookups` | The lost tail is uncertain | Any answer in it, even another subscriber | The answer must be right, and the sample aims at the tail |
+
+Inferring an overflow from the record alone was rejected: half of the packets are refused before they are held, so any pause
+above about 200 ms at the default rate would still have excused everything.
+
+`double_binding` and `quarantine` had compared only packets on the same side of a recovery. They now compare all.
+
+SIGKILL alone was too gentle a power loss, because the page cache survives it. `lose_power` stops the disk threads first. With
+a fixed 0.1 to 0.3 s of that, f00ffe8 passed 4 of 4 runs: blocks change their owner at the 1 s ticks, and the run's timing is
+locked to those. The fault now makes up to five attempts, and cuts the power as soon as a block has changed its owner. f00ffe8
+then failed `quarantine` and `lookups` in 3 of 3 runs (`--rate 3000 --faults switch_over --last-fault lose_power`, seeds 1 to 3).
+
+The stricter checks and the new fault then found:
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| `counters` | With `output_commit = "all"`, a recovery from disk lost counts, also with `wait_for_disk` | The log on disk keeps them in that mode |
+| `order` | A hairpin packet whose second leg waited for a disk waited for the later of both legs' batches, so the next packet of its flow overtook it | It waits for that leg's batch |
+| `live_connections` | The checker: a tail of 250 ms had moved one direction of a TCP connection beyond the recovered window. The other direction passed, so the connection looked intact | TCP connections with a packet in a lost tail are not judged afterwards; P2 does not cover them |
+| `coverage` | The settings: `dns` had its default of 30 s, so the recovery quarantine kept every block for 34 s. This first looked like a leak of blocks | `dns` equals `udp`, so a run now also sees the quarantine end |

@@ -61,7 +61,7 @@ def find_conflicts(record, get_key, get_value, extra_s=0.0):
     latest = defaultdict(dict)  # Key to value to the binding that expires last.
     for binding in record.bindings:
         transit, value = binding.transit, get_value(binding)
-        holders = latest[transit.generation, get_key(binding)]
+        holders = latest[get_key(binding)]
         for other_value, other in list(holders.items()):
             if transit.received_s + CLOCK_TOLERANCE_S >= other.expiry_s + extra_s:
                 del holders[other_value]
@@ -73,11 +73,14 @@ def find_conflicts(record, get_key, get_value, extra_s=0.0):
 
 
 def check_translations(record):
-    return find_conflicts(record, lambda binding: (binding.transit.sent.protocol, binding.inside),
-                          lambda binding: binding.external)
+    """A recovery that loses a connection may give its inside endpoint another port."""
+    return find_conflicts(
+        record, lambda binding: (binding.transit.generation, binding.transit.sent.protocol, binding.inside),
+        lambda binding: binding.external)
 
 
 def check_double_binding(record):
+    """Also across a power loss: the port of a connection that it lost goes to no other endpoint."""
     return find_conflicts(record, lambda binding: (binding.transit.sent.protocol, binding.external),
                           lambda binding: binding.inside)
 
@@ -178,12 +181,31 @@ def find_lost_packets(record):
                 yield item, binding
 
 
+def get_complete_time(recovery):
+    """The time until which `ftnat recover` said that it had every change."""
+    return recovery.get("complete_until_s", recovery["start_s"] - MAX_LOST_TAIL_S) - CLOCK_TOLERANCE_S
+
+
+def find_rolled_back_connections(record):
+    """(generation, inside, remote, TCP) of each connection whose window a lost tail may have moved.
+
+    The recovered window can be too far behind in one direction, while the other direction still passes.
+    """
+    recoveries = record.find_events("may_lose_state")
+    return {(generation, binding.inside, binding.remote, TCP)
+            for index, recovery in enumerate(recoveries) for binding in record.bindings
+            if binding.transit.sent.protocol == TCP and binding.transit.generation == index
+            and get_complete_time(recovery) < binding.transit.received_s
+            for generation in range(index + 1, len(recoveries) + 1)}
+
+
 def check_live_connections(record):
     """No early expiry, and no connection or verdict is forgotten: a packet of a live connection passes.
 
     A packet may be lost in a failure. It was certainly judged, though, if its queue served an earlier packet
     in the same epoch as a later one that opened a connection, and so waited for a commit, without delay.
-    Behind the backlog of a pause it may instead have found the hold queue full.
+    Behind the backlog of a pause it may instead have found the hold queue full. Each drop that the nodes
+    counted for that reason at the time explains one such packet.
     """
     emitted, openers, seen_keys = defaultdict(list), defaultdict(list), set()
     for transit in record.transits.values():
@@ -196,7 +218,8 @@ def check_live_connections(record):
         index: list(accumulate((item.received_s if item.received_s - item.sent_s > PROMPT_S else 0
                                 for item in items), max))
         for index, items in emitted.items()}
-    loss_counts = Counter()
+    overflows = [dict(period) for period in record.run.get("hold_queue_overflows", [])]
+    loss_counts, rolled_back_keys = Counter(), find_rolled_back_connections(record)
     for transit, binding in find_lost_packets(record):
         earlier, later = emitted[transit.queue_index], openers[transit.queue_index]
         earlier_count, later_index = (
@@ -206,8 +229,15 @@ def check_live_connections(record):
             continue
         before, after = earlier[earlier_count - 1], later[later_index]
         if (before.epoch == after.epoch and after.received_s - before.sent_s < PROMPT_S
-                and backlog_ends_s[transit.queue_index][earlier_count - 1] < transit.sent_s
-                and after.generation == binding.transit.generation):
+                and after.generation == binding.transit.generation
+                and (after.generation, binding.inside, binding.remote, transit.sent.protocol)
+                not in rolled_back_keys):
+            is_behind_backlog = transit.sent_s <= backlog_ends_s[transit.queue_index][earlier_count - 1]
+            overflow = next((period for period in overflows if period["count"] > 0
+                             and overlaps(period, transit.sent_s, after.received_s)), None)
+            if is_behind_backlog and overflow:
+                overflow["count"] -= 1
+                continue
             loss_counts[transit.sent[:3]] += 1
             if loss_counts[transit.sent[:3]] == record.run["significant_loss_count"]:
                 yield f"dropped {transit} despite {binding}"
@@ -239,10 +269,12 @@ def check_outages(record):
 
 
 def check_counters(record):
-    """A counter includes no packet twice and, with output_commit = "all", every emitted packet."""
+    """A counter includes no packet twice and, with output_commit = "all", every emitted packet.
+
+    Without wait_for_disk, a recovery may lose those that were emitted after its last batch.
+    """
+    lost_tails = [(get_complete_time(event), event) for event in record.find_events("may_lose_state")]
     for event in record.find_events("counters"):
-        exact_since_s = max([0] + [recovery["end_s"] for recovery in record.find_events("may_lose_counts")
-                                   if recovery["start_s"] < event["read_s"]])
         lower, upper, owners = Counter(), Counter(), defaultdict(set)
         for binding in record.bindings:
             owners[binding.external].add(binding.inside[0])
@@ -254,7 +286,9 @@ def check_counters(record):
                 addresses = ([transit.emitted.destination[0]] if transit.emitted
                              else owners[transit.sent.destination])
                 keys += [(address, "inbound") for address in addresses]
-            is_required = exact_since_s < transit.sent_s and transit.received_s < event["read_s"]
+            is_required = transit.received_s < event["read_s"] and not any(
+                start_s < transit.received_s and transit.epoch < recovery["epoch"]
+                and recovery["start_s"] < event["read_s"] for start_s, recovery in lost_tails)
             for key in keys:
                 for bound in (lower, upper) if is_required else (upper,):
                     bound[key, 0] += 1
@@ -267,23 +301,24 @@ def check_counters(record):
                            f" {('packets', 'bytes')[index]}, expected {lower[key]} to {upper[key]}")
 
 
-def is_in_lost_tail(record, transit, replies):
-    """The packet was emitted just before a recovery, and a trail gives that as its only uncertainty."""
+def is_uncertain_for_recovery(record, transit, reply):
+    """The packet was emitted just before a recovery, and the trail gives that as its only uncertainty."""
     return (any(overlaps(event, transit.received_s, transit.received_s + MAX_LOST_TAIL_S)
-                for event in record.find_events("epoch"))
-            and any(all("until the recovery" in warning for warning in reply["warnings"])
-                    for reply in replies))
+                and transit.epoch < event["epoch"] for event in record.find_events("epoch"))
+            and reply["warnings"] and all("until the recovery" in warning for warning in reply["warnings"]))
 
 
 def check_lookups(record):
-    """No audit trail gives a wrong answer as certain, and at least one gives the right answer as certain."""
+    """At least one audit trail answers, and each that does names the packet's subscriber and no other.
+
+    An answer is certain, or uncertain only because the packet was emitted just before a recovery.
+    """
     for serial, replies in record.run.get("lookups", []):
         transit = record.transits[serial]
         expected = [str(ipaddress.ip_address(transit.sent.source[0]))]
-        answers = [[holding["subscriber"] for holding in reply["holdings"]]
-                   for reply in replies if reply["is_certain"]]
-        is_answered = answers or is_in_lost_tail(record, transit, replies)
-        if not is_answered or any(answer != expected for answer in answers):
+        answers = [[holding["subscriber"] for holding in reply["holdings"]] for reply in replies
+                   if reply["is_certain"] or is_uncertain_for_recovery(record, transit, reply)]
+        if not answers or any(answer != expected for answer in answers):
             yield f"expected {expected} for {transit}, got {replies}"
 
 

@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from contextlib import contextmanager
+from datetime import datetime
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import settings
@@ -11,25 +12,45 @@ from group import wait_until
 from settings import LEASE_S, NODE_NAMES
 from traffic import ACTIVE_SUBSCRIBER_COUNT
 
+DISK_THREAD_NAMES = ("disk", "disk-log", "audit-writer")
+MAX_POWER_LOSS_ATTEMPTS = 50
+DISK_TIMEOUT_S = 0.5  # After which the group leaves a disk out.
+
 
 class Faults:
-    """Each public method except read_counters takes the primary's name and those of the replicas.
+    """Each method in FAULT_NAMES and MEMORY_LOSS_FAULT_NAMES takes the primary's name and the replicas'.
 
-    Event fields: `may_stop_service` beyond one failure, `may_lose_state` and `may_lose_counts` after a
-    recovery that lacks the primary's memory, and `is_lossless` where no packet may be lost.
+    Event fields: `may_stop_service` beyond one failure, `may_lose_state` after a recovery that lacks the
+    primary's memory, and `is_lossless` where no packet may be lost.
     """
 
-    def __init__(self, group, traffic, options, events):
-        self._group, self._traffic, self._events = group, traffic, events
+    def __init__(self, group, traffic, options, run):
+        self._group, self._traffic, self._run, self._events = group, traffic, run, run["events"]
+        self._overflow_counts, self._overflow_read_s = {}, 0.0
         self._random = random.Random(options.seed)
         self._waits_for_disk = options.wait_for_disk
 
     def apply_fault(self, name):
         primary = self._group.wait_for_protection()
         replicas = self._random.sample([node for node in NODE_NAMES if node != primary], 2)
+        self.record_overflows()
         with self._record_event(name, primary=primary) as event:
             event.update(getattr(self, name)(primary, replicas) or {})
             self._group.wait_for_protection()
+        self.record_overflows()
+
+    def record_overflows(self):
+        """Records how many packets have found a hold queue full since the last call."""
+        start_s, self._overflow_read_s = self._overflow_read_s, time.monotonic()
+        count = 0
+        for name in NODE_NAMES:
+            for status in self._group.send_request(name, command="status") or []:
+                total = status["drops"]["hold_queue_full"]
+                count += total - self._overflow_counts.get(status["pid"], 0)
+                self._overflow_counts[status["pid"]] = total
+        if count:
+            self._run["hold_queue_overflows"].append(
+                {"start_s": start_s, "end_s": time.monotonic(), "count": count})
 
     @contextmanager
     def _record_event(self, name, **fields):
@@ -68,7 +89,9 @@ class Faults:
     def stall_link_thread(self, primary, _):
         """Shorter or longer than the 2.5 leases for which another thread repeats the lease requests."""
         lease_count = self._random.uniform(0.5, 4.5)
-        self._group.stall_thread(primary, "link", lease_count * LEASE_S)
+        self._group.freeze_threads(primary, ["link"])
+        time.sleep(lease_count * LEASE_S)
+        self._group.thaw_threads(primary)
         return {"lease_count": lease_count}
 
     def pause_replica(self, _, replicas):
@@ -172,21 +195,48 @@ class Faults:
         for name in names:
             wait_until(lambda: self._group.send_request(name, command="status"), f"status of node {name}")
         time.sleep(2 * LEASE_S)
-        reply = wait_until(lambda: self._group.send_request(names[0], command="recover"), "recovery")
-        return {"may_stop_service": True, "epoch": reply[0]["epoch"]}
+        reply, = wait_until(lambda: self._group.send_request(names[0], command="recover"), "recovery")
+        fields = {"may_stop_service": True, "epoch": reply["epoch"]}
+        if "complete_until" in reply:
+            wall_time_s = datetime.fromisoformat(reply["complete_until"].replace("Z", "+00:00")).timestamp()
+            fields["complete_until_s"] = wall_time_s - self._run["wall_offset_s"]
+        return fields
 
     def kill_both_replicas(self, _, replicas):
         return self._kill_and_recover(replicas)
 
     def _recover_without_primary(self, names):
-        return {"may_lose_state": not self._waits_for_disk, "may_lose_counts": True,
-                **self._kill_and_recover(names)}
+        return {"may_lose_state": not self._waits_for_disk, **self._kill_and_recover(names)}
 
     def kill_primary_and_replica(self, primary, replicas):
         return self._recover_without_primary([primary, replicas[0]])
 
     def kill_group(self, primary, replicas):
         return self._recover_without_primary([*replicas, primary])
+
+    def lose_power(self, primary, replicas):
+        """SIGKILL leaves unsynced writes in the page cache, so the last ones are kept from being made.
+
+        The first attempts end in a power loss only if a block has changed its owner without the disks.
+        """
+        for attempt in range(MAX_POWER_LOSS_ATTEMPTS):
+            start_s = time.monotonic()
+            for name in NODE_NAMES:
+                self._group.freeze_threads(name, DISK_THREAD_NAMES)
+            self._traffic.block_transfer_event.clear()
+            has_transfer = self._traffic.block_transfer_event.wait(DISK_TIMEOUT_S / 2)
+            self._group.signal_nodes(NODE_NAMES, SIGSTOP)
+            # Beyond the timeout the group goes on without its disks, and promises nothing about a power loss.
+            if (has_transfer or attempt >= 4) and time.monotonic() - start_s < DISK_TIMEOUT_S * 0.8:
+                return {"start_s": start_s, **self.kill_group(primary, replicas)}
+            for name in NODE_NAMES:
+                self._group.thaw_threads(name)
+            self._group.signal_nodes(NODE_NAMES, SIGCONT)
+            time.sleep(0.05)
+            self._group.wait_for_protection()
+            self._events.append({"name": "stall_disks", "start_s": start_s, "end_s": time.monotonic(),
+                                 "may_stop_service": True})
+        raise TimeoutError(f"each attempt to cut the power took more than {DISK_TIMEOUT_S * 0.8} s")
 
     def read_counters(self):
         """Pauses the traffic and records the subscribers' counters once they have settled."""
@@ -218,4 +268,4 @@ FAULT_NAMES = [
     "kill_both_replicas", "pause_during_switchover", "reload_during_switchover",
     "pause_primary_during_catch_up", "stall_link_thread"]
 # It survives these only with replication.wait_for_disk.
-MEMORY_LOSS_FAULT_NAMES = ["kill_primary_and_replica", "kill_group"]
+MEMORY_LOSS_FAULT_NAMES = ["kill_primary_and_replica", "kill_group", "lose_power"]

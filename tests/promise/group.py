@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 
@@ -47,6 +48,7 @@ class Group:
     def __init__(self, options):
         self._options = options
         self._processes = {}
+        self._frozen_thread_ids = defaultdict(list)  # By node name.
         self.config_path = options.directory / "group.toml"
         self.write_config(0)
         run_shell(f"mount -t tmpfs tmpfs /run; ip link set lo up; ip link add switch up type bridge;"
@@ -75,18 +77,25 @@ class Group:
         for name in names:
             self._processes[name].send_signal(signal_number)
 
-    def stall_thread(self, name, thread_name, duration_s):
-        thread_id = next(int(task.name) for task in Path(f"/proc/{self._processes[name].pid}/task").iterdir()
-                         if read_thread_name(task) == thread_name)
-        call_ptrace(PTRACE_SEIZE, thread_id)
-        call_ptrace(PTRACE_INTERRUPT, thread_id)
-        os.waitpid(thread_id, WAIT_ALL)
-        time.sleep(duration_s)
-        call_ptrace(PTRACE_DETACH, thread_id)
+    def freeze_threads(self, name, thread_names):
+        """Stops the first thread of each name, until thaw_threads() or the node's death."""
+        for thread_name in thread_names:
+            tasks = Path(f"/proc/{self._processes[name].pid}/task").iterdir()
+            thread_id = min(int(task.name) for task in tasks if read_thread_name(task) == thread_name)
+            call_ptrace(PTRACE_SEIZE, thread_id)
+            call_ptrace(PTRACE_INTERRUPT, thread_id)
+            os.waitpid(thread_id, WAIT_ALL)
+            self._frozen_thread_ids[name].append(thread_id)
+
+    def thaw_threads(self, name):
+        for thread_id in self._frozen_thread_ids.pop(name):
+            call_ptrace(PTRACE_DETACH, thread_id)
 
     def stop_nodes(self, names, signal_number):
         self.signal_nodes(names, signal_number)
         for name in names:
+            for thread_id in self._frozen_thread_ids.pop(name, []):
+                os.waitpid(thread_id, WAIT_ALL)  # A process ends only after its tracer has reaped them.
             exit_code = self._processes.pop(name).wait(WAIT_TIMEOUT_S)
             expected_code = 0 if signal_number == signal.SIGTERM else -signal_number
             assert exit_code == expected_code, f"node {name} exited with {exit_code}, not {expected_code}"

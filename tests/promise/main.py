@@ -37,6 +37,7 @@ def parse_options():
     add("--seed", type=int, default=1, help="chooses the traffic and the faults")
     add("--duration", type=float, default=60, help="seconds of random faults or of remote traffic")
     add("--faults", type=lambda text: text.split(","), help="these faults once each, instead of random ones")
+    add("--last-fault", choices=MEMORY_LOSS_FAULT_NAMES, help="ends a local run; a random one if not given")
     add("--rate", type=int, default=20000, help="packets a second")
     add("--output-commit", choices=["all", "dependency"], default="dependency",
         help="replication.output_commit")
@@ -65,9 +66,9 @@ def create_directory(options):
 
 @contextmanager
 def record_traffic(options):
-    """Yields the Traffic and the list of events, and saves both even if the run fails."""
+    """Yields the Traffic and the dictionary of run.json, and saves both even if the run fails."""
     run = {"events": [], "output_commit": options.output_commit, "max_outage_s": options.max_outage_ms / 1000,
-           "wall_offset_s": time.time() - time.monotonic(),
+           "wall_offset_s": time.time() - time.monotonic(), "hold_queue_overflows": [],
            "significant_loss_count": 3 if options.action == "remote" else 1}  # A real network loses packets.
     gateway = None
     try:
@@ -77,7 +78,7 @@ def record_traffic(options):
                     gateway = subprocess.Popen([options.ftnat, "gateway", "--config",
                                                 options.directory / "group.toml"],
                                                stdout=log, stderr=log)
-            yield traffic, run["events"]
+            yield traffic, run
     finally:
         if gateway:
             gateway.terminate()
@@ -98,12 +99,12 @@ def generate_fault_names(options, generator):
 def run_local_group(options):
     create_directory(options)
     group, generator = Group(options), random.Random(options.seed)
-    with record_traffic(options) as (traffic, events):
+    with record_traffic(options) as (traffic, run):
         for name in settings.NODE_NAMES:
             group.start_node(name, "--bootstrap", executable=options.upgrade_from)
         group.wait_for_protection()
         traffic.is_paused = False
-        faults = Faults(group, traffic, options, events)
+        faults = Faults(group, traffic, options, run)
         for name in options.faults or generate_fault_names(options, generator):
             time.sleep(generator.uniform(0.1, 0.5))
             faults.apply_fault(name)
@@ -112,11 +113,18 @@ def run_local_group(options):
         time.sleep(0.3)
         faults.read_counters()
         time.sleep(0.3)
-        faults.apply_fault(generator.choice(MEMORY_LOSS_FAULT_NAMES))
-        time.sleep(0.3 if options.faults else 4)
+        faults.apply_fault(options.last_fault or generator.choice(MEMORY_LOSS_FAULT_NAMES))
+        time.sleep(1 if options.faults else 4)
+        faults.read_counters()
         traffic.is_paused = True
         time.sleep(0.3)
+        faults.record_overflows()
         group.stop_nodes(settings.NODE_NAMES, SIGTERM)
+
+
+def get_block_use(transit):
+    """The subscriber and the port block of an emitted outbound packet."""
+    return transit.sent.source[0], transit.emitted.source[1] // settings.BLOCK_SIZE
 
 
 def look_up_ports(options, record, audit_directories):
@@ -131,12 +139,17 @@ def look_up_ports(options, record, audit_directories):
     # Half of the sample is each block's first packets under a new owner, where a late record would show.
     outbound = [transit for transit in record.emissions
                 if transit.side == INSIDE and transit.received_s - transit.sent_s < settings.QUARANTINE_S]
-    first_uses = {(transit.sent.source[0], transit.emitted.source[1] // settings.BLOCK_SIZE): transit
-                  for transit in reversed(outbound)}
+    first_uses = {get_block_use(transit): transit for transit in reversed(outbound)}
     generator = random.Random(options.seed)
     sample_size = LOOKUP_COUNT // (10 if options.faults else 1)
     sample = [transit for population in (outbound, list(first_uses.values()))
               for transit in generator.sample(population, min(sample_size, len(population)))]
+    # The records of the packets just before a recovery are the likeliest to be lost.
+    for recovery in record.find_events("epoch"):
+        tail = [transit for transit in outbound if transit.epoch < recovery["epoch"]
+                and recovery["start_s"] - checks.MAX_LOST_TAIL_S < transit.received_s]
+        new_uses = [transit for transit in tail if first_uses[get_block_use(transit)] is transit]
+        sample += new_uses + generator.sample(tail, min(sample_size // 2, len(tail)))
     with ThreadPoolExecutor(4) as pool:
         record.run["lookups"] = list(pool.map(look_up, sample))
     (options.directory / "run.json").write_text(json.dumps(record.run))

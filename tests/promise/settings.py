@@ -32,6 +32,7 @@ tcp_established = {TIMEOUTS_S[TCP]}
 tcp_transitory = {TIMEOUTS_S[TCP]}
 tcp_closed = {TIMEOUTS_S[TCP]}
 udp = {TIMEOUTS_S[UDP]}
+dns = {TIMEOUTS_S[UDP]}
 icmp = {TIMEOUTS_S[ICMP]}
 port_block_quarantine = {QUARANTINE_S}
 [[firewall.rule]]

@@ -1,5 +1,7 @@
 """The quick promise check, and proof that each check fails on a record that breaks its promise."""
 import copy
+import dataclasses
+import math
 import subprocess
 import sys
 from pathlib import Path
@@ -7,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import settings
-from checks import CHECKS
+from checks import CHECKS, get_complete_time
 from frames import INSIDE, OUTSIDE, UDP
 from record import Record
 
@@ -28,7 +30,7 @@ def create_mode_runner(tmp_path_factory):
             results[mode] = subprocess.call(
                 [sys.executable, Path(__file__).with_name("main.py"), "local", directory, "--rate=3000",
                  f"--output-commit={output_commit}", f"--standby={standby}",
-                 f"--faults={FAULTS_BY_MODE[mode]}"]
+                 f"--faults={FAULTS_BY_MODE[mode]}", "--last-fault=lose_power"]
             ), directory
         return results[mode]
 
@@ -109,8 +111,8 @@ def stop_service(record):
     record.events = []
 
 
-def change_counter(record, count):
-    row = next(row for row in record.find_events("counters")[0]["counters"]
+def change_counter(record, count, read_index=0):
+    row = next(row for row in record.find_events("counters")[read_index]["counters"]
                if row[0] == settings.INSIDE_BASE + 200)
     row[2] = count
 
@@ -130,6 +132,47 @@ def blame_absent_recovery(record):
         reply.update(is_certain=False, warnings=["records from T1 until the recovery at T2 may be lost"])
 
 
+def drop_packet_behind_backlog(record, overflow_count=0):
+    """A packet of a live connection is lost while a paused worker catches up."""
+    first = select_packets(record)[0]
+
+    def make_transit(serial, sent_s, received_s, source=first.sent.source):
+        return dataclasses.replace(
+            first, sent=first.sent._replace(serial=serial, source=source), sent_s=sent_s,
+            received_s=received_s or math.inf, emitted=first.emitted if received_s else None)
+    transits = [make_transit(1, 10.0, 10.001), make_transit(2, 10.1, 10.31), make_transit(3, 10.3, 10.311),
+                make_transit(4, 10.305, None), make_transit(5, 10.306, 10.312, source=(1, 1))]
+    record.transits = {transit.sent.serial: transit for transit in transits}
+    record.emissions = [transit for transit in transits if transit.emitted]
+    record.events = []
+    record.run["hold_queue_overflows"] = [{"start_s": 10, "end_s": 11, "count": overflow_count}]
+
+
+def forget_count_in_recovery(record):
+    """The counter lacks one packet from before the recovery's last batch."""
+    recovery, = record.find_events("may_lose_state")
+    packet_count = sum(transit.received_s < get_complete_time(recovery) for transit in select_packets(record))
+    packet_count += sum(transit.generation == 1 and transit.sent.source[0] == settings.INSIDE_BASE + 200
+                        and transit.received_s < record.find_events("counters")[1]["read_s"]
+                        for transit in record.emissions)
+    change_counter(record, packet_count - 1, read_index=1)
+
+
+def lose_audit_record(record, holdings):
+    """Every trail is uncertain about the last packet before the power loss, and answers with `holdings`."""
+    reply = {"is_certain": False, "holdings": holdings,
+             "warnings": ["records from T1 until the recovery at T2 may be lost"]}
+    record.run["lookups"] = [(select_packets(record)[-1].sent.serial, [reply] * 3)]
+
+
+def rebind_after_power_loss(record, subscriber):
+    """After the recovery, the port of a connection from before it goes to another inside endpoint."""
+    last = select_packets(record)[-1]
+    record.emissions = [last, dataclasses.replace(
+        last, sent=last.sent._replace(source=(subscriber, 1)), sent_s=last.sent_s + 1,
+        received_s=last.sent_s + 1, generation=1)]
+
+
 CORRUPTIONS = [
     ("frames", lambda record: change_packet(record, "emitted", destination=(1, 1))),
     ("duplicates", lambda record: record.emissions.append(record.emissions[-1])),
@@ -137,28 +180,49 @@ CORRUPTIONS = [
     ("epochs", lambda record: replace_transit(record, record.emissions[-1], epoch=record.emissions[0].epoch)),
     ("translations", lambda record: change_packet(record, "emitted", source=(settings.EXTERNAL_ADDRESS, 1))),
     ("double_binding", lambda record: change_packet(record, "sent", source=(settings.INSIDE_BASE + 200, 1))),
+    ("double_binding", lambda record: rebind_after_power_loss(record, settings.INSIDE_BASE + 200)),
     ("quarantine", reuse_block_in_quarantine),
+    ("quarantine", lambda record: rebind_after_power_loss(record, settings.INSIDE_BASE + 1)),
     ("quotas", exceed_quota),
     ("unsolicited", lambda record: change_packet(record, "emitted", OUTSIDE, source=(1, 1))),
     ("firewall", lambda record: record.find_events("policy_version")[0].update(policy_version=2)),
     ("live_connections", drop_inbound_packets),
+    ("live_connections", drop_packet_behind_backlog),
     ("lossless_events", drop_packet_in_lossless_event),
     ("outages", stop_service),
     ("counters", lambda record: change_counter(record, count_emitted_packets(record) - 1)),
     ("counters", lambda record: change_counter(record, count_sent_packets(record) + 1)),
+    ("counters", forget_count_in_recovery),
     ("lookups", lambda record: record.run["lookups"][0][1][0].update(is_certain=True, holdings=[])),
     ("lookups", blame_absent_recovery),
+    ("lookups", lambda record: lose_audit_record(record, [])),
+    ("lookups", lambda record: lose_audit_record(record, [{"subscriber": "100.64.0.1"}])),
     ("coverage", lambda record: setattr(record, "error_count", 0))]
 
 
-@pytest.mark.parametrize("name, corrupt_record", CORRUPTIONS, ids=[name for name, _ in CORRUPTIONS])
-def test_check_reports_a_broken_promise(valid_record, name, corrupt_record):
+@pytest.fixture(name="record")
+def copy_valid_record(valid_record):
     record = copy.copy(valid_record)
     record.run = copy.deepcopy(record.run)
     record.events, record.transits, record.emissions = (
         record.run["events"], dict(record.transits), list(record.emissions))
+    return record
+
+
+@pytest.mark.parametrize("name, corrupt_record", CORRUPTIONS, ids=[name for name, _ in CORRUPTIONS])
+def test_check_reports_a_broken_promise(record, name, corrupt_record):
     corrupt_record(record)
     assert next(iter(CHECKS[name](record)), None)
+
+
+def test_a_counted_overflow_explains_a_drop_behind_a_backlog(record):
+    drop_packet_behind_backlog(record, overflow_count=1)
+    assert not list(CHECKS["live_connections"](record))
+
+
+def test_a_right_answer_may_be_uncertain_just_before_a_recovery(record):
+    lose_audit_record(record, [{"subscriber": "100.64.0.200"}])
+    assert not list(CHECKS["lookups"](record))
 
 
 def test_every_check_has_a_corruption():

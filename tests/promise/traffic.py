@@ -41,8 +41,8 @@ class Traffic:
     def __init__(self, wire_path, directory, seed, rate):
         self.is_paused = True
         self.policy_version = 0
-        self.block_transfer_event = threading.Event()  # Set once a block has been seen with a second owner.
-        self._first_block_owners = {}
+        self.block_transfer_event = threading.Event()  # Set whenever a block is seen with another owner.
+        self._block_owners = {}
         self._rate = rate
         self._random = random.Random(seed)
         self._is_stopping = False
@@ -183,7 +183,8 @@ class Traffic:
         if side == INSIDE:
             flow.external = packet.source
             block = packet.source[1] // settings.BLOCK_SIZE
-            if self._first_block_owners.setdefault(block, flow.inside[0]) != flow.inside[0]:
+            if self._block_owners.setdefault(block, flow.inside[0]) != flow.inside[0]:
+                self._block_owners[block] = flow.inside[0]
                 self.block_transfer_event.set()
         if flow.is_closed_loop:
             flow.is_established, flow.end_time_s = side == INSIDE, 0
