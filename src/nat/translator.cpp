@@ -132,7 +132,10 @@ Route Translator::find_route(FlowKey key, Decide decide) {
   const auto run_leg = [&](std::optional<Route::Leg>& leg) {
     const Decision decision = decide(key);
     route.drop_reason = decision.drop_reason;
-    route.required_batch = std::max(route.required_batch, decision.required_batch);
+    // A packet that waited for a later batch than its connection does would be overtaken by the next one.
+    route.required_batch = decision.drop_reason == DropReason::kDiskWait
+                               ? decision.required_batch
+                               : std::max(route.required_batch, decision.required_batch);
     if (decision.drop_reason == DropReason::kNone) leg = {decision.translated, decision.subscriber};
   };
   if (key.side == Side::kInside) {
