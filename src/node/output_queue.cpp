@@ -40,6 +40,7 @@ void OutputQueue::release_committed(BatchIndex committed_batch, GroupTimeMs now)
   burst_start_ = SIZE_MAX;
   if (!has_advanced && !has_passable_frame) return;
   committed_batch_ = std::max(committed_batch_, committed_batch);
+  drop_expired_held(now);  // The ready frames expire together, with their oldest.
   if (ready_.empty()) ready_time_ms_ = now;
   std::erase_if(held_, [this](const HeldFrame& held) {
     if (held.required_batch > committed_batch_) return false;
@@ -49,12 +50,16 @@ void OutputQueue::release_committed(BatchIndex committed_batch, GroupTimeMs now)
   });
 }
 
-void OutputQueue::drop_expired(GroupTimeMs now) {
-  if (now >= ready_time_ms_ + kHoldLimitMs) drop_ready(DropReason::kHoldTimeout);
+void OutputQueue::drop_expired_held(GroupTimeMs now) {
   auto end = held_.begin();
   for (; end != held_.end() && now >= end->time_ms + kHoldLimitMs; ++end)
     drop(end->frame, DropReason::kHoldTimeout);
   held_.erase(held_.begin(), end);
+}
+
+void OutputQueue::drop_expired(GroupTimeMs now) {
+  if (now >= ready_time_ms_ + kHoldLimitMs) drop_ready(DropReason::kHoldTimeout);
+  drop_expired_held(now);
   disk_waits_.drop_expired(now);
   release_discarded();
 }

@@ -74,6 +74,7 @@ class OutputQueue final : public FrameSink {
   };
 
   void hold(Frame frame, BatchIndex required_batch);
+  void drop_expired_held(GroupTimeMs now);
   void drop_ready(DropReason reason);
   void release_discarded();
 

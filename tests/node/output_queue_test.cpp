@@ -84,6 +84,16 @@ TEST_P(OutputQueueTest, DropsAtTheHoldLimitEvenIfTheBatchCommitsThen) {
   EXPECT_EQ(count_drops(DropReason::kHoldTimeout), 1);
 }
 
+TEST_P(OutputQueueTest, AnExpiredFrameTakesNoYoungerOneWithIt) {
+  output_.begin_burst(1000, GetParam());
+  output_.emit({.handle = 1}, 5);
+  output_.begin_burst(1200, GetParam());
+  output_.emit({.handle = 2}, 5);
+  flush(5, 1000 + kHoldLimitMs);
+  EXPECT_THAT(port_.emitted, ElementsAre(2));
+  EXPECT_THAT(port_.released, ElementsAre(1));
+}
+
 TEST_P(OutputQueueTest, BoundsTheHeldFrames) {
   output_.begin_burst(0, GetParam());
   for (std::uint32_t handle = 0; handle < 300; ++handle) output_.emit({.handle = handle}, 5);
