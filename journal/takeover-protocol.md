@@ -73,6 +73,7 @@ rule. The host had a load average of 47 on 32 cores, so it shows nothing.
 | Simulator, 1 in 60,000 | After two restarts beside a replaced machine, the nodes refused each other for ever | A refused sender can still raise a claimed number |
 | Simulator, 1 in 50,000 | A second recovery chose an epoch below the first one's, because only the peers' latest heartbeats counted | A node remembers the highest epoch that it has heard of |
 | Simulator, 1 in 50,000 | A late bootstrap request made the new primary step down before either replica could vote, and the group never started | A primary steps down for a recovery only if no peer could grant it a lease |
+| Simulator, 1 in 150,000 | A late batch made the voter's log equal to the candidate's. The candidate gave way to it while its vote was in flight, which cost two more elections | A candidate gives way only to a newer log or to another candidate |
 | Reading | A replica with a full log asked again every 3 ms, and the primary resent its backlog each time | The replica suspends the stream until it has space |
 | Spin, 16 steps | A candidate that stands twice for one epoch can use a vote whose lease was released. The code already took a new epoch each time | Kept as the model's mutant `reuse_candidate_epoch` |
 

@@ -190,7 +190,12 @@ bool Election::should_stand(bool is_forced) const {
     } else if (is_forced || heartbeat.state.standing == Standing::kVoter) {
       if (is_forced && heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position > position)
         return false;
-      if (is_outranked_by(peer) && !is_mutation_enabled("vote_for_older_log")) return false;
+      // A peer whose log has only just become as new votes for a candidate, and its vote may be on its way.
+      const bool may_have_voted = !is_forced && activity_ == Activity::kCandidate &&
+                                  heartbeat.state.activity == Activity::kElecting &&
+                                  heartbeat.position <= position;
+      if (is_outranked_by(peer) && !may_have_voted && !is_mutation_enabled("vote_for_older_log"))
+        return false;
       voter_count += (is_forced && position != LogPosition()) || heartbeat.position <= position ||
                      is_mutation_enabled("vote_for_older_log");
     }
