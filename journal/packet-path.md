@@ -38,7 +38,7 @@ between neighboring intervals keeps one search for each field and linear memory.
 | Look-up, median of 3 on the quietest occasion | 14 ns | 42 ns | 81 ns | 117 ns |
 
 On the busier machine, 10,000 rules took 100 to 300 ns. 32,768 rules with a distinct range in all four fields take
-68 MiB and 0.2 s to build.
+68 MiB and 0.2 s to build. [Longer lists](large-policies.md) needed sampled intervals.
 
 ## Fragments
 

@@ -2,10 +2,9 @@
 
 #include <random>
 
-#include "base/errors.h"
-#include "config/config.h"
 #include "config/toml_limits.h"
 #include "config/toml_table.h"
+#include "tests/config/config_errors.h"
 
 namespace ftnat {
 namespace {
@@ -14,10 +13,6 @@ using testing::HasSubstr;
 using testing::Not;
 using Cases = std::vector<std::pair<std::string, std::string>>;
 
-const std::string kMinimalText = R"([nat]
-inside_prefixes = ["100.64.0.0/10"]
-external_prefixes = ["203.0.113.0/24"]
-)";
 const std::string kXdpText = kMinimalText + R"([datapath]
 port = "xdp"
 xdp.inside = {interface = "eth1", address = "192.0.2.1/29"}
@@ -28,15 +23,6 @@ std::string repeat_text(const std::string& text, std::size_t count) {
   std::string result;
   while (count-- > 0) result += text;
   return result;
-}
-
-std::string get_error(const std::string& text, const std::vector<std::string>& overrides = {}) {
-  try {
-    parse_config(text, "/f.toml", overrides);
-  } catch (const InputError& error) {
-    return error.what();
-  }
-  return "no error";
 }
 
 TEST(TomlLimits, RefusesDeepKeysAndValuesWhereverTheyStand) {

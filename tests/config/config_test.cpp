@@ -2,26 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "base/errors.h"
+#include "tests/config/config_errors.h"
 
 namespace ftnat {
 namespace {
 
 using testing::HasSubstr;
-
-const std::string kMinimalText = R"([nat]
-inside_prefixes = ["100.64.0.0/10"]
-external_prefixes = ["203.0.113.0/24"]
-)";
-
-std::string get_error(const std::string& text, const std::vector<std::string>& overrides = {}) {
-  try {
-    parse_config(text, "f.toml", overrides);
-  } catch (const InputError& error) {
-    return error.what();
-  }
-  return "no error";
-}
 
 TEST(Config, DefaultsToThreeLoopbackNodesBesideTheFile) {
   const Config config = parse_config(kMinimalText, "/etc/x/group.toml");
