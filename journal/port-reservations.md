@@ -73,3 +73,6 @@ the first of the other fixes to the state machine, and the fair dropping under o
   showed as `Draining 13509 port blocks`. They now give way to the first two, and have their own count.
 - **A batch's releases come before its allocations.** A spare block has no quarantine, so either order occurs. The audit events
   are now sorted by the address's sequence number.
+- **The hold queue has room for the replies.** A sync releases many first packets together, and their replies, which change state
+  too, arrived together and overflowed it: 2,000-3,500 packets in 3 of 8 small warm-ups on a busy machine. A worker with a full
+  hold queue now leaves frames in the port for up to 20 ms, and 8 of 8 warm-ups lost none.

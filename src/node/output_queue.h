@@ -64,6 +64,8 @@ class OutputQueue final : public FrameSink {
   }
   [[nodiscard]] bool has_ready_frames() const { return !ready_.empty(); }
   [[nodiscard]] std::size_t get_held_count() const { return held_.size(); }
+  // A frame must be held.
+  [[nodiscard]] GroupTimeMs get_oldest_hold_time() const { return held_.front().time_ms; }
   [[nodiscard]] std::size_t get_hold_capacity() const { return hold_capacity_; }
 
  private:

@@ -12,6 +12,7 @@ constexpr std::uint32_t kIdleWaitUs = 5000;
 constexpr std::uint32_t kShortWaitUs = 50;
 // A switchover has steered the traffic away. Frames that were in flight then have arrived after this long.
 constexpr MonotonicNs kDrainQuietNs = 3'000'000;
+constexpr GroupTimeMs kMaxHoldWaitMs = 20;
 constexpr double kBacklogBurstSize = 48;
 constexpr double kBurstSizeWindow = 64;  // Bursts.
 constexpr MonotonicNs kBacklogNs = 2'000'000;
@@ -88,7 +89,7 @@ bool Worker::serve(bool is_draining) {
   const MonotonicNs quiet_ns = now_ns - last_frame_ns_;
   if (quiet_ns < busy_poll_ns_) {
     _mm_pause();
-  } else if (!is_active || !may_receive()) {
+  } else if (!is_active || !may_receive(now_ns)) {
     command_event.wait_for(std::chrono::microseconds(kShortWaitUs));
   } else {
     port_.wait_for_frames(is_waiting || is_draining ? kShortWaitUs : kIdleWaitUs);
@@ -100,15 +101,16 @@ bool Worker::may_emit(MonotonicNs now_ns) const {
   return now_ns < signals_.emit_deadline_ns && signals_.fenced_epoch == signals_.epoch;
 }
 
-// Frames wait in the port while they could be neither logged nor held.
-bool Worker::may_receive() {
-  return !output_.has_ready_frames() && executor_.get_stream().has_space(kMaxBurstLogBytes) &&
-         (!holds_all_ ||
-          output_.get_held_count() + kMaxBurstSize <= std::max(output_.get_hold_capacity(), kMaxBurstSize));
+// Frames wait in the port while they could be neither logged nor held. If the commit that would make room is
+// overdue, the packets that need none go on, and the others are dropped.
+bool Worker::may_receive(MonotonicNs now_ns) {
+  if (output_.has_ready_frames() || !executor_.get_stream().has_space(kMaxBurstLogBytes)) return false;
+  return output_.get_held_count() + kMaxBurstSize <= std::max(output_.get_hold_capacity(), kMaxBurstSize) ||
+         (!holds_all_ && signals_.get_group_time(now_ns) >= output_.get_oldest_hold_time() + kMaxHoldWaitMs);
 }
 
 bool Worker::process_input(MonotonicNs now_ns) {
-  if (!may_receive()) {
+  if (!may_receive(now_ns)) {
     last_frame_ns_ = std::max(last_frame_ns_, now_ns - busy_poll_ns_);  // Frames may be waiting.
     return false;
   }

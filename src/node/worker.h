@@ -82,7 +82,7 @@ class Worker {
   // One iteration as the primary. Returns whether a drain is complete.
   bool serve(bool is_draining);
   [[nodiscard]] bool may_emit(MonotonicNs now_ns) const;
-  [[nodiscard]] bool may_receive();
+  [[nodiscard]] bool may_receive(MonotonicNs now_ns);
   // Returns whether there was work.
   bool process_input(MonotonicNs now_ns);
   std::size_t receive_frames();
