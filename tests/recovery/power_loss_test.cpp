@@ -1,10 +1,11 @@
 // Seeded power losses. The log on the disks lags, a power loss keeps any prefix that includes the durable
 // one, and the NAT resumes from it. The test remembers what the outside has seen.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <deque>
 #include <map>
 
+#include "base/errors.h"
 #include "recovery/replayer.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/sample_history.h"
@@ -15,12 +16,14 @@ namespace {
 constexpr std::uint32_t kTimeoutMs = 3000;
 constexpr GroupTimeMs kStepMs = 25;  // One batch.
 constexpr std::uint32_t kFirstInside = 0x64400000;
+constexpr std::uint32_t kFirstExternal = 0xC6120001;
 
 struct Scenario {
   std::uint32_t block_size = 64;
   std::uint32_t active_percent = 30;  // Subscribers that send, as a share of the pool's blocks.
   bool waits_for_disk = true;
   bool starts_quarantine = true;
+  bool has_reloads = false;  // They drain an address, add and remove static mappings, and change the quota.
 };
 
 struct Outcome {
@@ -37,7 +40,7 @@ class PowerLossRun {
         random_(seed),
         layout_{
             {{Ipv4Address{kFirstInside}, 20}}, scenario.block_size, 100'000, Filtering::kAddressDependent} {
-    const NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+    const NatSettings settings{.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
                                .timeouts = {kTimeoutMs, 500, 500, kTimeoutMs, 500, 500, 200}};
     adopt(std::make_unique<StandaloneNat>(layout_, settings, seed));
   }
@@ -45,6 +48,7 @@ class PowerLossRun {
   Outcome run() {
     for (int step = 0; step < 500; ++step) {
       run_step();
+      if (scenario_.has_reloads && random_() % 20 == 0) reload_settings();
       if (random_() % 80 == 0) lose_power();
     }
     check_audit_events();
@@ -60,7 +64,7 @@ class PowerLossRun {
   };
   struct Emission {
     Ipv4Address inside_address;
-    std::uint16_t external_port;
+    Endpoint external;
     BatchIndex batch;  // The last one that the log may need to explain it.
   };
 
@@ -104,12 +108,31 @@ class PowerLossRun {
     if (decision.drop_reason != DropReason::kNone) return;
     const Endpoint inside{key.local_address, key.local_port};
     const BatchIndex open_batch = nat_->get_log().get_last_batch() + 1;
-    Binding& binding = bindings_[decision.translated.port];
+    Binding& binding = bindings_[decision.translated];
     const bool is_live = binding.expiry_ms > real_time_ms_;
     outcome_.double_bound_count += is_live && binding.inside != inside ? 1 : 0;
     binding = {inside, real_time_ms_ + kTimeoutMs, is_live ? binding.batch : open_batch};
-    emissions_.push_back({inside.address, decision.translated.port, open_batch});
+    emissions_.push_back({inside.address, decision.translated, open_batch});
     ++outcome_.emitted_count;
+  }
+
+  void reload_settings() {
+    NatSettings settings = nat_->get_state().get_policy().get_settings();
+    const Ipv4Address address{kFirstExternal + static_cast<std::uint32_t>(random_() % 3)};
+    settings.external_prefixes = {{address, 32}, {Ipv4Address{kFirstExternal + 3}, 32}};
+    settings.max_ports_per_subscriber = 20 + random_() % 200;
+    settings.static_mappings.clear();
+    if (random_() % 2 == 0) {
+      settings.static_mappings = {
+          {Protocol::kTcp,
+           {{kFirstInside + static_cast<std::uint32_t>(random_() % 4096)}, 80},
+           {address, static_cast<std::uint16_t>(kFirstDynamicPort + random_() % kDynamicPortCount)}}};
+    }
+    try {
+      nat_->reload(settings);
+    } catch (const InputError& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("is in a port block that subscriber"));
+    }
   }
 
   void collect_batches() {
@@ -134,7 +157,7 @@ class PowerLossRun {
     batches_.resize(first_batch + random_() % (batches_.size() - first_batch + 1));
     for (Emission& emission : emissions_)
       emission.batch = std::min<BatchIndex>(emission.batch, batches_.size());
-    for (const auto& [port, binding] : bindings_)
+    for (const auto& [external, binding] : bindings_)
       outcome_.lost_mapping_count +=
           binding.expiry_ms > real_time_ms_ && binding.batch > batches_.size() ? 1 : 0;
     waiting_keys_.clear();
@@ -147,21 +170,24 @@ class PowerLossRun {
   }
 
   void check_audit_events() {
-    std::map<std::uint16_t, Ipv4Address> owners;  // By first port.
+    std::map<Endpoint, Ipv4Address> owners;  // By first port.
     auto emission = emissions_.begin();
     for (BatchIndex batch = 1; batch <= batches_.size(); ++batch) {
       std::vector<NatEvent> events;
       extract_events(BatchView(batches_[batch - 1].data()), events);
       for (const NatEvent& event : events) {
+        if (event.protocol != Protocol::kNone) continue;  // The static mappings carry no packet.
+        const Endpoint block{event.external_address, event.first_port};
         if (event.kind == NatEventKind::kPortsAllocated) {
-          EXPECT_TRUE(owners.emplace(event.first_port, event.inside_address).second);
+          EXPECT_TRUE(owners.emplace(block, event.inside_address).second);
         } else if (event.kind == NatEventKind::kPortsReleased) {
-          EXPECT_EQ(owners.erase(event.first_port), 1);
+          EXPECT_EQ(owners.erase(block), 1);
         }
       }
       for (; emission != emissions_.end() && emission->batch == batch; ++emission) {
-        const auto owner = owners.find(emission->external_port -
-                                       (emission->external_port - kFirstDynamicPort) % scenario_.block_size);
+        Endpoint block = emission->external;
+        block.port -= (block.port - kFirstDynamicPort) % scenario_.block_size;
+        const auto owner = owners.find(block);
         outcome_.unaudited_count +=
             owner == owners.end() || owner->second != emission->inside_address ? 1 : 0;
       }
@@ -190,7 +216,7 @@ class PowerLossRun {
   BatchIndex durable_batch_ = 0;
   std::deque<std::vector<std::uint8_t>> batches_;
   std::vector<FlowKey> waiting_keys_;
-  std::map<std::uint16_t, Binding> bindings_;
+  std::map<Endpoint, Binding> bindings_;
   std::vector<Emission> emissions_;
   Outcome outcome_;
 };
@@ -221,6 +247,18 @@ TEST_P(PowerLossAtAnyFill, BindsNoPortTwiceAndLosesNoAuditRecord) {
 INSTANTIATE_TEST_SUITE_P(BlockSizeAndActivePercent, PowerLossAtAnyFill,
                          testing::Combine(testing::Values(20, 64, 200, 4032),
                                           testing::Values(10, 45, 90, 150)));
+
+class PowerLossWithReloads : public testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(PowerLossWithReloads, BindsNoPortTwiceAndLosesNoAuditRecord) {
+  const Outcome outcome = run_seeds({.block_size = GetParam(), .active_percent = 90, .has_reloads = true});
+  EXPECT_EQ(outcome.double_bound_count, 0);
+  EXPECT_EQ(outcome.unaudited_count, 0);
+  EXPECT_GT(outcome.lost_mapping_count, 0);
+  EXPECT_GT(outcome.emitted_count, 1000);
+}
+
+INSTANTIATE_TEST_SUITE_P(BlockSize, PowerLossWithReloads, testing::Values(1, 2, 16, 63, 65, 32'256, 64'512));
 
 TEST(PowerLoss, WithoutTheQuarantinePortsAreBoundTwice) {
   EXPECT_GT(run_seeds({.starts_quarantine = false}).double_bound_count, 0);
