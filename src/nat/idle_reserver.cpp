@@ -29,8 +29,9 @@ void IdleReserver::run_step(GroupTimeMs now) {
   credit_ = std::min(credit_ + elapsed_ms * visits_per_ms, std::max(1.0, kMaxCreditMs * visits_per_ms));
   const Policy& policy = state_.get_policy();
   const bool has_finished = addresses_.next == addresses_.end && subscribers_.next == subscribers_.end;
+  const bool was_in_quarantine = std::exchange(is_in_quarantine_, policy.get_recovery().is_active(now));
   if (std::exchange(policy_batch_, policy.get_batch()) != policy.get_batch() ||
-      (has_finished && now >= next_pass_ms_)) {
+      was_in_quarantine != is_in_quarantine_ || (has_finished && now >= next_pass_ms_)) {
     next_pass_ms_ = now + kPassIntervalMs;
     addresses_ = get_share(policy.get_address_count());
     subscribers_ = get_share(state_.numbering.get_count());
@@ -46,7 +47,8 @@ void IdleReserver::run_step(GroupTimeMs now) {
 bool IdleReserver::visit_next(GroupTimeMs now) {
   if (addresses_.next < addresses_.end) {
     const bool is_draining = state_.get_policy().get_address_state(addresses_.next) != AddressState::kActive;
-    if (!is_draining || !executor_.release_spare_block(addresses_.next, now)) ++addresses_.next;
+    const bool needs_blocks = is_draining || state_.pool.is_above_half(addresses_.next);
+    if (!needs_blocks || !executor_.release_spare_block(addresses_.next, now)) ++addresses_.next;
     return true;
   }
   if (subscribers_.next == subscribers_.end) return false;

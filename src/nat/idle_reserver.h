@@ -1,6 +1,6 @@
 // Gives reserved ports to the subscribers that send nothing, so that their next connection does not wait for
-// a disk, and returns the spare blocks that a reload has made unusable. Like the Sweeper it only creates
-// inputs.
+// a disk, and returns the spare blocks that a reload has made unusable, or that a recovery quarantine kept
+// from giving way. Like the Sweeper it only creates inputs.
 #pragma once
 
 #include "nat/executor.h"
@@ -8,7 +8,8 @@
 namespace ftnat {
 
 // Each of share_count reservers passes over its share of the addresses, then of the subscribers. A pass
-// starts with each new policy, and again every minute, since the pool may have room again.
+// starts with each new policy, at the end of a recovery quarantine, and again every minute, since the pool
+// may have room again.
 class IdleReserver {
  public:
   IdleReserver(Executor& executor, std::size_t share_index, std::size_t share_count);
@@ -35,6 +36,7 @@ class IdleReserver {
   GroupTimeMs paced_time_ms_ = 0;
   double credit_ = 0;
   BatchIndex policy_batch_ = 0;
+  bool is_in_quarantine_ = false;
   GroupTimeMs next_pass_ms_ = 0;
   Range addresses_;
   Range subscribers_;

@@ -84,13 +84,16 @@ class PortPool {
     return blocks.load(block).row.owner - 1;
   }
 
-  // These six take no lock, so what depends on them is logged as an input.
+  // These seven take no lock, so what depends on them is logged as an input.
   // An active address with a free block, or kNoIndex.
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash) const;
   [[nodiscard]] bool is_available(std::uint32_t address_index) const;
   // Whether at most half of the address would be in use with one more block.
   [[nodiscard]] bool has_room(std::uint32_t address_index) const {
     return 2 * (count_used_blocks(address_index) + 1) <= blocks_per_address_;
+  }
+  [[nodiscard]] bool is_above_half(std::uint32_t address_index) const {
+    return 2 * count_used_blocks(address_index) > blocks_per_address_;
   }
   [[nodiscard]] bool is_spare(std::uint32_t block) const;
   // The first spare block of the address at or after an offset that `hash` chooses, or kNoIndex.

@@ -1,0 +1,59 @@
+#include <gtest/gtest.h>
+
+#include "nat/idle_reserver.h"
+#include "nat/standalone.h"
+
+namespace ftnat {
+namespace {
+
+constexpr std::uint32_t kFirstInside = 0x64400000;
+constexpr std::uint32_t kTimeoutMs = 4000;
+
+class SpareBlocks : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  void run_idle(GroupTimeMs duration_ms) {
+    for (const GroupTimeMs end_ms = now_ + duration_ms; now_ < end_ms; now_ += 10) {
+      sweeper_.sweep_all(now_);
+      nat_.advance_time(now_);
+      while (reserver_.is_due(now_)) reserver_.run_step(now_);
+      nat_.seal_batch();
+    }
+  }
+
+  // Sends one packet from each of the last `count` subscribers. Returns how many passed.
+  std::uint32_t send_packets(std::uint32_t count) {
+    std::uint32_t passed_count = 0;
+    for (std::uint32_t subscriber = 65'536 - count; subscriber < 65'536; ++subscriber) {
+      nat_.advance_time(now_);
+      const FlowKey key{{kFirstInside + subscriber}, {0xC6130001}, 1000, 80, Protocol::kUdp};
+      passed_count += nat_.get_executor().process({key}, now_, true).drop_reason == DropReason::kNone ? 1 : 0;
+    }
+    return passed_count;
+  }
+
+  StandaloneNat nat_{{{{Ipv4Address{kFirstInside}, 16}}, GetParam(), 100'000},
+                     {.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+                      .timeouts = {kTimeoutMs, 500, 500, kTimeoutMs, 500, 500, 200}},
+                     1};
+  IdleReserver reserver_{nat_.get_executor(), 0, 1};
+  Sweeper sweeper_{nat_.get_executor(), 0, 1, 0, true};
+  GroupTimeMs now_ = 1;
+};
+
+TEST_P(SpareBlocks, CauseNoRefusalAfterARecoveryQuarantine) {
+  const std::uint32_t block_count = kDynamicPortCount / GetParam();
+  run_idle(1000);
+  nat_.start_recovery_quarantine();
+  EXPECT_EQ(send_packets(block_count / 2), block_count / 2);
+  EXPECT_EQ(send_packets(block_count), block_count / 2);
+  for (int round = 0; round < 3; ++round) {
+    run_idle(kTimeoutMs / 2);
+    EXPECT_EQ(send_packets(block_count / 2), block_count / 2);
+  }
+  EXPECT_EQ(send_packets(block_count), block_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(BlockSize, SpareBlocks, testing::Values(2, 8, 16, 64));
+
+}  // namespace
+}  // namespace ftnat
