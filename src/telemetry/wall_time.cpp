@@ -140,20 +140,24 @@ date::sys_days parse_date(std::string text, const std::string& weekday) {
   return day;
 }
 
-// An abbreviation, an offset, or an offset with a zone's name after it.
+// An abbreviation, an offset, or both. A word after an offset must look like an abbreviation, unlike "min" or
+// "pm".
 minutes parse_zone(const std::string& text, bool is_mail_date) {
   static const std::regex offset_pattern(
-      R"(\(?(?:(?:utc?|gmt) ?)?([+-]) ?(?:(\d\d)(\d\d)|(\d\d?)(?::(\d\d))?)\)?(?: ?\(([^()]*)\)| ([a-z]+|[+-]\d+)|\[[^\]]*\])?)");
+      R"(\(?(?:(?:utc?|gmt) ?)?([+-]) ?(?:(\d\d)(\d\d)|(\d\d?)(?::(\d\d))?)\)?(?: ?\(([^()]*)\)| ([a-z]{1,3}t|utc|z|msk|wib|wita|[+-]\d+)|\[[^\]]*\])?)");
   if (text.empty()) throw InputError("it has no time zone; add one, such as UTC or +01:00");
   std::smatch match;
-  if (std::regex_match(text, match, offset_pattern)) {
+  // "cet +0100" and "cet (utc+1)" become "+0100 cet" and "utc+1 cet".
+  const std::string reordered =
+      replace_all(text, R"(^(?!utc? |gmt )([a-z]+) (?:\((.*\d)\)|([+-]\d\d:?\d\d))$)", "$2$3 $1");
+  if (std::regex_match(reordered, match, offset_pattern)) {
     const int hour_count = std::stoi(match.str(2) + match.str(4));
     const int minute_count = std::stoi("0" + match.str(3) + match.str(5));
     if (hour_count > 23 || minute_count > 59) throw InputError("the offset from UTC is out of range");
     const int offset = (match.str(1) == "-" ? -1 : 1) * (hour_count * 60 + minute_count);
     // Go writes "+0100 CET", and "+0300 +03" for a zone without an abbreviation.
     const std::string name = match.str(6) + match.str(7);
-    if ((kZoneOffsets.contains(name) || is_match(name, R"([+-]\d+)")) &&
+    if ((kZoneOffsets.contains(name) || is_match(name, R"((?:(?:utc?|gmt) ?)?[+-][\d:]+)")) &&
         parse_zone(name, false) != minutes(offset))
       throw InputError("the offset from UTC contradicts the zone's abbreviation");
     return minutes(offset);
@@ -192,6 +196,14 @@ WallTimeRange parse_calendar_time(const std::string& text, bool is_mail_date) {
   if (!is_valid_hour || minute.count() > 59 || second.count() > 59)
     throw InputError("the time of day does not exist");
   const date::sys_seconds utc = day + hour + minute + second - parse_zone(match.str(7), is_mail_date);
+  // The end of "09:30-10:00" or "09:30:00 - 10:00" would pass for an offset. ISO 8601 has a T before the
+  // time.
+  const bool is_iso_time = rest[match.position(2) - 1] == 't';
+  const bool is_zone_attached = rest[match.position(7) - 1] != ' ';
+  if (match.str(7).starts_with("- ") ||
+      (!match[4].matched && !is_iso_time && is_zone_attached && is_match(match.str(7), R"(-\d\d?\b.*)"))) {
+    throw InputError("it may be a range of times; give one time, and write its offset from UTC as in -0500");
+  }
   WallTimeRange range = add_fraction(utc.time_since_epoch().count(), match.str(5));
   if (!match[4].matched) range.last_ms += 59'000;
   return range;
