@@ -62,8 +62,10 @@ std::uint64_t PortTransaction::get_free_ports(std::uint32_t group) const {
 }
 
 // Free ports that are not reserved: those of the first group with expected_count, or else of the group with
-// the most. The subscriber's blocks come in index order, so that the later ones can drain.
-PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash, int expected_count) const {
+// the most. The subscriber's blocks come in index order, so that the later ones can drain. It searches
+// max_block_count of the open ones at most.
+PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash, int expected_count,
+                                                             std::uint32_t max_block_count) const {
   GroupPorts best;
   const auto search_block = [&](std::uint32_t block) {
     const std::uint32_t group_count = pool_.get_groups_per_block();
@@ -75,12 +77,26 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
     }
   };
   for (std::uint32_t block = get_usage().first_open_block.get();
-       block != kNoIndex && std::popcount(best.bits) < expected_count;
+       block != kNoIndex && max_block_count > 0 && std::popcount(best.bits) < expected_count;
        block = pool_.get_next_open_block(block)) {
-    if (pool_.get_address_index(block) == subscriber_.paired_address - 1) search_block(block);
+    if (pool_.get_address_index(block) != subscriber_.paired_address - 1) continue;
+    search_block(block);
+    --max_block_count;
   }
   if (block_ != kNoIndex) search_block(block_);
   return best;
+}
+
+// How many of the paired address's open blocks would hold their mappings and one more. A large subscriber
+// keeps an eighth of its blocks besides, or its sets would have a port or two.
+std::uint32_t PortTransaction::count_needed_open_blocks() const {
+  std::uint32_t port_count = 0;
+  for (std::uint32_t block = get_usage().first_open_block.get(); block != kNoIndex;
+       block = pool_.get_next_open_block(block)) {
+    if (pool_.get_address_index(block) == subscriber_.paired_address - 1)
+      port_count += pool_.blocks.get_derived(block).port_count.get();
+  }
+  return port_count / pool_.get_block_size() + 1 + get_usage().block_count.get() / 8;
 }
 
 DropReason PortTransaction::plan_binding(bool is_replay) {
@@ -103,7 +119,8 @@ DropReason PortTransaction::plan_binding(bool is_replay) {
 }
 
 // A subscriber never reserves more ports than its quota has left, nor takes a block for them that the quota
-// could not fill.
+// could not fill. On a crowded address it reserves none in the blocks that its mappings do not need, so that
+// those drain. A recovery quarantine suspends that, since it leaves fewer ports in each block.
 bool PortTransaction::plan_reservation(bool is_replay) {
   load_reservations();
   reservations_.adapt_set_size(record_.time_ms);
@@ -111,6 +128,12 @@ bool PortTransaction::plan_reservation(bool is_replay) {
   std::uint64_t hash = compute_port_hash(get_policy(), {state_.numbering.get_address(record_.subscriber), 0},
                                          subscriber_.sequence);
   bool may_take_block = std::int64_t{get_usage().block_count.get()} * pool_.get_block_size() < quota;
+  if (!is_replay) {
+    record_.is_address_crowded = get_usage().block_count.get() > 1 && subscriber_.paired_address != 0 &&
+                                 !get_policy().get_recovery().is_active(record_.time_ms) &&
+                                 pool_.is_above_half(subscriber_.paired_address - 1);
+  }
+  const std::uint32_t max_block_count = record_.is_address_crowded ? count_needed_open_blocks() : UINT32_MAX;
   bool has_reserved = false;
   for (ReservedPorts& set : std::span(reservations_.sets).subspan(old_set_count_)) {
     const auto count = static_cast<int>(
@@ -118,7 +141,7 @@ bool PortTransaction::plan_reservation(bool is_replay) {
                                 quota - get_usage().port_count.get() - reservations_.count_ports()}));
     if (count <= 0) break;
     const int expected_count = (count + 1) / 2;
-    GroupPorts ports = find_free_ports(hash, expected_count);
+    GroupPorts ports = find_free_ports(hash, expected_count, max_block_count);
     if (std::popcount(ports.bits) < expected_count && std::exchange(may_take_block, false) &&
         plan_spare_block(hash, is_replay)) {
       ports = find_free_ports(hash, std::popcount(ports.bits) + 1);

@@ -46,7 +46,9 @@ class PortTransaction {
   }
   void load_reservations();
   [[nodiscard]] std::uint64_t get_free_ports(std::uint32_t group) const;
-  [[nodiscard]] GroupPorts find_free_ports(std::uint64_t hash, int expected_count) const;
+  [[nodiscard]] GroupPorts find_free_ports(std::uint64_t hash, int expected_count,
+                                           std::uint32_t max_block_count = UINT32_MAX) const;
+  [[nodiscard]] std::uint32_t count_needed_open_blocks() const;
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, bool is_replay) const;
   DropReason plan_block(std::uint64_t hash, bool is_replay);
   bool plan_spare_block(std::uint64_t hash, bool is_replay);

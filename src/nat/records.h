@@ -44,7 +44,9 @@ struct StateRecord {
   std::uint32_t subscriber = 0;
   std::uint32_t subscriber_sequence = 0;  // The subscriber's sequence number before the record.
   FlowInput input;
-  GroupTimeMs time_ms : 63 = 0;
+  GroupTimeMs time_ms : 62 = 0;
+  // An input of a reservation: the subscriber has several blocks, and over half of its address was in use.
+  std::uint64_t is_address_crowded : 1 = 0;
   // An input: the disks did not yet have the record that set the new connection's port aside.
   std::uint64_t waits_for_disk : 1 = 0;
   PoolAccess pool;  // Stored only if word_count covers it.

@@ -55,5 +55,32 @@ TEST_P(SpareBlocks, CauseNoRefusalAfterARecoveryQuarantine) {
 
 INSTANTIATE_TEST_SUITE_P(BlockSize, SpareBlocks, testing::Values(2, 8, 16, 64));
 
+// Subscribers join one after another until their mappings need nine tenths of the address. The early ones
+// take a further block for their reserved ports.
+TEST(ReservedPortsOfACrowdedAddress, LeaveTheBlocksThatTheMappingsDoNotNeed) {
+  constexpr GroupTimeMs kStepMs = 100;
+  constexpr GroupTimeMs kLifetimeMs = 11'500;  // Of a mapping, with the slack and the sweeper's delay.
+  constexpr GroupTimeMs kRampMs = 200'000;
+  for (const std::uint32_t port_count : {40, 100}) {
+    const std::uint32_t subscriber_count = kDynamicPortCount / 64 / (port_count / 64 + 1) * 9 / 10;
+    StandaloneNat nat({{{Ipv4Address{kFirstInside}, 22}}, 64, 100'000},
+                      {.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+                       .timeouts = {.udp_ms = 10'000, .port_block_quarantine_ms = 30'000}},
+                      1);
+    std::size_t refused_count = 0;
+    for (GroupTimeMs now = kStepMs; now < kRampMs + kLifetimeMs; now += kStepMs) {
+      const auto port = static_cast<std::uint16_t>(now * port_count / kLifetimeMs);
+      if (port == (now - kStepMs) * port_count / kLifetimeMs) continue;
+      for (std::uint32_t index = 0; index < subscriber_count * std::min(now, kRampMs) / kRampMs; ++index) {
+        nat.advance_time(now);
+        const FlowKey key{{kFirstInside + index}, {0xC6130001}, port, 80, Protocol::kUdp};
+        refused_count +=
+            nat.get_executor().process({key}, now, true).drop_reason != DropReason::kNone ? 1 : 0;
+      }
+    }
+    EXPECT_EQ(refused_count, 0) << port_count;
+  }
+}
+
 }  // namespace
 }  // namespace ftnat
