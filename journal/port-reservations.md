@@ -76,3 +76,12 @@ the first of the other fixes to the state machine, and the fair dropping under o
 - **The hold queue has room for the replies.** A sync releases many first packets together, and their replies, which change state
   too, arrived together and overflowed it: 2,000-3,500 packets in 3 of 8 small warm-ups on a busy machine. A worker with a full
   hold queue now leaves frames in the port for up to 20 ms, and 8 of 8 warm-ups lost none.
+- **Only spare blocks need to give way.** A block taken for reserved ports stops being spare with its first mapping, and its
+  subscriber kept reserving in it. On one address, 907 subscribers with 40 mappings each joined over 200 s. f00ffe8 used 907
+  of 1,008 blocks and refused nothing; reservations used all, and still refused 12% of new mappings after 500 s. Above one
+  half, a subscriber now reserves only in as many blocks as its mappings need, and the record logs that unlocked test.
+  That gives 907 blocks, and no refusal or disk wait (at a sync every 50 ms) after 500 s. Over the whole run 0.04% were refused,
+  because the address filled faster than the surplus blocks' 120 s quarantine.
+- **Taking a block is the only moment to return a spare one.** During a recovery quarantine that fails, and a full address takes
+  no more. With blocks of up to 16 ports nothing else touches a spare block, so half of the address stayed spare. The idle
+  reserver now returns them when the quarantine ends.
