@@ -133,7 +133,7 @@ bool Membership::is_clean_disk_current() const {
   // too is believed, or one empty disk would keep a stopped group from starting.
   const auto has_no_evidence = [&](NodeIndex witness, NodeIndex other) {
     return is_witness(witness) && !has_memory(witness) &&
-           !get_heartbeat(other).has_flag(Heartbeat::kHasCleanDisk) &&
+           (!get_heartbeat(other).has_flag(Heartbeat::kHasCleanDisk) || has_unknown_fence_epoch(other)) &&
            !is_mutation_enabled("trust_witness_without_memory");
   };
   const auto [first, second] = context_.peers;
@@ -150,13 +150,23 @@ bool Membership::has_memory(NodeIndex peer) const {
          get_heartbeat(peer).has_flag(Heartbeat::kHasCleanDisk);
 }
 
+// Every quorum includes this node or `peer`, so an epoch that neither knows proves that one of them is stale.
+bool Membership::has_unknown_fence_epoch(NodeIndex peer) const {
+  const Heartbeat& heartbeat = get_heartbeat(peer);
+  return context_.host.get_fence_epoch() >
+         std::max({clean_disk_->promised_epoch, heartbeat.state.promised_epoch, heartbeat.position.epoch});
+}
+
 bool Membership::is_confirmed_by_witness() const {
-  return clean_disk_ && context_.running_ns >= kSecondAnswerLeaseCount * context_.lease_ns &&
-         std::ranges::any_of(context_.peers,
-                             [&, saved = clean_disk_->incarnations[context_.self]](NodeIndex peer) {
-                               return is_witness(peer) && is_timely(peer) && has_memory(peer) &&
-                                      get_heartbeat(peer).state.incarnations[context_.self] == saved;
-                             });
+  if (!clean_disk_ || context_.running_ns < kSecondAnswerLeaseCount * context_.lease_ns) return false;
+  return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+    const Announcement& state = get_heartbeat(peer).state;
+    // The disk of a witness that is not admitted may be stale too, and then only the fence can expose both.
+    const bool is_verifiable = is_admitted(state.standing) || context_.host.get_fence_epoch() != 0;
+    return is_witness(peer) && is_timely(peer) && has_memory(peer) && is_verifiable &&
+           !has_unknown_fence_epoch(peer) &&
+           state.incarnations[context_.self] == clean_disk_->incarnations[context_.self];
+  });
 }
 
 void Membership::forget_clean_disk() {

@@ -78,6 +78,8 @@ class Membership {
   [[nodiscard]] std::uint64_t choose_witness() const;
   [[nodiscard]] bool is_witness(NodeIndex peer) const;
   [[nodiscard]] bool has_memory(NodeIndex peer) const;
+  // Requires a clean disk.
+  [[nodiscard]] bool has_unknown_fence_epoch(NodeIndex peer) const;
   [[nodiscard]] bool is_confirmed_by_witness() const;
   void merge_incarnations(const Incarnations& incarnations);
   void handle_conflict(const Incarnation& rival);

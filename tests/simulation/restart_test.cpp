@@ -75,6 +75,52 @@ TEST_P(OneNodeDownTest, TheWitnessRefusesAStaleDisk) {
 INSTANTIATE_TEST_SUITE_P(Simulation, OneNodeDownTest,
                          testing::Combine(testing::Values(0, 1, 2), testing::Bool(), testing::Values(1, 2)));
 
+// Whether the fence knows the last epoch. It reads 0 on a new gateway, and on a segment without a filter.
+class TwoBackupsTest : public RestartTest, public testing::WithParamInterface<bool> {};
+
+// The last two nodes of a group to stop name each other. The third has the only current disk, and starts
+// last.
+TEST_P(TwoBackupsTest, TwoStaleDisksDoNotConfirmEachOther) {
+  start_group();
+  const auto stop_group = [&] {
+    for (const NodeIndex node : {2, 1, 0}) stop_node(node);
+  };
+  stop_group();
+  const std::array backups = {world_.machines[0].disk, world_.machines[1].disk};
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  wait_for_protection(world_);
+  run_leases(8);
+  stop_group();
+  if (!GetParam()) world_.fence_epoch = 0;
+  for (const NodeIndex node : {0, 1}) {
+    world_.machines[node].disk = backups[node];
+    world_.start_process(node);
+  }
+  run_leases(20);
+  EXPECT_EQ(world_.find_primary(), nullptr);
+  world_.start_process(2);
+  RunResult result;
+  restore_service(world_, result, true);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, TwoBackupsTest, testing::Bool());
+
+// Node 2 has missed a run of node 0 and a new epoch, and node 1, which knew of both, has lost its disk.
+TEST_F(RestartTest, TheFenceExposesAStaleDiskWhoseWitnessIsEmpty) {
+  start_group();
+  for (const NodeIndex node : {2, 0}) stop_node(node);
+  const DiskImage backup = world_.machines[0].disk;
+  world_.start_process(0);
+  ASSERT_TRUE(wait_for_new_commit());
+  run_leases(8);
+  for (const NodeIndex node : {0, 1}) stop_node(node);
+  world_.machines[0].disk = backup;
+  world_.machines[1].disk = {};
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  run_leases(20);
+  EXPECT_EQ(world_.find_primary(), nullptr);
+}
+
 // Node 0 wins recoveries without reaching the fence, so its peers take high incarnation numbers. Then they
 // forget those, and recover without it.
 TEST_F(RestartTest, WinnerOfAForgottenRecoveryRejoins) {
