@@ -6,6 +6,7 @@ favors the NAT. A slow machine therefore cannot cause a violation, except of the
 import bisect
 import heapq
 import ipaddress
+import math
 from collections import Counter, defaultdict
 from itertools import accumulate
 
@@ -187,12 +188,18 @@ def get_complete_time(recovery):
 
 
 def find_rolled_back_connections(record):
-    """(generation, inside, remote, TCP) of each connection whose window a lost tail may have moved.
+    """Maps each TCP connection whose window a lost tail may have moved to when it proved to be intact.
 
-    The recovered window can be too far behind in one direction, while the other direction still passes.
+    The key is (generation, inside, remote, TCP). The recovered window can be too far behind in one direction
+    while the other still passes, so the proof is a packet in each direction.
     """
     recoveries = record.find_events("may_lose_state")
-    return {(generation, binding.inside, binding.remote, TCP)
+    first_times_s = {(binding.transit.generation, binding.inside, binding.remote, binding.expiry_s > 0):
+                     binding.transit.received_s
+                     for binding in reversed(record.bindings) if binding.transit.sent.protocol == TCP}
+    return {(generation, binding.inside, binding.remote, TCP):
+            max(first_times_s.get((generation, binding.inside, binding.remote, is_outbound), math.inf)
+                for is_outbound in (False, True))
             for index, recovery in enumerate(recoveries) for binding in record.bindings
             if binding.transit.sent.protocol == TCP and binding.transit.generation == index
             and get_complete_time(recovery) < binding.transit.received_s
@@ -219,7 +226,7 @@ def check_live_connections(record):
                                 for item in items), max))
         for index, items in emitted.items()}
     overflows = [dict(period) for period in record.run.get("hold_queue_overflows", [])]
-    loss_counts, rolled_back_keys = Counter(), find_rolled_back_connections(record)
+    loss_counts, intact_times_s = Counter(), find_rolled_back_connections(record)
     for transit, binding in find_lost_packets(record):
         earlier, later = emitted[transit.queue_index], openers[transit.queue_index]
         earlier_count, later_index = (
@@ -230,8 +237,8 @@ def check_live_connections(record):
         before, after = earlier[earlier_count - 1], later[later_index]
         if (before.epoch == after.epoch and after.received_s - before.sent_s < PROMPT_S
                 and after.generation == binding.transit.generation
-                and (after.generation, binding.inside, binding.remote, transit.sent.protocol)
-                not in rolled_back_keys):
+                and transit.sent_s > intact_times_s.get(
+                    (after.generation, binding.inside, binding.remote, transit.sent.protocol), 0)):
             is_behind_backlog = transit.sent_s <= backlog_ends_s[transit.queue_index][earlier_count - 1]
             overflow = next((period for period in overflows if period["count"] > 0
                              and overlaps(period, transit.sent_s, after.received_s)), None)

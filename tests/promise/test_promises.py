@@ -10,7 +10,7 @@ import pytest
 
 import settings
 from checks import CHECKS, get_complete_time
-from frames import INSIDE, OUTSIDE, UDP
+from frames import INSIDE, OUTSIDE, TCP, UDP
 from record import Record
 
 FAULTS_BY_MODE = {
@@ -148,6 +148,30 @@ def drop_packet_behind_backlog(record, overflow_count=0):
     record.run["hold_queue_overflows"] = [{"start_s": 10, "end_s": 11, "count": overflow_count}]
 
 
+def drop_packet_after_lost_tail(record, has_inbound_packet=True):
+    """A TCP connection has a packet in a lost tail, passes after the recovery, and then loses a packet."""
+    first = select_packets(record)[0]
+    inside, external, remote = first.sent.source, first.emitted.source, first.sent.destination
+
+    def make_transit(serial, sent_s, sent, emitted, side=INSIDE, generation=1):
+        packet = first.sent._replace(serial=serial, protocol=TCP)
+        return dataclasses.replace(
+            first, side=side, generation=generation, sent_s=sent_s,
+            received_s=sent_s + 0.001 if emitted else math.inf,
+            sent=packet._replace(source=sent[0], destination=sent[1]),
+            emitted=emitted and packet._replace(source=emitted[0], destination=emitted[1]))
+    transits = [make_transit(1, 9.95, (inside, remote), (external, remote), generation=0),
+                make_transit(2, 10.5, (inside, remote), (external, remote)),
+                make_transit(3, 10.505, (remote, external), (remote, inside), OUTSIDE),
+                make_transit(4, 10.51, (remote, external), None, OUTSIDE),
+                make_transit(5, 10.515, ((1, 1), remote), (external, remote))]
+    if not has_inbound_packet:
+        del transits[2]
+    record.transits = {transit.sent.serial: transit for transit in transits}
+    record.emissions = [transit for transit in transits if transit.emitted]
+    record.events = [{"may_lose_state": True, "start_s": 10, "end_s": 10.4}]
+
+
 def forget_count_in_recovery(record):
     """The counter lacks one packet from before the recovery's last batch."""
     recovery, = record.find_events("may_lose_state")
@@ -188,6 +212,7 @@ CORRUPTIONS = [
     ("firewall", lambda record: record.find_events("policy_version")[0].update(policy_version=2)),
     ("live_connections", drop_inbound_packets),
     ("live_connections", drop_packet_behind_backlog),
+    ("live_connections", drop_packet_after_lost_tail),
     ("lossless_events", drop_packet_in_lossless_event),
     ("outages", stop_service),
     ("counters", lambda record: change_counter(record, count_emitted_packets(record) - 1)),
@@ -217,6 +242,11 @@ def test_check_reports_a_broken_promise(record, name, corrupt_record):
 
 def test_a_counted_overflow_explains_a_drop_behind_a_backlog(record):
     drop_packet_behind_backlog(record, overflow_count=1)
+    assert not list(CHECKS["live_connections"](record))
+
+
+def test_a_lost_tail_explains_a_direction_that_never_passes_again(record):
+    drop_packet_after_lost_tail(record, has_inbound_packet=False)
     assert not list(CHECKS["live_connections"](record))
 
 
