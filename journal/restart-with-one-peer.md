@@ -27,7 +27,20 @@ answered a new heartbeat or timed out.
 
 If the third node kept running, it may have missed a whole run, and the disk is not trusted. The same rule for a third node
 that stopped cleanly would break an ordinary stop of the group with one disk replaced, since the last two nodes to stop name
-each other. So that case is trusted, and is a documented limit: it takes one stale disk and one lost one.
+each other. So that case is trusted unless the fence shows an epoch that neither node knows. It is a documented limit: it takes
+one stale disk, one lost one, and a third node that missed a whole run.
+
+## A witness that has stopped too
+
+At first a witness's clean disk was enough, and two stale disks with the third node down looked like three failures. They are two.
+The last two nodes of any group stop name each other, and an operator starts nodes seconds apart, so the last to start is always down for
+longer than 4 L. With both backups restored, the simulator lost committed batches although the third disk was current.
+
+| Option | Result |
+| --- | --- |
+| Only an admitted witness counts | Not built. With one node down, a restart of both others would need `ftnat recover` on every port |
+| Refuse if the fence is above both nodes' epochs | Not enough where the fence reads 0: on Linux interfaces at a start, and on a new gateway |
+| A witness that is not admitted counts only if the fence is above 0 and not above both nodes' epochs | Built. Both nodes had stopped, so every later emission had a newer epoch and raised the fence |
 
 ## A start that is refused
 
