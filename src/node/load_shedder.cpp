@@ -1,12 +1,16 @@
 #include "node/load_shedder.h"
 
 #include <bitset>
+#include <numeric>
 
 namespace ftnat {
 namespace {
 
 // The cost of a packet that needs the Translator or waits for a commit, where any other costs 1.
 constexpr std::uint32_t kSlowWeight = 4;
+// Heavy sources with less of the load are left alone: the search for their packets would cost more than they
+// do.
+constexpr double kMinHeavyShare = 0.125;
 // The samples lose half of their weight after this time or at this total.
 constexpr GroupTimeMs kHalfLifeMs = 250;
 constexpr std::uint32_t kMaxTotalWeight = 32'768;
@@ -67,7 +71,7 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, GroupTi
 // Heavy sources with less than half of the load explain it only while dropping them brings relief.
 bool LoadShedder::is_congestion_explained() const {
   const bool has_relief = unbroken_frame_count_ <= 2 * port_.get_buffer_count();
-  return work_sources_.get_heavy_share() >= (has_relief ? 0.125 : 0.5);
+  return work_sources_.get_heavy_share() >= (has_relief ? kMinHeavyShare : 0.5);
 }
 
 void LoadShedder::decay_samples(GroupTimeMs now) {
@@ -134,11 +138,12 @@ void LoadShedder::unmark_connections(std::span<bool> is_heavy) const {
 // Dropping a frame must cost less than forwarding it, so no loop over the burst branches on the verdict.
 std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
                                            bool drops_established) {
-  const auto is_checked = [&](LoadClass load_class) {
-    return (drops_established || load_class == LoadClass::kOpening) && sources.has_heavy_source(load_class);
+  const auto get_share = [&](LoadClass load_class) {
+    return drops_established || load_class == LoadClass::kOpening ? sources.get_heavy_share(load_class) : 0;
   };
   constexpr std::array kClasses{LoadClass::kConnection, LoadClass::kOpening, LoadClass::kOther};
-  if (std::ranges::none_of(kClasses, is_checked)) return frames.size();
+  if (std::transform_reduce(kClasses.begin(), kClasses.end(), 0.0, std::plus(), get_share) < kMinHeavyShare)
+    return frames.size();
   std::array<LoadClass, kMaxBurstSize> classes;
   for (const Frame& frame : frames) prefetch_for_read(frame.data);
   for (std::size_t index = 0; index < frames.size(); ++index) {
@@ -149,7 +154,7 @@ std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSo
   }
   std::array<bool, kMaxBurstSize> is_dropped{};
   for (const LoadClass load_class : kClasses) {
-    if (!is_checked(load_class)) continue;
+    if (get_share(load_class) == 0) continue;
     std::array<bool, kMaxBurstSize> is_heavy{};
     sources.mark_heavy_keys(std::span(keys_).first(frames.size()), load_class, is_heavy);
     // Only a look-up tells a packet of a connection from an opening one.

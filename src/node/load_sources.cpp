@@ -105,11 +105,6 @@ bool LoadSources::has_heavy_source(LoadClass load_class, Scope scope) const {
          meter_.get_total() / kOpeningShareDivisor;
 }
 
-bool LoadSources::has_heavy_source(LoadClass load_class) const {
-  return std::ranges::any_of(std::array{Scope::kFlow, Scope::kSender, Scope::kBlock, Scope::kOutside},
-                             [&](Scope scope) { return has_heavy_source(load_class, scope); });
-}
-
 template <LoadSources::Scope kScope>
 void LoadSources::mark_scope(std::span<const FlowKey> keys, LoadClass load_class,
                              std::span<bool> is_heavy) const {
@@ -127,10 +122,14 @@ void LoadSources::mark_heavy_keys(std::span<const FlowKey> keys, LoadClass load_
   mark_scope<Scope::kOutside>(keys, load_class, is_heavy);
 }
 
+double LoadSources::get_heavy_share(LoadClass load_class) const {
+  const auto& weights = heavy_weights_[static_cast<std::size_t>(load_class)];
+  return std::accumulate(weights.begin(), weights.end(), 0.0) / std::max(meter_.get_total(), 1U);
+}
+
 double LoadSources::get_heavy_share() const {
-  double weight = 0;
-  for (const auto& weights : heavy_weights_) weight = std::accumulate(weights.begin(), weights.end(), weight);
-  return weight / std::max(meter_.get_total(), 1U);
+  return get_heavy_share(LoadClass::kConnection) + get_heavy_share(LoadClass::kOpening) +
+         get_heavy_share(LoadClass::kOther) + get_heavy_share(LoadClass::kInvalid);
 }
 
 }  // namespace ftnat

@@ -50,9 +50,10 @@ class LoadSources {
   // Sets is_heavy[i] if a packet with keys[i] would be of a heavy source, were it of load_class. Needs no
   // look-up in the state.
   void mark_heavy_keys(std::span<const FlowKey> keys, LoadClass load_class, std::span<bool> is_heavy) const;
-  [[nodiscard]] bool has_heavy_source(LoadClass load_class) const;
   // The part of the load, from 0 to 1, that is invalid or of heavy sources.
   [[nodiscard]] double get_heavy_share() const;
+  // The same, of the packets of load_class alone.
+  [[nodiscard]] double get_heavy_share(LoadClass load_class) const;
   [[nodiscard]] std::uint32_t get_total_weight() const { return meter_.get_total(); }
 
  private:

@@ -369,6 +369,12 @@ TEST_F(LoadShedding, AGeneralOverloadRefusesNewConnectionsDespiteASmallElephantF
   EXPECT_LT(get_loss(kEstablished), 0.8);
 }
 
+TEST_F(LoadShedding, AFlowWithAFewPercentOfAGeneralOverloadIsLeftAlone) {
+  run_worker({.quiet_rate = 0.87, .heavy_rate = 0.11}, 300'000, [&] { return make_data(Side::kInside); });
+  EXPECT_GT(get_loss(kNew), 0.1);
+  EXPECT_EQ(get_loss(kHeavy), 0);
+}
+
 TEST_F(LoadShedding, ABacklogThatDrainsByItselfCostsAnElephantFlowNothing) {
   for (std::size_t index = 0; index < kQueueCapacity; ++index) port_.add_arrival(make_data(Side::kInside));
   run_worker({.quiet_rate = 0, .heavy_rate = 0.5}, 20'000, [&] { return make_data(Side::kInside); });
