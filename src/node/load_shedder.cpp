@@ -90,6 +90,7 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, b
       (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
   if (random_() % (1 + interval / kMaxSampleGap) != 0) return;
   const std::uint32_t max_gap = std::min(1 + interval, kMaxSampleGap);
+  for (const Frame& frame : frames) prefetch_for_write(frame.data);
   std::size_t count = 0;
   for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
     Packet packet;
@@ -145,7 +146,7 @@ std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSo
   if (std::transform_reduce(kClasses.begin(), kClasses.end(), 0.0, std::plus(), get_share) < kMinHeavyShare)
     return frames.size();
   std::array<LoadClass, kMaxBurstSize> classes;
-  for (const Frame& frame : frames) prefetch_for_read(frame.data);
+  for (const Frame& frame : frames) prefetch_for_write(frame.data);
   for (std::size_t index = 0; index < frames.size(); ++index) {
     Packet packet;
     const bool is_valid = parse_packet(frames[index], packet) == DropReason::kNone;
