@@ -40,6 +40,11 @@ for floods that need the translator. For a steady flow the gain is that others' 
 - The first filter branched on each verdict. At 50% it took 81 ns against 52, so it deepened the overload.
 - A few samples from every burst cost 10 ns a packet in a general overload, since their cache misses did not overlap. Many
   samples from one burst in twelve cost 3-4 ns.
+- The microbenchmark hid the cost in a real general overload. In the first burst of `overload.toml` the node delivered 4.9, 7.1
+  and 6.9 Mpps, against 7.2, 10.4 and 9.5 without the shedder. Some subscriber is always above 1/512 with its openings, so the
+  filter ran on every burst. Requiring an eighth of the load left 13% of the worker's cycles in the shedder; prefetching the
+  sampled frames, 8%; sampling a general overload a quarter as often, 4%. Doing that from the first burst found a hundred small
+  floods too late in 8 of 40 test runs, so it starts after a full sample.
 - With one threshold of 1/16, a popular server's later fragments counted as a flood, and a general overload lost them.
 - A test of a full stream still refused quiet subscribers: the reserver of idle subscribers filled the stream to the half at
   which new connections are refused. It now stops at an eighth.

@@ -88,7 +88,10 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, b
   const Policy& policy = state_.get_policy();
   const std::uint32_t interval =
       (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
-  if (random_() % (1 + interval / kMaxSampleGap) != 0) return;
+  // A general overload needs all of the worker's time, so it is sampled less once a full sample has shown it.
+  const bool is_general = !samples_held && work_sources_.get_total_weight() >= kMaxTotalWeight / 2 &&
+                          work_sources_.get_heavy_share() < kMinHeavyShare;
+  if (random_() % (1 + (is_general ? interval : interval / kMaxSampleGap)) != 0) return;
   const std::uint32_t max_gap = std::min(1 + interval, kMaxSampleGap);
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
   std::size_t count = 0;
