@@ -45,6 +45,8 @@ for floods that need the translator. For a steady flow the gain is that others' 
   filter ran on every burst. Requiring an eighth of the load left 13% of the worker's cycles in the shedder; prefetching the
   sampled frames, 8%; sampling a general overload a quarter as often, 4%. Doing that from the first burst found a hundred small
   floods too late in 8 of 40 test runs, so it starts after a full sample.
+- With one slot for each hash, two heavy sources that collided displaced each other for good, and the test of one subscriber's
+  thousand flows failed in 2 of 72 runs. Buckets have four slots.
 - With one threshold of 1/16, a popular server's later fragments counted as a flood, and a general overload lost them.
 - A test of a full stream still refused quiet subscribers: the reserver of idle subscribers filled the stream to the half at
   which new connections are refused. It now stops at an eighth.
