@@ -25,14 +25,15 @@ A new primary that was cold has most connections in the same slots, so its full 
 
 ## Figures
 
-`kenmare-failover.toml --set replication.standby=cold`, on 32 vCPUs that other work kept at a load average of 29-46. The generator
-fell behind in every run, so the bench failed them all, and these are upper bounds. None had a violation.
+`kenmare-failover.toml --set replication.standby=cold`, on 32 vCPUs that other work kept at a load average of 29-47. The generator
+fell behind in every run, so the bench failed them all, and it may have offered less than the stated load at a crash. None had a violation.
 
 | Workers | The two outages (ms) | Generator's lag (s) |
 | --- | --- | --- |
 | 8 | 132, 233 | 0.5 |
 | 4 | 163, 1,074 | 4.6 |
 | 4 | 749, 239 | 1.1 |
+| 4 | 92, 154 | 15 |
 
 An increment of 1.3-1.6M changed rows took 150-600 ms to apply on 4 threads.
 
