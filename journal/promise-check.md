@@ -177,5 +177,5 @@ The stricter checks and the new fault then found:
 | `counters` | With `output_commit = "all"`, a recovery from disk lost counts, also with `wait_for_disk` | The log on disk keeps them in that mode |
 | `order` | A hairpin packet whose second leg waited for a disk waited for the later of both legs' batches, so the next packet of its flow overtook it | It waits for that leg's batch |
 | `live_connections` | When a commit ended a stall of 250 ms, the oldest held frame had expired, and every younger frame released with it was dropped too | Expired frames are dropped before the release |
-| `live_connections` | The checker: a tail of 250 ms had moved one direction of a TCP connection beyond the recovered window. The other direction passed, so the connection looked intact | TCP connections with a packet in a lost tail are not judged afterwards; P2 does not cover them |
+| `live_connections` | The checker: a tail of 250 ms had moved one direction of a TCP connection beyond the recovered window. The other direction passed, so the connection looked intact | TCP connections with a packet in a lost tail are judged again only once both directions have passed; P2 does not cover them |
 | `coverage` | The settings: `dns` had its default of 30 s, so the recovery quarantine kept every block for 34 s. This first looked like a leak of blocks | `dns` equals `udp`, so a run now also sees the quarantine end |
