@@ -40,10 +40,26 @@ seed 0, and so did my first version.
 Wrong guess: letting a SYN from the outside replace a pending one from the inside on a closed row. It fixed one seed and
 broke simultaneous opens.
 
-What remains: in 80 runs of 250 seeds, each ending at its first failure, 13 failed. Eight dropped a RST from the outside;
-those that I read belonged to a SYN that a later one had replaced. Five lost the connection or its established timeout;
-those that I read had duplicate SYNs and RSTs of overlapping attempts. They need more stored ISNs than the row has room
-for. The test runs seeds 0 to 499.
+The test runs seeds 0 to 499. Of seeds 0 to 199,999, 166 still failed. I guessed that all needed more stored ISNs, but
+most had another cause:
+
+| Found | Change |
+| --- | --- |
+| A duplicate handshake replaced the window scale of the connection in use with a smaller one | Scales survive a reopening, and ignored SYNs and SYN-ACKs raise them |
+| The subscriber's ISN, or the SYN that it answered, was forgotten, so a transfer kept the transitory timeout | Its SYN-ACK is always believed, and its ACK if the acknowledgment fits |
+| More than 64 KiB in flight kept a tentative ISN from being confirmed | A whole window, where a forger gains nothing by it |
+| A delayed simultaneous open reopened a long transfer | Ignored if its sender's watermark is still that ISN |
+| The RST for a SYN that a later one had replaced | It passes unrecorded once the tracked connection is abandoned |
+
+Resynchronizing on every ACK of the subscriber made it worse, 216 failures: two delayed ACKs of the previous connection
+then complete the handshake with its numbers.
+
+What remains: 17 of those seeds fail, and 24 of seeds 200,000 to 399,999, which I did not tune on. Of the 24, 5 drop a
+RST, 8 drop other segments and 11 lose the established timeout. Those that I read mix the segments of two or three
+connections on the 5-tuple during a handshake.
+
+A step of the model is 50 ms. At 10 ms, 2 of 20,000 seeds get `tcp_syn_rate`, after more than 31 changes of the handshake
+in a second. A real sender waits at least 200 ms before it retransmits a SYN.
 
 ## Quota
 

@@ -7,6 +7,8 @@ namespace {
 
 // The most that a side can send before it learns the other's scaled window, as with data in a SYN (RFC 7413).
 constexpr std::uint32_t kMaxUnscaledWindow = UINT16_MAX;
+// How far an acknowledgment may be past an ISN while a transfer runs and its handshake is not yet tracked.
+constexpr std::uint32_t kMaxUntrackedBytes = 1U << 26;
 constexpr int kMinWindowScale = 4;  // Of the smallest window that get_window() gives.
 constexpr int kMaxWindowScale = 14;
 constexpr unsigned kStepsPerDoubling = 16;
@@ -101,6 +103,7 @@ void TcpTracker::set_alternate(Side side, std::uint32_t sequence, Flags extra_fl
 // pending SYN from the inside is not replaced from the outside: track_syn_ack() needs no record of that one.
 void TcpTracker::set_pending_syn(Side side, std::uint32_t sequence, std::uint8_t window_scale) {
   alternate_window_scale_ = std::max(alternate_window_scale_, normalize_window_scale(window_scale));
+  if (!has_completed_handshake()) raise_window_scale(side, window_scale);
   if (side == Side::kInside || !has_alternate(Side::kInside) || !has_completed_handshake())
     set_alternate(side, sequence);
   flags_ &= ~kAnswered;
@@ -143,13 +146,12 @@ void TcpTracker::revive(Side sender) {
   flags_ &= ~(get_flag(kReset, sender) | get_flag(kReset, Side::kOutside));
 }
 
-// Returns the old state. A SYN-ACK of an incomplete handshake may still be accepted, so its scale stays.
+// Returns the old state. The window scales stay: `syn` may be a duplicate, and the old connection still in
+// use.
 TcpTracker TcpTracker::reopen(Side side, const TcpSegment& syn) {
   const TcpTracker before = std::exchange(*this, open(side, syn));
-  if (!before.has_completed_handshake()) {
-    for (const Side end : {Side::kInside, Side::kOutside})
-      raise_window_scale(end, before.get_window_scale(end));
-  }
+  for (const Side end : {Side::kInside, Side::kOutside})
+    raise_window_scale(end, before.get_window_scale(end));
   return before;
 }
 
@@ -175,9 +177,11 @@ void TcpTracker::track_syn(Side side, const TcpSegment& segment) {
 void TcpTracker::track_syn_ack(Side side, const TcpSegment& segment) {
   const Side other = get_opposite(side);
   const std::uint32_t acknowledged_isn = segment.acknowledgment - 1;
-  // Only the opener's ISN is stored once a watermark has moved, so a delayed simultaneous open looks new.
+  // Only the opener's ISN is stored once a watermark has moved, so a delayed simultaneous open looks new,
+  // unless its sender's watermark is still the ISN.
   const bool is_delayed = get_phase() == TcpPhase::kEstablished && has_flag(kAdvanced) &&
-                          is_recent(side, segment.sequence) && is_recent(other, acknowledged_isn);
+                          (segment.sequence == watermarks_[to_index(side)] ||
+                           (is_recent(side, segment.sequence) && is_recent(other, acknowledged_isn)));
   if (get_phase() != TcpPhase::kOpening && has_any_alternate() && !is_delayed) {
     if (answers_pending_syn(side, segment)) {
       reopen(other, get_pending_syn());
@@ -189,8 +193,14 @@ void TcpTracker::track_syn_ack(Side side, const TcpSegment& segment) {
       if (before.has_alternate(other)) set_alternate(other, before.alternate_sequence_);
     }
   }
+  // Even a SYN-ACK that is otherwise ignored may be the one that its receiver accepts.
+  if (side == Side::kInside || !has_completed_handshake() || is_own_isn(side, segment.sequence))
+    raise_window_scale(side, segment.window_scale);
   if (!has_completed_handshake()) {
-    if (!select_isn(other, acknowledged_isn, kMaxUnscaledWindow)) return;
+    if (!select_isn(other, acknowledged_isn, kMaxUnscaledWindow)) {
+      if (side == Side::kOutside) return;
+      record_syn(other, {.sequence = acknowledged_isn});  // The subscriber answers a forgotten SYN.
+    }
     record_syn(side, segment);
     flags_ |= kAnswered;
     acknowledge_isn(other);
@@ -204,10 +214,19 @@ void TcpTracker::track_syn_ack(Side side, const TcpSegment& segment) {
 }
 
 // If the sender has the sequence number that the other side acknowledged, both ends agree on it.
-void TcpTracker::confirm_tentative_isn(Side side, std::uint32_t sequence) {
-  if (!has_flag(kTentative) || !has_flag(kAlternate, side) ||
-      sequence - alternate_sequence_ > kMaxUnscaledWindow)
-    return;
+void TcpTracker::confirm_tentative_isn(Side side, const TcpSegment& segment) {
+  if (!has_flag(kTentative) || !has_flag(kAlternate, side)) return;
+  const Side other = get_opposite(side);
+  const std::uint32_t acknowledged_bytes = segment.acknowledgment - 1 - watermarks_[to_index(other)];
+  // Up to a window may be in flight, but a host that forges its source address must gain no range to guess
+  // in: its ACK must be exact, and the subscriber's segment must be more than a challenge ACK in
+  // SYN-RECEIVED.
+  const bool is_trusted = side == Side::kInside
+                              ? segment.sequence - watermarks_[to_index(side)] > kMaxUnscaledWindow
+                              : acknowledged_bytes == 0;
+  if (segment.sequence - alternate_sequence_ > (is_trusted ? get_window(side) : kMaxUnscaledWindow)) return;
+  // Two delayed ACKs of an earlier connection must not complete the handshake of this one.
+  if (has_flag(kAcknowledged, other) && acknowledged_bytes > kMaxUntrackedBytes) return;
   const bool is_syn_forgotten = !has_flag(kSyn, side);
   if (is_syn_forgotten) raise_window_scale(side, kMaxWindowScale);
   std::swap(watermarks_[to_index(side)], alternate_sequence_);
@@ -220,8 +239,15 @@ void TcpTracker::track_opening_ack(Side side, const TcpSegment& segment) {
   const bool is_inside = side == Side::kInside;
   const std::uint32_t acknowledged = segment.acknowledgment - 1;
   if (is_inside) revive(side);
-  confirm_tentative_isn(side, segment.sequence);
-  if (!select_isn(side, segment.sequence, get_window(side))) return;
+  confirm_tentative_isn(side, segment);
+  if (!select_isn(side, segment.sequence, get_window(side))) {
+    // The subscriber's own ISN was forgotten if its ACK fits the remote's. If neither number fits, the
+    // segment is from an earlier connection. In case it is anyway, the displaced ISN stays pending.
+    if (!is_inside || !select_isn(other, acknowledged, kMaxUntrackedBytes)) return;
+    record_syn(side, {.sequence = segment.sequence - 1});
+    watermarks_[to_index(other)] = acknowledged;
+    flags_ &= ~kAnswered;
+  }
   revive(side);
   if ((segment.flags & kTcpFin) != 0) flags_ |= get_flag(kFin, side);
   if (has_completed_handshake()) return;
@@ -231,11 +257,12 @@ void TcpTracker::track_opening_ack(Side side, const TcpSegment& segment) {
       (is_inside && select_isn(other, acknowledged, kMaxUnscaledWindow))) {
     acknowledge_isn(other);
   } else if (is_inside && has_flag(kSyn, other) &&
-             (has_flag(kSeveralRemoteIsns) ||
-              segment.acknowledgment - watermarks_[to_index(other)] <= get_window(other))) {
+             (has_flag(kSeveralRemoteIsns) || segment.acknowledgment - watermarks_[to_index(other)] <=
+                                                  std::max(get_window(other), kMaxUntrackedBytes))) {
     watermarks_[to_index(other)] = acknowledged;
     acknowledge_isn(other);
-  } else if (!has_flag(kAcknowledged, other) && (has_flag(kAnswered) || !has_alternate(side))) {
+  } else if (!has_flag(kAcknowledged, other) &&
+             (has_flag(kAnswered) || !has_alternate(side) || has_flag(kAcknowledged, side))) {
     set_alternate(other, acknowledged, kTentative);
   }
 }
@@ -245,11 +272,15 @@ bool TcpTracker::answers_pending_syn(Side side, const TcpSegment& segment) const
 }
 
 // A subscriber with a pending SYN has left the tracked connection. A SYN from the outside may be forged, so
-// it admits only its own RST.
+// it admits only its own RST. Once the tracked connection is abandoned, a RST may belong to a replaced SYN.
 DropReason TcpTracker::judge_out_of_window(Side side, const TcpSegment& segment) const {
+  const bool is_abandoned =
+      has_alternate(Side::kInside) || has_flag(kWasReset) || get_phase() == TcpPhase::kClosed;
   const bool is_own_reset =
-      (segment.flags & kTcpRst) != 0 && segment.sequence - alternate_sequence_ <= kMaxUnscaledWindow;
-  const bool follows_syn = has_alternate(side) && (side == Side::kInside || is_own_reset);
+      has_alternate(side) && segment.sequence - alternate_sequence_ <= kMaxUnscaledWindow;
+  const bool is_admitted_reset =
+      (segment.flags & kTcpRst) != 0 && has_any_alternate() && (is_abandoned || is_own_reset);
+  const bool follows_syn = is_admitted_reset || (side == Side::kInside && has_alternate(side));
   return follows_syn || answers_pending_syn(side, segment) ? DropReason::kNone : DropReason::kTcpOutOfWindow;
 }
 

@@ -126,7 +126,7 @@ class TcpTracker {
   bool select_isn(Side side, std::uint32_t sequence, std::uint32_t range);
   void record_syn(Side side, const TcpSegment& segment);
   void acknowledge_isn(Side side);
-  void confirm_tentative_isn(Side side, std::uint32_t sequence);
+  void confirm_tentative_isn(Side side, const TcpSegment& segment);
   TcpTracker reopen(Side side, const TcpSegment& syn);
   void revive(Side sender);
 

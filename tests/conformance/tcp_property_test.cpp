@@ -262,7 +262,8 @@ TEST_F(TcpRecords, TupleIsReusedThirtyTimesASecond) {
 
 // One segment stands for 250 kB.
 TEST_F(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
-  for (const std::uint8_t window_scale : {0, 7, 14}) {
+  for (std::uint8_t window_scale = 0; window_scale <= 14; ++window_scale) {
+    SCOPED_TRACE(testing::Message() << "window scale " << int{window_scale});
     establish(window_scale);
     const auto send_round = [&] {
       for (const Side side : {Side::kInside, Side::kOutside})

@@ -99,6 +99,29 @@ TEST_P(Tcp, SimultaneousOpenEstablishes) {
                 {kServerSide, kTcpAck, 501, 101, "pass", 7440}});
 }
 
+TEST_P(Tcp, SimultaneousOpenThroughAHairpinEstablishes) {
+  const std::array subscribers = {kSubscriberA, kSubscriberB};
+  std::array<Endpoint, 2> externals;
+  for (const int index : {0, 1})
+    externals[index] = deliver(make_request(Protocol::kTcp, subscribers[index], kServer)).source;
+  const auto send_segment = [&](int sender, std::uint8_t flags) {
+    const std::array<std::uint32_t, 2> isns = {100, kFar};
+    PacketSpec spec = make_request(Protocol::kTcp, subscribers[sender], externals[1 - sender]);
+    spec.tcp_flags = flags;
+    spec.sequence = isns[sender] + ((flags & kTcpSyn) == 0);
+    spec.acknowledgment = isns[1 - sender] + 1;
+    return send(spec);
+  };
+  EXPECT_EQ(send_segment(0, kTcpSyn), "unsolicited");
+  for (const std::uint8_t flags : {kTcpSyn, kTcpSynAck}) {
+    for (const int sender : {1, 0}) EXPECT_EQ(send_segment(sender, flags), "pass");
+  }
+  for (const int sender : {0, 1}) {
+    advance_seconds(7440);
+    EXPECT_EQ(send_segment(sender, kTcpAck), "pass");
+  }
+}
+
 TEST_P(Tcp, UnsolicitedSynIsNeverAnswered) {
   const Endpoint mapped = deliver(make_request(Protocol::kTcp, kSubscriberA, kServer)).source;
   for (const Endpoint destination : {mapped, Endpoint{kFirstExternal, 80}}) {
@@ -302,6 +325,76 @@ TEST_P(Tcp, DelayedAckOfAnAbandonedHandshakeDoesNotBreakTheNextOne) {
                   {client, kTcpAck, kFar + 1, 2 * kFar + 1},
                   {server, kTcpAck, 2 * kFar + 1, kFar + 1, "pass", 7440}});
   });
+}
+
+// Each SYN-ACK is a SYN cookie, and a duplicate SYN displaces the record of the one that the client accepted.
+TEST_P(Tcp, SubscribersAckRestoresItsForgottenIsn) {
+  settings.static_mappings = {{Protocol::kTcp, kSubscriberA, {kFirstExternal, 80}}};
+  restart();
+  run_exchange({{Side::kOutside, kTcpSyn, 100, 0},
+                {Side::kInside, kTcpSynAck, 500, 101},
+                {Side::kOutside, kTcpAck, 101, 501},
+                {Side::kInside, kRstAck, 501, 101},
+                {Side::kOutside, kTcpSyn, 100, 0},
+                {Side::kInside, kTcpSynAck, kFar, 101},
+                {Side::kInside, kTcpAck, 501, 101},
+                {Side::kOutside, kTcpAck, 101, 501},
+                {Side::kInside, kTcpAck, 501, 101, "pass", 7440}});
+}
+
+// The subscriber's Fast Open data overtakes its SYN-ACK, on a tuple whose last SYN was never answered.
+TEST_P(Tcp, InboundHandshakeCompletesAfterAnAbortedOutboundOne) {
+  run_exchange({{Side::kInside, kTcpSyn, 100, 0},
+                {Side::kInside, kTcpRst, 101, 0},
+                {Side::kOutside, kTcpSyn, kFar, 0},
+                {Side::kInside, kTcpAck, 2 * kFar + 1, kFar + 1},
+                {Side::kInside, kTcpSynAck, 2 * kFar, kFar + 1},
+                {Side::kOutside, kTcpAck, kFar + 1, 2 * kFar + 1},
+                {Side::kInside, kTcpAck, 2 * kFar + 1, kFar + 1, "pass", 7440}});
+}
+
+TEST_P(Tcp, DuplicateHandshakeAfterAResetKeepsTheWindowScale) {
+  run_each_way([&](Side client, Side server) {
+    run_after_handshake({{server, kRstAck, 501, 101},
+                         {client, kTcpSyn, 100, 0},
+                         {server, kTcpSynAck, kFar, 101, "pass", 0, 0},
+                         {client, kTcpAck, 101, 501},
+                         {server, kTcpAck, 501, 101},
+                         {client, kTcpAck, 8'000'000, 501, "pass", 7440}},
+                        client);
+  });
+}
+
+TEST_P(Tcp, DelayedSimultaneousOpenLeavesALongDownloadIntact) {
+  const Exchange handshake = {{kClientSide, kTcpSyn, 100, 0},
+                              {kServerSide, kTcpSyn, 500, 0},
+                              {kClientSide, kTcpSynAck, 100, 501},
+                              {kServerSide, kTcpSynAck, 500, 101}};
+  run_exchange(handshake);
+  for (std::uint32_t sequence = 8'000'000; sequence <= 80'000'000; sequence += 8'000'000)
+    run_exchange({{kServerSide, kTcpAck, sequence, 101}});
+  run_exchange(handshake);
+  run_exchange({{kServerSide, kTcpAck, 88'000'000, 101, "pass", 7440}});
+}
+
+TEST_P(Tcp, ResetOfAReplacedSynPassesOnlyAfterTheConnectionHasEnded) {
+  const Exchange syns = {{kServerSide, kTcpSyn, kFar, 0}, {kServerSide, kTcpSyn, 2 * kFar, 0}};
+  run_after_handshake(syns);
+  run_exchange({{kServerSide, kTcpRst, kFar + 1, 0, "tcp_out_of_window"}, {kServerSide, kTcpRst, 501, 0}});
+  run_exchange(syns);
+  run_exchange({{kServerSide, kTcpRst, kFar + 1, 0}});
+}
+
+// The forger claims the largest window, guesses the subscriber's ISN to within 1 MB, and causes a challenge
+// ACK.
+TEST_P(Tcp, ChallengeAckDoesNotCompleteAForgedHandshake) {
+  settings.static_mappings = {{Protocol::kTcp, kSubscriberA, {kFirstExternal, 80}}};
+  restart();
+  run_exchange({{Side::kOutside, kTcpSyn, 100, 0, "pass", 0, 14},
+                {Side::kInside, kTcpSynAck, kFar, 101},
+                {Side::kOutside, kTcpAck, 101, kFar - 1'000'000},
+                {Side::kInside, kTcpAck, kFar + 1, 101},
+                {Side::kInside, kTcpAck, kFar + 1, 101, "tcp_no_state", 300}});
 }
 
 TEST_P(Tcp, SynOnAUsedTupleIsJudgedByTheFirewall) {
