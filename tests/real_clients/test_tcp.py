@@ -7,7 +7,7 @@ from typing import Iterator
 import pytest
 
 from group import Group, GroupOptions
-from network import FAR_ADDRESS, NEAR_ADDRESSES, SERVER_ADDRESS, Network, wait_until
+from network import FAR_ADDRESS, NEAR_ADDRESSES, SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS, Network, wait_until
 
 Endpoint = tuple[str, int]
 
@@ -19,6 +19,26 @@ LOSS_RULESET = """
         chain drop_some {
             type filter hook forward priority 0
             meta l4proto tcp numgen inc mod 53 0 drop
+        }
+    }"""
+# A Linux SYN cookie changes once a minute, and with the server's address. These rules answer every second SYN
+# from another address, so that the test does not have to wait for the minute.
+SECOND_COOKIE_RULESET = f"""
+    table ip second_cookie {{
+        chain redirect_syn {{
+            type filter hook prerouting priority raw
+            tcp flags == syn numgen inc mod 2 1 ip daddr set {SERVER_ALTERNATE_ADDRESS}
+        }}
+        chain restore_source {{
+            type filter hook output priority raw
+            ip saddr {SERVER_ALTERNATE_ADDRESS} ip saddr set {SERVER_ADDRESS}
+        }}
+    }}"""
+SYN_ACK_LOSS_RULESET = """
+    table ip syn_ack_loss {
+        chain drop_syn_acks {
+            type filter hook forward priority 0
+            tcp flags == syn | ack drop
         }
     }"""
 
@@ -118,3 +138,32 @@ def test_retransmissions_pass_with_loss_on_both_sides(network: Network, group: G
     network.run("far", f"iperf3 --client {SERVER_ADDRESS} --bidir --bytes 5M --congestion cubic")
     for host in ("far", "server"):
         assert "TcpRetransSegs" in network.run(host, "nstat --ignore --noupdate TcpRetransSegs")
+
+
+def test_a_late_second_syn_cookie_leaves_the_connection_intact(network: Network, group: Group) -> None:
+    """The border router holds the SYN-ACKs until the client has retransmitted its SYN."""
+    network.run("server", "sysctl net.ipv4.tcp_syncookies=2")
+    network.run("server", "ethtool -K lan tx off")  # The captured packets need their checksums.
+    network.run("server", "nft --file -", SECOND_COOKIE_RULESET)
+    network.run("border", "nft --file -", SYN_ACK_LOSS_RULESET)
+    with network.enter("border"):
+        capture = network.enter_context(socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM))
+        injector = network.enter_context(socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW))
+    capture.bind(("lan", 0x0800))  # IPv4 from the server.
+    capture.settimeout(TIMEOUT_S)
+    listener = open_listener(network, "server", ("", SERVER_ENDPOINT[1]))
+    client = bind_socket(network, "far", CLIENT_ENDPOINT)
+    client.setblocking(False)
+    client.connect_ex(SERVER_ENDPOINT)
+    client.settimeout(TIMEOUT_S)
+
+    first_syn_ack, second_syn_ack = capture.recv(1500), capture.recv(1500)
+    assert first_syn_ack[24:28] != second_syn_ack[24:28]  # The sequence numbers.
+    external_endpoint = (socket.inet_ntoa(first_syn_ack[16:20]), 0)
+    injector.sendto(first_syn_ack, external_endpoint)
+    with listener.accept()[0] as server:
+        injector.sendto(second_syn_ack, external_endpoint)
+        wait_until(lambda: "SYNChallenge" in network.run("far", "nstat --ignore --noupdate"),
+                   "challenge ACK for the second SYN-ACK")
+        server.sendall(b"x")
+        assert client.recv(1) == b"x"
