@@ -296,10 +296,14 @@ TEST_P(Tcp, DelayedSimultaneousOpenLeavesATransferIntact) {
                               {kServerSide, kTcpSyn, 500, 0},
                               {kClientSide, kTcpSynAck, 100, 501},
                               {kServerSide, kTcpSynAck, 500, 101}};
-  run_exchange(handshake);
-  run_exchange({{kServerSide, kTcpAck, 8'000'000, 101}, {kServerSide, kTcpAck, 16'000'000, 101}});
-  run_exchange(handshake);
-  run_exchange({{kServerSide, kTcpAck, 24'000'000, 101, "pass", 7440}});
+  for (const std::uint32_t transfer_bytes : {16'000'000, 80'000'000}) {
+    restart();
+    run_exchange(handshake);
+    for (std::uint32_t sequence = 8'000'000; sequence <= transfer_bytes; sequence += 8'000'000)
+      run_exchange({{kServerSide, kTcpAck, sequence, 101}});
+    run_exchange(handshake);
+    run_exchange({{kServerSide, kTcpAck, transfer_bytes + 8'000'000, 101, "pass", 7440}});
+  }
 }
 
 // The server refuses a duplicate of the SYN, and the client gets the SYN-ACK first.
@@ -363,18 +367,6 @@ TEST_P(Tcp, DuplicateHandshakeAfterAResetKeepsTheWindowScale) {
                          {client, kTcpAck, 8'000'000, 501, "pass", 7440}},
                         client);
   });
-}
-
-TEST_P(Tcp, DelayedSimultaneousOpenLeavesALongDownloadIntact) {
-  const Exchange handshake = {{kClientSide, kTcpSyn, 100, 0},
-                              {kServerSide, kTcpSyn, 500, 0},
-                              {kClientSide, kTcpSynAck, 100, 501},
-                              {kServerSide, kTcpSynAck, 500, 101}};
-  run_exchange(handshake);
-  for (std::uint32_t sequence = 8'000'000; sequence <= 80'000'000; sequence += 8'000'000)
-    run_exchange({{kServerSide, kTcpAck, sequence, 101}});
-  run_exchange(handshake);
-  run_exchange({{kServerSide, kTcpAck, 88'000'000, 101, "pass", 7440}});
 }
 
 TEST_P(Tcp, ResetOfAReplacedSynPassesOnlyAfterTheConnectionHasEnded) {
