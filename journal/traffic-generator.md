@@ -65,3 +65,11 @@ At 56 Mpps with 16 threads it lost 0.04%.
 
 83 random workloads against the real nodes, each with a fault, with quotas, small pools, timeouts from 1 s and all
 filtering modes, gave no violation and no loss outside an outage. One of them showed the hole-punch error.
+
+## Retries at a full queue
+
+A fault suite at the reference load failed with "the generator fell 843 ms behind", in the 3.7 s outage of a double failure.
+The first guess was page faults, since a node was starting at the time. But the lag ended when the dead node's ring was read
+again. Retries are staged with the current time, so each waited its full 20 ms for room, and together they filled the stage.
+A test with a stalled NAT gave a lag of 2.4 s. A generator that is over 40 ms late now lets no packet wait, which can only add
+to the losses that it reports.

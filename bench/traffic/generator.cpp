@@ -216,8 +216,10 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   const MonotonicNs poll_interval_ns = get_poll_interval_ns(spec.packets_per_second / options.thread_count);
   checker_.set_optional_delay(poll_interval_ns == 0 ? 0 : kOpenLoopMaxDelayNs * 3 / 4);
   MonotonicNs next_poll_ns = 0;
+  MonotonicNs lag_ns = 0;
   for (bool is_done = false; !is_done && !control_.is_cancelled;) {
-    part.last_send_ns = poll(kOpenLoopMaxDelayNs);
+    // Retries that waited for a full queue would fill the stage, and keep the schedule from advancing.
+    part.last_send_ns = poll(lag_ns > 2 * kOpenLoopMaxDelayNs ? 0 : kOpenLoopMaxDelayNs);
     for (; part.last_send_ns < next_poll_ns; part.last_send_ns = get_monotonic_ns())
       pause_for(kBlockedPauseCount / 8);
 
@@ -227,7 +229,8 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
     const MonotonicNs next_ns = stage_due_events(start_ns, std::min(part.last_send_ns, end_ns));
     if (next_ns >= part.last_send_ns || checker_.is_blocked())
       next_poll_ns = part.last_send_ns + poll_interval_ns;
-    part.max_lag_ns = std::max(part.max_lag_ns, part.last_send_ns - std::min(next_ns, part.last_send_ns));
+    lag_ns = part.last_send_ns - std::min(next_ns, part.last_send_ns);
+    part.max_lag_ns = std::max(part.max_lag_ns, lag_ns);
     const bool gives_up = next_ns < end_ns && part.last_send_ns > end_ns + kMaxFinalLagNs;
     part.is_behind = gives_up || part.max_lag_ns > kMaxLagNs;
     is_done = gives_up || std::min(next_ns, part.last_send_ns) >= end_ns;

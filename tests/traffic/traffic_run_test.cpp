@@ -347,6 +347,21 @@ TEST_F(TrafficRunTest, RandomLossIsNoViolation) {
   EXPECT_GT(period.lost_packets, 0U);
 }
 
+TEST_F(TrafficRunTest, RetriesAtAFullQueueDoNotHoldTheScheduleBack) {
+  workload.subscriber_count = 2000;
+  workload.packets_per_second = 60'000;
+  workload.connections_per_second = 15'000;
+  workload.duration_s = 3.5;
+  workload.nat.external_address_count = 8;
+  options.thread_count = 1;
+  start();
+  start_period();
+  inject_defect(Defect::kStalls, 3500ms, true);
+  finish();
+  EXPECT_GT(period.full_queue_packets, 100'000U);
+  EXPECT_FALSE(period.is_generator_behind) << period.max_generator_lag_ms;
+}
+
 TEST_F(TrafficRunTest, UnreachableRateIsReportedAsBehind) {
   start();
   run->start_period({.duration_s = 0.1, .packets_per_second = 1e10});
