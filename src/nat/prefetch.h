@@ -28,6 +28,7 @@ class TransactionPrefetcher {
   };
 
   void add_second_level(Input& input);
+  void add_reserved_blocks(std::uint32_t subscriber);
   void add_third_level(const Input& input);
 
   const NatState& state_;

@@ -32,6 +32,11 @@ bool StateRecord::decode(Bytes bytes) {
   return true;
 }
 
+bool StateRecord::read_waits_for_disk(Bytes bytes) {
+  // The flag is the top bit of the last word before the pool access.
+  return bytes.size() >= offsetof(StateRecord, pool) && bytes[offsetof(StateRecord, pool) - 1] >> 7 != 0;
+}
+
 void extract_events(BatchView batch, std::vector<NatEvent>& events) {
   const BatchHeader header = batch.get_header();
   if (header.kind == BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
@@ -75,14 +80,15 @@ bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output, bo
     const std::size_t segment_offset = output.size();
     auto header = load_unaligned<SegmentHeader>(segment.data() - sizeof(SegmentHeader));
     append(get_object_bytes(header));
+    const std::uint8_t* run_start = segment.data();  // Adjacent records are copied together.
     visit_records(segment, [&](std::uint8_t type, Bytes record) {
-      if (!keeps_counts && !is_state_record(type) &&
-          type != static_cast<std::uint8_t>(RecordType::kRuleBytes))
-        return;
-      append(record);
-      StateRecord decoded;
-      is_awaited |= is_state_record(type) && decoded.decode(record) && decoded.waits_for_disk;
+      if (is_state_record(type)) {
+        is_awaited |= StateRecord::read_waits_for_disk(record);
+      } else if (!keeps_counts && type != static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
+        append({std::exchange(run_start, record.data() + record.size()), record.data()});
+      }
     });
+    append({run_start, segment.data() + segment.size()});
     header.size_bytes = output.size() - segment_offset - sizeof header;
     std::memcpy(&output[segment_offset], &header, sizeof header);
     if (header.size_bytes == 0) output.resize(segment_offset);

@@ -27,6 +27,11 @@ constexpr bool is_state_record(std::uint8_t type) {
          type <= static_cast<std::uint8_t>(RecordType::kReservation);
 }
 
+// Whether a state record of this type has a packet's or a connection's key.
+constexpr bool has_flow(RecordType type) {
+  return type != RecordType::kBlockRelease && type != RecordType::kReservation;
+}
+
 // The second lock of a record that takes or returns a port block.
 struct PoolAccess {
   Ipv4Address external_address;
@@ -56,6 +61,8 @@ struct StateRecord {
   [[nodiscard]] bool has_pool_access() const { return word_count == kLongWordCount; }
   // False if `bytes`, a record of one of the five types, has the wrong size.
   bool decode(Bytes bytes);
+  // That field of such a record, without decoding the rest.
+  static bool read_waits_for_disk(Bytes bytes);
 };
 static_assert(sizeof(StateRecord) == StateRecord::kLongWordCount * kLogWordBytes);
 static_assert(offsetof(StateRecord, pool) == StateRecord::kShortWordCount * kLogWordBytes);

@@ -1,5 +1,6 @@
 #include "nat/transaction.h"
 
+#define XXH_INLINE_ALL  // For keys of a fixed size.
 #include <xxhash.h>
 
 #include "nat/recovery_quarantine.h"

@@ -18,8 +18,7 @@ constexpr std::uint64_t kMaxWaitCount = 30'000'000;
 
 bool is_valid(const StateRecord& record, const NatState& state) {
   const FlowKey& key = record.input.key;
-  const bool has_valid_key = record.type == RecordType::kBlockRelease ||
-                             record.type == RecordType::kReservation || is_translated_protocol(key.protocol);
+  const bool has_valid_key = !has_flow(record.type) || is_translated_protocol(key.protocol);
   return has_valid_key && to_index(key.side) <= 1 && key.reserved == 0 &&
          record.subscriber < state.numbering.get_count();
 }
