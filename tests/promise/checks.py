@@ -87,8 +87,31 @@ def check_double_binding(record):
 
 
 def check_quarantine(record):
-    return find_conflicts(record, lambda binding: (binding.external[1] - 1024) // settings.BLOCK_SIZE,
+    return find_conflicts(record, lambda binding: record.get_block_index(binding.external),
                           lambda binding: binding.inside[0], settings.QUARANTINE_S)
+
+
+def check_recovery_quarantine(record):
+    """A port that was live at a power loss keeps its endpoint, and its block its subscriber, after it.
+
+    `double_binding` counts the outage toward a timeout, so a long outage leaves it nothing to compare.
+    """
+    for recovery in record.find_events("may_lose_state"):
+        end_s = recovery["request_s"] + max(settings.TIMEOUTS_S.values()) * 1.125 - CLOCK_TOLERANCE_S
+        earlier = [binding for binding in record.bindings if binding.transit.epoch < recovery["epoch"]]
+        live = [binding for binding in earlier
+                if binding.expiry_s > earlier[-1].transit.received_s + MAX_LOST_TAIL_S]
+        ports = {(binding.transit.sent.protocol, binding.external): binding for binding in live}
+        blocks = {record.get_block_index(binding.external): binding for binding in live}
+        for binding in record.bindings[len(earlier):]:
+            if binding.transit.received_s >= end_s:
+                break
+            port_holder = ports.get((binding.transit.sent.protocol, binding.external), binding)
+            block_holder = blocks.get(record.get_block_index(binding.external), binding)
+            if port_holder.inside != binding.inside:
+                yield f"{binding} has the port of {port_holder}"
+            elif block_holder.inside[0] != binding.inside[0]:
+                yield f"{binding} has the block of {block_holder}"
 
 
 def check_quotas(record):
@@ -212,7 +235,8 @@ def check_live_connections(record):
     A packet may be lost in a failure. It was certainly judged, though, if its queue served an earlier packet
     in the same epoch as a later one that opened a connection, and so waited for a commit, without delay.
     Behind the backlog of a pause it may instead have found the hold queue full. Each drop that the nodes
-    counted for that reason at the time explains one such packet.
+    counted for that reason at the time explains one such packet. While all three nodes stop, the primary
+    can steer packets to a switchover's target, and serve its queue again in the same epoch once that ends.
     """
     emitted, openers, seen_keys = defaultdict(list), defaultdict(list), set()
     for transit in record.transits.values():
@@ -227,7 +251,10 @@ def check_live_connections(record):
         for index, items in emitted.items()}
     overflows = [dict(period) for period in record.run.get("hold_queue_overflows", [])]
     loss_counts, intact_times_s = Counter(), find_rolled_back_connections(record)
+    group_stops = record.find_events("stopped_s")
     for transit, binding in find_lost_packets(record):
+        if any(stop["start_s"] < transit.sent_s < stop["stopped_s"] for stop in group_stops):
+            continue
         earlier, later = emitted[transit.queue_index], openers[transit.queue_index]
         earlier_count, later_index = (
             bisect.bisect(items, transit.sent.serial, key=lambda item: item.sent.serial)
@@ -262,17 +289,18 @@ def check_lossless_events(record):
                         for transit in lost if start_s < transit.sent_s < end_s)
 
 
-def find_outages(record):
+def find_outages(record, gaps):
     """The gaps that no more than one failure explains."""
     excused = record.find_events("may_stop_service")
-    return [gap for gap in record.gaps if not any(overlaps(event, *gap) for event in excused)]
+    return [gap for gap in gaps if not any(overlaps(event, *gap) for event in excused)]
 
 
 def check_outages(record):
-    for start_s, end_s in find_outages(record):
-        if end_s - start_s > record.run["max_outage_s"]:
-            names = [event["name"] for event in record.events if overlaps(event, start_s, end_s)]
-            yield f"no service for {end_s - start_s:.3f} s from {start_s:.3f}, during {names}"
+    for subject, gaps in ("service", record.gaps), ("new connection", record.opening_gaps):
+        for start_s, end_s in find_outages(record, gaps):
+            if end_s - start_s > record.run["max_outage_s"]:
+                names = [event["name"] for event in record.events if overlaps(event, start_s, end_s)]
+                yield f"no {subject} for {end_s - start_s:.3f} s from {start_s:.3f}, during {names}"
 
 
 def check_counters(record):
@@ -333,7 +361,7 @@ def check_coverage(record):
     """The record has every situation that the other checks judge."""
     block_owners = defaultdict(set)
     for binding in record.bindings:
-        block_owners[(binding.external[1] - 1024) // settings.BLOCK_SIZE].add(binding.inside[0])
+        block_owners[record.get_block_index(binding.external)].add(binding.inside[0])
     kinds = {(transit.sent.protocol, transit.side, transit.is_inbound) for transit in record.emissions}
     situations = {"each protocol in each direction, and a hairpin": len(kinds) == 7,
                   "a block that changed its owner": max(map(len, block_owners.values()), default=0) > 1,

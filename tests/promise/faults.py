@@ -4,17 +4,16 @@ import random
 import threading
 import time
 from contextlib import contextmanager
-from datetime import datetime
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import settings
 from group import wait_until
-from settings import LEASE_S, NODE_NAMES
+from recoveries import describe_recovery
+from settings import DISK_TIMEOUT_S, LEASE_S, NODE_NAMES
 from traffic import ACTIVE_SUBSCRIBER_COUNT
 
 DISK_THREAD_NAMES = ("disk", "disk-log", "audit-writer")
 MAX_POWER_LOSS_ATTEMPTS = 50
-DISK_TIMEOUT_S = 0.5  # After which the group leaves a disk out.
 
 
 class Faults:
@@ -182,11 +181,12 @@ class Faults:
     def restart_group(self, primary, replicas):
         names = self._random.sample([primary, *replicas], 3)
         self._group.stop_nodes(names, SIGTERM)
+        stopped_s = time.monotonic()
         disk = self._random.choice(["kept", "empty", "stale"])
         self._group.replace_disk(names[0], disk)
         for name in names:
             self._group.start_node(name)
-        return {"may_stop_service": True, "node": names[0], "disk": disk}
+        return {"may_stop_service": True, "node": names[0], "disk": disk, "stopped_s": stopped_s}
 
     def _kill_and_recover(self, names):
         self._group.stop_nodes(names, SIGKILL)
@@ -195,12 +195,9 @@ class Faults:
         for name in names:
             wait_until(lambda: self._group.send_request(name, command="status"), f"status of node {name}")
         time.sleep(2 * LEASE_S)
+        request_s = time.monotonic()
         reply, = wait_until(lambda: self._group.send_request(names[0], command="recover"), "recovery")
-        fields = {"may_stop_service": True, "epoch": reply["epoch"]}
-        if "complete_until" in reply:
-            wall_time_s = datetime.fromisoformat(reply["complete_until"].replace("Z", "+00:00")).timestamp()
-            fields["complete_until_s"] = wall_time_s - self._run["wall_offset_s"]
-        return fields
+        return describe_recovery(reply, request_s, self._run["wall_offset_s"])
 
     def kill_both_replicas(self, _, replicas):
         return self._kill_and_recover(replicas)

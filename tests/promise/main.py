@@ -7,7 +7,6 @@ import shutil
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from signal import SIGTERM
@@ -15,12 +14,11 @@ from signal import SIGTERM
 import checks
 import settings
 from faults import FAULT_NAMES, MEMORY_LOSS_FAULT_NAMES, Faults
-from frames import INSIDE
 from group import GATEWAY_ADDRESS, Group
+from lookups import look_up_ports
 from record import Record
+from recoveries import import_recoveries
 from traffic import Traffic
-
-LOOKUP_COUNT = 100
 
 
 def parse_options():
@@ -39,6 +37,8 @@ def parse_options():
     add("--faults", type=lambda text: text.split(","), help="these faults once each, instead of random ones")
     add("--last-fault", choices=MEMORY_LOSS_FAULT_NAMES, help="ends a local run; a random one if not given")
     add("--rate", type=int, default=20000, help="packets a second")
+    add("--block-size", type=int, default=settings.BLOCK_SIZE,
+        help="nat.port_block_size: the traffic exhausts the pool at 1024, and uses a tenth of it at 64")
     add("--output-commit", choices=["all", "dependency"], default="dependency",
         help="replication.output_commit")
     add("--standby", choices=["cold", "hot"], default="hot", help="replication.standby")
@@ -50,6 +50,11 @@ def parse_options():
         help="for configure: HOST:PORT of the traffic's machine")
     add("--audit-directory", type=Path, action="append",
         help="for check: a copy of a node's audit/; repeatable")
+    add("--recoveries", type=Path,
+        help="for check: a line for each power loss of a remote group, with the Unix time just before"
+             " `ftnat recover --json`, a space and its output")
+    add("--all-lookups", action="store_true",
+        help="also look up the first and the last packet of every use of a block")
     options = parser.parse_args()
     if options.action == "configure" and len((options.nodes or "").split(",")) != 3:
         parser.error("configure needs --nodes with three addresses")
@@ -69,10 +74,12 @@ def record_traffic(options):
     """Yields the Traffic and the dictionary of run.json, and saves both even if the run fails."""
     run = {"events": [], "output_commit": options.output_commit, "max_outage_s": options.max_outage_ms / 1000,
            "wall_offset_s": time.time() - time.monotonic(), "hold_queue_overflows": [],
+           "block_size": options.block_size,
            "significant_loss_count": 3 if options.action == "remote" else 1}  # A real network loses packets.
     gateway = None
     try:
-        with Traffic(options.wire, options.directory, options.seed, options.rate) as traffic:
+        with Traffic(options.wire, options.directory, options.seed, options.rate,
+                     options.block_size) as traffic:
             if options.port == "tunnel":
                 with open(options.directory / "gateway.log", "a") as log:
                     gateway = subprocess.Popen([options.ftnat, "gateway", "--config",
@@ -122,47 +129,19 @@ def run_local_group(options):
         group.stop_nodes(settings.NODE_NAMES, SIGTERM)
 
 
-def get_block_use(transit):
-    """The subscriber and the port block of an emitted outbound packet."""
-    return transit.sent.source[0], transit.emitted.source[1] // settings.BLOCK_SIZE
-
-
-def look_up_ports(options, record, audit_directories):
-    """Asks each trail who held the external port of a sample of packets when they were emitted."""
-    def look_up(transit):
-        command = [options.ftnat, "lookup", f"203.0.113.1:{transit.emitted.source[1]}", "--json",
-                   "--at", f"{transit.received_s + record.run['wall_offset_s'] + 0.001:.3f}", "--directory"]
-        return transit.sent.serial, [json.loads(subprocess.run([*command, directory],
-                                                               stdout=subprocess.PIPE).stdout)
-                                     for directory in audit_directories]
-
-    # Half of the sample is each block's first packets under a new owner, where a late record would show.
-    outbound = [transit for transit in record.emissions
-                if transit.side == INSIDE and transit.received_s - transit.sent_s < settings.QUARANTINE_S]
-    first_uses = {get_block_use(transit): transit for transit in reversed(outbound)}
-    generator = random.Random(options.seed)
-    sample_size = LOOKUP_COUNT // (10 if options.faults else 1)
-    sample = [transit for population in (outbound, list(first_uses.values()))
-              for transit in generator.sample(population, min(sample_size, len(population)))]
-    # The records of the packets just before a recovery are the likeliest to be lost.
-    for recovery in record.find_events("epoch"):
-        tail = [transit for transit in outbound if transit.epoch < recovery["epoch"]
-                and recovery["start_s"] - checks.MAX_LOST_TAIL_S < transit.received_s]
-        new_uses = [transit for transit in tail if first_uses[get_block_use(transit)] is transit]
-        sample += new_uses + generator.sample(tail, min(sample_size // 2, len(tail)))
-    with ThreadPoolExecutor(4) as pool:
-        record.run["lookups"] = list(pool.map(look_up, sample))
-    (options.directory / "run.json").write_text(json.dumps(record.run))
-
-
 def check_record(options):
     record = Record(options.directory)
+    if options.recoveries:
+        import_recoveries(record, options.recoveries.read_text().splitlines(), options.wait_for_disk)
     if audit_directories := options.audit_directory or sorted(options.directory.glob("group-data/?/audit")):
         look_up_ports(options, record, audit_directories)
-    longest_outage_s = max((end_s - start_s for start_s, end_s in checks.find_outages(record)), default=0)
+    outage_s, opening_outage_s = (
+        max((end_s - start_s for start_s, end_s in checks.find_outages(record, gaps)), default=0)
+        for gaps in (record.gaps, record.opening_gaps))
     print(f"{options.directory}: {len(record.transits)} packets sent, {len(record.emissions)} emitted,"
           f" {len(record.events)} events, {len({transit.epoch for transit in record.emissions})} epochs,"
-          f" {len(record.run.get('lookups', []))} lookups, longest outage {longest_outage_s * 1000:.0f} ms")
+          f" {len(record.run.get('lookups', []))} lookups, longest outage {outage_s * 1000:.0f} ms"
+          + (f", and {opening_outage_s * 1000:.0f} ms for new connections" if opening_outage_s else ""))
     failed_count = 0
     for name, check in checks.CHECKS.items():
         if violations := list(check(record)):

@@ -49,6 +49,18 @@ class Binding:
     expiry_s: float
 
 
+def find_gaps(sent, emitted):
+    """(start_s, end_s) of each period over 20 ms with a transit of `sent` and none of `emitted`."""
+    times = sorted([(transit.sent_s, False) for transit in sent]
+                   + [(transit.received_s, True) for transit in emitted])
+    gaps, start_s = [], None
+    for time_s, is_emission in times + [(times[-1][0], True)]:
+        if is_emission and start_s and time_s - start_s > 0.02:
+            gaps.append((start_s, time_s))
+        start_s = None if is_emission else start_s or time_s
+    return gaps
+
+
 class Record:
     def __init__(self, directory):
         self.run = json.loads((directory / "run.json").read_text())
@@ -58,7 +70,6 @@ class Record:
         self.invalid_frames = []
         self.error_count = 0
         entries, _ = split_entries((directory / "frames.bin").read_bytes())
-        recovery_epochs = [event["epoch"] for event in self.events if event.get("may_lose_state")]
         for time_s, queue_or_epoch, side, kind, frame in entries:
             packet = parse_frame(frame)
             if kind != EMITTED:
@@ -73,8 +84,16 @@ class Record:
                 transit = self.transits[packet.serial]
                 transit.emitted, transit.emitted_side = packet, side
                 transit.epoch, transit.received_s = queue_or_epoch, time_s
-                transit.generation = sum(queue_or_epoch >= epoch for epoch in recovery_epochs)
                 self.emissions.append(transit)
+        self.assign_generations()
+
+    def assign_generations(self):
+        recovery_epochs = [event["epoch"] for event in self.find_events("may_lose_state")]
+        for transit in self.emissions:
+            transit.generation = sum(transit.epoch >= epoch for epoch in recovery_epochs)
+
+    def get_block_index(self, endpoint):
+        return settings.get_block_index(endpoint[1], self.run["block_size"])
 
     def find_events(self, field):
         return [event for event in self.events if event.get(field)]
@@ -100,12 +119,18 @@ class Record:
 
     @cached_property
     def gaps(self):
-        """(start_s, end_s) of each period over 20 ms in which packets were sent and none was emitted."""
-        times = sorted([(transit.sent_s, False) for transit in self.transits.values()]
-                       + [(transit.received_s, True) for transit in self.emissions])
-        gaps, start_s = [], None
-        for time_s, is_emission in times + [(times[-1][0], True)]:
-            if is_emission and start_s and time_s - start_s > 0.02:
-                gaps.append((start_s, time_s))
-            start_s = None if is_emission else start_s or time_s
-        return gaps
+        return find_gaps(self.transits.values(), self.emissions)
+
+    @cached_property
+    def opening_gaps(self):
+        """The gaps among the packets that open a connection. Established flows hide a stalled log.
+
+        There are none in a pool that the traffic exhausts, since it refuses connections at any time.
+        """
+        if self.run["block_size"] > settings.MAX_AMPLE_BLOCK_SIZE:
+            return []
+        first_emissions = {transit.outbound_key: transit for transit in reversed(self.emissions)
+                           if transit.side == INSIDE}
+        first_transits = {transit.outbound_key: transit for transit in reversed(self.transits.values())
+                          if transit.side == INSIDE}
+        return find_gaps(first_transits.values(), first_emissions.values())

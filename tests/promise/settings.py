@@ -4,15 +4,21 @@ from frames import ICMP, TCP, UDP
 INSIDE_BASE = 0x64400000  # 100.64.0.0/24
 EXTERNAL_ADDRESS = 0xCB007101  # 203.0.113.1
 REMOTE_BASE = 0xC6120000  # 198.18.0.0/15
-BLOCK_SIZE = 1024  # 63 blocks.
+BLOCK_SIZE = 1024  # The default of --block-size: 63 blocks.
+MAX_AMPLE_BLOCK_SIZE = 256  # 252 blocks, which the traffic cannot exhaust.
 MAX_PORTS = 14
 MAX_CONNECTIONS = 16
 TIMEOUTS_S = {UDP: 1.5, TCP: 2.0, ICMP: 1.2}
 QUARANTINE_S = 0.7
 LEASE_S = 0.2
+DISK_TIMEOUT_S = 0.5  # After which the group leaves a disk out.
 WORKER_COUNT = 3
 FIRST_DENIED_PORT = 7000  # Policy version v denies the remote ports from this one to this one plus v.
 NODE_NAMES = "abc"
+
+
+def get_block_index(port, block_size):
+    return (port - 1024) // block_size
 
 
 def format_config(options, node_addresses, policy_version=0):
@@ -23,7 +29,7 @@ def format_config(options, node_addresses, policy_version=0):
 [nat]
 inside_prefixes = "100.64.0.0/24"
 external_prefixes = "203.0.113.1"
-port_block_size = {BLOCK_SIZE}
+port_block_size = {options.block_size}
 max_connections = 20000
 max_ports_per_subscriber = {MAX_PORTS}
 max_connections_per_subscriber = {MAX_CONNECTIONS}

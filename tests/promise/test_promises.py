@@ -11,7 +11,9 @@ import pytest
 import settings
 from checks import CHECKS, get_complete_time
 from frames import INSIDE, OUTSIDE, TCP, UDP
+from lookups import find_use_boundaries
 from record import Record
+from recoveries import import_recoveries
 
 FAULTS_BY_MODE = {
     ("all", "cold"): "pause_primary_briefly,reload_and_kill_primary,switch_over,isolate_primary,"
@@ -111,6 +113,16 @@ def stop_service(record):
     record.events = []
 
 
+def stop_new_connections(record):
+    """Established flows go on, so no gap shows among all packets."""
+    start_s = record.emissions[0].received_s + 0.5
+    open_keys = {transit.outbound_key for transit in record.emissions if transit.received_s < start_s}
+    record.emissions = [transit for transit in record.emissions
+                        if not 0 < transit.received_s - start_s < 1.1 or transit.outbound_key in open_keys]
+    record.events = []
+    record.gaps, record.run["block_size"] = [], settings.MAX_AMPLE_BLOCK_SIZE
+
+
 def change_counter(record, count, read_index=0):
     row = next(row for row in record.find_events("counters")[read_index]["counters"]
                if row[0] == settings.INSIDE_BASE + 200)
@@ -197,6 +209,16 @@ def rebind_after_power_loss(record, subscriber):
         received_s=last.sent_s + 1, generation=1)]
 
 
+def rebind_after_long_outage(record, subscriber, port_offset):
+    """The outage is longer than every timeout, so only the recovery quarantine forbids the new binding."""
+    last = select_packets(record)[-1]
+    time_s, (address, port) = last.sent_s + 10, last.emitted.source
+    record.events = [{"may_lose_state": True, "epoch": last.epoch + 1, "request_s": time_s - 2}]
+    record.emissions = [last, dataclasses.replace(
+        last, sent=last.sent._replace(source=(subscriber, 1)), sent_s=time_s, received_s=time_s,
+        emitted=last.emitted._replace(source=(address, port ^ port_offset)), epoch=last.epoch + 1)]
+
+
 CORRUPTIONS = [
     ("frames", lambda record: change_packet(record, "emitted", destination=(1, 1))),
     ("duplicates", lambda record: record.emissions.append(record.emissions[-1])),
@@ -207,6 +229,8 @@ CORRUPTIONS = [
     ("double_binding", lambda record: rebind_after_power_loss(record, settings.INSIDE_BASE + 200)),
     ("quarantine", reuse_block_in_quarantine),
     ("quarantine", lambda record: rebind_after_power_loss(record, settings.INSIDE_BASE + 1)),
+    ("recovery_quarantine", lambda record: rebind_after_long_outage(record, settings.INSIDE_BASE + 200, 0)),
+    ("recovery_quarantine", lambda record: rebind_after_long_outage(record, settings.INSIDE_BASE + 1, 1)),
     ("quotas", exceed_quota),
     ("unsolicited", lambda record: change_packet(record, "emitted", OUTSIDE, source=(1, 1))),
     ("firewall", lambda record: record.find_events("policy_version")[0].update(policy_version=2)),
@@ -215,6 +239,7 @@ CORRUPTIONS = [
     ("live_connections", drop_packet_after_lost_tail),
     ("lossless_events", drop_packet_in_lossless_event),
     ("outages", stop_service),
+    ("outages", stop_new_connections),
     ("counters", lambda record: change_counter(record, count_emitted_packets(record) - 1)),
     ("counters", lambda record: change_counter(record, count_sent_packets(record) + 1)),
     ("counters", forget_count_in_recovery),
@@ -245,6 +270,13 @@ def test_a_counted_overflow_explains_a_drop_behind_a_backlog(record):
     assert not list(CHECKS["live_connections"](record))
 
 
+@pytest.mark.parametrize("stopped_s, violation_count", [(10.31, 0), (10.3, 1)])
+def test_a_stop_of_the_group_explains_only_the_drops_before_its_end(record, stopped_s, violation_count):
+    drop_packet_behind_backlog(record)
+    record.events = [{"start_s": 10.2, "stopped_s": stopped_s, "end_s": 11}]
+    assert len(list(CHECKS["live_connections"](record))) == violation_count
+
+
 def test_a_lost_tail_explains_a_direction_that_never_passes_again(record):
     drop_packet_after_lost_tail(record, has_inbound_packet=False)
     assert not list(CHECKS["live_connections"](record))
@@ -253,6 +285,24 @@ def test_a_lost_tail_explains_a_direction_that_never_passes_again(record):
 def test_a_right_answer_may_be_uncertain_just_before_a_recovery(record):
     lose_audit_record(record, [{"subscriber": "100.64.0.200"}])
     assert not list(CHECKS["lookups"](record))
+
+
+def test_an_imported_recovery_spans_its_outage(record):
+    expected, = record.find_events("may_lose_state")
+    wall_time_s = expected["request_s"] + record.run["wall_offset_s"]
+    import_recoveries(record, [f'{wall_time_s} {{"epoch": {expected["epoch"]}}}'], waits_for_disk=False)
+    event, = record.events
+    assert event["may_lose_state"] and event["request_s"] == pytest.approx(expected["request_s"], abs=0.001)
+    assert event["start_s"] < event["request_s"] < event["end_s"]
+    with pytest.raises(ValueError, match="no frames before or after"):
+        import_recoveries(record, [f'{wall_time_s} {{"epoch": 1}}'], waits_for_disk=False)
+
+
+def test_a_pause_of_a_quarantine_ends_a_use_of_a_block(record):
+    first = select_packets(record)[0]
+    times_s = [0, 0.1, 0.2, 0.21 + settings.QUARANTINE_S]
+    transits = [dataclasses.replace(first, sent_s=time_s, received_s=time_s) for time_s in times_s]
+    assert find_use_boundaries(record, transits) == [transits[index] for index in (0, 2, 3, 3)]
 
 
 def test_every_check_has_a_corruption():

@@ -38,11 +38,12 @@ class Flow:
 class Traffic:
     """A context manager that sends `rate` packets a second on its own thread while is_paused is false."""
 
-    def __init__(self, wire_path, directory, seed, rate):
+    def __init__(self, wire_path, directory, seed, rate, block_size):
         self.is_paused = True
         self.policy_version = 0
         self.block_transfer_event = threading.Event()  # Set whenever a block is seen with another owner.
         self._block_owners = {}
+        self._block_size = block_size
         self._rate = rate
         self._random = random.Random(seed)
         self._is_stopping = False
@@ -182,7 +183,7 @@ class Traffic:
         flow.sequences[side] = max(flow.sequences[side], sequence)
         if side == INSIDE:
             flow.external = packet.source
-            block = packet.source[1] // settings.BLOCK_SIZE
+            block = settings.get_block_index(packet.source[1], self._block_size)
             if self._block_owners.setdefault(block, flow.inside[0]) != flow.inside[0]:
                 self._block_owners[block] = flow.inside[0]
                 self.block_transfer_event.set()

@@ -1,0 +1,66 @@
+"""Asks the audit trails about emitted packets, and adds the replies to the record."""
+import json
+import random
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import settings
+from checks import MAX_LOST_TAIL_S
+from frames import INSIDE
+
+LOOKUP_COUNT = 100
+
+
+def get_block_use(record, transit):
+    """The subscriber and the port block of an emitted outbound packet."""
+    return transit.sent.source[0], record.get_block_index(transit.emitted.source)
+
+
+def sample_packets(options, record, outbound):
+    """Half of the sample is each block's first packets under a new owner, where a late record would show."""
+    first_uses = {get_block_use(record, transit): transit for transit in reversed(outbound)}
+    generator = random.Random(options.seed)
+    sample_size = LOOKUP_COUNT // (10 if options.faults else 1)
+    sample = [transit for population in (outbound, list(first_uses.values()))
+              for transit in generator.sample(population, min(sample_size, len(population)))]
+    # The records of the packets just before a recovery are the likeliest to be lost.
+    for recovery in record.find_events("epoch"):
+        tail = [transit for transit in outbound if transit.epoch < recovery["epoch"]
+                and recovery["start_s"] - MAX_LOST_TAIL_S < transit.received_s]
+        new_uses = [transit for transit in tail if first_uses[get_block_use(record, transit)] is transit]
+        sample += new_uses + generator.sample(tail, min(sample_size // 2, len(tail)))
+    return sample
+
+
+def find_use_boundaries(record, outbound):
+    """The first and the last packet of each period in which one subscriber used a block in one epoch.
+
+    A period ends at a pause that is long enough for a release, so one holding covers all of its packets.
+    """
+    periods, latest_periods = [], {}
+    for transit in outbound:
+        period = latest_periods.get(key := (get_block_use(record, transit), transit.epoch))
+        if period is None or transit.received_s - period[-1].sent_s > settings.QUARANTINE_S:
+            periods.append(period := [transit, transit])
+            latest_periods[key] = period
+        period[-1] = transit
+    return [transit for period in periods for transit in period]
+
+
+def look_up_ports(options, record, audit_directories):
+    """Asks each trail who held the external port of a packet when it was emitted."""
+    def look_up(transit):
+        command = [options.ftnat, "lookup", f"203.0.113.1:{transit.emitted.source[1]}", "--json",
+                   "--at", f"{transit.received_s + record.run['wall_offset_s'] + 0.001:.3f}", "--directory"]
+        return transit.sent.serial, [json.loads(subprocess.run([*command, directory],
+                                                               stdout=subprocess.PIPE).stdout)
+                                     for directory in audit_directories]
+
+    outbound = [transit for transit in record.emissions
+                if transit.side == INSIDE and transit.received_s - transit.sent_s < settings.QUARANTINE_S]
+    sample = sample_packets(options, record, outbound)
+    if options.all_lookups:
+        sample += find_use_boundaries(record, outbound)
+    with ThreadPoolExecutor(4) as pool:
+        record.run["lookups"] = list(pool.map(look_up, sample))
+    (options.directory / "run.json").write_text(json.dumps(record.run))
