@@ -179,3 +179,43 @@ The stricter checks and the new fault then found:
 | `live_connections` | When a commit ended a stall of 250 ms, the oldest held frame had expired, and every younger frame released with it was dropped too | Expired frames are dropped before the release |
 | `live_connections` | The checker: a tail of 250 ms had moved one direction of a TCP connection beyond the recovered window. The other direction passed, so the connection looked intact | TCP connections with a packet in a lost tail are judged again only once both directions have passed; P2 does not cover them |
 | `coverage` | The settings: `dns` had its default of 30 s, so the recovery quarantine kept every block for 34 s. This first looked like a leak of blocks | `dns` equals `udp`, so a run now also sees the quarantine end |
+
+## Real power losses
+
+A remote run could not judge a power loss, and three checks would have passed without testing anything:
+
+| Gap | Now |
+| --- | --- |
+| A remote record had no events, so a lost tail looked like a broken promise | `check --recoveries` reads the replies of `ftnat recover`, and takes each failure's time from the frames |
+| `double_binding` counts the outage toward a timeout of at most 2 s, and a real outage took 1.2 to 3.4 s | `recovery_quarantine` counts from the command. On one host f00ffe8 fails it in one of three runs, with 64 violations. The same run fails `quarantine`, and the other two pass every check |
+| `outages` saw only a stop of all packets, and established flows hide a stalled log | It also judges the first packets of connections. With 63 blocks, refusals alone make such gaps of 100 to 930 ms, so this needs `--block-size 256` or less |
+| 200 sampled lookups | `--all-lookups` asks for the first and last packet of every use of a block: 2,400 to 7,200 lookups on each node |
+
+These are all the runs on separate machines. docs/promise-check.md and docs/tunnel.md have the setups. A pair is a full pool and one with a tenth in use.
+
+| Code | Runs | Result |
+| --- | --- | --- |
+| ea1e9af | A pair, 9 power losses, fast disks | Passed |
+| ea1e9af | A pair, 18 power losses at 400 IOPS, 8 recovered on two nodes | **`outages` and `lookups` failed.** The schedule ended with all three nodes stopped and no recovery. The outage is that stop, and the 15 lookups of each run are of its last 0.1 s, where the trails end. All other lookups were right |
+| ea1e9af | A pair, single faults | **`live_connections` failed** once in the emptier pool |
+| b0df8e0 | The bench, six runs of two power losses | No port bound twice. One run, `wait_for_disk` at 400 IOPS, is not in the table: its warm-up took 26 s and refused 119,743 connections, and the losses were timed for a short one |
+| 076d519 | A pair, 11 power losses; the bench, two runs | Passed; no port bound twice |
+| 076d519 | A pair, single faults | **`live_connections` failed** five times in the emptier pool |
+| 076d519 | One host, four modes | Three passed. `all`, `cold` **failed** `live_connections` with 60 violations |
+
+None of these failures was the product's:
+
+- **Loss in the tunnel.** All six violations on four machines fall between the start of 20% loss on the primary's whole interface and its
+  takeover. That drops emitted frames, and the flow that was traced passed again between and after its losses. The check was left as it is. The
+  same loss on the links between the nodes alone gave no violation.
+- **An abandoned switchover.** With SIGTERM on all three, the primary steered the traffic to a target that was stopping too, gave up after
+  21 ms, and served for 10 ms more in the same epoch. docs/guarantees.md says that such packets are lost. The check had assumed one queue
+  for each epoch. It now leaves out packets sent between the signals and the last exit, and the same record passes with the exit's time from the log.
+
+Seen, and left as they are:
+
+- A recovery whose first batch reached no disk is repeated with the same epoch number. That happened three times, and no check failed.
+- At 400 IOPS the replicas' first snapshots after a recovery take over 500 ms, so their disks are left out for about 0.3 s. The status says
+  `protected` for 0.3 s before it says so. New connections seem to wait for that timeout: the first packet's p99 is 470-480 ms.
+- The bench runs had eight outages of 6 to 278 ms with no fault. One was a takeover, with all three nodes reporting silent peers. The longest left
+  nothing in any log, and its cause was not established.
