@@ -217,5 +217,5 @@ Seen, and left as they are:
 - A recovery whose first batch reached no disk is repeated with the same epoch number. That happened three times, and no check failed.
 - At 400 IOPS the replicas' first snapshots after a recovery take over 500 ms, so their disks are left out for about 0.3 s. The status says
   `protected` for 0.3 s before it says so. New connections seem to wait for that timeout: the first packet's p99 is 470-480 ms.
-- The bench runs had eight outages of 6 to 278 ms with no fault. One was a takeover, with all three nodes reporting silent peers. The longest left
+- The bench runs had eight outages of 6 to 278 ms with no fault. The logs of two were read. One was a takeover, with nodes reporting silent peers. The longest left
   nothing in any log, and its cause was not established.
