@@ -219,3 +219,6 @@ Seen, and left as they are:
   `protected` for 0.3 s before it says so. New connections seem to wait for that timeout: the first packet's p99 is 470-480 ms.
 - The bench runs had eight outages of 6 to 278 ms with no fault. The logs of two were read. One was a takeover, with nodes reporting silent peers. The longest left
   nothing in any log, and its cause was not established.
+
+A second reader found that the exemption for a stop of all three nodes covered every such stop. It now applies only if a node
+logs that it stopped without its switchover.

@@ -114,8 +114,9 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
   const std::size_t hashed_count = offered_.size();  // Those that the last call kept.
   offered_.resize(staged_.size());
   // Young packets that waited behind old ones would fill the stage.
-  const bool can_wait = std::ranges::all_of(
-      staged_, [&](const PacketRecord& record) { return now_ns - record.scheduled_ns < optional_delay_ns_; });
+  const bool can_wait = std::ranges::all_of(staged_, [&](const PacketRecord& record) {
+    return now_ns - record.scheduled_ns < std::min(optional_delay_ns_, max_delay_ns);
+  });
   for (std::size_t index = 0; index < staged_.size(); ++index) {
     PacketRecord& record = staged_[index];
     if (index >= hashed_count)

@@ -180,13 +180,15 @@ class Faults:
 
     def restart_group(self, primary, replicas):
         names = self._random.sample([primary, *replicas], 3)
+        abandoned_count = self._group.count_abandoned_switchovers()
         self._group.stop_nodes(names, SIGTERM)
-        stopped_s = time.monotonic()
+        has_abandoned = self._group.count_abandoned_switchovers() > abandoned_count
+        stop_details = {"stopped_s": time.monotonic()} if has_abandoned else {}
         disk = self._random.choice(["kept", "empty", "stale"])
         self._group.replace_disk(names[0], disk)
         for name in names:
             self._group.start_node(name)
-        return {"may_stop_service": True, "node": names[0], "disk": disk, "stopped_s": stopped_s}
+        return {"may_stop_service": True, "node": names[0], "disk": disk, **stop_details}
 
     def _kill_and_recover(self, names):
         self._group.stop_nodes(names, SIGKILL)

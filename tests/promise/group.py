@@ -91,6 +91,10 @@ class Group:
         for thread_id in self._frozen_thread_ids.pop(name):
             call_ptrace(PTRACE_DETACH, thread_id)
 
+    def count_abandoned_switchovers(self):
+        return sum(path.read_text(errors="replace").count("stopping without a switchover")
+                   for path in self._options.directory.glob("*.log"))
+
     def stop_nodes(self, names, signal_number):
         self.signal_nodes(names, signal_number)
         for name in names:
