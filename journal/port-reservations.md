@@ -85,3 +85,24 @@ the first of the other fixes to the state machine, and the fair dropping under o
 - **Taking a block is the only moment to return a spare one.** During a recovery quarantine that fails, and a full address takes
   no more. With blocks of up to 16 ports nothing else touches a spare block, so half of the address stayed spare. The idle
   reserver now returns them when the quarantine ends.
+
+## The cost in a connection storm
+
+At the stated load nothing showed. At 2M new connections a second, `connection-storm.toml` went from outages of 37, 32 and 39 ms
+to 1,241, 1,198 and 149 ms, alternated with f00ffe8. The log grew from 146 to 172 MB/s: one record for the last ACK of each
+handshake, and one for each set of reserved ports. They were not measured apart.
+
+| Share of 32 CPUs during the storm, by `perf` | f00ffe8 | With both |
+| --- | --- | --- |
+| The three followers | 15.2% | 19.7% |
+| The three disk logs | 1.6% | 2.5% |
+
+The bench gives these threads 12.5% of the CPUs, and the excess preempts the primary's workers. f00ffe8 was at the edge already:
+its one profiled run had 565 ms. The added time is spread thinly; no new function has over 0.6%.
+
+| Attempt | Result |
+| --- | --- |
+| Prefetch the blocks of both sets, copy the disk log in runs, inline the hashes | No gain outside the noise: 289, 1,453 and 2,146 ms against 42, 37 and 43 |
+| `--workers 12`, to leave CPUs for replay | The bench gave them to the generator: 1,482, 1,531 and 2,773 ms against 125, 35 and 60 |
+
+It is still open. Replay needs CPUs of its own, or a shorter record for an update of a known connection.
