@@ -43,3 +43,10 @@ positions, each the same as f00ffe8's.
   exceed it by the slots that it had taken for replay.
 - A wrong checksum does not prove that a file is corrupt, since a later format may compute it differently. A plausible header
   with a higher version therefore refuses the start. The price is that one flipped bit in that field does too.
+
+## A corrupt version field
+
+The first migration took any plausible header for a later format version, on the guess that a later version
+might change the checksum. The fault suite's corrupt disk then hit byte 12 of a short log file, and the node
+refused to start ("has format version 8") instead of ignoring the file and fetching the state. The version now
+counts only under a valid checksum, and the first 14 bytes of a unit are the same in every version.

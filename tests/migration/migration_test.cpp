@@ -95,7 +95,15 @@ TEST_F(Migration, ALogThatDivergesIsIgnored) {
 
 TEST_F(Migration, ALogOfALaterVersionIsRefused) {
   log_[offsetof(version1::UnitHeader, version)] = kLogFormatVersion + 1;
+  repair_checksum(MutableBytes(log_).first(load_unaligned<version1::UnitHeader>(log_.data()).size_bytes));
   check_refusal(get_version1_layout());
+}
+
+TEST_F(Migration, ACorruptVersionFieldIsNotALaterVersion) {
+  for (const std::uint8_t version : {0, 2, 8, 255}) {
+    log_[offsetof(version1::UnitHeader, version)] = version;
+    check_loaded(347, 56);
+  }
 }
 
 TEST_F(Migration, AStateThatDoesNotFitTheConfigurationIsRefused) {

@@ -6,11 +6,13 @@ import struct
 from pathlib import Path
 
 import pytest
+import xxhash
 
 from local_group import NODE_NAMES, SECOND_POLICY, WAIT_TIMEOUT_S, LocalGroup, wait_until
 from make_fixtures import DROP_TIMEOUT_S, copy_data_directories
 
 FIXTURES = Path(__file__).parents[1] / "fixtures" / "version1"
+SIZE_OFFSET = 8
 VERSION_OFFSET = 12
 POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
 
@@ -85,6 +87,8 @@ def test_a_later_version_is_refused_and_kept(pattern, tmp_path):
         path = max((tmp_path / "a" / "state").glob(pattern))
         contents = bytearray(path.read_bytes())
         struct.pack_into("<H", contents, VERSION_OFFSET, 99)
+        size_bytes, = struct.unpack_from("<I", contents, SIZE_OFFSET)
+        struct.pack_into("<Q", contents, 0, xxhash.xxh3_64_intdigest(contents[SIZE_OFFSET:size_bytes]))
         path.write_bytes(contents)
         files = read_state_files(tmp_path / "a")
         result = group.run_command("run", "--node", "a", check=False)

@@ -24,13 +24,11 @@ struct StateFile {
   std::uint16_t version = 0;  // 0: unreadable or corrupt.
 };
 
-// A later version may have another checksum, so a plausible header is enough to identify it.
-std::uint16_t parse_version(Bytes bytes, std::uint16_t current_version) {
-  if (const auto header = version1::parse_unit(bytes)) return header->version;
-  if (bytes.size() < sizeof(version1::UnitHeader)) return 0;
-  const auto header = load_unaligned<version1::UnitHeader>(bytes.data());
-  const bool is_plausible = header.version <= UINT8_MAX && header.size_bytes <= bytes.size();
-  return is_plausible && header.version > current_version ? header.version : 0;
+// Every format version starts with the same checksum, size and version. The version counts only under a valid
+// checksum, or one corrupt byte would keep a node from starting.
+std::uint16_t parse_version(Bytes bytes) {
+  const auto header = version1::parse_unit(bytes);
+  return header ? header->version : 0;
 }
 
 // Throws InputError for a later version.
@@ -38,7 +36,7 @@ std::uint16_t read_version(FileSystem& files, const std::string& name) {
   const std::uint16_t current_version = name.ends_with(".log") ? kLogFormatVersion : kSnapshotFormatVersion;
   std::uint16_t version = 0;
   try {
-    files.read_file(name, [&](Bytes bytes) { version = parse_version(bytes, current_version); });
+    files.read_file(name, [&](Bytes bytes) { version = parse_version(bytes); });
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());
   }
