@@ -37,12 +37,14 @@ function(add_layer name)
 endfunction()
 
 # Includes point only toward the front of this list.
-foreach(directory src/base src/packet src/log src/nat src/recovery src/group src/io src/config src/telemetry
-                  src/node src/fleet bench/traffic bench src/cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+set(FTNAT_LAYERS base packet log nat recovery group peer port config audit metrics datapath replica admin
+                 gateway node fleet)
+foreach(layer ${FTNAT_LAYERS})
+  add_subdirectory(src/${layer})
 endforeach()
+add_subdirectory(bench/traffic)
+add_subdirectory(bench)
+add_subdirectory(src/cli)
 
 include(cmake/install.cmake)
 

@@ -6,5 +6,5 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/bench/traffic/[^/]*$")
 add_library(ftnat_bench STATIC ${sources})
 target_include_directories(ftnat_bench PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(ftnat_bench PUBLIC ftnat_traffic ftnat_fleet ftnat_node ftnat_config ftnat_io
+target_link_libraries(ftnat_bench PUBLIC ftnat_traffic ftnat_fleet ftnat_node ftnat_config ftnat_port
                       PRIVATE PkgConfig::SECCOMP ${CSV_LIBRARY})

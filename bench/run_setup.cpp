@@ -41,10 +41,10 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
   TrafficOptions& traffic = setup.plan.traffic;
   const std::vector<std::string> overrides = options.get_config_overrides();
   // The CPU plan and the ring depend on the worker count, which an override may set.
-  const DatapathConfig datapath =
+  const config::DatapathConfig datapath =
       override_config(build_workload_config(workload, traffic), overrides).datapath;
   workload.nat.worker_count = datapath.worker_count;
-  const auto divide_cpus = datapath.port == PortKind::kTunnel ? plan_tunnel_cpus : plan_cpus;
+  const auto divide_cpus = datapath.port == config::PortKind::kTunnel ? plan_tunnel_cpus : plan_cpus;
   std::optional<double> peak_rate_pps;
   if (!options.finds_max_rate) peak_rate_pps = estimate_peak_packet_rate(workload, traffic);
   setup.cpus = divide_cpus(get_allowed_cpus(), {.worker_count = workload.nat.worker_count,
@@ -56,7 +56,7 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
   traffic.is_busy_polling = setup.cpus.is_pinned();
   if (options.finds_max_rate) add_search_capacity(workload, options.holds_connection_rate);
 
-  Config& config = setup.config = build_workload_config(workload, traffic);
+  config::Config& config = setup.config = build_workload_config(workload, traffic);
   add_local_nodes(config, directory.get_path(), setup.cpus);
   config.datapath.ring_file = directory.get_shared_memory_path() / "ring";
   if (std::ranges::count(list_all_faults(workload), FaultPhase::kSnapshot, &Fault::during) > 0) {
@@ -67,8 +67,8 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
 }
 
 Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
-  const Config& config = setup.config;
-  const ReplicationConfig& replication = config.replication;
+  const config::Config& config = setup.config;
+  const config::ReplicationConfig& replication = config.replication;
   return {{"workload", options.workload_path.filename()},
           {"scale", options.scale},
           {"overrides", options.overrides},
@@ -76,10 +76,10 @@ Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
           {"worker_count", config.datapath.worker_count},
           {"max_connections", config.layout.max_connections},
           {"node_count", config.nodes.size()},
-          {"output_commit", replication.output_commit == OutputCommit::kAll ? "all" : "dependency"},
-          {"standby", replication.standby == Standby::kCold ? "cold" : "hot"},
+          {"output_commit", replication.output_commit == config::OutputCommit::kAll ? "all" : "dependency"},
+          {"standby", replication.standby == config::Standby::kCold ? "cold" : "hot"},
           {"lease_ms", replication.lease_ms},
-          {"port", config.datapath.port == PortKind::kTunnel ? "tunnel" : "ring"},
+          {"port", config.datapath.port == config::PortKind::kTunnel ? "tunnel" : "ring"},
           {"is_headers_only", options.is_headers_only},
           {"is_pinned", setup.cpus.is_pinned()},
           {"cpus", to_string(setup.cpus)},
@@ -88,7 +88,7 @@ Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
 
 void print_setup(const BenchOptions& options, const RunSetup& setup) {
   const Workload& workload = setup.plan.workload;
-  const Config& config = setup.config;
+  const config::Config& config = setup.config;
   if (workload.trace.empty()) {
     print_progress(fmt::format(
         "{} subscribers, {} live connections, {} packets/s, {} connections/s",

@@ -12,7 +12,7 @@ namespace ftnat::bench {
 struct RunSetup {
   TrafficPlan plan;
   CpuPlan cpus;
-  Config config;
+  config::Config config;
 };
 
 // Throws InputError for a bad override.

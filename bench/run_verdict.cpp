@@ -11,7 +11,7 @@ namespace ftnat::bench {
 namespace {
 
 // How long after a fault a takeover or a snapshot fetch may follow from it.
-MonotonicNs get_grace_ns(const Config& config) {
+MonotonicNs get_grace_ns(const config::Config& config) {
   constexpr double kGraceS = 3;  // Plus two leases.
   return convert_to_ns(kGraceS + 2 * config.replication.lease_ms / 1000.0);
 }
@@ -41,7 +41,7 @@ void check_faults(Report& report, const Workload& workload, const std::vector<Fa
 
 // An overload may leave a replica so far behind that it needs a snapshot, and so may the warm-up.
 void check_states(Report& report, const Measurement& measurement, GroupHistory history, bool has_overload,
-                  const Config& config) {
+                  const config::Config& config) {
   if (history.divergence_count > 0) {
     add_failure(report, "replay",
                 fmt::format("a node's state diverged from the log {} times", history.divergence_count));
@@ -68,7 +68,7 @@ void check_group_counters(Report& report, const Measurement& measurement, const 
 
 Report judge_run(const BenchOptions& options, const Workload& workload, Measurement measurement,
                  const RunResult& totals, LocalGroup& group) {
-  const Config& config = group.get_config();
+  const config::Config& config = group.get_config();
   const GroupHistory history = group.get_monitor().get_history();
   const std::vector<MonotonicNs> takeover_times = group.get_monitor().get_takeover_times();
   measurement.takeover_count = takeover_times.size();

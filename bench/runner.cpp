@@ -39,12 +39,12 @@ BenchResult run_bench(const BenchOptions& options) {
   const RunDirectory directory(options.directory, options.keeps_directory);
   const RunSetup setup = plan_setup(options, std::move(loaded_plan), directory);
   const TrafficPlan& plan = setup.plan;
-  RingLayout layout = plan_ring_layout(plan.workload, plan.traffic);
-  if (setup.config.datapath.port == PortKind::kTunnel) layout = adapt_ring_layout(layout);
+  port::RingLayout layout = plan_ring_layout(plan.workload, plan.traffic);
+  if (setup.config.datapath.port == config::PortKind::kTunnel) layout = adapt_ring_layout(layout);
   check_memory(setup.config, estimate_memory_bytes(plan.workload, plan.traffic), layout);
   print_setup(options, setup);
 
-  RingNetwork ring(setup.config.datapath.ring_file, layout);
+  port::RingNetwork ring(setup.config.datapath.ring_file, layout);
   // The generator touches its memory, on any CPU, while the nodes touch theirs.
   auto pending_traffic = std::async(
       std::launch::async, [&] { return std::make_unique<TrafficRun>(plan.workload, ring, plan.traffic); });

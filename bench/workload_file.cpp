@@ -22,55 +22,56 @@ constexpr double kMaxClockOffsetS = 1e9;
 constexpr double kShareSumTolerance = 0.002;  // Accepts three shares of 0.333.
 constexpr std::size_t kMaxFaultCount = 1000;
 
-const EnumNames<FaultAction> kActionNames = {{"kill", FaultAction::kKill},
-                                             {"pause", FaultAction::kPause},
-                                             {"partition", FaultAction::kPartition},
-                                             {"partition_one_way", FaultAction::kPartitionOneWay},
-                                             {"partition_inbound", FaultAction::kPartitionInbound},
-                                             {"slow_link", FaultAction::kSlowLink},
-                                             {"lossy_link", FaultAction::kLossyLink},
-                                             {"small_mtu", FaultAction::kSmallMtu},
-                                             {"throttled_link", FaultAction::kThrottledLink},
-                                             {"switchover", FaultAction::kSwitchover},
-                                             {"stop", FaultAction::kStop},
-                                             {"full_disk", FaultAction::kFullDisk},
-                                             {"slow_disk", FaultAction::kSlowDisk},
-                                             {"blocked_log", FaultAction::kBlockedLog},
-                                             {"clock_jump", FaultAction::kClockJump},
-                                             {"stall_worker", FaultAction::kStallWorker},
-                                             {"slow_workers", FaultAction::kSlowWorkers}};
-const EnumNames<FaultTarget> kTargetNames = {{"primary", FaultTarget::kPrimary},
-                                             {"replica", FaultTarget::kReplica},
-                                             {"all", FaultTarget::kAll},
-                                             {"gateway", FaultTarget::kGateway}};
-const EnumNames<FaultDisk> kDiskNames = {{"kept", FaultDisk::kKept},
-                                         {"empty", FaultDisk::kEmpty},
-                                         {"stale", FaultDisk::kStale},
-                                         {"corrupt", FaultDisk::kCorrupt}};
-const EnumNames<FaultPhase> kPhaseNames = {
+const config::EnumNames<FaultAction> kActionNames = {{"kill", FaultAction::kKill},
+                                                     {"pause", FaultAction::kPause},
+                                                     {"partition", FaultAction::kPartition},
+                                                     {"partition_one_way", FaultAction::kPartitionOneWay},
+                                                     {"partition_inbound", FaultAction::kPartitionInbound},
+                                                     {"slow_link", FaultAction::kSlowLink},
+                                                     {"lossy_link", FaultAction::kLossyLink},
+                                                     {"small_mtu", FaultAction::kSmallMtu},
+                                                     {"throttled_link", FaultAction::kThrottledLink},
+                                                     {"switchover", FaultAction::kSwitchover},
+                                                     {"stop", FaultAction::kStop},
+                                                     {"full_disk", FaultAction::kFullDisk},
+                                                     {"slow_disk", FaultAction::kSlowDisk},
+                                                     {"blocked_log", FaultAction::kBlockedLog},
+                                                     {"clock_jump", FaultAction::kClockJump},
+                                                     {"stall_worker", FaultAction::kStallWorker},
+                                                     {"slow_workers", FaultAction::kSlowWorkers}};
+const config::EnumNames<FaultTarget> kTargetNames = {{"primary", FaultTarget::kPrimary},
+                                                     {"replica", FaultTarget::kReplica},
+                                                     {"all", FaultTarget::kAll},
+                                                     {"gateway", FaultTarget::kGateway}};
+const config::EnumNames<FaultDisk> kDiskNames = {{"kept", FaultDisk::kKept},
+                                                 {"empty", FaultDisk::kEmpty},
+                                                 {"stale", FaultDisk::kStale},
+                                                 {"corrupt", FaultDisk::kCorrupt}};
+const config::EnumNames<FaultPhase> kPhaseNames = {
     {"any", FaultPhase::kAny},           {"transmit", FaultPhase::kTransmit},
     {"snapshot", FaultPhase::kSnapshot}, {"catch_up", FaultPhase::kCatchUp},
     {"takeover", FaultPhase::kTakeover}, {"blocked_log", FaultPhase::kBlockedLog}};
 
 template <class Enum>
-std::string find_name(const EnumNames<Enum>& names, Enum value) {
+std::string find_name(const config::EnumNames<Enum>& names, Enum value) {
   return std::ranges::find(names, value, &std::pair<std::string, Enum>::second)->first;
 }
 
 template <class Value>
-void bind_optional(TomlTable& table, const std::string& key, std::optional<Value>& target,
-                   const TomlType<Value>& type) {
+void bind_optional(config::TomlTable& table, const std::string& key, std::optional<Value>& target,
+                   const config::TomlType<Value>& type) {
   Value value{};
   table.bind(key, value, type);
   if (table.has_key(key)) target = value;
 }
 
-TomlType<FrameSize> make_frame_size_type() {
+config::TomlType<FrameSize> make_frame_size_type() {
   const auto parse = [](const toml::node& node) -> std::optional<FrameSize> {
     const toml::array* pair = node.as_array();
     if (pair == nullptr || pair->size() != 2) return std::nullopt;
-    const auto bytes = make_integer_type<std::uint32_t>(kMinFrameBytes, kMaxFrameBytes).parse(pair->at(0));
-    const auto weight = make_number_type(0, kMaxRate).parse(pair->at(1));
+    const auto bytes =
+        config::make_integer_type<std::uint32_t>(kMinFrameBytes, kMaxFrameBytes).parse(pair->at(0));
+    const auto weight = config::make_number_type(0, kMaxRate).parse(pair->at(1));
     return bytes && weight ? std::optional(FrameSize{*bytes, *weight}) : std::nullopt;
   };
   return {fmt::format("[bytes, weight] with bytes from {} to {} and a weight of 0 or more", kMinFrameBytes,
@@ -107,7 +108,7 @@ std::vector<ShareTable> get_share_tables(Workload& workload) {
             {"malformed", &malformed}}}};
 }
 
-void check_share_sum(const TomlTable& root, const ShareTable& table) {
+void check_share_sum(const config::TomlTable& root, const ShareTable& table) {
   double sum = 0;
   std::vector<std::string> terms;
   for (const auto& [key, share] : table.shares) {
@@ -121,16 +122,16 @@ void check_share_sum(const TomlTable& root, const ShareTable& table) {
                                       is_exact ? "" : "at most ", sum, fmt::join(terms, ", ")));
 }
 
-void bind_nat(TomlTable& table, WorkloadNat& nat) {
-  table.bind_integer("worker_count", nat.worker_count, 1, kMaxWorkerCount);
+void bind_nat(config::TomlTable& table, WorkloadNat& nat) {
+  table.bind_integer("worker_count", nat.worker_count, 1, config::kMaxWorkerCount);
   table.bind_integer("external_address_count", nat.external_address_count, 1, kMaxWorkloadExternalCount);
   table.bind_integer("max_ports_per_subscriber", nat.max_ports_per_subscriber, 1, 65'536);
-  table.bind_integer("port_block_size", nat.port_block_size, 1, kDynamicPortCount);
+  table.bind_integer("port_block_size", nat.port_block_size, 1, nat::kDynamicPortCount);
   table.bind_enum("filtering", nat.filtering,
                   {{"address_and_port_dependent", FilteringMode::kAddressAndPortDependent},
                    {"address_dependent", FilteringMode::kAddressDependent},
                    {"endpoint_independent", FilteringMode::kEndpointIndependent}});
-  TomlTable& timeouts = table.bind_table("timeouts");
+  config::TomlTable& timeouts = table.bind_table("timeouts");
   timeouts.bind_number("tcp_established", nat.timeouts.tcp_established, kMinTimeS, kMaxTimeoutS);
   timeouts.bind_number("tcp_transitory", nat.timeouts.tcp_transitory, kMinTimeS, kMaxTimeoutS);
   timeouts.bind_number("tcp_closed", nat.timeouts.tcp_closed, kMinTimeS, kMaxTimeoutS);
@@ -140,7 +141,7 @@ void bind_nat(TomlTable& table, WorkloadNat& nat) {
   timeouts.bind_number("port_block_quarantine", nat.timeouts.port_block_quarantine, 0, kMaxTimeoutS);
 }
 
-void bind_burst(TomlTable& table, Burst& burst) {
+void bind_burst(config::TomlTable& table, Burst& burst) {
   table.require_keys({"at_s", "duration_s", "kind", "rate"});
   table.bind_number("at_s", burst.at_s, 0, kMaxWorkloadDurationS);
   table.bind_number("duration_s", burst.duration_s, kMinTimeS, kMaxWorkloadDurationS);
@@ -151,14 +152,14 @@ void bind_burst(TomlTable& table, Burst& burst) {
                    {"scan", BurstKind::kScan}});
   table.bind_number("rate", burst.rate, 0, kMaxRate);
   bind_optional(table, "subscriber_count", burst.subscriber_count,
-                make_integer_type<std::uint32_t>(1, kMaxWorkloadSubscriberCount));
+                config::make_integer_type<std::uint32_t>(1, kMaxWorkloadSubscriberCount));
 }
 
-void bind_fault(TomlTable& table, Fault& fault) {
+void bind_fault(config::TomlTable& table, Fault& fault) {
   table.require_keys({"target", "action"});
   table.bind_enum("target", fault.target, kTargetNames);
   table.bind_enum("action", fault.action, kActionNames);
-  bind_optional(table, "duration_s", fault.duration_s, make_number_type(0, kMaxWorkloadDurationS));
+  bind_optional(table, "duration_s", fault.duration_s, config::make_number_type(0, kMaxWorkloadDurationS));
   table.bind_enum("disk", fault.disk, kDiskNames);
   table.bind_enum("during", fault.during, kPhaseNames);
   table.bind_number("delay_ms", fault.delay_ms, 0, kMaxDelayMs);
@@ -199,25 +200,25 @@ void bind_fault(TomlTable& table, Fault& fault) {
   }
 }
 
-void bind_scheduled_fault(TomlTable& table, Fault& fault) {
+void bind_scheduled_fault(config::TomlTable& table, Fault& fault) {
   table.require_keys({"at_s"});
   table.bind_number("at_s", fault.at_s, 0, kMaxWorkloadDurationS);
   bind_fault(table, fault);
 }
 
-void bind_sequential_fault(TomlTable& table, Fault& fault) {
+void bind_sequential_fault(config::TomlTable& table, Fault& fault) {
   bind_fault(table, fault);
   table.bind_integer("count", fault.count, 1, kMaxFaultCount);
   if (fault.action != FaultAction::kSwitchover) table.require_keys({"duration_s"});
 }
 
-void bind_random_faults(TomlTable& table, RandomFaults& faults) {
+void bind_random_faults(config::TomlTable& table, RandomFaults& faults) {
   table.bind_integer("count", faults.count, 0, kMaxFaultCount);
-  bind_optional(table, "seed", faults.seed, make_integer_type<std::uint64_t>(0, INT64_MAX));
-  table.bind_list("actions", faults.actions, make_enum_type(kActionNames));
+  bind_optional(table, "seed", faults.seed, config::make_integer_type<std::uint64_t>(0, INT64_MAX));
+  table.bind_list("actions", faults.actions, config::make_enum_type(kActionNames));
 }
 
-void bind_workload(TomlTable& root, Workload& workload) {
+void bind_workload(config::TomlTable& root, Workload& workload) {
   root.bind_integer("seed", workload.seed, 0, INT64_MAX);
   root.bind_number("duration_s", workload.duration_s, kMinTimeS, kMaxWorkloadDurationS);
   root.bind_integer("subscriber_count", workload.subscriber_count, 1, kMaxWorkloadSubscriberCount);
@@ -228,7 +229,7 @@ void bind_workload(TomlTable& root, Workload& workload) {
   root.bind_bool("is_overload", workload.is_overload);
   root.bind_number("subscriber_skew", workload.subscriber_skew, 0, kMaxSkew);
   root.bind_integer("max_connections_per_subscriber", workload.max_connections_per_subscriber, 1,
-                    kMaxConnectionsPerSubscriber);
+                    nat::kMaxConnectionsPerSubscriber);
   root.bind_number("flow_skew", workload.flow_skew, 0, kMaxSkew);
   root.bind_integer("server_count", workload.server_count, 1, kMaxWorkloadServerCount);
   root.bind_number("server_skew", workload.server_skew, 0, kMaxSkew);
@@ -251,7 +252,7 @@ std::uint64_t get_connection_capacity(const Workload& workload) {
   return std::uint64_t{workload.subscriber_count} * workload.max_connections_per_subscriber;
 }
 
-void validate_workload(const TomlTable& root, Workload& workload) {
+void validate_workload(const config::TomlTable& root, Workload& workload) {
   for (const ShareTable& table : get_share_tables(workload)) check_share_sum(root, table);
   if (std::ranges::none_of(workload.frame_sizes, [](const FrameSize& size) { return size.weight > 0; })) {
     root.reject("frame_sizes", "expected at least one size with a weight above 0");
@@ -281,7 +282,7 @@ void validate_workload(const TomlTable& root, Workload& workload) {
   }
 }
 
-Workload read_workload(TomlDocument& document) {
+Workload read_workload(config::TomlDocument& document) {
   Workload workload;
   bind_workload(document.get_root(), workload);
   document.check_keys();
@@ -292,13 +293,13 @@ Workload read_workload(TomlDocument& document) {
 }  // namespace
 
 Workload load_workload(const std::filesystem::path& path, std::span<const std::string> overrides) {
-  TomlDocument document(path, overrides);
+  config::TomlDocument document(path, overrides);
   return read_workload(document);
 }
 
 Workload parse_workload(std::string_view text, const std::filesystem::path& path,
                         std::span<const std::string> overrides) {
-  TomlDocument document(text, path, overrides);
+  config::TomlDocument document(text, path, overrides);
   return read_workload(document);
 }
 

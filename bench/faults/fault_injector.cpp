@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
+#include "admin/admin_client.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "bench/faults/fault_plan.h"
 #include "bench/faults/impaired_disk.h"
 #include "bench/time_units.h"
 #include "bench/workload_file.h"
-#include "node/admin_client.h"
 
 namespace ftnat::bench {
 namespace {
@@ -22,7 +22,9 @@ constexpr MonotonicNs kProtectionTimeoutNs = 60'000'000'000;
 constexpr MonotonicNs kMinFinalIntervalNs = 1'000'000'000;  // Shows that service has resumed.
 constexpr std::uint32_t kSwitchoverTimeoutMs = 30'000;
 
-fs::path get_stale_directory(const NodeConfig& node) { return node.data_directory.string() + ".stale"; }
+fs::path get_stale_directory(const config::NodeConfig& node) {
+  return node.data_directory.string() + ".stale";
+}
 
 // The node may be running, so a file can vanish, or be copied half written, as in a backup.
 void copy_regular_files(const fs::path& source, const fs::path& destination) {
@@ -43,7 +45,8 @@ bool is_finished(const std::future<void>& task) {
 
 void prepare_group(const std::vector<Fault>& faults, LocalGroup& group) {
   for (const Fault& fault : faults) {
-    if (fault.target == FaultTarget::kGateway && group.get_config().datapath.port != PortKind::kTunnel) {
+    if (fault.target == FaultTarget::kGateway &&
+        group.get_config().datapath.port != config::PortKind::kTunnel) {
       throw InputError("the workload's fault on the gateway needs --port tunnel");
     }
     const bool needs_replica = fault.target == FaultTarget::kReplica ||
@@ -66,7 +69,7 @@ FaultInjector::FaultInjector(const Workload& workload, LocalGroup& group, FaultC
       report_fault_(std::move(report_fault)),
       has_sequence_(!list_sequential_faults(workload).empty()) {
   if (std::ranges::count(list_all_faults(workload), FaultDisk::kStale, &Fault::disk) == 0) return;
-  for (const NodeConfig& node : group.get_config().nodes) {
+  for (const config::NodeConfig& node : group.get_config().nodes) {
     copy_regular_files(node.data_directory, get_stale_directory(node));
   }
 }
@@ -286,12 +289,12 @@ void FaultInjector::set_log_blocked(const Nodes& nodes, bool is_blocked) {
 }
 
 void FaultInjector::request_switchover(const Fault& fault, NodeIndex node, std::size_t record_index) {
-  const std::vector<NodeConfig>& nodes = group_.get_config().nodes;
+  const std::vector<config::NodeConfig>& nodes = group_.get_config().nodes;
   nlohmann::json request = {{"command", "switchover"}};
   if (fault.target == FaultTarget::kReplica) request["target"] = nodes[node].name;
   try {
     const NodeIndex primary = group_.get_monitor().find_primary().value_or(node);
-    send_admin_request(nodes[primary].admin_socket, request, kSwitchoverTimeoutMs);
+    admin::send_admin_request(nodes[primary].admin_socket, request, kSwitchoverTimeoutMs);
   } catch (const std::runtime_error& error) {
     update_record(record_index, [&](FaultRecord& record) { record.error = error.what(); });
   }
@@ -336,7 +339,7 @@ void FaultInjector::heal(const Fault& fault, const Nodes& nodes, std::mt19937_64
 }
 
 void FaultInjector::replace_process(NodeIndex node, FaultDisk disk, std::mt19937_64& random) {
-  const NodeConfig& config = group_.get_config().nodes[node];
+  const config::NodeConfig& config = group_.get_config().nodes[node];
   if (disk == FaultDisk::kEmpty || disk == FaultDisk::kStale) fs::remove_all(config.data_directory);
   if (disk == FaultDisk::kStale) copy_regular_files(get_stale_directory(config), config.data_directory);
   if (disk == FaultDisk::kCorrupt) corrupt_files(config.data_directory, random);

@@ -4,13 +4,13 @@
 #include <deque>
 #include <memory>
 
-#include "io/traffic_port.h"
+#include "port/traffic_port.h"
 
 namespace ftnat::bench {
 
-class ForwardingQueue : public PortQueue {
+class ForwardingQueue : public port::PortQueue {
  public:
-  explicit ForwardingQueue(PortQueue& queue) : queue_(queue) {}
+  explicit ForwardingQueue(port::PortQueue& queue) : queue_(queue) {}
 
   std::size_t receive(std::span<Frame> frames) override { return queue_.receive(frames); }
   std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
@@ -23,21 +23,21 @@ class ForwardingQueue : public PortQueue {
   [[nodiscard]] std::size_t get_buffer_count() const override { return queue_.get_buffer_count(); }
 
  private:
-  PortQueue& queue_;
+  port::PortQueue& queue_;
 };
 
 // Decorates the queue of each worker as Queue(queue, worker_index, arguments...).
 template <class Queue>
-class ForwardingPort : public TrafficPort {
+class ForwardingPort : public port::TrafficPort {
  public:
   template <class... Arguments>
-  ForwardingPort(std::unique_ptr<TrafficPort> port, std::size_t worker_count, Arguments&... arguments)
+  ForwardingPort(std::unique_ptr<port::TrafficPort> port, std::size_t worker_count, Arguments&... arguments)
       : port_(std::move(port)) {
     for (std::size_t index = 0; index < worker_count; ++index)
       queues_.emplace_back(port_->get_queue(index), index, arguments...);
   }
 
-  PortQueue& get_queue(std::size_t worker_index) override { return queues_.at(worker_index); }
+  port::PortQueue& get_queue(std::size_t worker_index) override { return queues_.at(worker_index); }
   bool raise_fence(Epoch epoch) override { return port_->raise_fence(epoch); }
   bool attract_traffic(Epoch epoch) override { return port_->attract_traffic(epoch); }
   void withdraw() override { port_->withdraw(); }
@@ -47,7 +47,7 @@ class ForwardingPort : public TrafficPort {
   MonotonicNs get_diversion_time() override { return port_->get_diversion_time(); }
 
  private:
-  std::unique_ptr<TrafficPort> port_;
+  std::unique_ptr<port::TrafficPort> port_;
   std::deque<Queue> queues_;
 };
 

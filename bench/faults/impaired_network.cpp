@@ -9,7 +9,7 @@
 
 #include "base/clock.h"
 #include "bench/faults/link_shaper.h"
-#include "node/snapshot_transfer.h"
+#include "replica/snapshot_transfer.h"
 
 namespace ftnat::bench {
 namespace {
@@ -36,9 +36,9 @@ void wait_until_passed(Direction& direction, std::size_t size_bytes) {
   }
 }
 
-class ImpairedBulkChannel : public BulkChannel {
+class ImpairedBulkChannel : public group::BulkChannel {
  public:
-  ImpairedBulkChannel(std::unique_ptr<BulkChannel> channel, FaultControl& control, Direction& outgoing,
+  ImpairedBulkChannel(std::unique_ptr<group::BulkChannel> channel, FaultControl& control, Direction& outgoing,
                       Direction& incoming)
       : channel_(std::move(channel)), control_(control), outgoing_(outgoing), incoming_(incoming) {}
 
@@ -62,7 +62,7 @@ class ImpairedBulkChannel : public BulkChannel {
   // Called for every message. The first byte of a channel says what it carries.
   bool is_snapshot_chunk(Bytes message) {
     if (!tag_ && !message.empty()) tag_ = message[0];
-    return tag_ == kSnapshotChannelTag && message.size() >= kMinSnapshotChunkBytes;
+    return tag_ == replica::kSnapshotChannelTag && message.size() >= kMinSnapshotChunkBytes;
   }
 
   // Consecutive messages in one direction are pipelined, so only a change of direction pays the delay.
@@ -73,7 +73,7 @@ class ImpairedBulkChannel : public BulkChannel {
     wait_until_passed(direction, size_bytes);
   }
 
-  std::unique_ptr<BulkChannel> channel_;
+  std::unique_ptr<group::BulkChannel> channel_;
   FaultControl& control_;
   Direction& outgoing_;
   Direction& incoming_;
@@ -125,9 +125,9 @@ class DelayQueue {
   std::size_t size_bytes_ = 0;
 };
 
-class ImpairedNetwork : public PeerNetwork, private PeerListener {
+class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
  public:
-  ImpairedNetwork(std::unique_ptr<PeerNetwork> network, FaultControl& control)
+  ImpairedNetwork(std::unique_ptr<group::PeerNetwork> network, FaultControl& control)
       : network_(std::move(network)), control_(control) {}
 
   void send_datagram(NodeIndex peer, Bytes payload) override {
@@ -150,7 +150,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
     network_->reset_connection(peer);
   }
 
-  bool poll(PeerListener& listener, std::uint32_t timeout_us) override {
+  bool poll(group::PeerListener& listener, std::uint32_t timeout_us) override {
     listener_ = &listener;
     has_delivered_ = false;
     if (has_queued_payloads()) {
@@ -163,15 +163,15 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
 
   void wake() override { network_->wake(); }
 
-  std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex peer) override {
+  std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override {
     wait_until_passed(outgoing_, 0);
     wait_until_passed(incoming_, 0);
     return std::make_unique<ImpairedBulkChannel>(network_->open_bulk_channel(peer), control_, outgoing_,
                                                  incoming_);
   }
 
-  std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
-    std::unique_ptr<BulkChannel> channel = network_->accept_bulk_channel(timeout_ms);
+  std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
+    std::unique_ptr<group::BulkChannel> channel = network_->accept_bulk_channel(timeout_ms);
     return channel ? std::make_unique<ImpairedBulkChannel>(std::move(channel), control_, outgoing_, incoming_)
                    : nullptr;
   }
@@ -234,7 +234,7 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
   }
 
   // For a delivery, which poll() reports.
-  PeerListener& get_listener() {
+  group::PeerListener& get_listener() {
     has_delivered_ = true;
     return *listener_;
   }
@@ -261,20 +261,21 @@ class ImpairedNetwork : public PeerNetwork, private PeerListener {
     }
   }
 
-  std::unique_ptr<PeerNetwork> network_;
+  std::unique_ptr<group::PeerNetwork> network_;
   FaultControl& control_;
   Direction outgoing_{control_.is_send_cut, LinkShaper(control_)};
   Direction incoming_{control_.is_receive_cut, LinkShaper(control_)};
   std::array<Link, kGroupSize> links_;
   std::mutex datagram_mutex_;  // Guards sent_datagrams, which any thread fills.
-  PeerListener* listener_ = nullptr;
+  group::PeerListener* listener_ = nullptr;
   std::size_t received_bytes_ = 0;
   bool has_delivered_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<PeerNetwork> impair_network(std::unique_ptr<PeerNetwork> network, FaultControl& control) {
+std::unique_ptr<group::PeerNetwork> impair_network(std::unique_ptr<group::PeerNetwork> network,
+                                                   FaultControl& control) {
   return std::make_unique<ImpairedNetwork>(std::move(network), control);
 }
 

@@ -14,6 +14,7 @@ namespace ftnat::bench {
 constexpr std::size_t kMaxStalledStreamBytes = std::size_t{32} << 20;
 
 // `control` must outlive the result.
-std::unique_ptr<PeerNetwork> impair_network(std::unique_ptr<PeerNetwork> network, FaultControl& control);
+std::unique_ptr<group::PeerNetwork> impair_network(std::unique_ptr<group::PeerNetwork> network,
+                                                   FaultControl& control);
 
 }  // namespace ftnat::bench

@@ -10,7 +10,7 @@ namespace {
 
 class ImpairedQueue final : public ForwardingQueue {
  public:
-  ImpairedQueue(PortQueue& queue, std::size_t worker_index, FaultControl& control)
+  ImpairedQueue(port::PortQueue& queue, std::size_t worker_index, FaultControl& control)
       : ForwardingQueue(queue), worker_bit_(std::uint64_t{1} << worker_index), control_(control) {}
 
   std::size_t receive(std::span<Frame> frames) override {
@@ -33,7 +33,7 @@ class ImpairedQueue final : public ForwardingQueue {
 
 class ImpairedPort final : public ForwardingPort<ImpairedQueue> {
  public:
-  ImpairedPort(std::unique_ptr<TrafficPort> port, std::size_t worker_count, FaultControl& control)
+  ImpairedPort(std::unique_ptr<port::TrafficPort> port, std::size_t worker_count, FaultControl& control)
       : ForwardingPort(std::move(port), worker_count, control), control_(control) {}
 
   bool raise_fence(Epoch epoch) override {
@@ -49,8 +49,8 @@ class ImpairedPort final : public ForwardingPort<ImpairedQueue> {
 
 }  // namespace
 
-std::unique_ptr<TrafficPort> impair_port(std::unique_ptr<TrafficPort> port, std::size_t worker_count,
-                                         FaultControl& control) {
+std::unique_ptr<port::TrafficPort> impair_port(std::unique_ptr<port::TrafficPort> port,
+                                               std::size_t worker_count, FaultControl& control) {
   return std::make_unique<ImpairedPort>(std::move(port), worker_count, control);
 }
 

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "bench/faults/fault_control.h"
-#include "io/traffic_port.h"
+#include "port/traffic_port.h"
 
 namespace ftnat::bench {
 
 // `control` must outlive the result.
-std::unique_ptr<TrafficPort> impair_port(std::unique_ptr<TrafficPort> port, std::size_t worker_count,
-                                         FaultControl& control);
+std::unique_ptr<port::TrafficPort> impair_port(std::unique_ptr<port::TrafficPort> port,
+                                               std::size_t worker_count, FaultControl& control);
 
 }  // namespace ftnat::bench

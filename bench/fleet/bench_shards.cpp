@@ -25,11 +25,11 @@ std::string format_bench_shards(const BenchOptions& options, const FleetBenchOpt
   const Workload& workload = plan.workload;
   const std::uint32_t shard_count = fleet_options.printed_shard_count;
   const std::uint64_t external_count = workload.nat.external_address_count;
-  Config defaults = build_workload_config(workload, plan.traffic);
+  config::Config defaults = build_workload_config(workload, plan.traffic);
   defaults.layout.inside_prefixes.clear();
   defaults.nat.external_prefixes.clear();
-  TomlDocument document;
-  bind_nat_keys(document.get_root(), defaults.layout, defaults.nat);
+  config::TomlDocument document;
+  config::bind_nat_keys(document.get_root(), defaults.layout, defaults.nat);
   std::string text = document.format();
 
   const std::vector<std::string>& hosts = fleet_options.gateway_hosts;
@@ -45,8 +45,8 @@ std::string format_bench_shards(const BenchOptions& options, const FleetBenchOpt
         index, 1 + subscriber_offset / kSubscriberAddressCount,
         format_prefixes(cover_addresses(addresses.first_subscriber, workload.subscriber_count)),
         format_prefixes(cover_addresses(addresses.first_external, external_count)), workload.nat.worker_count,
-        quote_toml_string(fmt::format("{}:{}", hosts[index % hosts.size()],
-                                      fleet_options.first_gateway_port + index / hosts.size())));
+        config::quote_toml_string(fmt::format("{}:{}", hosts[index % hosts.size()],
+                                              fleet_options.first_gateway_port + index / hosts.size())));
   }
   return text;
 }

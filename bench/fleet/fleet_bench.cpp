@@ -13,8 +13,8 @@
 #include "bench/tunnel/gateway_process.h"
 #include "fleet/fleet_file.h"
 #include "fleet/shard_gateway.h"
-#include "io/ring/ring_network.h"
-#include "io/ring/ring_port.h"
+#include "port/ring/ring_network.h"
+#include "port/ring/ring_port.h"
 
 namespace ftnat::bench {
 namespace {
@@ -27,16 +27,16 @@ void throw_if_stopped(std::uint32_t wait_ms) {
 }
 
 // Moves the plan to the shard's addresses, and checks that the shard is configured for it.
-TrafficPlan fit_plan(TrafficPlan plan, const Fleet& fleet, const std::string& shard) {
-  const Config& config = get_shard(fleet, shard).config;
+TrafficPlan fit_plan(TrafficPlan plan, const fleet::Fleet& fleet, const std::string& shard) {
+  const config::Config& config = fleet::get_shard(fleet, shard).config;
   plan.traffic.addresses.first_subscriber = config.layout.inside_prefixes.front().address;
   plan.traffic.addresses.first_external = config.nat.external_prefixes.front().address;
   plan.workload.seed += plan.traffic.addresses.first_external.value;
   plan.workload.nat.worker_count = config.datapath.worker_count;
-  Config expected = build_workload_config(plan.workload, plan.traffic);
+  config::Config expected = build_workload_config(plan.workload, plan.traffic);
   expected.layout.max_connections = config.layout.max_connections;
   if (config.layout != expected.layout || config.nat != expected.nat ||
-      config.datapath.port != PortKind::kTunnel) {
+      config.datapath.port != config::PortKind::kTunnel) {
     throw InputError(
         fmt::format("shard {} is not configured for this workload and --scale; --print-shards "
                     "prints the tables that it needs",
@@ -48,13 +48,15 @@ TrafficPlan fit_plan(TrafficPlan plan, const Fleet& fleet, const std::string& sh
 // One shard's generator and checker, the ring to its gateway, and the gateway.
 class ShardDriver {
  public:
-  ShardDriver(const TrafficPlan& plan, const Fleet& fleet, const std::string& shard)
+  ShardDriver(const TrafficPlan& plan, const fleet::Fleet& fleet, const std::string& shard)
       : shard_(shard),
         workload_(plan.workload),
         ring_path_(fmt::format("/dev/shm/ftnat-bench-{}-{}.ring", getpid(), shard)),
         ring_(ring_path_, adapt_ring_layout(plan_ring_layout(workload_, plan.traffic))),
         gateway_(fleet, shard,
-                 [&](const Config&) { return create_ring_port(ring_path_, ring_.get_queue_count()); }),
+                 [&](const config::Config&) {
+                   return port::create_ring_port(ring_path_, ring_.get_queue_count());
+                 }),
         traffic_(workload_, ring_, plan.traffic) {}
 
   void warm_up() {
@@ -89,8 +91,8 @@ class ShardDriver {
   const std::string shard_;
   const Workload workload_;
   const std::filesystem::path ring_path_;
-  RingNetwork ring_;
-  ShardGateway gateway_;
+  port::RingNetwork ring_;
+  fleet::ShardGateway gateway_;
   TrafficRun traffic_;
   std::int64_t start_wall_time_ms_ = 0;
   Report report_;
@@ -99,8 +101,8 @@ class ShardDriver {
 // Polls etcd for the intervals in which a shard of the whole fleet is not protected.
 class RedundancyRecorder {
  public:
-  explicit RedundancyRecorder(const Fleet& fleet)
-      : store_(fleet), thread_(start_background_loop(fleet.local.poll_interval_ms, [this] {
+  explicit RedundancyRecorder(const fleet::Fleet& fleet)
+      : store_(fleet), thread_(fleet::start_background_loop(fleet.local.poll_interval_ms, [this] {
           step_.run([this] { sample_health(); });
         })) {}
 
@@ -112,9 +114,9 @@ class RedundancyRecorder {
  private:
   void sample_health() {
     store_.refresh();
-    const FleetState state = store_.read_state();
+    const fleet::FleetState state = store_.read_state();
     for (const auto& [name, shard] : state.placement.shards) {
-      const bool is_protected = get_shard_health(state, name).is_protected();
+      const bool is_protected = fleet::get_shard_health(state, name).is_protected();
       if (!is_protected && open_intervals_.try_emplace(name, intervals_.size()).second) {
         intervals_.push_back(
             {{"shard", name}, {"start_wall_time_ms", get_wall_time_ms()}, {"end_wall_time_ms", nullptr}});
@@ -124,8 +126,8 @@ class RedundancyRecorder {
     }
   }
 
-  FleetStore store_;
-  RetriedStep step_{"redundancy record"};
+  fleet::FleetStore store_;
+  fleet::RetriedStep step_{"redundancy record"};
   Report intervals_ = Report::array();
   std::map<std::string, std::size_t> open_intervals_;
   std::jthread thread_;
@@ -161,7 +163,7 @@ void measure_period(std::list<ShardDriver>& drivers, double duration_s) {
 
 Report run_fleet_bench(const BenchOptions& options, const FleetBenchOptions& fleet_options) {
   block_stop_signals();
-  const Fleet fleet = load_fleet(fleet_options.fleet_path);
+  const fleet::Fleet fleet = fleet::load_fleet(fleet_options.fleet_path);
   TrafficPlan plan = load_traffic_plan(options);
   if (!list_all_faults(plan.workload).empty() || !options.get_config_overrides().empty()) {
     throw InputError(

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "node/admin_client.h"
+#include "admin/admin_client.h"
 
 namespace ftnat::bench {
 namespace {
@@ -12,9 +12,9 @@ constexpr std::uint32_t kReplyTimeoutMs = 30'000;
 constexpr std::chrono::milliseconds kFirstDelay(50);
 constexpr int kAttemptCount = 6;
 
-TrafficTotals read_counters(const NodeConfig& node) {
+TrafficTotals read_counters(const config::NodeConfig& node) {
   TrafficTotals totals;
-  send_admin_request(
+  admin::send_admin_request(
       node.admin_socket, {{"command", "counters"}}, kReplyTimeoutMs, [&](std::string_view text) {
         const auto line = nlohmann::json::parse(text);
         const Ipv4Address address = parse_address(line.at("address").get<std::string>()).value();
@@ -26,7 +26,7 @@ TrafficTotals read_counters(const NodeConfig& node) {
   return totals;
 }
 
-CounterComparison compare_node_counters(const NodeConfig& node, const TrafficTotals& emitted,
+CounterComparison compare_node_counters(const config::NodeConfig& node, const TrafficTotals& emitted,
                                         const CounterAllowance& allowance) {
   for (int attempt = 0;; ++attempt) {
     std::this_thread::sleep_for(kFirstDelay * (1 << attempt));
@@ -40,11 +40,11 @@ CounterComparison compare_node_counters(const NodeConfig& node, const TrafficTot
 std::map<std::string, CounterComparison> compare_group_counters(LocalGroup& group,
                                                                 const TrafficTotals& emitted,
                                                                 const CounterAllowance& allowance) {
-  const Config& config = group.get_config();
+  const config::Config& config = group.get_config();
   const std::optional<NodeIndex> primary = group.get_monitor().find_primary();
   if (!primary) throw std::runtime_error("no node is the primary");
   const bool includes_replicas =
-      config.replication.standby == Standby::kHot && group.get_monitor().is_protected(0);
+      config.replication.standby == config::Standby::kHot && group.get_monitor().is_protected(0);
   std::map<std::string, std::future<CounterComparison>> tasks;
   for (NodeIndex node = 0; node < group.get_node_count(); ++node) {
     if (node != primary && !includes_replicas) continue;

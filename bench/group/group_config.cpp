@@ -8,7 +8,7 @@
 #include <random>
 
 #include "base/errors.h"
-#include "io/socket.h"
+#include "base/socket.h"
 
 namespace ftnat::bench {
 namespace {
@@ -24,10 +24,10 @@ constexpr int kMaxPortAttemptCount = 100;
 
 std::uint32_t convert_to_ms(double seconds) { return std::lround(seconds * 1000); }
 
-Filtering convert_filtering(FilteringMode mode) {
-  if (mode == FilteringMode::kAddressDependent) return Filtering::kAddressDependent;
-  if (mode == FilteringMode::kEndpointIndependent) return Filtering::kEndpointIndependent;
-  return Filtering::kAddressAndPortDependent;
+nat::Filtering convert_filtering(FilteringMode mode) {
+  if (mode == FilteringMode::kAddressDependent) return nat::Filtering::kAddressDependent;
+  if (mode == FilteringMode::kEndpointIndependent) return nat::Filtering::kEndpointIndependent;
+  return nat::Filtering::kAddressAndPortDependent;
 }
 
 // Keeps every other bench from choosing `port` until this process ends, also while no node has bound it. The
@@ -70,20 +70,20 @@ std::vector<Ipv4Prefix> cover_addresses(Ipv4Address first, std::uint32_t count) 
   return prefixes;
 }
 
-Config build_workload_config(const Workload& workload, const TrafficOptions& traffic) {
+config::Config build_workload_config(const Workload& workload, const TrafficOptions& traffic) {
   const WorkloadNat& nat = workload.nat;
-  Config config{.path = kConfigFileName};
+  config::Config config{.path = kConfigFileName};
   config.layout = {
       .inside_prefixes = cover_addresses(traffic.addresses.first_subscriber, workload.subscriber_count),
       .port_block_size = nat.port_block_size,
       .max_connections = static_cast<std::uint32_t>(
-          std::min<std::uint64_t>(estimate_table_entries(workload, traffic), kMaxConnectionCount)),
+          std::min<std::uint64_t>(estimate_table_entries(workload, traffic), nat::kMaxConnectionCount)),
       .filtering = convert_filtering(nat.filtering)};
   config.nat.external_prefixes =
       cover_addresses(traffic.addresses.first_external, nat.external_address_count);
   config.nat.max_ports_per_subscriber = nat.max_ports_per_subscriber;
   // The only quota that a workload sets is the one on ports.
-  config.nat.max_connections_per_subscriber = kMaxConnectionsPerSubscriber;
+  config.nat.max_connections_per_subscriber = nat::kMaxConnectionsPerSubscriber;
   config.nat.timeouts = {.tcp_established_ms = convert_to_ms(nat.timeouts.tcp_established),
                          .tcp_transitory_ms = convert_to_ms(nat.timeouts.tcp_transitory),
                          .tcp_closed_ms = convert_to_ms(nat.timeouts.tcp_closed),
@@ -91,17 +91,17 @@ Config build_workload_config(const Workload& workload, const TrafficOptions& tra
                          .dns_ms = convert_to_ms(nat.timeouts.dns),
                          .icmp_ms = convert_to_ms(nat.timeouts.icmp),
                          .port_block_quarantine_ms = convert_to_ms(nat.timeouts.port_block_quarantine)};
-  config.nat.firewall_rules = {{.direction = RuleDirection::kOutbound,
-                                .protocol = Protocol::kTcp,
+  config.nat.firewall_rules = {{.direction = nat::RuleDirection::kOutbound,
+                                .protocol = packet::Protocol::kTcp,
                                 .destination_ports = {{kDeniedTcpPort, kDeniedTcpPort}}}};
   config.datapath.worker_count = nat.worker_count;
   return config;
 }
 
-void add_local_nodes(Config& config, const std::filesystem::path& directory, const CpuPlan& cpus) {
+void add_local_nodes(config::Config& config, const std::filesystem::path& directory, const CpuPlan& cpus) {
   config.path = directory / kConfigFileName;
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
-    NodeConfig& node = config.nodes.emplace_back();
+    config::NodeConfig& node = config.nodes.emplace_back();
     node.name = static_cast<char>('a' + index);
     node.host = to_string(kLoopback);
     node.port = reserve_port();
@@ -120,8 +120,8 @@ void add_local_nodes(Config& config, const std::filesystem::path& directory, con
   config.replication.worker_stall_timeout_ms = kUnpinnedWorkerStallTimeoutMs;
 }
 
-Config override_config(const Config& config, std::span<const std::string> overrides) {
-  Config result = parse_config(format_config(config), config.path, overrides);
+config::Config override_config(const config::Config& config, std::span<const std::string> overrides) {
+  config::Config result = config::parse_config(config::format_config(config), config.path, overrides);
   if (!result.replication.enabled) result.nodes.resize(1);
   return result;
 }

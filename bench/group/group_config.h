@@ -11,13 +11,13 @@ namespace ftnat::bench {
 std::vector<Ipv4Prefix> cover_addresses(Ipv4Address first, std::uint32_t count);
 
 // The NAT, the firewall and the worker count that `workload` expects. No nodes and no paths.
-Config build_workload_config(const Workload& workload, const TrafficOptions& traffic);
+config::Config build_workload_config(const Workload& workload, const TrafficOptions& traffic);
 
 // Adds three nodes on free loopback ports, with their files in `directory`. Without pinning, also turns busy
 // polling off and lengthens the lease, because any thread may then wait for a CPU.
-void add_local_nodes(Config& config, const std::filesystem::path& directory, const CpuPlan& cpus);
+void add_local_nodes(config::Config& config, const std::filesystem::path& directory, const CpuPlan& cpus);
 
 // Applies each "table.key=value" and validates the result. Without replication, keeps only the first node.
-Config override_config(const Config& config, std::span<const std::string> overrides);
+config::Config override_config(const config::Config& config, std::span<const std::string> overrides);
 
 }  // namespace ftnat::bench

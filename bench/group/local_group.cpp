@@ -7,11 +7,11 @@
 #include <deque>
 #include <fstream>
 
+#include "admin/admin_client.h"
 #include "base/clock.h"
 #include "base/files.h"
 #include "base/threads.h"
-#include "io/shared_key.h"
-#include "node/admin_client.h"
+#include "peer/shared_key.h"
 
 namespace ftnat::bench {
 namespace {
@@ -22,7 +22,7 @@ constexpr std::uint64_t kMaxSettledDebtBytes = 1 << 20;
 constexpr MonotonicNs kProtectionTimeoutNs = 300'000'000'000;
 constexpr std::size_t kQuotedLogLineCount = 20;
 
-std::filesystem::path get_log_path(const Config& config, NodeIndex node) {
+std::filesystem::path get_log_path(const config::Config& config, NodeIndex node) {
   return config.path.parent_path() / (config.nodes[node].name + ".log");
 }
 
@@ -38,22 +38,22 @@ std::string read_last_lines(const std::filesystem::path& path) {
 
 }  // namespace
 
-std::filesystem::path get_fault_control_path(const Config& config, NodeIndex node) {
+std::filesystem::path get_fault_control_path(const config::Config& config, NodeIndex node) {
   return config.path.parent_path() / (config.nodes[node].name + ".faults");
 }
 
-LocalGroup::LocalGroup(Config config)
+LocalGroup::LocalGroup(config::Config config)
     : config_(std::move(config)),
       monitor_(get_node_count(), [this](NodeIndex node) { return read_status(node); }) {
-  replace_file(config_.path, format_config(config_));
-  if (!exists(config_.replication.key_file)) create_shared_key_file(config_.replication.key_file);
+  replace_file(config_.path, config::format_config(config_));
+  if (!exists(config_.replication.key_file)) peer::create_shared_key_file(config_.replication.key_file);
   for (NodeIndex node = 0; node < get_node_count(); ++node) {
     controls_.push_back(map_fault_control(get_fault_control_path(config_, node)));
   }
 }
 
 void LocalGroup::bootstrap_nodes() {
-  if (config_.datapath.port == PortKind::kTunnel) gateway_.start_process();
+  if (config_.datapath.port == config::PortKind::kTunnel) gateway_.start_process();
   for (NodeIndex node = 0; node < get_node_count(); ++node) start_node(node, /*is_bootstrap=*/true);
 }
 
@@ -61,7 +61,7 @@ void LocalGroup::wait_until_protected() {
   const MonotonicNs start = get_monotonic_ns();
   // A warm-up opens connections far faster than a workload, and leaves a hot replica seconds behind.
   const auto has_replayed = [this] {
-    for (NodeIndex node = 0; config_.replication.standby == Standby::kHot && node < get_node_count();
+    for (NodeIndex node = 0; config_.replication.standby == config::Standby::kHot && node < get_node_count();
          ++node) {
       const auto status = monitor_.get_status(node);
       if (status && status->at("replay_debt_bytes") > kMaxSettledDebtBytes) return false;
@@ -141,7 +141,7 @@ std::optional<nlohmann::json> LocalGroup::read_status(NodeIndex node) const {
   if (pid == 0 || ::clock_getcpuclockid(pid, &cpu_clock) != 0 || ::clock_gettime(cpu_clock, &cpu_time) != 0) {
     return std::nullopt;
   }
-  auto status = try_get_node_status(config_.nodes[node].admin_socket, kStatusTimeoutMs);
+  auto status = admin::try_get_node_status(config_.nodes[node].admin_socket, kStatusTimeoutMs);
   if (!status || status->at("pid") != pid) return std::nullopt;
   (*status)["cpu_time_s"] =
       static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9;

@@ -13,13 +13,13 @@ namespace ftnat::bench {
 constexpr const char* kNodeCommand = "bench-node";
 
 // Each node's FaultControl and output are in NAME.faults and NAME.log, beside the configuration file.
-std::filesystem::path get_fault_control_path(const Config& config, NodeIndex node);
+std::filesystem::path get_fault_control_path(const config::Config& config, NodeIndex node);
 
 // Any thread may call any method. The destructor kills the nodes.
 class LocalGroup {
  public:
   // Writes config.path and the key file. Starts no node.
-  explicit LocalGroup(Config config);
+  explicit LocalGroup(config::Config config);
 
   // Starts every node with --bootstrap, and the gateway if they use the tunnel.
   void bootstrap_nodes();
@@ -38,7 +38,7 @@ class LocalGroup {
   // Throws std::runtime_error with the end of its output if a node has ended by itself.
   void check_processes();
 
-  [[nodiscard]] const Config& get_config() const { return config_; }
+  [[nodiscard]] const config::Config& get_config() const { return config_; }
   [[nodiscard]] NodeIndex get_node_count() const { return config_.nodes.size(); }
   // 0 if the node is not running.
   [[nodiscard]] pid_t get_pid(NodeIndex node) const;
@@ -52,7 +52,7 @@ class LocalGroup {
   std::unique_ptr<ChildProcess> take_process(NodeIndex node);
   [[nodiscard]] std::runtime_error make_exit_error(NodeIndex node, int exit_code) const;
 
-  Config config_;
+  config::Config config_;
   GatewayProcess gateway_{config_.path};
   std::vector<std::shared_ptr<FaultControl>> controls_;
   mutable std::mutex mutex_;  // Guards processes_.

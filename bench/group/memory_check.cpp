@@ -36,7 +36,7 @@ std::uint64_t get_available_memory_bytes() {
   return has_limit ? std::min(limit_bytes, available_kib * 1024) : available_kib * 1024;
 }
 
-std::uint64_t estimate_node_bytes(const Config& config) {
+std::uint64_t estimate_node_bytes(const config::Config& config) {
   std::uint64_t size_bytes = kNodeBaseBytes + kNodeBytesPerEntry * config.layout.max_connections;
   for (const Ipv4Prefix& prefix : config.layout.inside_prefixes) {
     size_bytes += kBytesPerSubscriber * prefix.get_address_count();
@@ -44,8 +44,8 @@ std::uint64_t estimate_node_bytes(const Config& config) {
   return size_bytes + (std::uint64_t{config.replication.log_buffer_mb} << 20);
 }
 
-void check_memory(const Config& config, std::uint64_t generator_bytes, const RingLayout& ring) {
-  const std::uint64_t ring_bytes = std::uint64_t{ring.lane_count} * kNetworkBufferBytes *
+void check_memory(const config::Config& config, std::uint64_t generator_bytes, const port::RingLayout& ring) {
+  const std::uint64_t ring_bytes = std::uint64_t{ring.lane_count} * port::kNetworkBufferBytes *
                                    (ring.buffer_count + ring.queue_count * ring.node_buffer_count);
   check_capacity(config.nodes.size() * estimate_node_bytes(config) + generator_bytes,
                  get_available_memory_bytes(), "memory");

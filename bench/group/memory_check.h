@@ -12,9 +12,9 @@ constexpr std::uint64_t kNodeBytesPerEntry = 260;  // Of max_connections, log an
 std::uint64_t get_available_memory_bytes();
 
 // The resident memory of one node. An estimate, within about a third.
-std::uint64_t estimate_node_bytes(const Config& config);
+std::uint64_t estimate_node_bytes(const config::Config& config);
 
 // Throws InputError that says how much smaller --scale must be. generator_bytes includes the ring.
-void check_memory(const Config& config, std::uint64_t generator_bytes, const RingLayout& ring);
+void check_memory(const config::Config& config, std::uint64_t generator_bytes, const port::RingLayout& ring);
 
 }  // namespace ftnat::bench

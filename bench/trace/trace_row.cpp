@@ -116,7 +116,7 @@ class RowReader {
   // Nothing for another protocol, if that is allowed.
   [[nodiscard]] std::optional<FlowProtocol> read_protocol(bool allows_others) const {
     const auto matches = [&](std::string_view name, std::string_view number) {
-      return is_equal_ignoring_case(get_field(kProtocol), name) || get_field(kProtocol) == number;
+      return config::is_equal_ignoring_case(get_field(kProtocol), name) || get_field(kProtocol) == number;
     };
     if (matches("tcp", "6")) return FlowProtocol::kTcp;
     if (matches("udp", "17")) return FlowProtocol::kUdp;
@@ -163,7 +163,7 @@ std::optional<TraceHeader> TraceHeader::parse(std::span<const std::string> field
       const std::string_view name = kColumnNames[column][format];
       if (name.empty()) continue;
       for (std::size_t index = 0; index < fields.size(); ++index) {
-        if (!is_equal_ignoring_case(normalize_name(fields[index]), name)) continue;
+        if (!config::is_equal_ignoring_case(normalize_name(fields[index]), name)) continue;
         if (header.field_indexes_[column])
           throw std::invalid_argument(fmt::format("two columns are {}", name));
         header.field_indexes_[column] = index;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "bench/traffic/sampling.h"
-#include "io/network_end.h"
+#include "port/network_end.h"
 
 namespace ftnat::bench {
 namespace {
@@ -21,7 +21,7 @@ constexpr std::uint8_t kTcp = 6;
 constexpr std::uint8_t kUdp = 17;
 constexpr std::uint16_t kDontFragment = 0x4000;
 constexpr std::uint16_t kMoreFragments = 0x2000;
-constexpr std::uint16_t kFillWord = kBufferFillByte * 0x0101;
+constexpr std::uint16_t kFillWord = port::kBufferFillByte * 0x0101;
 
 std::uint16_t read_16(const std::uint8_t* data) {
   return __builtin_bswap16(load_unaligned<std::uint16_t>(data));
@@ -139,11 +139,11 @@ void write_icmp_error(std::uint8_t* frame, const PacketSpec& spec) {
 
 [[gnu::flatten]] void build_frame(const PacketSpec& spec, std::uint64_t tag, std::uint8_t ttl,
                                   std::uint8_t* frame) {
-  std::memset(frame + 32, kBufferFillByte, kCacheLineBytes - 32);
+  std::memset(frame + 32, port::kBufferFillByte, kCacheLineBytes - 32);
   // Only an ICMP error writes the second cache line. A needless store would take it from other caches.
   constexpr std::uint64_t kFill = kFillWord * 0x0001000100010001ULL;
   if (load_unaligned<std::uint64_t>(frame + kCacheLineBytes) != kFill) {
-    std::memset(frame + kCacheLineBytes, kBufferFillByte, kBuiltBytes - kCacheLineBytes);
+    std::memset(frame + kCacheLineBytes, port::kBufferFillByte, kBuiltBytes - kCacheLineBytes);
   }
   write_16(frame, 0x0200);
   write_32(frame + 2, 1);

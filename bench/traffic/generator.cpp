@@ -38,7 +38,7 @@ bool is_probe_unanswered(const Connection& slot, std::uint8_t direction) {
 
 }  // namespace
 
-Generator::Generator(Scenario& scenario, std::size_t thread_index, NetworkLink& link,
+Generator::Generator(Scenario& scenario, std::size_t thread_index, port::NetworkLink& link,
                      const GeneratorControl& control)
     : scenario_(scenario),
       thread_index_(thread_index),

@@ -24,7 +24,8 @@ struct PeriodPart {
 
 class alignas(2 * kCacheLineBytes) Generator {
  public:
-  Generator(Scenario& scenario, std::size_t thread_index, NetworkLink& link, const GeneratorControl& control);
+  Generator(Scenario& scenario, std::size_t thread_index, port::NetworkLink& link,
+            const GeneratorControl& control);
 
   // Answers and sends keepalives, once.
   void run_idle_step();

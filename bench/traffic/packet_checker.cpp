@@ -14,10 +14,10 @@ constexpr std::size_t kEthernetHeaderBytes = 14;
 // Whether every byte of `frame` after the first kBuiltBytes is kBufferFillByte.
 [[gnu::always_inline]] inline bool has_intact_fill(Bytes frame) {
   using Block [[gnu::vector_size(kCacheLineBytes)]] = std::uint64_t;
-  constexpr std::uint64_t kFillWord = kBufferFillByte * 0x0101010101010101ULL;
+  constexpr std::uint64_t kFillWord = port::kBufferFillByte * 0x0101010101010101ULL;
   if (frame.size() < kBuiltBytes + sizeof(Block)) {
     return std::ranges::all_of(frame.subspan(std::min(frame.size(), kBuiltBytes)),
-                               [](std::uint8_t byte) { return byte == kBufferFillByte; });
+                               [](std::uint8_t byte) { return byte == port::kBufferFillByte; });
   }
   Block difference{};
   const auto add_block = [&](std::size_t offset) __attribute__((always_inline)) {
@@ -71,7 +71,7 @@ unsigned count_valid_subscribers(const PacketRecord& record) {
 
 }  // namespace
 
-PacketChecker::PacketChecker(Scenario& scenario, std::size_t thread_index, NetworkLink& link)
+PacketChecker::PacketChecker(Scenario& scenario, std::size_t thread_index, port::NetworkLink& link)
     : scenario_(scenario),
       thread_index_(thread_index),
       link_(link),
@@ -226,7 +226,7 @@ bool PacketChecker::is_settled(MonotonicNs time_ns) const {
 
 std::span<const Delivery> PacketChecker::receive() {
   deliveries_.clear();
-  const std::span<const EmittedFrame> frames = link_.receive();
+  const std::span<const port::EmittedFrame> frames = link_.receive();
   if (!frames.empty()) check_frames(frames, get_monotonic_ns());
   // Relaxed: a hint. The mutex orders the frames.
   if (scenario_.inboxes[thread_index_].has_frames.load(std::memory_order_relaxed)) check_forwarded_frames();
@@ -234,10 +234,10 @@ std::span<const Delivery> PacketChecker::receive() {
   return deliveries_;
 }
 
-void PacketChecker::check_frames(std::span<const EmittedFrame> frames, MonotonicNs now_ns) {
+void PacketChecker::check_frames(std::span<const port::EmittedFrame> frames, MonotonicNs now_ns) {
   totals_.checked_packets += frames.size();
   // The buffer is written again soon.
-  for (const EmittedFrame& emitted : frames.first(std::min(frames.size(), kPrefetchDistance))) {
+  for (const port::EmittedFrame& emitted : frames.first(std::min(frames.size(), kPrefetchDistance))) {
     prefetch_for_write(emitted.frame.data);
   }
   for (std::size_t index = 0; index < frames.size(); ++index) {
@@ -249,7 +249,7 @@ void PacketChecker::check_frames(std::span<const EmittedFrame> frames, Monotonic
       prefetch_for_read(next.data + kCacheLineBytes);
       prefetch_for_read(next.data + next.length - 1);  // It may be on the next page.
     }
-    const EmittedFrame& emitted = frames[index];
+    const port::EmittedFrame& emitted = frames[index];
     if (emitted.epoch < highest_epoch_) {
       report_violation(Violation::kStaleEpochPackets, [&] {
         return fmt::format("epoch {} emitted after epoch {}", emitted.epoch, highest_epoch_);
@@ -343,7 +343,7 @@ bool PacketChecker::verify_frame(PacketRecord& record, std::uint64_t sequence, M
   const auto report_corruption = [&](const auto& describe_problem) {
     report_violation(Violation::kCorruptPackets,
                      [&] { return fmt::format("{}: {}", to_string(record.spec), describe_problem()); });
-    std::ranges::fill(frame, kBufferFillByte);  // The buffer is used again.
+    std::ranges::fill(frame, port::kBufferFillByte);  // The buffer is used again.
     return false;
   };
   if (frame.size() != record.spec.get_wire_length() || (side == Side::kOutside) != record.is_to_outside) {
@@ -370,7 +370,7 @@ bool PacketChecker::verify_frame(PacketRecord& record, std::uint64_t sequence, M
     }
   }
   alignas(kCacheLineBytes) std::array<std::uint8_t, kBuiltBytes> header;
-  std::memset(header.data() + kCacheLineBytes, kBufferFillByte, kBuiltBytes - kCacheLineBytes);
+  std::memset(header.data() + kCacheLineBytes, port::kBufferFillByte, kBuiltBytes - kCacheLineBytes);
   build_frame(expected, get_tag(sequence), kInitialTtl - 1, header.data());
   const std::size_t header_bytes = std::min(frame.size(), kBuiltBytes);
   if (!has_intact_payload(frame)) {

@@ -46,7 +46,7 @@ class PacketChecker {
  public:
   static constexpr std::size_t kBatchSize = 64;
 
-  PacketChecker(Scenario& scenario, std::size_t thread_index, NetworkLink& link);
+  PacketChecker(Scenario& scenario, std::size_t thread_index, port::NetworkLink& link);
 
   // Queues a packet for the next send_staged(). The caller fills the record.
   PacketRecord& stage(MonotonicNs scheduled_ns) {
@@ -101,7 +101,7 @@ class PacketChecker {
   void write_frame(const PacketRecord& staged, Frame& frame);
   void retire_oldest_record();
   void report_loss(PacketRecord& record);
-  void check_frames(std::span<const EmittedFrame> frames, MonotonicNs now_ns);
+  void check_frames(std::span<const port::EmittedFrame> frames, MonotonicNs now_ns);
   void check_forwarded_frames();
   void check_frame(MutableBytes frame, Side side, MonotonicNs now_ns);
   void count_emission(const PacketRecord& record, MonotonicNs now_ns);
@@ -112,7 +112,7 @@ class PacketChecker {
 
   Scenario& scenario_;
   const std::size_t thread_index_;
-  NetworkLink& link_;
+  port::NetworkLink& link_;
   LargeArray<PacketRecord> records_;  // Indexed by sequence number, modulo the size.
   // A ring of the last records that were overwritten before their packets were emitted. A stalled worker may
   // emit them much later.
@@ -122,9 +122,9 @@ class PacketChecker {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t oldest_sequence_ = 0;  // No earlier packet is pending.
   std::uint64_t window_sequence_ = 0;  // No earlier packet is both pending and recent.
-  std::array<std::uint64_t, kMaxRingQueueCount> last_emitted_sequences_{};
+  std::array<std::uint64_t, port::kMaxRingQueueCount> last_emitted_sequences_{};
   std::vector<PacketRecord> staged_;
-  std::vector<OfferedFrame> offered_;
+  std::vector<port::OfferedFrame> offered_;
   std::vector<Delivery> deliveries_;
   std::vector<PacketRecord> losses_;
   MonotonicNs optional_delay_ns_ = 0;

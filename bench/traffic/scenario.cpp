@@ -92,7 +92,7 @@ double estimate_peak_packet_rate(const Workload& workload, const TrafficOptions&
   return base_rate + burst_rate;
 }
 
-RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options) {
+port::RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options) {
   constexpr double kBufferedS = 0.04;
   constexpr double kMaxBufferCount = 196'608;
   constexpr double kMinBufferCount = 8192;
@@ -116,13 +116,13 @@ std::uint64_t estimate_memory_bytes(const Workload& workload, const TrafficOptio
   constexpr std::uint64_t kLaneSlackBytes = 8 << 20;
   const std::uint64_t entry_count = estimate_table_entries(workload, options);
   const std::uint64_t slot_count = options.trace.empty() ? workload.live_connections : options.trace.size();
-  const RingLayout ring = plan_ring_layout(workload, options);
+  const port::RingLayout ring = plan_ring_layout(workload, options);
   return BindingTable::estimate_memory_bytes(entry_count) + entry_count * 8 +
          workload.subscriber_count * 16ULL +
          (slot_count + options.thread_count * get_packet_record_count(workload, options) * 4 / 3) *
              kCacheLineBytes +
          ring.lane_count *
-             (ring.buffer_count * (kNetworkBufferBytes + 2 * kCacheLineBytes) + kLaneSlackBytes);
+             (ring.buffer_count * (port::kNetworkBufferBytes + 2 * kCacheLineBytes) + kLaneSlackBytes);
 }
 
 double get_weight_share(const std::vector<RangeSampler>& samplers, std::size_t index) {

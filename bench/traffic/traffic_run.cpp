@@ -15,7 +15,8 @@ constexpr MonotonicNs kPeriodStartDelayNs = 20 * kNsPerMs;  // Lets every thread
 // Runs tasks on its own thread, and the generator's idle step between them.
 class GeneratorThread {
  public:
-  GeneratorThread(Scenario& scenario, std::size_t index, NetworkLink& link, const GeneratorControl& control)
+  GeneratorThread(Scenario& scenario, std::size_t index, port::NetworkLink& link,
+                  const GeneratorControl& control)
       : generator_(scenario, index, link, control),
         thread_([=, this, &scenario](const std::stop_token& stop) {
           const std::span<const int> cpus = scenario.options.cpus;
@@ -68,7 +69,7 @@ void add_totals(RunResult& sum, const RunResult& addend) {
 }  // namespace
 
 struct TrafficRun::State {
-  State(const Workload& workload, NetworkEnd& network, TrafficOptions options)
+  State(const Workload& workload, port::NetworkEnd& network, TrafficOptions options)
       : scenario(workload, std::move(options), network.get_queue_count()),
         threads(scenario.options.thread_count) {
     run_on_threads(threads.size(), [&](std::size_t index) {
@@ -114,7 +115,7 @@ struct TrafficRun::State {
   std::vector<std::unique_ptr<GeneratorThread>> threads;  // Last, so that they stop first.
 };
 
-TrafficRun::TrafficRun(const Workload& workload, NetworkEnd& network, TrafficOptions options)
+TrafficRun::TrafficRun(const Workload& workload, port::NetworkEnd& network, TrafficOptions options)
     : state_(std::make_unique<State>(workload, network, std::move(options))) {}
 
 TrafficRun::~TrafficRun() { state_->control.is_cancelled = true; }

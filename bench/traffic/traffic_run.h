@@ -15,7 +15,7 @@
 
 #include "bench/traffic/results.h"
 #include "bench/workload.h"
-#include "io/ring/ring_network.h"
+#include "port/ring/ring_network.h"
 
 namespace ftnat::bench {
 
@@ -85,14 +85,14 @@ std::uint64_t estimate_memory_bytes(const Workload& workload, const TrafficOptio
 // The packet rate with the largest burst on top. For a trace, the mean over the flows' own span.
 double estimate_peak_packet_rate(const Workload& workload, const TrafficOptions& options);
 // The ring that the workload needs: one queue for each worker and one link for each generator thread.
-RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options);
+port::RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options);
 
 // One thread makes these calls. Between them the generator only keeps its connections alive.
 class TrafficRun {
  public:
   // Allocates and touches all memory, and starts the threads. `network` has thread_count links and outlives
   // the run.
-  TrafficRun(const Workload& workload, NetworkEnd& network, TrafficOptions options);
+  TrafficRun(const Workload& workload, port::NetworkEnd& network, TrafficOptions options);
   ~TrafficRun();
 
   // Opens the waiting entries and the live connections, in a closed loop.

@@ -4,7 +4,7 @@
 
 namespace ftnat::bench {
 
-RingLayout adapt_ring_layout(RingLayout layout) {
+port::RingLayout adapt_ring_layout(port::RingLayout layout) {
   layout.node_buffer_count = 4096;
   layout.lane_count = 2;
   return layout;

@@ -5,12 +5,12 @@
 
 #include "base/child_process.h"
 #include "config/config.h"
-#include "io/ring/ring_file.h"
+#include "port/ring/ring_file.h"
 
 namespace ftnat::bench {
 
 // A gateway copies each frame into a buffer of its own, so it needs more of those than a node, and two lanes.
-RingLayout adapt_ring_layout(RingLayout layout);
+port::RingLayout adapt_ring_layout(port::RingLayout layout);
 
 // Any thread may call any method. The gateway logs to this process's standard error.
 class GatewayProcess {

@@ -12,7 +12,7 @@
 #include "bench/report/verdict.h"
 #include "bench/run_setup.h"
 #include "bench/tunnel/gateway_process.h"
-#include "io/shared_key.h"
+#include "peer/shared_key.h"
 
 namespace ftnat::bench {
 namespace {
@@ -20,15 +20,15 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval(2);
 constexpr MonotonicNs kPrimaryTimeoutNs = 300'000'000'000;
 
-void check_workload_config(const Config& config, const TrafficPlan& plan) {
-  const Config expected = build_workload_config(plan.workload, plan.traffic);
+void check_workload_config(const config::Config& config, const TrafficPlan& plan) {
+  const config::Config expected = build_workload_config(plan.workload, plan.traffic);
   const auto check_key = [&](std::string_view key, bool is_suitable) {
     if (is_suitable) return;
     throw InputError(
         fmt::format("{}: {} does not suit this workload, --scale and --duration; write the file with --nodes",
                     config.path.string(), key));
   };
-  check_key("datapath.port", config.datapath.port == PortKind::kTunnel);
+  check_key("datapath.port", config.datapath.port == config::PortKind::kTunnel);
   check_key("nat.max_connections", config.layout.max_connections >= expected.layout.max_connections);
   check_key("nat.inside_prefixes", config.layout.inside_prefixes == expected.layout.inside_prefixes);
   check_key("nat.external_prefixes", config.nat.external_prefixes == expected.nat.external_prefixes);
@@ -37,9 +37,9 @@ void check_workload_config(const Config& config, const TrafficPlan& plan) {
 // Gives the gateway a copy of the group's configuration whose network side is a ring in `directory`.
 RunSetup plan_remote_setup(const BenchOptions& options, const RunDirectory& directory) {
   RunSetup setup{.plan = load_traffic_plan(options),
-                 .config = load_config(options.group_path, options.get_config_overrides())};
+                 .config = config::load_config(options.group_path, options.get_config_overrides())};
   Workload& workload = setup.plan.workload;
-  Config& config = setup.config;
+  config::Config& config = setup.config;
   check_workload_config(config, setup.plan);
   if (!list_all_faults(workload).empty()) print_progress("--group leaves out the workload's faults");
   workload.faults.clear();
@@ -51,12 +51,12 @@ RunSetup plan_remote_setup(const BenchOptions& options, const RunDirectory& dire
   setup.plan.traffic.is_busy_polling = !options.is_pinning_disabled;
   config.path = directory.get_path() / "ftnat.toml";
   config.datapath.ring_file = directory.get_shared_memory_path() / "ring";
-  config.gateway.port = PortKind::kRing;
-  replace_file(config.path, format_config(config));
+  config.gateway.port = config::PortKind::kRing;
+  replace_file(config.path, config::format_config(config));
   return setup;
 }
 
-void wait_for_primary(const Config& config, const RingNetwork& ring, GatewayProcess& gateway) {
+void wait_for_primary(const config::Config& config, const port::RingNetwork& ring, GatewayProcess& gateway) {
   print_progress("waiting for a primary to reach the gateway at " + config.tunnel.gateway);
   const MonotonicNs deadline = get_monotonic_ns() + kPrimaryTimeoutNs;
   while (ring.get_fence_epoch() == 0) {
@@ -68,7 +68,7 @@ void wait_for_primary(const Config& config, const RingNetwork& ring, GatewayProc
 }
 
 // Appends each epoch that the gateway forwards to `epochs`, until the result is destroyed.
-std::jthread record_epochs(const Config& config, const RingNetwork& ring, Report& epochs) {
+std::jthread record_epochs(const config::Config& config, const port::RingNetwork& ring, Report& epochs) {
   return std::jthread([&](const std::stop_token& stop) {
     for (Epoch last_epoch = 0; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
       const Epoch epoch = ring.get_fence_epoch();
@@ -84,9 +84,9 @@ std::jthread record_epochs(const Config& config, const RingNetwork& ring, Report
 
 void write_remote_group(const BenchOptions& options) {
   const TrafficPlan plan = load_traffic_plan(options);
-  Config config = build_workload_config(plan.workload, plan.traffic);
+  config::Config config = build_workload_config(plan.workload, plan.traffic);
   config.path = options.group_path;
-  config.datapath.port = PortKind::kTunnel;
+  config.datapath.port = config::PortKind::kTunnel;
   config.tunnel.gateway = options.gateway_address;
   for (const std::string& address : options.node_addresses) {
     const auto host_port = parse_host_port(address);
@@ -94,8 +94,8 @@ void write_remote_group(const BenchOptions& options) {
     const std::string name(1, static_cast<char>('a' + config.nodes.size()));
     config.nodes.push_back({.name = name, .host = host_port->first, .port = host_port->second});
   }
-  config = parse_config(format_config(config), config.path, options.get_config_overrides());
-  if (!exists(config.replication.key_file)) create_shared_key_file(config.replication.key_file);
+  config = config::parse_config(config::format_config(config), config.path, options.get_config_overrides());
+  if (!exists(config.replication.key_file)) peer::create_shared_key_file(config.replication.key_file);
   // Paths beside the file stay relative, so that it works in any directory of the other machines.
   const auto make_relative = [directory = config.path.parent_path()](std::filesystem::path& path) {
     if (const auto relative = path.lexically_relative(directory); *relative.begin() != "..") path = relative;
@@ -103,14 +103,14 @@ void write_remote_group(const BenchOptions& options) {
   const std::filesystem::path key_file = config.replication.key_file;
   make_relative(config.replication.key_file);
   make_relative(config.datapath.ring_file);
-  for (NodeConfig& node : config.nodes) {
+  for (config::NodeConfig& node : config.nodes) {
     make_relative(node.data_directory);
     make_relative(node.admin_socket);
   }
-  replace_file(config.path, format_config(config));
+  replace_file(config.path, config::format_config(config));
   fmt::print("Copy {} and {} to each machine, and start its node:\n", config.path.string(),
              key_file.string());
-  for (const NodeConfig& node : config.nodes) {
+  for (const config::NodeConfig& node : config.nodes) {
     fmt::print("  {}: ftnat run --config {} --node {} --bootstrap\n", node.host,
                config.path.filename().string(), node.name);
   }
@@ -121,8 +121,8 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   const RunDirectory directory(options.directory, options.keeps_directory);
   const RunSetup setup = plan_remote_setup(options, directory);
   const TrafficPlan& plan = setup.plan;
-  RingNetwork ring(setup.config.datapath.ring_file,
-                   adapt_ring_layout(plan_ring_layout(plan.workload, plan.traffic)));
+  port::RingNetwork ring(setup.config.datapath.ring_file,
+                         adapt_ring_layout(plan_ring_layout(plan.workload, plan.traffic)));
   GatewayProcess gateway(setup.config.path);
   gateway.start_process();
   TrafficRun traffic(plan.workload, ring, plan.traffic);

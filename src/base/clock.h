@@ -22,4 +22,18 @@ inline std::int64_t get_wall_time_ms() {
          (injected_wall_offset_ms != nullptr ? injected_wall_offset_ms->load() : 0);
 }
 
+// The clocks of one node. A Task that must read the time again in the middle of a step is given one.
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  [[nodiscard]] virtual MonotonicNs get_monotonic_ns() const = 0;
+  [[nodiscard]] virtual std::int64_t get_wall_time_ms() const = 0;
+};
+
+class SystemClock : public Clock {
+ public:
+  [[nodiscard]] MonotonicNs get_monotonic_ns() const override { return ftnat::get_monotonic_ns(); }
+  [[nodiscard]] std::int64_t get_wall_time_ms() const override { return ftnat::get_wall_time_ms(); }
+};
+
 }  // namespace ftnat

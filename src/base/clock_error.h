@@ -1,4 +1,4 @@
-// A bound on the error of a wall time, in one byte. See telemetry/clock_vote.h for how it is measured.
+// A bound on the error of a wall time, in one byte. See peer/clock_vote.h for how it is measured.
 #pragma once
 
 #include <algorithm>

@@ -23,6 +23,11 @@ class Event {
     condition_.wait_for(lock, timeout, [this] { return is_signaled_; });
     return std::exchange(is_signaled_, false);
   }
+  // The same without waiting.
+  bool take_signal() {
+    const std::lock_guard guard(mutex_);
+    return std::exchange(is_signaled_, false);
+  }
 
  private:
   std::mutex mutex_;

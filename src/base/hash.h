@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <random>
 
 namespace ftnat {
@@ -12,6 +13,9 @@ inline std::uint64_t generate_random_word() {
   std::random_device device;
   return std::uint64_t{device()} << 32 | device();
 }
+
+// generate_random_word() in a node, and a seeded generator in the simulator. Any thread may call it.
+using RandomSource = std::function<std::uint64_t()>;
 
 // Maps a hash to [0, count) by its high bits.
 inline std::uint64_t reduce_hash(std::uint64_t hash, std::uint64_t count) {

@@ -1,11 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(ftnat_cli OBJECT ${sources})
-target_link_libraries(ftnat_cli PUBLIC ftnat_base CLI11::CLI11 nlohmann_json::nlohmann_json)
-foreach(layer packet log nat recovery group io config telemetry node fleet bench)
-  if(TARGET ftnat_${layer})
-    target_link_libraries(ftnat_cli PUBLIC ftnat_${layer})
-  endif()
-endforeach()
+target_link_libraries(ftnat_cli PUBLIC ftnat_bench ftnat_fleet ftnat_node CLI11::CLI11)
 
 add_executable(ftnat)
 target_link_libraries(ftnat PRIVATE ftnat_cli)

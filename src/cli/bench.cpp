@@ -4,14 +4,14 @@
 #include "cli/bench_fleet.h"
 #include "config/config.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 void add_workload_options(CLI::App& command, bench::BenchOptions& options) {
   command.add_option("WORKLOAD", options.workload_path, "Workload file (TOML)")->required();
   command.add_option("--scale", options.scale, "Multiplies subscribers, connections, addresses and rates");
   command.add_option("--workers", options.worker_count, "Overrides the workload's worker_count")
-      ->check(CLI::Range(1U, kMaxWorkerCount));
+      ->check(CLI::Range(1U, config::kMaxWorkerCount));
   command.add_option("--duration", options.duration_s, "Overrides duration_s and leaves out later faults")
       ->check(CLI::Range(0.001, bench::kMaxWorkloadDurationS));
   command
@@ -56,7 +56,7 @@ void add_bench_command(CLI::App& app) {
   command
       ->add_option("--generator-threads", options->generator_thread_count,
                    "Default: from the CPUs left over and the worker count")
-      ->check(CLI::Range(std::size_t{1}, std::size_t{kMaxRingLinkCount}));
+      ->check(CLI::Range(std::size_t{1}, std::size_t{port::kMaxRingLinkCount}));
   command->add_flag("--headers-only", options->is_headers_only, "Sends every data packet at the least size");
   command->add_option("--directory", options->directory,
                       "Keeps the group's files in this new directory; its configuration is ftnat.toml");
@@ -85,4 +85,4 @@ void add_bench_command(CLI::App& app) {
 const CommandRegistration kRegistration(add_bench_command);
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

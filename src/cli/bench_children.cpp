@@ -9,10 +9,10 @@
 #include "cli/command.h"
 #include "node/run_node.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
-void run_impaired_node(const Config& config, NodeIndex node, bool is_bootstrap) {
+void run_impaired_node(const config::Config& config, NodeIndex node, bool is_bootstrap) {
   // Static: detached threads read it until the process ends.
   static const auto* const mapping =
       new auto(bench::map_fault_control(bench::get_fault_control_path(config, node)));
@@ -21,13 +21,14 @@ void run_impaired_node(const Config& config, NodeIndex node, bool is_bootstrap) 
   injected_wall_offset_ms = &control.wall_clock_offset_ms;
   if (control.intercepts_disk) bench::intercept_disk_calls(control);
   bench::intercept_log(control);
-  run_node(config, node,
-           {.bootstrap = is_bootstrap,
-            .wrap_network = [&](auto network) { return bench::impair_network(std::move(network), control); },
-            .wrap_port =
-                [&](auto port) {
-                  return bench::impair_port(std::move(port), config.datapath.worker_count, control);
-                }});
+  node::run_node(
+      config, node,
+      {.bootstrap = is_bootstrap,
+       .wrap_network = [&](auto network) { return bench::impair_network(std::move(network), control); },
+       .wrap_port =
+           [&](auto port) {
+             return bench::impair_port(std::move(port), config.datapath.worker_count, control);
+           }});
 }
 
 void add_node_command(CLI::App& app) {
@@ -36,8 +37,8 @@ void add_node_command(CLI::App& app) {
   const CLI::Option* name = command->add_option("--node")->required();
   const CLI::Option* bootstrap = command->add_flag("--bootstrap");
   command->callback([=] {
-    const Config config = load_config(config_path->as<std::string>());
-    run_impaired_node(config, find_node(config, name->as<std::string>()), bootstrap->count() > 0);
+    const config::Config config = config::load_config(config_path->as<std::string>());
+    run_impaired_node(config, config::find_node(config, name->as<std::string>()), bootstrap->count() > 0);
   });
 }
 
@@ -53,4 +54,4 @@ const CommandRegistration kNodeRegistration(add_node_command);
 const CommandRegistration kCleanupRegistration(add_cleanup_command);
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -6,7 +6,7 @@
 #include "bench/runner.h"
 #include "fleet/fleet.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 
 void add_fleet_bench_options(CLI::App& command, bench::FleetBenchOptions& options) {
   CLI::Option* fleet = command.add_option("--fleet", options.fleet_path,
@@ -27,7 +27,7 @@ void add_fleet_bench_options(CLI::App& command, bench::FleetBenchOptions& option
   CLI::Option* print = command
                            .add_option("--print-shards", options.printed_shard_count,
                                        "Prints this many shards for a fleet file, and runs nothing")
-                           ->check(CLI::Range(1U, kMaxShardCount))
+                           ->check(CLI::Range(1U, fleet::kMaxShardCount))
                            ->excludes(fleet);
   command.add_option("--gateway-hosts", options.gateway_hosts, "The hosts of the generators, used in turn")
       ->delimiter(',')
@@ -50,4 +50,4 @@ bool run_fleet_bench_command(const bench::BenchOptions& options,
   return true;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -4,7 +4,7 @@
 #include "bench/fleet/fleet_bench.h"
 #include "cli/command.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 
 void add_fleet_bench_options(CLI::App& command, bench::FleetBenchOptions& options);
 
@@ -12,4 +12,4 @@ void add_fleet_bench_options(CLI::App& command, bench::FleetBenchOptions& option
 bool run_fleet_bench_command(const bench::BenchOptions& options,
                              const bench::FleetBenchOptions& fleet_options);
 
-}  // namespace ftnat
+}  // namespace ftnat::cli

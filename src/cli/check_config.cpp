@@ -4,7 +4,7 @@
 #include "cli/command.h"
 #include "node/host_check.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 struct Options {
@@ -18,16 +18,17 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->add_option("FILE,-c,--config", options->config_path, "The configuration file")->required();
   command->add_flag("--print", options->should_print, "Print every key with its effective value");
   command->callback([options] {
-    const Config config = load_config(options->config_path);
+    const config::Config config = config::load_config(options->config_path);
     try {
-      check_memory(config);
+      node::check_memory(config);
     } catch (const InputError& error) {
       // The file may be meant for another machine.
       fmt::print(stderr, "ftnat: warning: no node can start on this machine: {}\n", error.what());
     }
-    fmt::print("{}", options->should_print ? format_config(config) : options->config_path + " is valid\n");
+    fmt::print("{}",
+               options->should_print ? config::format_config(config) : options->config_path + " is valid\n");
   });
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -1,11 +1,11 @@
 #include <fmt/format.h>
 
+#include "admin/admin_client.h"
+#include "admin/admin_queries.h"
 #include "base/errors.h"
 #include "cli/operator_options.h"
-#include "node/admin_client.h"
-#include "node/admin_queries.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 struct Options {
@@ -13,7 +13,7 @@ struct Options {
   std::string inside;
   std::string external;
   std::string remote;
-  Protocol protocol = Protocol::kNone;
+  packet::Protocol protocol = packet::Protocol::kNone;
   std::uint64_t limit = UINT64_MAX;
   bool should_end = false;
   bool is_all = false;
@@ -22,31 +22,32 @@ struct Options {
 constexpr std::string_view kRowFormat = "{:9}{:22}{:22}{:22}{:12}{}\n";
 
 void print_connection(std::string_view line) {
-  const nlohmann::json row = parse_admin_line(line);
+  const nlohmann::json row = admin::parse_admin_line(line);
   fmt::print(kRowFormat, format_cell(row["protocol"]), format_cell(row["inside"]),
              format_cell(row["external"]), format_cell(row["remote"]), format_cell(row["state"]),
              format_cell(row["expires_in_s"]));
 }
 
 void list_connections(const Options& options) {
-  const std::string_view protocol = options.protocol == Protocol::kNone ? "" : get_name(options.protocol);
+  const std::string_view protocol =
+      options.protocol == packet::Protocol::kNone ? "" : packet::get_name(options.protocol);
   const nlohmann::json request = {{"command", "connections"},     {"inside", options.inside},
                                   {"external", options.external}, {"remote", options.remote},
                                   {"protocol", protocol},         {"limit", options.limit},
                                   {"end", options.should_end}};
-  ConnectionFilter::parse(request);
+  admin::ConnectionFilter::parse(request);
   if (options.should_end && !options.is_all && (options.inside + options.external + options.remote).empty()) {
     throw InputError("--end needs --inside, --external, --remote or --all");
   }
   const std::filesystem::path socket_path = find_primary_socket(query_nodes(options.common));
   if (options.common.is_json) {
-    send_admin_request(socket_path, request, kOperationTimeoutMs,
-                       [](std::string_view line) { fmt::print("{}\n", line); });
+    admin::send_admin_request(socket_path, request, kOperationTimeoutMs,
+                              [](std::string_view line) { fmt::print("{}\n", line); });
     return;
   }
   fmt::print(kRowFormat, "PROTOCOL", "INSIDE", "EXTERNAL", "REMOTE", "STATE", "EXPIRES_IN_S");
   const nlohmann::json reply =
-      send_admin_request(socket_path, request, kOperationTimeoutMs, print_connection);
+      admin::send_admin_request(socket_path, request, kOperationTimeoutMs, print_connection);
   fmt::print("{}: {}\n", options.should_end ? "Connections ended" : "Connections",
              format_cell(reply["count"]));
 }
@@ -69,4 +70,4 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
 #include "bench/fleet/fleet_report.h"
 #include "cli/operator_options.h"
@@ -12,10 +13,9 @@
 #include "fleet/local_fleet.h"
 #include "fleet/shard_gateway.h"
 #include "fleet/status.h"
-#include "node/gateway_service.h"
-#include "telemetry/service_logger.h"
+#include "gateway/gateway_service.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 using nlohmann::json;
@@ -32,13 +32,13 @@ struct FleetArguments {
   std::optional<double> max_outage_ms;
 };
 
-json read_fleet_status(FleetStore& store) {
+json read_fleet_status(fleet::FleetStore& store) {
   store.refresh();
-  return make_fleet_status(store.get_fleet(), store.read_state(), store.read_controller().machine);
+  return fleet::make_fleet_status(store.get_fleet(), store.read_state(), store.read_controller().machine);
 }
 
 // Returns the first status that satisfies is_done, or the last one after wait_s.
-json wait_for_status(FleetStore& store, std::uint32_t wait_s,
+json wait_for_status(fleet::FleetStore& store, std::uint32_t wait_s,
                      const std::function<bool(const json&)>& is_done) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + wait_s * MonotonicNs{1'000'000'000};
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
@@ -68,47 +68,47 @@ void print_fleet_status(json status) {
   print_table(status["shards"], {"shard", "state", "epoch", "primary", "members", "reason"});
 }
 
-void show_status(const Fleet& fleet, const FleetArguments& arguments) {
-  FleetStore store(fleet);
+void show_status(const fleet::Fleet& fleet, const FleetArguments& arguments) {
+  fleet::FleetStore store(fleet);
   const auto is_protected = [](const json& status) -> bool { return status.at("is_protected"); };
   const json status = wait_for_status(store, arguments.wait_s, is_protected);
   arguments.is_json ? print_json(status) : print_fleet_status(status);
   if (arguments.wait_s != 0 && !is_protected(status)) throw CLI::RuntimeError(1);
 }
 
-void check_fleet(const Fleet& fleet, const FleetArguments& /*arguments*/) {
+void check_fleet(const fleet::Fleet& fleet, const FleetArguments& /*arguments*/) {
   std::size_t slot_count = 0;
   for (const auto& [name, machine] : fleet.machines) slot_count += machine.slot_count;
   fmt::print("{}: {} machines, {} shards, {} spare slots\n", fleet.path.string(), fleet.machines.size(),
              fleet.shards.size(), slot_count - kGroupSize * fleet.shards.size());
 }
 
-void apply_fleet(const Fleet& fleet, const FleetArguments& arguments) {
-  FleetStore store(fleet);
+void apply_fleet(const fleet::Fleet& fleet, const FleetArguments& arguments) {
+  fleet::FleetStore store(fleet);
   std::int64_t version = 0;
   do {
     store.refresh();
-    const DesiredState& current = store.get_desired_state();
-    if (current.fleet) check_fleet_change(*current.fleet, current.placement, fleet);
+    const fleet::DesiredState& current = store.get_desired_state();
+    if (current.fleet) fleet::check_fleet_change(*current.fleet, current.placement, fleet);
     // The wall time also orders this file after those that a restored etcd has lost.
     version = std::max(current.file_version + 1, get_wall_time_ms());
   } while (!store.write_file(fleet, version));
   check_fleet(fleet, arguments);
 }
 
-void write_drain(FleetStore& store, const std::string& machine, std::optional<Drain> drain) {
+void write_drain(fleet::FleetStore& store, const std::string& machine, std::optional<fleet::Drain> drain) {
   store.refresh();
   // A removed machine that never confirmed its removal can still be declared dead.
   const bool is_voter =
       std::ranges::any_of(store.get_desired_state().ledger.voter_sets,
                           [&](const auto& entry) { return entry.second.contains(machine); });
-  if (!is_voter) get_machine(store.get_fleet(), machine);
+  if (!is_voter) fleet::get_machine(store.get_fleet(), machine);
   store.set_drain(machine, drain);
 }
 
-void drain_machine(const Fleet& fleet, const FleetArguments& arguments) {
-  FleetStore store(fleet);
-  write_drain(store, arguments.machine, arguments.is_forced ? Drain::kForced : Drain::kSafe);
+void drain_machine(const fleet::Fleet& fleet, const FleetArguments& arguments) {
+  fleet::FleetStore store(fleet);
+  write_drain(store, arguments.machine, arguments.is_forced ? fleet::Drain::kForced : fleet::Drain::kSafe);
   const auto get_state = [&](const json& status) -> std::string {
     return status.at("machines").value(arguments.machine, json{{"state", "drained"}}).at("state");
   };
@@ -122,18 +122,19 @@ void drain_machine(const Fleet& fleet, const FleetArguments& arguments) {
   }
 }
 
-void undrain_machine(const Fleet& fleet, const FleetArguments& arguments) {
-  FleetStore store(fleet);
+void undrain_machine(const fleet::Fleet& fleet, const FleetArguments& arguments) {
+  fleet::FleetStore store(fleet);
   write_drain(store, arguments.machine, std::nullopt);
 }
 
-void run_shard_gateway(const Fleet& fleet, const FleetArguments& arguments) {
+void run_shard_gateway(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   block_stop_signals();
   install_service_logger("gateway");
-  log_counters_until_stopped(ShardGateway(fleet, arguments.shard, create_gateway_port).get_gateway());
+  gateway::log_counters_until_stopped(
+      fleet::ShardGateway(fleet, arguments.shard, gateway::create_gateway_port).get_gateway());
 }
 
-void merge_reports(const Fleet& fleet, const FleetArguments& arguments) {
+void merge_reports(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   std::vector<bench::Report> parts;
   std::ranges::transform(arguments.part_paths, std::back_inserter(parts), bench::load_fleet_report);
   std::vector<std::string> shards;
@@ -148,25 +149,27 @@ void add_fleet_command(CLI::App& app) {
       *app.add_subcommand("fleet", "Run many groups on shared machines")->require_subcommand(1);
   const auto arguments = std::make_shared<FleetArguments>();
   const auto add_command = [&](const char* name, const char* description,
-                               void (*run)(const Fleet&, const FleetArguments&),
-                               FileUse use = FileUse::kInUse) {
+                               void (*run)(const fleet::Fleet&, const FleetArguments&),
+                               fleet::FileUse use = fleet::FileUse::kInUse) {
     CLI::App* command = parent.add_subcommand(name, description);
     command->add_option("--config", arguments->path, "The fleet file")->required();
-    return command->callback([=] { run(load_fleet(arguments->path, use), *arguments); });
+    return command->callback([=] { run(fleet::load_fleet(arguments->path, use), *arguments); });
   };
-  add_command("check", "Validate the fleet file", check_fleet, FileUse::kNew);
+  add_command("check", "Validate the fleet file", check_fleet, fleet::FileUse::kNew);
   add_command(
       "up", "Run etcd and every machine's agent on this host",
-      [](const Fleet& fleet, const FleetArguments&) { run_local_fleet(fleet); }, FileUse::kNew);
-  add_command("agent", "Run the members that are placed on one machine",
-              [](const Fleet& fleet, const FleetArguments& given) { run_agent(fleet, given.machine); })
+      [](const fleet::Fleet& fleet, const FleetArguments&) { fleet::run_local_fleet(fleet); },
+      fleet::FileUse::kNew);
+  add_command(
+      "agent", "Run the members that are placed on one machine",
+      [](const fleet::Fleet& fleet, const FleetArguments& given) { fleet::run_agent(fleet, given.machine); })
       ->add_option("--machine", arguments->machine, "This machine's name")
       ->required();
   add_command("gateway", "Run one shard's gateway, following its members", run_shard_gateway)
       ->add_option("--shard", arguments->shard, "The shard's name")
       ->required();
   add_command("apply", "Store the fleet file in etcd: add or remove machines and shards, change settings",
-              apply_fleet, FileUse::kNew);
+              apply_fleet, fleet::FileUse::kNew);
   CLI::App* status = add_command("status", "Show the machines and the shards", show_status);
   status->add_flag("--json", arguments->is_json, "Print JSON");
   status->add_option("--wait", arguments->wait_s,
@@ -188,4 +191,4 @@ void add_fleet_command(CLI::App& app) {
 const CommandRegistration kRegistration(add_fleet_command);
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -1,30 +1,30 @@
 #include <spdlog/spdlog.h>
 
+#include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
 #include "cli/command.h"
-#include "node/gateway_options.h"
-#include "node/gateway_service.h"
-#include "telemetry/service_logger.h"
+#include "gateway/gateway_options.h"
+#include "gateway/gateway_service.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
-void run_gateway(const Config& config) {
+void run_gateway(const config::Config& config) {
   block_stop_signals();
   install_service_logger("gateway");
-  const std::unique_ptr<TrafficPort> network = create_gateway_port(config);
-  const GatewayOptions options = load_gateway_options(config);
-  Gateway gateway(options, *network);
+  const std::unique_ptr<port::TrafficPort> network = gateway::create_gateway_port(config);
+  const port::GatewayOptions options = gateway::load_gateway_options(config);
+  port::Gateway gateway(options, *network);
   const std::vector<std::jthread> threads = gateway.start_threads(config.gateway.cpus);
   spdlog::info("listening on UDP {}", to_string(get_listen_endpoint(options.tunnel.gateway)));
-  log_counters_until_stopped(gateway);
+  gateway::log_counters_until_stopped(gateway);
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("gateway", "Connect a network to a group through the UDP tunnel");
   const CLI::Option* path = command->add_option("--config", "The group's configuration file")->required();
-  command->callback([path] { run_gateway(load_config(path->as<std::string>())); });
+  command->callback([path] { run_gateway(config::load_config(path->as<std::string>())); });
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

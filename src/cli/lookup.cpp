@@ -3,13 +3,13 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "audit/audit_lookup.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "telemetry/audit_lookup.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 constexpr int kNoHolderExitCode = 1;
@@ -22,15 +22,15 @@ struct Options {
   OperatorOptions common;
   std::string endpoint;
   std::string time;
-  Protocol protocol = Protocol::kNone;
+  packet::Protocol protocol = packet::Protocol::kNone;
   std::filesystem::path directory;
 };
 
 std::vector<std::filesystem::path> find_directories(const Options& options) {
   if (!options.directory.empty()) return {options.directory};
   std::vector<std::filesystem::path> directories;
-  for (const NodeConfig& node : select_nodes(options.common)) {
-    const std::filesystem::path directory = node.data_directory / kAuditDirectoryName;
+  for (const config::NodeConfig& node : select_nodes(options.common)) {
+    const std::filesystem::path directory = node.data_directory / audit::kAuditDirectoryName;
     // A directory that cannot be examined is kept, so that the lookup reports why.
     if (std::error_code error; std::filesystem::exists(directory, error) || error)
       directories.push_back(directory);
@@ -42,58 +42,59 @@ std::vector<std::filesystem::path> find_directories(const Options& options) {
   return directories;
 }
 
-LookupResult look_up_in_directory(const std::filesystem::path& directory, const LookupQuery& query) try {
-  return look_up_port(directory, query);
+audit::LookupResult look_up_in_directory(const std::filesystem::path& directory,
+                                         const audit::LookupQuery& query) try {
+  return audit::look_up_port(directory, query);
 } catch (const std::runtime_error& error) {
   return {.warnings = {error.what()}, .has_unreadable_file = true};
 }
 
 // The answer with the fewest warnings, preferring a readable trail that has reached the query's time.
-LookupResult look_up_in_directories(const std::vector<std::filesystem::path>& directories,
-                                    const LookupQuery& query) {
-  const auto get_rank = [](const LookupResult& result) {
+audit::LookupResult look_up_in_directories(const std::vector<std::filesystem::path>& directories,
+                                           const audit::LookupQuery& query) {
+  const auto get_rank = [](const audit::LookupResult& result) {
     return std::tuple(result.has_unreadable_file, result.warnings.size(), result.is_after_end);
   };
-  std::optional<LookupResult> best;
+  std::optional<audit::LookupResult> best;
   for (const std::filesystem::path& directory : directories) {
-    LookupResult result = look_up_in_directory(directory, query);
+    audit::LookupResult result = look_up_in_directory(directory, query);
     if (!best || get_rank(result) < get_rank(*best)) best = std::move(result);
     if (best->warnings.empty()) break;
   }
   return best.value();
 }
 
-nlohmann::json describe_holding(const Holding& holding) {
-  const NatEvent& event = holding.allocation;
+nlohmann::json describe_holding(const audit::Holding& holding) {
+  const nat::NatEvent& event = holding.allocation;
   const auto format_time = [](std::int64_t time_ms) {
     return time_ms == INT64_MIN || time_ms == INT64_MAX ? nlohmann::json()
-                                                        : nlohmann::json(format_wall_time(time_ms));
+                                                        : nlohmann::json(audit::format_wall_time(time_ms));
   };
   return {{"subscriber", to_string(event.inside_address)},
           {"external_address", to_string(event.external_address)},
           {"first_port", event.first_port},
           {"last_port", event.last_port},
-          {"protocol", get_name(event.protocol)},
+          {"protocol", packet::get_name(event.protocol)},
           {"allocated_at", format_time(event.wall_time_ms)},
           {"released_at", format_time(holding.end_ms)}};
 }
 
-void print_result(const LookupResult& result, const LookupQuery& query, bool is_json) {
+void print_result(const audit::LookupResult& result, const audit::LookupQuery& query, bool is_json) {
   nlohmann::json holdings = nlohmann::json::array();
-  for (const Holding& holding : result.holdings) holdings.push_back(describe_holding(holding));
+  for (const audit::Holding& holding : result.holdings) holdings.push_back(describe_holding(holding));
   if (is_json) {
     return print_json({{"holdings", holdings},
                        {"is_certain", result.warnings.empty()},
                        {"warnings", result.warnings},
-                       {"query_start", format_wall_time(query.time.first_ms)},
-                       {"query_end", format_wall_time(query.time.last_ms)}});
+                       {"query_start", audit::format_wall_time(query.time.first_ms)},
+                       {"query_end", audit::format_wall_time(query.time.last_ms)}});
   }
   if (!holdings.empty()) {
     print_table(holdings, {"subscriber", "external_address", "first_port", "last_port", "protocol",
                            "allocated_at", "released_at"});
   } else if (!result.has_unreadable_file) {
     fmt::print("No subscriber is on record for {} at {}\n", to_string(query.external),
-               format_wall_time(query.time.first_ms));
+               audit::format_wall_time(query.time.first_ms));
   }
   for (const std::string& warning : result.warnings) fmt::print("Uncertain: {}\n", warning);
 }
@@ -102,9 +103,9 @@ void print_result(const LookupResult& result, const LookupQuery& query, bool is_
 int run_lookup(const Options& options) {
   const auto endpoint = parse_endpoint(options.endpoint);
   if (!endpoint) throw InputError(fmt::format("expected ADDRESS:PORT, found \"{}\"", options.endpoint));
-  const LookupQuery query{*endpoint, options.protocol, parse_wall_time(options.time)};
+  const audit::LookupQuery query{*endpoint, options.protocol, audit::parse_wall_time(options.time)};
   const std::vector<std::filesystem::path> directories = find_directories(options);
-  LookupResult result = look_up_in_directories(directories, query);
+  audit::LookupResult result = look_up_in_directories(directories, query);
   while (result.is_after_end && std::abs(get_wall_time_ms() - query.time.last_ms) < kMaxTrailDelayMs) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
     result = look_up_in_directories(directories, query);
@@ -146,4 +147,4 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "cli/command.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 constexpr int kFailureExitCode = 1;
@@ -41,25 +41,25 @@ CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&)) {
   get_commands().push_back(add_command);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::cli
 
 int main(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("ftnat"));
   CLI::App app("A carrier-grade NAT and firewall that survives a machine crash.", "ftnat");
   app.set_version_flag("--version", "ftnat " FTNAT_VERSION);
   app.require_subcommand(1);
-  app.failure_message(ftnat::format_usage_error);
-  for (const auto add_command : ftnat::get_commands()) add_command(app);
+  app.failure_message(ftnat::cli::format_usage_error);
+  for (const auto add_command : ftnat::cli::get_commands()) add_command(app);
   try {
     app.parse(argc, argv);
     return 0;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : ftnat::kInputErrorExitCode;
+    return app.exit(error) == 0 ? 0 : ftnat::cli::kInputErrorExitCode;
   } catch (const ftnat::InputError& error) {
-    return ftnat::report_error(error, ftnat::kInputErrorExitCode);
+    return ftnat::cli::report_error(error, ftnat::cli::kInputErrorExitCode);
   } catch (const std::exception& error) {
-    return ftnat::report_error(error, ftnat::kFailureExitCode);
+    return ftnat::cli::report_error(error, ftnat::cli::kFailureExitCode);
   }
 }

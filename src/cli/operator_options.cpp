@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "admin/admin_client.h"
 #include "base/threads.h"
-#include "node/admin_client.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 
 void add_node_options(CLI::App& command, OperatorOptions& options) {
   command.add_option("-c,--config", options.config_path, "The group's configuration file")
@@ -23,29 +23,31 @@ void add_admin_options(CLI::App& command, OperatorOptions& options) {
       ->excludes("--node");
 }
 
-void add_protocol_option(CLI::App& command, Protocol& protocol) {
+void add_protocol_option(CLI::App& command, packet::Protocol& protocol) {
   const auto set_protocol = [&protocol](const std::string& name) {
-    protocol = name == "tcp" ? Protocol::kTcp : name == "udp" ? Protocol::kUdp : Protocol::kIcmp;
+    protocol = name == "tcp"   ? packet::Protocol::kTcp
+               : name == "udp" ? packet::Protocol::kUdp
+                               : packet::Protocol::kIcmp;
   };
   command.add_option_function<std::string>("--protocol", set_protocol, "Only this protocol")
       ->transform(CLI::IsMember({"tcp", "udp", "icmp"}, CLI::ignore_case));
 }
 
-std::vector<NodeConfig> select_nodes(const OperatorOptions& options) {
+std::vector<config::NodeConfig> select_nodes(const OperatorOptions& options) {
   if (!options.socket_path.empty())
     return {{.name = options.socket_path, .admin_socket = options.socket_path}};
-  const Config config = load_node_list(options.config_path);
+  const config::Config config = config::load_node_list(options.config_path);
   return options.node_name.empty() ? config.nodes
-                                   : std::vector{config.nodes[find_node(config, options.node_name)]};
+                                   : std::vector{config.nodes[config::find_node(config, options.node_name)]};
 }
 
 std::vector<NodeStatus> query_nodes(const OperatorOptions& options) {
   std::vector<NodeStatus> nodes;
-  for (const NodeConfig& node : select_nodes(options)) nodes.push_back({node});
+  for (const config::NodeConfig& node : select_nodes(options)) nodes.push_back({node});
   run_on_threads(nodes.size(), [&](std::size_t index) {
     NodeStatus& entry = nodes[index];
     try {
-      entry.status = send_admin_request(entry.node.admin_socket, {{"command", "status"}});
+      entry.status = admin::send_admin_request(entry.node.admin_socket, {{"command", "status"}});
     } catch (const std::exception& error) {
       entry.error = error.what();
     }
@@ -112,4 +114,4 @@ void print_table(const nlohmann::json& rows, const std::vector<std::string>& key
   fmt::print("{}\n", fmt::join(lines, "\n"));
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::cli

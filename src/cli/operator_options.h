@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "config/config.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 
 // How long a node may be silent during a command that does more than report its status.
 constexpr std::uint32_t kOperationTimeoutMs = 120'000;
@@ -22,13 +22,13 @@ struct OperatorOptions {
 void add_node_options(CLI::App& command, OperatorOptions& options);
 // The same and --socket.
 void add_admin_options(CLI::App& command, OperatorOptions& options);
-void add_protocol_option(CLI::App& command, Protocol& protocol);
+void add_protocol_option(CLI::App& command, packet::Protocol& protocol);
 
 // The node of --socket or --node, or else every node of the file.
-std::vector<NodeConfig> select_nodes(const OperatorOptions& options);
+std::vector<config::NodeConfig> select_nodes(const OperatorOptions& options);
 
 struct NodeStatus {
-  NodeConfig node;
+  config::NodeConfig node;
   nlohmann::json status;  // Null if the node did not answer.
   std::string error;      // Why it did not.
 };
@@ -48,4 +48,4 @@ std::string format_cell(const nlohmann::json& value);
 // Prints the members `keys` of each object, under headings made from the keys.
 void print_table(const nlohmann::json& rows, const std::vector<std::string>& keys);
 
-}  // namespace ftnat
+}  // namespace ftnat::cli

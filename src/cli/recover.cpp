@@ -1,14 +1,15 @@
 #include <fmt/format.h>
 
+#include "admin/admin_client.h"
 #include "cli/operator_options.h"
-#include "node/admin_client.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 void recover_group(const OperatorOptions& options) {
-  const nlohmann::json reply = send_admin_request(find_newest_node(query_nodes(options)).node.admin_socket,
-                                                  {{"command", "recover"}}, kOperationTimeoutMs);
+  const nlohmann::json reply =
+      admin::send_admin_request(find_newest_node(query_nodes(options)).node.admin_socket,
+                                {{"command", "recover"}}, kOperationTimeoutMs);
   if (options.is_json) return print_json(reply);
   fmt::print("Recovered: node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));
@@ -35,4 +36,4 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

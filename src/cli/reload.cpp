@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
+#include "admin/admin_client.h"
 #include "cli/operator_options.h"
 #include "config/nat_config.h"
-#include "node/admin_client.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 void print_reply(const nlohmann::json& reply) {
@@ -40,7 +40,8 @@ void check_outcome(const OperatorOptions& options, const std::optional<std::stri
 
 void reload_nodes(const OperatorOptions& options) {
   std::optional<std::string> digest;
-  if (options.socket_path.empty()) digest = compute_settings_digest(load_config(options.config_path).nat);
+  if (options.socket_path.empty())
+    digest = config::compute_settings_digest(config::load_config(options.config_path).nat);
   std::vector<NodeStatus> nodes = query_nodes(options);
   std::erase_if(nodes, [](const NodeStatus& entry) { return entry.status.is_null(); });
   // The primary goes first, so that no other node changes if it refuses.
@@ -49,7 +50,7 @@ void reload_nodes(const OperatorOptions& options) {
   nlohmann::json replies;
   for (const NodeStatus& entry : nodes) {
     replies.push_back(
-        send_admin_request(entry.node.admin_socket, {{"command", "reload"}}, kOperationTimeoutMs));
+        admin::send_admin_request(entry.node.admin_socket, {{"command", "reload"}}, kOperationTimeoutMs));
     if (!options.is_json) print_reply(replies.back());
   }
   if (options.is_json) print_json(replies);
@@ -66,4 +67,4 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -1,13 +1,13 @@
 #include "cli/command.h"
 #include "node/run_node.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 struct RunArguments {
   std::string config_path;
   std::string node_name;
-  NodeOptions options;
+  node::NodeOptions options;
 };
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -18,10 +18,10 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->add_flag("--bootstrap", arguments->options.bootstrap,
                     "Start a new group if all three nodes are empty");
   command->callback([arguments] {
-    const Config config = load_config(arguments->config_path);
-    run_node(config, find_node(config, arguments->node_name), arguments->options);
+    const config::Config config = config::load_config(arguments->config_path);
+    node::run_node(config, config::find_node(config, arguments->node_name), arguments->options);
   });
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -2,12 +2,12 @@
 
 #include <thread>
 
+#include "admin/admin_client.h"
 #include "base/clock.h"
 #include "base/clock_error.h"
 #include "cli/operator_options.h"
-#include "node/admin_client.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 using nlohmann::json;
@@ -17,10 +17,10 @@ constexpr double kMegabyte = 1e6;
 
 // The growth of the node's counters over kRateInterval, per second. Null if the node stops answering.
 json measure_rates(const std::filesystem::path& socket_path) {
-  const std::optional<json> first = try_get_node_status(socket_path);
+  const std::optional<json> first = admin::try_get_node_status(socket_path);
   const MonotonicNs start_ns = get_monotonic_ns();
   std::this_thread::sleep_for(kRateInterval);
-  const std::optional<json> second = try_get_node_status(socket_path);
+  const std::optional<json> second = admin::try_get_node_status(socket_path);
   const double elapsed_s = (get_monotonic_ns() - start_ns) / 1e9;
   json rates;
   if (!first || !second || first->at("pid") != second->at("pid")) return rates;
@@ -148,4 +148,4 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

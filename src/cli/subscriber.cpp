@@ -1,18 +1,18 @@
 #include <fmt/format.h>
 
+#include "admin/admin_client.h"
 #include "base/errors.h"
 #include "cli/operator_options.h"
-#include "node/admin_client.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 void show_subscriber(const OperatorOptions& options, const std::string& address) {
   if (!parse_address(address))
     throw InputError(fmt::format("expected an IPv4 address, found \"{}\"", address));
   const nlohmann::json reply =
-      send_admin_request(find_primary_socket(query_nodes(options)),
-                         {{"command", "subscriber"}, {"address", address}}, kOperationTimeoutMs);
+      admin::send_admin_request(find_primary_socket(query_nodes(options)),
+                                {{"command", "subscriber"}, {"address", address}}, kOperationTimeoutMs);
   if (options.is_json) return print_json(reply);
   fmt::print("Subscriber   {}\nConnections  {} of {}\nPorts        {} of {}\n", address,
              format_cell(reply["connections"]), format_cell(reply["max_connections"]),
@@ -40,4 +40,4 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

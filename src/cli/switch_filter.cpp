@@ -1,15 +1,15 @@
 // ftnat switch-filter: runs on a Linux switch, not on a node.
-#include "io/xdp/switch_filter.h"
+#include "port/xdp/switch_filter.h"
 
 #include <memory>
 
 #include "cli/command.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 void add_action(CLI::App& parent, const std::string& name, const std::string& description,
-                decltype(&attach_switch_filter) run_action) {
+                decltype(&port::attach_switch_filter) run_action) {
   struct Options {
     int group_id = 1;
     std::vector<std::string> interfaces;
@@ -26,9 +26,9 @@ void add_action(CLI::App& parent, const std::string& name, const std::string& de
 const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("switch-filter", "Fence stale primaries on a Linux switch");
   command->require_subcommand(1);
-  add_action(*command, "attach", "Drop frames of old epochs on these ports", attach_switch_filter);
-  add_action(*command, "detach", "Remove the filter from these ports", detach_switch_filter);
+  add_action(*command, "attach", "Drop frames of old epochs on these ports", port::attach_switch_filter);
+  add_action(*command, "detach", "Remove the filter from these ports", port::detach_switch_filter);
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -1,16 +1,16 @@
 #include <fmt/format.h>
 
+#include "admin/admin_client.h"
 #include "cli/operator_options.h"
-#include "node/admin_client.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 void switch_over(const OperatorOptions& options, const CLI::Option& target) {
   nlohmann::json request = {{"command", "switchover"}};
   if (!target.empty()) request["target"] = target.as<std::string>();
   const nlohmann::json reply =
-      send_admin_request(find_primary_socket(query_nodes(options)), request, kOperationTimeoutMs);
+      admin::send_admin_request(find_primary_socket(query_nodes(options)), request, kOperationTimeoutMs);
   if (options.is_json) return print_json(reply);
   fmt::print("Node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));
@@ -26,4 +26,4 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -6,11 +6,11 @@
 #include "base/errors.h"
 #include "cli/command.h"
 #include "config/config.h"
-#include "io/capture/capture_file.h"
-#include "nat/offline_translator.h"
+#include "nat/translate/offline_translator.h"
 #include "packet/rewrite.h"
+#include "port/capture/capture_file.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 struct Options {
@@ -47,13 +47,13 @@ void to_json(nlohmann::json& json, const Summary& summary) {
 
 class CaptureTranslator {
  public:
-  CaptureTranslator(const Options& options, const Config& config, CaptureWriter& writer)
+  CaptureTranslator(const Options& options, const config::Config& config, port::CaptureWriter& writer)
       : options_(options),
         writer_(writer),
         nat_(config.layout, config.nat, options.seed),
         translator_(nat_, options.seed) {}
 
-  void translate_frame(CapturedFrame captured) {
+  void translate_frame(port::CapturedFrame captured) {
     ++summary_.read;
     advance_clock(captured.time);
     if (captured.wire_length > UINT16_MAX) return summary_.count_drops("oversized_frame");
@@ -64,21 +64,22 @@ class CaptureTranslator {
     Frame frame{.data = captured.bytes.data(),
                 .length = static_cast<std::uint16_t>(captured.wire_length),
                 .side = Side::kOutside};
-    Packet packet;
-    DropReason reason = parse_packet(frame, packet);
-    if (reason == DropReason::kNone &&
+    packet::Packet packet;
+    packet::DropReason reason = packet::parse_packet(frame, packet);
+    if (reason == packet::DropReason::kNone &&
         nat_.get_state().get_policy().is_inside(packet.flow.key.remote_address)) {
       frame.side = Side::kInside;
-      reason = parse_packet(frame, packet);
+      reason = packet::parse_packet(frame, packet);
     }
     if (is_truncated && !has_needed_bytes(reason, packet, captured_length))
       return summary_.count_drops("truncated_capture");
-    if (reason == DropReason::kNone && options_.should_readdress_replies) readdress_reply(frame, packet);
+    if (reason == packet::DropReason::kNone && options_.should_readdress_replies)
+      readdress_reply(frame, packet);
 
-    const TranslationResult result = translator_.translate(captured.bytes, frame.side);
-    for (const DropReason drop : result.drops) summary_.count_drops(get_name(drop));
+    const nat::TranslationResult result = translator_.translate(captured.bytes, frame.side);
+    for (const packet::DropReason drop : result.drops) summary_.count_drops(packet::get_name(drop));
     std::size_t known_length = is_truncated ? captured_length : SIZE_MAX;
-    for (const EmittedFrame& emitted : result.frames) {
+    for (const nat::EmittedFrame& emitted : result.frames) {
       ++(emitted.is_generated            ? summary_.generated_icmp
          : emitted.side == Side::kInside ? summary_.emitted_inside
                                          : summary_.emitted_outside);
@@ -90,23 +91,26 @@ class CaptureTranslator {
   }
 
   const Summary& finish() {
-    summary_.count_drops(get_name(DropReason::kFragmentTimeout), translator_.flush_fragments());
+    summary_.count_drops(packet::get_name(packet::DropReason::kFragmentTimeout),
+                         translator_.flush_fragments());
     writer_.flush();
     return summary_;
   }
 
  private:
-  static bool has_needed_bytes(DropReason reason, const Packet& packet, std::size_t captured_length) {
-    if (captured_length < kEthernetHeaderBytes + kIpHeaderBytes) return false;
-    if (reason != DropReason::kNone) return reason != DropReason::kMalformed;
-    const bool is_tcp = packet.flow.key.protocol == Protocol::kTcp;
+  static bool has_needed_bytes(packet::DropReason reason, const packet::Packet& packet,
+                               std::size_t captured_length) {
+    if (captured_length < packet::kEthernetHeaderBytes + packet::kIpHeaderBytes) return false;
+    if (reason != packet::DropReason::kNone) return reason != packet::DropReason::kMalformed;
+    const bool is_tcp = packet.flow.key.protocol == packet::Protocol::kTcp;
     const std::size_t header_length =
-        is_tcp ? packet.get_transport_length() - packet.flow.tcp.payload_length : kUdpHeaderBytes;
-    return packet.kind == PacketKind::kFlow && captured_length >= packet.transport_offset + header_length;
+        is_tcp ? packet.get_transport_length() - packet.flow.tcp.payload_length : packet::kUdpHeaderBytes;
+    return packet.kind == packet::PacketKind::kFlow &&
+           captured_length >= packet.transport_offset + header_length;
   }
 
   // The clock stands still while timestamps go backward. A gap is cut to more than the longest timeout.
-  void advance_clock(CaptureTime time) {
+  void advance_clock(port::CaptureTime time) {
     constexpr GroupTimeMs kMaxGapMs = GroupTimeMs{3} << 32;
     const GroupTimeMs time_ms = static_cast<GroupTimeMs>(time.seconds) * 1000 + time.nanoseconds / 1'000'000;
     if (latest_time_ms_ && time_ms <= *latest_time_ms_) return;
@@ -115,22 +119,22 @@ class CaptureTranslator {
   }
 
   // Gives a reply that was captured on the inside the destination that it would have had on the outside.
-  void readdress_reply(const Frame& frame, const Packet& packet) {
-    if (frame.side != Side::kOutside || packet.kind != PacketKind::kFlow) return;
-    FlowKey key = packet.flow.key;
+  void readdress_reply(const Frame& frame, const packet::Packet& packet) {
+    if (frame.side != Side::kOutside || packet.kind != packet::PacketKind::kFlow) return;
+    packet::FlowKey key = packet.flow.key;
     key.side = Side::kInside;
-    const Decision decision = nat_.get_executor().find(key, translator_.get_time());
-    if (decision.drop_reason != DropReason::kNone) return;
+    const nat::Decision decision = nat_.get_executor().find(key, translator_.get_time());
+    if (decision.drop_reason != packet::DropReason::kNone) return;
     std::uint8_t* ip = frame.data + packet.ip_offset;
-    adjust_checksum(ip + kIpChecksumOffset,
-                    replace_endpoint(ip, frame.data + packet.transport_offset, key.protocol,
-                                     PacketEnd::kDestination, decision.translated));
+    packet::adjust_checksum(ip + packet::kIpChecksumOffset,
+                            packet::replace_endpoint(ip, frame.data + packet.transport_offset, key.protocol,
+                                                     packet::PacketEnd::kDestination, decision.translated));
   }
 
   const Options& options_;
-  CaptureWriter& writer_;
-  StandaloneNat nat_;
-  OfflineTranslator translator_;
+  port::CaptureWriter& writer_;
+  nat::StandaloneNat nat_;
+  nat::OfflineTranslator translator_;
   std::optional<GroupTimeMs> latest_time_ms_;
   Summary summary_;
 };
@@ -148,15 +152,15 @@ void print_summary(const Summary& summary) {
 }
 
 void run_translate(const Options& options) {
-  const Config config = load_nat_config(options.config_path);
-  CaptureReader reader(options.input_path);
+  const config::Config config = config::load_nat_config(options.config_path);
+  port::CaptureReader reader(options.input_path);
   std::error_code error;
   if (options.output_path == "-" ||
       std::filesystem::equivalent(options.input_path, options.output_path, error)) {
     throw InputError(fmt::format("OUTPUT is {}; expected a file other than INPUT and standard output",
                                  options.output_path));
   }
-  CaptureWriter writer(options.output_path, reader.has_nanoseconds());
+  port::CaptureWriter writer(options.output_path, reader.has_nanoseconds());
   CaptureTranslator translator(options, config, writer);
   while (auto frame = reader.read_frame()) translator.translate_frame(std::move(*frame));
   const Summary& summary = translator.finish();
@@ -181,4 +185,4 @@ const CommandRegistration registration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

@@ -2,16 +2,16 @@
 
 #include <list>
 
+#include "admin/admin_client.h"
 #include "base/child_process.h"
 #include "base/errors.h"
 #include "base/stop_signal.h"
 #include "cli/command.h"
 #include "config/config.h"
-#include "io/ring/ring_network.h"
-#include "io/shared_key.h"
-#include "node/admin_client.h"
+#include "peer/shared_key.h"
+#include "port/ring/ring_network.h"
 
-namespace ftnat {
+namespace ftnat::cli {
 namespace {
 
 constexpr std::uint32_t kPollIntervalMs = 100;
@@ -25,16 +25,17 @@ void print_progress(fmt::format_string<Arguments...> format, Arguments&&... argu
 
 class LocalGroup {
  public:
-  explicit LocalGroup(const std::filesystem::path& config_path) : config_(load_config(config_path)) {
+  explicit LocalGroup(const std::filesystem::path& config_path) : config_(config::load_config(config_path)) {
     if (!config_.replication.enabled) config_.nodes.resize(1);
     if (is_any_node_answering())
       throw InputError(fmt::format("a node of {} is already running", config_path.string()));
     if (!std::filesystem::exists(config_.replication.key_file))
-      create_shared_key_file(config_.replication.key_file);
-    if (config_.datapath.port == PortKind::kRing) {
-      ring_.emplace(config_.datapath.ring_file, RingLayout{.queue_count = config_.datapath.worker_count});
+      peer::create_shared_key_file(config_.replication.key_file);
+    if (config_.datapath.port == config::PortKind::kRing) {
+      ring_.emplace(config_.datapath.ring_file,
+                    port::RingLayout{.queue_count = config_.datapath.worker_count});
     }
-    for (const NodeConfig& node : config_.nodes) {
+    for (const config::NodeConfig& node : config_.nodes) {
       std::vector<std::string> arguments = {
           get_executable_path(), "run", "--config", config_.path, "--node", node.name, "--bootstrap"};
       processes_.push_back({node.name, std::make_unique<ChildProcess>(arguments, "", SIGTERM)});
@@ -67,14 +68,14 @@ class LocalGroup {
   };
 
   [[nodiscard]] bool is_any_node_answering() const {
-    return std::ranges::any_of(config_.nodes, [](const NodeConfig& node) {
-      return try_get_node_status(node.admin_socket).has_value();
+    return std::ranges::any_of(config_.nodes, [](const config::NodeConfig& node) {
+      return admin::try_get_node_status(node.admin_socket).has_value();
     });
   }
 
   [[nodiscard]] bool is_ready() const {
-    return std::ranges::any_of(config_.nodes, [&](const NodeConfig& node) {
-      const auto status = try_get_node_status(node.admin_socket, kPollIntervalMs);
+    return std::ranges::any_of(config_.nodes, [&](const config::NodeConfig& node) {
+      const auto status = admin::try_get_node_status(node.admin_socket, kPollIntervalMs);
       return status && status->at("is_serving") == true &&
              (status->at("is_protected") == true || !config_.replication.enabled);
     });
@@ -102,8 +103,8 @@ class LocalGroup {
            }) == 0;
   }
 
-  Config config_;
-  std::optional<RingNetwork> ring_;
+  config::Config config_;
+  std::optional<port::RingNetwork> ring_;
   std::list<NodeProcess> processes_;
 };
 
@@ -118,4 +119,4 @@ const CommandRegistration kRegistration([](CLI::App& app) {
 });
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::cli

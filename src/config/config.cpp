@@ -9,7 +9,7 @@
 #include "config/own_addresses.h"
 #include "config/validation.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 constexpr std::uint16_t kFirstDefaultPeerPort = 7471;
@@ -155,4 +155,4 @@ std::vector<std::string> find_changed_keys(const Config& before, const Config& a
   return keys;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "io/xdp/xdp_settings.h"
-#include "nat/settings.h"
+#include "nat/policy/settings.h"
+#include "port/xdp/xdp_settings.h"
 
-namespace ftnat {
+namespace ftnat::config {
 
 constexpr std::uint32_t kMaxWorkerCount = 64;
 
@@ -42,7 +42,7 @@ struct DatapathConfig {
   std::uint32_t busy_poll_us = 200;  // How long a worker or the link thread polls after its last work.
   PortKind port = PortKind::kRing;
   std::filesystem::path ring_file;  // With PortKind::kRing.
-  XdpSettings xdp;                  // With PortKind::kXdp.
+  port::XdpSettings xdp;            // With PortKind::kXdp.
 };
 
 // [tunnel], with PortKind::kTunnel.
@@ -84,8 +84,8 @@ struct NodeConfig {
 
 struct Config {
   std::filesystem::path path;  // Where it was read from. Relative paths in it are resolved against this.
-  NatLayout layout;
-  NatSettings nat;
+  nat::NatLayout layout;
+  nat::NatSettings nat;
   ReplicationConfig replication;
   DatapathConfig datapath;
   TunnelConfig tunnel;
@@ -111,4 +111,4 @@ std::string format_config(const Config& config);
 // The keys, such as "datapath.worker_count", whose values differ.
 std::vector<std::string> find_changed_keys(const Config& before, const Config& after);
 
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -7,7 +7,7 @@
 #include "config/nat_config.h"
 #include "config/xdp_config.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 constexpr std::size_t kMaxNameLength = 63;
@@ -100,4 +100,4 @@ void bind_node_resources(TomlTable& table, NodeConfig& node) {
   bind_interface_keys(table, node);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

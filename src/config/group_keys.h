@@ -4,7 +4,7 @@
 #include "config/config.h"
 #include "config/toml_table.h"
 
-namespace ftnat {
+namespace ftnat::config {
 
 // A name that is safe as a file name and as a command-line argument.
 TomlType<std::string> make_name_type();
@@ -15,4 +15,4 @@ void bind_group_keys(TomlTable& root, Config& config);
 // Binds the keys of a [[node]] that assign its machine's resources. A fleet's [[machine.slot]] has them too.
 void bind_node_resources(TomlTable& table, NodeConfig& node);
 
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -2,9 +2,9 @@
 
 #include "group/peer_network.h"
 #include "log/sequencer.h"
-#include "nat/policy.h"
+#include "nat/policy/policy.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 constexpr std::size_t kMinDefaultLogBytes = std::size_t{64} << 20;
@@ -26,15 +26,15 @@ std::size_t get_log_bytes(const Config& config) {
 
 std::size_t get_stream_bytes(const Config& config) {
   const std::size_t max_batch_bytes =
-      std::min(get_log_bytes(config) / kMinBatchesPerLog, kMaxMessageBytes * 3 / 4);
-  return std::min(Stream::kMaxCapacityBytes, std::bit_floor(max_batch_bytes / get_stream_count(config)));
+      std::min(get_log_bytes(config) / kMinBatchesPerLog, group::kMaxMessageBytes * 3 / 4);
+  return std::min(log::Stream::kMaxCapacityBytes, std::bit_floor(max_batch_bytes / get_stream_count(config)));
 }
 
 std::size_t get_required_log_bytes(const Config& config) {
   const std::size_t policy_bytes =
-      encode_policy({.settings = config.nat, .added_mappings = config.nat.static_mappings}).size();
+      nat::encode_policy({.settings = config.nat, .added_mappings = config.nat.static_mappings}).size();
   // A batch never wraps, so only one of under half the ring fits at every offset.
   return std::max(kMinBatchesPerLog * kMinStreamBytes * get_stream_count(config), policy_bytes * 9 / 4);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

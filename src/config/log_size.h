@@ -3,7 +3,7 @@
 
 #include "config/config.h"
 
-namespace ftnat {
+namespace ftnat::config {
 
 // A worker receives a burst only if its stream has space for all that the burst could log.
 constexpr std::size_t kMinStreamBytes = std::size_t{64} << 10;
@@ -13,4 +13,4 @@ std::size_t get_stream_bytes(const Config& config);
 // The smallest log that gives each stream kMinStreamBytes, and holds the first barrier of a new group.
 std::size_t get_required_log_bytes(const Config& config);
 
-}  // namespace ftnat
+}  // namespace ftnat::config

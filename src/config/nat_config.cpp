@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <map>
 
-#include "nat/policy.h"
+#include "nat/policy/policy.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 constexpr double kMinTimeoutS = 0.001;
@@ -17,26 +17,27 @@ constexpr std::int64_t kMaxMtu = 9216;
 constexpr std::size_t kMaxPrefixCount = 1U << 16;
 
 // 25, "25" or "8000-8999".
-TomlType<PortRange> make_port_range_type() {
-  const auto parse = [](const toml::node& node) -> std::optional<PortRange> {
+TomlType<nat::PortRange> make_port_range_type() {
+  const auto parse = [](const toml::node& node) -> std::optional<nat::PortRange> {
     const std::string text =
         node.is_integer() ? std::to_string(node.as_integer()->get()) : node.value_or(std::string());
     const std::size_t dash = text.find('-');
     const auto first = parse_decimal(text.substr(0, dash), UINT16_MAX);
     const auto last = dash == std::string::npos ? first : parse_decimal(text.substr(dash + 1), UINT16_MAX);
     if (!first || !last || *first > *last) return std::nullopt;
-    return PortRange{static_cast<std::uint16_t>(*first), static_cast<std::uint16_t>(*last)};
+    return nat::PortRange{static_cast<std::uint16_t>(*first), static_cast<std::uint16_t>(*last)};
   };
   return {R"(a port from 0 to 65535 or an ascending range such as "8000-8999")", parse,
-          [](const PortRange& range) {
+          [](const nat::PortRange& range) {
             return range.first == range.last ? fmt::to_string(range.first)
                                              : fmt::format(R"("{}-{}")", range.first, range.last);
           }};
 }
 
-void bind_static_mapping(TomlTable& table, StaticMapping& mapping) {
+void bind_static_mapping(TomlTable& table, nat::StaticMapping& mapping) {
   table.require_keys({"protocol", "inside", "external"});
-  table.bind_enum("protocol", mapping.protocol, {{"tcp", Protocol::kTcp}, {"udp", Protocol::kUdp}});
+  table.bind_enum("protocol", mapping.protocol,
+                  {{"tcp", packet::Protocol::kTcp}, {"udp", packet::Protocol::kUdp}});
   table.bind("inside", mapping.inside, make_endpoint_type());
   table.bind("external", mapping.external, make_endpoint_type());
 }
@@ -54,23 +55,24 @@ void bind_rule_list(TomlTable& table, const std::string& key, std::vector<Value>
   }
 }
 
-void bind_firewall_rule(TomlTable& table, FirewallRule& rule) {
+void bind_firewall_rule(TomlTable& table, nat::FirewallRule& rule) {
   table.require_keys({"action"});
   table.bind_enum("action", rule.is_allowed, {{"allow", true}, {"deny", false}});
   table.bind_enum("direction", rule.direction,
-                  {{"both", RuleDirection::kBoth},
-                   {"outbound", RuleDirection::kOutbound},
-                   {"inbound", RuleDirection::kInbound}});
+                  {{"both", nat::RuleDirection::kBoth},
+                   {"outbound", nat::RuleDirection::kOutbound},
+                   {"inbound", nat::RuleDirection::kInbound}});
   table.bind_enum("protocol", rule.protocol,
-                  {{"any", Protocol::kNone},
-                   {"tcp", Protocol::kTcp},
-                   {"udp", Protocol::kUdp},
-                   {"icmp", Protocol::kIcmp}});
+                  {{"any", packet::Protocol::kNone},
+                   {"tcp", packet::Protocol::kTcp},
+                   {"udp", packet::Protocol::kUdp},
+                   {"icmp", packet::Protocol::kIcmp}});
   bind_rule_list(table, "sources", rule.sources, make_prefix_type());
   bind_rule_list(table, "destinations", rule.destinations, make_prefix_type());
   bind_rule_list(table, "source_ports", rule.source_ports, make_port_range_type());
   bind_rule_list(table, "destination_ports", rule.destination_ports, make_port_range_type());
-  if (rule.protocol == Protocol::kIcmp && !(rule.source_ports.empty() && rule.destination_ports.empty())) {
+  if (rule.protocol == packet::Protocol::kIcmp &&
+      !(rule.source_ports.empty() && rule.destination_ports.empty())) {
     table.reject("protocol", R"(a rule with ports needs "tcp", "udp" or "any", found "icmp")");
   }
 }
@@ -81,7 +83,7 @@ void check_count(const TomlTable& root, const std::string& key_path, std::uint64
   root.reject(key_path, fmt::format("expected {} to {} {}, found {}", minimum, maximum, unit, count));
 }
 
-void check_prefixes(const TomlTable& root, const NatLayout& layout, const NatSettings& settings) {
+void check_prefixes(const TomlTable& root, const nat::NatLayout& layout, const nat::NatSettings& settings) {
   std::vector<std::pair<Ipv4Prefix, std::string>> located_prefixes;
   const auto add_prefixes = [&](const std::string& key_path, const std::vector<Ipv4Prefix>& prefixes,
                                 std::uint64_t max_address_count) {
@@ -93,8 +95,8 @@ void check_prefixes(const TomlTable& root, const NatLayout& layout, const NatSet
     }
     check_count(root, key_path, address_count, 1, max_address_count, "addresses");
   };
-  add_prefixes("nat.inside_prefixes", layout.inside_prefixes, kMaxSubscriberCount);
-  add_prefixes("nat.external_prefixes", settings.external_prefixes, kMaxExternalAddressCount);
+  add_prefixes("nat.inside_prefixes", layout.inside_prefixes, nat::kMaxSubscriberCount);
+  add_prefixes("nat.external_prefixes", settings.external_prefixes, nat::kMaxExternalAddressCount);
   std::ranges::sort(located_prefixes);
   for (std::size_t index = 1; index < located_prefixes.size(); ++index) {
     const auto& [prefix, key_path] = located_prefixes[index];
@@ -105,11 +107,11 @@ void check_prefixes(const TomlTable& root, const NatLayout& layout, const NatSet
   }
 }
 
-void check_static_endpoints(const TomlTable& root, const std::vector<StaticMapping>& mappings,
-                            const std::string& key, Endpoint StaticMapping::*member,
+void check_static_endpoints(const TomlTable& root, const std::vector<nat::StaticMapping>& mappings,
+                            const std::string& key, Endpoint nat::StaticMapping::*member,
                             const std::vector<Ipv4Prefix>& prefixes) {
-  const AddressNumbering addresses(prefixes);
-  std::map<std::pair<Protocol, Endpoint>, std::size_t> first_indexes;
+  const nat::AddressNumbering addresses(prefixes);
+  std::map<std::pair<packet::Protocol, Endpoint>, std::size_t> first_indexes;
   for (std::size_t index = 0; index < mappings.size(); ++index) {
     const Endpoint endpoint = mappings[index].*member;
     const std::string key_path = fmt::format("nat.static_mapping[{}].{}", index, key);
@@ -126,14 +128,14 @@ void check_static_endpoints(const TomlTable& root, const std::vector<StaticMappi
 
 }  // namespace
 
-void bind_filtering(TomlTable& table, Filtering& filtering) {
+void bind_filtering(TomlTable& table, nat::Filtering& filtering) {
   table.bind_enum("filtering", filtering,
-                  {{"address_and_port_dependent", Filtering::kAddressAndPortDependent},
-                   {"address_dependent", Filtering::kAddressDependent},
-                   {"endpoint_independent", Filtering::kEndpointIndependent}});
+                  {{"address_and_port_dependent", nat::Filtering::kAddressAndPortDependent},
+                   {"address_dependent", nat::Filtering::kAddressDependent},
+                   {"endpoint_independent", nat::Filtering::kEndpointIndependent}});
 }
 
-void bind_timeouts(TomlTable& table, Timeouts& timeouts) {
+void bind_timeouts(TomlTable& table, nat::Timeouts& timeouts) {
   const TomlType<std::uint32_t> seconds = make_seconds_type(kMinTimeoutS, kMaxTimeoutS);
   table.bind("tcp_established", timeouts.tcp_established_ms, seconds);
   table.bind("tcp_transitory", timeouts.tcp_transitory_ms, seconds);
@@ -144,17 +146,17 @@ void bind_timeouts(TomlTable& table, Timeouts& timeouts) {
   table.bind("port_block_quarantine", timeouts.port_block_quarantine_ms, make_seconds_type(0, kMaxTimeoutS));
 }
 
-void bind_nat_keys(TomlTable& root, NatLayout& layout, NatSettings& settings) {
+void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& settings) {
   TomlTable& table = root.bind_table("nat");
   table.bind_list("inside_prefixes", layout.inside_prefixes, make_prefix_type());
   table.bind_list("external_prefixes", settings.external_prefixes, make_prefix_type());
   table.bind_list("exempt_destinations", settings.exempt_destinations, make_prefix_type());
-  table.bind_integer("port_block_size", layout.port_block_size, 1, kDynamicPortCount);
-  table.bind_integer("max_connections", layout.max_connections, 1, kMaxConnectionCount);
+  table.bind_integer("port_block_size", layout.port_block_size, 1, nat::kDynamicPortCount);
+  table.bind_integer("max_connections", layout.max_connections, 1, nat::kMaxConnectionCount);
   bind_filtering(table, layout.filtering);
   table.bind_integer("max_ports_per_subscriber", settings.max_ports_per_subscriber, 1, 65536);
   table.bind_integer("max_connections_per_subscriber", settings.max_connections_per_subscriber, 1,
-                     kMaxConnectionsPerSubscriber);
+                     nat::kMaxConnectionsPerSubscriber);
   table.bind_integer("max_connection_rate_per_subscriber", settings.max_connection_rate_per_subscriber, 0,
                      1'000'000);
   table.bind_integer("inside_mtu", settings.inside_mtu, kMinMtu, kMaxMtu);
@@ -164,23 +166,24 @@ void bind_nat_keys(TomlTable& root, NatLayout& layout, NatSettings& settings) {
   root.bind_table("firewall").bind_tables("rule", settings.firewall_rules, bind_firewall_rule);
 }
 
-void validate_nat(const TomlTable& root, NatLayout& layout, const NatSettings& settings) {
+void validate_nat(const TomlTable& root, nat::NatLayout& layout, const nat::NatSettings& settings) {
   check_prefixes(root, layout, settings);
   check_count(root, "nat.exempt_destinations", settings.exempt_destinations.size(), 0, kMaxPrefixCount,
               "prefixes");
-  check_count(root, "firewall.rule", settings.firewall_rules.size(), 0, kMaxFirewallRuleCount, "rules");
-  check_count(root, "firewall.rule", count_rule_elements(settings.firewall_rules), 0,
-              kMaxFirewallElementCount, "prefixes and port ranges in all rules together");
-  const std::vector<StaticMapping>& mappings = settings.static_mappings;
-  check_count(root, "nat.static_mapping", mappings.size(), 0, kMaxStaticMappingCount, "mappings");
-  check_static_endpoints(root, mappings, "inside", &StaticMapping::inside, layout.inside_prefixes);
-  check_static_endpoints(root, mappings, "external", &StaticMapping::external, settings.external_prefixes);
+  check_count(root, "firewall.rule", settings.firewall_rules.size(), 0, nat::kMaxFirewallRuleCount, "rules");
+  check_count(root, "firewall.rule", nat::count_rule_elements(settings.firewall_rules), 0,
+              nat::kMaxFirewallElementCount, "prefixes and port ranges in all rules together");
+  const std::vector<nat::StaticMapping>& mappings = settings.static_mappings;
+  check_count(root, "nat.static_mapping", mappings.size(), 0, nat::kMaxStaticMappingCount, "mappings");
+  check_static_endpoints(root, mappings, "inside", &nat::StaticMapping::inside, layout.inside_prefixes);
+  check_static_endpoints(root, mappings, "external", &nat::StaticMapping::external,
+                         settings.external_prefixes);
   std::ranges::sort(layout.inside_prefixes);
 }
 
-std::string compute_settings_digest(const NatSettings& settings) {
-  const std::vector<std::uint8_t> bytes = encode_policy({.settings = settings});
+std::string compute_settings_digest(const nat::NatSettings& settings) {
+  const std::vector<std::uint8_t> bytes = nat::encode_policy({.settings = settings});
   return fmt::format("{:016x}", XXH3_64bits(bytes.data(), bytes.size()));
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

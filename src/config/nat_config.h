@@ -2,18 +2,18 @@
 #pragma once
 
 #include "config/toml_table.h"
-#include "nat/settings.h"
+#include "nat/policy/settings.h"
 
-namespace ftnat {
+namespace ftnat::config {
 
-void bind_filtering(TomlTable& table, Filtering& filtering);
-void bind_timeouts(TomlTable& table, Timeouts& timeouts);
+void bind_filtering(TomlTable& table, nat::Filtering& filtering);
+void bind_timeouts(TomlTable& table, nat::Timeouts& timeouts);
 // Binds root's [nat] and [firewall].
-void bind_nat_keys(TomlTable& root, NatLayout& layout, NatSettings& settings);
-// Checks the invariants of nat/settings.h that involve several values, then sorts inside_prefixes.
-void validate_nat(const TomlTable& root, NatLayout& layout, const NatSettings& settings);
+void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& settings);
+// Checks the invariants of nat/policy/settings.h that involve several values, then sorts inside_prefixes.
+void validate_nat(const TomlTable& root, nat::NatLayout& layout, const nat::NatSettings& settings);
 
 // Equal for equal settings.
-std::string compute_settings_digest(const NatSettings& settings);
+std::string compute_settings_digest(const nat::NatSettings& settings);
 
-}  // namespace ftnat
+}  // namespace ftnat::config

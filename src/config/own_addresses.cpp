@@ -3,7 +3,7 @@
 #include <functional>
 #include <set>
 
-namespace ftnat {
+namespace ftnat::config {
 
 std::vector<Ipv4Address> collect_own_addresses(const Config& config) {
   std::set<Ipv4Address> addresses;
@@ -11,7 +11,7 @@ std::vector<Ipv4Address> collect_own_addresses(const Config& config) {
     if (const auto address = parse_address(host_port.substr(0, host_port.find(':'))))
       addresses.insert(*address);
   };
-  for (const SegmentSettings& segment : config.datapath.xdp.segments) addresses.insert(segment.address);
+  for (const port::SegmentSettings& segment : config.datapath.xdp.segments) addresses.insert(segment.address);
   if (config.datapath.port == PortKind::kTunnel) add_host(config.tunnel.gateway);
   for (const NodeConfig& node : config.nodes) {
     add_host(node.host);
@@ -21,4 +21,4 @@ std::vector<Ipv4Address> collect_own_addresses(const Config& config) {
   return {addresses.begin(), addresses.end()};
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

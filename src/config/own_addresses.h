@@ -2,10 +2,10 @@
 
 #include "config/config.h"
 
-namespace ftnat {
+namespace ftnat::config {
 
 // The addresses that `config` gives to the group, its nodes and its gateway, sorted. Host names are not
 // resolved.
 std::vector<Ipv4Address> collect_own_addresses(const Config& config);
 
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 // The index of the last character of the string that starts at `index`, or of the text if it has no end.
@@ -91,4 +91,4 @@ std::optional<TomlExcess> find_toml_excess(std::string_view text) {
   return std::nullopt;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-namespace ftnat {
+namespace ftnat::config {
 
 constexpr std::size_t kMaxTomlDepth =
     32;  // The parts of one key; also the nesting of lists and inline tables.
@@ -21,4 +21,4 @@ struct TomlExcess {
 // The first point at which `text` exceeds a limit. It need not be valid TOML.
 std::optional<TomlExcess> find_toml_excess(std::string_view text);
 
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -7,7 +7,7 @@
 #include "base/files.h"
 #include "config/toml_limits.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{64} << 20;
@@ -218,4 +218,4 @@ std::string TomlDocument::format() const {
   return text;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

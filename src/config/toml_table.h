@@ -19,7 +19,7 @@
 
 #include "config/toml_types.h"
 
-namespace ftnat {
+namespace ftnat::config {
 
 class TomlDocument;
 
@@ -145,4 +145,4 @@ class TomlDocument {
   TomlTable root_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <sstream>
 
-namespace ftnat {
+namespace ftnat::config {
 
 std::string quote_toml_string(std::string_view text) {
   const toml::value<std::string> value{std::string(text)};
@@ -65,4 +65,4 @@ TomlType<Endpoint> make_endpoint_type() {
                                   [](const Endpoint& endpoint) { return to_string(endpoint); });
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

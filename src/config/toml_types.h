@@ -12,7 +12,7 @@
 
 #include "base/address.h"
 
-namespace ftnat {
+namespace ftnat::config {
 
 template <class Value>
 struct TomlType {
@@ -86,4 +86,4 @@ TomlType<Enum> make_enum_type(const EnumNames<Enum>& names) {
       });
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -1,13 +1,13 @@
 #include "config/validation.h"
 
 #include "base/errors.h"
+#include "base/socket.h"
 #include "config/log_size.h"
-#include "io/socket.h"
-#include "io/xdp/interface.h"
-#include "io/xdp/segment.h"
-#include "nat/policy.h"
+#include "nat/policy/policy.h"
+#include "port/xdp/interface.h"
+#include "port/xdp/segment.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 constexpr std::size_t kMebibyte = std::size_t{1} << 20;
@@ -16,8 +16,8 @@ constexpr std::size_t kMaxSocketNameLength = 80;
 constexpr std::array kSideNames = {"inside", "outside"};
 
 void check_pool_size(const TomlTable& root, const Config& config) {
-  const std::uint32_t address_count = AddressNumbering(config.nat.external_prefixes).get_count();
-  const std::uint32_t max_count = Policy::get_max_address_count(config.layout);
+  const std::uint32_t address_count = nat::AddressNumbering(config.nat.external_prefixes).get_count();
+  const std::uint32_t max_count = nat::Policy::get_max_address_count(config.layout);
   if (address_count <= max_count) return;
   root.reject("nat.external_prefixes",
               fmt::format("expected at most {} addresses with nat.port_block_size = {}, found {}", max_count,
@@ -37,11 +37,12 @@ void check_log_size(const TomlTable& root, const Config& config) {
 void check_xdp_settings(const TomlTable& root, const Config& config) {
   for (const auto& [key, mtu] : {std::pair("nat.inside_mtu", config.nat.inside_mtu),
                                  std::pair("nat.outside_mtu", config.nat.outside_mtu)}) {
-    if (mtu > kMaxXdpMtu)
-      root.reject(key, fmt::format(R"(expected at most {} with port = "xdp", found {})", kMaxXdpMtu, mtu));
+    if (mtu > port::kMaxXdpMtu)
+      root.reject(key,
+                  fmt::format(R"(expected at most {} with port = "xdp", found {})", port::kMaxXdpMtu, mtu));
   }
   try {
-    list_on_link_addresses(config.datapath.xdp, Side::kOutside, config.nat.external_prefixes);
+    port::list_on_link_addresses(config.datapath.xdp, Side::kOutside, config.nat.external_prefixes);
   } catch (const InputError& error) {
     root.reject("nat.external_prefixes", error.what());
   }
@@ -132,4 +133,4 @@ void validate_nodes(const TomlTable& root, const Config& config) {
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

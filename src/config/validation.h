@@ -5,10 +5,10 @@
 #include "config/config.h"
 #include "config/toml_table.h"
 
-namespace ftnat {
+namespace ftnat::config {
 
 // Ignores Config::nodes. Call it after validate_nat().
 void validate_group(const TomlTable& root, const Config& config);
 void validate_nodes(const TomlTable& root, const Config& config);
 
-}  // namespace ftnat
+}  // namespace ftnat::config

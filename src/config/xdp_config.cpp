@@ -2,7 +2,7 @@
 
 #include <net/if.h>
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 constexpr int kMaxVlanId = 4094;
@@ -32,12 +32,12 @@ TomlType<Ipv4Prefix> make_interface_address_type() {
       [](const Ipv4Prefix& value) { return fmt::format("{}/{}", to_string(value.address), value.length); });
 }
 
-TomlType<VlanTags> make_vlan_type() {
-  const auto parse = [](const toml::node& node) -> std::optional<VlanTags> {
+TomlType<port::VlanTags> make_vlan_type() {
+  const auto parse = [](const toml::node& node) -> std::optional<port::VlanTags> {
     if (!node.is_array()) {
       const auto id = make_integer_type<std::uint16_t>(0, kMaxVlanId).parse(node);
       if (!id) return std::nullopt;
-      return *id == 0 ? VlanTags{} : VlanTags{make_vlan_tag(kEtherTypeVlan, *id)};
+      return *id == 0 ? port::VlanTags{} : port::VlanTags{port::make_vlan_tag(port::kEtherTypeVlan, *id)};
     }
     const toml::array& ids = *node.as_array();
     if (ids.size() != 2) return std::nullopt;
@@ -45,17 +45,17 @@ TomlType<VlanTags> make_vlan_type() {
     const auto outer_id = id_type.parse(ids[0]);
     const auto inner_id = id_type.parse(ids[1]);
     if (!outer_id || !inner_id) return std::nullopt;
-    return VlanTags{make_vlan_tag(kEtherTypeServiceVlan, *outer_id),
-                    make_vlan_tag(kEtherTypeVlan, *inner_id)};
+    return port::VlanTags{port::make_vlan_tag(port::kEtherTypeServiceVlan, *outer_id),
+                          port::make_vlan_tag(port::kEtherTypeVlan, *inner_id)};
   };
-  const auto format = [](const VlanTags& tags) {
+  const auto format = [](const port::VlanTags& tags) {
     return tags[1] == 0 ? fmt::to_string(tags[0] & kVlanIdMask)
                         : fmt::format("[{}, {}]", tags[0] & kVlanIdMask, tags[1] & kVlanIdMask);
   };
   return {"0 for untagged, a VLAN ID from 1 to 4094, or [outer ID, inner ID] for QinQ", parse, format};
 }
 
-void bind_segment(TomlTable& table, SegmentSettings& segment, bool is_used) {
+void bind_segment(TomlTable& table, port::SegmentSettings& segment, bool is_used) {
   // A shard of a fleet inherits values.
   if (is_used && segment.interface.empty()) table.require_keys({"interface"});
   if (is_used && segment.subnet.length == 0) table.require_keys({"address"});
@@ -79,7 +79,7 @@ void bind_segment(TomlTable& table, SegmentSettings& segment, bool is_used) {
 
 }  // namespace
 
-void bind_xdp_keys(TomlTable& table, XdpSettings& settings, bool is_used) {
+void bind_xdp_keys(TomlTable& table, port::XdpSettings& settings, bool is_used) {
   table.bind_integer("group_id", settings.group_id, 1, UINT8_MAX);
   table.bind_list("vlans", settings.vlans, make_vlan_type());
   if (settings.vlans.empty() || settings.vlans.size() > kMaxVlanCount) {
@@ -101,4 +101,4 @@ void bind_interface_keys(TomlTable& table, NodeConfig& node) {
   table.bind("outside_interface", node.interfaces[1], make_interface_type());
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::config

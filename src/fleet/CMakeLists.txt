@@ -1,2 +1,2 @@
 pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
-add_layer(fleet ftnat_config ftnat_io ftnat_node PkgConfig::HTTPLIB)
+add_layer(fleet ftnat_admin ftnat_config ftnat_gateway PkgConfig::HTTPLIB)

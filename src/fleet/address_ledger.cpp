@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 void AddressLedger::close_entry(LedgerEntryId id) {
   claims.erase(id);
@@ -34,6 +34,10 @@ std::string compute_text_digest(std::string_view text) {
                      text.size(), nullptr, 0);
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
+
+}  // namespace ftnat::fleet
+
+namespace ftnat {
 
 void to_json(nlohmann::json& value, const AddressSet& addresses) { value = to_string(addresses); }
 

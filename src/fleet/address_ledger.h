@@ -18,7 +18,13 @@
 
 #include "base/address_set.h"
 
+// The library finds these in the namespace of their argument.
 namespace ftnat {
+void to_json(nlohmann::json& value, const AddressSet& addresses);
+void from_json(const nlohmann::json& value, AddressSet& addresses);
+}  // namespace ftnat
+
+namespace ftnat::fleet {
 
 // Numbers every assignment of a member to a slot. Never reused within a fleet.
 using MemberId = std::uint64_t;
@@ -63,9 +69,7 @@ struct AddressLedger {
 // A collision-resistant hash of `text`, in hexadecimal.
 std::string compute_text_digest(std::string_view text);
 
-void to_json(nlohmann::json& value, const AddressSet& addresses);
-void from_json(const nlohmann::json& value, AddressSet& addresses);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddressClaim, shard, group_id, generation, is_granted, held, usable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddressLedger, claims, voter_sets, closed_ids, is_complete)
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 AddressSet get_file_addresses(const Fleet& fleet, const std::string& shard) {
@@ -313,4 +313,4 @@ std::map<std::string, std::string> explain_missing_addresses(const Fleet& fleet,
   return reasons;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

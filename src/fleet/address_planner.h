@@ -7,7 +7,7 @@
 #include "fleet/fleet.h"
 #include "fleet/state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // The next ledger. generate_id returns a value that it has never returned on any machine.
 AddressLedger plan_addresses(const Fleet& fleet, const FleetState& state,
@@ -19,4 +19,4 @@ std::set<std::string> find_blocked_shards(const Fleet& fleet, const FleetState& 
 // By shard name, why some of its external addresses are not granted yet. Omits shards that have them all.
 std::map<std::string, std::string> explain_missing_addresses(const Fleet& fleet, const FleetState& state);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -6,14 +6,14 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
 #include "fleet/controller.h"
 #include "fleet/desired_state.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_runner.h"
-#include "telemetry/service_logger.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 // What the etcd thread hands to the main thread.
@@ -126,7 +126,7 @@ class EtcdSession {
 class Supervisor {
  public:
   Supervisor(const LocalSettings& local, std::string machine)
-      : local_(local), machine_(std::move(machine)), key_(load_shared_key(local.key_file)) {}
+      : local_(local), machine_(std::move(machine)), key_(peer::load_shared_key(local.key_file)) {}
   // The nodes stop in parallel.
   ~Supervisor() {
     for (auto& [shard, runner] : runners_) runner.request_stop();
@@ -169,7 +169,7 @@ class Supervisor {
  private:
   const LocalSettings& local_;
   const std::string machine_;
-  const SharedKey key_;
+  const peer::SharedKey key_;
   std::map<std::string, MemberRunner> runners_;
 };
 
@@ -201,4 +201,4 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -4,9 +4,9 @@
 
 #include "fleet/fleet.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // Returns after SIGTERM or SIGINT, once the nodes have stopped. The nodes are killed if the agent is.
 void run_agent(const Fleet& local_fleet, const std::string& machine);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

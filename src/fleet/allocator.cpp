@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 std::size_t get_shard_capacity(const std::map<std::string, std::size_t>& free_slots_by_domain) {
   std::vector<std::size_t> counts(kGroupSize);
@@ -117,4 +117,4 @@ bool SlotAllocator::leaves_capacity(const std::vector<std::string>& machines, st
   return get_shard_capacity(unused) >= shard_count;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

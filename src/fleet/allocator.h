@@ -7,7 +7,7 @@
 #include "fleet/fleet.h"
 #include "fleet/state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // How many shards fit into failure domains with these numbers of free slots.
 std::size_t get_shard_capacity(const std::map<std::string, std::size_t>& free_slots_by_domain);
@@ -43,4 +43,4 @@ class SlotAllocator {
   std::map<std::string, std::map<std::uint32_t, std::string>> used_slots_;  // Machine, slot, shard.
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

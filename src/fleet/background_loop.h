@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // A value that one thread sets and another copies.
 template <class Value>
@@ -71,4 +71,4 @@ inline std::jthread start_background_loop(std::uint32_t interval_ms, std::functi
   });
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -6,7 +6,7 @@
 #include "base/hash.h"
 #include "fleet/address_planner.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 constexpr MonotonicNs kNsPerSecond = 1'000'000'000;
@@ -101,4 +101,4 @@ void run_controller_round(FleetStore& store, const ControllerTerm& term, Control
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

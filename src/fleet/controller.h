@@ -6,7 +6,7 @@
 #include "fleet/planner.h"
 #include "fleet/store.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // Measures how long each condition of ExpiredTimers has lasted. A new controller starts them again.
 class ControllerTimers {
@@ -28,4 +28,4 @@ std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetSt
 // One round of decisions, from the desired state of the store's last refresh().
 void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

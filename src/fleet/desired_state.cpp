@@ -6,7 +6,7 @@
 #include "base/files.h"
 #include "fleet/fleet_file.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 using nlohmann::json;
@@ -68,4 +68,4 @@ DesiredState load_desired_state(const std::filesystem::path& path, const std::fi
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -6,7 +6,7 @@
 #include "fleet/fleet.h"
 #include "fleet/state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 struct DesiredState {
   std::shared_ptr<const Fleet> fleet;  // Null until a file is stored in etcd.
@@ -28,4 +28,4 @@ void save_desired_state(const std::filesystem::path& path, const DesiredState& d
 // An absent or damaged copy gives an empty state. fleet_path is the local fleet file.
 DesiredState load_desired_state(const std::filesystem::path& path, const std::filesystem::path& fleet_path);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 using nlohmann::json;
@@ -122,4 +122,4 @@ bool EtcdClient::renew_lease(EtcdLease lease) {
   return get_integer(post("lease/keepalive", {{"ID", std::to_string(lease)}}).at("result"), "TTL") > 0;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -12,7 +12,7 @@ namespace httplib {
 class Client;
 }
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // No endpoint answered, or etcd refused the request. A write may still have taken effect.
 class EtcdError : public std::runtime_error {
@@ -60,4 +60,4 @@ class EtcdClient {
   std::size_t current_index_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -11,7 +11,7 @@
 
 #include "config/config.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 constexpr std::uint32_t kMaxMachineCount = 2000;
 constexpr std::uint32_t kMaxShardCount = 2000;
@@ -22,12 +22,12 @@ struct Machine {
   std::string failure_domain;
   std::uint16_t first_port = 7000;  // The peer port of slot 0. Slot i has first_port + i.
   std::uint32_t slot_count = 4;
-  std::vector<NodeConfig> slots;  // CPUs, interfaces and metrics address of each slot. Empty: none.
+  std::vector<config::NodeConfig> slots;  // CPUs, interfaces and metrics address of each slot. Empty: none.
 };
 
 struct Shard {
   std::uint16_t vlan = 0;  // 0: untagged.
-  Config config;           // Without nodes and paths, which follow from the placement.
+  config::Config config;   // Without nodes and paths, which follow from the placement.
 };
 
 // [fleet]. Each process takes these from its own copy of the file, never from etcd.
@@ -61,4 +61,4 @@ struct Fleet {
   std::map<std::string, Shard> shards;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -9,7 +9,7 @@
 #include "config/validation.h"
 #include "fleet/allocator.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;  // etcd refuses a request above 1.5 MiB.
@@ -20,7 +20,7 @@ template <class Value>
 struct Entry {
   std::string name;
   Value value;
-  TomlTable* table = nullptr;
+  config::TomlTable* table = nullptr;
 };
 
 // Addresses or ports, first to last, that no other range of the same scope may overlap.
@@ -29,20 +29,20 @@ struct ExclusiveRange {
   std::uint64_t first = 0;
   std::uint64_t last = 0;
   std::string description;
-  const TomlTable* table = nullptr;
+  const config::TomlTable* table = nullptr;
 };
 
-TomlType<std::string> make_pattern_type(const std::string& description, const char* pattern) {
+config::TomlType<std::string> make_pattern_type(const std::string& description, const char* pattern) {
   constexpr std::size_t kMaxLength = 300;
   const auto parse = [expression = std::regex(pattern)](const std::string& text) {
     return text.size() <= kMaxLength && std::regex_match(text, expression) ? std::optional(text)
                                                                            : std::nullopt;
   };
-  return make_text_type<std::string>(description, parse, std::identity());
+  return config::make_text_type<std::string>(description, parse, std::identity());
 }
 
-void bind_local_settings(TomlTable& table, LocalSettings& settings) {
-  table.bind("name", settings.name, make_name_type());
+void bind_local_settings(config::TomlTable& table, LocalSettings& settings) {
+  table.bind("name", settings.name, config::make_name_type());
   table.bind_list("etcd_endpoints", settings.etcd_endpoints,
                   make_pattern_type(R"(a URL such as "http://192.0.2.1:2379" or "https://etcd1:2379")",
                                     R"(https?://[-\w.]+:\d{1,5})"));
@@ -51,7 +51,7 @@ void bind_local_settings(TomlTable& table, LocalSettings& settings) {
   table.bind_path("etcd_key_file", settings.etcd_key_file);
   table.bind_path("key_file", settings.key_file);
   table.bind_path("data_directory", settings.data_directory);
-  table.bind_list("route_hook", settings.route_hook, make_string_type());
+  table.bind_list("route_hook", settings.route_hook, config::make_string_type());
   table.bind_integer("machine_timeout_s", settings.machine_timeout_s, 2, 3600);
   table.bind_integer("poll_interval_ms", settings.poll_interval_ms, 10, 60'000);
   if (settings.etcd_endpoints.empty()) table.reject("etcd_endpoints", "expected at least one URL");
@@ -60,24 +60,24 @@ void bind_local_settings(TomlTable& table, LocalSettings& settings) {
   }
 }
 
-void bind_controller_settings(TomlTable& table, ControllerSettings& settings) {
+void bind_controller_settings(config::TomlTable& table, ControllerSettings& settings) {
   table.bind_integer("member_timeout_s", settings.member_timeout_s, 1, 86'400);
   table.bind_integer("max_concurrent_copies", settings.max_concurrent_copies, 1, kMaxShardCount);
   table.bind_integer("rebalance_delay_s", settings.rebalance_delay_s, 0, 86'400);
   table.bind_bool("rebalance_members", settings.rebalance_members);
 }
 
-void bind_machine(TomlTable& table, Entry<Machine>& entry) {
-  static const TomlType<std::string> host_type =
+void bind_machine(config::TomlTable& table, Entry<Machine>& entry) {
+  static const config::TomlType<std::string> host_type =
       make_pattern_type("a host name or an IPv4 address, without a port", R"([-\w.]+)");
   Machine& machine = entry.value;
   entry.table = &table;
   table.require_keys({"name", "host"});
-  table.bind("name", entry.name, make_name_type());
+  table.bind("name", entry.name, config::make_name_type());
   table.bind("host", machine.host, host_type);
   machine.failure_domain = entry.name;
-  table.bind("failure_domain", machine.failure_domain, make_name_type());
-  table.bind_tables("slot", machine.slots, bind_node_resources);
+  table.bind("failure_domain", machine.failure_domain, config::make_name_type());
+  table.bind_tables("slot", machine.slots, config::bind_node_resources);
   if (!machine.slots.empty()) machine.slot_count = machine.slots.size();
   table.bind_integer("slot_count", machine.slot_count, 1, kMaxSlotCount);
   if (!machine.slots.empty() && machine.slots.size() != machine.slot_count) {
@@ -89,23 +89,23 @@ void bind_machine(TomlTable& table, Entry<Machine>& entry) {
   table.bind_integer("first_port", machine.first_port, 1, 65536 - machine.slot_count);
 }
 
-void bind_shard(TomlTable& table, Entry<Shard>& entry, const Config& defaults) {
+void bind_shard(config::TomlTable& table, Entry<Shard>& entry, const config::Config& defaults) {
   entry.table = &table;
   entry.value.config = defaults;
   table.require_keys({"name"});
-  table.bind("name", entry.name, make_name_type());
+  table.bind("name", entry.name, config::make_name_type());
   table.bind_integer("vlan", entry.value.vlan, 1, kMaxVlan);
-  std::vector<VlanTags>& vlans = entry.value.config.datapath.xdp.vlans;
-  if (entry.value.vlan != 0) vlans = {{make_vlan_tag(kEtherTypeVlan, entry.value.vlan)}};
-  const std::vector<VlanTags> expected_vlans = vlans;
-  bind_group_keys(table, entry.value.config);
+  std::vector<port::VlanTags>& vlans = entry.value.config.datapath.xdp.vlans;
+  if (entry.value.vlan != 0) vlans = {{port::make_vlan_tag(port::kEtherTypeVlan, entry.value.vlan)}};
+  const std::vector<port::VlanTags> expected_vlans = vlans;
+  config::bind_group_keys(table, entry.value.config);
   if (entry.value.vlan != 0 && vlans != expected_vlans) {
     table.reject("datapath.xdp.vlans", "conflicts with the shard's vlan; set only one of them");
   }
 }
 
 // Rejects the keys of a group's file that have no meaning in a fleet.
-void check_group_keys(TomlTable& table, const Config& config) {
+void check_group_keys(config::TomlTable& table, const config::Config& config) {
   if (!config.replication.enabled) table.reject("replication.enabled", "a fleet needs true");
   if (!config.replication.key_file.empty()) {
     table.reject("replication.key_file", "each shard's key is derived from fleet.key_file");
@@ -124,9 +124,9 @@ void check_disjoint(std::vector<ExclusiveRange> ranges, const std::string& key, 
   }
 }
 
-bool uses_xdp(const Config& config) {
-  return (config.datapath.port == PortKind::kTunnel ? config.gateway.port : config.datapath.port) ==
-         PortKind::kXdp;
+bool uses_xdp(const config::Config& config) {
+  return (config.datapath.port == config::PortKind::kTunnel ? config.gateway.port : config.datapath.port) ==
+         config::PortKind::kXdp;
 }
 
 void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
@@ -135,7 +135,7 @@ void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
   std::vector<ExclusiveRange> gateways;
   std::vector<ExclusiveRange> group_ids;
   for (const Entry<Shard>& shard : shards) {
-    const Config& config = shard.value.config;
+    const config::Config& config = shard.value.config;
     const auto make_range = [&](std::string scope, std::uint64_t first, std::uint64_t count,
                                 const auto& label) {
       return ExclusiveRange{std::move(scope), first, first + count - 1,
@@ -144,14 +144,14 @@ void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
     const auto make_prefix_range = [&](const std::string& scope, const Ipv4Prefix& prefix) {
       return make_range(scope, prefix.address.value, prefix.get_address_count(), to_string(prefix));
     };
-    const XdpSettings& xdp = config.datapath.xdp;
-    for (const VlanTags& tags : xdp.vlans) {
+    const port::XdpSettings& xdp = config.datapath.xdp;
+    for (const port::VlanTags& tags : xdp.vlans) {
       const std::string scope = fmt::format("{}", fmt::join(tags, " "));
       for (const auto& prefix : config.layout.inside_prefixes)
         inside.push_back(make_prefix_range(scope, prefix));
     }
     for (const auto& prefix : config.nat.external_prefixes) external.push_back(make_prefix_range("", prefix));
-    if (config.datapath.port == PortKind::kTunnel) {
+    if (config.datapath.port == config::PortKind::kTunnel) {
       gateways.push_back(make_range(config.tunnel.gateway, 0, 1, config.tunnel.gateway));
     }
     if (uses_xdp(config)) {
@@ -168,7 +168,7 @@ void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
 // An interface carries one node's XDP program, and any shard may be placed in any slot.
 void check_slot_interfaces(const Entry<Machine>& machine) {
   std::set<std::string> interfaces;
-  for (const NodeConfig& slot : machine.value.slots)
+  for (const config::NodeConfig& slot : machine.value.slots)
     interfaces.insert(slot.interfaces.begin(), slot.interfaces.end());
   interfaces.erase("");
   if (machine.value.slot_count > 1 && interfaces.size() != 2 * machine.value.slot_count) {
@@ -178,7 +178,7 @@ void check_slot_interfaces(const Entry<Machine>& machine) {
   }
 }
 
-void check_machines(const TomlTable& root, const std::vector<Entry<Machine>>& machines,
+void check_machines(const config::TomlTable& root, const std::vector<Entry<Machine>>& machines,
                     std::size_t shard_count) {
   std::vector<ExclusiveRange> ports;
   std::map<std::string, std::size_t> slots_by_domain;
@@ -225,10 +225,10 @@ void check_machine_change(const std::string& name, const Machine& current, std::
 }
 
 // A replacement starts with the new values, while its peers and its gateway still run with the old ones.
-void check_shard_change(const std::string& name, const Config& current, const Fleet& next) {
-  Config changed = next.shards.at(name).config;
+void check_shard_change(const std::string& name, const config::Config& current, const Fleet& next) {
+  config::Config changed = next.shards.at(name).config;
   changed.nat = current.nat;
-  for (const std::string& key : find_changed_keys(current, changed)) {
+  for (const std::string& key : config::find_changed_keys(current, changed)) {
     for (const char* fixed_key : {"nat.", "replication.lease_ms", "datapath.worker_count", "datapath.port",
                                   "datapath.xdp", "tunnel.gateway"}) {
       if (!key.starts_with(fixed_key)) continue;
@@ -266,9 +266,9 @@ Fleet load_fleet(const std::filesystem::path& path, FileUse use) {
 }
 
 Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse use) {
-  TomlDocument document(text, path, {});
+  config::TomlDocument document(text, path, {});
   if (use == FileUse::kInUse) document.mark_stored();
-  TomlTable& root = document.get_root();
+  config::TomlTable& root = document.get_root();
   Fleet fleet{.path = std::filesystem::absolute(path).lexically_normal(), .text = std::move(text)};
   const std::string stem = std::filesystem::path(fleet.path).replace_extension();
   fleet.local = {.etcd_endpoints = {"http://127.0.0.1:2379"},
@@ -276,29 +276,30 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
                  .data_directory = stem + "-data"};
   bind_local_settings(root.bind_table("fleet"), fleet.local);
   bind_controller_settings(root.bind_table("controller"), fleet.controller);
-  Config defaults;
-  defaults.datapath.port = PortKind::kTunnel;
-  bind_group_keys(root, defaults);
+  config::Config defaults;
+  defaults.datapath.port = config::PortKind::kTunnel;
+  config::bind_group_keys(root, defaults);
   std::vector<Entry<Machine>> machines;
   std::vector<Entry<Shard>> shards;
   root.bind_tables("machine", machines, bind_machine);
   root.bind_tables("shard", shards,
-                   [&](TomlTable& table, auto& entry) { bind_shard(table, entry, defaults); });
+                   [&](config::TomlTable& table, auto& entry) { bind_shard(table, entry, defaults); });
   root.require_keys({"machine"});
   document.check_keys();
 
   check_group_keys(root, defaults);
   for (auto& [name, shard, table] : shards) {
     check_group_keys(*table, shard.config);
-    validate_nat(*table, shard.config.layout, shard.config.nat);
-    if (use == FileUse::kNew) validate_group(*table, shard.config);
+    config::validate_nat(*table, shard.config.layout, shard.config.nat);
+    if (use == FileUse::kNew) config::validate_group(*table, shard.config);
   }
   fleet.machines = index_by_name(machines, kMaxMachineCount);
   fleet.shards = index_by_name(shards, kMaxShardCount);
   check_shard_overlaps(shards);
   check_machines(root, machines, shards.size());
-  if (std::ranges::any_of(
-          shards, [](const auto& shard) { return shard.value.config.datapath.port == PortKind::kXdp; })) {
+  if (std::ranges::any_of(shards, [](const auto& shard) {
+        return shard.value.config.datapath.port == config::PortKind::kXdp;
+      })) {
     std::ranges::for_each(machines, check_slot_interfaces);
   }
   return fleet;
@@ -330,4 +331,4 @@ const Shard& get_shard(const Fleet& fleet, const std::string& name) {
   return get_named_value(fleet.shards, name, "shard");
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

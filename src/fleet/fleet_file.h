@@ -4,7 +4,7 @@
 #include "fleet/fleet.h"
 #include "fleet/state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // kInUse skips the checks that an earlier release did not make, since a fleet may be running with the file.
 enum class FileUse : std::uint8_t { kNew, kInUse };
@@ -22,4 +22,4 @@ void check_fleet_change(const Fleet& current, const Placement& placement, const 
 const Machine& get_machine(const Fleet& fleet, const std::string& name);
 const Shard& get_shard(const Fleet& fleet, const std::string& name);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -7,9 +7,9 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "base/stop_signal.h"
-#include "io/shared_key.h"
+#include "peer/shared_key.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 constexpr std::uint32_t kPollIntervalMs = 100;
@@ -86,7 +86,7 @@ void run_local_fleet(const Fleet& fleet) {
   block_stop_signals();
   const LocalSettings& local = fleet.local;
   std::filesystem::create_directories(local.data_directory);
-  if (!std::filesystem::exists(local.key_file)) create_shared_key_file(local.key_file);
+  if (!std::filesystem::exists(local.key_file)) peer::create_shared_key_file(local.key_file);
   ProcessSet etcd_members(local.data_directory);
   start_etcd(etcd_members, local);
   ProcessSet agents(local.data_directory);
@@ -95,7 +95,8 @@ void run_local_fleet(const Fleet& fleet) {
                                            "--machine", name});
   }
   for (const auto& [name, shard] : fleet.shards) {
-    if (shard.config.datapath.port != PortKind::kTunnel || shard.config.gateway.port != PortKind::kXdp)
+    if (shard.config.datapath.port != config::PortKind::kTunnel ||
+        shard.config.gateway.port != config::PortKind::kXdp)
       continue;
     agents.start_process("gateway-" + name, {get_executable_path(), "fleet", "gateway", "--config",
                                              fleet.path, "--shard", name});
@@ -107,4 +108,4 @@ void run_local_fleet(const Fleet& fleet) {
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -3,7 +3,7 @@
 
 #include "fleet/fleet.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // Starts one etcd member for each endpoint, with its peer port one above its client port, one agent for
 // each machine, and each gateway that has Linux interfaces. Each process NAME has NAME.log and NAME.pid in
@@ -11,4 +11,4 @@ namespace ftnat {
 // Returns after SIGTERM or SIGINT.
 void run_local_fleet(const Fleet& fleet);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -3,17 +3,17 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-namespace ftnat {
+namespace ftnat::fleet {
 
-Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
-                         const ShardPlacement& placement) {
-  Config config = fleet.shards.at(shard).config;
+config::Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
+                                 const ShardPlacement& placement) {
+  config::Config config = fleet.shards.at(shard).config;
   config.path = fleet.path;
   config.replication.key_file = "ftnat.key";
   for (const MemberPlacement& member : placement.members) {
     const Machine& machine = fleet.machines.at(member.machine);
     const std::filesystem::path directory = local.data_directory / member.machine / shard;
-    NodeConfig node = machine.slots.empty() ? NodeConfig() : machine.slots.at(member.slot);
+    config::NodeConfig node = machine.slots.empty() ? config::NodeConfig() : machine.slots.at(member.slot);
     node.name = static_cast<char>('a' + config.nodes.size());
     node.host = machine.host;
     node.port = machine.first_port + member.slot;
@@ -36,13 +36,13 @@ void retire_data_directory(const std::filesystem::path& data_directory) {
   std::filesystem::rename(data_directory, retired);
 }
 
-SharedKey derive_shard_key(const SharedKey& fleet_key, const std::string& shard) {
+peer::SharedKey derive_shard_key(const peer::SharedKey& fleet_key, const std::string& shard) {
   const std::string message = "ftnat shard key 1 " + shard;
-  SharedKey key;
+  peer::SharedKey key;
   crypto_generichash(key.bytes.data(), key.bytes.size(),
                      reinterpret_cast<const std::uint8_t*>(message.data()), message.size(),
                      fleet_key.bytes.data(), fleet_key.bytes.size());
   return key;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

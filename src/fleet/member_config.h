@@ -7,19 +7,19 @@
 
 #include "fleet/fleet.h"
 #include "fleet/state.h"
-#include "io/shared_key.h"
+#include "peer/shared_key.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // `local` is from this process's copy of the file; `fleet` is the one in etcd.
-Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
-                         const ShardPlacement& placement);
+config::Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
+                                 const ShardPlacement& placement);
 
 // Renames a member's data directory to retired/ beside it. An earlier retired/ becomes retired-1/, retired-2/
 // and so on, and loses only its snapshots and log.
 void retire_data_directory(const std::filesystem::path& data_directory);
 
 // A slot passes from one shard to another, so each shard has its own key: stale peers are refused.
-SharedKey derive_shard_key(const SharedKey& fleet_key, const std::string& shard);
+peer::SharedKey derive_shard_key(const peer::SharedKey& fleet_key, const std::string& shard);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

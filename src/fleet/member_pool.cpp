@@ -1,6 +1,6 @@
 #include "fleet/member_pool.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 MemberPool get_member_pool(const DesiredState& desired, const std::string& shard, NodeIndex index) {
   const ShardPlacement& placement = desired.placement.shards.at(shard);
@@ -21,13 +21,13 @@ MemberPool get_member_pool(const DesiredState& desired, const std::string& shard
   return pool;
 }
 
-NatSettings restrict_to_addresses(NatSettings settings, const AddressSet& addresses) {
+nat::NatSettings restrict_to_addresses(nat::NatSettings settings, const AddressSet& addresses) {
   if (AddressSet(settings.external_prefixes) == addresses) return settings;
   settings.external_prefixes = addresses.get_prefixes();
-  std::erase_if(settings.static_mappings, [&](const StaticMapping& mapping) {
+  std::erase_if(settings.static_mappings, [&](const nat::StaticMapping& mapping) {
     return !addresses.contains(AddressSet({{mapping.external.address, 32}}));
   });
   return settings;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -3,7 +3,7 @@
 
 #include "fleet/desired_state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 struct MemberPool {
   AddressSet configured;  // For the member's file. If it is empty, the node must not start or reload.
@@ -20,6 +20,6 @@ struct MemberPool {
 MemberPool get_member_pool(const DesiredState& desired, const std::string& shard, NodeIndex index);
 
 // `settings` with `addresses` as its pool, and without the static mappings on other addresses.
-NatSettings restrict_to_addresses(NatSettings settings, const AddressSet& addresses);
+nat::NatSettings restrict_to_addresses(nat::NatSettings settings, const AddressSet& addresses);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "admin/admin_client.h"
 #include "base/clock.h"
 #include "base/files.h"
-#include "node/admin_client.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 using nlohmann::json;
@@ -19,8 +19,8 @@ constexpr std::uint32_t kRetireTimeoutMs = 2000;
 
 }  // namespace
 
-MemberRunner::MemberRunner(const LocalSettings& local, const SharedKey& fleet_key, const std::string& shard,
-                           NodeIndex index, const MemberAssignment& assignment)
+MemberRunner::MemberRunner(const LocalSettings& local, const peer::SharedKey& fleet_key,
+                           const std::string& shard, NodeIndex index, const MemberAssignment& assignment)
     : local_(local),
       key_(derive_shard_key(fleet_key, shard)),
       shard_(shard),
@@ -88,7 +88,7 @@ void MemberRunner::run_step() {
     const json request = {{"command", "switchover"},
                           {"target", config_.nodes[assignment.placement.switchover_target].name}};
     switchover_step_.run(
-        [&] { send_admin_request(config_.nodes[index_].admin_socket, request, kOperationTimeoutMs); });
+        [&] { admin::send_admin_request(config_.nodes[index_].admin_socket, request, kOperationTimeoutMs); });
     next_switchover_ns_ = get_monotonic_ns() + kRetryIntervalNs;
   }
 }
@@ -99,14 +99,14 @@ void MemberRunner::write_config(const MemberAssignment& assignment) {
        assignment.pool.configured == written_.pool.configured)) {
     return;
   }
-  Config config = make_group_config(local_, *assignment.fleet, shard_, assignment.placement);
+  config::Config config = make_group_config(local_, *assignment.fleet, shard_, assignment.placement);
   config.nat = restrict_to_addresses(std::move(config.nat), assignment.pool.configured);
   const std::filesystem::path directory = config.nodes[index_].admin_socket.parent_path();
   config.path = directory / "ftnat.toml";
-  const std::string text = format_config(config);
-  if (config_.nodes.empty() || text != format_config(config_)) {
+  const std::string text = config::format_config(config);
+  if (config_.nodes.empty() || text != config::format_config(config_)) {
     std::filesystem::create_directories(config.nodes[index_].data_directory);
-    replace_file(directory / config.replication.key_file, format_shared_key(key_), 0600);
+    replace_file(directory / config.replication.key_file, peer::format_shared_key(key_), 0600);
     replace_file(config.path, text);
     are_peers_outdated_ = true;
     reloaded_epoch_ = 0;
@@ -136,16 +136,17 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
 }
 
 void MemberRunner::read_status() {
-  const json status = process_
-                          ? try_get_node_status(config_.nodes[index_].admin_socket).value_or(json::object())
-                          : json::object();
+  const json status =
+      process_ ? admin::try_get_node_status(config_.nodes[index_].admin_socket).value_or(json::object())
+               : json::object();
   report_.role = status.value("role", process_ ? "unresponsive" : "stopped");
   report_.epoch = status.value("epoch", Epoch{0});
   report_.is_serving = status.value("is_serving", false);
   report_.is_protected = status.value("is_protected", false);
   report_.is_peer_caught_up = {};
   for (const json& peer : status.value("peers", json::array())) {
-    report_.is_peer_caught_up[find_node(config_, peer.value("name", ""))] = peer.value("is_caught_up", false);
+    report_.is_peer_caught_up[config::find_node(config_, peer.value("name", ""))] =
+        peer.value("is_caught_up", false);
   }
   report_.reason = report_.role == "primary" ? status.value("reason", "") : "";
   if (report_.role != "primary") served_epoch_ = 0;
@@ -166,8 +167,8 @@ void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch
 void MemberRunner::reload_peers() {
   if (!process_) return;
   if (are_peers_outdated_) {
-    send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload_peers"}},
-                       kOperationTimeoutMs);
+    admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload_peers"}},
+                              kOperationTimeoutMs);
     are_peers_outdated_ = false;
   }
   report_.generation = written_.placement.get_generation();
@@ -183,7 +184,8 @@ void MemberRunner::read_pool(const MemberAssignment& assignment) {
   report_.pool = {};
   pool_epoch_ = 0;
   if (!is_primary) return;
-  const json reply = send_admin_request(config_.nodes[index_].admin_socket, {{"command", "addresses"}});
+  const json reply =
+      admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "addresses"}});
   if (reply.at("epoch") != report_.epoch) return;
   const AddressSet draining = reply.at("draining");
   report_.pool = reply.at("active").get<AddressSet>() | draining;
@@ -201,9 +203,9 @@ void MemberRunner::reload_settings(const MemberAssignment& assignment) {
   const Epoch epoch = std::exchange(pool_epoch_, 0);
   report_.pool = {};
   next_reload_ns_ = get_monotonic_ns() + kRetryIntervalNs;
-  const json reply =
-      send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload"}}, kOperationTimeoutMs);
+  const json reply = admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload"}},
+                                               kOperationTimeoutMs);
   if (reply.at("is_applied") == true) reloaded_epoch_ = epoch;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

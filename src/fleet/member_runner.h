@@ -7,7 +7,7 @@
 #include "fleet/member_pool.h"
 #include "fleet/route_hook.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 struct MemberAssignment {
   std::shared_ptr<const Fleet> fleet;
@@ -21,7 +21,7 @@ struct MemberAssignment {
 class MemberRunner {
  public:
   // Only the first process gets --bootstrap. `local` outlives the runner.
-  MemberRunner(const LocalSettings& local, const SharedKey& fleet_key, const std::string& shard,
+  MemberRunner(const LocalSettings& local, const peer::SharedKey& fleet_key, const std::string& shard,
                NodeIndex index, const MemberAssignment& assignment);
   // Waits for the node to stop cleanly.
   ~MemberRunner();
@@ -46,7 +46,7 @@ class MemberRunner {
   void stop_node(std::uint32_t timeout_ms);
 
   const LocalSettings& local_;
-  const SharedKey key_;
+  const peer::SharedKey key_;
   const std::string shard_;
   const NodeIndex index_;
   SharedValue<MemberAssignment> assignment_;
@@ -55,7 +55,7 @@ class MemberRunner {
   // The rest belongs to thread_ until it has been joined.
   bool has_started_ = false;
   MemberReport report_;
-  Config config_;                    // What the file holds.
+  config::Config config_;            // What the file holds.
   MemberAssignment written_;         // What config_ follows from.
   bool are_peers_outdated_ = false;  // The file has changed since the node read its peer addresses.
   Epoch served_epoch_ = 0;           // Not 0 while the node is the primary and has served in its epoch.
@@ -76,4 +76,4 @@ class MemberRunner {
   std::jthread thread_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

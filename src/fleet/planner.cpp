@@ -4,7 +4,7 @@
 
 #include "fleet/allocator.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 std::set<std::string> get_available_machines(const Fleet& fleet, const FleetState& state) {
@@ -247,4 +247,4 @@ Placement plan_placement(const Fleet& fleet, const FleetState& state, const Expi
   return Planner(fleet, state, timers).plan(blocked_shards);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

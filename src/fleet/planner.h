@@ -10,7 +10,7 @@
 #include "fleet/fleet.h"
 #include "fleet/state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // What the controller derives from the passage of time.
 struct ExpiredTimers {
@@ -24,4 +24,4 @@ struct ExpiredTimers {
 Placement plan_placement(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers,
                          const std::set<std::string>& blocked_shards = {});
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -5,7 +5,7 @@
 #include "base/child_process.h"
 #include "base/clock.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 constexpr std::uint32_t kHookTimeoutMs = 5000;
@@ -42,4 +42,4 @@ void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>&
   last_run_ns_ = get_monotonic_ns();
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -6,7 +6,7 @@
 #include "fleet/background_loop.h"
 #include "fleet/fleet.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 class RouteHook {
  public:
@@ -25,4 +25,4 @@ class RouteHook {
   MonotonicNs last_run_ns_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

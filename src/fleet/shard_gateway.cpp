@@ -3,9 +3,9 @@
 #include "base/stop_signal.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_config.h"
-#include "node/gateway_options.h"
+#include "gateway/gateway_options.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port)
     : local_(local_fleet.local),
@@ -14,18 +14,19 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
       store_(local_fleet),
       step_("placement of shard " + shard) {
   get_shard(local_fleet, shard);
-  const SharedKey key = derive_shard_key(load_shared_key(local_.key_file), shard);
+  const peer::SharedKey key = derive_shard_key(peer::load_shared_key(local_.key_file), shard);
   desired_ = load_desired_state(copy_path_, local_fleet.path);
   for (follow_placement(); !desired_.is_placed(shard); follow_placement()) {
     if (wait_for_stop_signal(local_.poll_interval_ms)) throw std::runtime_error("stopped by a signal");
   }
-  const Config config = make_config();
+  const config::Config config = make_config();
   port_ = create_port(config);
-  threads_ = gateway_.emplace(make_gateway_options(config, key), *port_).start_threads(config.gateway.cpus);
+  threads_ =
+      gateway_.emplace(gateway::make_gateway_options(config, key), *port_).start_threads(config.gateway.cpus);
   threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(); }));
 }
 
-Config ShardGateway::make_config() const {
+config::Config ShardGateway::make_config() const {
   return make_group_config(local_, *desired_.fleet, shard_, desired_.placement.shards.at(shard_));
 }
 
@@ -41,7 +42,7 @@ void ShardGateway::follow_placement() {
     if (generation < known_generation || (generation == known_generation && stored.fleet == desired_.fleet))
       return;
     desired_ = stored;
-    const Config config = make_config();
+    const config::Config config = make_config();
     for (NodeIndex index = 0; gateway_ && index < kGroupSize; ++index) {
       gateway_->set_node_address(index, {config.nodes[index].host, config.nodes[index].port});
     }
@@ -49,4 +50,4 @@ void ShardGateway::follow_placement() {
   });
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -3,23 +3,23 @@
 
 #include "fleet/background_loop.h"
 #include "fleet/store.h"
-#include "io/tunnel/gateway.h"
+#include "port/tunnel/gateway.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 class ShardGateway {
  public:
   // Returns the gateway's network port for the shard's configuration.
-  using CreatePort = std::function<std::unique_ptr<TrafficPort>(const Config&)>;
+  using CreatePort = std::function<std::unique_ptr<port::TrafficPort>(const config::Config&)>;
 
   // Polls etcd until the shard is placed, unless the copy on disk has it. Throws std::runtime_error if
   // SIGTERM or SIGINT arrives first.
   ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port);
 
-  [[nodiscard]] const Gateway& get_gateway() const { return *gateway_; }
+  [[nodiscard]] const port::Gateway& get_gateway() const { return *gateway_; }
 
  private:
-  [[nodiscard]] Config make_config() const;
+  [[nodiscard]] config::Config make_config() const;
   void follow_placement();
 
   const LocalSettings local_;
@@ -28,9 +28,9 @@ class ShardGateway {
   FleetStore store_;
   RetriedStep step_;
   DesiredState desired_;
-  std::unique_ptr<TrafficPort> port_;
-  std::optional<Gateway> gateway_;
+  std::unique_ptr<port::TrafficPort> port_;
+  std::optional<port::Gateway> gateway_;
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

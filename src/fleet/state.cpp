@@ -1,6 +1,6 @@
 #include "fleet/state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 const MemberReport* find_report(const FleetState& state, const std::string& shard,
@@ -41,4 +41,4 @@ ShardHealth get_shard_health(const FleetState& state, const std::string& shard) 
   return health;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -11,7 +11,7 @@
 #include "base/types.h"
 #include "fleet/address_ledger.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 struct MemberPlacement {
   MemberId id = 0;
@@ -104,4 +104,4 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, gene
                                                 epoch, is_serving, is_protected, is_peer_caught_up, reason,
                                                 pool, error)
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -4,7 +4,7 @@
 
 #include "fleet/address_planner.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 using nlohmann::json;
@@ -101,4 +101,4 @@ json make_fleet_status(const Fleet& fleet, const FleetState& state, const std::s
           {"shards", shards}};
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

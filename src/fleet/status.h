@@ -4,9 +4,9 @@
 #include "fleet/fleet.h"
 #include "fleet/state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 // docs/fleet.md lists the keys.
 nlohmann::json make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller);
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "fleet/fleet_file.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 using nlohmann::json;
@@ -183,4 +183,4 @@ bool FleetStore::claim_bootstrap(MemberId member) {
   return create_entry(fmt::format("bootstraps/{}", member), claim_token_, 0).value == claim_token_;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -14,7 +14,7 @@
 #include "fleet/desired_state.h"
 #include "fleet/etcd_client.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 struct ControllerTerm {
   std::string machine;  // Empty if there is no controller.
@@ -78,4 +78,4 @@ class FleetStore {
   EtcdLease lease_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

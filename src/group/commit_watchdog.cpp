@@ -1,6 +1,6 @@
 #include "group/commit_watchdog.h"
 
-namespace ftnat {
+namespace ftnat::group {
 namespace {
 
 // With the default lease, the timeout is shorter than TCP's retransmission timeout and than the hold limit.
@@ -47,4 +47,4 @@ bool CommitWatchdog::should_yield() {
   return true;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

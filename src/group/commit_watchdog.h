@@ -6,7 +6,7 @@
 #include "group/lag_detector.h"
 #include "group/log_sender.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class CommitWatchdog {
  public:
@@ -30,4 +30,4 @@ class CommitWatchdog {
   bool is_suspended_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

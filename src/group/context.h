@@ -9,7 +9,7 @@
 #include "group/state_host.h"
 #include "log/batch_log.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 constexpr MonotonicNs kMicrosecondNs = 1'000;
 constexpr MonotonicNs kMillisecondNs = 1'000'000;
@@ -18,7 +18,7 @@ constexpr MonotonicNs kNeverNs = std::numeric_limits<MonotonicNs>::max();
 struct GroupContext {
   MemberOptions options;
   PeerNetwork& network;
-  BatchLog& log;
+  log::BatchLog& log;
   StateHost& host;
 
   const NodeIndex self = options.self;
@@ -66,4 +66,4 @@ struct GroupContext {
   }
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

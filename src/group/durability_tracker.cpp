@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-namespace ftnat {
+namespace ftnat::group {
 namespace {
 
 constexpr std::size_t kRequiredDiskCount = 2;
@@ -60,4 +60,4 @@ std::string DurabilityTracker::explain_lagging_disks() const {
                      fmt::join(names, " and "));
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -7,7 +7,7 @@
 #include "group/lag_detector.h"
 #include "group/membership.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class DurabilityTracker {
  public:
@@ -30,4 +30,4 @@ class DurabilityTracker {
   BatchIndex newest_synced_batch_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -4,7 +4,7 @@
 
 #include "base/mutation.h"
 
-namespace ftnat {
+namespace ftnat::group {
 namespace {
 
 // Among equal logs, the node that wrote the last batch is preferred: it has nothing to replay.
@@ -236,4 +236,4 @@ void Election::describe(NodeIndex peer, Announcement& state) const {
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -7,7 +7,7 @@
 
 #include "group/log_receiver.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class Election {
  public:
@@ -64,4 +64,4 @@ class Election {
   std::uint64_t switchover_id_ = 0;  // The last one for which this node attracted the traffic.
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

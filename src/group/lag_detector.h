@@ -8,7 +8,7 @@
 
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class LagDetector {
  public:
@@ -34,4 +34,4 @@ class LagDetector {
   bool is_lagging_ = false;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -1,6 +1,6 @@
 #include "group/lease_repeater.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 // If the lock is busy an older request stays, whose copies the peer ignores.
 void LeaseRepeater::record_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
@@ -22,4 +22,4 @@ void LeaseRepeater::send_due_copies(MonotonicNs now_ns) {
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -11,7 +11,7 @@
 #include "group/messages.h"
 #include "group/peer_network.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class LeaseRepeater {
  public:
@@ -36,4 +36,4 @@ class LeaseRepeater {
   std::array<Request, kGroupSize> requests_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

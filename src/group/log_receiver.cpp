@@ -2,7 +2,7 @@
 
 #include "base/mutation.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
   const Epoch epoch = primary ? membership_.get_promised_epoch() : 0;
@@ -93,7 +93,7 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
 void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches) {
   if (peer != primary_ || header.session != session_ || session_ == 0) return;
   while (!batches.empty()) {
-    const std::optional<BatchView> batch = BatchView::parse(batches);
+    const std::optional<log::BatchView> batch = log::BatchView::parse(batches);
     const LogPosition end = context_.log.get_position();
     const LogPosition position = batch ? batch->get_header().position : LogPosition();
     const bool is_next =
@@ -105,7 +105,7 @@ void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, By
     // After a lost connection the primary repeats the batches whose Ack it did not get.
     if (!batch || (position.batch > end.batch && !(is_next && context_.log.append(*batch)))) {
       acknowledge_batches();
-      suspend_session(is_next ? batch->get_bytes().size() : sizeof(BatchHeader));
+      suspend_session(is_next ? batch->get_bytes().size() : sizeof(log::BatchHeader));
       break;
     }
     has_stored_batches_ = true;
@@ -138,4 +138,4 @@ LogPosition LogReceiver::get_vote_position() const {
   return position;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

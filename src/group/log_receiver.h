@@ -7,7 +7,7 @@
 
 #include "group/membership.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class LogReceiver {
  public:
@@ -61,4 +61,4 @@ class LogReceiver {
   MonotonicNs next_fetch_ns_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -2,7 +2,7 @@
 
 #include "base/mutation.h"
 
-namespace ftnat {
+namespace ftnat::group {
 namespace {
 
 // While batches are in flight, the next is sealed after this time, and after as much again for every
@@ -24,7 +24,7 @@ constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 }  // namespace
 
 bool LogSender::can_extend(const Ack& ack) const {
-  const BatchLog& log = context_.log;
+  const log::BatchLog& log = context_.log;
   if (ack.needs_snapshot != 0) return false;
   if (is_mutation_enabled("extend_log_by_length")) {
     return ack.position.batch + 1 >= log.get_first_batch() && ack.position.batch <= log.get_position().batch;
@@ -84,8 +84,8 @@ bool LogSender::seal_batch_if_due() {
 }
 
 void LogSender::record_barrier() {
-  const BatchHeader header = context_.log.get_batch(context_.log.get_position().batch).get_header();
-  if (header.kind != BatchKind::kBarrier) return;
+  const log::BatchHeader header = context_.log.get_batch(context_.log.get_position().batch).get_header();
+  if (header.kind != log::BatchKind::kBarrier) return;
   barrier_batch_ = header.position.batch;
   barrier_end_ns_ = std::max(barrier_end_ns_, context_.running_ns) + header.size_bytes * kBarrierByteNs;
 }
@@ -201,4 +201,4 @@ bool LogSender::has_stored_log(NodeIndex peer) const {
   return streams_[peer].is_stored && count_missing_batches(peer) == 0;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -4,7 +4,7 @@
 
 #include "group/membership.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class LogSender {
  public:
@@ -81,4 +81,4 @@ class LogSender {
   BatchIndex overdue_batch_ = 0;  // and at the one before.
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -2,9 +2,9 @@
 
 #include "group/protocol.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
-Member::Protocol::Protocol(MemberOptions options, PeerNetwork& network, BatchLog& log, StateHost& host)
+Member::Protocol::Protocol(MemberOptions options, PeerNetwork& network, log::BatchLog& log, StateHost& host)
     : context_{std::move(options), network, log, host} {
   context_.now_ns = context_.options.read_clock();
 }
@@ -157,7 +157,7 @@ void Member::Protocol::send_heartbeats() {
   }
 }
 
-Member::Member(MemberOptions options, PeerNetwork& network, BatchLog& log, StateHost& host)
+Member::Member(MemberOptions options, PeerNetwork& network, log::BatchLog& log, StateHost& host)
     : protocol_(std::make_unique<Protocol>(std::move(options), network, log, host)) {}
 
 Member::~Member() = default;
@@ -188,4 +188,4 @@ Epoch Member::get_promised_epoch() const { return protocol_->membership_.get_pro
 
 MemberStatus Member::get_status() const { return protocol_->get_status(); }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

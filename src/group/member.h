@@ -12,13 +12,13 @@
 #include "group/state_host.h"
 #include "log/batch_log.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class Member {
  public:
   // `log` ends at the position of the state that `host` loaded from disk, which is (0, 0) if there was none.
   // `network` is polled, and nothing is sent, if options.is_replicated is false.
-  Member(MemberOptions options, PeerNetwork& network, BatchLog& log, StateHost& host);
+  Member(MemberOptions options, PeerNetwork& network, log::BatchLog& log, StateHost& host);
   ~Member();
 
   // Polls the network, for max_wait_us at most and not beyond the next timer, and does what is due. Returns
@@ -53,4 +53,4 @@ class Member {
   std::unique_ptr<Protocol> protocol_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

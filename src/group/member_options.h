@@ -8,7 +8,7 @@
 
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 // One run of a node's process. A later run has a greater number.
 struct Incarnation {
@@ -42,4 +42,4 @@ struct MemberOptions {
   std::array<std::string, kGroupSize> node_names = {"node 0", "node 1", "node 2"};  // For status texts.
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -5,7 +5,7 @@
 
 #include "group/protocol.h"
 
-namespace ftnat {
+namespace ftnat::group {
 namespace {
 
 constexpr std::string_view kHealthFaults =
@@ -236,4 +236,4 @@ std::string Member::Protocol::explain_waiting() const {
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -7,7 +7,7 @@
 
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 enum class Role : std::uint8_t {
   kWaiting,     // Has no primary: waits for its peers, a bootstrap or `ftnat recover`.
@@ -51,4 +51,4 @@ struct MemberStatus {
   OperationStatus operation;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

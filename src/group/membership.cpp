@@ -2,7 +2,7 @@
 
 #include "base/mutation.h"
 
-namespace ftnat {
+namespace ftnat::group {
 namespace {
 
 // A number is at least an epoch shifted by this much. It is thus above the numbers of earlier epochs, unless
@@ -271,4 +271,4 @@ void Membership::restart_incarnation() {
   forget_clean_disk();
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

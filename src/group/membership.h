@@ -17,7 +17,7 @@
 #include "group/context.h"
 #include "group/messages.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class Membership {
  public:
@@ -103,4 +103,4 @@ class Membership {
   bool is_retired_ = false;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace ftnat {
+namespace ftnat::group {
 namespace {
 
 // These bounds keep the protocol's arithmetic from overflowing.
@@ -58,4 +58,4 @@ std::optional<Ack> parse_ack(Bytes payload) {
   return payload.size() == sizeof(Ack) ? parse_message<Ack>(payload) : std::nullopt;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

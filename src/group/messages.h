@@ -9,7 +9,7 @@
 
 #include "group/member_options.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 constexpr std::uint32_t kGroupProtocolVersion = 2;
 constexpr std::uint8_t kNoNode = kGroupSize;
@@ -126,4 +126,4 @@ std::optional<Heartbeat> parse_heartbeat(Bytes payload);
 std::optional<BatchesHeader> parse_batches_header(Bytes payload);
 std::optional<Ack> parse_ack(Bytes payload);
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -10,7 +10,7 @@
 
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 constexpr std::size_t kMaxDatagramBytes = 512;
 constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
@@ -64,4 +64,4 @@ class PeerNetwork {
   virtual void set_peer_address(NodeIndex /*peer*/, const std::string& /*host*/, std::uint16_t /*port*/) {}
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -4,7 +4,7 @@
 
 #include "base/mutation.h"
 
-namespace ftnat {
+namespace ftnat::group {
 namespace {
 
 // Two clocks that each drift by 1% disagree by 2%, so the holder counts on less than the replica granted.
@@ -191,4 +191,4 @@ void Primary::describe(NodeIndex peer, Announcement& state) const {
   sender_.describe(peer, state);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::group

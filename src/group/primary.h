@@ -7,7 +7,7 @@
 
 #include "group/commit_watchdog.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class Primary {
  public:
@@ -81,4 +81,4 @@ class Primary {
   bool has_stalled_promotion_ = false;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

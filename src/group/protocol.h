@@ -8,11 +8,11 @@
 #include "group/member.h"
 #include "group/primary.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 class Member::Protocol final : public PeerListener {
  public:
-  Protocol(MemberOptions options, PeerNetwork& network, BatchLog& log, StateHost& host);
+  Protocol(MemberOptions options, PeerNetwork& network, log::BatchLog& log, StateHost& host);
 
   void handle_datagram(NodeIndex peer, Bytes payload) override;
   void handle_message(NodeIndex peer, Bytes payload) override;
@@ -69,4 +69,4 @@ class Member::Protocol final : public PeerListener {
   MonotonicNs operation_deadline_ns_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

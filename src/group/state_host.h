@@ -4,7 +4,7 @@
 
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::group {
 
 enum class StateStatus : std::uint8_t {
   kMissing,  // The state does not match the log: a fetch failed, or replay diverged. Needs fetch_state().
@@ -71,4 +71,4 @@ class StateHost {
   [[nodiscard]] virtual Epoch get_fence_epoch() const = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::group

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace ftnat {
+namespace ftnat::log {
 namespace {
 
 std::uint64_t compute_checksum(Bytes batch) {
@@ -63,4 +63,4 @@ std::vector<std::uint8_t> build_batch(const BatchHeader& header, Bytes body) {
   return batch;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::log

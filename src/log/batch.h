@@ -13,7 +13,7 @@
 #include "base/clock_error.h"
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::log {
 
 constexpr std::uint16_t kLogFormatVersion = 2;
 constexpr std::size_t kLogWordBytes = 8;
@@ -92,4 +92,4 @@ void finish_batch(BatchHeader header, MutableBytes batch);
 // A batch with `body`, zero-padded to a whole word.
 std::vector<std::uint8_t> build_batch(const BatchHeader& header, Bytes body);
 
-}  // namespace ftnat
+}  // namespace ftnat::log

@@ -2,7 +2,7 @@
 
 #include "base/errors.h"
 
-namespace ftnat {
+namespace ftnat::log {
 namespace {
 
 // The index has one element for this many bytes of capacity. Smaller batches fill the index first.
@@ -86,4 +86,4 @@ bool BatchLog::is_half_full_after(BatchIndex index) const {
   return position_.batch > index + offsets_.size() / 2 || count_bytes_after(index) > bytes_.size() / 2;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::log

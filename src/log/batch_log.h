@@ -7,7 +7,7 @@
 #include "base/memory.h"
 #include "log/batch.h"
 
-namespace ftnat {
+namespace ftnat::log {
 
 // One thread, the link thread, appends. It may read every retained batch. Appending evicts the oldest
 // batches, but none that is after get_released_batch(), so other threads may read those.
@@ -71,4 +71,4 @@ class BatchLog {
   alignas(kCacheLineBytes) std::atomic<BatchIndex> released_batch_{0};
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::log

@@ -7,7 +7,7 @@
 
 #include "log/snapshot_capture.h"
 
-namespace ftnat {
+namespace ftnat::log {
 
 struct NoDerivedState {};
 
@@ -118,4 +118,4 @@ bool is_unused_row(const Row& row) {
                              [](std::uint64_t word) { return word == 0; });
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::log

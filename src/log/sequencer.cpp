@@ -5,7 +5,7 @@
 #include "base/mutation.h"
 #include "base/threads.h"
 
-namespace ftnat {
+namespace ftnat::log {
 
 BatchIndex Stream::append(Bytes records, BatchIndex dependency) {
   const std::size_t offset = head_ & (ring_.size() - 1);
@@ -95,4 +95,4 @@ bool Sequencer::seal_batch(BatchHeader header, BatchLog& log) {
   return true;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::log

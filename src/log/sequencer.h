@@ -15,7 +15,7 @@
 
 #include "log/batch_log.h"
 
-namespace ftnat {
+namespace ftnat::log {
 
 class Stream {
  public:
@@ -79,4 +79,4 @@ class Sequencer {
   BatchIndex open_batch_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::log

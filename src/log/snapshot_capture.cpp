@@ -4,7 +4,7 @@
 
 #include "log/stall_timer.h"
 
-namespace ftnat {
+namespace ftnat::log {
 
 SnapshotCapture::SnapshotCapture(std::size_t writer_count, std::size_t max_pre_image_count)
     : queues_(writer_count),
@@ -61,4 +61,4 @@ void SnapshotCapture::disarm() {
   drain_pre_images(SIZE_MAX, [](const PreImage&) {});
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::log

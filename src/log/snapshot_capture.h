@@ -11,7 +11,7 @@
 #include "base/memory.h"
 #include "base/threads.h"
 
-namespace ftnat {
+namespace ftnat::log {
 
 constexpr std::size_t kMaxRowBytes = 48;
 
@@ -106,4 +106,4 @@ class SnapshotCapture {
 // and a node's own element serves its disk.
 using CaptureSet = std::array<SnapshotCapture, kGroupSize>;
 
-}  // namespace ftnat
+}  // namespace ftnat::log

@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 
-namespace ftnat {
+namespace ftnat::log {
 namespace {
 
 // The system call takes longer than a timed scope, so the scopes of this interval share one.
@@ -39,4 +39,4 @@ StallTimer::~StallTimer() {
 
 MonotonicNs StallTimer::take_total_ns() { return std::exchange(total_ns, 0); }
 
-}  // namespace ftnat
+}  // namespace ftnat::log

@@ -8,7 +8,7 @@
 
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::log {
 
 class StallTimer {
  public:
@@ -26,4 +26,4 @@ class StallTimer {
   MonotonicNs start_ns_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::log

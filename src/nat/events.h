@@ -7,7 +7,7 @@
 #include "packet/drop_reason.h"
 #include "packet/flow.h"
 
-namespace ftnat {
+namespace ftnat::nat {
 
 enum class NatEventKind : std::uint8_t {
   kPortsAllocated = 1,  // A port block, or the single port of a static mapping.
@@ -20,18 +20,18 @@ enum class NatEventKind : std::uint8_t {
 };
 
 // The event of the limit that `reason` stands for. Empty if it is no limit.
-constexpr std::optional<NatEventKind> get_limit_event(DropReason reason) {
+constexpr std::optional<NatEventKind> get_limit_event(packet::DropReason reason) {
   switch (reason) {
-    case DropReason::kPortQuota:
+    case packet::DropReason::kPortQuota:
       return NatEventKind::kPortQuotaExceeded;
-    case DropReason::kConnectionQuota:
-    case DropReason::kConnectionRate:
+    case packet::DropReason::kConnectionQuota:
+    case packet::DropReason::kConnectionRate:
       return NatEventKind::kConnectionQuotaExceeded;
-    case DropReason::kAddressExhausted:
+    case packet::DropReason::kAddressExhausted:
       return NatEventKind::kAddressExhausted;
-    case DropReason::kPoolExhausted:
+    case packet::DropReason::kPoolExhausted:
       return NatEventKind::kPoolExhausted;
-    case DropReason::kTableFull:
+    case packet::DropReason::kTableFull:
       return NatEventKind::kTableFull;
     default:
       return std::nullopt;
@@ -45,9 +45,10 @@ struct NatEvent {
   std::uint16_t first_port = 0;
   std::uint16_t last_port = 0;
   NatEventKind kind = NatEventKind::kPortsAllocated;
-  Protocol protocol = Protocol::kNone;  // kNone: every protocol. Set only for a static mapping.
+  packet::Protocol protocol =
+      packet::Protocol::kNone;  // kNone: every protocol. Set only for a static mapping.
   std::uint16_t reserved = 0;
 };
 static_assert(sizeof(NatEvent) == 24);
 
-}  // namespace ftnat
+}  // namespace ftnat::nat

@@ -1,11 +1,11 @@
 #include "nat/records.h"
 
-#include "nat/policy.h"
+#include "nat/policy/policy.h"
 
-namespace ftnat {
+namespace ftnat::nat {
 namespace {
 
-void extract_static_mapping_events(BatchView batch, std::vector<NatEvent>& events) {
+void extract_static_mapping_events(log::BatchView batch, std::vector<NatEvent>& events) {
   const auto policy = decode_policy_differences(batch.get_body());
   if (!policy) return;
   const auto add_events = [&](const std::vector<StaticMapping>& mappings, NatEventKind kind) {
@@ -37,12 +37,12 @@ bool StateRecord::read_waits_for_disk(Bytes bytes) {
   return bytes.size() >= offsetof(StateRecord, pool) && bytes[offsetof(StateRecord, pool) - 1] >> 7 != 0;
 }
 
-void extract_events(BatchView batch, std::vector<NatEvent>& events) {
-  const BatchHeader header = batch.get_header();
-  if (header.kind == BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
+void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
+  const log::BatchHeader header = batch.get_header();
+  if (header.kind == log::BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
   std::vector<StateRecord> pool_records;
   batch.visit_segments([&](Bytes segment) {
-    visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
+    log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
       if (is_state_record(type) && bytes.size() == sizeof(StateRecord)) {
         pool_records.push_back(load_unaligned<StateRecord>(bytes.data()));
       } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
@@ -67,21 +67,21 @@ void extract_events(BatchView batch, std::vector<NatEvent>& events) {
   }
 }
 
-bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts) {
+bool append_state_records(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts) {
   const auto append = [&output](Bytes bytes) { output.insert(output.end(), bytes.begin(), bytes.end()); };
-  if (batch.get_header().kind == BatchKind::kBarrier) {
+  if (batch.get_header().kind == log::BatchKind::kBarrier) {
     append(batch.get_bytes());
     return false;
   }
   bool is_awaited = false;
   const std::size_t batch_offset = output.size();
-  output.resize(batch_offset + sizeof(BatchHeader));
+  output.resize(batch_offset + sizeof(log::BatchHeader));
   batch.visit_segments([&](Bytes segment) {
     const std::size_t segment_offset = output.size();
-    auto header = load_unaligned<SegmentHeader>(segment.data() - sizeof(SegmentHeader));
+    auto header = load_unaligned<log::SegmentHeader>(segment.data() - sizeof(log::SegmentHeader));
     append(get_object_bytes(header));
     const std::uint8_t* run_start = segment.data();  // Adjacent records are copied together.
-    visit_records(segment, [&](std::uint8_t type, Bytes record) {
+    log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
       if (is_state_record(type)) {
         is_awaited |= StateRecord::read_waits_for_disk(record);
       } else if (!keeps_counts && type != static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
@@ -93,8 +93,8 @@ bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output, bo
     std::memcpy(&output[segment_offset], &header, sizeof header);
     if (header.size_bytes == 0) output.resize(segment_offset);
   });
-  finish_batch(batch.get_header(), MutableBytes(output).subspan(batch_offset));
+  log::finish_batch(batch.get_header(), MutableBytes(output).subspan(batch_offset));
   return is_awaited;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::nat

@@ -5,9 +5,9 @@
 
 #include "log/batch.h"
 #include "nat/events.h"
-#include "nat/settings.h"
+#include "nat/policy/settings.h"
 
-namespace ftnat {
+namespace ftnat::nat {
 
 enum class RecordType : std::uint8_t {
   // Inputs that change state: a StateRecord.
@@ -48,7 +48,7 @@ struct StateRecord {
   std::uint16_t decision_hash = 0;  // Of the change that the primary made. Replay compares it.
   std::uint32_t subscriber = 0;
   std::uint32_t subscriber_sequence = 0;  // The subscriber's sequence number before the record.
-  FlowInput input;
+  packet::FlowInput input;
   GroupTimeMs time_ms : 62 = 0;
   // An input of a reservation: the subscriber has several blocks, and over half of its address was in use.
   std::uint64_t is_address_crowded : 1 = 0;
@@ -64,8 +64,8 @@ struct StateRecord {
   // That field of such a record, without decoding the rest.
   static bool read_waits_for_disk(Bytes bytes);
 };
-static_assert(sizeof(StateRecord) == StateRecord::kLongWordCount * kLogWordBytes);
-static_assert(offsetof(StateRecord, pool) == StateRecord::kShortWordCount * kLogWordBytes);
+static_assert(sizeof(StateRecord) == StateRecord::kLongWordCount * log::kLogWordBytes);
+static_assert(offsetof(StateRecord, pool) == StateRecord::kShortWordCount * log::kLogWordBytes);
 
 // Followed by entry_count entries: a 32-bit counter index and a 16-bit IP length. Additions commute and no
 // verdict reads the counters, so these records need no order.
@@ -75,7 +75,8 @@ struct TrafficHeader {
   std::uint16_t entry_count = 0;
 };
 constexpr std::size_t kTrafficEntryBytes = 6;
-constexpr std::size_t kMaxTrafficEntryCount = (kMaxRecordBytes - sizeof(TrafficHeader)) / kTrafficEntryBytes;
+constexpr std::size_t kMaxTrafficEntryCount =
+    (log::kMaxRecordBytes - sizeof(TrafficHeader)) / kTrafficEntryBytes;
 
 // Counter i counts the hits of firewall rule i. The subscribers' counters follow.
 constexpr std::uint32_t get_traffic_counter(std::uint32_t subscriber, Side side) {
@@ -90,14 +91,14 @@ struct NoticeRecord {
   std::uint8_t reserved = 0;
   Ipv4Address inside_address;
 };
-static_assert(sizeof(NoticeRecord) == kLogWordBytes);
+static_assert(sizeof(NoticeRecord) == log::kLogWordBytes);
 
 // Appends the audit events of `batch` to `events`.
-void extract_events(BatchView batch, std::vector<NatEvent>& events);
+void extract_events(log::BatchView batch, std::vector<NatEvent>& events);
 
 // Appends to `output` a batch at the same position with only the records that change state. Returns whether
 // a packet waits for one of them to reach the disks.
 // With keeps_counts it omits no record.
-bool append_state_records(BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts = false);
+bool append_state_records(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts = false);
 
-}  // namespace ftnat
+}  // namespace ftnat::nat

@@ -1,1 +1,1 @@
-add_layer(node ftnat_recovery ftnat_group ftnat_io ftnat_config ftnat_telemetry)
+add_layer(node ftnat_admin ftnat_gateway ftnat_metrics ftnat_replica)

@@ -2,14 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/admin_queries.h"
+#include "audit/wall_time.h"
 #include "base/errors.h"
 #include "config/nat_config.h"
-#include "io/shared_key.h"
-#include "node/admin_queries.h"
 #include "node/host_check.h"
-#include "telemetry/wall_time.h"
+#include "peer/shared_key.h"
 
-namespace ftnat {
+namespace ftnat::node {
 namespace {
 
 // The slots that one read of the state scans.
@@ -17,27 +17,30 @@ constexpr std::uint32_t kScanSlotCount = 16384;
 
 // Returns the changed keys that take effect at this node's next start. Throws InputError for a key that all
 // nodes must agree on.
-std::vector<std::string> find_restart_keys(const Config& running, Config next, NodeIndex self) {
-  Config current = running;
+std::vector<std::string> find_restart_keys(const config::Config& running, config::Config next,
+                                           NodeIndex self) {
+  config::Config current = running;
   current.nat = next.nat = {};
   for (NodeIndex index = 0; index < std::min(current.nodes.size(), next.nodes.size()); ++index) {
     if (index == self) continue;
     const std::string name = std::exchange(next.nodes[index], current.nodes[index]).name;
     next.nodes[index].name = name;
   }
-  std::vector<std::string> keys = find_changed_keys(current, next);
+  std::vector<std::string> keys = config::find_changed_keys(current, next);
   for (const std::string& key : keys) {
     if (key.starts_with("nat.") || key == "replication.enabled" || key == "replication.lease_ms" ||
         key == "node" || key.ends_with("].name")) {
-      TomlDocument(running.path).reject(key, "cannot change while the group runs; nothing was applied");
+      config::TomlDocument(running.path)
+          .reject(key, "cannot change while the group runs; nothing was applied");
     }
   }
   return keys;
 }
 
-void apply_settings(Node& node, Epoch epoch, const NatSettings& settings) {
-  std::shared_ptr<const Policy> policy;
-  node.read_state([&](const NatState& state, const Policy& /*policy*/) { policy = state.share_policy(); });
+void apply_settings(Node& node, Epoch epoch, const nat::NatSettings& settings) {
+  std::shared_ptr<const nat::Policy> policy;
+  node.read_state(
+      [&](const nat::NatState& state, const nat::Policy& /*policy*/) { policy = state.share_policy(); });
   if (policy->get_settings() != settings) return node.get_log_writer().change_settings(settings);
   // An earlier reload that timed out may have installed these settings without a commit.
   node.get_log_writer().wait_for_commit(epoch, policy->get_batch());
@@ -45,7 +48,8 @@ void apply_settings(Node& node, Epoch epoch, const NatSettings& settings) {
 
 }  // namespace
 
-nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
+nlohmann::json AdminCommands::handle_request(const nlohmann::json& request,
+                                             const admin::AdminLineSink& write_line) {
   const std::string command = request.at("command");
   if (command == "status") return get_status();
   if (command == "connections") return list_connections(request, write_line);
@@ -58,13 +62,14 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
   if (command != "switchover") throw InputError("unknown command: " + command);
   const Epoch old_epoch = node_.get_member_status().epoch;
   const std::string target = request.value("target", "");
-  node_.switch_over(target.empty() ? std::nullopt : std::optional(find_node(node_.get_config(), target)));
+  node_.switch_over(target.empty() ? std::nullopt
+                                   : std::optional(config::find_node(node_.get_config(), target)));
   return wait_for_new_primary(old_epoch);
 }
 
 nlohmann::json AdminCommands::recover_group() {
   const std::int64_t wall_time_ms = node_.get_last_wall_time_ms();
-  const MemberStatus before = node_.get_member_status();
+  const group::MemberStatus before = node_.get_member_status();
   node_.recover();
   nlohmann::json reply = wait_for_new_primary(before.epoch);
   const NodeIndex primary = reply["epoch"].get<Epoch>() % kGroupSize;
@@ -73,7 +78,7 @@ nlohmann::json AdminCommands::recover_group() {
   reply["resumed_from"] = {{"epoch", position.epoch}, {"batch", position.batch}};
   // Within one epoch, this node's log is a prefix of the elected one.
   if (wall_time_ms != 0 && position.epoch == before.position.epoch && position.batch >= before.position.batch)
-    reply["complete_until"] = format_wall_time(wall_time_ms);
+    reply["complete_until"] = audit::format_wall_time(wall_time_ms);
   return reply;
 }
 
@@ -92,30 +97,31 @@ nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
 
 // Not a snapshot: a connection that opens or ends during the scan may or may not be listed.
 nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
-                                               const AdminLineSink& write_line) {
-  const ConnectionFilter filter = ConnectionFilter::parse(request);
+                                               const admin::AdminLineSink& write_line) {
+  const admin::ConnectionFilter filter = admin::ConnectionFilter::parse(request);
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   const bool should_end = request.value("end", false);
-  LogWriter& writer = node_.get_log_writer();
+  replica::LogWriter& writer = node_.get_log_writer();
   const Epoch epoch = writer.get_open_epoch();
   std::uint64_t count = 0;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit; slot += kScanSlotCount) {
     if (writer.get_open_epoch() != epoch) throw std::runtime_error("the primary changed during the listing");
     const GroupTimeMs now = node_.get_group_time();
-    QueryResult<std::vector<Connection>> found;
-    node_.read_state([&](const NatState& state, const Policy& /*policy*/) {
-      found = find_connections(state, filter, now, slot, kScanSlotCount);
+    admin::QueryResult<std::vector<nat::Connection>> found;
+    node_.read_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
+      found = admin::find_connections(state, filter, now, slot, kScanSlotCount);
       end_slot = state.get_connection_end_slot();
     });
     found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
     count += found.value.size();
     writer.wait_for_commit(epoch, found.batch);
     if (should_end && !found.value.empty()) {
-      std::vector<FlowKey> keys;
-      for (const Connection& connection : found.value) keys.push_back(connection.get_key(Side::kInside));
+      std::vector<packet::FlowKey> keys;
+      for (const nat::Connection& connection : found.value) keys.push_back(connection.get_key(Side::kInside));
       writer.terminate_connections(keys);
     }
-    for (const Connection& connection : found.value) write_line(format_connection(connection, now));
+    for (const nat::Connection& connection : found.value)
+      write_line(admin::format_connection(connection, now));
   }
   if (should_end) spdlog::info("the operator ended {} connections", count);
   return {{"count", count}};
@@ -125,9 +131,9 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   const std::optional<Ipv4Address> address = parse_address(request.value("address", ""));
   if (!address) throw InputError(R"("address" is not an IPv4 address)");
   const Epoch epoch = node_.get_log_writer().get_open_epoch();
-  QueryResult<nlohmann::json> result;
-  node_.read_state([&](const NatState& state, const Policy& policy) {
-    result = describe_subscriber(state, policy, *address, node_.get_group_time());
+  admin::QueryResult<nlohmann::json> result;
+  node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
+    result = admin::describe_subscriber(state, policy, *address, node_.get_group_time());
   });
   node_.get_log_writer().wait_for_commit(epoch, result.batch);
   return result.value;
@@ -135,16 +141,17 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
 
 nlohmann::json AdminCommands::reload_config() {
   const std::scoped_lock reload_lock(reload_mutex_);
-  const Config& running = node_.get_config();
-  const Config next = load_config(running.path);
+  const config::Config& running = node_.get_config();
+  const config::Config next = config::load_config(running.path);
   const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
   check_memory(next);
-  if (next.replication.key_file != running.replication.key_file) load_shared_key(next.replication.key_file);
-  const MemberStatus member = node_.get_member_status();
+  if (next.replication.key_file != running.replication.key_file)
+    peer::load_shared_key(next.replication.key_file);
+  const group::MemberStatus member = node_.get_member_status();
   bool is_in_force = member.is_serving;
   if (member.is_serving) {
     apply_settings(node_, member.epoch, next.nat);
-  } else if (member.role == Role::kReplica) {
+  } else if (member.role == group::Role::kReplica) {
     const auto policy = node_.wait_for_current_policy();
     is_in_force = policy && policy->get_settings() == next.nat;
   }
@@ -154,8 +161,8 @@ nlohmann::json AdminCommands::reload_config() {
           {"path", running.path.string()},
           {"is_applied", member.is_serving},
           {"is_pending", !is_in_force},
-          {"settings_digest", compute_settings_digest(next.nat)},
+          {"settings_digest", config::compute_settings_digest(next.nat)},
           {"restart_keys", restart_keys}};
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::node

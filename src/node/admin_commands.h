@@ -1,10 +1,10 @@
 // The requests of the admin socket. docs/operations.md lists them.
 #pragma once
 
-#include "node/admin_socket.h"
+#include "admin/admin_socket.h"
 #include "node/node.h"
 
-namespace ftnat {
+namespace ftnat::node {
 
 // Any thread may call its functions.
 class AdminCommands {
@@ -12,17 +12,17 @@ class AdminCommands {
   explicit AdminCommands(Node& node) : node_(node), nodes_(node.get_config().nodes) {}
 
   // An AdminHandler.
-  nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
+  nlohmann::json handle_request(const nlohmann::json& request, const admin::AdminLineSink& write_line);
   nlohmann::json get_status();
 
  private:
-  nlohmann::json list_connections(const nlohmann::json& request, const AdminLineSink& write_line);
-  nlohmann::json list_counters(const AdminLineSink& write_line);
+  nlohmann::json list_connections(const nlohmann::json& request, const admin::AdminLineSink& write_line);
+  nlohmann::json list_counters(const admin::AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
   nlohmann::json reload_config();
   // Applies only the peer addresses of the file, whatever else it holds.
   nlohmann::json reload_peers();
-  void set_peer_addresses(const std::vector<NodeConfig>& nodes);
+  void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
   // The external addresses of the primary's policy, once that is committed.
   nlohmann::json list_addresses();
   nlohmann::json recover_group();
@@ -32,7 +32,7 @@ class AdminCommands {
   Node& node_;
   std::mutex reload_mutex_;  // One reload at a time.
   std::mutex nodes_mutex_;
-  std::vector<NodeConfig> nodes_;  // With the peer addresses of the last reload.
+  std::vector<config::NodeConfig> nodes_;  // With the peer addresses of the last reload.
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::node

@@ -3,7 +3,7 @@
 #include "nat/records.h"
 #include "node/admin_commands.h"
 
-namespace ftnat {
+namespace ftnat::node {
 namespace {
 
 // The subscribers that one read of the state scans.
@@ -11,17 +11,17 @@ constexpr std::uint32_t kScanSubscriberCount = 16384;
 
 struct SubscriberCounters {
   Ipv4Address address;
-  CounterRow outbound;
-  CounterRow inbound;
+  nat::CounterRow outbound;
+  nat::CounterRow inbound;
 };
 
 // Those of the subscribers from first_index that have passed a packet.
-std::vector<SubscriberCounters> read_counters(const NatState& state, std::uint32_t first_index) {
+std::vector<SubscriberCounters> read_counters(const nat::NatState& state, std::uint32_t first_index) {
   std::vector<SubscriberCounters> rows;
   const std::uint32_t end_index = std::min(first_index + kScanSubscriberCount, state.numbering.get_count());
   for (std::uint32_t index = first_index; index < end_index; ++index) {
-    const CounterRow outbound = state.counters.load(get_traffic_counter(index, Side::kInside));
-    const CounterRow inbound = state.counters.load(get_traffic_counter(index, Side::kOutside));
+    const nat::CounterRow outbound = state.counters.load(nat::get_traffic_counter(index, Side::kInside));
+    const nat::CounterRow inbound = state.counters.load(nat::get_traffic_counter(index, Side::kOutside));
     if (outbound.packet_count + inbound.packet_count == 0) continue;
     rows.push_back({state.numbering.get_address(index), outbound, inbound});
   }
@@ -31,11 +31,11 @@ std::vector<SubscriberCounters> read_counters(const NatState& state, std::uint32
 }  // namespace
 
 // Not a snapshot: each subscriber's counters are read at a different time.
-nlohmann::json AdminCommands::list_counters(const AdminLineSink& write_line) {
+nlohmann::json AdminCommands::list_counters(const admin::AdminLineSink& write_line) {
   std::uint64_t count = 0;
   for (std::uint32_t index = 0, end_index = 1; index < end_index; index += kScanSubscriberCount) {
     std::vector<SubscriberCounters> rows;
-    node_.read_state([&](const NatState& state, const Policy& /*policy*/) {
+    node_.read_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
       rows = read_counters(state, index);
       end_index = state.numbering.get_count();
     });
@@ -50,4 +50,4 @@ nlohmann::json AdminCommands::list_counters(const AdminLineSink& write_line) {
   return {{"count", count}};
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::node

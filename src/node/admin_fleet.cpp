@@ -3,9 +3,9 @@
 #include "base/errors.h"
 #include "node/admin_commands.h"
 
-namespace ftnat {
+namespace ftnat::node {
 
-void AdminCommands::set_peer_addresses(const std::vector<NodeConfig>& nodes) {
+void AdminCommands::set_peer_addresses(const std::vector<config::NodeConfig>& nodes) {
   for (NodeIndex index = 0; node_.get_config().replication.enabled && index < kGroupSize; ++index) {
     if (index == node_.get_index()) continue;
     node_.get_network().set_peer_address(index, nodes.at(index).host, nodes.at(index).port);
@@ -16,9 +16,10 @@ void AdminCommands::set_peer_addresses(const std::vector<NodeConfig>& nodes) {
 
 nlohmann::json AdminCommands::reload_peers() {
   const std::scoped_lock reload_lock(reload_mutex_);
-  const Config& running = node_.get_config();
-  const Config next = load_node_list(running.path);
-  if (!std::ranges::equal(running.nodes, next.nodes, {}, &NodeConfig::name, &NodeConfig::name)) {
+  const config::Config& running = node_.get_config();
+  const config::Config next = config::load_node_list(running.path);
+  if (!std::ranges::equal(running.nodes, next.nodes, {}, &config::NodeConfig::name,
+                          &config::NodeConfig::name)) {
     throw InputError(running.path.string() + ": the names of the nodes cannot change while the group runs");
   }
   set_peer_addresses(next.nodes);
@@ -29,24 +30,24 @@ nlohmann::json AdminCommands::list_addresses() {
   // A reload whose client has timed out may still add addresses.
   const std::scoped_lock reload_lock(reload_mutex_);
   const Epoch epoch = node_.get_log_writer().get_open_epoch();
-  std::vector<PoolRange> ranges;
+  std::vector<nat::PoolRange> ranges;
   BatchIndex policy_batch = 0;
-  node_.read_state([&](const NatState& /*state*/, const Policy& policy) {
+  node_.read_state([&](const nat::NatState& /*state*/, const nat::Policy& policy) {
     ranges = policy.get_data().address_ranges;
     policy_batch = policy.get_batch();
   });
   node_.get_log_writer().wait_for_commit(epoch, policy_batch);
-  std::ranges::sort(ranges, {}, &PoolRange::first);
-  const auto format_addresses = [&](AddressState state) {
+  std::ranges::sort(ranges, {}, &nat::PoolRange::first);
+  const auto format_addresses = [&](nat::AddressState state) {
     AddressSet addresses;
-    for (const PoolRange& range : ranges) {
+    for (const nat::PoolRange& range : ranges) {
       if (range.state == state) addresses.append_range(range.first, range.count);
     }
     return to_string(addresses);
   };
   return {{"epoch", epoch},
-          {"active", format_addresses(AddressState::kActive)},
-          {"draining", format_addresses(AddressState::kDraining)}};
+          {"active", format_addresses(nat::AddressState::kActive)},
+          {"draining", format_addresses(nat::AddressState::kDraining)}};
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::node

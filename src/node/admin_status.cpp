@@ -2,11 +2,11 @@
 
 #include <fstream>
 
+#include "admin/admin_queries.h"
+#include "base/logging/service_logger.h"
 #include "node/admin_commands.h"
-#include "node/admin_queries.h"
-#include "telemetry/service_logger.h"
 
-namespace ftnat {
+namespace ftnat::node {
 namespace {
 
 std::uint64_t read_resident_bytes() {
@@ -17,8 +17,8 @@ std::uint64_t read_resident_bytes() {
 }
 
 // Why the node is not protected. A primary that emits nothing never is, though it may have a lease.
-std::string explain_status(const MemberStatus& member, bool is_fenced) {
-  if (member.role != Role::kPrimary) return member.reason;
+std::string explain_status(const group::MemberStatus& member, bool is_fenced) {
+  if (member.role != group::Role::kPrimary) return member.reason;
   if (!member.is_serving)
     return member.reason.empty() ? "the primary is taking or handing over" : member.reason;
   if (is_fenced) return member.reason;
@@ -26,8 +26,8 @@ std::string explain_status(const MemberStatus& member, bool is_fenced) {
                      member.reason.empty() ? "" : "; ", member.reason);
 }
 
-nlohmann::json describe_node(Node& node, const MemberStatus& member) {
-  const Config& config = node.get_config();
+nlohmann::json describe_node(Node& node, const group::MemberStatus& member) {
+  const config::Config& config = node.get_config();
   const NodeStatistics statistics = node.get_statistics();
   const std::string explanation = explain_status(member, statistics.is_fenced);
   auto peers = nlohmann::json::array();
@@ -40,12 +40,12 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
                      {"refusal", node.get_network().get_refusal(index).value_or("")}});
   }
   auto drops = nlohmann::json::object();
-  for (std::size_t reason = 1; reason < kDropReasonCount; ++reason) {
-    drops[std::string(kDropReasonNames[reason])] = statistics.packets.drop_counts[reason];
+  for (std::size_t reason = 1; reason < packet::kDropReasonCount; ++reason) {
+    drops[std::string(packet::kDropReasonNames[reason])] = statistics.packets.drop_counts[reason];
   }
   return {{"node", config.nodes[node.get_index()].name},
           {"pid", getpid()},
-          {"role", get_role_name(member.role)},
+          {"role", group::get_role_name(member.role)},
           {"epoch", member.epoch},
           {"is_serving", member.is_serving && statistics.is_fenced},
           {"is_protected", member.is_protected && explanation.empty()},
@@ -77,15 +77,15 @@ nlohmann::json describe_node(Node& node, const MemberStatus& member) {
 
 void add_telemetry_status(const Node& node, nlohmann::json& status) {
   status["wall_clock_offset_ms"] = node.get_network().get_own_offset_ms();
-  if (const AuditTrail* trail = node.get_audit_trail()) {
-    const AuditStatistics& audit = trail->get_statistics();
+  if (const audit::AuditTrail* trail = node.get_audit_trail()) {
+    const audit::AuditStatistics& audit = trail->get_statistics();
     status["audit"] = {{"written_records", audit.written_record_count.get()},
                        {"dropped_records", audit.dropped_record_count.get()},
                        {"write_errors", audit.write_error_count.get()},
                        {"gaps", audit.gap_count.get()}};
   }
-  if (const IpfixExporter* exporter = node.get_ipfix_exporter()) {
-    const IpfixStatistics& ipfix = exporter->get_statistics();
+  if (const audit::IpfixExporter* exporter = node.get_ipfix_exporter()) {
+    const audit::IpfixStatistics& ipfix = exporter->get_statistics();
     status["ipfix"] = {{"sent_events", ipfix.sent_event_count.get()},
                        {"dropped_events", ipfix.dropped_event_count.get()},
                        {"errors", ipfix.error_count.get()}};
@@ -95,21 +95,22 @@ void add_telemetry_status(const Node& node, nlohmann::json& status) {
 }  // namespace
 
 nlohmann::json AdminCommands::get_status() {
-  const MemberStatus member = node_.get_member_status();
+  const group::MemberStatus member = node_.get_member_status();
   nlohmann::json status = describe_node(node_, member);
   add_telemetry_status(node_, status);
-  if (member.role == Role::kPrimary || member.role == Role::kReplica || member.role == Role::kJoining) {
+  if (member.role == group::Role::kPrimary || member.role == group::Role::kReplica ||
+      member.role == group::Role::kJoining) {
     const std::scoped_lock lock(nodes_mutex_);
-    const NodeConfig& primary =
-        nodes_[member.role == Role::kPrimary ? node_.get_index() : member.epoch % kGroupSize];
+    const config::NodeConfig& primary =
+        nodes_[member.role == group::Role::kPrimary ? node_.get_index() : member.epoch % kGroupSize];
     status["primary"] = {{"name", primary.name},
                          {"address", fmt::format("{}:{}", primary.host, primary.port)}};
   }
-  if (member.role != Role::kPrimary) return status;
+  if (member.role != group::Role::kPrimary) return status;
   try {
-    node_.read_state([&](const NatState& state, const Policy& policy) {
-      status["pool"] = describe_pool(state, policy, node_.get_group_time());
-      status["firewall_hits"] = get_firewall_hits(state, policy);
+    node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
+      status["pool"] = admin::describe_pool(state, policy, node_.get_group_time());
+      status["firewall_hits"] = admin::get_firewall_hits(state, policy);
     });
   } catch (const std::runtime_error& error) {
     spdlog::debug("the status has no pool: {}", error.what());
@@ -117,4 +118,4 @@ nlohmann::json AdminCommands::get_status() {
   return status;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::node

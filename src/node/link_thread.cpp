@@ -2,7 +2,7 @@
 
 #include "base/clock.h"
 
-namespace ftnat {
+namespace ftnat::node {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
@@ -11,8 +11,9 @@ constexpr std::chrono::microseconds kBacklogBatchInterval(150);
 
 }  // namespace
 
-LinkThread::LinkThread(MemberOptions options, const WorkerEnvironment& environment, std::span<const int> cpus,
-                       BatchLog& log, Host& host, WorkerSignals& signals)
+LinkThread::LinkThread(group::MemberOptions options, const datapath::WorkerEnvironment& environment,
+                       std::span<const int> cpus, log::BatchLog& log, replica::Host& host,
+                       datapath::WorkerSignals& signals)
     : member_(std::move(options), environment.network, log, host),
       network_(environment.network),
       host_(host),
@@ -64,4 +65,4 @@ void LinkThread::run_task(const std::function<void()>& task) {
   task_.wait(&task);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::node

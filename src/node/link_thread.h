@@ -4,14 +4,15 @@
 #include <future>
 
 #include "group/member.h"
-#include "node/host.h"
+#include "replica/host.h"
 
-namespace ftnat {
+namespace ftnat::node {
 
 class LinkThread {
  public:
-  LinkThread(MemberOptions options, const WorkerEnvironment& environment, std::span<const int> cpus,
-             BatchLog& log, Host& host, WorkerSignals& signals);
+  LinkThread(group::MemberOptions options, const datapath::WorkerEnvironment& environment,
+             std::span<const int> cpus, log::BatchLog& log, replica::Host& host,
+             datapath::WorkerSignals& signals);
 
   // Runs function(member) on the link thread and returns its result. Any other thread may call it.
   template <class Function>
@@ -30,10 +31,10 @@ class LinkThread {
   void run(const std::stop_token& stop_token);
   void run_task(const std::function<void()>& task);
 
-  Member member_;
-  PeerNetwork& network_;
-  Host& host_;
-  WorkerSignals& signals_;
+  group::Member member_;
+  group::PeerNetwork& network_;
+  replica::Host& host_;
+  datapath::WorkerSignals& signals_;
   MonotonicNs busy_poll_ns_;
   MonotonicNs iteration_ns_ = 0;
   std::atomic<MonotonicNs> longest_iteration_ns_{0};
@@ -43,4 +44,4 @@ class LinkThread {
   std::jthread repeater_thread_;  // On the CPUs of the creating thread. See group/lease_repeater.h.
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::node

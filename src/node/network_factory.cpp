@@ -5,28 +5,28 @@
 #include <thread>
 
 #include "base/event.h"
-#include "io/peer/socket_network.h"
 #include "log/batch.h"
+#include "peer/socket_network.h"
 #include "recovery/snapshot_format.h"
 
-namespace ftnat {
+namespace ftnat::node {
 namespace {
 
-class PeerlessNetwork final : public PeerNetwork {
+class PeerlessNetwork final : public group::PeerNetwork {
  public:
   void send_datagram(NodeIndex /*peer*/, Bytes /*payload*/) override {}
   bool send_message(NodeIndex /*peer*/, Bytes /*header*/, Bytes /*body*/) override { return false; }
   void reset_connection(NodeIndex /*peer*/) override {}
   // No packet waits for a batch, so a busy node seals one only at this interval.
-  bool poll(PeerListener& /*listener*/, std::uint32_t timeout_us) override {
+  bool poll(group::PeerListener& /*listener*/, std::uint32_t timeout_us) override {
     wakeup_.wait_for(std::chrono::microseconds(std::max(timeout_us, 100U)));
     return false;
   }
   void wake() override { wakeup_.signal(); }
-  std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex /*peer*/) override {
+  std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex /*peer*/) override {
     throw std::runtime_error("replication is disabled");
   }
-  std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
+  std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
     std::this_thread::sleep_for(std::chrono::milliseconds(timeout_ms));
     return nullptr;
   }
@@ -39,9 +39,9 @@ class PeerlessNetwork final : public PeerNetwork {
 };
 
 // What nodes must agree on to share a log. The reloadable settings travel in the log itself.
-std::vector<CompatibilityItem> get_compatibility_items(const Config& config) {
+std::vector<peer::CompatibilityItem> get_compatibility_items(const config::Config& config) {
   constexpr std::size_t kMaxListedPrefixCount = 4;
-  const NatLayout& layout = config.layout;
+  const nat::NatLayout& layout = config.layout;
   std::string prefixes;
   for (std::size_t index = 0; index < std::min(layout.inside_prefixes.size(), kMaxListedPrefixCount);
        ++index) {
@@ -49,10 +49,11 @@ std::vector<CompatibilityItem> get_compatibility_items(const Config& config) {
   }
   constexpr std::array kFilteringNames{"address_and_port_dependent", "address_dependent",
                                        "endpoint_independent"};
-  return {{"log format version", std::to_string(kLogFormatVersion)},
-          {"snapshot format version", std::to_string(kSnapshotFormatVersion)},
+  return {{"log format version", std::to_string(log::kLogFormatVersion)},
+          {"snapshot format version", std::to_string(recovery::kSnapshotFormatVersion)},
           {"nat.port_block_size", std::to_string(layout.port_block_size)},
-          {"nat.inside_prefixes", fmt::format("{}(hash {:016x})", prefixes, compute_layout_hash(layout))},
+          {"nat.inside_prefixes",
+           fmt::format("{}(hash {:016x})", prefixes, recovery::compute_layout_hash(layout))},
           {"nat.max_connections", std::to_string(layout.max_connections)},
           {"nat.filtering", kFilteringNames.at(static_cast<std::size_t>(layout.filtering))},
           {"replication.lease_ms", std::to_string(config.replication.lease_ms)}};
@@ -60,14 +61,14 @@ std::vector<CompatibilityItem> get_compatibility_items(const Config& config) {
 
 }  // namespace
 
-std::unique_ptr<PeerNetwork> create_peer_network(const Config& config, NodeIndex self) {
+std::unique_ptr<group::PeerNetwork> create_peer_network(const config::Config& config, NodeIndex self) {
   if (!config.replication.enabled) return std::make_unique<PeerlessNetwork>();
-  PeerNetworkOptions options{.self = self,
-                             .key = load_shared_key(config.replication.key_file),
-                             .compatibility_items = get_compatibility_items(config)};
+  peer::PeerNetworkOptions options{.self = self,
+                                   .key = peer::load_shared_key(config.replication.key_file),
+                                   .compatibility_items = get_compatibility_items(config)};
   for (NodeIndex index = 0; index < kGroupSize; ++index)
     options.addresses[index] = {config.nodes[index].host, config.nodes[index].port};
-  return create_socket_network(options);
+  return peer::create_socket_network(options);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::node

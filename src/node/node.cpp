@@ -9,15 +9,15 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "config/log_size.h"
-#include "io/shared_key.h"
-#include "nat/policy_change.h"
+#include "nat/policy/policy_change.h"
 #include "node/host_check.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
-#include "node/state_migration.h"
+#include "peer/shared_key.h"
 #include "recovery/state_copy.h"
+#include "replica/state_migration.h"
 
-namespace ftnat {
+namespace ftnat::node {
 namespace {
 
 constexpr MonotonicNs kPolicyTimeoutNs = 8'000'000'000;  // Several of a cold replica's snapshot intervals.
@@ -43,29 +43,29 @@ std::size_t count_available_cpus() {
   return CPU_COUNT(&cpus);
 }
 
-ReplayOptions get_takeover_replay(const Config& config, const NodeConfig& node) {
+recovery::ReplayOptions get_takeover_replay(const config::Config& config, const config::NodeConfig& node) {
   const std::size_t cpu_count = node.worker_cpus.empty() ? count_available_cpus() : node.worker_cpus.size();
   return {std::min<std::size_t>(config.datapath.worker_count, cpu_count), node.worker_cpus};
 }
 
-ReplayOptions get_background_replay() {
+recovery::ReplayOptions get_background_replay() {
   return {std::min(kMaxBackgroundThreadCount, count_available_cpus())};
 }
 
 }  // namespace
 
 // Writer indexes: the workers or the replay threads, then the operator.
-Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
+Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& options)
     : config_(config),
       self_(self),
       node_config_(config_.nodes[self]),
       directory_lock_(lock_directory(node_config_.data_directory)),
-      network_(std::make_unique<ClockExchange>(
+      network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config_, self), options.wrap_network), self)),
       port_(apply_wrapper(create_traffic_port(config_, self), options.wrap_port)),
       state_(config_.layout, config_.datapath.worker_count + 1),
-      log_(get_log_bytes(config_)),
-      sequencer_(config_.datapath.worker_count + 1, get_stream_bytes(config_)),
+      log_(config::get_log_bytes(config_)),
+      sequencer_(config_.datapath.worker_count + 1, config::get_stream_bytes(config_)),
       audit_trail_(create_audit_trail()),
       files_(open_state_directory()),
       initial_policy_(prepare_memory()),
@@ -74,7 +74,8 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
       follower_(state_, log_, loaded_position_, *this,
                 {config_.replication.standby, disk_store_.choose_history(),
                  get_takeover_replay(config_, node_config_), get_background_replay(),
-                 [this](StatePosition end) { writer_.prepare_epoch(end); }, [this] { network_->wake(); }}),
+                 [this](recovery::StatePosition end) { writer_.prepare_epoch(end); },
+                 [this] { network_->wake(); }}),
       writer_(environment_, log_, follower_, workers_, *network_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
       disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_,
@@ -92,10 +93,10 @@ Node::Node(const Config& config, NodeIndex self, const NodeOptions& options)
 
 Node::~Node() { follower_.stop_thread(); }
 
-std::shared_ptr<Policy> Node::prepare_memory() {
-  HashKey hash_key;
-  fill_random_bytes(hash_key);
-  auto policy = derive_policy(state_, config_.nat, hash_key);
+std::shared_ptr<nat::Policy> Node::prepare_memory() {
+  nat::HashKey hash_key;
+  peer::fill_random_bytes(hash_key);
+  auto policy = nat::derive_policy(state_, config_.nat, hash_key);
   spdlog::info("committing {} MiB of tables and log", check_memory(config_) >> 20);
   state_.prefault();
   state_.pool.prefault(*policy);
@@ -104,35 +105,36 @@ std::shared_ptr<Policy> Node::prepare_memory() {
   return policy;
 }
 
-std::unique_ptr<AuditTrail> Node::create_audit_trail() {
+std::unique_ptr<audit::AuditTrail> Node::create_audit_trail() {
   if (!config_.telemetry.is_audit_enabled) return nullptr;
-  AuditOptions options{
-      .directory = node_config_.data_directory / kAuditDirectoryName,
+  audit::AuditOptions options{
+      .directory = node_config_.data_directory / audit::kAuditDirectoryName,
       .retention_ms = static_cast<std::int64_t>(config_.telemetry.audit_retention_days * 86'400'000),
       .open_channel = [this](NodeIndex peer) { return network_->open_bulk_channel(peer); }};
   if (config_.replication.enabled) options.peers = {(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize};
-  return std::make_unique<AuditTrail>(std::move(options));
+  return std::make_unique<audit::AuditTrail>(std::move(options));
 }
 
 // Before the tables are committed, so that a migration has their memory.
-std::unique_ptr<FileSystem> Node::open_state_directory() {
-  auto files = open_directory(node_config_.data_directory / "state");
-  last_wall_time_ms_.set(
-      migrate_node_state(*files, config_.layout, get_background_replay().thread_count, audit_trail_.get()));
+std::unique_ptr<recovery::FileSystem> Node::open_state_directory() {
+  auto files = recovery::open_directory(node_config_.data_directory / "state");
+  last_wall_time_ms_.set(replica::migrate_node_state(
+      *files, config_.layout, get_background_replay().thread_count, audit_trail_.get()));
   return files;
 }
 
-StatePosition Node::load_state() {
+recovery::StatePosition Node::load_state() {
   bool is_first_batch = true;
-  StatePosition loaded;
+  recovery::StatePosition loaded;
   try {
-    loaded = disk_store_.load(state_, get_background_replay(), [&](LogPosition predecessor, BatchView batch) {
-      if (std::exchange(is_first_batch, false)) handle_log_reset(predecessor);
-      identify_audit_group(true);
-      audit_batch(batch);
-    });
-  } catch (const TableTooSmallError&) {
-    if (!config_.replication.enabled || !can_fetch_snapshot(*network_, self_)) throw;
+    loaded =
+        disk_store_.load(state_, get_background_replay(), [&](LogPosition predecessor, log::BatchView batch) {
+          if (std::exchange(is_first_batch, false)) handle_log_reset(predecessor);
+          identify_audit_group(true);
+          audit_batch(batch);
+        });
+  } catch (const recovery::TableTooSmallError&) {
+    if (!config_.replication.enabled || !replica::can_fetch_snapshot(*network_, self_)) throw;
     spdlog::warn("the saved connections exceed nat.max_connections; fetching the primary's state instead");
   }
   log_.reset(loaded.position);
@@ -148,17 +150,17 @@ StatePosition Node::load_state() {
   return loaded;
 }
 
-MemberOptions Node::create_member_options(bool bootstrap) {
-  MemberOptions options{.self = self_,
-                        .lease_ms = config_.replication.lease_ms,
-                        .disk_sync_interval_ms = config_.replication.disk_sync_interval_ms,
-                        .waits_for_disk = config_.replication.wait_for_disk,
-                        .is_replicated = config_.replication.enabled,
-                        .bootstrap = bootstrap,
-                        .nonce = generate_random_word(),
-                        .read_clock = get_monotonic_ns};
-  if (saved_clean_stop_.size() == sizeof(CleanStopState))
-    options.clean_stop = load_unaligned<CleanStopState>(saved_clean_stop_.data());
+group::MemberOptions Node::create_member_options(bool bootstrap) {
+  group::MemberOptions options{.self = self_,
+                               .lease_ms = config_.replication.lease_ms,
+                               .disk_sync_interval_ms = config_.replication.disk_sync_interval_ms,
+                               .waits_for_disk = config_.replication.wait_for_disk,
+                               .is_replicated = config_.replication.enabled,
+                               .bootstrap = bootstrap,
+                               .nonce = generate_random_word(),
+                               .read_clock = get_monotonic_ns};
+  if (saved_clean_stop_.size() == sizeof(group::CleanStopState))
+    options.clean_stop = load_unaligned<group::CleanStopState>(saved_clean_stop_.data());
   for (NodeIndex index = 0; index < std::min<std::size_t>(config_.nodes.size(), kGroupSize); ++index) {
     options.node_names[index] = config_.nodes[index].name;
   }
@@ -166,19 +168,20 @@ MemberOptions Node::create_member_options(bool bootstrap) {
 }
 
 void Node::stop() {
-  if (const MemberStatus status = get_member_status();
-      status.is_serving && std::ranges::count(status.peers, true, &PeerStatus::is_caught_up) == 2) {
+  if (const group::MemberStatus status = get_member_status();
+      status.is_serving && std::ranges::count(status.peers, true, &group::PeerStatus::is_caught_up) == 2) {
     try {
       switch_over(std::nullopt);
     } catch (const std::runtime_error& error) {
       spdlog::warn("stopping without a switchover: {}", error.what());
     }
   }
-  link_.call_member([](Member& member) { member.request_stop(); });
-  while (!link_.call_member([](Member& member) { return member.has_stopped(); })) {
+  link_.call_member([](group::Member& member) { member.request_stop(); });
+  while (!link_.call_member([](group::Member& member) { return member.has_stopped(); })) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  const auto clean_stop = link_.call_member([](Member& member) { return member.get_clean_stop_state(); });
+  const auto clean_stop =
+      link_.call_member([](group::Member& member) { return member.get_clean_stop_state(); });
   if (!clean_stop || clean_stop->position.batch == 0) return;
   follower_.finish();
   disk_writer_.write_final_snapshot();
@@ -186,19 +189,20 @@ void Node::stop() {
   spdlog::info("saved the state at batch {}", clean_stop->position.batch);
 }
 
-void Node::handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) {
+void Node::handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t history) {
   if (ipfix_exporter_) ipfix_exporter_->set_primary(!follower_.is_following());
   // Until a fetch ends, the policy may be that of an earlier group.
-  if (follower_.get_status() == StateStatus::kReady) identify_audit_group(false);
-  for (const BatchView batch : batches) audit_batch(batch);
+  if (follower_.get_status() == group::StateStatus::kReady) identify_audit_group(false);
+  for (const log::BatchView batch : batches) audit_batch(batch);
   disk_writer_.get_log().queue_batches(batches, history);
 }
 
-void Node::audit_batch(BatchView batch) {
-  if (batch.get_header().kind == BatchKind::kBarrier) last_barrier_batch_ = batch.get_header().position.batch;
+void Node::audit_batch(log::BatchView batch) {
+  if (batch.get_header().kind == log::BatchKind::kBarrier)
+    last_barrier_batch_ = batch.get_header().position.batch;
   last_wall_time_ms_.set(batch.get_header().wall_time_ms);
   events_.clear();
-  extract_events(batch, events_);
+  nat::extract_events(batch, events_);
   if (audit_trail_) audit_trail_->append(batch.get_header(), events_);
   if (ipfix_exporter_) ipfix_exporter_->append(batch.get_header().group_time_ms, events_);
 }
@@ -207,7 +211,7 @@ void Node::identify_audit_group(bool is_from_disk) {
   if (!audit_trail_ || audit_trail_->has_group()) return;
   if (const auto policy = state_.share_policy()) {
     audit_trail_->set_group(
-        describe_audit_group(policy->get_data().hash_key, policy->get_settings().static_mappings),
+        audit::describe_audit_group(policy->get_data().hash_key, policy->get_settings().static_mappings),
         is_from_disk);
   }
 }
@@ -217,15 +221,15 @@ void Node::handle_log_reset(LogPosition position) {
   if (audit_trail_) audit_trail_->skip_to(position);
 }
 
-void Node::serve_channel(BulkChannel& channel, Bytes request, const std::stop_token& stop_token) {
-  if (request[0] == kSnapshotChannelTag)
-    serve_snapshot(snapshot_source_, channel, request, stop_token);
-  else if (request[0] == kAuditChannelTag && audit_trail_)
+void Node::serve_channel(group::BulkChannel& channel, Bytes request, const std::stop_token& stop_token) {
+  if (request[0] == replica::kSnapshotChannelTag)
+    replica::serve_snapshot(snapshot_source_, channel, request, stop_token);
+  else if (request[0] == audit::kAuditChannelTag && audit_trail_)
     audit_trail_->serve_backfill(channel, request);
 }
 
-MemberStatus Node::get_member_status() {
-  return link_.call_member([](Member& member) { return member.get_status(); });
+group::MemberStatus Node::get_member_status() {
+  return link_.call_member([](group::Member& member) { return member.get_status(); });
 }
 
 NodeStatistics Node::get_statistics() const {
@@ -244,24 +248,24 @@ NodeStatistics Node::get_statistics() const {
 GroupTimeMs Node::get_group_time() const { return workers_.signals.get_group_time(get_monotonic_ns()); }
 
 void Node::switch_over(std::optional<NodeIndex> target) {
-  run_operation([target](Member& member) { return member.request_switchover(target); });
+  run_operation([target](group::Member& member) { return member.request_switchover(target); });
 }
 
 void Node::recover() {
-  run_operation([](Member& member) { return member.request_recover(); });
+  run_operation([](group::Member& member) { return member.request_recover(); });
 }
 
-void Node::run_operation(const std::function<std::optional<std::string>(Member&)>& request) {
+void Node::run_operation(const std::function<std::optional<std::string>(group::Member&)>& request) {
   if (const auto refusal = link_.call_member(request)) throw std::runtime_error(*refusal);
-  OperationStatus operation;
+  group::OperationStatus operation;
   do {
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
     operation = get_member_status().operation;
-  } while (operation.state == OperationStatus::State::kRunning);
-  if (operation.state == OperationStatus::State::kFailed) throw std::runtime_error(operation.error);
+  } while (operation.state == group::OperationStatus::State::kRunning);
+  if (operation.state == group::OperationStatus::State::kFailed) throw std::runtime_error(operation.error);
 }
 
-std::shared_ptr<const Policy> Node::wait_for_current_policy() const {
+std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
   const BatchIndex last_batch = log_.get_last_batch();
   const MonotonicNs deadline_ns = get_monotonic_ns() + kPolicyTimeoutNs;
   for (; get_monotonic_ns() < deadline_ns; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
@@ -272,7 +276,7 @@ std::shared_ptr<const Policy> Node::wait_for_current_policy() const {
   return nullptr;
 }
 
-void Node::read_state(const std::function<void(const NatState&, const Policy&)>& function) const {
+void Node::read_state(const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const {
   bool has_state = false;
   follower_.read_rows(follower_.get_identity(), [&] {
     const auto policy = state_.share_policy();
@@ -282,4 +286,4 @@ void Node::read_state(const std::function<void(const NatState&, const Policy&)>&
   if (!has_state) throw std::runtime_error("this node has no state yet");
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::node

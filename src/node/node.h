@@ -5,18 +5,18 @@
 //                                             LogFollower --> replay, counters, audit trail, DiskWriter
 #pragma once
 
+#include "audit/audit_trail.h"
+#include "audit/ipfix_exporter.h"
 #include "base/file_descriptor.h"
-#include "node/bulk_server.h"
-#include "node/disk_writer.h"
 #include "node/link_thread.h"
 #include "node/run_node.h"
-#include "telemetry/audit_trail.h"
-#include "telemetry/ipfix_exporter.h"
+#include "replica/bulk_server.h"
+#include "replica/disk_writer.h"
 
-namespace ftnat {
+namespace ftnat::node {
 
 struct NodeStatistics {
-  PacketStatistics packets;
+  datapath::PacketStatistics packets;
   bool is_fenced = false;  // The port's far end has accepted this node's last epoch.
   std::uint64_t table_entry_count = 0;
   std::uint64_t log_bytes = 0;
@@ -27,25 +27,25 @@ struct NodeStatistics {
 };
 
 // Any thread may call its functions.
-class Node final : private CommitListener {
+class Node final : private replica::CommitListener {
  public:
   // Commits all memory, loads the state from disk and joins the group.
-  Node(const Config& config, NodeIndex self, const NodeOptions& options);
+  Node(const config::Config& config, NodeIndex self, const NodeOptions& options);
   ~Node() override;
   // Hands over if this node is the primary, leaves the group and saves the state for a clean restart.
   void stop();
 
-  [[nodiscard]] const Config& get_config() const { return config_; }
+  [[nodiscard]] const config::Config& get_config() const { return config_; }
   [[nodiscard]] NodeIndex get_index() const { return self_; }
-  [[nodiscard]] ClockExchange& get_network() const { return *network_; }
+  [[nodiscard]] peer::ClockExchange& get_network() const { return *network_; }
   // Only for what any thread may call. read_state() gives the rows.
-  [[nodiscard]] const NatState& get_state() const { return state_; }
-  [[nodiscard]] LogWriter& get_log_writer() { return writer_; }
-  [[nodiscard]] const LogFollower& get_log_follower() const { return follower_; }
+  [[nodiscard]] const nat::NatState& get_state() const { return state_; }
+  [[nodiscard]] replica::LogWriter& get_log_writer() { return writer_; }
+  [[nodiscard]] const replica::LogFollower& get_log_follower() const { return follower_; }
   // These two are null if disabled.
-  [[nodiscard]] const AuditTrail* get_audit_trail() const { return audit_trail_.get(); }
-  [[nodiscard]] const IpfixExporter* get_ipfix_exporter() const { return ipfix_exporter_.get(); }
-  [[nodiscard]] MemberStatus get_member_status();
+  [[nodiscard]] const audit::AuditTrail* get_audit_trail() const { return audit_trail_.get(); }
+  [[nodiscard]] const audit::IpfixExporter* get_ipfix_exporter() const { return ipfix_exporter_.get(); }
+  [[nodiscard]] group::MemberStatus get_member_status();
   [[nodiscard]] NodeStatistics get_statistics() const;
   MonotonicNs take_longest_link_iteration_ns() { return link_.take_longest_iteration_ns(); }
   // The group clock. Meaningful on the primary.
@@ -61,55 +61,55 @@ class Node final : private CommitListener {
 
   // Calls function(state, policy), which may read rows and counts but takes no lock, and must be brief: a
   // snapshot load waits for it. Throws std::runtime_error if the node has no state.
-  void read_state(const std::function<void(const NatState&, const Policy&)>& function) const;
+  void read_state(const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const;
   // On a replica: the policy of the last barrier in its log, which a cold one installs only with its next
   // snapshot. Null if that takes too long.
-  [[nodiscard]] std::shared_ptr<const Policy> wait_for_current_policy() const;
+  [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const;
 
  private:
-  void handle_committed_batches(std::span<const BatchView> batches, std::uint64_t history) override;
+  void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t history) override;
   void handle_log_reset(LogPosition position) override;
-  void audit_batch(BatchView batch);
+  void audit_batch(log::BatchView batch);
   void identify_audit_group(bool is_from_disk);
-  std::shared_ptr<Policy> prepare_memory();
-  std::unique_ptr<AuditTrail> create_audit_trail();
-  std::unique_ptr<FileSystem> open_state_directory();
-  StatePosition load_state();
-  MemberOptions create_member_options(bool bootstrap);
-  void serve_channel(BulkChannel& channel, Bytes request, const std::stop_token& stop_token);
-  void run_operation(const std::function<std::optional<std::string>(Member&)>& request);
+  std::shared_ptr<nat::Policy> prepare_memory();
+  std::unique_ptr<audit::AuditTrail> create_audit_trail();
+  std::unique_ptr<recovery::FileSystem> open_state_directory();
+  recovery::StatePosition load_state();
+  group::MemberOptions create_member_options(bool bootstrap);
+  void serve_channel(group::BulkChannel& channel, Bytes request, const std::stop_token& stop_token);
+  void run_operation(const std::function<std::optional<std::string>(group::Member&)>& request);
 
-  const Config config_;
+  const config::Config config_;
   const NodeIndex self_;
-  const NodeConfig& node_config_;
+  const config::NodeConfig& node_config_;
   FileDescriptor directory_lock_;
-  std::unique_ptr<ClockExchange> network_;
-  std::unique_ptr<TrafficPort> port_;
-  NatState state_;
-  BatchLog log_;
-  Sequencer sequencer_;
-  const WorkerEnvironment environment_{config_, state_, sequencer_, *port_, *network_};
-  std::unique_ptr<AuditTrail> audit_trail_;  // Null if disabled.
-  std::unique_ptr<IpfixExporter> ipfix_exporter_ = create_ipfix_exporter(config_.telemetry);
-  std::vector<NatEvent> events_;
+  std::unique_ptr<peer::ClockExchange> network_;
+  std::unique_ptr<port::TrafficPort> port_;
+  nat::NatState state_;
+  log::BatchLog log_;
+  log::Sequencer sequencer_;
+  const datapath::WorkerEnvironment environment_{config_, state_, sequencer_, *port_, *network_};
+  std::unique_ptr<audit::AuditTrail> audit_trail_;  // Null if disabled.
+  std::unique_ptr<audit::IpfixExporter> ipfix_exporter_ = audit::create_ipfix_exporter(config_.telemetry);
+  std::vector<nat::NatEvent> events_;
   Relaxed<std::int64_t> last_wall_time_ms_;
   std::atomic<BatchIndex> last_barrier_batch_{0};  // Committed, since the log's last reset.
-  std::unique_ptr<FileSystem> files_;
-  std::shared_ptr<Policy> initial_policy_;
-  DiskStore disk_store_;
-  WorkerPool workers_;
-  const StatePosition loaded_position_ = load_state();
-  LogFollower follower_;
-  LogWriter writer_;
-  SnapshotSource snapshot_source_;
-  DiskWriter disk_writer_;
-  SnapshotFetcher fetcher_;
-  PortController port_controller_;
-  Host host_;
-  BulkServer bulk_server_;
+  std::unique_ptr<recovery::FileSystem> files_;
+  std::shared_ptr<nat::Policy> initial_policy_;
+  recovery::DiskStore disk_store_;
+  datapath::WorkerPool workers_;
+  const recovery::StatePosition loaded_position_ = load_state();
+  replica::LogFollower follower_;
+  replica::LogWriter writer_;
+  replica::SnapshotSource snapshot_source_;
+  replica::DiskWriter disk_writer_;
+  replica::SnapshotFetcher fetcher_;
+  datapath::PortController port_controller_;
+  replica::Host host_;
+  replica::BulkServer bulk_server_;
   // Taken last, so that a start that is refused or interrupted leaves the stop a clean one.
   const std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
   LinkThread link_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::node

@@ -3,11 +3,11 @@
 #include <memory>
 
 #include "config/config.h"
-#include "io/traffic_port.h"
+#include "port/traffic_port.h"
 
-namespace ftnat {
+namespace ftnat::node {
 
 // The traffic port that config.datapath.port names, with one queue for each worker.
-std::unique_ptr<TrafficPort> create_traffic_port(const Config& config, NodeIndex self);
+std::unique_ptr<port::TrafficPort> create_traffic_port(const config::Config& config, NodeIndex self);
 
-}  // namespace ftnat
+}  // namespace ftnat::node

@@ -2,15 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/admin_server.h"
+#include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
-#include "nat/policy_change.h"
+#include "metrics/metrics.h"
+#include "nat/policy/policy_change.h"
 #include "node/admin_commands.h"
-#include "node/admin_server.h"
 #include "node/host_check.h"
-#include "telemetry/metrics.h"
-#include "telemetry/service_logger.h"
 
-namespace ftnat {
+namespace ftnat::node {
 namespace {
 
 constexpr std::uint32_t kSupervisionIntervalMs = 100;
@@ -18,8 +18,8 @@ constexpr std::uint32_t kSupervisionIntervalMs = 100;
 void retire_drained_addresses(Node& node) {
   try {
     bool has_drained = false;
-    node.read_state([&](const NatState& state, const Policy& policy) {
-      has_drained = has_drained_address(state, policy);
+    node.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
+      has_drained = nat::has_drained_address(state, policy);
     });
     if (has_drained) node.get_log_writer().change_settings(std::nullopt);
   } catch (const std::runtime_error& error) {
@@ -30,7 +30,7 @@ void retire_drained_addresses(Node& node) {
 // Commits the memory of the addresses that a replayed reload has added. That can take seconds, so replay,
 // for which a takeover waits, does not.
 void prefault_added_addresses(const Node& node, std::uint32_t& prefaulted_count) {
-  const NatState& state = node.get_state();
+  const nat::NatState& state = node.get_state();
   const auto policy = state.share_policy();
   if (!policy || policy->get_address_count() <= prefaulted_count) return;
   state.pool.prefault(*policy);
@@ -42,10 +42,10 @@ void supervise_node(Node& node) {
   std::string last_description;
   std::uint32_t prefaulted_count = 0;
   for (std::uint64_t round = 0; !wait_for_stop_signal(kSupervisionIntervalMs); ++round) {
-    const MemberStatus status = node.get_member_status();
-    if (status.role == Role::kSuperseded) throw std::runtime_error(status.reason);
+    const group::MemberStatus status = node.get_member_status();
+    if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
     const std::string description =
-        fmt::format("{} in epoch {}, {}", get_role_name(status.role), status.epoch,
+        fmt::format("{} in epoch {}, {}", group::get_role_name(status.role), status.epoch,
                     status.is_protected ? "protected" : "not protected: " + status.reason);
     if (std::exchange(last_description, description) != description) spdlog::info("{}", description);
     const MonotonicNs delay_ms = node.take_longest_link_iteration_ns() / 1'000'000;
@@ -61,7 +61,7 @@ void supervise_node(Node& node) {
 
 }  // namespace
 
-void run_node(const Config& config, NodeIndex self, const NodeOptions& options) {
+void run_node(const config::Config& config, NodeIndex self, const NodeOptions& options) {
   check_node_may_run(config, self);
   block_stop_signals();
   install_service_logger(config.nodes[self].name);
@@ -70,9 +70,9 @@ void run_node(const Config& config, NodeIndex self, const NodeOptions& options) 
   Node node(config, self, options);
   try {
     AdminCommands commands(node);
-    const AdminServer admin(config.nodes[self].admin_socket,
-                            std::bind_front(&AdminCommands::handle_request, &commands));
-    std::optional<MetricsServer> metrics;
+    const admin::AdminServer admin(config.nodes[self].admin_socket,
+                                   std::bind_front(&AdminCommands::handle_request, &commands));
+    std::optional<metrics::MetricsServer> metrics;
     if (const std::string& address = config.nodes[self].metrics_address; !address.empty()) {
       metrics.emplace(address, [&commands] { return commands.get_status(); });
     }
@@ -84,4 +84,4 @@ void run_node(const Config& config, NodeIndex self, const NodeOptions& options) 
   node.stop();
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::node

@@ -2,20 +2,20 @@
 
 #include "config/config.h"
 #include "group/peer_network.h"
-#include "io/traffic_port.h"
+#include "port/traffic_port.h"
 
-namespace ftnat {
+namespace ftnat::node {
 
 struct NodeOptions {
   bool bootstrap = false;  // Starts a new group if all three nodes are empty.
   // Decorators, for fault injection.
-  std::function<std::unique_ptr<PeerNetwork>(std::unique_ptr<PeerNetwork>)> wrap_network;
-  std::function<std::unique_ptr<TrafficPort>(std::unique_ptr<TrafficPort>)> wrap_port;
+  std::function<std::unique_ptr<group::PeerNetwork>(std::unique_ptr<group::PeerNetwork>)> wrap_network;
+  std::function<std::unique_ptr<port::TrafficPort>(std::unique_ptr<port::TrafficPort>)> wrap_port;
 };
 
 // Runs node `self` until SIGTERM or SIGINT, then hands over if it is the primary, and saves its state. Call
 // it before any other thread is started. Throws if the node cannot start, or if a later run of it has joined
 // the group.
-void run_node(const Config& config, NodeIndex self, const NodeOptions& options);
+void run_node(const config::Config& config, NodeIndex self, const NodeOptions& options);
 
-}  // namespace ftnat
+}  // namespace ftnat::node

@@ -4,7 +4,7 @@
 
 #include "packet/wire.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 
 // Reduces a sum of 16-bit or 32-bit words to 16 bits, with end-around carry. The high half of
 // x + rotate(x, half width) is the one's complement sum of the halves of x.
@@ -50,4 +50,4 @@ inline std::uint16_t adjust_checksum(std::uint8_t* field, ChecksumDelta delta) {
   return checksum;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

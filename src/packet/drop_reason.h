@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-namespace ftnat {
+namespace ftnat::packet {
 
 // REASON(enumerator, name in status output and metrics)
 #define FTNAT_DROP_REASONS(REASON)                                   \
@@ -63,4 +63,4 @@ constexpr std::string_view get_name(DropReason reason) {
   return kDropReasonNames[static_cast<std::size_t>(reason)];
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

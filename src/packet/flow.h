@@ -3,7 +3,7 @@
 
 #include "base/address.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 
 enum class Protocol : std::uint8_t { kNone = 0, kIcmp = 1, kTcp = 6, kUdp = 17 };
 
@@ -52,4 +52,4 @@ struct FlowInput {
   TcpSegment tcp;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

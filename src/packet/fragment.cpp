@@ -4,7 +4,7 @@
 
 #include "packet/checksum.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 namespace {
 
 // Only options with the "copied" flag appear in later fragments. The others become no-operation options.
@@ -51,4 +51,4 @@ std::size_t build_fragment(const Frame& frame, const Packet& packet, std::size_t
   return payload_offset + payload_length;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

@@ -3,7 +3,7 @@
 
 #include "packet/parse.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 
 // The bytes of its datagram's payload that a fragment carries.
 struct FragmentRange {
@@ -20,4 +20,4 @@ FragmentRange get_fragment_range(const Frame& frame, const Packet& packet);
 std::size_t build_fragment(const Frame& frame, const Packet& packet, std::size_t payload_offset,
                            std::size_t mtu, Frame& fragment);
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

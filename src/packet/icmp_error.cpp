@@ -4,7 +4,7 @@
 
 #include "packet/rewrite.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 namespace {
 
 constexpr std::size_t kMinQuotedPayloadBytes = 8;  // RFC 792.
@@ -104,4 +104,4 @@ void build_icmp_error(const Frame& frame, const Packet& packet, IcmpMessage mess
   fill_checksum(icmp, kIcmpChecksumOffset);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

@@ -8,7 +8,7 @@
 #include "packet/icmp_type.h"
 #include "packet/parse.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 
 // Verifies a kIcmpError packet (RFC 5508 REQ-3) and sets `key` to the key of its connection for packets that
 // arrive on frame.side.
@@ -35,4 +35,4 @@ bool may_cause_icmp_error(const Frame& frame, const Packet& packet);
 void build_icmp_error(const Frame& frame, const Packet& packet, IcmpMessage message, Ipv4Address source,
                       Frame& reply);
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-namespace ftnat {
+namespace ftnat::packet {
 
 constexpr std::uint8_t kIcmpEchoReply = 0;
 constexpr std::uint8_t kIcmpUnreachable = 3;
@@ -37,4 +37,4 @@ constexpr IcmpRole get_icmp_role(std::uint8_t type) {
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

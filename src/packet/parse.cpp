@@ -4,7 +4,7 @@
 
 #include "packet/icmp_type.h"
 
-namespace ftnat::parse_detail {
+namespace ftnat::packet::parse_detail {
 namespace {
 
 // 802.1Q, 802.1ad, and the outer tag of equipment older than 802.1ad.
@@ -105,4 +105,4 @@ std::uint8_t find_window_scale(Bytes tcp_options) {
   return kNoWindowScale;
 }
 
-}  // namespace ftnat::parse_detail
+}  // namespace ftnat::packet::parse_detail

@@ -9,7 +9,7 @@
 #include "packet/flow.h"
 #include "packet/wire.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 
 enum class PacketKind : std::uint8_t {
   kFlow,           // Unfragmented TCP, UDP, outbound ICMP request or inbound ICMP reply.
@@ -108,4 +108,4 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
   return reason;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

@@ -5,7 +5,7 @@
 #include "packet/checksum.h"
 #include "packet/parse.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 
 enum class PacketEnd : std::uint8_t { kSource = 0, kDestination = 1 };
 
@@ -86,4 +86,4 @@ inline ChecksumDelta replace_endpoint(std::uint8_t* ip, std::uint8_t* transport,
   adjust_checksum(ip + kIpChecksumOffset, delta + decrement_ttl(ip));
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::packet {
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -90,4 +90,4 @@ inline std::size_t get_option_length(Bytes options) {
 // The length of the IPv4 header at `ip`, options included.
 inline std::size_t get_ip_header_length(const std::uint8_t* ip) { return (ip[0] & 0x0FU) * 4; }
 
-}  // namespace ftnat
+}  // namespace ftnat::packet

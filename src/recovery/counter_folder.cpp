@@ -1,24 +1,24 @@
 #include "recovery/counter_folder.h"
 
-#include "nat/policy.h"
+#include "nat/policy/policy.h"
 #include "nat/records.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 // Collects entries across records, which may be short, so that their prefetches overlap.
 class AdditionBuffer {
  public:
-  explicit AdditionBuffer(CounterTable& counters) : counters_(counters) {}
+  explicit AdditionBuffer(nat::CounterTable& counters) : counters_(counters) {}
 
   void collect_record(Bytes record) {
     const std::size_t entry_count =
-        std::min<std::size_t>(load_unaligned<TrafficHeader>(record.data()).entry_count,
-                              (record.size() - sizeof(TrafficHeader)) / kTrafficEntryBytes);
-    const std::uint8_t* entry = record.data() + sizeof(TrafficHeader);
+        std::min<std::size_t>(load_unaligned<nat::TrafficHeader>(record.data()).entry_count,
+                              (record.size() - sizeof(nat::TrafficHeader)) / nat::kTrafficEntryBytes);
+    const std::uint8_t* entry = record.data() + sizeof(nat::TrafficHeader);
     const std::size_t counter_count = counters_.get_slot_count();
     std::size_t count = count_;
-    for (std::size_t index = 0; index < entry_count; ++index, entry += kTrafficEntryBytes) {
+    for (std::size_t index = 0; index < entry_count; ++index, entry += nat::kTrafficEntryBytes) {
       const auto counter = load_unaligned<std::uint32_t>(entry);
       additions_[count] = {counter, load_unaligned<std::uint16_t>(entry + sizeof counter)};
       count += counter < counter_count ? 1 : 0;
@@ -40,33 +40,33 @@ class AdditionBuffer {
     std::uint32_t byte_count;
   };
 
-  CounterTable& counters_;
+  nat::CounterTable& counters_;
   std::size_t count_ = 0;
-  std::array<Addition, kAdditionsPerPass + kMaxTrafficEntryCount> additions_;
+  std::array<Addition, kAdditionsPerPass + nat::kMaxTrafficEntryCount> additions_;
 };
 
 }  // namespace
 
-void fold_counters(CounterTable& counters, std::span<const BatchView> batches) {
+void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches) {
   AdditionBuffer buffer(counters);
-  for (const BatchView batch : batches) {
-    const BatchHeader header = batch.get_header();
+  for (const log::BatchView batch : batches) {
+    const log::BatchHeader header = batch.get_header();
     if (counters.has_cut_before(header.position.batch)) {
       buffer.apply_additions();
       counters.copy_cuts_before(header.position.batch);
     }
-    if (header.kind == BatchKind::kBarrier) {
+    if (header.kind == log::BatchKind::kBarrier) {
       buffer.apply_additions();
-      const auto policy = decode_policy_differences(batch.get_body());
+      const auto policy = nat::decode_policy_differences(batch.get_body());
       if (policy && policy->resets_rule_counters) counters.reset_rule_counters();
     }
     batch.visit_segments([&](Bytes segment) {
-      visit_records(segment, [&](std::uint8_t type, Bytes record) {
-        if (type == static_cast<std::uint8_t>(RecordType::kTraffic)) buffer.collect_record(record);
+      log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
+        if (type == static_cast<std::uint8_t>(nat::RecordType::kTraffic)) buffer.collect_record(record);
       });
     });
   }
   buffer.apply_additions();
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

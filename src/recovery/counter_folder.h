@@ -3,11 +3,11 @@
 #pragma once
 
 #include "log/batch.h"
-#include "nat/counter_table.h"
+#include "nat/state/counter_table.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 // `batches` are consecutive and follow the last ones folded. Skips entries that are out of range.
-void fold_counters(CounterTable& counters, std::span<const BatchView> batches);
+void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches);
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

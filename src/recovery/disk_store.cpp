@@ -10,7 +10,7 @@
 #include "recovery/snapshot_loader.h"
 #include "recovery/state_copy.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 constexpr std::uint64_t kMaxLogFileBytes = std::uint64_t{128} << 20;
@@ -69,7 +69,7 @@ std::vector<std::pair<DiskStore::StoredFile, SnapshotInfo>> DiskStore::find_snap
   return chain;
 }
 
-StatePosition DiskStore::load(NatState& state, const ReplayOptions& options,
+StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options,
                               const BatchVisitor& visit_batch) {
   auto chain = find_snapshot_chain();
   if (!chain.empty() && chain[0].second.layout_hash != compute_layout_hash(state.layout)) {
@@ -114,12 +114,12 @@ StatePosition DiskStore::load(NatState& state, const ReplayOptions& options,
 }
 
 // Increments refer to slots, and the log may need the room, so both are applied at the saved size.
-StatePosition DiskStore::load_from_larger_table(std::uint32_t max_connections, NatState& state,
+StatePosition DiskStore::load_from_larger_table(std::uint32_t max_connections, nat::NatState& state,
                                                 const ReplayOptions& options,
                                                 const BatchVisitor& visit_batch) {
-  NatLayout layout = state.layout;
+  nat::NatLayout layout = state.layout;
   layout.max_connections = max_connections;
-  NatState saved(layout, state.get_writer_count());
+  nat::NatState saved(layout, state.get_writer_count());
   const StatePosition end = load(saved, options, visit_batch);
   try {
     copy_state(saved, state, options);
@@ -139,16 +139,16 @@ std::uint64_t DiskStore::choose_history() const {
   return chain_history_ != 0 ? chain_history_.load() : generate_random_word();
 }
 
-bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
+bool DiskStore::replay_log(nat::NatState& state, std::uint64_t history, const ReplayOptions& options,
                            const BatchVisitor& visit_batch, StatePosition& end) {
   Replayer replayer(state);
   bool is_consistent = true;
   const auto replay_file = [&](Bytes bytes) {
     LogPosition predecessor = end.position;
-    std::vector<BatchView> batches;
+    std::vector<log::BatchView> batches;
     // A file ends at its first torn or corrupt batch. Batches after a gap never follow `end`.
-    for (auto batch = BatchView::parse(bytes); batch; batch = BatchView::parse(bytes)) {
-      const BatchHeader header = batch->get_header();
+    for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
+      const log::BatchHeader header = batch->get_header();
       bytes = bytes.subspan(header.size_bytes);
       if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
         continue;
@@ -159,7 +159,7 @@ bool DiskStore::replay_log(NatState& state, std::uint64_t history, const ReplayO
     if (!is_consistent) return;
     fold_counters(state.counters, batches);
     if (!visit_batch) return;
-    for (const BatchView batch : batches)
+    for (const log::BatchView batch : batches)
       visit_batch(std::exchange(predecessor, batch.get_header().position), batch);
   };
   for (const StoredFile& file : stored_files_) {
@@ -180,7 +180,7 @@ void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last
   // Owned here until the write has succeeded, so that nothing is appended behind a torn batch.
   std::unique_ptr<OutputFile> file = std::move(log_file_);
   LogRange range = std::exchange(log_range_, {});
-  const BatchIndex base_batch = BatchView(batches.data()).get_header().position.batch - 1;
+  const BatchIndex base_batch = log::BatchView(batches.data()).get_header().position.batch - 1;
   if (range.history != history || range.last_batch != base_batch) range = {history, base_batch};
   if (!file || log_bytes_ >= kMaxLogFileBytes || find_last_log()->history != history) {
     if (file) file->sync();
@@ -354,4 +354,4 @@ std::vector<std::uint8_t> DiskStore::take_clean_stop() {
   return contents;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

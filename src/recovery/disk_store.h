@@ -12,7 +12,7 @@
 #include "recovery/replayer.h"
 #include "recovery/snapshot_format.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 struct StatePosition {
   LogPosition position;
@@ -24,14 +24,14 @@ struct StatePosition {
 // usable and what was on disk remains loadable.
 class DiskStore {
  public:
-  using BatchVisitor = std::function<void(LogPosition predecessor, BatchView batch)>;
+  using BatchVisitor = std::function<void(LogPosition predecessor, log::BatchView batch)>;
 
   explicit DiskStore(FileSystem& files);
 
   // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch
   // replayed, with the position before it. Stops at corrupt data; position (0, 0) means that nothing was
   // usable. Throws InputError if the state is of another layout, or TableTooSmallError.
-  StatePosition load(NatState& state, const ReplayOptions& options = {},
+  StatePosition load(nat::NatState& state, const ReplayOptions& options = {},
                      const BatchVisitor& visit_batch = {});
 
   // After load(): a history for the batches that follow. If it is the loaded one, they need no new snapshot.
@@ -90,13 +90,13 @@ class DiskStore {
   void update_durable_batch();
   void forget_missing_files();
   void sync_log_file();
-  StatePosition load_from_larger_table(std::uint32_t max_connections, NatState& state,
+  StatePosition load_from_larger_table(std::uint32_t max_connections, nat::NatState& state,
                                        const ReplayOptions& options, const BatchVisitor& visit_batch);
   void report_damage(const std::string& message);
   StoredFile create_name(std::uint64_t history, bool is_log);
   // The newest full snapshot and its consecutive increments.
   std::vector<std::pair<StoredFile, SnapshotInfo>> find_snapshot_chain();
-  bool replay_log(NatState& state, std::uint64_t history, const ReplayOptions& options,
+  bool replay_log(nat::NatState& state, std::uint64_t history, const ReplayOptions& options,
                   const BatchVisitor& visit_batch, StatePosition& end);
   // Releases `lock` during the I/O.
   void remove_files_if(std::unique_lock<std::mutex>& lock,
@@ -125,4 +125,4 @@ class DiskStore {
   std::size_t increment_count_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "base/files.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 constexpr off_t kWritebackBytes = off_t{1} << 20;
@@ -135,4 +135,4 @@ std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& director
   return std::make_unique<PosixFileSystem>(directory);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

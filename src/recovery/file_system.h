@@ -8,7 +8,7 @@
 
 #include "base/types.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 class OutputFile {
  public:
@@ -36,4 +36,4 @@ class FileSystem {
 // Creates `directory`, readable only by its owner, if it is missing.
 std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory);
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -4,10 +4,10 @@
 
 #include "base/errors.h"
 #include "base/mutation.h"
-#include "nat/policy_change.h"
-#include "nat/transaction.h"
+#include "nat/policy/policy_change.h"
+#include "nat/translate/transaction.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 constexpr std::size_t kMaxRoundBytes = std::size_t{32} << 20;
@@ -16,30 +16,31 @@ constexpr std::size_t kPrefetchGroupSize = 64;
 // Waits for another thread before replay concludes that the recorded order has a cycle: many seconds.
 constexpr std::uint64_t kMaxWaitCount = 30'000'000;
 
-bool is_valid(const StateRecord& record, const NatState& state) {
-  const FlowKey& key = record.input.key;
-  const bool has_valid_key = !has_flow(record.type) || is_translated_protocol(key.protocol);
+bool is_valid(const nat::StateRecord& record, const nat::NatState& state) {
+  const packet::FlowKey& key = record.input.key;
+  const bool has_valid_key = !nat::has_flow(record.type) || packet::is_translated_protocol(key.protocol);
   return has_valid_key && to_index(key.side) <= 1 && key.reserved == 0 &&
          record.subscriber < state.numbering.get_count();
 }
 
 }  // namespace
 
-bool Replayer::replay(std::span<const BatchView> batches, const ReplayOptions& options) {
+bool Replayer::replay(std::span<const log::BatchView> batches, const ReplayOptions& options) {
   ignores_order_ = is_mutation_enabled("ignore_recorded_order");
   // Threads run apart within a round, so its creations must fit the slots beyond the table's limit.
   const std::size_t spare_slot_count = state_.get_replay_slot_limit() - state_.layout.max_connections;
   const std::size_t max_round_bytes =
-      std::min(kMaxRoundBytes, spare_slot_count / 2 * offsetof(StateRecord, pool));
+      std::min(kMaxRoundBytes, spare_slot_count / 2 * offsetof(nat::StateRecord, pool));
   while (!batches.empty()) {
     std::size_t count = 1;
-    if (batches[0].get_header().kind == BatchKind::kBarrier) {
+    if (batches[0].get_header().kind == log::BatchKind::kBarrier) {
       if (!replay_barrier(batches[0])) return false;
     } else {
       std::size_t size_bytes = batches[0].get_bytes().size();
       for (; count < batches.size(); ++count) {
-        const BatchHeader header = batches[count].get_header();
-        if (header.kind == BatchKind::kBarrier || size_bytes + header.size_bytes > max_round_bytes) break;
+        const log::BatchHeader header = batches[count].get_header();
+        if (header.kind == log::BatchKind::kBarrier || size_bytes + header.size_bytes > max_round_bytes)
+          break;
         size_bytes += header.size_bytes;
       }
       if (!replay_round(batches.first(count), size_bytes, options)) return false;
@@ -50,19 +51,19 @@ bool Replayer::replay(std::span<const BatchView> batches, const ReplayOptions& o
   return true;
 }
 
-bool Replayer::replay_barrier(BatchView batch) {
+bool Replayer::replay_barrier(log::BatchView batch) {
   const auto previous = state_.share_policy();
   compile_staged_rules();
   const auto staged_policy = staged_policy_.valid() ? staged_policy_.get() : nullptr;
-  auto data = decode_policy(batch.get_body(), previous.get(), std::exchange(compiled_rules_, {}).get_bytes(),
-                            staged_policy.get());
+  auto data = nat::decode_policy(batch.get_body(), previous.get(),
+                                 std::exchange(compiled_rules_, {}).get_bytes(), staged_policy.get());
   state_.rule_stage.set_rules({});
   if (!data) return false;
-  const Policy* const compiled_policy =
+  const nat::Policy* const compiled_policy =
       data->resets_rule_counters && staged_policy ? staged_policy.get() : previous.get();
   try {
-    const auto policy = std::make_shared<Policy>(state_.layout, std::move(*data), compiled_policy);
-    check_policy_conflicts(state_, *policy);
+    const auto policy = std::make_shared<nat::Policy>(state_.layout, std::move(*data), compiled_policy);
+    nat::check_policy_conflicts(state_, *policy);
     policy->set_batch(batch.get_header().position.batch);
     state_.install_policy(policy);
     return true;
@@ -72,20 +73,20 @@ bool Replayer::replay_barrier(BatchView batch) {
 }
 
 void Replayer::compile_staged_rules() {
-  const StagedRules rules = state_.rule_stage.get_rules();
+  const nat::StagedRules rules = state_.rule_stage.get_rules();
   if (!rules.buffer || rules.size_bytes < rules.buffer->size() || rules.buffer == compiled_rules_.buffer)
     return;
   compiled_rules_ = rules;
   staged_policy_ =
-      std::async(std::launch::async, [rules, layout = state_.layout]() -> std::unique_ptr<Policy> {
-        auto decoded = decode_rules(rules.get_bytes());
+      std::async(std::launch::async, [rules, layout = state_.layout]() -> std::unique_ptr<nat::Policy> {
+        auto decoded = nat::decode_rules(rules.get_bytes());
         if (!decoded) return nullptr;
-        return std::make_unique<Policy>(layout,
-                                        PolicyData{.settings = {.firewall_rules = std::move(*decoded)}});
+        return std::make_unique<nat::Policy>(
+            layout, nat::PolicyData{.settings = {.firewall_rules = std::move(*decoded)}});
       });
 }
 
-bool Replayer::replay_round(std::span<const BatchView> batches, std::size_t size_bytes,
+bool Replayer::replay_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
                             const ReplayOptions& options) {
   if (state_.share_policy() == nullptr) return false;
   const std::size_t thread_count =
@@ -108,17 +109,18 @@ bool Replayer::replay_round(std::span<const BatchView> batches, std::size_t size
   return !has_diverged_;
 }
 
-void Replayer::divide_records(Lane& lane, std::span<const BatchView> batches) const {
+void Replayer::divide_records(Lane& lane, std::span<const log::BatchView> batches) const {
   lane.outputs.resize(lanes_.size());
   for (auto& output : lane.outputs) output.clear();
   lane.rule_records.clear();
-  for (const BatchView batch : batches) {
+  for (const log::BatchView batch : batches) {
     const BatchIndex batch_index = batch.get_header().position.batch;
     batch.visit_segments([&](Bytes segment) {
-      visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
-        if (type == static_cast<std::uint8_t>(RecordType::kRuleBytes)) lane.rule_records.push_back(bytes);
-        if (!is_state_record(type)) return;
-        const auto subscriber = load_unaligned<std::uint32_t>(&bytes[offsetof(StateRecord, subscriber)]);
+      log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
+        if (type == static_cast<std::uint8_t>(nat::RecordType::kRuleBytes))
+          lane.rule_records.push_back(bytes);
+        if (!nat::is_state_record(type)) return;
+        const auto subscriber = load_unaligned<std::uint32_t>(&bytes[offsetof(nat::StateRecord, subscriber)]);
         lane.outputs[reduce_hash(subscriber * 0x9E3779B97F4A7C15ULL, round_thread_count_)].push_back(
             {bytes.data(), batch_index});
       });
@@ -127,7 +129,7 @@ void Replayer::divide_records(Lane& lane, std::span<const BatchView> batches) co
 }
 
 bool Replayer::execute_lane(Lane& lane) {
-  TransactionPrefetcher prefetcher(state_);
+  nat::TransactionPrefetcher prefetcher(state_);
   lane.waiting.clear();
   for (const Lane& source : std::span(lanes_).first(round_thread_count_)) {
     for (std::span<const RecordReference> rest = source.outputs[lane.index]; !rest.empty();) {
@@ -135,7 +137,7 @@ bool Replayer::execute_lane(Lane& lane) {
       rest = rest.subspan(group.size());
       for (const RecordReference& next : rest.first(std::min(rest.size(), kPrefetchGroupSize))) {
         prefetch_for_read(next.data);
-        prefetch_for_read(next.data + offsetof(StateRecord, pool) - 1);
+        prefetch_for_read(next.data + offsetof(nat::StateRecord, pool) - 1);
       }
       if (!execute_group(lane, group, prefetcher)) return false;
     }
@@ -144,11 +146,11 @@ bool Replayer::execute_lane(Lane& lane) {
 }
 
 bool Replayer::execute_group(Lane& lane, std::span<const RecordReference> group,
-                             TransactionPrefetcher& prefetcher) {
-  std::array<StateRecord, kPrefetchGroupSize> records;
+                             nat::TransactionPrefetcher& prefetcher) {
+  std::array<nat::StateRecord, kPrefetchGroupSize> records;
   for (std::size_t index = 0; index < group.size(); ++index) {
     const std::uint8_t* data = group[index].data;
-    const Bytes bytes(data, load_unaligned<RecordHeader>(data).word_count * kLogWordBytes);
+    const Bytes bytes(data, load_unaligned<log::RecordHeader>(data).word_count * log::kLogWordBytes);
     if (!records[index].decode(bytes) || !is_valid(records[index], state_)) return false;
     prefetcher.add_record(records[index]);
   }
@@ -168,11 +170,11 @@ bool Replayer::execute_group(Lane& lane, std::span<const RecordReference> group,
 // Everything that these records depend on is in their batch or an earlier one.
 bool Replayer::execute_waiting_records(Lane& lane) {
   if (lane.waiting.empty()) return true;
-  std::ranges::sort(lane.waiting, {}, [this](const StateRecord& record) {
+  std::ranges::sort(lane.waiting, {}, [this](const nat::StateRecord& record) {
     return std::pair(record.subscriber,
                      record.subscriber_sequence - state_.subscribers.load(record.subscriber).row.sequence);
   });
-  std::vector<std::span<const StateRecord>> queues;  // One for each subscriber.
+  std::vector<std::span<const nat::StateRecord>> queues;  // One for each subscriber.
   for (auto begin = lane.waiting.begin(), end = begin; begin != lane.waiting.end(); begin = end) {
     while (end != lane.waiting.end() && end->subscriber == begin->subscriber) ++end;
     queues.emplace_back(begin, end);
@@ -196,7 +198,7 @@ bool Replayer::execute_waiting_records(Lane& lane) {
   return true;
 }
 
-Replayer::Readiness Replayer::get_readiness(const StateRecord& record) const {
+Replayer::Readiness Replayer::get_readiness(const nat::StateRecord& record) const {
   if (ignores_order_) return Readiness::kReady;
   if (state_.subscribers.load(record.subscriber).row.sequence != record.subscriber_sequence)
     return Readiness::kWaitsForSubscriber;
@@ -209,12 +211,12 @@ Replayer::Readiness Replayer::get_readiness(const StateRecord& record) const {
   return is_early ? Readiness::kWaitsForAddress : Readiness::kReady;
 }
 
-bool Replayer::execute_record(const Lane& lane, const StateRecord& logged) {
-  StateRecord record = logged;
-  Transaction transaction(state_, lane.index, record);
-  if (!transaction.plan(CreationMode::kReplay)) return ignores_order_;
+bool Replayer::execute_record(const Lane& lane, const nat::StateRecord& logged) {
+  nat::StateRecord record = logged;
+  nat::Transaction transaction(state_, lane.index, record);
+  if (!transaction.plan(nat::CreationMode::kReplay)) return ignores_order_;
   transaction.apply(lane.batch);
   return ignores_order_ || std::ranges::equal(get_object_bytes(record), get_object_bytes(logged));
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -8,9 +8,9 @@
 
 #include <future>
 
-#include "nat/prefetch.h"
+#include "nat/translate/prefetch.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 struct ReplayOptions {
   std::size_t thread_count = 1;  // At most; a short log uses fewer. They take the writer indexes from 0.
@@ -19,11 +19,11 @@ struct ReplayOptions {
 
 class Replayer {
  public:
-  explicit Replayer(NatState& state) : state_(state), lanes_(state.get_writer_count()) {}
+  explicit Replayer(nat::NatState& state) : state_(state), lanes_(state.get_writer_count()) {}
 
   // `batches` are consecutive and follow the state. Returns false if replay diverged from a logged decision
   // or a record is invalid; the state is then unusable. Traffic counters are left to fold_counters().
-  bool replay(std::span<const BatchView> batches, const ReplayOptions& options = {});
+  bool replay(std::span<const log::BatchView> batches, const ReplayOptions& options = {});
   // The state records executed since construction.
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
 
@@ -39,31 +39,33 @@ class Replayer {
     std::size_t index = 0;
     std::vector<Output> outputs;      // By the lane that runs them.
     std::vector<Bytes> rule_records;  // Of its range of the batches.
-    std::vector<StateRecord> waiting;
+    std::vector<nat::StateRecord> waiting;
     BatchIndex batch = 0;  // Of the waiting records.
   };
   enum class Readiness : std::uint8_t { kReady, kWaitsForSubscriber, kWaitsForAddress };
 
-  bool replay_barrier(BatchView batch);
+  bool replay_barrier(log::BatchView batch);
   // Starts to compile the staged rules, once they are complete, on another thread. So replay, and the disk
   // log behind it, goes on until their barrier, and a takeover before that does not wait for them.
   void compile_staged_rules();
-  bool replay_round(std::span<const BatchView> batches, std::size_t size_bytes, const ReplayOptions& options);
-  void divide_records(Lane& lane, std::span<const BatchView> batches) const;
+  bool replay_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
+                    const ReplayOptions& options);
+  void divide_records(Lane& lane, std::span<const log::BatchView> batches) const;
   bool execute_lane(Lane& lane);
-  bool execute_group(Lane& lane, std::span<const RecordReference> group, TransactionPrefetcher& prefetcher);
+  bool execute_group(Lane& lane, std::span<const RecordReference> group,
+                     nat::TransactionPrefetcher& prefetcher);
   bool execute_waiting_records(Lane& lane);
-  [[nodiscard]] Readiness get_readiness(const StateRecord& record) const;
-  bool execute_record(const Lane& lane, const StateRecord& logged);
+  [[nodiscard]] Readiness get_readiness(const nat::StateRecord& record) const;
+  bool execute_record(const Lane& lane, const nat::StateRecord& logged);
 
-  NatState& state_;
+  nat::NatState& state_;
   std::vector<Lane> lanes_;
-  StagedRules compiled_rules_;
-  std::future<std::unique_ptr<Policy>> staged_policy_;  // Of compiled_rules_. Null if they are invalid.
+  nat::StagedRules compiled_rules_;
+  std::future<std::unique_ptr<nat::Policy>> staged_policy_;  // Of compiled_rules_. Null if they are invalid.
   std::atomic<bool> has_diverged_{false};
   std::size_t round_thread_count_ = 1;
   bool ignores_order_ = false;
   std::uint64_t record_count_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -1,13 +1,13 @@
 #include "recovery/snapshot_diff.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 // Each takes about 2 ms.
 constexpr std::size_t kChangesPerThreadAndStep = 8192;
 constexpr std::size_t kCounterChunksPerThreadAndStep = 32;
 
-constexpr std::array<std::uint8_t, kMaxRowBytes> kUnusedRow{};
+constexpr std::array<std::uint8_t, log::kMaxRowBytes> kUnusedRow{};
 
 }  // namespace
 
@@ -41,7 +41,7 @@ void SnapshotDiff::compute(Bytes snapshot, std::size_t thread_count) {
   staged_rules_ = read_staged_rules(snapshot);
   counter_payloads_.clear();
   SlotSets seen_slots;
-  for (const TableIndex table_index : kLinkOrder) {
+  for (const nat::TableIndex table_index : nat::kLinkOrder) {
     changes_[table_index].clear();
     state_.visit_table(table_index, [&](const auto& table, std::uint32_t) {
       seen_slots[table_index] = std::make_unique<SlotSet>(table.get_slot_count());
@@ -59,7 +59,7 @@ bool SnapshotDiff::compare_chunk(Bytes payload, const SlotSets& seen_slots) {
   const auto collect_entry = [&]<class Table>(std::uint8_t table_index, const Table& table, std::uint32_t,
                                               std::uint32_t slot, const std::uint8_t* row) {
     if (slot >= table.get_slot_count()) return false;
-    if (table_index == kCounterTable) {
+    if (table_index == nat::kCounterTable) {
       has_counters = true;
     } else if (seen_slots[table_index]->insert(slot)) {  // An entry may appear twice.
       changes[table_index].push_back({slot, row});
@@ -69,9 +69,9 @@ bool SnapshotDiff::compare_chunk(Bytes payload, const SlotSets& seen_slots) {
   };
   if (!visit_entries(state_, payload, collect_entry)) return false;
   list.issue();
-  for (const TableIndex table_index : kLinkOrder) {
+  for (const nat::TableIndex table_index : nat::kLinkOrder) {
     state_.visit_table(table_index, [&]<class Table>(const Table& table, std::uint32_t) {
-      if constexpr (!std::same_as<Table, CounterTable>) {
+      if constexpr (!std::same_as<Table, nat::CounterTable>) {
         std::erase_if(changes[table_index], [&](const Change& change) {
           const auto row = table.load(change.slot).row;
           return std::memcmp(&row, change.row, sizeof row) == 0;
@@ -80,7 +80,7 @@ bool SnapshotDiff::compare_chunk(Bytes payload, const SlotSets& seen_slots) {
     });
   }
   const std::lock_guard guard(mutex_);
-  for (const TableIndex table_index : kLinkOrder)
+  for (const nat::TableIndex table_index : nat::kLinkOrder)
     std::ranges::copy(changes[table_index], std::back_inserter(changes_[table_index]));
   if (has_counters) counter_payloads_.push_back(payload);
   return true;
@@ -88,11 +88,11 @@ bool SnapshotDiff::compare_chunk(Bytes payload, const SlotSets& seen_slots) {
 
 // A full snapshot leaves out the unused rows.
 void SnapshotDiff::find_absent_rows(const SlotSets& seen_slots) {
-  for (const TableIndex table_index : kLinkOrder) {
+  for (const nat::TableIndex table_index : nat::kLinkOrder) {
     state_.visit_table(table_index, [&]<class Table>(const Table& table, std::uint32_t end_slot) {
-      if constexpr (!std::same_as<Table, CounterTable>) {
+      if constexpr (!std::same_as<Table, nat::CounterTable>) {
         for (std::uint32_t slot = 0; slot < end_slot; ++slot) {
-          if (!seen_slots[table_index]->contains(slot) && !is_unused_row(table.load(slot).row))
+          if (!seen_slots[table_index]->contains(slot) && !log::is_unused_row(table.load(slot).row))
             changes_[table_index].push_back({slot, kUnusedRow.data()});
         }
       }
@@ -107,13 +107,13 @@ std::size_t SnapshotDiff::count_changes() const {
 }
 
 bool SnapshotDiff::apply(const StepCallback& start_step) {
-  for (std::size_t index = kLinkOrder.size(); index-- > 0;) {
-    if (!unlink_table(kLinkOrder[index], start_step)) return false;
+  for (std::size_t index = nat::kLinkOrder.size(); index-- > 0;) {
+    if (!unlink_table(nat::kLinkOrder[index], start_step)) return false;
   }
   if (policy_) state_.install_policy(policy_);
   state_.rule_stage.set_rules(std::move(staged_rules_));
   state_.extend_loaded_slots(info_.connection_end_slot);
-  for (const TableIndex table_index : kLinkOrder) {
+  for (const nat::TableIndex table_index : nat::kLinkOrder) {
     if (!link_table(table_index, start_step)) return false;
   }
   update_free_slots();
@@ -129,11 +129,11 @@ bool SnapshotDiff::process_changes(Table& table, std::span<const Change> changes
   const auto prefetch_change = [&](std::size_t index, PrefetchList& list) {
     prefetch_for_write(
         table.locate(changes[std::min(index + kRowPrefetchDistance, changes.size() - 1)].slot));
-    if constexpr (LinkedTable<Table>) {
+    if constexpr (nat::LinkedTable<Table>) {
       const Row before = table.load(changes[index].slot).row;
       const auto after = load_unaligned<Row>(changes[index].row);
-      add_row_prefetches(state_, prefetches_before ? before : after, prefetches_before ? after : before,
-                         list);
+      nat::add_row_prefetches(state_, prefetches_before ? before : after, prefetches_before ? after : before,
+                              list);
     }
   };
   const auto process_change = [&](std::size_t index, std::size_t thread_index) {
@@ -144,33 +144,35 @@ bool SnapshotDiff::process_changes(Table& table, std::span<const Change> changes
     const ReplayOptions& options = start_step();
     const std::size_t thread_count = std::min(options.thread_count, state_.get_writer_count());
     end = std::min(changes.size(), begin + thread_count * kChangesPerThreadAndStep);
-    if (!process_in_parallel(begin, end, thread_count, options.cpus, prefetch_change, process_change))
+    if (!nat::process_in_parallel(begin, end, thread_count, options.cpus, prefetch_change, process_change))
       return false;
   }
   return true;
 }
 
-bool SnapshotDiff::unlink_table(TableIndex table_index, const StepCallback& start_step) {
+bool SnapshotDiff::unlink_table(nat::TableIndex table_index, const StepCallback& start_step) {
   bool is_valid = true;
   state_.visit_table(table_index, [&]<class Table>(Table& table, std::uint32_t) {
-    if constexpr (LinkedTable<Table>) {
-      is_valid = process_changes(table, changes_[table_index], true, start_step,
-                                 [this](std::uint32_t slot, const auto& before, const auto& after,
-                                        std::size_t) { return unlink_row(state_, slot, before, after); });
+    if constexpr (nat::LinkedTable<Table>) {
+      is_valid =
+          process_changes(table, changes_[table_index], true, start_step,
+                          [this](std::uint32_t slot, const auto& before, const auto& after, std::size_t) {
+                            return nat::unlink_row(state_, slot, before, after);
+                          });
     }
   });
   return is_valid;
 }
 
-bool SnapshotDiff::link_table(TableIndex table_index, const StepCallback& start_step) {
+bool SnapshotDiff::link_table(nat::TableIndex table_index, const StepCallback& start_step) {
   bool is_valid = true;
   state_.visit_table(table_index, [&]<class Table>(Table& table, std::uint32_t end_slot) {
-    if constexpr (!std::same_as<Table, CounterTable>) {
+    if constexpr (!std::same_as<Table, nat::CounterTable>) {
       const auto store_row = [&](std::uint32_t slot, [[maybe_unused]] const auto& before, const auto& after,
                                  std::size_t writer) {
         if (slot >= end_slot) return false;
         table.store(slot, after, info_.position.batch, writer);
-        if constexpr (LinkedTable<Table>) return link_row(state_, slot, before, after);
+        if constexpr (nat::LinkedTable<Table>) return nat::link_row(state_, slot, before, after);
         return true;
       };
       is_valid = process_changes(table, changes_[table_index], false, start_step, store_row);
@@ -181,25 +183,26 @@ bool SnapshotDiff::link_table(TableIndex table_index, const StepCallback& start_
 
 void SnapshotDiff::update_free_slots() {
   const std::uint32_t end_slot = state_.get_connection_end_slot();
-  const std::vector<Change>& changes = changes_[kConnectionTable];
+  const std::vector<Change>& changes = changes_[nat::kConnectionTable];
   std::vector<bool> is_changed(end_slot);
   for (const Change& change : changes) is_changed[change.slot] = true;
   std::vector<std::uint32_t> free_slots = state_.slots.list_free_slots(end_slot);
   std::erase_if(free_slots, [&](std::uint32_t slot) { return is_changed[slot]; });
   for (const Change& change : changes) {
-    if (change.slot != kNoSlot && load_unaligned<Connection>(change.row).protocol == Protocol::kNone)
+    if (change.slot != nat::kNoSlot &&
+        load_unaligned<nat::Connection>(change.row).protocol == packet::Protocol::kNone)
       free_slots.push_back(change.slot);
   }
   state_.slots.reset(end_slot, free_slots);
 }
 
 void SnapshotDiff::restore_counters(const StepCallback& start_step) {
-  CounterTable& counters = state_.counters;
+  nat::CounterTable& counters = state_.counters;
   counters.copy_cuts_before(info_.position.batch);
   counters.reset_rule_counters();  // A snapshot leaves out the counters that are zero.
   const auto restore_counter = [&](std::uint8_t table_index, const auto&, std::uint32_t, std::uint32_t slot,
                                    const std::uint8_t* row) {
-    if (table_index == kCounterTable) counters.restore(slot, load_unaligned<CounterRow>(row));
+    if (table_index == nat::kCounterTable) counters.restore(slot, load_unaligned<nat::CounterRow>(row));
     return true;
   };
   for (std::span<const Bytes> rest = counter_payloads_; !rest.empty();) {
@@ -215,4 +218,4 @@ void SnapshotDiff::restore_counters(const StepCallback& start_step) {
   }
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -5,18 +5,18 @@
 // valid.
 #pragma once
 
-#include "nat/row_links.h"
+#include "nat/state/row_links.h"
 #include "recovery/replayer.h"
 #include "recovery/snapshot_reader.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 class SnapshotDiff {
  public:
   // Returns the threads for the next few milliseconds of work.
   using StepCallback = std::function<const ReplayOptions&()>;
 
-  explicit SnapshotDiff(NatState& state) : state_(state) {}
+  explicit SnapshotDiff(nat::NatState& state) : state_(state) {}
 
   // Compares `snapshot` with the state, which it only reads. The snapshot is a full one, or an increment of
   // the one that the state holds; it must outlive apply(). Throws SnapshotError if it is invalid.
@@ -30,7 +30,7 @@ class SnapshotDiff {
   bool apply(const StepCallback& start_step);
 
  private:
-  static constexpr std::size_t kTableCount = kLinkOrder.size() + 1;
+  static constexpr std::size_t kTableCount = nat::kLinkOrder.size() + 1;
   struct Change {
     std::uint32_t slot;
     const std::uint8_t* row;  // In the snapshot, or all zeros.
@@ -46,18 +46,18 @@ class SnapshotDiff {
   template <class Table, class Process>
   bool process_changes(Table& table, std::span<const Change> changes, bool prefetches_before,
                        const StepCallback& start_step, Process process);
-  bool unlink_table(TableIndex table_index, const StepCallback& start_step);
-  bool link_table(TableIndex table_index, const StepCallback& start_step);
+  bool unlink_table(nat::TableIndex table_index, const StepCallback& start_step);
+  bool link_table(nat::TableIndex table_index, const StepCallback& start_step);
   void update_free_slots();
   void restore_counters(const StepCallback& start_step);
 
-  NatState& state_;
+  nat::NatState& state_;
   SnapshotInfo info_;
-  std::shared_ptr<const Policy> policy_;  // Null if the state has it already.
-  StagedRules staged_rules_;
+  std::shared_ptr<const nat::Policy> policy_;  // Null if the state has it already.
+  nat::StagedRules staged_rules_;
   std::mutex mutex_;     // Covers the next two during compute().
   ChangeLists changes_;  // By table index.
   std::vector<Bytes> counter_payloads_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 std::uint64_t compute_checksum(Bytes chunk) {
@@ -39,7 +39,7 @@ std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes) {
   return load_unaligned<SnapshotInfo>(chunk->payload.data());
 }
 
-std::uint64_t compute_layout_hash(const NatLayout& layout) {
+std::uint64_t compute_layout_hash(const nat::NatLayout& layout) {
   auto prefixes = layout.inside_prefixes;
   std::ranges::sort(prefixes);
   std::vector<std::uint32_t> words{layout.port_block_size};
@@ -47,4 +47,4 @@ std::uint64_t compute_layout_hash(const NatLayout& layout) {
   return XXH3_64bits(words.data(), words.size() * sizeof words[0]);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -11,9 +11,9 @@
 #include <optional>
 #include <vector>
 
-#include "nat/settings.h"
+#include "nat/policy/settings.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 constexpr std::uint16_t kSnapshotFormatVersion = 2;
 
@@ -55,6 +55,6 @@ void finish_chunk(ChunkKind kind, std::uint64_t index, MutableBytes chunk);
 std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes);
 
 // Covers the parts of the layout that give the rows their meaning: the inside prefixes and the block size.
-std::uint64_t compute_layout_hash(const NatLayout& layout);
+std::uint64_t compute_layout_hash(const nat::NatLayout& layout);
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

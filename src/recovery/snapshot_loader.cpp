@@ -1,6 +1,6 @@
 #include "recovery/snapshot_loader.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 bool SnapshotLoader::load_chunk(Bytes bytes) {
   const auto chunk = parse_chunk(bytes);
@@ -44,4 +44,4 @@ bool SnapshotLoader::load_rows(Bytes payload) const {
                        });
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

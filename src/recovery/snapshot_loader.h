@@ -4,14 +4,14 @@
 
 #include "recovery/snapshot_reader.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 // The caller has exclusive access to the state. A full snapshot clears it first. An increment needs the rows
 // of its base, with no derived state. After a SnapshotError the state is unusable until the next full
 // snapshot.
 class SnapshotLoader {
  public:
-  explicit SnapshotLoader(NatState& state) : state_(state) {}
+  explicit SnapshotLoader(nat::NatState& state) : state_(state) {}
 
   // Loads the next chunk. Returns true if it was the last.
   bool load_chunk(Bytes bytes);
@@ -24,9 +24,9 @@ class SnapshotLoader {
   void load_start(Bytes bytes);
   [[nodiscard]] bool load_rows(Bytes payload) const;
 
-  NatState& state_;
+  nat::NatState& state_;
   SnapshotInfo info_;
   std::uint64_t chunk_index_ = 0;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -4,7 +4,7 @@
 
 #include "base/errors.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 std::vector<Bytes> split_chunks(Bytes bytes) {
@@ -28,7 +28,7 @@ SnapshotError describe_invalid_chunk(std::uint64_t index) {
       fmt::format("snapshot chunk {} is missing, corrupt or of another format version", index));
 }
 
-SnapshotInfo read_snapshot_info(const NatState& state, Bytes start_chunk) {
+SnapshotInfo read_snapshot_info(const nat::NatState& state, Bytes start_chunk) {
   const auto info = parse_snapshot_info(start_chunk);
   if (!info || info->position.batch == 0 || info->position.batch > kMaxBatchIndex ||
       info->policy_batch > info->position.batch) {
@@ -42,21 +42,21 @@ SnapshotInfo read_snapshot_info(const NatState& state, Bytes start_chunk) {
   return *info;
 }
 
-std::shared_ptr<Policy> read_snapshot_policy(const NatState& state, Bytes start_chunk) try {
+std::shared_ptr<nat::Policy> read_snapshot_policy(const nat::NatState& state, Bytes start_chunk) try {
   const Bytes payload = parse_chunk(start_chunk).value().payload;
   const auto previous = state.share_policy();
-  auto data = decode_policy(payload.subspan(sizeof(SnapshotInfo)), previous.get());
+  auto data = nat::decode_policy(payload.subspan(sizeof(SnapshotInfo)), previous.get());
   if (!data) throw describe_invalid_chunk(0);
-  auto policy = std::make_shared<Policy>(state.layout, std::move(*data), previous.get());
+  auto policy = std::make_shared<nat::Policy>(state.layout, std::move(*data), previous.get());
   policy->set_batch(load_unaligned<SnapshotInfo>(payload.data()).policy_batch);
   return policy;
 } catch (const InputError& error) {
   throw SnapshotError(error.what());
 }
 
-StagedRules read_staged_rules(Bytes start_chunk) {
+nat::StagedRules read_staged_rules(Bytes start_chunk) {
   const Bytes bytes = parse_chunk(start_chunk).value().payload.subspan(sizeof(SnapshotInfo));
-  const auto rules = StagedRules::decode(bytes.subspan(get_encoded_policy_size(bytes)));
+  const auto rules = nat::StagedRules::decode(bytes.subspan(nat::get_encoded_policy_size(bytes)));
   if (!rules) throw describe_invalid_chunk(0);
   return *rules;
 }
@@ -80,4 +80,4 @@ void read_row_chunks(Bytes snapshot, std::size_t thread_count, std::span<const i
   if (invalid_index != 0) throw describe_invalid_chunk(invalid_index);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

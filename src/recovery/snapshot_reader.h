@@ -3,15 +3,15 @@
 
 #include "recovery/snapshot_scanner.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 SnapshotError describe_invalid_chunk(std::uint64_t index);
 
 // Parses a start chunk, and checks that the snapshot fits the tables of `state`.
-SnapshotInfo read_snapshot_info(const NatState& state, Bytes start_chunk);
+SnapshotInfo read_snapshot_info(const nat::NatState& state, Bytes start_chunk);
 // Compiles the policy of a start chunk that read_snapshot_info() has accepted.
-std::shared_ptr<Policy> read_snapshot_policy(const NatState& state, Bytes start_chunk);
-StagedRules read_staged_rules(Bytes start_chunk);
+std::shared_ptr<nat::Policy> read_snapshot_policy(const nat::NatState& state, Bytes start_chunk);
+nat::StagedRules read_staged_rules(Bytes start_chunk);
 
 // Calls read_rows(payload) for each rows chunk of a whole snapshot, on several threads. It returns false if
 // the payload is invalid.
@@ -21,7 +21,7 @@ void read_row_chunks(Bytes snapshot, std::size_t thread_count, std::span<const i
 // Calls visit(table_index, table, end_slot, slot, row_bytes) for each entry of a rows chunk. Returns false if
 // an entry is truncated or of no table, or once visit() does.
 template <class Visitor>
-bool visit_entries(NatState& state, Bytes payload, Visitor visit) {
+bool visit_entries(nat::NatState& state, Bytes payload, Visitor visit) {
   constexpr std::size_t kRowOffset = 1 + sizeof(std::uint32_t);
   while (!payload.empty()) {
     std::size_t entry_bytes = 0;
@@ -39,4 +39,4 @@ bool visit_entries(NatState& state, Bytes payload, Visitor visit) {
   return true;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

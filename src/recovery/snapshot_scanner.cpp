@@ -1,16 +1,16 @@
 #include "recovery/snapshot_scanner.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
-constexpr std::size_t kMaxEntryBytes = 1 + sizeof(std::uint32_t) + kMaxRowBytes;
+constexpr std::size_t kMaxEntryBytes = 1 + sizeof(std::uint32_t) + log::kMaxRowBytes;
 constexpr std::size_t kMaxEntryCount = 4096;  // Of one chunk, from the pre-images and again from the scan.
 constexpr std::uint32_t kMaxScannedSlots = 1U << 16;  // For one chunk.
 constexpr std::uint32_t kPrefetchDistance = 48;
 
 }  // namespace
 
-SnapshotScanner::SnapshotScanner(NatState& state, std::size_t capture_index, SnapshotInfo info)
+SnapshotScanner::SnapshotScanner(nat::NatState& state, std::size_t capture_index, SnapshotInfo info)
     : state_(state),
       capture_index_(capture_index),
       capture_(state.captures[capture_index]),
@@ -44,9 +44,9 @@ void SnapshotScanner::write_start() {
   info_.connection_end_slot = state_.get_connection_end_slot();
   info_.max_connections = state_.layout.max_connections;
   auto policy =
-      encode_policy(policy_->get_data(), info_.base_batch != 0 && info_.policy_batch <= info_.base_batch
-                                             ? RuleSource::kPrevious
-                                             : RuleSource::kInline);
+      nat::encode_policy(policy_->get_data(), info_.base_batch != 0 && info_.policy_batch <= info_.base_batch
+                                                  ? nat::RuleSource::kPrevious
+                                                  : nat::RuleSource::kInline);
   const auto staged_rules = staged_rules_.encode();
   policy.insert(policy.end(), staged_rules.begin(), staged_rules.end());
   size_bytes_ += sizeof info_ + policy.size();
@@ -56,8 +56,8 @@ void SnapshotScanner::write_start() {
 }
 
 template <class Row>
-void SnapshotScanner::write_entry(RowAddress address, const Row& row) {
-  if (info_.base_batch == 0 && is_unused_row(row)) return;
+void SnapshotScanner::write_entry(log::RowAddress address, const Row& row) {
+  if (info_.base_batch == 0 && log::is_unused_row(row)) return;
   const auto slot = static_cast<std::uint32_t>(address);
   std::uint8_t* entry = &buffer_[size_bytes_];
   entry[0] = address >> 32;
@@ -68,7 +68,7 @@ void SnapshotScanner::write_entry(RowAddress address, const Row& row) {
 
 // Pre-images come first: their queues are bounded, and the scan can wait.
 void SnapshotScanner::write_rows() {
-  const bool is_drained = capture_.drain_pre_images(kMaxEntryCount, [this](const PreImage& pre_image) {
+  const bool is_drained = capture_.drain_pre_images(kMaxEntryCount, [this](const log::PreImage& pre_image) {
     state_.visit_table(pre_image.address >> 32, [&]<class Table>(const Table&, std::uint32_t) {
       write_entry(pre_image.address, load_unaligned<typename Table::RowType>(pre_image.row.data()));
     });
@@ -76,7 +76,7 @@ void SnapshotScanner::write_rows() {
   if (capture_.has_overflowed())
     throw SnapshotError("the state changes faster than the snapshot is consumed");
   if (!is_drained) return;
-  if (table_index_ > kCounterTable) {
+  if (table_index_ > nat::kCounterTable) {
     next_kind_ = ChunkKind::kEnd;
     return;
   }
@@ -86,15 +86,15 @@ void SnapshotScanner::write_rows() {
     slot_ = 0;
     ++table_index_;
   });
-  capture_.set_scan_position(make_row_address(table_index_, slot_));
+  capture_.set_scan_position(log::make_row_address(table_index_, slot_));
 }
 
-void SnapshotScanner::scan_table(const CounterTable& /*table*/, std::uint32_t end_slot) {
+void SnapshotScanner::scan_table(const nat::CounterTable& /*table*/, std::uint32_t end_slot) {
   const auto rows = state_.counters.get_copy(capture_index_);
   const std::uint32_t chunk_end_slot = std::min(end_slot, slot_ + kMaxScannedSlots);
   for (std::size_t entry_count = 0; slot_ < chunk_end_slot && entry_count < kMaxEntryCount; ++slot_) {
     if (rows[slot_].packet_count == 0) continue;
-    write_entry(make_row_address(kCounterTable, slot_), rows[slot_]);
+    write_entry(log::make_row_address(nat::kCounterTable, slot_), rows[slot_]);
     ++entry_count;
   }
 }
@@ -117,4 +117,4 @@ void SnapshotScanner::scan_table(const Table& table, std::uint32_t end_slot) {
   slot_ = slot;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

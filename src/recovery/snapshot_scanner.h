@@ -3,10 +3,10 @@
 
 #include <stdexcept>
 
-#include "nat/state.h"
+#include "nat/state/state.h"
 #include "recovery/snapshot_format.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 // A snapshot cannot be completed, or is not valid.
 class SnapshotError : public std::runtime_error {
@@ -18,7 +18,7 @@ class SnapshotScanner {
  public:
   // Arms capture capture_index at info.position. The state has the policy of that position, and no writer has
   // yet written in a later batch: on a primary, the cut is the open batch.
-  SnapshotScanner(NatState& state, std::size_t capture_index, SnapshotInfo info);
+  SnapshotScanner(nat::NatState& state, std::size_t capture_index, SnapshotInfo info);
   SnapshotScanner(const SnapshotScanner&) = delete;
   SnapshotScanner& operator=(const SnapshotScanner&) = delete;
   ~SnapshotScanner();
@@ -31,18 +31,18 @@ class SnapshotScanner {
  private:
   void write_start();
   void write_rows();
-  void scan_table(const CounterTable& table, std::uint32_t end_slot);
+  void scan_table(const nat::CounterTable& table, std::uint32_t end_slot);
   template <class Table>
   void scan_table(const Table& table, std::uint32_t end_slot);
   template <class Row>
-  void write_entry(RowAddress address, const Row& row);
+  void write_entry(log::RowAddress address, const Row& row);
 
-  NatState& state_;
+  nat::NatState& state_;
   std::size_t capture_index_;
-  SnapshotCapture& capture_;
+  log::SnapshotCapture& capture_;
   SnapshotInfo info_;
-  std::shared_ptr<const Policy> policy_;
-  StagedRules staged_rules_;
+  std::shared_ptr<const nat::Policy> policy_;
+  nat::StagedRules staged_rules_;
   std::vector<std::uint8_t> buffer_;
   std::size_t size_bytes_ = 0;
   std::uint64_t chunk_index_ = 0;
@@ -52,4 +52,4 @@ class SnapshotScanner {
   bool is_finished_ = false;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

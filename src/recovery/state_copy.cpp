@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "nat/row_links.h"
+#include "nat/state/row_links.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
-void copy_state(NatState& source, NatState& destination, const ReplayOptions& options) {
+void copy_state(nat::NatState& source, nat::NatState& destination, const ReplayOptions& options) {
   const std::uint64_t connection_count = source.slots.get_used_count();
   if (connection_count > destination.layout.max_connections) {
     throw TableTooSmallError(fmt::format(
@@ -22,15 +22,15 @@ void copy_state(NatState& source, NatState& destination, const ReplayOptions& op
   destination.extend_loaded_slots(connection_count + 1);
   for (std::uint32_t index = 0; index < source.counters.get_slot_count(); ++index)
     destination.counters.restore(index, source.counters.load(index));
-  for (const TableIndex table_index : kLinkOrder) {
+  for (const nat::TableIndex table_index : nat::kLinkOrder) {
     source.visit_table(table_index, [&]<class Table>(const Table& table, std::uint32_t end_slot) {
       destination.visit_table(table_index, [&]<class Copy>(Copy& copy, std::uint32_t) {
-        if constexpr (std::same_as<Table, Copy> && !std::same_as<Table, CounterTable>) {
-          std::uint32_t last_connection_slot = kNoSlot;
+        if constexpr (std::same_as<Table, Copy> && !std::same_as<Table, nat::CounterTable>) {
+          std::uint32_t last_connection_slot = nat::kNoSlot;
           for (std::uint32_t slot = 0; slot < end_slot; ++slot) {
             const auto [row, batch] = table.load(slot);
-            if (!is_unused_row(row))
-              copy.restore(table_index == kConnectionTable ? ++last_connection_slot : slot, row, batch);
+            if (!log::is_unused_row(row))
+              copy.restore(table_index == nat::kConnectionTable ? ++last_connection_slot : slot, row, batch);
           }
         }
       });
@@ -39,4 +39,4 @@ void copy_state(NatState& source, NatState& destination, const ReplayOptions& op
   FTNAT_ASSERT(destination.rebuild_derived_state(options.thread_count, options.cpus));
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -4,7 +4,7 @@
 #include "base/errors.h"
 #include "recovery/replayer.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 // A saved state has more connections than nat.max_connections.
 class TableTooSmallError : public InputError {
@@ -14,6 +14,6 @@ class TableTooSmallError : public InputError {
 
 // Makes the empty `destination` a state that is ready to run and equals `source`, with its connections in the
 // lowest slots. The layouts differ only in max_connections. Throws TableTooSmallError.
-void copy_state(NatState& source, NatState& destination, const ReplayOptions& options);
+void copy_state(nat::NatState& source, nat::NatState& destination, const ReplayOptions& options);
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -51,12 +51,12 @@ TEST(GroupConfig, PrefixesCoverExactlyTheRange) {
 }
 
 TEST(GroupConfig, OverridesApplyAndAnUnprotectedGroupHasOneNode) {
-  Config config = build_workload_config(Workload(), {});
+  config::Config config = build_workload_config(Workload(), {});
   add_local_nodes(config, "/run/bench", {});
   const std::vector<std::string> overrides = {"replication.enabled=false", "replication.standby=hot"};
-  const Config result = override_config(config, overrides);
+  const config::Config result = override_config(config, overrides);
   EXPECT_EQ(result.nodes.size(), 1);
-  EXPECT_EQ(result.replication.standby, Standby::kHot);
+  EXPECT_EQ(result.replication.standby, config::Standby::kHot);
   EXPECT_EQ(result.nat, config.nat);
   EXPECT_EQ(result.nat.timeouts.udp_ms, 120'000);
 }
@@ -64,10 +64,10 @@ TEST(GroupConfig, OverridesApplyAndAnUnprotectedGroupHasOneNode) {
 TEST(GroupConfig, GroupsWhoseNodesHaveNotStartedShareNoPort) {
   std::set<std::string> addresses;
   for (int round = 0; round < 70; ++round) {
-    Config config;
+    config::Config config;
     add_local_nodes(config, "/run/bench", {});
     ASSERT_TRUE(addresses.insert(config.tunnel.gateway).second);
-    for (const NodeConfig& node : config.nodes) {
+    for (const config::NodeConfig& node : config.nodes) {
       ASSERT_TRUE(addresses.insert(node.host + ":" + std::to_string(node.port)).second);
       ASSERT_TRUE(addresses.insert(node.metrics_address).second);
     }

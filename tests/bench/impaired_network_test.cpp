@@ -17,32 +17,34 @@ constexpr NodeIndex kPeer = 1;
 constexpr int kReset = -1;
 
 // Records the first byte of each payload.
-struct Recorder : PeerListener {
+struct Recorder : group::PeerListener {
   void handle_datagram(NodeIndex /*peer*/, Bytes payload) override { datagrams.push_back(payload[0]); }
   void handle_message(NodeIndex /*peer*/, Bytes payload) override { messages.push_back(payload[0]); }
   void handle_connection_reset(NodeIndex /*peer*/) override { messages.push_back(kReset); }
   std::vector<int> datagrams, messages;
 };
 
-struct FakeNetwork : PeerNetwork {
+struct FakeNetwork : group::PeerNetwork {
   void send_datagram(NodeIndex peer, Bytes payload) override { sent.handle_datagram(peer, payload); }
   bool send_message(NodeIndex peer, Bytes /*header*/, Bytes body) override {
     if (is_accepting) sent.handle_message(peer, body);
     return is_accepting;
   }
   void reset_connection(NodeIndex peer) override { sent.handle_connection_reset(peer); }
-  bool poll(PeerListener& listener, std::uint32_t /*timeout_us*/) override {
+  bool poll(group::PeerListener& listener, std::uint32_t /*timeout_us*/) override {
     if (arrival) std::exchange(arrival, nullptr)(listener);
     return true;
   }
   void wake() override {}
-  std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex /*peer*/) override { return nullptr; }
-  std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t /*timeout_ms*/) override { return nullptr; }
+  std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex /*peer*/) override { return nullptr; }
+  std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t /*timeout_ms*/) override {
+    return nullptr;
+  }
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex /*peer*/) const override { return {}; }
 
   Recorder sent;
   bool is_accepting = true;
-  std::function<void(PeerListener&)> arrival;
+  std::function<void(group::PeerListener&)> arrival;
 };
 
 class ImpairedNetworkTest : public testing::Test {
@@ -52,7 +54,7 @@ class ImpairedNetworkTest : public testing::Test {
     const std::vector<std::uint8_t> payload(size_bytes, value);
     network_->send_datagram(kPeer, Bytes(payload).first(1));
     const bool is_accepted = network_->send_message(kPeer, {}, payload);
-    inner_->arrival = [&](PeerListener& listener) {
+    inner_->arrival = [&](group::PeerListener& listener) {
       listener.handle_datagram(kPeer, Bytes(payload).first(1));
       listener.handle_message(kPeer, payload);
     };
@@ -64,13 +66,14 @@ class ImpairedNetworkTest : public testing::Test {
     control_.is_receive_cut = is_receive_cut;
   }
   void reset_from_peer() {
-    inner_->arrival = [](PeerListener& listener) { listener.handle_connection_reset(kPeer); };
+    inner_->arrival = [](group::PeerListener& listener) { listener.handle_connection_reset(kPeer); };
     network_->poll(received_, 0);
   }
 
   FaultControl control_;
   FakeNetwork* inner_ = new FakeNetwork();
-  std::unique_ptr<PeerNetwork> network_ = impair_network(std::unique_ptr<PeerNetwork>(inner_), control_);
+  std::unique_ptr<group::PeerNetwork> network_ =
+      impair_network(std::unique_ptr<group::PeerNetwork>(inner_), control_);
   Recorder received_;
 };
 

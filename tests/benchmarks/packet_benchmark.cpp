@@ -4,8 +4,8 @@
 #include <random>
 
 #include "base/errors.h"
-#include "nat/firewall.h"
-#include "nat/fragment_cache.h"
+#include "nat/policy/firewall.h"
+#include "nat/translate/fragment_cache.h"
 #include "packet/rewrite.h"
 #include "tests/nat/large_rules.h"
 #include "tests/packet/packet_builder.h"
@@ -26,17 +26,18 @@ void run_on_frames(benchmark::State& state, Process process) {
   std::mt19937 random(1);
   std::vector<ByteVector> buffers(kFrameCount);
   std::vector<Frame> frames(kFrameCount);
-  std::vector<Packet> packets(kFrameCount);
+  std::vector<packet::Packet> packets(kFrameCount);
   for (std::size_t index = 0; index < kFrameCount; ++index) {
-    buffers[index] = build_frame({.protocol = index % 2 == 0 ? Protocol::kTcp : Protocol::kUdp,
-                                  .source = draw_endpoint(random),
-                                  .destination = draw_endpoint(random),
-                                  .tcp_flags = kTcpAck,
-                                  .vlan_ether_types = std::vector<std::uint16_t>(state.range(0), 0x8100),
-                                  .payload = make_payload(32)});
+    buffers[index] =
+        build_frame({.protocol = index % 2 == 0 ? packet::Protocol::kTcp : packet::Protocol::kUdp,
+                     .source = draw_endpoint(random),
+                     .destination = draw_endpoint(random),
+                     .tcp_flags = packet::kTcpAck,
+                     .vlan_ether_types = std::vector<std::uint16_t>(state.range(0), 0x8100),
+                     .payload = make_payload(32)});
     frames[index] = {buffers[index].data(), 0, static_cast<std::uint16_t>(buffers[index].size()),
                      static_cast<Side>(index / 2 % 2)};
-    FTNAT_ASSERT(parse_packet(frames[index], packets[index]) == DropReason::kNone);
+    FTNAT_ASSERT(packet::parse_packet(frames[index], packets[index]) == packet::DropReason::kNone);
   }
   std::vector<std::uint8_t> sequence(kSequenceLength);
   for (std::uint8_t& index : sequence) index = random() % kFrameCount;
@@ -47,14 +48,16 @@ void run_on_frames(benchmark::State& state, Process process) {
 }
 
 void measure_parse(benchmark::State& state) {
-  run_on_frames(state,
-                [](Frame& frame, Packet& packet) { benchmark::DoNotOptimize(parse_packet(frame, packet)); });
+  run_on_frames(state, [](Frame& frame, packet::Packet& packet) {
+    benchmark::DoNotOptimize(packet::parse_packet(frame, packet));
+  });
 }
 BENCHMARK(measure_parse)->ArgName("tags")->Arg(0)->Arg(1);
 
 void measure_rewrite(benchmark::State& state) {
-  run_on_frames(state, [](Frame& frame, Packet& packet) {
-    rewrite_local_endpoint(frame, packet, {packet.flow.key.remote_address, packet.flow.key.remote_port});
+  run_on_frames(state, [](Frame& frame, packet::Packet& packet) {
+    packet::rewrite_local_endpoint(frame, packet,
+                                   {packet.flow.key.remote_address, packet.flow.key.remote_port});
   });
 }
 BENCHMARK(measure_rewrite)->ArgName("tags")->Arg(0);
@@ -64,13 +67,13 @@ BENCHMARK(measure_rewrite)->ArgName("tags")->Arg(0);
 void measure_firewall(benchmark::State& state) {
   std::mt19937 random(1);
   const auto draw_prefix = [&] { return Ipv4Prefix{{static_cast<std::uint32_t>(random() << 8)}, 24}; };
-  std::vector<FirewallRule> rules(state.range(0));
-  for (FirewallRule& rule : rules) {
+  std::vector<nat::FirewallRule> rules(state.range(0));
+  for (nat::FirewallRule& rule : rules) {
     const std::uint16_t port = random();
     rule = {.destinations = {draw_prefix()}, .destination_ports = {{port, port}}};
     if (random() % 4 == 0) rule.sources = {draw_prefix()};
   }
-  const Firewall firewall(rules);
+  const nat::Firewall firewall(rules);
   std::vector<std::pair<Endpoint, Endpoint>> inputs(1 << 16);
   for (auto& [source, destination] : inputs) {
     source = draw_endpoint(random);
@@ -79,31 +82,32 @@ void measure_firewall(benchmark::State& state) {
   }
   while (state.KeepRunningBatch(inputs.size())) {
     for (const auto& [source, destination] : inputs) {
-      benchmark::DoNotOptimize(firewall.find_rule(Side::kInside, Protocol::kTcp, source, destination));
+      benchmark::DoNotOptimize(
+          firewall.find_rule(Side::kInside, packet::Protocol::kTcp, source, destination));
     }
   }
 }
-BENCHMARK(measure_firewall)->Arg(1)->Arg(100)->Arg(10'000)->Arg(kMaxFirewallRuleCount);
+BENCHMARK(measure_firewall)->Arg(1)->Arg(100)->Arg(10'000)->Arg(nat::kMaxFirewallRuleCount);
 
 // The arguments are a RuleShape and the elements of each rule.
-std::vector<FirewallRule> make_rules(const benchmark::State& state) {
-  return make_large_rules(static_cast<RuleShape>(state.range(0)), kMaxFirewallRuleCount, state.range(1));
+std::vector<nat::FirewallRule> make_rules(const benchmark::State& state) {
+  return make_large_rules(static_cast<RuleShape>(state.range(0)), nat::kMaxFirewallRuleCount, state.range(1));
 }
 
 void measure_large_firewall_build(benchmark::State& state) {
-  const std::vector<FirewallRule> rules = make_rules(state);
-  while (state.KeepRunning()) benchmark::DoNotOptimize(Firewall(rules));
+  const std::vector<nat::FirewallRule> rules = make_rules(state);
+  while (state.KeepRunning()) benchmark::DoNotOptimize(nat::Firewall(rules));
 }
 BENCHMARK(measure_large_firewall_build)->ArgsProduct({{0, 1, 2}, {20, 128}})->Unit(benchmark::kMillisecond);
 
 void measure_large_firewall_lookup(benchmark::State& state) {
-  const Firewall firewall(make_rules(state));
+  const nat::Firewall firewall(make_rules(state));
   std::mt19937 random(1);
   while (state.KeepRunning()) {
     Endpoint destination = draw_endpoint(random);
     destination.address.value = 0x0A000000 | destination.address.value >> 8;
     benchmark::DoNotOptimize(
-        firewall.find_rule(Side::kInside, Protocol::kTcp, draw_endpoint(random), destination));
+        firewall.find_rule(Side::kInside, packet::Protocol::kTcp, draw_endpoint(random), destination));
   }
 }
 BENCHMARK(measure_large_firewall_lookup)->ArgsProduct({{0, 1, 2}, {20, 128}});
@@ -112,16 +116,16 @@ BENCHMARK(measure_large_firewall_lookup)->ArgsProduct({{0, 1, 2}, {20, 128}});
 void measure_fragment_cache(benchmark::State& state) {
   const PacketSpec spec = {.payload = make_payload(1992)};
   std::array buffers = {build_fragment_frame(spec, 1000, 2000), build_fragment_frame(spec, 0, 1000)};
-  FragmentCache cache(1);
+  nat::FragmentCache cache(1);
   for (std::uint16_t identification = 0; state.KeepRunning(); ++identification) {
     for (ByteVector& buffer : buffers) {
       write_be16(buffer, 18, identification);
       const Frame frame = {buffer.data(), 0, static_cast<std::uint16_t>(buffer.size())};
-      Packet packet;
-      FTNAT_ASSERT(parse_packet(frame, packet) == DropReason::kNone);
-      const bool is_first = packet.kind == PacketKind::kFirstFragment;
+      packet::Packet packet;
+      FTNAT_ASSERT(packet::parse_packet(frame, packet) == packet::DropReason::kNone);
+      const bool is_first = packet.kind == packet::PacketKind::kFirstFragment;
       benchmark::DoNotOptimize(
-          cache.add_fragment(frame, packet, is_first ? std::optional(Route{}) : std::nullopt, 0));
+          cache.add_fragment(frame, packet, is_first ? std::optional(nat::Route{}) : std::nullopt, 0));
     }
   }
 }

@@ -6,7 +6,7 @@
 #include "config/toml_table.h"
 #include "tests/config/config_errors.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 using testing::HasSubstr;
@@ -80,7 +80,7 @@ TEST(Config, RefusesAndNeverWritesAnEmptyRuleList) {
 
 TEST(Config, RefusesMoreRuleElementsThanTheLimit) {
   const std::string rule = "[[firewall.rule]]\naction = 'deny'\nsource_ports = [";
-  EXPECT_THAT(get_error(kMinimalText + rule + repeat_text("1,", kMaxFirewallElementCount + 1) + "]"),
+  EXPECT_THAT(get_error(kMinimalText + rule + repeat_text("1,", nat::kMaxFirewallElementCount + 1) + "]"),
               HasSubstr("expected 0 to 4194304 prefixes and port ranges"));
 }
 
@@ -121,4 +121,4 @@ TEST(Config, RefusesWhatNoNodeCouldStartWith) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -13,7 +13,7 @@ external_prefixes = ["203.0.113.0/24"]
 // The message with which `text` is refused as the file /f.toml.
 inline std::string get_error(const std::string& text, const std::vector<std::string>& overrides = {}) {
   try {
-    parse_config(text, "/f.toml", overrides);
+    config::parse_config(text, "/f.toml", overrides);
   } catch (const InputError& error) {
     return error.what();
   }

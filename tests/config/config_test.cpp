@@ -4,7 +4,7 @@
 
 #include "tests/config/config_errors.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 using testing::HasSubstr;
@@ -30,11 +30,11 @@ destination_ports = [25, "135-139"]
 key_file = "keys/a \"b\"\\c"
 )",
                                      "/etc/f.toml");
-  EXPECT_EQ(config.layout.filtering, Filtering::kEndpointIndependent);
+  EXPECT_EQ(config.layout.filtering, nat::Filtering::kEndpointIndependent);
   EXPECT_EQ(config.layout.max_connections, 2'000'000U);
   EXPECT_EQ(config.nat.timeouts.udp_ms, 250U);
   EXPECT_EQ(config.nat.firewall_rules.at(0).destination_ports,
-            (std::vector<PortRange>{{25, 25}, {135, 139}}));
+            (std::vector<nat::PortRange>{{25, 25}, {135, 139}}));
   const Config copy = parse_config(format_config(config), "/other/g.toml");
   EXPECT_EQ(copy.layout, config.layout);
   EXPECT_EQ(copy.nat, config.nat);
@@ -98,4 +98,4 @@ TEST(Config, AcceptsBomAndCrlfAndNamesOtherEncodings) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::config

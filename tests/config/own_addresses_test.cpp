@@ -2,7 +2,7 @@
 
 #include "config/config.h"
 
-namespace ftnat {
+namespace ftnat::config {
 namespace {
 
 TEST(OwnAddresses, CoverTheGroupTheNodesAndTheGateway) {
@@ -26,4 +26,4 @@ TEST(OwnAddresses, CoverTheGroupTheNodesAndTheGateway) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::config

@@ -9,15 +9,15 @@
 namespace ftnat::test {
 namespace {
 
-testing::AssertionResult has_only_frame(const TranslationResult& result, const ByteVector& expected,
+testing::AssertionResult has_only_frame(const nat::TranslationResult& result, const ByteVector& expected,
                                         Side side) {
   if (result.frames.size() == 1 && result.frames[0].bytes == expected && result.frames[0].side == side) {
     return testing::AssertionSuccess();
   }
   auto failure = testing::AssertionFailure() << "\nexpected " << testing::PrintToString(expected);
-  for (const EmittedFrame& frame : result.frames)
+  for (const nat::EmittedFrame& frame : result.frames)
     failure << "\nemitted  " << testing::PrintToString(frame.bytes);
-  for (const DropReason reason : result.drops) failure << "\ndropped  " << get_name(reason);
+  for (const packet::DropReason reason : result.drops) failure << "\ndropped  " << packet::get_name(reason);
   return failure;
 }
 
@@ -25,12 +25,12 @@ testing::AssertionResult has_only_frame(const TranslationResult& result, const B
 
 FTNAT_INSTANTIATE_STATEFUL(Stateful);
 
-PacketSpec make_request(Protocol protocol, Endpoint source, Endpoint destination) {
-  if (protocol == Protocol::kIcmp) destination.port = 0;
+PacketSpec make_request(packet::Protocol protocol, Endpoint source, Endpoint destination) {
+  if (protocol == packet::Protocol::kIcmp) destination.port = 0;
   return {.protocol = protocol,
           .source = source,
           .destination = destination,
-          .payload = make_payload(protocol == Protocol::kTcp ? 0 : 21)};
+          .payload = make_payload(protocol == packet::Protocol::kTcp ? 0 : 21)};
 }
 
 PacketSpec make_reply(const PacketSpec& request) {
@@ -55,8 +55,8 @@ PacketSpec make_next_segment(PacketSpec syn, std::uint8_t flags, const PacketSpe
 Conformance::Conformance() { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
 
 void Conformance::start_nat(std::uint64_t seed) {
-  nat_ = std::make_unique<StandaloneNat>(layout, settings, seed);
-  translator_ = std::make_unique<OfflineTranslator>(*nat_, seed);
+  nat_ = std::make_unique<nat::StandaloneNat>(layout, settings, seed);
+  translator_ = std::make_unique<nat::OfflineTranslator>(*nat_, seed);
   batches_.clear();
   folded_batch_count_ = 0;
 }
@@ -75,8 +75,8 @@ void Conformance::collect_batches() {
   }
 }
 
-std::vector<BatchView> Conformance::get_batches() const {
-  std::vector<BatchView> views;
+std::vector<log::BatchView> Conformance::get_batches() const {
+  std::vector<log::BatchView> views;
   views.reserve(batches_.size());
   for (const ByteVector& batch : batches_) views.emplace_back(batch.data());
   return views;
@@ -87,43 +87,44 @@ void Conformance::take_over() {
   if (takeover == Takeover::kNone) return;
   collect_batches();
   const LogPosition position = nat_->get_log().get_position();
-  auto successor = std::make_unique<StandaloneNat>(layout);
+  auto successor = std::make_unique<nat::StandaloneNat>(layout);
   if (takeover == Takeover::kReplay) {
-    ASSERT_TRUE(Replayer(successor->get_state()).replay(get_batches()));
+    ASSERT_TRUE(recovery::Replayer(successor->get_state()).replay(get_batches()));
     folded_batch_count_ = 0;
   } else {
-    SnapshotScanner scanner(nat_->get_state(), 0, {.position = position});
-    SnapshotLoader loader(successor->get_state());
+    recovery::SnapshotScanner scanner(nat_->get_state(), 0, {.position = position});
+    recovery::SnapshotLoader loader(successor->get_state());
     while (!loader.load_chunk(scanner.scan_chunk())) continue;
     ASSERT_TRUE(successor->get_state().rebuild_derived_state(1));
   }
   EXPECT_EQ(successor->get_state().compute_digest(), nat_->get_state().compute_digest());
   successor->resume(position);
-  translator_ = std::make_unique<OfflineTranslator>(*successor, position.epoch + 1, translator_->get_time());
+  translator_ =
+      std::make_unique<nat::OfflineTranslator>(*successor, position.epoch + 1, translator_->get_time());
   nat_ = std::move(successor);
 }
 
-void Conformance::end_connection(const FlowKey& outbound_key) {
+void Conformance::end_connection(const packet::FlowKey& outbound_key) {
   EXPECT_NE(nat_->get_executor().execute(
-                {.type = RecordType::kTermination,
+                {.type = nat::RecordType::kTermination,
                  .subscriber = get_state().find_connection(outbound_key).version.row.subscriber,
                  .input = {outbound_key},
                  .time_ms = translator_->get_time()}),
             0U);
 }
 
-std::vector<NatEvent> Conformance::get_events() {
+std::vector<nat::NatEvent> Conformance::get_events() {
   collect_batches();
-  std::vector<NatEvent> events;
-  for (const BatchView batch : get_batches()) extract_events(batch, events);
+  std::vector<nat::NatEvent> events;
+  for (const log::BatchView batch : get_batches()) nat::extract_events(batch, events);
   return events;
 }
 
-CounterRow Conformance::get_counter(std::uint32_t index) {
+nat::CounterRow Conformance::get_counter(std::uint32_t index) {
   collect_batches();
-  const std::vector<BatchView> batches = get_batches();
-  fold_counters(get_state().counters,
-                std::span(batches).subspan(std::exchange(folded_batch_count_, batches.size())));
+  const std::vector<log::BatchView> batches = get_batches();
+  recovery::fold_counters(get_state().counters,
+                          std::span(batches).subspan(std::exchange(folded_batch_count_, batches.size())));
   return get_state().counters.load(index);
 }
 
@@ -141,7 +142,7 @@ std::string Conformance::send(const PacketSpec& spec, Side side) {
   take_over();
   send_frame(build_frame(spec), side);
   if (result.drops.size() == 1) {
-    return std::string(get_name(result.drops[0])) + (result.frames.empty() ? "" : "+icmp");
+    return std::string(packet::get_name(result.drops[0])) + (result.frames.empty() ? "" : "+icmp");
   }
   if (result.frames.size() != 1 || !result.drops.empty()) return "not exactly one output";
   received = read_translation(spec, result.frames[0].bytes);
@@ -169,7 +170,7 @@ testing::AssertionResult Conformance::is_translated_to(const PacketSpec& spec, c
                         is_inbound ? Side::kInside : Side::kOutside);
 }
 
-testing::AssertionResult Conformance::has_sent_error(Ipv4Address reporter, IcmpMessage message,
+testing::AssertionResult Conformance::has_sent_error(Ipv4Address reporter, packet::IcmpMessage message,
                                                      const PacketSpec& quoted) {
   PacketSpec error = make_icmp_error(reporter, message.type, message.code, quoted);
   error.icmp_sequence_or_mtu = message.next_hop_mtu;

@@ -6,7 +6,7 @@
 
 #include <gtest/gtest.h>
 
-#include "nat/offline_translator.h"
+#include "nat/translate/offline_translator.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat::test {
@@ -21,13 +21,14 @@ constexpr Endpoint kServerOtherPort = {kServer.address, 8443};
 constexpr Endpoint kOtherServer = {{0xC0000202}, 443};
 constexpr Ipv4Address kRouter = {0xC00002FE};
 constexpr Ipv4Address kFirstExternal = {0xCB007100};  // 203.0.113.0
-inline constexpr std::array kProtocols = {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp};
-constexpr std::uint8_t kTcpSynAck = kTcpSyn | kTcpAck;
+inline constexpr std::array kProtocols = {packet::Protocol::kTcp, packet::Protocol::kUdp,
+                                          packet::Protocol::kIcmp};
+constexpr std::uint8_t kTcpSynAck = packet::kTcpSyn | packet::kTcpAck;
 
 // A connection's first packet: a SYN, a UDP datagram or an echo request.
-PacketSpec make_request(Protocol protocol, Endpoint source, Endpoint destination);
+PacketSpec make_request(packet::Protocol protocol, Endpoint source, Endpoint destination);
 inline PacketSpec make_udp(Endpoint source, Endpoint destination) {
-  return make_request(Protocol::kUdp, source, destination);
+  return make_request(packet::Protocol::kUdp, source, destination);
 }
 // The answer of the host that received `request`: a SYN-ACK, a UDP datagram or an echo reply.
 PacketSpec make_reply(const PacketSpec& request);
@@ -50,11 +51,11 @@ class Conformance : public testing::Test {
   [[nodiscard]] GroupTimeMs get_time() const { return translator_->get_time(); }
   // Replaces the engine now, as `takeover` says.
   void take_over();
-  NatState& get_state() { return nat_->get_state(); }
-  void end_connection(const FlowKey& outbound_key);
-  std::vector<NatEvent> get_events();
+  nat::NatState& get_state() { return nat_->get_state(); }
+  void end_connection(const packet::FlowKey& outbound_key);
+  std::vector<nat::NatEvent> get_events();
   // Returns the counter table's row after adding the whole log to it.
-  CounterRow get_counter(std::uint32_t index);
+  nat::CounterRow get_counter(std::uint32_t index);
 
   // Leaves the outputs in `result`. Without a takeover first, since fragments do not survive one.
   void send_frame(const ByteVector& frame, Side side);
@@ -68,22 +69,22 @@ class Conformance : public testing::Test {
   testing::AssertionResult is_translated_to(const PacketSpec& spec, const PacketSpec& expected,
                                             std::optional<Side> ingress = {});
   // Whether the last packet caused only this error from `reporter`, quoting `quoted` unchanged.
-  testing::AssertionResult has_sent_error(Ipv4Address reporter, IcmpMessage message,
+  testing::AssertionResult has_sent_error(Ipv4Address reporter, packet::IcmpMessage message,
                                           const PacketSpec& quoted);
   [[nodiscard]] Side get_ingress(const PacketSpec& spec) const;
 
-  NatLayout layout = {.inside_prefixes = {make_prefix("100.64.0.0/24")}, .max_connections = 1000};
-  NatSettings settings = {.external_prefixes = {make_prefix("203.0.113.0/30")}};
+  nat::NatLayout layout = {.inside_prefixes = {make_prefix("100.64.0.0/24")}, .max_connections = 1000};
+  nat::NatSettings settings = {.external_prefixes = {make_prefix("203.0.113.0/30")}};
   Takeover takeover = Takeover::kNone;
-  TranslationResult result;
+  nat::TranslationResult result;
   PacketSpec received;
 
  private:
   void collect_batches();
-  [[nodiscard]] std::vector<BatchView> get_batches() const;
+  [[nodiscard]] std::vector<log::BatchView> get_batches() const;
 
-  std::unique_ptr<StandaloneNat> nat_;
-  std::unique_ptr<OfflineTranslator> translator_;
+  std::unique_ptr<nat::StandaloneNat> nat_;
+  std::unique_ptr<nat::OfflineTranslator> translator_;
   std::vector<ByteVector> batches_;  // Of all epochs.
   std::size_t folded_batch_count_ = 0;
 };

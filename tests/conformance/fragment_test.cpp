@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t kFragmentBytes = 1000;
 
-std::uint16_t get_identification(const EmittedFrame& frame) { return read_be(frame.bytes, 18, 2); }
+std::uint16_t get_identification(const nat::EmittedFrame& frame) { return read_be(frame.bytes, 18, 2); }
 
 ByteVector build_nth_fragment(const PacketSpec& spec, std::size_t index) {
   return build_fragment_frame(spec, index * kFragmentBytes, (index + 1) * kFragmentBytes);
@@ -31,7 +31,7 @@ class Fragments : public Stateful {
       send_frame(build_nth_fragment(spec, index), get_ingress(spec));
       EXPECT_TRUE(result.drops.empty());
       if (index == 0) expected.identification = get_identification(result.frames.at(0));
-      for (const EmittedFrame& frame : result.frames) actual.push_back(frame.bytes);
+      for (const nat::EmittedFrame& frame : result.frames) actual.push_back(frame.bytes);
     }
     std::vector<ByteVector> expected_frames = {build_nth_fragment(expected, 0)};
     for (const std::size_t index : order) {
@@ -49,7 +49,7 @@ class Fragments : public Stateful {
     std::map<std::uint16_t, std::set<ByteVector>> frames_by_identification;
     for (const std::size_t index : order) {
       send_frame(build_part(spec, index), get_ingress(spec));
-      for (const EmittedFrame& frame : result.frames)
+      for (const nat::EmittedFrame& frame : result.frames)
         frames_by_identification[get_identification(frame)].insert(frame.bytes);
     }
     return std::ranges::any_of(frames_by_identification, [&](const auto& entry) {
@@ -63,7 +63,7 @@ class Fragments : public Stateful {
 FTNAT_INSTANTIATE_STATEFUL(Fragments);
 
 TEST_P(Fragments, AnyOrderIsDeliveredEachWay) {
-  for (const Protocol protocol : kProtocols) {
+  for (const packet::Protocol protocol : kProtocols) {
     const PacketSpec request = make_request(protocol, kSubscriberA, kServer);
     const PacketSpec sent = deliver(request);
     const PacketSpec reply = deliver(make_reply(sent));
@@ -128,7 +128,7 @@ TEST_P(Fragments, LargestDatagramAtTheSmallestMtuSurvivesGapsAndDuplicates) {
 }
 
 TEST_P(Fragments, LargestDatagramHairpinsInRandomOrder) {
-  layout.filtering = Filtering::kEndpointIndependent;
+  layout.filtering = nat::Filtering::kEndpointIndependent;
   const PacketSpec request = make_udp(kSubscriberA, deliver(make_udp(kSubscriberB, kServer)).source);
   const ByteVector payload = make_payload(65507);
   std::vector<std::size_t> order(66);
@@ -163,7 +163,7 @@ TEST_F(Conformance, FragmentsShareTheVerdictOfTheFirst) {
   for (const auto& [index, drop_count] : {std::pair(1, 0), std::pair(0, 2), std::pair(2, 1)}) {
     send_frame(build_nth_fragment(unsolicited, index), Side::kOutside);
     EXPECT_TRUE(result.frames.empty());
-    EXPECT_EQ(result.drops, std::vector(drop_count, DropReason::kUnsolicited));
+    EXPECT_EQ(result.drops, std::vector(drop_count, packet::DropReason::kUnsolicited));
   }
 }
 
@@ -180,7 +180,7 @@ TEST_F(Conformance, ReusedIdentificationDoesNotReachThePreviousSubscriber) {
       send_frame(build_nth_fragment(to_b, index), Side::kOutside);
       ASSERT_EQ(result.frames.size(), index == 0 ? 3U : 0U);
     }
-    for (const EmittedFrame& frame : result.frames)
+    for (const nat::EmittedFrame& frame : result.frames)
       EXPECT_EQ(read_be(frame.bytes, 30, 4), kSubscriberB.address.value);
   }
 }
@@ -191,7 +191,7 @@ TEST_F(Conformance, FragmentWithoutItsFirstTimesOut) {
   advance_seconds(5);
   send_frame(build_nth_fragment(request, 0), Side::kInside);
   EXPECT_EQ(result.frames.size(), 1U);
-  EXPECT_EQ(result.drops, std::vector{DropReason::kFragmentTimeout});
+  EXPECT_EQ(result.drops, std::vector{packet::DropReason::kFragmentTimeout});
 }
 
 TEST_F(Conformance, FragmentFloodIsBoundedAndStarvesNothing) {
@@ -205,11 +205,12 @@ TEST_F(Conformance, FragmentFloodIsBoundedAndStarvesNothing) {
     // One fragment of a real datagram, in the order 2, 3, 1, after every 1,000 of the flood.
     const bool is_real = index % 1001 == 1000;
     send_frame(is_real ? build_nth_fragment(reply, (index / 1001 + 1) % 3) : orphan, Side::kOutside);
-    evicted_count += std::ranges::count(result.drops, DropReason::kFragmentCacheFull);
+    evicted_count += std::ranges::count(result.drops, packet::DropReason::kFragmentCacheFull);
     delivered_count += result.frames.size();
   }
   EXPECT_EQ(delivered_count, 39U);
-  EXPECT_GE(evicted_count, kFloodCount - 39 - FragmentCache::kShardCount * FragmentCache::kDatagramsPerShard);
+  EXPECT_GE(evicted_count,
+            kFloodCount - 39 - nat::FragmentCache::kShardCount * nat::FragmentCache::kDatagramsPerShard);
 }
 
 TEST_P(Fragments, TooBigWithoutDontFragmentIsFragmentedInOrder) {
@@ -232,7 +233,7 @@ TEST_P(Fragments, TooBigWithoutDontFragmentIsFragmentedInOrder) {
 }
 
 TEST_P(Stateful, VlanTagsIpOptionsAndPaddingPass) {
-  for (const Protocol protocol : kProtocols) {
+  for (const packet::Protocol protocol : kProtocols) {
     const PacketSpec plain = make_request(protocol, kSubscriberA, kServer);
     for (const PacketSpec& request : {plain.with(&PacketSpec::vlan_ether_types, {0x8100}),
                                       plain.with(&PacketSpec::vlan_ether_types, {0x88A8, 0x8100}),

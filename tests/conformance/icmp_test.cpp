@@ -17,7 +17,8 @@ TEST_P(Stateful, QueryIdentifiersAreMappedLikePorts) {
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   for (const std::uint8_t type : {8, 13, 17}) {  // Echo, timestamp, address mask.
     const auto deliver_query = [&](Endpoint source) {
-      return deliver(make_request(Protocol::kIcmp, source, kServer).with(&PacketSpec::icmp_type, type));
+      return deliver(
+          make_request(packet::Protocol::kIcmp, source, kServer).with(&PacketSpec::icmp_type, type));
     };
     const PacketSpec from_a = deliver_query(kSubscriberA);
     const PacketSpec from_b = deliver_query(kSubscriberB);
@@ -28,14 +29,15 @@ TEST_P(Stateful, QueryIdentifiersAreMappedLikePorts) {
 }
 
 TEST_F(Conformance, QueriesTowardThePoolAndRepliesFromSubscribersAreDropped) {
-  const Endpoint external = deliver(make_request(Protocol::kIcmp, kSubscriberA, kServer)).source;
-  EXPECT_EQ(send(make_request(Protocol::kIcmp, {kServer.address, external.port}, external)), "unsolicited");
-  EXPECT_EQ(send(make_request(Protocol::kIcmp, kSubscriberB, external)), "unsolicited");
-  EXPECT_EQ(send(make_reply(make_request(Protocol::kIcmp, kServer, kSubscriberA))), "icmp_no_state");
+  const Endpoint external = deliver(make_request(packet::Protocol::kIcmp, kSubscriberA, kServer)).source;
+  EXPECT_EQ(send(make_request(packet::Protocol::kIcmp, {kServer.address, external.port}, external)),
+            "unsolicited");
+  EXPECT_EQ(send(make_request(packet::Protocol::kIcmp, kSubscriberB, external)), "unsolicited");
+  EXPECT_EQ(send(make_reply(make_request(packet::Protocol::kIcmp, kServer, kSubscriberA))), "icmp_no_state");
 }
 
 TEST_P(Stateful, InboundErrorHasItsQuoteRestored) {
-  for (const Protocol protocol : kProtocols) {
+  for (const packet::Protocol protocol : kProtocols) {
     const PacketSpec sent = deliver(make_request(protocol, kSubscriberA, kServer));
     for (const std::uint8_t type : {3, 11, 12}) {
       EXPECT_TRUE(is_translated_to(make_icmp_error(kRouter, type, 0, sent),
@@ -45,7 +47,7 @@ TEST_P(Stateful, InboundErrorHasItsQuoteRestored) {
 }
 
 TEST_P(Stateful, OutboundErrorHasItsQuoteRestoredAndHidesTheReporter) {
-  for (const Protocol protocol : kProtocols) {
+  for (const packet::Protocol protocol : kProtocols) {
     const PacketSpec sent = deliver(make_request(protocol, kSubscriberA, kServer));
     const PacketSpec reply = deliver(make_reply(sent));
     const PacketSpec expected =
@@ -56,7 +58,7 @@ TEST_P(Stateful, OutboundErrorHasItsQuoteRestoredAndHidesTheReporter) {
 }
 
 TEST_P(Stateful, InboundErrorFromAnyAddressPassesAndShowsNoInsideSource) {
-  const PacketSpec sent = deliver(make_request(Protocol::kTcp, kSubscriberA, kServer));
+  const PacketSpec sent = deliver(make_request(packet::Protocol::kTcp, kSubscriberA, kServer));
   const Ipv4Address pool_address = make_address("203.0.113.3");
   const std::pair<Ipv4Address, Ipv4Address> sent_and_shown_reporters[] = {
       {make_address("10.0.0.1"), make_address("10.0.0.1")},
@@ -81,7 +83,7 @@ TEST_P(Stateful, ErrorAboutAnExemptConnectionHidesAnInsideReporter) {
 }
 
 TEST_P(Stateful, FragmentationNeededWithAnyQuoteLengthKeepsItsMtu) {
-  const PacketSpec sent = deliver(make_request(Protocol::kTcp, kSubscriberA, kServer));
+  const PacketSpec sent = deliver(make_request(packet::Protocol::kTcp, kSubscriberA, kServer));
   // 8 bytes of TCP, just short of its checksum, just including it, and an odd length.
   for (const std::size_t quoted_bytes : {28, 36, 38, 39}) {
     const auto make_error = [&](const PacketSpec& quoted) {
@@ -112,7 +114,7 @@ TEST_F(Conformance, ErrorNeedsItsOwnAndTheQuotedIpChecksumButNotTheQuotedTranspo
   ByteVector frame = build_frame(make_icmp_error(kRouter, 3, 3, sent));
   frame.back() ^= 1;
   send_frame(frame, Side::kOutside);
-  EXPECT_EQ(result.drops, std::vector{DropReason::kIcmpBadChecksum});
+  EXPECT_EQ(result.drops, std::vector{packet::DropReason::kIcmpBadChecksum});
   EXPECT_EQ(send(corrupt_quote(sent, 8)), "icmp_bad_checksum");
   EXPECT_TRUE(
       is_translated_to(corrupt_quote(sent, 30), corrupt_quote(restore_source(sent, kSubscriberA), 30)));
@@ -138,7 +140,7 @@ TEST_P(Stateful, ErrorAboutNoConnectionIsDroppedSilently) {
 
 TEST_P(Stateful, ErrorsNeitherRefreshNorDelete) {
   settings.timeouts = {.tcp_transitory_ms = 80'000, .udp_ms = 80'000, .icmp_ms = 80'000};
-  for (const Protocol protocol : kProtocols) {
+  for (const packet::Protocol protocol : kProtocols) {
     const PacketSpec sent = deliver(make_request(protocol, kSubscriberA, kServer));
     const PacketSpec reply = deliver(make_reply(sent));
     advance_seconds(70);
@@ -156,8 +158,8 @@ TEST_P(Stateful, ErrorsNeitherRefreshNorDelete) {
 }
 
 TEST_P(Stateful, ErrorsHairpin) {
-  layout.filtering = Filtering::kEndpointIndependent;
-  for (const Protocol protocol : {Protocol::kUdp, Protocol::kTcp}) {
+  layout.filtering = nat::Filtering::kEndpointIndependent;
+  for (const packet::Protocol protocol : {packet::Protocol::kUdp, packet::Protocol::kTcp}) {
     const Endpoint external_b = deliver(make_request(protocol, kSubscriberB, kServer)).source;
     const PacketSpec request = make_request(protocol, kSubscriberA, external_b);
     const PacketSpec delivered = deliver(request);
@@ -170,7 +172,7 @@ TEST_P(Stateful, ErrorsHairpin) {
 }
 
 TEST_P(Stateful, ErrorFromTheOutsideAboutAHairpinIsDropped) {
-  layout.filtering = Filtering::kEndpointIndependent;
+  layout.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external_b = deliver(make_udp(kSubscriberB, kServer)).source;
   const Endpoint external_a = deliver(make_udp(kSubscriberA, external_b)).source;
   EXPECT_EQ(send(make_icmp_error(kRouter, 3, 3, make_udp(external_a, external_b))), "icmp_no_state");
@@ -180,12 +182,12 @@ TEST_P(Stateful, ExpiredTtlGetsTimeExceededAndOpensNothing) {
   const PacketSpec request = make_udp(kSubscriberA, kServer).with(&PacketSpec::vlan_ether_types, {0x8100});
   for (const std::uint8_t ttl : {0, 1}) {
     EXPECT_EQ(send(request.with(&PacketSpec::ttl, ttl)), "ttl_expired+icmp");
-    EXPECT_TRUE(has_sent_error(kFirstExternal, kTtlExceeded, request.with(&PacketSpec::ttl, ttl)));
+    EXPECT_TRUE(has_sent_error(kFirstExternal, packet::kTtlExceeded, request.with(&PacketSpec::ttl, ttl)));
   }
   EXPECT_TRUE(get_events().empty());
   const PacketSpec reply = make_reply(deliver(request.with(&PacketSpec::ttl, 2))).with(&PacketSpec::ttl, 1);
   EXPECT_EQ(send(reply), "ttl_expired+icmp");
-  EXPECT_TRUE(has_sent_error(reply.destination.address, kTtlExceeded, reply));
+  EXPECT_TRUE(has_sent_error(reply.destination.address, packet::kTtlExceeded, reply));
 }
 
 TEST_F(Conformance, GeneratedErrorsAreRateLimitedForEachDestinationAndMessage) {
@@ -224,11 +226,11 @@ TEST_P(Stateful, TooBigWithDontFragmentGetsFragmentationNeeded) {
   const PacketSpec request = make_udp(kSubscriberA, kServer);
   const PacketSpec reply = make_reply(deliver(resize(request, 1420)));
   EXPECT_EQ(send(resize(request, 1500)), "too_big+icmp");
-  EXPECT_TRUE(has_sent_error(kFirstExternal, make_fragmentation_needed(1420), resize(request, 1500)));
+  EXPECT_TRUE(has_sent_error(kFirstExternal, packet::make_fragmentation_needed(1420), resize(request, 1500)));
   EXPECT_EQ(send(resize(reply, 1492)), "pass");
   EXPECT_EQ(send(resize(reply, 1493)), "too_big+icmp");
-  EXPECT_TRUE(
-      has_sent_error(reply.destination.address, make_fragmentation_needed(1492), resize(reply, 1493)));
+  EXPECT_TRUE(has_sent_error(reply.destination.address, packet::make_fragmentation_needed(1492),
+                             resize(reply, 1493)));
   EXPECT_EQ(send(resize(make_udp(kSubscriberA, reply.destination), 1492)), "pass");  // A hairpin.
 }
 

@@ -14,8 +14,8 @@ class InboundQuota : public Stateful {
  protected:
   // Starts a NAT in which any port of kOtherServer can reach subscriber A, and returns where. Without a
   // static mapping, that takes one connection.
-  Endpoint open_port(Protocol protocol, Filtering filtering) {
-    const bool is_static = filtering == Filtering::kAddressAndPortDependent;
+  Endpoint open_port(packet::Protocol protocol, nat::Filtering filtering) {
+    const bool is_static = filtering == nat::Filtering::kAddressAndPortDependent;
     layout.filtering = filtering;
     settings.static_mappings.assign(is_static, {protocol, kSubscriberA, {kFirstExternal, 80}});
     start_nat();
@@ -31,15 +31,15 @@ class InboundQuota : public Stateful {
   }
 
   // Sends first packets until one is refused. The subscriber answers with answer_flags, unless that is 0.
-  std::string flood(Protocol protocol, Endpoint external, std::uint8_t answer_flags) {
+  std::string flood(packet::Protocol protocol, Endpoint external, std::uint8_t answer_flags) {
     for (std::uint16_t index = 0; index < 3 * kQuota; ++index) {
       const PacketSpec request = make_request(protocol, get_nth_remote(index), external);
       if (std::string verdict = send(request); verdict != "pass") return verdict;
       if (answer_flags == 0) continue;
       const PacketSpec answer = make_reply(received).with(&PacketSpec::tcp_flags, answer_flags);
       deliver(answer);
-      deliver(
-          make_next_segment(request, kTcpAck, answer.with(&PacketSpec::sequence, 6000)));  // A wrong guess.
+      deliver(make_next_segment(request, packet::kTcpAck,
+                                answer.with(&PacketSpec::sequence, 6000)));  // A wrong guess.
     }
     return "pass";
   }
@@ -50,24 +50,26 @@ class InboundQuota : public Stateful {
 FTNAT_INSTANTIATE_STATEFUL(InboundQuota);
 
 TEST_P(InboundQuota, FloodLeavesTheSubscriberItsWholeQuotaAndRate) {
-  const std::pair<Protocol, std::uint8_t> floods[] = {{Protocol::kTcp, 0},
-                                                      {Protocol::kTcp, kTcpSynAck},
-                                                      {Protocol::kTcp, kTcpRst | kTcpAck},
-                                                      {Protocol::kUdp, 0},
-                                                      {Protocol::kUdp, kTcpAck}};
-  const NatSettings defaults = settings;
+  const std::pair<packet::Protocol, std::uint8_t> floods[] = {
+      {packet::Protocol::kTcp, 0},
+      {packet::Protocol::kTcp, kTcpSynAck},
+      {packet::Protocol::kTcp, packet::kTcpRst | packet::kTcpAck},
+      {packet::Protocol::kUdp, 0},
+      {packet::Protocol::kUdp, packet::kTcpAck}};
+  const nat::NatSettings defaults = settings;
   for (const auto& [limit, verdict] :
-       {std::pair(&NatSettings::max_connections_per_subscriber, "connection_quota"),
-        std::pair(&NatSettings::max_connection_rate_per_subscriber, "connection_rate")}) {
+       {std::pair(&nat::NatSettings::max_connections_per_subscriber, "connection_quota"),
+        std::pair(&nat::NatSettings::max_connection_rate_per_subscriber, "connection_rate")}) {
     settings = defaults;
     settings.*limit = kQuota;
-    for (const Filtering filtering : {Filtering::kAddressAndPortDependent, Filtering::kAddressDependent,
-                                      Filtering::kEndpointIndependent}) {
-      if (takeover != Takeover::kNone && filtering == Filtering::kAddressDependent) continue;
+    for (const nat::Filtering filtering :
+         {nat::Filtering::kAddressAndPortDependent, nat::Filtering::kAddressDependent,
+          nat::Filtering::kEndpointIndependent}) {
+      if (takeover != Takeover::kNone && filtering == nat::Filtering::kAddressDependent) continue;
       for (const auto& [protocol, answer_flags] : floods) {
         EXPECT_EQ(flood(protocol, open_port(protocol, filtering), answer_flags), verdict);
         EXPECT_EQ(count_own_connections(), kQuota - 1)
-            << verdict << " " << get_name(protocol) << +answer_flags;
+            << verdict << " " << packet::get_name(protocol) << +answer_flags;
       }
     }
   }
@@ -75,24 +77,24 @@ TEST_P(InboundQuota, FloodLeavesTheSubscriberItsWholeQuotaAndRate) {
 
 TEST_P(InboundQuota, CompletedHandshakesCountAndExpiredOnesDoNot) {
   settings.max_connections_per_subscriber = kQuota;
-  const Endpoint external = open_port(Protocol::kTcp, Filtering::kAddressAndPortDependent);
-  const PacketSpec syn = make_request(Protocol::kTcp, kServer, external);
-  deliver(make_next_segment(syn, kTcpAck, deliver(make_reply(deliver(syn)))));
-  EXPECT_EQ(flood(Protocol::kTcp, external, kTcpSynAck), "connection_quota");
+  const Endpoint external = open_port(packet::Protocol::kTcp, nat::Filtering::kAddressAndPortDependent);
+  const PacketSpec syn = make_request(packet::Protocol::kTcp, kServer, external);
+  deliver(make_next_segment(syn, packet::kTcpAck, deliver(make_reply(deliver(syn)))));
+  EXPECT_EQ(flood(packet::Protocol::kTcp, external, kTcpSynAck), "connection_quota");
   EXPECT_EQ(count_own_connections(), kQuota - 2);
   advance_seconds(400);
   EXPECT_EQ(count_own_connections(), kQuota - 1);
 }
 
 TEST_P(InboundQuota, ResetsOfTheSubscriberKeepNoMappingOpen) {
-  const Endpoint external = open_port(Protocol::kTcp, Filtering::kEndpointIndependent);
+  const Endpoint external = open_port(packet::Protocol::kTcp, nat::Filtering::kEndpointIndependent);
   for (std::uint16_t index = 0; index < 2; ++index) {
     advance_seconds(130);
-    const PacketSpec syn = deliver(make_request(Protocol::kTcp, get_nth_remote(index), external));
-    deliver(make_reply(syn).with(&PacketSpec::tcp_flags, kTcpRst | kTcpAck));
+    const PacketSpec syn = deliver(make_request(packet::Protocol::kTcp, get_nth_remote(index), external));
+    deliver(make_reply(syn).with(&PacketSpec::tcp_flags, packet::kTcpRst | packet::kTcpAck));
   }
   advance_seconds(15);
-  EXPECT_EQ(send(make_request(Protocol::kTcp, get_nth_remote(2), external)), "unsolicited");
+  EXPECT_EQ(send(make_request(packet::Protocol::kTcp, get_nth_remote(2), external)), "unsolicited");
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace ftnat::test {
 namespace {
 
-constexpr std::uint32_t kLargeBlockSize = kDynamicPortCount / 2;
+constexpr std::uint32_t kLargeBlockSize = nat::kDynamicPortCount / 2;
 
 PacketSpec make_nth_udp(Endpoint subscriber, std::uint16_t index) {
   return make_udp({subscriber.address, static_cast<std::uint16_t>(subscriber.port + index)}, kServer);
@@ -15,7 +15,7 @@ PacketSpec make_nth_udp(Endpoint subscriber, std::uint16_t index) {
 Endpoint get_nth_subscriber(std::uint32_t index) { return {{kSubscriberA.address.value + index}, 40000}; }
 
 TEST_P(Stateful, PoolMayBeNonContiguous) {
-  layout.port_block_size = kDynamicPortCount;
+  layout.port_block_size = nat::kDynamicPortCount;
   settings.external_prefixes = {make_prefix("198.51.100.7/32"), make_prefix("203.0.113.8/31")};
   std::set<std::string> addresses;
   for (std::uint32_t index = 0; index < 3; ++index) {
@@ -28,25 +28,26 @@ TEST_P(Stateful, PoolMayBeNonContiguous) {
 }
 
 TEST_P(Stateful, SubscriberAtALimitGetsHostUnreachableAndNothingIsEvicted) {
-  const std::tuple<std::uint32_t NatSettings::*, const char*, NatEventKind> limits[] = {
-      {&NatSettings::max_ports_per_subscriber, "port_quota+icmp", NatEventKind::kPortQuotaExceeded},
-      {&NatSettings::max_connections_per_subscriber, "connection_quota+icmp",
-       NatEventKind::kConnectionQuotaExceeded},
-      {&NatSettings::max_connection_rate_per_subscriber, "connection_rate+icmp",
-       NatEventKind::kConnectionQuotaExceeded}};
-  const NatSettings defaults = settings;
+  const std::tuple<std::uint32_t nat::NatSettings::*, const char*, nat::NatEventKind> limits[] = {
+      {&nat::NatSettings::max_ports_per_subscriber, "port_quota+icmp", nat::NatEventKind::kPortQuotaExceeded},
+      {&nat::NatSettings::max_connections_per_subscriber, "connection_quota+icmp",
+       nat::NatEventKind::kConnectionQuotaExceeded},
+      {&nat::NatSettings::max_connection_rate_per_subscriber, "connection_rate+icmp",
+       nat::NatEventKind::kConnectionQuotaExceeded}};
+  const nat::NatSettings defaults = settings;
   for (const auto& [limit, verdict, event_kind] : limits) {
     settings = defaults;
     settings.*limit = 2;
     start_nat();
     const std::array admitted = {deliver(make_nth_udp(kSubscriberA, 0)),
                                  deliver(make_nth_udp(kSubscriberA, 1))};
-    const PacketSpec refused = make_request(Protocol::kTcp, kSubscriberA, kServer);
+    const PacketSpec refused = make_request(packet::Protocol::kTcp, kSubscriberA, kServer);
     EXPECT_EQ(send(refused), verdict);
-    EXPECT_TRUE(has_sent_error(kFirstExternal, kHostUnreachable, refused));
+    EXPECT_TRUE(has_sent_error(kFirstExternal, packet::kHostUnreachable, refused));
     send_frame(build_frame(refused), Side::kInside);
-    std::vector<NatEvent> events = get_events();
-    std::erase_if(events, [](const NatEvent& event) { return event.kind == NatEventKind::kPortsAllocated; });
+    std::vector<nat::NatEvent> events = get_events();
+    std::erase_if(
+        events, [](const nat::NatEvent& event) { return event.kind == nat::NatEventKind::kPortsAllocated; });
     ASSERT_EQ(events.size(), 1U);
     EXPECT_EQ(std::pair(events[0].kind, events[0].inside_address),
               std::pair(event_kind, kSubscriberA.address));
@@ -60,18 +61,18 @@ TEST_P(Stateful, SubscriberAtALimitGetsHostUnreachableAndNothingIsEvicted) {
 }
 
 TEST_F(Conformance, TwentyShortConnectionsASecondFitTheDefaultQuotas) {
-  const NatLayout default_layout;
+  const nat::NatLayout default_layout;
   layout.max_connections = default_layout.max_connections;
   for (std::uint16_t index = 0; index < 20 * 300; ++index) {
     const PacketSpec syn = make_request(
-        Protocol::kTcp, {kSubscriberA.address, static_cast<std::uint16_t>(1024 + index)}, kServer);
+        packet::Protocol::kTcp, {kSubscriberA.address, static_cast<std::uint16_t>(1024 + index)}, kServer);
     ASSERT_EQ(send(syn), "pass") << "connection " << index;
     const PacketSpec syn_ack = make_reply(received);
     deliver(syn_ack);
-    const PacketSpec ack = make_next_segment(syn, kTcpAck, syn_ack);
+    const PacketSpec ack = make_next_segment(syn, packet::kTcpAck, syn_ack);
     deliver(ack);
-    deliver(ack.with(&PacketSpec::tcp_flags, kTcpFin | kTcpAck));
-    deliver(make_next_segment(syn_ack, kTcpFin | kTcpAck, ack));
+    deliver(ack.with(&PacketSpec::tcp_flags, packet::kTcpFin | packet::kTcpAck));
+    deliver(make_next_segment(syn_ack, packet::kTcpFin | packet::kTcpAck, ack));
     advance_seconds(0.05);
   }
 }
@@ -86,7 +87,7 @@ TEST_P(Stateful, ConnectionRateRefillsEvenly) {
 }
 
 TEST_P(Stateful, InboundPacketAtALimitGetsNoAnswer) {
-  layout.filtering = Filtering::kEndpointIndependent;
+  layout.filtering = nat::Filtering::kEndpointIndependent;
   settings.max_connections_per_subscriber = 1;
   const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
   EXPECT_EQ(send(make_udp(kOtherServer, external)), "connection_quota");
@@ -106,10 +107,10 @@ TEST_P(Stateful, FullPairedAddressDropsAndDoesNotSpill) {
   layout.port_block_size = 64;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   // Static mappings reserve all blocks but the first.
-  for (std::uint32_t port = kFirstDynamicPort + 64; port <= UINT16_MAX; port += 64) {
+  for (std::uint32_t port = nat::kFirstDynamicPort + 64; port <= UINT16_MAX; port += 64) {
     const auto short_port = static_cast<std::uint16_t>(port);
     settings.static_mappings.push_back(
-        {Protocol::kTcp, {kSubscriberB.address, short_port}, {kFirstExternal, short_port}});
+        {packet::Protocol::kTcp, {kSubscriberB.address, short_port}, {kFirstExternal, short_port}});
   }
   for (std::uint16_t index = 0; index < 64; ++index)
     send_frame(build_frame(make_nth_udp(kSubscriberA, index)), Side::kInside);
@@ -122,7 +123,7 @@ TEST_P(Stateful, FullPairedAddressDropsAndDoesNotSpill) {
 TEST_P(Stateful, PortGoesToAnotherSubscriberOnlyAfterTheQuarantine) {
   layout.port_block_size = kLargeBlockSize;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
-  deliver(make_request(Protocol::kIcmp, kSubscriberA, kServer));  // Expires at 67.5 s.
+  deliver(make_request(packet::Protocol::kIcmp, kSubscriberA, kServer));  // Expires at 67.5 s.
   deliver(make_udp(kSubscriberB, kServer));
   advance_seconds(187);
   EXPECT_EQ(send(make_udp(get_nth_subscriber(2), kServer)), "pool_exhausted+icmp");
@@ -131,11 +132,11 @@ TEST_P(Stateful, PortGoesToAnotherSubscriberOnlyAfterTheQuarantine) {
 }
 
 TEST_P(Stateful, ReusingABlockRestartsItsQuarantine) {
-  layout.port_block_size = kDynamicPortCount;
+  layout.port_block_size = nat::kDynamicPortCount;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
-  deliver(make_request(Protocol::kIcmp, kSubscriberA, kServer));
+  deliver(make_request(packet::Protocol::kIcmp, kSubscriberA, kServer));
   advance_seconds(100);
-  deliver(make_request(Protocol::kIcmp, kSubscriberA, kServer));
+  deliver(make_request(packet::Protocol::kIcmp, kSubscriberA, kServer));
   advance_seconds(187);
   EXPECT_EQ(send(make_udp(kSubscriberB, kServer)), "pool_exhausted+icmp");
   advance_seconds(3);
@@ -144,7 +145,7 @@ TEST_P(Stateful, ReusingABlockRestartsItsQuarantine) {
 
 TEST_P(Stateful, ExemptDestinationsAreNotTranslated) {
   settings.exempt_destinations = {{kServer.address, 32}};
-  for (const Protocol protocol : kProtocols) {
+  for (const packet::Protocol protocol : kProtocols) {
     const PacketSpec sent = deliver(make_request(protocol, kSubscriberA, kServer));
     EXPECT_EQ(sent.source, kSubscriberA);
     EXPECT_EQ(deliver(make_reply(sent)).destination, kSubscriberA);
@@ -157,7 +158,7 @@ TEST_P(Stateful, ExemptDestinationsAreNotTranslated) {
 }
 
 TEST_P(Stateful, PoolAddressesAreNeverExempt) {
-  layout.filtering = Filtering::kEndpointIndependent;
+  layout.filtering = nat::Filtering::kEndpointIndependent;
   settings.exempt_destinations = {make_prefix("203.0.0.0/8")};
   const Endpoint external_b = deliver(make_udp(kSubscriberB, kServer)).source;
   EXPECT_TRUE(
@@ -169,11 +170,11 @@ TEST_P(Stateful, AuditEventsCoverBlocksAndNameNoDestination) {
   deliver(make_nth_udp(kSubscriberA, 1).with(&PacketSpec::destination, kOtherServer));
   take_over();
   advance_seconds(500);
-  const std::vector<NatEvent> events = get_events();
+  const std::vector<nat::NatEvent> events = get_events();
   ASSERT_EQ(events.size(), 2U);
   EXPECT_EQ(std::pair(events[0].kind, events[1].kind),
-            std::pair(NatEventKind::kPortsAllocated, NatEventKind::kPortsReleased));
-  for (const NatEvent& event : events) {
+            std::pair(nat::NatEventKind::kPortsAllocated, nat::NatEventKind::kPortsReleased));
+  for (const nat::NatEvent& event : events) {
     EXPECT_EQ(std::pair(event.inside_address, event.external_address),
               std::pair(kSubscriberA.address, external.address));
     EXPECT_TRUE(event.first_port <= external.port && external.port <= event.last_port);
@@ -201,8 +202,8 @@ TEST_P(Stateful, TrafficIsCountedForEachSubscriberAndDirection) {
   deliver(make_udp(kSubscriberA, kServer));
   deliver(make_reply(sent).with(&PacketSpec::payload, make_payload(972)));
   EXPECT_EQ(send(make_udp(kOtherServer, sent.source)), "unsolicited");
-  const CounterRow outbound = get_counter(get_traffic_counter(1, Side::kInside));
-  const CounterRow inbound = get_counter(get_traffic_counter(1, Side::kOutside));
+  const nat::CounterRow outbound = get_counter(nat::get_traffic_counter(1, Side::kInside));
+  const nat::CounterRow inbound = get_counter(nat::get_traffic_counter(1, Side::kOutside));
   EXPECT_EQ(std::tuple(outbound.packet_count, outbound.byte_count, inbound.packet_count, inbound.byte_count),
             std::tuple(2U, 98U, 1U, 1000U));
 }

@@ -8,7 +8,7 @@ namespace ftnat::test {
 namespace {
 
 TEST_P(Stateful, MappingIsEndpointIndependent) {
-  for (const Protocol protocol : kProtocols) {
+  for (const packet::Protocol protocol : kProtocols) {
     const PacketSpec first = deliver(make_request(protocol, kSubscriberA, kServer));
     EXPECT_TRUE(settings.external_prefixes[0].contains(first.source.address));
     for (const Endpoint server : {kServerOtherPort, kOtherServer}) {
@@ -22,7 +22,7 @@ TEST_P(Stateful, SubscriberKeepsOneAddressAcrossProtocolsAndBlocks) {
   layout.port_block_size = 2;
   std::set<Ipv4Address> addresses;
   for (std::uint16_t port = 1; port <= 4; ++port) {
-    for (const Protocol protocol : kProtocols) {
+    for (const packet::Protocol protocol : kProtocols) {
       addresses.insert(deliver(make_request(protocol, {kSubscriberA.address, port}, kServer)).source.address);
     }
   }
@@ -32,7 +32,7 @@ TEST_P(Stateful, SubscriberKeepsOneAddressAcrossProtocolsAndBlocks) {
 TEST_P(Stateful, PortsAreNotOverloaded) {
   layout.port_block_size = 4;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
-  for (const Protocol protocol : kProtocols) {
+  for (const packet::Protocol protocol : kProtocols) {
     std::set<Endpoint> endpoints;
     for (std::uint16_t index = 0; index < 12; ++index) {
       const Endpoint source = {{kSubscriberA.address.value + index % 2},
@@ -56,13 +56,13 @@ TEST_P(Stateful, TwoSubscribersShareASourcePortAndOneSocketSendsTwoQueries) {
 }
 
 TEST_P(Stateful, FilteringIsSelectable) {
-  const std::tuple<Filtering, const char*, const char*> cases[] = {
+  const std::tuple<nat::Filtering, const char*, const char*> cases[] = {
       // The verdicts for another port of the same server, and for another server.
-      {Filtering::kAddressAndPortDependent, "unsolicited", "unsolicited"},
-      {Filtering::kAddressDependent, "pass", "unsolicited"},
-      {Filtering::kEndpointIndependent, "pass", "pass"}};
+      {nat::Filtering::kAddressAndPortDependent, "unsolicited", "unsolicited"},
+      {nat::Filtering::kAddressDependent, "pass", "unsolicited"},
+      {nat::Filtering::kEndpointIndependent, "pass", "pass"}};
   for (const auto& [filtering, other_port_verdict, other_server_verdict] : cases) {
-    for (const Protocol protocol : {Protocol::kUdp, Protocol::kTcp}) {
+    for (const packet::Protocol protocol : {packet::Protocol::kUdp, packet::Protocol::kTcp}) {
       layout.filtering = filtering;
       start_nat();
       const PacketSpec request = deliver(make_request(protocol, kSubscriberA, kServer));
@@ -71,16 +71,18 @@ TEST_P(Stateful, FilteringIsSelectable) {
       EXPECT_EQ(send(make_request(protocol, kOtherServer, request.source)), other_server_verdict);
       EXPECT_EQ(received.destination, kSubscriberA);
       // RFC 7857 section 6: a mapping admits only its own protocol.
-      const Protocol other_protocol = protocol == Protocol::kUdp ? Protocol::kTcp : Protocol::kUdp;
+      const packet::Protocol other_protocol =
+          protocol == packet::Protocol::kUdp ? packet::Protocol::kTcp : packet::Protocol::kUdp;
       EXPECT_EQ(send(make_request(other_protocol, kServer, request.source)), "unsolicited");
     }
   }
 }
 
 TEST_P(Stateful, FilteringTellsApartOnePortOnADrainingAndAnActiveAddress) {
-  layout.port_block_size = kDynamicPortCount / 2 + 1;  // One block on each address.
+  layout.port_block_size = nat::kDynamicPortCount / 2 + 1;  // One block on each address.
   layout.max_connections = settings.max_ports_per_subscriber = 10'000;
-  for (const Filtering filtering : {Filtering::kAddressDependent, Filtering::kEndpointIndependent}) {
+  for (const nat::Filtering filtering :
+       {nat::Filtering::kAddressDependent, nat::Filtering::kEndpointIndependent}) {
     layout.filtering = filtering;
     settings.external_prefixes = {make_prefix("203.0.113.0/32")};
     start_nat();
@@ -106,8 +108,8 @@ TEST_P(Stateful, FilteringTellsApartOnePortOnADrainingAndAnActiveAddress) {
 }
 
 TEST_P(Stateful, IdleEntriesExpireNeverEarlyAndAtMostAnEighthLate) {
-  const std::tuple<Protocol, std::uint16_t, double> default_timeouts[] = {
-      {Protocol::kUdp, 443, 300}, {Protocol::kUdp, 53, 30}, {Protocol::kIcmp, 0, 60}};
+  const std::tuple<packet::Protocol, std::uint16_t, double> default_timeouts[] = {
+      {packet::Protocol::kUdp, 443, 300}, {packet::Protocol::kUdp, 53, 30}, {packet::Protocol::kIcmp, 0, 60}};
   for (const auto& [protocol, port, timeout_s] : default_timeouts) {
     const PacketSpec reply =
         make_reply(deliver(make_request(protocol, kSubscriberA, {kServer.address, port})));
@@ -129,7 +131,7 @@ TEST_P(Stateful, OutboundPacketsRefresh) {
 }
 
 TEST_P(Stateful, RemoteHostsCannotKeepAMappingOpen) {
-  layout.filtering = Filtering::kEndpointIndependent;
+  layout.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
   advance_seconds(300);
   EXPECT_EQ(send(make_udp(kOtherServer, external)), "pass");
@@ -155,7 +157,7 @@ TEST_P(Stateful, LoweredTimeoutAppliesFromTheNextRefresh) {
 }
 
 TEST_P(Stateful, HairpinShowsEachSubscriberTheOthersExternalEndpoint) {
-  for (const Protocol protocol : {Protocol::kUdp, Protocol::kTcp}) {
+  for (const packet::Protocol protocol : {packet::Protocol::kUdp, packet::Protocol::kTcp}) {
     const Endpoint external_a = deliver(make_request(protocol, kSubscriberA, kServer)).source;
     const Endpoint external_b = deliver(make_request(protocol, kSubscriberB, kServer)).source;
     // As in hole punching, the first packet is filtered and opens the sender's own filter.
@@ -175,7 +177,7 @@ TEST_P(Stateful, HairpinReachesTheSendersOwnMapping) {
 }
 
 TEST_F(Conformance, HairpinWaitsForBothLegsAndAReplyForItsConnection) {
-  layout.filtering = Filtering::kEndpointIndependent;
+  layout.filtering = nat::Filtering::kEndpointIndependent;
   const auto get_required_batch = [&](const PacketSpec& spec) {
     deliver(spec);
     return result.frames.at(0).required_batch;
@@ -193,12 +195,12 @@ TEST_F(Conformance, HairpinWaitsForBothLegsAndAReplyForItsConnection) {
 
 TEST_P(Stateful, StaticMappingAdmitsAnyRemoteAndTranslatesBothWays) {
   constexpr Endpoint kExternal = {kFirstExternal, 80};
-  settings.static_mappings = {{Protocol::kTcp, kSubscriberA, kExternal}};
-  const PacketSpec request = deliver(make_request(Protocol::kTcp, kServer, kExternal));
+  settings.static_mappings = {{packet::Protocol::kTcp, kSubscriberA, kExternal}};
+  const PacketSpec request = deliver(make_request(packet::Protocol::kTcp, kServer, kExternal));
   EXPECT_EQ(request.destination, kSubscriberA);
   EXPECT_EQ(deliver(make_reply(request)).source, kExternal);
-  EXPECT_EQ(deliver(make_request(Protocol::kTcp, kSubscriberA, kOtherServer)).source, kExternal);
-  EXPECT_EQ(deliver(make_request(Protocol::kTcp, kSubscriberB, kExternal)).destination, kSubscriberA);
+  EXPECT_EQ(deliver(make_request(packet::Protocol::kTcp, kSubscriberA, kOtherServer)).source, kExternal);
+  EXPECT_EQ(deliver(make_request(packet::Protocol::kTcp, kSubscriberB, kExternal)).destination, kSubscriberA);
   EXPECT_EQ(send(make_udp(kServer, kExternal)), "unsolicited");
   EXPECT_EQ(deliver(make_udp(kSubscriberA, kServer)).source.address, kExternal.address);
 }
@@ -207,8 +209,8 @@ TEST_P(Stateful, NoConnectionIsOpenedToAnOwnAddress) {
   constexpr Endpoint kExternal = {kFirstExternal, 80};
   layout.own_addresses = {kServer.address, kOtherServer.address, kFirstExternal};
   settings.exempt_destinations = {{kOtherServer.address, 32}};
-  settings.static_mappings = {{Protocol::kUdp, kSubscriberB, kExternal}};
-  for (const Protocol protocol : kProtocols) {
+  settings.static_mappings = {{packet::Protocol::kUdp, kSubscriberB, kExternal}};
+  for (const packet::Protocol protocol : kProtocols) {
     for (const Endpoint destination : {kServer, kOtherServer}) {
       const PacketSpec request = make_request(protocol, kSubscriberA, destination);
       EXPECT_EQ(send(request), "invalid_destination");
@@ -222,7 +224,7 @@ TEST_P(Stateful, NoConnectionIsOpenedToAnOwnAddress) {
 }
 
 TEST_F(Conformance, InsideAddressesNeitherLeaveNorEnter) {
-  layout.filtering = Filtering::kEndpointIndependent;
+  layout.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
   const std::tuple<Endpoint, Endpoint, Side, const char*> cases[] = {
       {kOtherServer, kServer, Side::kInside, "source_not_inside"},
@@ -236,7 +238,7 @@ TEST_F(Conformance, InsideAddressesNeitherLeaveNorEnter) {
     EXPECT_EQ(send(spec, side), verdict);
     EXPECT_EQ(send(spec.with(&PacketSpec::ttl, 1), side), verdict);
     send_frame(build_fragment_frame(spec, 16, 32), side);
-    EXPECT_EQ(get_name(result.drops.at(0)), verdict);
+    EXPECT_EQ(packet::get_name(result.drops.at(0)), verdict);
   }
 }
 

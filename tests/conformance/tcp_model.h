@@ -23,34 +23,34 @@ class TcpModel {
     return state_ == State::kEstablished && !has_sent_fin_ && !has_peer_fin_;
   }
   // Whether `segment` would change this end's state or deliver data.
-  [[nodiscard]] bool accepts(const TcpSegment& segment) const;
-  void receive(const TcpSegment& segment);
+  [[nodiscard]] bool accepts(const packet::TcpSegment& segment) const;
+  void receive(const packet::TcpSegment& segment);
 
   void connect();
   void send_data();
   void send_fin();
-  void send_keepalive() { send(kTcpAck, send_next_); }
+  void send_keepalive() { send(packet::kTcpAck, send_next_); }
   void retransmit();
   void abort();
   // Forgets the connection without a segment, as a reboot or the end of TIME-WAIT does.
   void discard();
 
-  std::vector<TcpSegment> output;
+  std::vector<packet::TcpSegment> output;
 
  private:
-  [[nodiscard]] bool is_in_window(const TcpSegment& segment) const;
-  [[nodiscard]] bool acknowledges_own_syn(const TcpSegment& segment) const;
+  [[nodiscard]] bool is_in_window(const packet::TcpSegment& segment) const;
+  [[nodiscard]] bool acknowledges_own_syn(const packet::TcpSegment& segment) const;
   std::uint32_t draw() { return (*random_)(); }
   void choose_isn();
-  void record_peer_syn(const TcpSegment& syn, bool accepts_data);
+  void record_peer_syn(const packet::TcpSegment& syn, bool accepts_data);
   void send(std::uint8_t flags, std::uint32_t sequence, std::uint32_t length = 0);
-  void send_reset(const TcpSegment& cause);
-  void receive_in_listen(const TcpSegment& segment);
-  void receive_in_syn_sent(const TcpSegment& segment);
-  void receive_data(const TcpSegment& segment);
+  void send_reset(const packet::TcpSegment& cause);
+  void receive_in_listen(const packet::TcpSegment& segment);
+  void receive_in_syn_sent(const packet::TcpSegment& segment);
+  void receive_data(const packet::TcpSegment& segment);
 
   struct Cookie {
-    TcpSegment syn;
+    packet::TcpSegment syn;
     std::uint8_t window_scale;
   };
 
@@ -61,7 +61,7 @@ class TcpModel {
   std::uint32_t send_unacknowledged_ = 0;
   std::uint32_t send_next_ = 0;
   std::uint32_t receive_next_ = 0;
-  std::vector<TcpSegment> early_segments_;
+  std::vector<packet::TcpSegment> early_segments_;
   std::uint8_t window_scale_ = 0;
   std::uint8_t peer_window_scale_ = 0;
   bool has_sent_fin_ = false;

@@ -17,29 +17,29 @@ class TcpProperty : public Conformance {
  protected:
   TcpProperty() {
     layout.max_connections = 4;
-    settings.static_mappings = {{Protocol::kTcp, kSubscriberA, kExternal}};
+    settings.static_mappings = {{packet::Protocol::kTcp, kSubscriberA, kExternal}};
   }
 
   // The tracker reads no payload, so none is built.
-  std::string send_segment(Side side, const TcpSegment& segment) {
-    PacketSpec spec = side == Side::kInside ? make_request(Protocol::kTcp, kSubscriberA, kServer)
-                                            : make_request(Protocol::kTcp, kServer, kExternal);
+  std::string send_segment(Side side, const packet::TcpSegment& segment) {
+    PacketSpec spec = side == Side::kInside ? make_request(packet::Protocol::kTcp, kSubscriberA, kServer)
+                                            : make_request(packet::Protocol::kTcp, kServer, kExternal);
     spec.tcp_flags = segment.flags;
     spec.sequence = segment.sequence;
     spec.acknowledgment = segment.acknowledgment;
-    if ((segment.flags & kTcpSyn) != 0) spec.tcp_options = {1, 3, 3, segment.window_scale};
-    const FlowInput input = {
+    if ((segment.flags & packet::kTcpSyn) != 0) spec.tcp_options = {1, 3, 3, segment.window_scale};
+    const packet::FlowInput input = {
         {(side == Side::kInside ? kSubscriberA : kExternal).address, kServer.address,
-         (side == Side::kInside ? kSubscriberA : kExternal).port, kServer.port, Protocol::kTcp, side},
+         (side == Side::kInside ? kSubscriberA : kExternal).port, kServer.port, packet::Protocol::kTcp, side},
         segment};
-    const Connection before = get_state().find_connection(input.key).version.row;
+    const nat::Connection before = get_state().find_connection(input.key).version.row;
     send_frame(build_frame(spec), side);
     // The workers' fast path must agree with the state machine.
     if (before.has_key(input.key) &&
         before.is_steady(input, get_time(), get_state().get_policy().get_timeouts())) {
       EXPECT_TRUE(result.drops.empty() && get_state().find_connection(input.key).version.row == before);
     }
-    return result.drops.empty() ? "pass" : std::string(get_name(result.drops[0]));
+    return result.drops.empty() ? "pass" : std::string(packet::get_name(result.drops[0]));
   }
 
   Side draw_side() { return static_cast<Side>(random() % 2); }
@@ -54,7 +54,7 @@ class TcpEndpoints : public TcpProperty {
 
   struct Transit {
     Side sender;
-    TcpSegment segment;
+    packet::TcpSegment segment;
     std::string verdict;  // Empty before the NAT. A dropped segment travels on, to ask the receiver.
   };
 
@@ -66,7 +66,7 @@ class TcpEndpoints : public TcpProperty {
 
   void collect_output() {
     for (const Side side : {Side::kInside, Side::kOutside}) {
-      for (const TcpSegment& segment : std::exchange(ends[to_index(side)].output, {}))
+      for (const packet::TcpSegment& segment : std::exchange(ends[to_index(side)].output, {}))
         network.push_back({side, segment, ""});
     }
   }
@@ -100,7 +100,7 @@ class TcpEndpoints : public TcpProperty {
       end.send_data();
     } else {
       const std::size_t index = random() % network.size();
-      const bool is_syn = (network[index].segment.flags & kTcpSyn) != 0;
+      const bool is_syn = (network[index].segment.flags & packet::kTcpSyn) != 0;
       if (choice >= 98) {
         network.erase(network.begin() + index);
       } else if (choice >= (is_syn ? 80 : 94)) {
@@ -135,7 +135,8 @@ class TcpEndpoints : public TcpProperty {
   // with SYN cookies, they would revive the old connection at the endpoints too.
   void run_connection() {
     collect_output();
-    std::erase_if(network, [](const Transit& transit) { return (transit.segment.flags & kTcpSyn) != 0; });
+    std::erase_if(network,
+                  [](const Transit& transit) { return (transit.segment.flags & packet::kTcpSyn) != 0; });
     const std::size_t client = random() % 2;
     history += "next connection\n";
     ends[client].connect();
@@ -180,16 +181,16 @@ class TcpRecords : public TcpProperty {
   void establish(std::uint8_t window_scale) {
     start_nat();
     sequences = {101, 501};
-    ASSERT_EQ(send_segment(Side::kInside, {100, 0, 0, kTcpSyn, window_scale}), "pass");
+    ASSERT_EQ(send_segment(Side::kInside, {100, 0, 0, packet::kTcpSyn, window_scale}), "pass");
     ASSERT_EQ(send_segment(Side::kOutside, {500, 101, 0, kTcpSynAck, window_scale}), "pass");
-    ASSERT_EQ(send_next(Side::kInside, kTcpAck), "pass");
+    ASSERT_EQ(send_next(Side::kInside, packet::kTcpAck), "pass");
   }
 
   // Sends from `side` after moving its sequence number by `distance`, and acknowledges the other's last
   // segment.
   std::string send_next(Side side, std::uint8_t flags, std::uint32_t distance = 0) {
     const std::uint32_t sequence = sequences[to_index(side)] + distance;
-    const bool is_syn = (flags & kTcpSyn) != 0;
+    const bool is_syn = (flags & packet::kTcpSyn) != 0;
     std::string verdict = send_segment(side, {sequence, sequences[to_index(get_opposite(side))], 0, flags,
                                               static_cast<std::uint8_t>(random() % 15)});
     if (verdict == "pass") sequences[to_index(side)] = sequence + is_syn;
@@ -213,7 +214,8 @@ class TcpRecords : public TcpProperty {
 
 TEST_F(TcpRecords, OrdinaryConnectionCostsFiveRecords) {
   establish(7);
-  for (const std::uint8_t flags : {kTcpAck, std::uint8_t{kTcpFin | kTcpAck}, kTcpAck}) {
+  for (const std::uint8_t flags :
+       {packet::kTcpAck, std::uint8_t{packet::kTcpFin | packet::kTcpAck}, packet::kTcpAck}) {
     for (const Side side : {Side::kInside, Side::kOutside}) EXPECT_EQ(send_next(side, flags, 1000), "pass");
   }
   EXPECT_EQ(get_record_count(), 5U);
@@ -223,38 +225,39 @@ TEST_F(TcpRecords, RepeatedSynsAndResetsCostFewRecords) {
   for (const Side side : {Side::kInside, Side::kOutside}) {
     establish(7);
     const auto original_sequences = sequences;
-    EXPECT_LE(count_records([&] { send_next(side, kTcpSyn, random()); }), 63U);
+    EXPECT_LE(count_records([&] { send_next(side, packet::kTcpSyn, random()); }), 63U);
     sequences = original_sequences;
-    EXPECT_EQ(send_next(side, kTcpAck), "pass");
+    EXPECT_EQ(send_next(side, packet::kTcpAck), "pass");
     establish(7);
     EXPECT_LE(count_records([&] { send_next(side, kTcpSynAck, random()); }), 63U);
     establish(7);
     EXPECT_LE(count_records([&] {
-                for (const std::uint8_t flags : {kTcpRst, kTcpAck}) EXPECT_EQ(send_next(side, flags), "pass");
+                for (const std::uint8_t flags : {packet::kTcpRst, packet::kTcpAck})
+                  EXPECT_EQ(send_next(side, flags), "pass");
               }),
               18U);
     advance_seconds(7000);
-    EXPECT_EQ(send_next(side, kTcpAck), "pass");
+    EXPECT_EQ(send_next(side, packet::kTcpAck), "pass");
   }
 }
 
 TEST_F(TcpRecords, ForgedSynFloodDoesNotKeepTheSubscriberFromReconnecting) {
   establish(7);
   for (std::uint32_t index = 0; index < 1000; ++index)
-    send_segment(Side::kOutside, {index << 20, 0, 0, kTcpSyn});
-  EXPECT_EQ(send_next(Side::kInside, kTcpSyn, 1U << 30), "pass");
+    send_segment(Side::kOutside, {index << 20, 0, 0, packet::kTcpSyn});
+  EXPECT_EQ(send_next(Side::kInside, packet::kTcpSyn, 1U << 30), "pass");
   EXPECT_EQ(send_next(Side::kOutside, kTcpSynAck, 1U << 31), "pass");
-  for (const Side side : {Side::kInside, Side::kOutside}) EXPECT_EQ(send_next(side, kTcpAck), "pass");
+  for (const Side side : {Side::kInside, Side::kOutside}) EXPECT_EQ(send_next(side, packet::kTcpAck), "pass");
 }
 
 TEST_F(TcpRecords, TupleIsReusedThirtyTimesASecond) {
   for (const Side client : {Side::kInside, Side::kOutside}) {
     establish(7);
     for (int index = 0; index < 100; ++index) {
-      ASSERT_EQ(send_next(client, kTcpRst), "pass");
-      ASSERT_EQ(send_next(client, kTcpSyn, random()), "pass");
+      ASSERT_EQ(send_next(client, packet::kTcpRst), "pass");
+      ASSERT_EQ(send_next(client, packet::kTcpSyn, random()), "pass");
       ASSERT_EQ(send_next(get_opposite(client), kTcpSynAck, random()), "pass");
-      ASSERT_EQ(send_next(client, kTcpAck), "pass");
+      ASSERT_EQ(send_next(client, packet::kTcpAck), "pass");
       advance_seconds(0.034);
     }
   }
@@ -267,7 +270,7 @@ TEST_F(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
     establish(window_scale);
     const auto send_round = [&] {
       for (const Side side : {Side::kInside, Side::kOutside})
-        ASSERT_EQ(send_next(side, kTcpAck, 250'000), "pass");
+        ASSERT_EQ(send_next(side, packet::kTcpAck, 250'000), "pass");
     };
     EXPECT_LE(count_records(send_round, 5000), 255U);
     EXPECT_LE(count_records(send_round, 5000), 64U);
@@ -276,16 +279,21 @@ TEST_F(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
 
 // Each seed repeats a short random program, since a flood needs a cycle of states.
 TEST_F(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
-  constexpr std::array<std::uint8_t, 6> kFlags = {kTcpSyn, kTcpSynAck,        kTcpAck,
-                                                  kTcpAck, kTcpFin | kTcpAck, kTcpRst | kTcpAck};
+  constexpr std::array<std::uint8_t, 6> kFlags = {packet::kTcpSyn,
+                                                  kTcpSynAck,
+                                                  packet::kTcpAck,
+                                                  packet::kTcpAck,
+                                                  packet::kTcpFin | packet::kTcpAck,
+                                                  packet::kTcpRst | packet::kTcpAck};
   for (std::uint32_t seed = 0; seed < 200; ++seed) {
     random.seed(seed);
     establish(random() % 15);
     std::vector<std::tuple<Side, std::uint8_t, std::uint32_t>> program;
     if (seed % 4 == 0) {
       const Side client = draw_side();
-      program = {
-          {client, kTcpSyn, random()}, {get_opposite(client), kTcpSynAck, random()}, {client, kTcpAck, 0}};
+      program = {{client, packet::kTcpSyn, random()},
+                 {get_opposite(client), kTcpSynAck, random()},
+                 {client, packet::kTcpAck, 0}};
     }
     for (std::uint32_t count = 1 + random() % 6; count > 0; --count) {
       const std::array<std::uint32_t, 4> distances = {0, 1U << 31, ~0U, (1U << (19 + random() % 12)) + 1};

@@ -5,7 +5,7 @@
 #include "fleet/member_pool.h"
 #include "tests/fleet/address_model.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 void run_reliable_rounds(AddressModel& model) {
@@ -122,13 +122,14 @@ TEST_F(AddressPlannerTest, GivesAReplacementItsOwnClaimBeforeItAddsAnAddress) {
 }
 
 TEST(FleetAddresses, OmitTheStaticMappingsOfAnAddressThatIsNotGranted) {
-  const StaticMapping granted{.external = *parse_endpoint("192.0.2.1:80")};
-  const NatSettings settings{.external_prefixes = {*parse_prefix("192.0.2.0/24")},
-                             .static_mappings = {{.external = *parse_endpoint("192.0.2.200:80")}, granted}};
-  const NatSettings restricted = restrict_to_addresses(settings, *parse_address_set("192.0.2.0/25"));
+  const nat::StaticMapping granted{.external = *parse_endpoint("192.0.2.1:80")};
+  const nat::NatSettings settings{
+      .external_prefixes = {*parse_prefix("192.0.2.0/24")},
+      .static_mappings = {{.external = *parse_endpoint("192.0.2.200:80")}, granted}};
+  const nat::NatSettings restricted = restrict_to_addresses(settings, *parse_address_set("192.0.2.0/25"));
   EXPECT_EQ(restricted.external_prefixes, std::vector{*parse_prefix("192.0.2.0/25")});
   EXPECT_EQ(restricted.static_mappings, std::vector{granted});
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -5,7 +5,7 @@
 #include "fleet/controller.h"
 #include "fleet/member_pool.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 constexpr std::size_t kMachineCount = 7;
@@ -228,4 +228,4 @@ bool AddressModel::are_groups_complete() const {
   });
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -6,7 +6,7 @@
 
 #include "fleet/desired_state.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 
 class AddressModel {
  public:
@@ -69,4 +69,4 @@ class AddressModel {
   std::string violation_;
 };
 
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 // The sets of these tests lie in the last 64 addresses, where a range's end exceeds 32 bits.
@@ -39,4 +39,4 @@ TEST(AddressSet, FormatsTheFewestPrefixes) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::fleet

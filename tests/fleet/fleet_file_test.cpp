@@ -6,7 +6,7 @@
 #include "base/errors.h"
 #include "fleet/member_config.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 using testing::HasSubstr;
@@ -89,17 +89,18 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
 
 TEST(FleetFile, AllowsTheSameSubscriberAddressesOnAnotherVlan) {
   const Fleet fleet = parse_edited_file("100.65.0.0/16\"]", "100.64.0.0/16\"]\nvlan = 7");
-  EXPECT_EQ(fleet.shards.at("south").config.datapath.xdp.vlans, std::vector{VlanTags{0x8100'0007}});
+  EXPECT_EQ(fleet.shards.at("south").config.datapath.xdp.vlans, std::vector{port::VlanTags{0x8100'0007}});
 }
 
 TEST(FleetFile, GeneratesAGroupFileFromDefaultsOverridesAndSlots) {
   const Fleet fleet = parse_original_file();
   const auto generate = [&](const std::string& shard) {
-    return parse_config(format_config(make_group_config(fleet.local, fleet, shard, make_shard_placement())),
-                        "/group/ftnat.toml");
+    return config::parse_config(
+        config::format_config(make_group_config(fleet.local, fleet, shard, make_shard_placement())),
+        "/group/ftnat.toml");
   };
   EXPECT_EQ(generate("north").layout.port_block_size, 128);
-  const Config config = generate("south");
+  const config::Config config = generate("south");
   EXPECT_EQ(config.layout.port_block_size, 32);
   EXPECT_EQ(config.replication.key_file, "/group/ftnat.key");
   EXPECT_EQ(config.nodes[1].worker_cpus, std::vector{2});
@@ -139,11 +140,11 @@ TEST(FleetFile, KeepsAStoredFileThatWouldBeRefusedAsANewOne) {
 }
 
 TEST(FleetKeys, DependOnTheShardAndTheFleetKey) {
-  const SharedKey fleet_key = generate_shared_key();
+  const peer::SharedKey fleet_key = peer::generate_shared_key();
   EXPECT_EQ(derive_shard_key(fleet_key, "north"), derive_shard_key(fleet_key, "north"));
   EXPECT_NE(derive_shard_key(fleet_key, "north"), derive_shard_key(fleet_key, "south"));
-  EXPECT_NE(derive_shard_key(fleet_key, "north"), derive_shard_key(generate_shared_key(), "north"));
+  EXPECT_NE(derive_shard_key(fleet_key, "north"), derive_shard_key(peer::generate_shared_key(), "north"));
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::fleet

@@ -8,7 +8,7 @@
 #include "fleet/controller.h"
 #include "fleet/status.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 std::string get_machine_name(std::size_t index) { return fmt::format("m{:04}", index); }
@@ -367,4 +367,4 @@ TEST(FleetHealth, IgnoresTheReportOfADeposedPrimary) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::fleet

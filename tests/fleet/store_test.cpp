@@ -7,10 +7,10 @@
 #include <thread>
 
 #include "base/child_process.h"
+#include "base/socket.h"
 #include "fleet/fleet_file.h"
-#include "io/socket.h"
 
-namespace ftnat {
+namespace ftnat::fleet {
 namespace {
 
 std::string get_url(const FileDescriptor& socket) {
@@ -97,4 +97,4 @@ TEST_F(FleetStoreTest, GivesEachBootstrapToOneAgentProcess) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::fleet

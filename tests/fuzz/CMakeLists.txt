@@ -1,11 +1,7 @@
 # Each <name>_fuzzer.cpp defines LLVMFuzzerTestOneInput and may use every layer. The asan preset links it with
 # libFuzzer (see scripts/fuzz); other builds link it with a seeded random driver. Both give a short CTest run.
-set(layers)
-foreach(layer base packet log nat recovery group io config telemetry node fleet bench)
-  if(TARGET ftnat_${layer})
-    list(APPEND layers ftnat_${layer})
-  endif()
-endforeach()
+set(layers ${FTNAT_LAYERS} bench)
+list(TRANSFORM layers PREPEND ftnat_)
 
 add_library(fuzz_driver INTERFACE)
 target_include_directories(fuzz_driver INTERFACE ${PROJECT_SOURCE_DIR})

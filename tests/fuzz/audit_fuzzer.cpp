@@ -2,15 +2,15 @@
 // decoder.
 #include <xxhash.h>
 
+#include "audit/audit_port_history.h"
 #include "base/errors.h"
-#include "telemetry/audit_port_history.h"
 
 namespace ftnat {
 namespace {
 
 // Builds a block with a valid checksum and small field values, so that spans and records interact.
 std::vector<std::uint8_t> build_block(Bytes input) {
-  AuditBlock block;
+  audit::AuditBlock block;
   for (; input.size() >= 6; input = input.subspan(6)) {
     if (input[0] % 2 == 0) {
       const LogPosition predecessor{input[1] % 4U, input[2]};
@@ -22,27 +22,28 @@ std::vector<std::uint8_t> build_block(Bytes input) {
                              input[0] / 16U,
                              static_cast<ClockError>(input[0] % 16)});
     } else {
-      const auto kind = static_cast<NatEventKind>(1 + input[2] % 2);
+      const auto kind = static_cast<nat::NatEventKind>(1 + input[2] % 2);
       block.records.push_back({input[1], {input[3], {input[4] % 4U}, {input[5] % 2U}, 0, 0, kind}});
     }
   }
   std::vector<std::uint8_t> bytes;
-  encode_audit_block(block, bytes);
+  audit::encode_audit_block(block, bytes);
   return bytes;
 }
 
 void process_block(Bytes bytes) {
-  const std::optional<AuditBlock> block = decode_audit_block(bytes);
+  const std::optional<audit::AuditBlock> block = audit::decode_audit_block(bytes);
   if (!block) return;
-  const std::vector<AuditFile> files = {{.spans = block->spans, .records = block->records}};
-  const AuditCoverage coverage = compute_coverage(files);
-  for (const AuditSpan& span : block->spans) FTNAT_ASSERT(coverage.contains(span.last));
-  for (const Holding& holding : build_holdings(collect_events(files, coverage), coverage)) {
-    FTNAT_ASSERT(holding.allocation.kind == NatEventKind::kPortsAllocated);
+  const std::vector<audit::AuditFile> files = {{.spans = block->spans, .records = block->records}};
+  const audit::AuditCoverage coverage = audit::compute_coverage(files);
+  for (const audit::AuditSpan& span : block->spans) FTNAT_ASSERT(coverage.contains(span.last));
+  for (const audit::Holding& holding :
+       audit::build_holdings(audit::collect_events(files, coverage), coverage)) {
+    FTNAT_ASSERT(holding.allocation.kind == nat::NatEventKind::kPortsAllocated);
   }
-  const PortHistory history(files, {}, {.time = {100, 1099}});
+  const audit::PortHistory history(files, {}, {.time = {100, 1099}});
   if (history.is_empty()) return;
-  const LookupResult result = history.look_up();
+  const audit::LookupResult result = history.look_up();
   FTNAT_ASSERT(!result.warnings.empty() || history.get_extent().last_ms >= 1099);
 }
 
@@ -51,7 +52,7 @@ void process_block(Bytes bytes) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   std::vector<std::uint8_t> bytes(data, data + size);
-  if (size >= ftnat::kAuditBlockHeaderBytes) {
+  if (size >= ftnat::audit::kAuditBlockHeaderBytes) {
     const std::uint64_t checksum = XXH3_64bits(data + sizeof checksum, size - sizeof checksum);
     std::memcpy(bytes.data(), &checksum, sizeof checksum);
   }

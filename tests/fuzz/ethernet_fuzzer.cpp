@@ -1,19 +1,19 @@
 // The XDP port's Ethernet and ARP parsers. A packet that parses must survive being built and parsed again.
 #include "base/errors.h"
-#include "io/xdp/ethernet.h"
+#include "port/xdp/ethernet.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace ftnat;
-  for (const std::uint32_t stripped_tag : {0U, make_vlan_tag(kEtherTypeServiceVlan, 10)}) {
-    const std::optional<EthernetFrame> frame = parse_ethernet({data, size}, stripped_tag);
+  for (const std::uint32_t stripped_tag : {0U, port::make_vlan_tag(port::kEtherTypeServiceVlan, 10)}) {
+    const std::optional<port::EthernetFrame> frame = port::parse_ethernet({data, size}, stripped_tag);
     if (!frame) continue;
     FTNAT_ASSERT(frame->payload.size() >= 2 && frame->payload.data() + frame->payload.size() == data + size);
-    const std::optional<ArpPacket> packet = parse_arp(*frame);
+    const std::optional<port::ArpPacket> packet = port::parse_arp(*frame);
     if (!packet) continue;
-    const ControlFrame built = build_arp_frame(frame->header, *packet);
-    const EthernetFrame parsed = parse_ethernet(built).value();
+    const port::ControlFrame built = port::build_arp_frame(frame->header, *packet);
+    const port::EthernetFrame parsed = port::parse_ethernet(built).value();
     FTNAT_ASSERT(parsed.header.tags == frame->header.tags);
-    FTNAT_ASSERT(build_arp_frame(parsed.header, parse_arp(parsed).value()) == built);
+    FTNAT_ASSERT(port::build_arp_frame(parsed.header, port::parse_arp(parsed).value()) == built);
   }
   return 0;
 }

@@ -10,18 +10,19 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::string text =
       "[[machine]]\nname='a'\nhost='a'\n[[machine]]\nname='b'\nhost='b'\n[[machine]]\nname='c'\nhost='c'\n"
       "[[shard]]\nname='s'\nnat.inside_prefixes='100.64.0.0/24'\nnat.external_prefixes='198.18.0.0/28'\n";
-  Fleet fleet;
+  fleet::Fleet fleet;
   try {
-    fleet = parse_fleet(text.append(data, data + size), "fuzz.toml");
+    fleet = fleet::parse_fleet(text.append(data, data + size), "fuzz.toml");
   } catch (const InputError&) {
     return 0;
   }
-  FleetState state;
+  fleet::FleetState state;
   for (const auto& [name, machine] : fleet.machines) state.reports[name] = {};
-  const Placement placement = plan_placement(fleet, state, {});
+  const fleet::Placement placement = fleet::plan_placement(fleet, state, {});
   FTNAT_ASSERT(placement.shards.size() == fleet.shards.size());
   for (const auto& [name, shard] : placement.shards) {
-    parse_config(format_config(make_group_config(fleet.local, fleet, name, shard)), "ftnat.toml");
+    config::parse_config(config::format_config(fleet::make_group_config(fleet.local, fleet, name, shard)),
+                         "ftnat.toml");
   }
   return 0;
 }

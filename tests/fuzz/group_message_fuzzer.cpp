@@ -10,12 +10,12 @@
 namespace ftnat {
 namespace {
 
-class Environment final : public PeerNetwork, public StateHost {
+class Environment final : public group::PeerNetwork, public group::StateHost {
  public:
   explicit Environment(Bytes input) : input_(input) {}
   [[nodiscard]] bool has_input() const { return !input_.empty(); }
 
-  bool poll(PeerListener& listener, std::uint32_t) override {
+  bool poll(group::PeerListener& listener, std::uint32_t) override {
     const NodeIndex peer = 1 + draw_below(2);
     const std::uint64_t kind = draw_below(8);
     std::vector<std::uint8_t> payload = kind < 5    ? build_heartbeat(peer)
@@ -29,25 +29,27 @@ class Environment final : public PeerNetwork, public StateHost {
     clock_ns += draw_below(16) * 1'000'000;
     return true;
   }
-  void send_datagram(NodeIndex, Bytes payload) override { sent_ = load_unaligned<Heartbeat>(payload.data()); }
+  void send_datagram(NodeIndex, Bytes payload) override {
+    sent_ = load_unaligned<group::Heartbeat>(payload.data());
+  }
   bool send_message(NodeIndex, Bytes header, Bytes body) override {
-    if (const auto ack = parse_ack(header)) session_ = ack->session;
-    FTNAT_ASSERT(body.empty() || BatchView::parse(body));
+    if (const auto ack = group::parse_ack(header)) session_ = ack->session;
+    FTNAT_ASSERT(body.empty() || log::BatchView::parse(body));
     return true;
   }
   void reset_connection(NodeIndex) override {}
   void wake() override {}
-  std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex) override { return nullptr; }
-  std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t) override { return nullptr; }
+  std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex) override { return nullptr; }
+  std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t) override { return nullptr; }
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex) const override { return std::nullopt; }
 
-  [[nodiscard]] StateStatus get_state_status() const override { return StateStatus::kReady; }
+  [[nodiscard]] group::StateStatus get_state_status() const override { return group::StateStatus::kReady; }
   bool fetch_state(NodeIndex, LogPosition position) override {
     log.reset(position);
     return true;
   }
   [[nodiscard]] bool is_healthy() const override { return true; }
-  [[nodiscard]] HostBacklog get_backlog() const override { return {}; }
+  [[nodiscard]] group::HostBacklog get_backlog() const override { return {}; }
   void set_committed_batch(BatchIndex batch) override {
     FTNAT_ASSERT(batch <= log.get_last_batch());
     log.release_batches(batch);
@@ -59,7 +61,8 @@ class Environment final : public PeerNetwork, public StateHost {
   void start_primary(Epoch epoch) override { epoch_ = epoch; }
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return 0; }
   bool seal_batch() override {
-    return log.append(BatchView(build_batch({.position = {epoch_, log.get_last_batch() + 1}}, {}).data()));
+    return log.append(
+        log::BatchView(log::build_batch({.position = {epoch_, log.get_last_batch() + 1}}, {}).data()));
   }
   void set_emit_deadline(MonotonicNs) override {}
   bool stop_primary() override { return true; }
@@ -70,7 +73,7 @@ class Environment final : public PeerNetwork, public StateHost {
   void cancel_drain() override {}
   [[nodiscard]] Epoch get_fence_epoch() const override { return 0; }
 
-  BatchLog log{4096};
+  log::BatchLog log{4096};
   MonotonicNs clock_ns = 1;
 
  private:
@@ -85,13 +88,13 @@ class Environment final : public PeerNetwork, public StateHost {
   static std::vector<std::uint8_t> copy_bytes(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
 
   std::vector<std::uint8_t> build_heartbeat(NodeIndex peer) {
-    Heartbeat heartbeat{.state_flags = static_cast<std::uint16_t>(draw_below(32)),
-                        .sequence = ++sequence_,
-                        .sent_ns = clock_ns,
-                        .echo_sent_ns = sent_.sent_ns,
-                        .position = draw_position(),
-                        .committed_batch = draw_below(256),
-                        .synced_batch = draw_below(256)};
+    group::Heartbeat heartbeat{.state_flags = static_cast<std::uint16_t>(draw_below(32)),
+                               .sequence = ++sequence_,
+                               .sent_ns = clock_ns,
+                               .echo_sent_ns = sent_.sent_ns,
+                               .position = draw_position(),
+                               .committed_batch = draw_below(256),
+                               .synced_batch = draw_below(256)};
     const Epoch epoch = sent_.state.promised_epoch + draw_below(2);
     heartbeat.state = {.incarnations = sent_.state.incarnations,
                        .promised_epoch = epoch,
@@ -101,9 +104,9 @@ class Environment final : public PeerNetwork, public StateHost {
                        .granted_request_ns = sent_.sent_ns,
                        .session = session_,
                        .switchover_id = draw_below(2),
-                       .standing = static_cast<Standing>(draw_below(5)),
-                       .activity = static_cast<Activity>(draw_below(5)),
-                       .session_state = static_cast<SessionState>(draw_below(4)),
+                       .standing = static_cast<group::Standing>(draw_below(5)),
+                       .activity = static_cast<group::Activity>(draw_below(5)),
+                       .session_state = static_cast<group::SessionState>(draw_below(4)),
                        .can_stand = draw_below(2) == 0,
                        .requests_lease = draw_below(2) == 0,
                        .requests_recovery = draw_below(2) == 0};
@@ -112,22 +115,22 @@ class Environment final : public PeerNetwork, public StateHost {
   }
 
   std::vector<std::uint8_t> build_ack(NodeIndex peer) {
-    return copy_bytes(get_object_bytes(Ack{.nonce = peer,
-                                           .session = draw_below(3),
-                                           .epoch = epoch_,
-                                           .position = draw_position(),
-                                           .is_stored = 1}));
+    return copy_bytes(get_object_bytes(group::Ack{.nonce = peer,
+                                                  .session = draw_below(3),
+                                                  .epoch = epoch_,
+                                                  .position = draw_position(),
+                                                  .is_stored = 1}));
   }
 
   std::vector<std::uint8_t> build_batches() {
-    auto payload =
-        copy_bytes(get_object_bytes(BatchesHeader{.session = session_, .committed_batch = draw_below(256)}));
-    std::ranges::copy(build_batch({.position = draw_position()}, {}), std::back_inserter(payload));
+    auto payload = copy_bytes(
+        get_object_bytes(group::BatchesHeader{.session = session_, .committed_batch = draw_below(256)}));
+    std::ranges::copy(log::build_batch({.position = draw_position()}, {}), std::back_inserter(payload));
     return payload;
   }
 
   Bytes input_;
-  Heartbeat sent_;
+  group::Heartbeat sent_;
   std::uint64_t sequence_ = 0;
   std::uint64_t session_ = 0;
   Epoch epoch_ = 0;
@@ -138,10 +141,11 @@ class Environment final : public PeerNetwork, public StateHost {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   ftnat::Environment environment({data, size});
-  ftnat::Member member({.bootstrap = true, .nonce = 100, .read_clock = [&] { return environment.clock_ns; }},
-                       environment, environment.log, environment);
+  ftnat::group::Member member(
+      {.bootstrap = true, .nonce = 100, .read_clock = [&] { return environment.clock_ns; }}, environment,
+      environment.log, environment);
   while (environment.has_input() && !member.has_stopped()) member.step(0);
-  const ftnat::MemberStatus status = member.get_status();
+  const ftnat::group::MemberStatus status = member.get_status();
   FTNAT_ASSERT(status.is_protected == status.reason.empty());
   return 0;
 }

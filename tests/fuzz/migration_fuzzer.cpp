@@ -17,9 +17,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::vector<std::uint8_t*> bytes;
   for (auto& [name, file] : image) {
     for (MutableBytes rest = file.bytes; !rest.empty(); rest = rest.subspan(units.back().size())) {
-      units.push_back(rest.first(load_unaligned<version1::UnitHeader>(rest.data()).size_bytes));
-      if (units.back().size() == sizeof(version1::BatchHeader)) continue;  // An empty batch.
-      for (std::uint8_t& byte : units.back().subspan(sizeof(version1::UnitHeader))) bytes.push_back(&byte);
+      units.push_back(rest.first(load_unaligned<recovery::version1::UnitHeader>(rest.data()).size_bytes));
+      if (units.back().size() == sizeof(recovery::version1::BatchHeader)) continue;  // An empty batch.
+      for (std::uint8_t& byte : units.back().subspan(sizeof(recovery::version1::UnitHeader)))
+        bytes.push_back(&byte);
     }
   }
   for (std::size_t offset = 0; offset + 3 <= std::min(size, 3 * kMaxEditCount); offset += 3)
@@ -27,13 +28,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ranges::for_each(units, repair_checksum);
   simulation::MemoryDisk disk(std::move(image), [] {});
   try {
-    migrate_state_directory(disk, get_version1_layout());
+    recovery::migrate_state_directory(disk, get_version1_layout());
   } catch (const InputError&) {
     return 0;
   }
   // Either the old files are still there, or the snapshot that replaced them loads.
-  NatState state(get_version1_layout(), 1);
+  nat::NatState state(get_version1_layout(), 1);
   FTNAT_ASSERT(disk.list_files().size() == original.size() ||
-               DiskStore(disk).load(state).position.batch != 0);
+               recovery::DiskStore(disk).load(state).position.batch != 0);
   return 0;
 }

@@ -2,23 +2,23 @@
 #include <sys/socket.h>
 
 #include "base/errors.h"
-#include "io/peer/message_stream.h"
+#include "peer/message_stream.h"
 
 namespace ftnat {
 namespace {
 
-void feed_handshake(Handshake& handshake, Bytes input) {
+void feed_handshake(peer::Handshake& handshake, Bytes input) {
   while (const std::size_t size = std::min(handshake.get_expected_size(), input.size())) {
     handshake.consume_input(input.first(size));
     input = input.subspan(size);
   }
-  FTNAT_ASSERT(handshake.get_state() != Handshake::State::kAuthenticated);
-  if (handshake.get_state() == Handshake::State::kAwaitingProof)
-    find_incompatibility({}, handshake.get_peer_items());
+  FTNAT_ASSERT(handshake.get_state() != peer::Handshake::State::kAuthenticated);
+  if (handshake.get_state() == peer::Handshake::State::kAwaitingProof)
+    peer::find_incompatibility({}, handshake.get_peer_items());
 }
 
 void feed_stream(Bytes input) {
-  static MessageStream stream;
+  static peer::MessageStream stream;
   std::array<int, 2> sockets{};
   check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), "socketpair");
   const FileDescriptor wire(sockets[1]);
@@ -32,8 +32,9 @@ void feed_stream(Bytes input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace ftnat;
-  const Identity identity{1, {}, {{"format", "1"}}};
-  for (Handshake handshake : {Handshake(identity), Handshake(identity, 0, Purpose::kLink)}) {
+  const peer::Identity identity{1, {}, {{"format", "1"}}};
+  for (peer::Handshake handshake :
+       {peer::Handshake(identity), peer::Handshake(identity, 0, peer::Purpose::kLink)}) {
     feed_handshake(handshake, {data, size});
   }
   feed_stream({data, size});

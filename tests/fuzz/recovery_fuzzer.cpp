@@ -27,14 +27,14 @@ Sample create_sample() {
   const Buffer snapshot = history.take_snapshot(0);
   for (Bytes rest = snapshot; !rest.empty(); rest = rest.subspan(sample.chunks.back().size())) {
     sample.chunks.emplace_back(rest.begin(),
-                               rest.begin() + load_unaligned<ChunkHeader>(rest.data()).size_bytes);
+                               rest.begin() + load_unaligned<recovery::ChunkHeader>(rest.data()).size_bytes);
   }
-  const auto add_batch = [&](BatchView batch) {
+  const auto add_batch = [&](log::BatchView batch) {
     sample.batches.emplace_back(batch.get_bytes().begin(), batch.get_bytes().end());
   };
   add_batch(history.run_batch());
   history.nat.reload(history.nat.get_state().get_policy().get_settings());
-  BatchLog& log = history.nat.get_log();
+  log::BatchLog& log = history.nat.get_log();
   for (const BatchIndex index : {log.get_last_batch() - 1, log.get_last_batch()})
     add_batch(log.get_batch(index));
   add_batch(history.run_batch());
@@ -44,53 +44,55 @@ Sample create_sample() {
 void edit_sample(Sample& sample, Bytes edits) {
   std::vector<std::uint8_t*> bytes;
   for (Buffer& chunk : sample.chunks) {
-    for (std::uint8_t& byte : std::span(chunk).subspan(sizeof(ChunkHeader))) bytes.push_back(&byte);
+    for (std::uint8_t& byte : std::span(chunk).subspan(sizeof(recovery::ChunkHeader))) bytes.push_back(&byte);
   }
   for (Buffer& batch : sample.batches) {
-    for (std::uint8_t& byte : std::span(batch).subspan(sizeof(BatchHeader))) bytes.push_back(&byte);
+    for (std::uint8_t& byte : std::span(batch).subspan(sizeof(log::BatchHeader))) bytes.push_back(&byte);
   }
   constexpr std::size_t kMaxEditCount = 8;
   for (std::size_t offset = 0; offset + 3 <= std::min(edits.size(), 3 * kMaxEditCount); offset += 3) {
     *bytes[load_unaligned<std::uint16_t>(&edits[offset]) % bytes.size()] = edits[offset + 2];
   }
   for (Buffer& chunk : sample.chunks) {
-    const auto header = load_unaligned<ChunkHeader>(chunk.data());
-    finish_chunk(header.kind, header.index, chunk);
+    const auto header = load_unaligned<recovery::ChunkHeader>(chunk.data());
+    recovery::finish_chunk(header.kind, header.index, chunk);
   }
-  for (Buffer& batch : sample.batches) finish_batch(load_unaligned<BatchHeader>(batch.data()), batch);
+  for (Buffer& batch : sample.batches)
+    log::finish_batch(load_unaligned<log::BatchHeader>(batch.data()), batch);
 }
 
 // Loads the snapshot into an empty state, or as a diff into the state of the earlier snapshot.
-bool load_sample(NatState& state, const Sample& sample, bool uses_diff) try {
+bool load_sample(nat::NatState& state, const Sample& sample, bool uses_diff) try {
   Buffer snapshot;
   for (const Buffer& chunk : sample.chunks) snapshot.insert(snapshot.end(), chunk.begin(), chunk.end());
-  SnapshotLoader(state).load_snapshot(uses_diff ? sample.earlier_snapshot : snapshot);
+  recovery::SnapshotLoader(state).load_snapshot(uses_diff ? sample.earlier_snapshot : snapshot);
   const bool is_valid = state.rebuild_derived_state(1);
   if (!uses_diff) return is_valid;
-  const ReplayOptions options;
-  SnapshotDiff diff(state);
+  const recovery::ReplayOptions options;
+  recovery::SnapshotDiff diff(state);
   diff.compute(snapshot, 1);
-  return diff.apply([&]() -> const ReplayOptions& { return options; });
-} catch (const SnapshotError&) {
+  return diff.apply([&]() -> const recovery::ReplayOptions& { return options; });
+} catch (const recovery::SnapshotError&) {
   return false;
 }
 
 void recover_from(const Sample& sample, bool uses_diff) {
-  StandaloneNat nat(SampleHistory::get_layout());
-  NatState& state = nat.get_state();
+  nat::StandaloneNat nat(SampleHistory::get_layout());
+  nat::NatState& state = nat.get_state();
   if (!load_sample(state, sample, uses_diff)) return;
   for (const Buffer& bytes : sample.batches) {
-    const auto batch = BatchView::parse(bytes);
+    const auto batch = log::BatchView::parse(bytes);
     if (!batch) return;
-    std::vector<NatEvent> events;
-    extract_events(*batch, events);
+    std::vector<nat::NatEvent> events;
+    nat::extract_events(*batch, events);
     Buffer stripped;
-    append_state_records(*batch, stripped);
-    FTNAT_ASSERT(BatchView::parse(stripped));
-    fold_counters(state.counters, {&*batch, 1});
-    if (!Replayer(state).replay({&*batch, 1})) return;
+    nat::append_state_records(*batch, stripped);
+    FTNAT_ASSERT(log::BatchView::parse(stripped));
+    recovery::fold_counters(state.counters, {&*batch, 1});
+    if (!recovery::Replayer(state).replay({&*batch, 1})) return;
   }
-  nat.resume({1, std::max<BatchIndex>(parse_snapshot_info(sample.chunks[0]).value().position.batch, 100)});
+  nat.resume(
+      {1, std::max<BatchIndex>(recovery::parse_snapshot_info(sample.chunks[0]).value().position.batch, 100)});
   for (const GroupTimeMs now : {10'000, 20'000}) nat.advance_time(now);
 }
 

@@ -3,7 +3,7 @@
 #include <sys/prctl.h>
 
 #include "base/errors.h"
-#include "nat/offline_translator.h"
+#include "nat/translate/offline_translator.h"
 #include "recovery/replayer.h"
 #include "tests/packet/packet_builder.h"
 
@@ -20,24 +20,27 @@ constexpr std::array<Ipv4Address, 8> kAddresses = {{{0x64400000},
                                                     {0xE0000001}}};
 constexpr Ipv4Prefix kInside = {kAddresses[0], 30};
 constexpr Ipv4Address kExempt = kAddresses[4];
-constexpr std::array kProtocols = {Protocol::kUdp, Protocol::kTcp, Protocol::kIcmp};
+constexpr std::array kProtocols = {packet::Protocol::kUdp, packet::Protocol::kTcp, packet::Protocol::kIcmp};
 
 class Program {
  public:
   explicit Program(Bytes input)
       : input_(input),
-        layout_{{kInside}, kDynamicPortCount / (1 + draw(2)), 4 + draw(32), static_cast<Filtering>(draw(3))},
+        layout_{{kInside},
+                nat::kDynamicPortCount / (1 + draw(2)),
+                4 + draw(32),
+                static_cast<nat::Filtering>(draw(3))},
         nat_(layout_, draw_settings(), 1),
         translator_(nat_, 1) {}
 
   void run() {
     while (!input_.empty()) run_step();
     nat_.seal_batch();
-    std::vector<BatchView> batches;
+    std::vector<log::BatchView> batches;
     for (BatchIndex index = 1; index <= nat_.get_log().get_last_batch(); ++index)
       batches.push_back(nat_.get_log().get_batch(index));
-    NatState replica(layout_, 1);
-    FTNAT_ASSERT(Replayer(replica).replay(batches));
+    nat::NatState replica(layout_, 1);
+    FTNAT_ASSERT(recovery::Replayer(replica).replay(batches));
     FTNAT_ASSERT(replica.compute_digest() == nat_.get_state().compute_digest());
   }
 
@@ -56,13 +59,14 @@ class Program {
     return {kAddresses[draw(kAddresses.size())], static_cast<std::uint16_t>(52 + draw(3))};
   }
 
-  NatSettings draw_settings() {
-    NatSettings settings = {.external_prefixes = {{kAddresses[5], static_cast<std::uint8_t>(32 - draw(2))}},
-                            .max_ports_per_subscriber = 8 - draw(8),
-                            .max_connection_rate_per_subscriber = draw(8),
-                            .inside_mtu = static_cast<std::uint16_t>(576 + draw(1000)),
-                            .outside_mtu = static_cast<std::uint16_t>(576 + draw(1000)),
-                            .timeouts = {8000, 4000, 2000, 4000, 1000, 1000 + 1000 * draw(4), 2000}};
+  nat::NatSettings draw_settings() {
+    nat::NatSettings settings = {
+        .external_prefixes = {{kAddresses[5], static_cast<std::uint8_t>(32 - draw(2))}},
+        .max_ports_per_subscriber = 8 - draw(8),
+        .max_connection_rate_per_subscriber = draw(8),
+        .inside_mtu = static_cast<std::uint16_t>(576 + draw(1000)),
+        .outside_mtu = static_cast<std::uint16_t>(576 + draw(1000)),
+        .timeouts = {8000, 4000, 2000, 4000, 1000, 1000 + 1000 * draw(4), 2000}};
     if (draw(2) == 1) settings.exempt_destinations = {{kExempt, 32}};
     if (draw(2) == 1)
       settings.static_mappings = {{kProtocols[draw(2)], {kAddresses[0], 53}, {kAddresses[5], 53}}};
@@ -79,7 +83,7 @@ class Program {
         spec_ = received_;
         std::swap(spec_.source, spec_.destination);
         spec_.acknowledgment = std::exchange(spec_.sequence, spec_.acknowledgment) + 1;
-        spec_.tcp_flags |= kTcpAck;
+        spec_.tcp_flags |= packet::kTcpAck;
         spec_.icmp_type ^= 8;
         break;
       case 2:
@@ -122,10 +126,10 @@ class Program {
     const Side side =
         kInside.contains(spec.source.address) != (variant == 7) ? Side::kInside : Side::kOutside;
     check_fast_path(frame, side);
-    TranslationResult result = translator_.translate(frame, side);
-    for (EmittedFrame& emitted : result.frames) {
-      const Packet packet = check_output(emitted);
-      if (variant >= 5 || emitted.is_generated || packet.kind != PacketKind::kFlow ||
+    nat::TranslationResult result = translator_.translate(frame, side);
+    for (nat::EmittedFrame& emitted : result.frames) {
+      const packet::Packet packet = check_output(emitted);
+      if (variant >= 5 || emitted.is_generated || packet.kind != packet::PacketKind::kFlow ||
           emitted.bytes.size() != frame.size())
         continue;
       received_ = read_translation(spec, emitted.bytes);
@@ -135,27 +139,30 @@ class Program {
 
   // The burst loop's shortcut must agree with the full state machine.
   void check_fast_path(ByteVector& bytes, Side side) {
-    Packet packet;
-    if (parse_packet({bytes.data(), 0, static_cast<std::uint16_t>(bytes.size()), side}, packet) !=
-        DropReason::kNone)
+    packet::Packet packet;
+    if (packet::parse_packet({bytes.data(), 0, static_cast<std::uint16_t>(bytes.size()), side}, packet) !=
+        packet::DropReason::kNone)
       return;
-    const FoundConnection found = nat_.get_state().find_connection(packet.flow.key);
-    const TimeoutTable& timeouts = nat_.get_state().get_policy().get_timeouts();
-    Connection connection = found.version.row;
-    if (found.slot == kNoSlot || !connection.is_steady(packet.flow, translator_.get_time(), timeouts)) return;
-    FTNAT_ASSERT(connection.advance(packet.flow, translator_.get_time(), timeouts) == DropReason::kNone);
+    const nat::FoundConnection found = nat_.get_state().find_connection(packet.flow.key);
+    const nat::TimeoutTable& timeouts = nat_.get_state().get_policy().get_timeouts();
+    nat::Connection connection = found.version.row;
+    if (found.slot == nat::kNoSlot || !connection.is_steady(packet.flow, translator_.get_time(), timeouts))
+      return;
+    FTNAT_ASSERT(connection.advance(packet.flow, translator_.get_time(), timeouts) ==
+                 packet::DropReason::kNone);
     FTNAT_ASSERT(connection == found.version.row);
   }
 
   // Every output is well-formed and fits the MTU, and no inside address leaves unless exempt.
-  Packet check_output(EmittedFrame& emitted) {
+  packet::Packet check_output(nat::EmittedFrame& emitted) {
     const bool is_inbound = emitted.side == Side::kInside;
-    Packet packet;
-    FTNAT_ASSERT(parse_packet({emitted.bytes.data(), 0, static_cast<std::uint16_t>(emitted.bytes.size()),
-                               get_opposite(emitted.side)},
-                              packet) == DropReason::kNone);
-    const NatSettings& settings = nat_.get_state().get_policy().get_settings();
-    const FlowKey& key = packet.flow.key;
+    packet::Packet packet;
+    FTNAT_ASSERT(
+        packet::parse_packet({emitted.bytes.data(), 0, static_cast<std::uint16_t>(emitted.bytes.size()),
+                              get_opposite(emitted.side)},
+                             packet) == packet::DropReason::kNone);
+    const nat::NatSettings& settings = nat_.get_state().get_policy().get_settings();
+    const packet::FlowKey& key = packet.flow.key;
     FTNAT_ASSERT(packet.ttl > 0 &&
                  packet.ip_length <= (is_inbound ? settings.inside_mtu : settings.outside_mtu));
     FTNAT_ASSERT(kInside.contains(key.local_address) == is_inbound || key.remote_address == kExempt);
@@ -163,9 +170,9 @@ class Program {
   }
 
   Bytes input_;
-  NatLayout layout_;
-  StandaloneNat nat_;
-  OfflineTranslator translator_;
+  nat::NatLayout layout_;
+  nat::StandaloneNat nat_;
+  nat::OfflineTranslator translator_;
   PacketSpec spec_ = {.source = {kAddresses[0], 53}, .destination = {kAddresses[3], 54}};
   PacketSpec received_ = spec_;
 };

@@ -2,9 +2,9 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "io/tunnel/frame_codec.h"
-#include "io/tunnel/gateway_control.h"
-#include "tests/io/memory_port.h"
+#include "port/tunnel/frame_codec.h"
+#include "port/tunnel/gateway_control.h"
+#include "tests/port/memory_port.h"
 
 namespace ftnat {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 // Each datagram of the input is a sequence number, a size and that many bytes.
 void feed_decoder(Bytes input) {
   MemoryQueue queue;
-  FrameDecoder decoder(queue);
+  port::FrameDecoder decoder(queue);
   while (input.size() > 2) {
     const Bytes bytes = input.subspan(2, std::min<std::size_t>(input[1], input.size() - 2));
     const std::vector<std::uint8_t> payload(bytes.begin(), bytes.end());  // So that ASan sees its end.
@@ -28,24 +28,24 @@ void feed_decoder(Bytes input) {
 
 // Each report is five bytes of the input. The forwarded epoch must never decrease.
 void feed_control(Bytes input) {
-  const TunnelOptions options{.nodes = {{"a", 1}, {"a", 1}, {"a", 1}}};
-  GatewayControl control(options);
+  const port::TunnelOptions options{.nodes = {{"a", 1}, {"a", 1}, {"a", 1}}};
+  port::GatewayControl control(options);
   std::array<std::uint64_t, 4> tickets{};
   Epoch forwarded_epoch = 0;
   for (; input.size() >= 5; input = input.subspan(5)) {
     const std::uint16_t node = input[0] % tickets.size();
-    const NodeReport report{
+    const port::NodeReport report{
         .header = {.session = input[0] / 64U, .ticket = tickets[node], .counter = input[1]},
-        .address_digest = compute_address_digest(options.nodes[0]),
+        .address_digest = port::compute_address_digest(options.nodes[0]),
         .promised_epoch = input[2],
         .epoch = input[3],
         .queue_count = 1,
         .node = node,
-        .request = Request(input[4] % 5)};
+        .request = port::Request(input[4] % 5)};
     tickets[node] = control.handle_report(report, {}).ticket;
-    const Steering steering = control.get_steering();
+    const port::Steering steering = control.get_steering();
     FTNAT_ASSERT(steering.forwarded_epoch >= std::exchange(forwarded_epoch, steering.forwarded_epoch));
-    FTNAT_ASSERT(steering.steered_node == kNoNode ||
+    FTNAT_ASSERT(steering.steered_node == port::kNoNode ||
                  control.get_session(steering.steered_node).header.session != 0);
   }
 }
@@ -55,8 +55,8 @@ void feed_control(Bytes input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace ftnat;
-  FTNAT_ASSERT(!decode_control_message<NodeReport>({}, {data, size}));
-  FTNAT_ASSERT(!decode_control_message<GatewayStatus>({}, {data, size}));
+  FTNAT_ASSERT(!port::decode_control_message<port::NodeReport>({}, {data, size}));
+  FTNAT_ASSERT(!port::decode_control_message<port::GatewayStatus>({}, {data, size}));
   feed_decoder({data, size});
   feed_control({data, size});
   return 0;

@@ -1,8 +1,8 @@
 // Parses raw bytes and sequences of date tokens as a time. An accepted time must survive a round trip.
 #include <array>
 
+#include "audit/wall_time.h"
 #include "base/errors.h"
-#include "telemetry/wall_time.h"
 
 namespace ftnat {
 namespace {
@@ -13,16 +13,16 @@ constexpr std::array kTokens = {"2027-01-07", "T",    "09:30", ":00", "Z",   " "
                                 "]",          "@",    "CET",   "31",  "Feb", "12", "60",   "0000"};
 
 void check_text(const std::string& text) {
-  WallTimeRange range;
+  audit::WallTimeRange range;
   try {
-    range = parse_wall_time(text);
+    range = audit::parse_wall_time(text);
   } catch (const InputError&) {
     return;
   }
   FTNAT_ASSERT(range.first_ms <= range.last_ms && range.last_ms - range.first_ms < 60'000);
-  constexpr WallTimeRange kFourDigitYears{-30'610'224'000'000, 253'402'300'799'999};
+  constexpr audit::WallTimeRange kFourDigitYears{-30'610'224'000'000, 253'402'300'799'999};
   if (kFourDigitYears.contains(range))
-    FTNAT_ASSERT(parse_wall_time(format_wall_time(range.first_ms)).first_ms == range.first_ms);
+    FTNAT_ASSERT(audit::parse_wall_time(audit::format_wall_time(range.first_ms)).first_ms == range.first_ms);
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-namespace ftnat {
+namespace ftnat::log {
 namespace {
 
 std::vector<std::uint8_t> build_filled_batch(LogPosition position, std::size_t body_bytes) {
@@ -59,4 +59,4 @@ TEST(BatchViewTest, RejectsEveryBitFlipAndTruncation) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::log

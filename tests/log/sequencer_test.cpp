@@ -7,7 +7,7 @@
 
 #include "base/threads.h"
 
-namespace ftnat {
+namespace ftnat::log {
 namespace {
 
 struct NumberedRecord {
@@ -73,4 +73,4 @@ TEST(SequencerTest, KeepsTheSealedRecordsWhileTheLogIsFull) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::log

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace ftnat {
+namespace ftnat::log {
 namespace {
 
 constexpr BatchIndex kCut = 5;
@@ -54,4 +54,4 @@ TEST(SnapshotCapture, ConcurrentWritersReuseBlocksWithoutLosingARow) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::log

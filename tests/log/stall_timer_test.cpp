@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "base/memory.h"
 
-namespace ftnat {
+namespace ftnat::log {
 namespace {
 
 constexpr MonotonicNs kLongScopeNs = 2'000'000;
@@ -51,4 +51,4 @@ TEST(StallTimer, LimitsAScopeThatNeitherFaultsNorBlocks) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::log

@@ -22,12 +22,12 @@ struct Loaded {
   bool operator==(const Loaded&) const = default;
 };
 
-Loaded migrate_and_load(DiskImage image, const MigrationOptions& options = {}) {
+Loaded migrate_and_load(DiskImage image, const recovery::MigrationOptions& options = {}) {
   MemoryDisk disk(std::move(image), [] {});
-  migrate_state_directory(disk, get_version1_layout(), options);
+  recovery::migrate_state_directory(disk, get_version1_layout(), options);
   const std::size_t file_count = disk.list_files().size();
-  NatState state(get_version1_layout(), 1);
-  DiskStore store(disk);
+  nat::NatState state(get_version1_layout(), 1);
+  recovery::DiskStore store(disk);
   const BatchIndex batch = store.load(state).position.batch;
   return {batch, state.slots.get_used_count(), state.compute_digest(), store.take_clean_stop(), file_count};
 }
@@ -39,9 +39,9 @@ class Migration : public testing::Test {
     EXPECT_EQ(loaded.batch, batch);
     EXPECT_EQ(loaded.connection_count, connection_count);
   }
-  void check_refusal(const NatLayout& layout) {
+  void check_refusal(const nat::NatLayout& layout) {
     MemoryDisk disk(image_, [] { ADD_FAILURE() << "a refused migration wrote to the disk"; });
-    EXPECT_THROW(migrate_state_directory(disk, layout), InputError);
+    EXPECT_THROW(recovery::migrate_state_directory(disk, layout), InputError);
   }
 
   simulation::Scheduler scheduler_{1};
@@ -86,28 +86,32 @@ TEST_F(Migration, ATornFullSnapshotLeavesNoStateAndEveryFile) {
 
 TEST_F(Migration, ALogThatDivergesIsIgnored) {
   MutableBytes batch(log_);
-  const auto get_size = [&] { return load_unaligned<version1::BatchHeader>(batch.data()).size_bytes; };
-  while (get_size() == sizeof(version1::BatchHeader)) batch = batch.subspan(get_size());
-  batch[sizeof(version1::BatchHeader) + 8 + offsetof(version1::Record, decision_hash)] ^= 1;
+  const auto get_size = [&] {
+    return load_unaligned<recovery::version1::BatchHeader>(batch.data()).size_bytes;
+  };
+  while (get_size() == sizeof(recovery::version1::BatchHeader)) batch = batch.subspan(get_size());
+  batch[sizeof(recovery::version1::BatchHeader) + 8 + offsetof(recovery::version1::Record, decision_hash)] ^=
+      1;
   repair_checksum(batch.first(get_size()));
   check_loaded(347, 56);
 }
 
 TEST_F(Migration, ALogOfALaterVersionIsRefused) {
-  log_[offsetof(version1::UnitHeader, version)] = kLogFormatVersion + 1;
-  repair_checksum(MutableBytes(log_).first(load_unaligned<version1::UnitHeader>(log_.data()).size_bytes));
+  log_[offsetof(recovery::version1::UnitHeader, version)] = log::kLogFormatVersion + 1;
+  repair_checksum(
+      MutableBytes(log_).first(load_unaligned<recovery::version1::UnitHeader>(log_.data()).size_bytes));
   check_refusal(get_version1_layout());
 }
 
 TEST_F(Migration, ACorruptVersionFieldIsNotALaterVersion) {
   for (const std::uint8_t version : {0, 2, 8, 255}) {
-    log_[offsetof(version1::UnitHeader, version)] = version;
+    log_[offsetof(recovery::version1::UnitHeader, version)] = version;
     check_loaded(347, 56);
   }
 }
 
 TEST_F(Migration, AStateThatDoesNotFitTheConfigurationIsRefused) {
-  NatLayout layout = get_version1_layout();
+  nat::NatLayout layout = get_version1_layout();
   layout.port_block_size = 64;
   check_refusal(layout);
   layout = get_version1_layout();
@@ -119,13 +123,13 @@ TEST_F(Migration, NothingIsWrittenUntilTheAuditEventsAreFlushed) {
   std::size_t appended_count = 0;
   std::size_t flushed_count = 0;
   MemoryDisk disk(image_, [&] { EXPECT_EQ(flushed_count, 28U); });
-  MigrationOptions options{
+  recovery::MigrationOptions options{
       .append_events = [&](auto, auto&, auto events, auto) { appended_count += events.size(); },
       .flush_events = [] { throw std::system_error(ENOSPC, std::generic_category()); }};
-  EXPECT_THROW(migrate_state_directory(disk, get_version1_layout(), options), std::system_error);
+  EXPECT_THROW(recovery::migrate_state_directory(disk, get_version1_layout(), options), std::system_error);
   appended_count = 0;
   options.flush_events = [&] { flushed_count = appended_count; };
-  migrate_state_directory(disk, get_version1_layout(), options);
+  recovery::migrate_state_directory(disk, get_version1_layout(), options);
   EXPECT_EQ(disk.list_files().size(), 1U);
 }
 
@@ -145,7 +149,7 @@ TEST_F(Migration, APowerLossOrAFullDiskAtAnyWriteLosesNothing) {
         throw std::system_error(ENOSPC, std::generic_category());
       });
       try {
-        migrate_state_directory(disk, get_version1_layout());
+        recovery::migrate_state_directory(disk, get_version1_layout());
         has_failed = false;
       } catch (const std::system_error&) {
         EXPECT_EQ(migrate_and_load(crash_image), expected);

@@ -4,18 +4,18 @@
 #include <xxhash.h>
 
 #include "base/files.h"
-#include "nat/settings.h"
+#include "nat/policy/settings.h"
 #include "recovery/migration/version1_format.h"
 #include "tests/simulation/memory_disk.h"
 
 namespace ftnat {
 
 // That of local_group.py.
-inline NatLayout get_version1_layout() {
+inline nat::NatLayout get_version1_layout() {
   return {.inside_prefixes = {parse_prefix("100.64.0.0/24").value()},
           .port_block_size = 8,
           .max_connections = 5000,
-          .filtering = Filtering::kEndpointIndependent};
+          .filtering = nat::Filtering::kEndpointIndependent};
 }
 
 // `node` is a path such as "crash/b".
@@ -31,7 +31,7 @@ inline simulation::DiskImage read_version1_image(const std::string& node) {
 
 // `unit` is one batch or chunk.
 inline void repair_checksum(MutableBytes unit) {
-  const Bytes covered = unit.subspan(sizeof(version1::UnitHeader::checksum));
+  const Bytes covered = unit.subspan(sizeof(recovery::version1::UnitHeader::checksum));
   std::ranges::copy(get_object_bytes(XXH3_64bits(covered.data(), covered.size())), unit.begin());
 }
 

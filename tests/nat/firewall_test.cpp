@@ -1,4 +1,4 @@
-#include "nat/firewall.h"
+#include "nat/policy/firewall.h"
 
 #include <gtest/gtest.h>
 
@@ -6,20 +6,21 @@
 #include <random>
 #include <set>
 
-namespace ftnat {
+namespace ftnat::nat {
 namespace {
 
-constexpr std::array kProtocols = {Protocol::kIcmp, Protocol::kTcp, Protocol::kUdp, Protocol::kNone};
+constexpr std::array kProtocols = {packet::Protocol::kIcmp, packet::Protocol::kTcp, packet::Protocol::kUdp,
+                                   packet::Protocol::kNone};
 
-std::optional<std::uint32_t> scan_rules(std::span<const FirewallRule> rules, Side side, Protocol protocol,
-                                        Endpoint source, Endpoint destination) {
+std::optional<std::uint32_t> scan_rules(std::span<const FirewallRule> rules, Side side,
+                                        packet::Protocol protocol, Endpoint source, Endpoint destination) {
   const auto has_address = [](const std::vector<Ipv4Prefix>& prefixes, Ipv4Address address) {
     return prefixes.empty() ||
            std::ranges::any_of(prefixes, [&](Ipv4Prefix prefix) { return prefix.contains(address); });
   };
   const auto has_port = [&](const std::vector<PortRange>& ranges, std::uint16_t port) {
     return ranges.empty() ||
-           (protocol != Protocol::kIcmp && std::ranges::any_of(ranges, [&](PortRange range) {
+           (protocol != packet::Protocol::kIcmp && std::ranges::any_of(ranges, [&](PortRange range) {
               return range.first <= port && port <= range.last;
             }));
   };
@@ -27,7 +28,7 @@ std::optional<std::uint32_t> scan_rules(std::span<const FirewallRule> rules, Sid
   for (std::uint32_t index = 0; index < rules.size(); ++index) {
     const FirewallRule& rule = rules[index];
     if ((rule.direction == RuleDirection::kBoth || rule.direction == direction) &&
-        (rule.protocol == Protocol::kNone || rule.protocol == protocol) &&
+        (rule.protocol == packet::Protocol::kNone || rule.protocol == protocol) &&
         has_address(rule.sources, source.address) && has_address(rule.destinations, destination.address) &&
         has_port(rule.source_ports, source.port) && has_port(rule.destination_ports, destination.port)) {
       return index;
@@ -81,7 +82,7 @@ TEST(Firewall, FindsTheSameRuleAsALinearScan) {
     std::uint32_t highest_match = 0;
     for (int index = 0; index < 2000; ++index) {
       const auto side = static_cast<Side>(generator.draw(2));
-      const Protocol protocol = kProtocols[generator.draw(3)];
+      const packet::Protocol protocol = kProtocols[generator.draw(3)];
       const Endpoint source = generator.draw_endpoint();
       const Endpoint destination = generator.draw_endpoint();
       const auto expected = scan_rules(rules, side, protocol, source, destination);
@@ -119,7 +120,7 @@ TEST(Firewall, FindsTheSameRuleAsALinearScanWithLongLists) {
       const Endpoint source = aim_endpoint(rule.sources, rule.source_ports);
       const Endpoint destination = aim_endpoint(rule.destinations, rule.destination_ports);
       const auto side = static_cast<Side>(generator.draw(2));
-      const Protocol protocol = kProtocols[generator.draw(3)];
+      const packet::Protocol protocol = kProtocols[generator.draw(3)];
       const auto expected = scan_rules(rules, side, protocol, source, destination);
       ASSERT_EQ(firewall.find_rule(side, protocol, source, destination), expected) << "spread " << spread;
       results.insert(expected);
@@ -132,9 +133,9 @@ TEST(Firewall, ZeroLengthPrefixAndFullPortRangeMatchBothExtremes) {
   const std::vector<FirewallRule> rules = {{.sources = {Ipv4Prefix{}}, .destination_ports = {PortRange{}}}};
   const Firewall firewall(rules);
   for (const Endpoint endpoint : {Endpoint{}, Endpoint{{UINT32_MAX}, UINT16_MAX}}) {
-    EXPECT_EQ(firewall.find_rule(Side::kInside, Protocol::kUdp, endpoint, endpoint), 0U);
+    EXPECT_EQ(firewall.find_rule(Side::kInside, packet::Protocol::kUdp, endpoint, endpoint), 0U);
   }
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::nat

@@ -2,7 +2,7 @@
 // quiet datagram.
 #include <gtest/gtest.h>
 
-#include "nat/fragment_cache.h"
+#include "nat/translate/fragment_cache.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat::test {
@@ -23,12 +23,12 @@ struct Flood {
 
 class FragmentFairness : public testing::TestWithParam<Flood> {
  protected:
-  FragmentCache::Result add_fragment(const PacketSpec& spec, Side side, bool is_first) {
+  nat::FragmentCache::Result add_fragment(const PacketSpec& spec, Side side, bool is_first) {
     ByteVector bytes = build_fragment_frame(spec, is_first ? 0 : 16, is_first ? 16 : SIZE_MAX);
     const Frame frame{bytes.data(), 0, static_cast<std::uint16_t>(bytes.size()), side};
-    Packet packet;
-    EXPECT_EQ(parse_packet(frame, packet), DropReason::kNone);
-    return cache_.add_fragment(frame, packet, is_first ? std::optional(Route{}) : std::nullopt, 0);
+    packet::Packet packet;
+    EXPECT_EQ(packet::parse_packet(frame, packet), packet::DropReason::kNone);
+    return cache_.add_fragment(frame, packet, is_first ? std::optional(nat::Route{}) : std::nullopt, 0);
   }
 
   void send_flood() {
@@ -55,7 +55,7 @@ class FragmentFairness : public testing::TestWithParam<Flood> {
     }
   }
 
-  FragmentCache cache_{1};
+  nat::FragmentCache cache_{1};
 };
 
 TEST_P(FragmentFairness, AQuietDatagramInOrderPasses) {

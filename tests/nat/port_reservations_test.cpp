@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
-#include "nat/idle_reserver.h"
-#include "nat/standalone.h"
+#include "nat/pool/idle_reserver.h"
+#include "nat/translate/standalone.h"
 
-namespace ftnat {
+namespace ftnat::nat {
 namespace {
 
 constexpr std::uint32_t kFirstInside = 0x64400000;
@@ -39,12 +39,12 @@ class PortReservations : public testing::Test {
   Decision send(std::uint32_t subscriber, std::uint16_t port, std::uint16_t remote_port = 80) {
     if (!nat_->get_executor().has_space_for_creation()) nat_->seal_batch();
     return nat_->get_executor().process(
-        {{{kFirstInside + subscriber}, {0xC6130001}, port, remote_port, Protocol::kUdp}}, now_, true);
+        {{{kFirstInside + subscriber}, {0xC6130001}, port, remote_port, packet::Protocol::kUdp}}, now_, true);
   }
 
   Decision send_with_sync(std::uint32_t subscriber, std::uint16_t port) {
     const Decision decision = send(subscriber, port);
-    if (decision.drop_reason != DropReason::kDiskWait) return decision;
+    if (decision.drop_reason != packet::DropReason::kDiskWait) return decision;
     sync_disks();
     return send(subscriber, port);
   }
@@ -66,29 +66,31 @@ class PortReservations : public testing::Test {
 TEST_F(PortReservations, NothingUsesAPortBeforeTheDisksKnowIt) {
   start_nat();
   const Decision first = send(0, 1000);
-  ASSERT_EQ(first.drop_reason, DropReason::kDiskWait);
-  const FlowKey inbound{first.translated.address, {0xC6130002},  first.translated.port, 9,
-                        Protocol::kUdp,           Side::kOutside};
-  EXPECT_EQ(send(0, 1000).drop_reason, DropReason::kDiskWait);      // The same connection.
-  EXPECT_EQ(send(0, 1000, 81).drop_reason, DropReason::kDiskWait);  // The same mapping.
-  EXPECT_EQ(send(0, 1001).drop_reason, DropReason::kDiskWait);      // A port whose reservation is not synced.
-  EXPECT_EQ(nat_->get_executor().process({inbound}, now_, true).drop_reason, DropReason::kUnsolicited);
+  ASSERT_EQ(first.drop_reason, packet::DropReason::kDiskWait);
+  const packet::FlowKey inbound{first.translated.address, {0xC6130002},  first.translated.port, 9,
+                                packet::Protocol::kUdp,   Side::kOutside};
+  EXPECT_EQ(send(0, 1000).drop_reason, packet::DropReason::kDiskWait);      // The same connection.
+  EXPECT_EQ(send(0, 1000, 81).drop_reason, packet::DropReason::kDiskWait);  // The same mapping.
+  EXPECT_EQ(send(0, 1001).drop_reason,
+            packet::DropReason::kDiskWait);  // A port whose reservation is not synced.
+  EXPECT_EQ(nat_->get_executor().process({inbound}, now_, true).drop_reason,
+            packet::DropReason::kUnsolicited);
   sync_disks();
-  EXPECT_EQ(send(0, 1000).drop_reason, DropReason::kNone);
+  EXPECT_EQ(send(0, 1000).drop_reason, packet::DropReason::kNone);
   EXPECT_EQ(send(0, 1000).translated, first.translated);
-  EXPECT_EQ(send(0, 1000, 82).drop_reason, DropReason::kNone);
-  EXPECT_EQ(send(0, 1002).drop_reason, DropReason::kNone);
-  EXPECT_EQ(nat_->get_executor().process({inbound}, now_, true).drop_reason, DropReason::kNone);
+  EXPECT_EQ(send(0, 1000, 82).drop_reason, packet::DropReason::kNone);
+  EXPECT_EQ(send(0, 1002).drop_reason, packet::DropReason::kNone);
+  EXPECT_EQ(nat_->get_executor().process({inbound}, now_, true).drop_reason, packet::DropReason::kNone);
   EXPECT_EQ(nat_->get_executor().get_disk_wait_count(), 3);
 }
 
 TEST_F(PortReservations, ANewStaticMappingWaitsForItsReload) {
   start_nat();
-  settings_.static_mappings = {{Protocol::kUdp, {{kFirstInside}, 53}, {{kFirstExternal}, 53}}};
+  settings_.static_mappings = {{packet::Protocol::kUdp, {{kFirstInside}, 53}, {{kFirstExternal}, 53}}};
   nat_->reload(settings_);
-  EXPECT_EQ(send(0, 53).drop_reason, DropReason::kDiskWait);
+  EXPECT_EQ(send(0, 53).drop_reason, packet::DropReason::kDiskWait);
   sync_disks();
-  EXPECT_EQ(send(0, 53).drop_reason, DropReason::kNone);
+  EXPECT_EQ(send(0, 53).drop_reason, packet::DropReason::kNone);
 }
 
 TEST_F(PortReservations, IdleSubscribersDoNotWaitBeforeOrAfterTheirBlockIsReleased) {
@@ -99,7 +101,7 @@ TEST_F(PortReservations, IdleSubscribersDoNotWaitBeforeOrAfterTheirBlockIsReleas
     for (std::uint32_t subscriber = 0; subscriber < 2048; ++subscriber) {
       for (std::uint16_t port = 0; port < 2 * ReservationRow::kMinSetSize; ++port) {
         const Decision decision = send(subscriber, port);
-        ASSERT_EQ(decision.drop_reason, DropReason::kNone);
+        ASSERT_EQ(decision.drop_reason, packet::DropReason::kNone);
         externals.insert(decision.translated);
       }
     }
@@ -115,8 +117,8 @@ TEST_F(PortReservations, TheirNumberFollowsTheRate) {
   // 1,000 new mappings a second, with a sync every 20 ms.
   for (std::uint16_t port = 0; port < 3000; ++port, ++now_) {
     if (port % 20 == 0) sync_disks();
-    const DropReason reason = send(0, port).drop_reason;
-    ASSERT_TRUE(port < 200 || reason == DropReason::kNone) << port << " " << get_name(reason);
+    const packet::DropReason reason = send(0, port).drop_reason;
+    ASSERT_TRUE(port < 200 || reason == packet::DropReason::kNone) << port << " " << packet::get_name(reason);
   }
 }
 
@@ -128,9 +130,9 @@ TEST_F(PortReservations, SpareBlocksGiveWaySoThatEveryPortIsUsable) {
   EXPECT_EQ(get_pool().count_spare_blocks(0), kBlockCount / 2);
   for (std::uint32_t subscriber = 1000; subscriber < 1000 + kBlockCount; ++subscriber) {
     for (std::uint16_t port = 0; port < 64; ++port)
-      ASSERT_EQ(send_with_sync(subscriber, port).drop_reason, DropReason::kNone) << subscriber;
+      ASSERT_EQ(send_with_sync(subscriber, port).drop_reason, packet::DropReason::kNone) << subscriber;
   }
-  EXPECT_EQ(send(0, 0).drop_reason, DropReason::kPoolExhausted);
+  EXPECT_EQ(send(0, 0).drop_reason, packet::DropReason::kPoolExhausted);
 }
 
 TEST_F(PortReservations, TheyCountTowardNoQuota) {
@@ -138,8 +140,8 @@ TEST_F(PortReservations, TheyCountTowardNoQuota) {
   start_nat();
   run_idle(100);
   for (std::uint16_t port = 0; port < 100; ++port)
-    ASSERT_EQ(send_with_sync(0, port).drop_reason, DropReason::kNone);
-  EXPECT_EQ(send(0, 100).drop_reason, DropReason::kPortQuota);
+    ASSERT_EQ(send_with_sync(0, port).drop_reason, packet::DropReason::kNone);
+  EXPECT_EQ(send(0, 100).drop_reason, packet::DropReason::kPortQuota);
   EXPECT_EQ(nat_->get_state().subscribers.get_derived(0).block_count.get(), 2);
 }
 
@@ -152,7 +154,7 @@ TEST_F(PortReservations, TheyLeaveADrainingAddress) {
   for (std::uint32_t index = 0; index < 8; ++index) EXPECT_EQ(count_owned_blocks(index), 0);
   for (std::uint32_t subscriber = 0; subscriber < 2048; ++subscriber) {
     const Decision decision = send(subscriber, 1);
-    ASSERT_EQ(decision.drop_reason, DropReason::kNone);
+    ASSERT_EQ(decision.drop_reason, packet::DropReason::kNone);
     ASSERT_GE(decision.translated.address.value, kFirstExternal + 8);
   }
 }
@@ -161,7 +163,7 @@ TEST_F(PortReservations, SpareBlocksGiveWayToStaticMappings) {
   start_nat();
   run_idle(100);
   for (std::uint16_t index = 0; index < 200; ++index) {
-    settings_.static_mappings.push_back({Protocol::kUdp,
+    settings_.static_mappings.push_back({packet::Protocol::kUdp,
                                          {{kFirstInside + index}, 53},
                                          {{kFirstExternal}, static_cast<std::uint16_t>(2000 + 64 * index)}});
   }
@@ -187,7 +189,7 @@ TEST_F(PortReservations, NewSubscribersSpreadEvenlyWhicheverPrefixAReloadRemoves
     std::map<Ipv4Address, std::uint32_t> counts;
     for (std::uint32_t subscriber = 0; subscriber < 8192; ++subscriber) {
       const Decision decision = send_with_sync(subscriber, 1);
-      ASSERT_EQ(decision.drop_reason, DropReason::kNone);
+      ASSERT_EQ(decision.drop_reason, packet::DropReason::kNone);
       ++counts[decision.translated.address];
     }
     const std::uint32_t address_count = AddressNumbering(kept).get_count();
@@ -198,4 +200,4 @@ TEST_F(PortReservations, NewSubscribersSpreadEvenlyWhicheverPrefixAReloadRemoves
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::nat

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "nat/idle_reserver.h"
-#include "nat/standalone.h"
+#include "nat/pool/idle_reserver.h"
+#include "nat/translate/standalone.h"
 
-namespace ftnat {
+namespace ftnat::nat {
 namespace {
 
 constexpr std::uint32_t kFirstInside = 0x64400000;
@@ -25,8 +25,9 @@ class SpareBlocks : public testing::TestWithParam<std::uint32_t> {
     std::uint32_t passed_count = 0;
     for (std::uint32_t subscriber = 65'536 - count; subscriber < 65'536; ++subscriber) {
       nat_.advance_time(now_);
-      const FlowKey key{{kFirstInside + subscriber}, {0xC6130001}, 1000, 80, Protocol::kUdp};
-      passed_count += nat_.get_executor().process({key}, now_, true).drop_reason == DropReason::kNone ? 1 : 0;
+      const packet::FlowKey key{{kFirstInside + subscriber}, {0xC6130001}, 1000, 80, packet::Protocol::kUdp};
+      passed_count +=
+          nat_.get_executor().process({key}, now_, true).drop_reason == packet::DropReason::kNone ? 1 : 0;
     }
     return passed_count;
   }
@@ -73,9 +74,9 @@ TEST(ReservedPortsOfACrowdedAddress, LeaveTheBlocksThatTheMappingsDoNotNeed) {
       if (port == (now - kStepMs) * port_count / kLifetimeMs) continue;
       for (std::uint32_t index = 0; index < subscriber_count * std::min(now, kRampMs) / kRampMs; ++index) {
         nat.advance_time(now);
-        const FlowKey key{{kFirstInside + index}, {0xC6130001}, port, 80, Protocol::kUdp};
+        const packet::FlowKey key{{kFirstInside + index}, {0xC6130001}, port, 80, packet::Protocol::kUdp};
         refused_count +=
-            nat.get_executor().process({key}, now, true).drop_reason != DropReason::kNone ? 1 : 0;
+            nat.get_executor().process({key}, now, true).drop_reason != packet::DropReason::kNone ? 1 : 0;
       }
     }
     EXPECT_EQ(refused_count, 0) << port_count;
@@ -83,4 +84,4 @@ TEST(ReservedPortsOfACrowdedAddress, LeaveTheBlocksThatTheMappingsDoNotNeed) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::nat

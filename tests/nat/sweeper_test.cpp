@@ -1,10 +1,10 @@
-#include "nat/sweeper.h"
+#include "nat/state/sweeper.h"
 
 #include <gtest/gtest.h>
 
-#include "nat/standalone.h"
+#include "nat/translate/standalone.h"
 
-namespace ftnat {
+namespace ftnat::nat {
 namespace {
 
 constexpr std::uint16_t kShortLivedPort = 53;
@@ -22,12 +22,12 @@ class SweeperTest : public testing::Test {
  protected:
   void open_connections(std::uint32_t count, std::uint16_t remote_port, GroupTimeMs now) {
     for (; count > 0; --count, ++opened_count_) {
-      const FlowKey key{{0x64400000 + opened_count_ % 1024},
-                        {0xC6130001},
-                        static_cast<std::uint16_t>(opened_count_ / 1024),
-                        remote_port,
-                        Protocol::kUdp};
-      ASSERT_EQ(nat_.get_executor().process({key}, now, true).drop_reason, DropReason::kNone);
+      const packet::FlowKey key{{0x64400000 + opened_count_ % 1024},
+                                {0xC6130001},
+                                static_cast<std::uint16_t>(opened_count_ / 1024),
+                                remote_port,
+                                packet::Protocol::kUdp};
+      ASSERT_EQ(nat_.get_executor().process({key}, now, true).drop_reason, packet::DropReason::kNone);
       if (opened_count_ % 1024 == 0) nat_.seal_batch();
     }
   }
@@ -72,4 +72,4 @@ TEST_F(SweeperTest, LimitsAMassExpiryButOutpacesNewConnections) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::nat

@@ -6,10 +6,10 @@
 #include <random>
 #include <set>
 
+#include "audit/audit_file.h"
 #include "base/files.h"
 #include "base/threads.h"
-#include "telemetry/audit_file.h"
-#include "tests/io/free_port.h"
+#include "tests/base/free_port.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -103,22 +103,22 @@ class OperationsAudit : public RunningGroup {
   }
 
   void wait_until_trails_are_complete() {
-    for (const NodeConfig& node : config_.nodes) {
+    for (const config::NodeConfig& node : config_.nodes) {
       EXPECT_TRUE(wait_until([&] {
-        const AuditCoverage coverage =
-            compute_coverage(read_audit_directory(node.data_directory / kAuditDirectoryName, kNoAddresses));
+        const audit::AuditCoverage coverage = audit::compute_coverage(audit::read_audit_directory(
+            node.data_directory / audit::kAuditDirectoryName, audit::kNoAddresses));
         return !coverage.get_spans().empty() && coverage.find_gaps().empty() &&
                coverage.get_spans().back().last_time.wall_ms > observations_.back().time_ms;
       })) << node.name;
     }
   }
 
-  [[nodiscard]] CommandResult look_up(const Observation& observation, const NodeConfig& node) const {
+  [[nodiscard]] CommandResult look_up(const Observation& observation, const config::NodeConfig& node) const {
     const std::string time = fmt::format("{}.{:03}", observation.time_ms / 1000, observation.time_ms % 1000);
     return run_command({"lookup", to_string(observation.external), "--at", time, "--node", node.name});
   }
 
-  void check_lookup(const Observation& observation, const NodeConfig& node) const {
+  void check_lookup(const Observation& observation, const config::NodeConfig& node) const {
     const CommandResult result = look_up(observation, node);
     EXPECT_EQ(result.exit_code, 0) << result.output;
     EXPECT_THAT(result.output, testing::HasSubstr("\n" + to_string(observation.subscriber) + " "))
@@ -163,11 +163,12 @@ class OperationsAudit : public RunningGroup {
   // Removes every node's state, so that the next start is a bootstrap.
   void discard_group() {
     stop_group();
-    for (const NodeConfig& node : config_.nodes) std::filesystem::remove_all(node.data_directory / "state");
+    for (const config::NodeConfig& node : config_.nodes)
+      std::filesystem::remove_all(node.data_directory / "state");
   }
 
   [[nodiscard]] std::filesystem::path get_audit_directory(NodeIndex index) const {
-    return config_.nodes[index].data_directory / kAuditDirectoryName;
+    return config_.nodes[index].data_directory / audit::kAuditDirectoryName;
   }
 
   std::vector<Observation> observations_;
@@ -255,7 +256,7 @@ TEST_F(OperationsAudit, TwoClocksThatDisagreeAfterARecoveryGiveNoWrongAnswer) {
   wait_until_protected();
   observations_.clear();
   observe_packets(3000);
-  for (const NodeConfig& node : config_.nodes) {
+  for (const config::NodeConfig& node : config_.nodes) {
     const CommandResult result = look_up(disputed, node);
     EXPECT_EQ(result.exit_code, 3) << result.output;
     EXPECT_THAT(result.output, testing::HasSubstr("clocks disagreed"));
@@ -307,19 +308,19 @@ TEST_F(OperationsAudit, ReplacedNodeAnswersForAnEarlierGroup) {
 }
 
 TEST_F(OperationsAudit, StartWithoutStateKeepsTheTrailInPlace) {
-  config_.replication.standby = Standby::kCold;
+  config_.replication.standby = config::Standby::kCold;
   start_group();
   observe_packets(100);
   check_sampled_lookups();
   const NodeIndex replica = (wait_until_protected() + 1) % kGroupSize;
   nodes_[replica].reset();
   std::filesystem::remove_all(config_.nodes[replica].data_directory / "state");
-  const std::vector<std::filesystem::path> paths = list_audit_files(get_audit_directory(replica));
+  const std::vector<std::filesystem::path> paths = audit::list_audit_files(get_audit_directory(replica));
   start_node(replica);
   wait_until_protected();
   observe_packets(100);
   check_sampled_lookups();
-  EXPECT_THAT(list_audit_files(get_audit_directory(replica)), testing::IsSupersetOf(paths));
+  EXPECT_THAT(audit::list_audit_files(get_audit_directory(replica)), testing::IsSupersetOf(paths));
   for (const auto& entry : std::filesystem::directory_iterator(get_audit_directory(replica)))
     EXPECT_FALSE(entry.is_directory()) << entry.path();
 }
@@ -332,13 +333,14 @@ TEST_F(OperationsAudit, NodeWithVeryManyFilesIsBackfilled) {
   nodes_[replica]->stop(60'000);
   // As after a crash, it will fetch a snapshot, and skip the batches before that.
   ASSERT_TRUE(std::filesystem::remove(config_.nodes[replica].data_directory / "state" / "clean-stop"));
-  AuditFile file = read_audit_file(list_audit_files(get_audit_directory(replica)).at(0), kAllAddresses);
+  audit::AuditFile file = audit::read_audit_file(audit::list_audit_files(get_audit_directory(replica)).at(0),
+                                                 audit::kAllAddresses);
   for (int index = 0; index < 150'000; ++index) {
     const std::filesystem::path path = get_audit_directory(replica) / fmt::format("{}.audit", index);
     // A file system limits the count of links to one file.
     if (index % 10'000 == 0) {
       file.path = path;
-      write_sealed_audit_file(file);
+      audit::write_sealed_audit_file(file);
     } else {
       std::filesystem::create_hard_link(file.path, path);
     }
@@ -357,7 +359,7 @@ TEST_F(OperationsAudit, UnreadableFileHasItsOwnExitCode) {
   wait_until_trails_are_complete();
   stop_group();
   const Observation observation = observations_.front();
-  for (const std::filesystem::path& path : list_audit_files(get_audit_directory(0))) {
+  for (const std::filesystem::path& path : audit::list_audit_files(get_audit_directory(0))) {
     std::filesystem::remove(path);
     std::filesystem::create_symlink(path, path);
   }

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/files.h"
-#include "tests/io/free_port.h"
+#include "tests/base/free_port.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -103,7 +103,7 @@ TEST_F(Operations, ReloadIsAllOrNothingAndDrainsRemovedAddresses) {
   const Endpoint old_external = send_datagrams(make_requests(1, 1), Side::kInside).at(0).source;
   const Ipv4Prefix new_prefix = parse_prefix("198.18.0.0/30").value();
   config_.nat.external_prefixes = {new_prefix};
-  replace_file(config_.path, format_config(config_) + "[[firewall.rule]]\naction = 'drop'\n");
+  replace_file(config_.path, config::format_config(config_) + "[[firewall.rule]]\naction = 'drop'\n");
   expect_output({"reload"}, 2, "firewall.rule[0].action: expected one of");
   config_.layout.port_block_size = 32;
   write_config();
@@ -154,7 +154,7 @@ TEST_F(Operations, IdlePrimaryWithoutReplicasDoesNotFillItsLog) {
   start_group();
   const NodeIndex primary = wait_until_protected();
   const auto get_status = [&] {
-    return send_admin_request(config_.nodes[primary].admin_socket, {{"command", "status"}});
+    return admin::send_admin_request(config_.nodes[primary].admin_socket, {{"command", "status"}});
   };
   for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize].reset();
   ASSERT_TRUE(wait_until([&] { return get_status()["is_serving"] == false; }));

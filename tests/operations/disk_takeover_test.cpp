@@ -9,7 +9,7 @@ namespace {
 class OperationsDiskTakeover : public RunningGroup {
  protected:
   [[nodiscard]] nlohmann::json get_status(NodeIndex index) const {
-    return try_get_node_status(config_.nodes[index].admin_socket).value_or(nlohmann::json::object());
+    return admin::try_get_node_status(config_.nodes[index].admin_socket).value_or(nlohmann::json::object());
   }
 
   // Restarts a replica with an empty disk, on which a snapshot hangs: nobody reads the pipe that it opens.
@@ -64,7 +64,7 @@ TEST_F(OperationsDiskTakeover, ByDefaultAHangingSnapshotCostsNoPacket) {
 
 // After a switchover the replicas get a full snapshot of another lineage, and then its increments.
 TEST_F(OperationsDiskTakeover, ColdReplicasKeepEveryConnectionThroughSwitchovers) {
-  config_.replication.standby = Standby::kCold;
+  config_.replication.standby = config::Standby::kCold;
   config_.replication.cold_snapshot_interval_ms = 10;
   start_group();
   run_under_load([&] {

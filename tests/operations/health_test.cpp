@@ -1,5 +1,5 @@
-#include "io/shared_key.h"
-#include "tests/io/free_port.h"
+#include "peer/shared_key.h"
+#include "tests/base/free_port.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -12,20 +12,21 @@ using testing::Not;
 
 // A lease without a fence: the gateway accepts no epoch.
 TEST_F(OperationsHealth, APrimaryThatEmitsNothingIsUnhealthyAndSaysWhy) {
-  config_.datapath.port = PortKind::kTunnel;
+  config_.datapath.port = config::PortKind::kTunnel;
   config_.tunnel.gateway = to_string(find_free_address());
   write_config();
-  create_shared_key_file(config_.replication.key_file);
+  peer::create_shared_key_file(config_.replication.key_file);
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   nlohmann::json status;
   ASSERT_TRUE(wait_until([&] {
-    return std::ranges::any_of(config_.nodes, [&](const NodeConfig& node) {
-      status = try_get_node_status(node.admin_socket).value_or(nlohmann::json::object());
+    return std::ranges::any_of(config_.nodes, [&](const config::NodeConfig& node) {
+      status = admin::try_get_node_status(node.admin_socket).value_or(nlohmann::json::object());
       return status["role"] == "primary" && status["peers"][0]["is_caught_up"] == true &&
              status["peers"][1]["is_caught_up"] == true;
     });
   }));
-  const NodeConfig& primary = config_.nodes[find_node(config_, status["node"].get<std::string>())];
+  const config::NodeConfig& primary =
+      config_.nodes[config::find_node(config_, status["node"].get<std::string>())];
   EXPECT_EQ(status["is_serving"], false);
   EXPECT_EQ(status["is_protected"], false);
   EXPECT_THAT(

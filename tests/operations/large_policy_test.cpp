@@ -7,7 +7,7 @@
 namespace ftnat {
 namespace {
 
-class OperationsLargePolicy : public RunningGroup, public testing::WithParamInterface<Standby> {
+class OperationsLargePolicy : public RunningGroup, public testing::WithParamInterface<config::Standby> {
  protected:
   OperationsLargePolicy() { config_.replication.standby = GetParam(); }
 
@@ -31,13 +31,13 @@ TEST_P(OperationsLargePolicy, AReloadLosesNoPacketAndSurvivesACrash) {
   start_group();
   const NodeIndex primary = wait_until_protected();
   const std::filesystem::path socket = config_.nodes[primary].admin_socket;
-  const Epoch epoch = try_get_node_status(socket).value()["epoch"];
-  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, kMaxFirewallRuleCount, 80);
+  const Epoch epoch = admin::try_get_node_status(socket).value()["epoch"];
+  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 80);
   write_config();
   run_under_load([&] {
-    EXPECT_EQ(send_admin_request(socket, {{"command", "reload"}}, 120'000)["is_applied"], true);
+    EXPECT_EQ(admin::send_admin_request(socket, {{"command", "reload"}}, 120'000)["is_applied"], true);
   });
-  EXPECT_EQ(try_get_node_status(socket).value()["epoch"], epoch);
+  EXPECT_EQ(admin::try_get_node_status(socket).value()["epoch"], epoch);
   nodes_[primary].reset();
   expect_last_rule_in_force();
 }
@@ -46,32 +46,36 @@ TEST_P(OperationsLargePolicy, ACrashWhileTheRulesTravelAppliesNothingAndTheReloa
   start_group();
   const NodeIndex primary = wait_until_protected();
   const std::filesystem::path socket = config_.nodes[primary].admin_socket;
-  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, kMaxFirewallRuleCount, 80);
+  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 80);
   write_config();
   auto reload = std::async(std::launch::async, [&] {
-    send_admin_request(socket, {{"command", "reload"}}, 120'000);
+    admin::send_admin_request(socket, {{"command", "reload"}}, 120'000);
   });
-  ASSERT_TRUE(wait_until([&] { return try_get_node_status(socket).value()["log_bytes"] > 2'000'000; }, 120));
+  ASSERT_TRUE(
+      wait_until([&] { return admin::try_get_node_status(socket).value()["log_bytes"] > 2'000'000; }, 120));
   nodes_[primary].reset();
   EXPECT_THROW(reload.get(), std::runtime_error);
   EXPECT_TRUE(
       wait_until([&] { return send_datagrams({get_denied_request(1)}, Side::kInside, 100).size() == 1; }));
   for (const NodeIndex offset : {1, 2}) {
     const std::filesystem::path survivor = config_.nodes[(primary + offset) % kGroupSize].admin_socket;
-    if (try_get_node_status(survivor).value()["role"] == "primary")
-      send_admin_request(survivor, {{"command", "reload"}}, 120'000);
+    if (admin::try_get_node_status(survivor).value()["role"] == "primary")
+      admin::send_admin_request(survivor, {{"command", "reload"}}, 120'000);
   }
   expect_last_rule_in_force();
 }
 
 TEST_P(OperationsLargePolicy, AGroupIsBootstrappedWithIt) {
-  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, kMaxFirewallRuleCount, 80);
+  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 80);
   start_group();
   expect_last_rule_in_force();
 }
 
-INSTANTIATE_TEST_SUITE_P(, OperationsLargePolicy, testing::Values(Standby::kHot, Standby::kCold),
-                         [](const auto& test) { return test.param == Standby::kHot ? "Hot" : "Cold"; });
+INSTANTIATE_TEST_SUITE_P(, OperationsLargePolicy,
+                         testing::Values(config::Standby::kHot, config::Standby::kCold),
+                         [](const auto& test) {
+                           return test.param == config::Standby::kHot ? "Hot" : "Cold";
+                         });
 
 }  // namespace
 }  // namespace ftnat

@@ -30,7 +30,7 @@ class OperationsLinkStall : public RunningGroup {
   }
 
   Epoch get_epoch(NodeIndex node) {
-    return try_get_node_status(config_.nodes[node].admin_socket).value()["epoch"];
+    return admin::try_get_node_status(config_.nodes[node].admin_socket).value()["epoch"];
   }
 };
 

@@ -1,5 +1,5 @@
 // All three nodes lose their memory, and `ftnat recover` resumes from their disks.
-#include "telemetry/wall_time.h"
+#include "audit/wall_time.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -13,9 +13,10 @@ class OperationsPowerLoss : public RunningGroup {
 
   void start_group_and_wait_for_snapshots() {
     start_group();
-    for (const NodeConfig& node : config_.nodes) {
-      ASSERT_TRUE(wait_until(
-          [&] { return !try_get_node_status(node.admin_socket).value()["snapshot_age_s"].is_null(); }));
+    for (const config::NodeConfig& node : config_.nodes) {
+      ASSERT_TRUE(wait_until([&] {
+        return !admin::try_get_node_status(node.admin_socket).value()["snapshot_age_s"].is_null();
+      }));
     }
   }
 
@@ -44,9 +45,9 @@ class OperationsPowerLoss : public RunningGroup {
   // Returns the output of `ftnat recover`.
   std::string restart_and_recover() {
     for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-    for (const NodeConfig& node : config_.nodes) {
+    for (const config::NodeConfig& node : config_.nodes) {
       EXPECT_TRUE(wait_until([&] {
-        const auto status = try_get_node_status(node.admin_socket);
+        const auto status = admin::try_get_node_status(node.admin_socket);
         return status && status->at("peers")[0]["is_reachable"] == true &&
                status->at("peers")[1]["is_reachable"] == true;
       }));
@@ -59,7 +60,7 @@ class OperationsPowerLoss : public RunningGroup {
   }
 
   [[nodiscard]] CommandResult look_up(Endpoint external, std::int64_t time_ms) const {
-    return run_command({"lookup", to_string(external), "--at", format_wall_time(time_ms)});
+    return run_command({"lookup", to_string(external), "--at", audit::format_wall_time(time_ms)});
   }
 };
 

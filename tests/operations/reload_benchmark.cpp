@@ -22,7 +22,7 @@ struct RuleSet {
 };
 
 class ReloadBenchmark : public RunningGroup,
-                        public testing::WithParamInterface<std::tuple<RuleSet, Standby>> {
+                        public testing::WithParamInterface<std::tuple<RuleSet, config::Standby>> {
  protected:
   // Opens connections until one passes, and returns how long that took.
   double measure_wait_ms() {
@@ -49,24 +49,24 @@ class ReloadBenchmark : public RunningGroup,
 TEST_P(ReloadBenchmark, Measure) {
   const auto& [rules, standby] = GetParam();
   config_.replication.standby = standby;
-  config_.replication.lease_ms = ReplicationConfig().lease_ms;
+  config_.replication.lease_ms = config::ReplicationConfig().lease_ms;
   start_group();
   config_.nat.firewall_rules = make_large_rules(rules.shape, rules.rule_count, rules.elements_per_rule);
   config_.nat.firewall_rules.back() = {.destinations = {{kProbeDestination.address, 32}}};
   for (std::uint32_t index = 0; index < rules.mapping_count; ++index) {
     const auto port = static_cast<std::uint16_t>(1 + index % 512);
     config_.nat.static_mappings.push_back(
-        {Protocol::kTcp, {{0x64400000 + index}, 80}, {{0xC6120000 + index / 512}, port}});
+        {packet::Protocol::kTcp, {{0x64400000 + index}, 80}, {{0xC6120000 + index / 512}, port}});
     config_.nat.exempt_destinations.push_back({{0xAC100000 + index}, 32});
   }
   if (rules.mapping_count != 0) config_.nat.external_prefixes.push_back({{0xC6120000}, 20});
   write_config();
   const NodeIndex primary = wait_until_protected();
   const std::filesystem::path socket = config_.nodes[primary].admin_socket;
-  const Epoch epoch = try_get_node_status(socket).value()["epoch"];
+  const Epoch epoch = admin::try_get_node_status(socket).value()["epoch"];
   const MonotonicNs start_ns = get_monotonic_ns();
   auto reload = std::async(std::launch::async, [&] {
-    send_admin_request(socket, {{"command", "reload"}}, 120'000);
+    admin::send_admin_request(socket, {{"command", "reload"}}, 120'000);
   });
   double longest_wait_ms = 0;
   while (reload.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready &&
@@ -79,27 +79,27 @@ TEST_P(ReloadBenchmark, Measure) {
   const double outage_ms = measure_wait_ms();
   nodes_[primary].reset();
   EXPECT_TRUE(is_denied(kProbeDestination));
-  const auto status = try_get_node_status(config_.nodes[(primary + 1) % kGroupSize].admin_socket);
+  const auto status = admin::try_get_node_status(config_.nodes[(primary + 1) % kGroupSize].admin_socket);
   fmt::print(
       "{} MB file: in force after {:.1f} s, longest wait {:.0f} ms, outage {:.0f} ms, epoch {} to {}\n",
       std::filesystem::file_size(config_.path) / 1'000'000, reload_s, longest_wait_ms, outage_ms, epoch,
       status.value().at("epoch").get<Epoch>());
 }
 
-INSTANTIATE_TEST_SUITE_P(, ReloadBenchmark,
-                         testing::Combine(testing::Values(RuleSet{"Hosts20", RuleShape::kHosts, 32'000, 20},
-                                                          RuleSet{"Ports80", RuleShape::kPorts, 32'768, 80},
-                                                          RuleSet{"Hosts96", RuleShape::kHosts, 32'768, 96},
-                                                          RuleSet{"Ports128", RuleShape::kPorts, 32'768, 128},
-                                                          RuleSet{"Mappings", RuleShape::kPorts, 32'768, 128,
-                                                                  kMaxStaticMappingCount},
-                                                          RuleSet{"Wide112", RuleShape::kWideRanges, 32'768,
-                                                                  112}),
-                                          testing::Values(Standby::kHot, Standby::kCold)),
-                         [](const auto& test) {
-                           return fmt::format("{}{}", std::get<0>(test.param).name,
-                                              std::get<1>(test.param) == Standby::kHot ? "Hot" : "Cold");
-                         });
+INSTANTIATE_TEST_SUITE_P(
+    , ReloadBenchmark,
+    testing::Combine(testing::Values(RuleSet{"Hosts20", RuleShape::kHosts, 32'000, 20},
+                                     RuleSet{"Ports80", RuleShape::kPorts, 32'768, 80},
+                                     RuleSet{"Hosts96", RuleShape::kHosts, 32'768, 96},
+                                     RuleSet{"Ports128", RuleShape::kPorts, 32'768, 128},
+                                     RuleSet{"Mappings", RuleShape::kPorts, 32'768, 128,
+                                             nat::kMaxStaticMappingCount},
+                                     RuleSet{"Wide112", RuleShape::kWideRanges, 32'768, 112}),
+                     testing::Values(config::Standby::kHot, config::Standby::kCold)),
+    [](const auto& test) {
+      return fmt::format("{}{}", std::get<0>(test.param).name,
+                         std::get<1>(test.param) == config::Standby::kHot ? "Hot" : "Cold");
+    });
 
 }  // namespace
 }  // namespace ftnat

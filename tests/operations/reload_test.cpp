@@ -7,7 +7,7 @@ namespace {
 
 using testing::HasSubstr;
 
-const FirewallRule kDenyRule{.destinations = {{kServer.address, 32}}};
+const nat::FirewallRule kDenyRule{.destinations = {{kServer.address, 32}}};
 
 class OperationsReload : public RunningGroup {
  protected:
@@ -16,7 +16,7 @@ class OperationsReload : public RunningGroup {
   }
 
   [[nodiscard]] nlohmann::json request_reload(NodeIndex node) const {
-    return send_admin_request(config_.nodes[node].admin_socket, {{"command", "reload"}}, 60'000);
+    return admin::send_admin_request(config_.nodes[node].admin_socket, {{"command", "reload"}}, 60'000);
   }
 };
 
@@ -25,10 +25,11 @@ TEST_F(OperationsReload, ThePrimarySurvivesAndRefusesFilesThatNoNodeCouldStartWi
   const NodeIndex primary = wait_until_protected();
   std::string deep_key;
   for (int index = 0; index < 200'000; ++index) deep_key += "a.";
-  Config small_log = config_;
+  config::Config small_log = config_;
   small_log.replication.log_buffer_mb = 1;
   small_log.datapath.worker_count = 16;
-  for (const std::string& text : {format_config(small_log), deep_key + "a = 1\n" + format_config(config_)}) {
+  for (const std::string& text :
+       {config::format_config(small_log), deep_key + "a = 1\n" + config::format_config(config_)}) {
     replace_file(config_.path, text);
     EXPECT_EQ(run_command({"check-config"}).exit_code, 2);
     EXPECT_THROW(static_cast<void>(request_reload(primary)), InputError);
@@ -40,7 +41,7 @@ TEST_F(OperationsReload, ThePrimarySurvivesAndRefusesFilesThatNoNodeCouldStartWi
 }
 
 TEST_F(OperationsReload, FailsOnAColdReplicaThatStillHoldsTheFilesOlderRules) {
-  config_.replication.standby = Standby::kCold;
+  config_.replication.standby = config::Standby::kCold;
   start_group();
   const NodeIndex primary = wait_until_protected();
   EXPECT_TRUE(wait_until([&] { return reload_node(primary + 1) == 0; }));
@@ -69,13 +70,13 @@ TEST_F(OperationsReload, FailsIfTheNodesReadOtherRulesThanTheCommandsFile) {
 TEST_F(OperationsReload, WithoutReplicationOnlyTheFirstNodeRuns) {
   config_.replication.enabled = false;
   write_config();
-  const RingNetwork ring(config_.datapath.ring_file,
-                         RingLayout{.queue_count = config_.datapath.worker_count});
+  const port::RingNetwork ring(config_.datapath.ring_file,
+                               port::RingLayout{.queue_count = config_.datapath.worker_count});
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   EXPECT_EQ(nodes_[1]->wait_for_exit(10'000), 2);
   EXPECT_EQ(nodes_[2]->wait_for_exit(10'000), 2);
   EXPECT_TRUE(wait_until([&] {
-    const auto status = try_get_node_status(config_.nodes[0].admin_socket);
+    const auto status = admin::try_get_node_status(config_.nodes[0].admin_socket);
     return status && status->at("is_serving") == true;
   }));
 }

@@ -69,8 +69,8 @@ TEST_F(OperationsRestart, GroupResumesAfterAFileThatDoesNotFitItsState) {
 // A node opens that socket after it has joined the group.
 TEST_F(OperationsRestart, GroupResumesAfterItsAdminSocketsCouldNotBeOpened) {
   stop_group();
-  const std::vector<NodeConfig> nodes = config_.nodes;
-  for (NodeConfig& node : config_.nodes) node.admin_socket = config_.path / node.name;
+  const std::vector<config::NodeConfig> nodes = config_.nodes;
+  for (config::NodeConfig& node : config_.nodes) node.admin_socket = config_.path / node.name;
   write_config();
   expect_refused_start();
   config_.nodes = nodes;

@@ -3,8 +3,8 @@
 #include <future>
 
 #include "base/files.h"
-#include "io/shared_key.h"
-#include "tests/io/free_port.h"
+#include "peer/shared_key.h"
+#include "tests/base/free_port.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat {
@@ -43,13 +43,13 @@ std::vector<Datagram> make_requests(std::uint32_t first_subscriber, std::uint32_
 }
 
 RunningGroup::RunningGroup()
-    : config_(parse_config(R"(
+    : config_(config::parse_config(R"(
 nat = {inside_prefixes = "100.64.0.0/16", external_prefixes = "203.0.113.0/26", max_connections = 200000}
 replication = {lease_ms = 200, worker_stall_timeout_ms = 5000}
 datapath = {worker_count = 2, busy_poll_us = 0}
 )",
-                           directory_.get_path() / "ftnat.toml")) {
-  for (NodeConfig& node : config_.nodes) {
+                                   directory_.get_path() / "ftnat.toml")) {
+  for (config::NodeConfig& node : config_.nodes) {
     const HostPort address = find_free_address();
     node.host = address.host;
     node.port = address.port;
@@ -63,14 +63,14 @@ void RunningGroup::TearDown() {
   std::cerr << read_input_file(log_path, kMaxOutputBytes) << run_command({"status"}).output;
 }
 
-void RunningGroup::write_config() const { replace_file(config_.path, format_config(config_)); }
+void RunningGroup::write_config() const { replace_file(config_.path, config::format_config(config_)); }
 
 void RunningGroup::start_group() {
   write_config();
-  create_shared_key_file(config_.replication.key_file);
-  network_ = std::make_unique<RingNetwork>(
+  peer::create_shared_key_file(config_.replication.key_file);
+  network_ = std::make_unique<port::RingNetwork>(
       config_.datapath.ring_file,
-      RingLayout{.queue_count = kWorkerCount, .link_count = kWorkerCount, .buffer_count = 8192});
+      port::RingLayout{.queue_count = kWorkerCount, .link_count = kWorkerCount, .buffer_count = 8192});
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   wait_until_protected();
 }
@@ -87,7 +87,7 @@ NodeIndex RunningGroup::wait_until_protected() {
   const auto is_protected = [&] {
     primary = kGroupSize;
     for (NodeIndex index = 0; index < kGroupSize; ++index) {
-      const auto status = try_get_node_status(config_.nodes[index].admin_socket);
+      const auto status = admin::try_get_node_status(config_.nodes[index].admin_socket);
       if (!status || status->at("is_protected") == false) return false;
       if (status->at("is_serving") == true) primary = index;
     }
@@ -120,9 +120,9 @@ std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<D
     test::PacketSpec packet{.source = datagram.source, .destination = datagram.destination};
     test::append_be(packet.payload, next_tag_++, 4);
     const test::ByteVector bytes = test::build_frame(packet);
-    OfferedFrame offered{{.length = static_cast<std::uint16_t>(bytes.size()), .side = side},
-                         (datagram.source.address.value + datagram.destination.port) % kWorkerCount};
-    NetworkLink& link = network_->get_link(offered.queue_index);
+    port::OfferedFrame offered{{.length = static_cast<std::uint16_t>(bytes.size()), .side = side},
+                               (datagram.source.address.value + datagram.destination.port) % kWorkerCount};
+    port::NetworkLink& link = network_->get_link(offered.queue_index);
     link.acquire({&offered, 1});
     if (offered.frame.data != nullptr) std::ranges::copy(bytes, offered.frame.data);
     link.send({&offered, 1});
@@ -131,7 +131,7 @@ std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<D
   const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_ms * 1'000'000;
   for (std::size_t poll = 0; emitted.size() < datagrams.size() && get_monotonic_ns() < deadline_ns; ++poll) {
     std::this_thread::sleep_for(std::chrono::microseconds(100));
-    for (const EmittedFrame& output : network_->get_link(poll % kWorkerCount).receive()) {
+    for (const port::EmittedFrame& output : network_->get_link(poll % kWorkerCount).receive()) {
       const Bytes frame(output.frame.data, output.frame.length);
       const std::uint32_t index = test::read_be(frame, kUdpOffset + 8, 4) - first_tag;
       if (output.frame.side != side && index < datagrams.size()) emitted[index] = parse_datagram(frame);

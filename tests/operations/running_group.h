@@ -5,10 +5,10 @@
 
 #include <map>
 
+#include "admin/admin_client.h"
 #include "base/child_process.h"
 #include "config/config.h"
-#include "io/ring/ring_network.h"
-#include "node/admin_client.h"
+#include "port/ring/ring_network.h"
 #include "tests/base/test_support.h"
 
 namespace ftnat {
@@ -53,8 +53,8 @@ class RunningGroup : public testing::Test {
   void run_under_load(const std::function<void()>& action);
 
   TemporaryDirectory directory_;
-  Config config_;
-  std::unique_ptr<RingNetwork> network_;
+  config::Config config_;
+  std::unique_ptr<port::RingNetwork> network_;
   std::array<std::unique_ptr<ChildProcess>, kGroupSize> nodes_;
 
  private:

@@ -15,6 +15,6 @@ int main(int argc, char** argv) {
                             ftnat::open_file(argv[3], O_RDONLY).get(), 0);
   FTNAT_ASSERT(offset != MAP_FAILED);
   ftnat::injected_wall_offset_ms = static_cast<const std::atomic<std::int64_t>*>(offset);
-  const ftnat::Config config = ftnat::load_config(argv[1]);
-  ftnat::run_node(config, ftnat::find_node(config, argv[2]), {.bootstrap = true});
+  const ftnat::config::Config config = ftnat::config::load_config(argv[1]);
+  ftnat::node::run_node(config, ftnat::config::find_node(config, argv[2]), {.bootstrap = true});
 }

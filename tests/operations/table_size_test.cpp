@@ -43,8 +43,8 @@ TEST_F(OperationsTableSize, AReplicaReturnsAfterAStartWithALargerTable) {
     stop_nodes({replica});
     set_max_connections(count);
     start_node(replica);
-    ASSERT_TRUE(
-        wait_until([&] { return try_get_node_status(config_.nodes[replica].admin_socket).has_value(); }));
+    ASSERT_TRUE(wait_until(
+        [&] { return admin::try_get_node_status(config_.nodes[replica].admin_socket).has_value(); }));
   }
   wait_until_protected();
   EXPECT_EQ(run_command({"switchover", "--to", config_.nodes[replica].name}).exit_code, 0);

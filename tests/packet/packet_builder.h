@@ -46,7 +46,7 @@ inline ByteVector make_payload(std::size_t size) {
 
 // The identifier of an ICMP echo request is source.port, and that of an echo reply destination.port.
 struct PacketSpec {
-  Protocol protocol = Protocol::kUdp;
+  packet::Protocol protocol = packet::Protocol::kUdp;
   Endpoint source;
   Endpoint destination;
   std::uint8_t ttl = 64;
@@ -54,7 +54,7 @@ struct PacketSpec {
   std::uint16_t identification = 0x1234;
   bool dont_fragment = false;
   bool has_udp_checksum = true;
-  std::uint8_t tcp_flags = kTcpSyn;
+  std::uint8_t tcp_flags = packet::kTcpSyn;
   std::uint32_t sequence = 1000;
   std::uint32_t acknowledgment = 0;
   std::uint8_t icmp_type = 8;
@@ -82,7 +82,7 @@ inline bool is_icmp_reply(const PacketSpec& spec) {
 inline ByteVector build_transport(const PacketSpec& spec) {
   ByteVector bytes;
   std::size_t checksum_offset = 2;
-  if (spec.protocol == Protocol::kIcmp) {
+  if (spec.protocol == packet::Protocol::kIcmp) {
     append_be(bytes, spec.icmp_type << 8 | spec.icmp_code, 2);
     append_be(bytes, is_icmp_reply(spec) ? spec.destination.port : spec.source.port, 4);
     append_be(bytes, spec.icmp_sequence_or_mtu, 2);
@@ -90,13 +90,13 @@ inline ByteVector build_transport(const PacketSpec& spec) {
     append_be(bytes, spec.source.port, 2);
     append_be(bytes, spec.destination.port, 2);
   }
-  if (spec.protocol == Protocol::kTcp) {
+  if (spec.protocol == packet::Protocol::kTcp) {
     append_be(bytes, std::uint64_t{spec.sequence} << 32 | spec.acknowledgment, 8);
     append_be(bytes, (20 + spec.tcp_options.size()) / 4 << 12 | spec.tcp_flags, 2);
     append_be(bytes, 0xFFFF'0000'0000, 6);  // Window, checksum, urgent pointer.
     append_bytes(bytes, spec.tcp_options);
     checksum_offset = 16;
-  } else if (spec.protocol == Protocol::kUdp) {
+  } else if (spec.protocol == packet::Protocol::kUdp) {
     append_be(bytes, (8 + spec.payload.size()) << 16, 4);
     checksum_offset = 6;
   }
@@ -104,8 +104,9 @@ inline ByteVector build_transport(const PacketSpec& spec) {
   const std::uint64_t pseudo_header_sum = std::uint64_t{spec.source.address.value} +
                                           spec.destination.address.value +
                                           static_cast<std::uint8_t>(spec.protocol) + bytes.size();
-  std::uint16_t checksum = ~sum_words(bytes, spec.protocol == Protocol::kIcmp ? 0 : pseudo_header_sum);
-  if (spec.protocol == Protocol::kUdp)
+  std::uint16_t checksum =
+      ~sum_words(bytes, spec.protocol == packet::Protocol::kIcmp ? 0 : pseudo_header_sum);
+  if (spec.protocol == packet::Protocol::kUdp)
     checksum = !spec.has_udp_checksum ? 0 : checksum == 0 ? 0xFFFF : checksum;
   write_be16(bytes, checksum_offset, checksum);
   return bytes;
@@ -143,7 +144,7 @@ inline PacketSpec read_translation(PacketSpec spec, Bytes frame) {
   const Bytes transport = ip.subspan(20 + spec.ip_options.size());
   spec.source.address = {read_be(ip, 12, 4)};
   spec.destination.address = {read_be(ip, 16, 4)};
-  if (spec.protocol == Protocol::kIcmp) {
+  if (spec.protocol == packet::Protocol::kIcmp) {
     (is_icmp_reply(spec) ? spec.destination : spec.source).port = read_be(transport, 4, 2);
   } else {
     spec.source.port = read_be(transport, 0, 2);
@@ -158,7 +159,7 @@ inline PacketSpec make_icmp_error(Ipv4Address reporter, std::uint8_t type, std::
                                   const PacketSpec& quoted, std::size_t quoted_bytes = 548) {
   const ByteVector frame = build_frame(quoted.with(&PacketSpec::padding_bytes, 0));
   const Bytes ip = Bytes(frame).subspan(quoted.get_ip_offset());
-  PacketSpec error = {.protocol = Protocol::kIcmp,
+  PacketSpec error = {.protocol = packet::Protocol::kIcmp,
                       .source = {reporter},
                       .destination = {quoted.source.address},
                       .icmp_type = type,

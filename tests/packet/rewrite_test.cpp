@@ -11,9 +11,9 @@ namespace {
 
 ByteVector rewrite(ByteVector bytes, Side side, Endpoint translated) {
   Frame frame{.data = bytes.data(), .length = static_cast<std::uint16_t>(bytes.size()), .side = side};
-  Packet packet;
-  EXPECT_EQ(parse_packet(frame, packet), DropReason::kNone);
-  rewrite_local_endpoint(frame, packet, translated);
+  packet::Packet packet;
+  EXPECT_EQ(packet::parse_packet(frame, packet), packet::DropReason::kNone);
+  packet::rewrite_local_endpoint(frame, packet, translated);
   return bytes;
 }
 
@@ -24,7 +24,8 @@ TEST(Rewrite, EqualsAFrameBuiltFromScratch) {
   };
   for (int index = 0; index < 200'000; ++index) {
     const auto side = static_cast<Side>(random() % 2);
-    PacketSpec spec = {.protocol = std::array{Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp}[random() % 3],
+    PacketSpec spec = {.protocol = std::array{packet::Protocol::kTcp, packet::Protocol::kUdp,
+                                              packet::Protocol::kIcmp}[random() % 3],
                        .source = draw_endpoint(),
                        .destination = draw_endpoint(),
                        .ttl = static_cast<std::uint8_t>(random() % 255 + 1),
@@ -44,7 +45,8 @@ TEST(Rewrite, EqualsAFrameBuiltFromScratch) {
 
 // Every port makes every checksum value, so this covers a computed 0 for each protocol.
 TEST(Rewrite, IsCorrectForEveryChecksumValue) {
-  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp}) {
+  for (const packet::Protocol protocol :
+       {packet::Protocol::kTcp, packet::Protocol::kUdp, packet::Protocol::kIcmp}) {
     PacketSpec spec = {.protocol = protocol, .source = {{1}, 2}, .destination = {{3}, 4}, .icmp_type = 0};
     const ByteVector original = build_frame(spec);
     --spec.ttl;
@@ -62,7 +64,8 @@ TEST(Rewrite, WrongChecksumsStayWrongByTheSameAmount) {
     bytes.back() ^= 0x20;  // Payload: the transport checksum.
     return bytes;
   };
-  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp}) {
+  for (const packet::Protocol protocol :
+       {packet::Protocol::kTcp, packet::Protocol::kUdp, packet::Protocol::kIcmp}) {
     const PacketSpec spec = {
         .protocol = protocol, .source = {{1}, 2}, .destination = {{3}, 4}, .payload = make_payload(5)};
     EXPECT_EQ(rewrite(corrupt(build_frame(spec)), Side::kInside, kTranslated),

@@ -1,7 +1,7 @@
 find_program(PYTEST pytest-3 REQUIRED)
 
 add_executable(promise_wire wire.cpp)
-target_link_libraries(promise_wire PRIVATE ftnat_io)
+target_link_libraries(promise_wire PRIVATE ftnat_port)
 
 add_test(NAME Promises COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_promises.py)
 set_tests_properties(Promises PROPERTIES TIMEOUT 300 RUN_SERIAL TRUE ENVIRONMENT

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/clock.h"
-#include "io/ring/ring_network.h"
+#include "port/ring/ring_network.h"
 
 namespace ftnat {
 namespace {
@@ -31,14 +31,14 @@ void write_entry(std::FILE* file, const EntryHeader& header, const void* frame) 
 }
 
 // Sends and removes the complete entries at the front of `input`.
-void send_entries(std::string& input, NetworkLink& link, std::FILE* record) {
+void send_entries(std::string& input, port::NetworkLink& link, std::FILE* record) {
   std::size_t offset = 0;
   for (EntryHeader header{}; input.size() - offset >= sizeof header;
        offset += sizeof header + header.length) {
     std::memcpy(&header, &input[offset], sizeof header);
     if (input.size() - offset < sizeof header + header.length) break;
     const char* bytes = &input[offset + sizeof header];
-    OfferedFrame offer{{.length = header.length, .side = header.side}, header.queue_or_epoch};
+    port::OfferedFrame offer{{.length = header.length, .side = header.side}, header.queue_or_epoch};
     header.time_ns = get_monotonic_ns();
     link.acquire({&offer, 1});
     header.kind = offer.frame.data != nullptr ? EntryKind::kSent : EntryKind::kRefused;
@@ -49,7 +49,7 @@ void send_entries(std::string& input, NetworkLink& link, std::FILE* record) {
   input.erase(0, offset);
 }
 
-void relay_frames(NetworkLink& link, std::FILE* record) {
+void relay_frames(port::NetworkLink& link, std::FILE* record) {
   constexpr timespec kPollTimeout{0, 300'000};
   std::string input;
   std::array<char, 8192> chunk{};
@@ -76,7 +76,7 @@ void relay_frames(NetworkLink& link, std::FILE* record) {
 
 int main(int argc, char** argv) try {
   if (argc != 4) throw std::runtime_error("usage: promise_wire RING_FILE QUEUE_COUNT RECORD_FILE");
-  ftnat::RingNetwork network(
+  ftnat::port::RingNetwork network(
       argv[1], {.queue_count = static_cast<std::uint32_t>(std::stoul(argv[2])), .buffer_count = 8192});
   std::FILE* record = std::fopen(argv[3], "wb");
   if (record == nullptr) throw std::runtime_error("cannot create RECORD_FILE");

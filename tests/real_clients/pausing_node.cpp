@@ -19,7 +19,7 @@ bool has_pause_marker(const Frame& frame) {
 
 class PausingQueue final : public bench::ForwardingQueue {
  public:
-  PausingQueue(PortQueue& queue, std::size_t /*worker_index*/) : ForwardingQueue(queue) {}
+  PausingQueue(port::PortQueue& queue, std::size_t /*worker_index*/) : ForwardingQueue(queue) {}
 
   std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
     if (std::ranges::none_of(frames, has_pause_marker)) return ForwardingQueue::transmit(frames, epoch);
@@ -36,16 +36,16 @@ class PausingQueue final : public bench::ForwardingQueue {
 int main(int argc, char** argv) {
   std::string config_path;
   std::string node_name;
-  ftnat::NodeOptions options{};
+  ftnat::node::NodeOptions options{};
   CLI::App app;
   app.add_option("--config", config_path)->required();
   app.add_option("--node", node_name)->required();
   app.add_flag("--bootstrap", options.bootstrap);
   CLI11_PARSE(app, argc, argv);
-  const ftnat::Config config = ftnat::load_config(config_path);
-  options.wrap_port = [&](std::unique_ptr<ftnat::TrafficPort> port) {
+  const ftnat::config::Config config = ftnat::config::load_config(config_path);
+  options.wrap_port = [&](std::unique_ptr<ftnat::port::TrafficPort> port) {
     return std::make_unique<ftnat::bench::ForwardingPort<ftnat::PausingQueue>>(std::move(port),
                                                                                config.datapath.worker_count);
   };
-  ftnat::run_node(config, ftnat::find_node(config, node_name), options);
+  ftnat::node::run_node(config, ftnat::config::find_node(config, node_name), options);
 }

@@ -4,9 +4,9 @@
 
 #include <random>
 
-#include "nat/idle_reserver.h"
-#include "nat/policy_change.h"
-#include "nat/sweeper.h"
+#include "nat/policy/policy_change.h"
+#include "nat/pool/idle_reserver.h"
+#include "nat/state/sweeper.h"
 #include "recovery/snapshot_scanner.h"
 
 namespace ftnat {
@@ -15,18 +15,19 @@ class ConcurrentNat {
  public:
   static constexpr std::size_t kWorkerCount = 16;
 
-  static NatLayout create_layout(Filtering filtering) {
+  static nat::NatLayout create_layout(nat::Filtering filtering) {
     return {{{Ipv4Address{0x64400000}, 27}}, /*port_block_size=*/2500, /*max_connections=*/60'000, filtering};
   }
 
   // 32 subscribers share the 25 blocks of one address, and each block is released soon after it is idle.
-  explicit ConcurrentNat(Filtering filtering) : state(create_layout(filtering), kWorkerCount) {
-    NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
-                         .max_ports_per_subscriber = 40};
+  explicit ConcurrentNat(nat::Filtering filtering) : state(create_layout(filtering), kWorkerCount) {
+    nat::NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+                              .max_ports_per_subscriber = 40};
     settings.timeouts = {400, 300, 100, 300, 100, 100, 50};
     sequencer.open_batch(1);
-    const auto policy = derive_policy(state, settings, {1, 2, 3});
-    append_policy(state, sequencer, log, {.position = {1, 0}}, policy, encode_policy(policy->get_data()));
+    const auto policy = nat::derive_policy(state, settings, {1, 2, 3});
+    nat::append_policy(state, sequencer, log, {.position = {1, 0}}, policy,
+                       nat::encode_policy(policy->get_data()));
   }
 
   // Runs input_count inputs on each worker. Calls before_seal() on this thread before each batch is sealed.
@@ -54,23 +55,23 @@ class ConcurrentNat {
     for (std::mutex& gate : gates_) const std::lock_guard guard(gate);
   }
 
-  [[nodiscard]] std::vector<BatchView> get_batches(BatchIndex after, BatchIndex last) const {
-    std::vector<BatchView> batches;
+  [[nodiscard]] std::vector<log::BatchView> get_batches(BatchIndex after, BatchIndex last) const {
+    std::vector<log::BatchView> batches;
     for (BatchIndex index = after + 1; index <= last; ++index) batches.push_back(log.get_batch(index));
     return batches;
   }
 
-  NatState state;
-  BatchLog log{std::size_t{256} << 20};
-  Sequencer sequencer{kWorkerCount, Stream::kMaxCapacityBytes};
+  nat::NatState state;
+  log::BatchLog log{std::size_t{256} << 20};
+  log::Sequencer sequencer{kWorkerCount, log::Stream::kMaxCapacityBytes};
   std::atomic<std::uint64_t> passed_count{0};
 
  private:
   void run_worker(std::size_t index, std::uint64_t seed, std::size_t input_count) {
     std::mt19937_64 random(seed);
-    Executor executor(state, sequencer.get_stream(index), index);
-    Sweeper sweeper(executor, 0, 1, 0, true);
-    IdleReserver reserver(executor, index, kWorkerCount);
+    nat::Executor executor(state, sequencer.get_stream(index), index);
+    nat::Sweeper sweeper(executor, 0, 1, 0, true);
+    nat::IdleReserver reserver(executor, index, kWorkerCount);
     for (std::size_t step = 0; step < input_count; ++step) {
       std::this_thread::yield();
       const std::lock_guard guard(gates_[index]);
@@ -82,30 +83,30 @@ class ConcurrentNat {
       // The active subscribers change over time, so that blocks fall idle and change hands.
       const std::uint32_t subscriber = (now / 200 + random() % 12) % 32;
       const bool is_tcp = random() % 2 == 0;
-      FlowInput input{{Ipv4Address{0x64400000 + subscriber},
-                       Ipv4Address{0xC6130000 + static_cast<std::uint32_t>(random() % 3)},
-                       static_cast<std::uint16_t>(random() % 50), 80,
-                       is_tcp ? Protocol::kTcp : Protocol::kUdp}};
-      if (is_tcp) input.tcp = {.sequence = 7, .flags = kTcpSyn};
-      const Decision decision = process(executor, input, now);
-      if (decision.drop_reason != DropReason::kNone || random() % 2 == 0) continue;
+      packet::FlowInput input{{Ipv4Address{0x64400000 + subscriber},
+                               Ipv4Address{0xC6130000 + static_cast<std::uint32_t>(random() % 3)},
+                               static_cast<std::uint16_t>(random() % 50), 80,
+                               is_tcp ? packet::Protocol::kTcp : packet::Protocol::kUdp}};
+      if (is_tcp) input.tcp = {.sequence = 7, .flags = packet::kTcpSyn};
+      const nat::Decision decision = process(executor, input, now);
+      if (decision.drop_reason != packet::DropReason::kNone || random() % 2 == 0) continue;
       input.key.side = Side::kOutside;
       input.key.local_address = decision.translated.address;
       input.key.local_port = decision.translated.port;
       input.key.remote_port += random() % 2;
       if (is_tcp)
-        input.tcp = {
-            .sequence = 9,
-            .acknowledgment = 8,
-            .flags = random() % 4 == 0 ? std::uint8_t{kTcpRst | kTcpAck} : std::uint8_t{kTcpSyn | kTcpAck}};
+        input.tcp = {.sequence = 9,
+                     .acknowledgment = 8,
+                     .flags = random() % 4 == 0 ? std::uint8_t{packet::kTcpRst | packet::kTcpAck}
+                                                : std::uint8_t{packet::kTcpSyn | packet::kTcpAck}};
       process(executor, input, now);
     }
     executor.flush_traffic();
   }
 
-  Decision process(Executor& executor, const FlowInput& input, GroupTimeMs now) {
-    const Decision decision = executor.process(input, now, true);
-    if (decision.drop_reason == DropReason::kNone) {
+  nat::Decision process(nat::Executor& executor, const packet::FlowInput& input, GroupTimeMs now) {
+    const nat::Decision decision = executor.process(input, now, true);
+    if (decision.drop_reason == packet::DropReason::kNone) {
       executor.count_traffic(decision.subscriber, input.key.side, 100);
       ++passed_count;
     }
@@ -116,7 +117,7 @@ class ConcurrentNat {
   std::array<std::mutex, kWorkerCount> gates_;
 };
 
-inline std::vector<std::uint8_t> scan_snapshot(SnapshotScanner& scanner) {
+inline std::vector<std::uint8_t> scan_snapshot(recovery::SnapshotScanner& scanner) {
   std::vector<std::uint8_t> snapshot;
   for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk()) {
     snapshot.insert(snapshot.end(), chunk.begin(), chunk.end());
@@ -124,7 +125,7 @@ inline std::vector<std::uint8_t> scan_snapshot(SnapshotScanner& scanner) {
   return snapshot;
 }
 
-inline std::uint64_t count_packets(const NatState& state) {
+inline std::uint64_t count_packets(const nat::NatState& state) {
   std::uint64_t count = 0;
   for (std::uint32_t index = 0; index < state.counters.get_slot_count(); ++index)
     count += state.counters.load(index).packet_count;

@@ -9,7 +9,7 @@
 #include "tests/base/test_support.h"
 #include "tests/recovery/sample_history.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 class DiskStoreTest : public testing::Test {
@@ -19,7 +19,7 @@ class DiskStoreTest : public testing::Test {
   void write_batches(int count) {
     for (; count > 0; --count) {
       std::vector<std::uint8_t> bytes;
-      append_state_records(history_.run_batch(), bytes);
+      nat::append_state_records(history_.run_batch(), bytes);
       store_.append_log(kHistory, bytes, get_last_batch());
       digests_[get_last_batch()] = history_.nat.get_state().compute_digest();
     }
@@ -33,7 +33,7 @@ class DiskStoreTest : public testing::Test {
   }
   // Loads the directory as a restart would, checks the state against the history, and returns its batch.
   BatchIndex load_and_check() {
-    NatState state(SampleHistory::get_layout(), 1);
+    nat::NatState state(SampleHistory::get_layout(), 1);
     const BatchIndex batch = DiskStore(*files_).load(state).position.batch;
     EXPECT_EQ(state.compute_digest(), digests_.at(batch));
     return batch;
@@ -63,8 +63,8 @@ TEST_F(DiskStoreTest, TheFirstReplayedBatchFollowsTheSnapshot) {
   write_snapshot();
   LogPosition expected_predecessor = history_.nat.get_log().get_position();
   write_batches(3);
-  NatState state(SampleHistory::get_layout(), 1);
-  DiskStore(*files_).load(state, {}, [&](LogPosition predecessor, BatchView batch) {
+  nat::NatState state(SampleHistory::get_layout(), 1);
+  DiskStore(*files_).load(state, {}, [&](LogPosition predecessor, log::BatchView batch) {
     EXPECT_EQ(predecessor, std::exchange(expected_predecessor, batch.get_header().position));
   });
   EXPECT_EQ(expected_predecessor.batch, get_last_batch());
@@ -95,11 +95,11 @@ TEST_F(DiskStoreTest, LoadsAnEarlierStateAfterCorruptionAndNeverAWrongOne) {
 TEST_F(DiskStoreTest, ARestartExtendsTheLogOnlyIfNoFileIsDamaged) {
   write_snapshot();
   write_batches(2);
-  NatState state(SampleHistory::get_layout(), 1);
+  nat::NatState state(SampleHistory::get_layout(), 1);
   DiskStore restarted(*files_);
   restarted.load(state);
   ASSERT_EQ(restarted.choose_history(), kHistory);
-  const BatchView batch = history_.run_batch();
+  const log::BatchView batch = history_.run_batch();
   restarted.append_log(kHistory, batch.get_bytes(), get_last_batch());
   restarted.sync_log();
   digests_[get_last_batch()] = history_.nat.get_state().compute_digest();
@@ -116,7 +116,7 @@ TEST_F(DiskStoreTest, RemovingALoadedLogLowersTheDurableBatch) {
   write_batches(1);
   write_snapshot();
   write_batches(2);
-  NatState state(SampleHistory::get_layout(), 1);
+  nat::NatState state(SampleHistory::get_layout(), 1);
   DiskStore restarted(*files_);
   restarted.load(state);
   EXPECT_EQ(restarted.get_durable_batch(kHistory), get_last_batch());
@@ -148,9 +148,9 @@ TEST_F(DiskStoreTest, ReservesAndFreesSpace) {
 TEST_F(DiskStoreTest, RefusesAStateOfAnotherLayout) {
   write_batches(1);
   write_snapshot();
-  NatLayout layout = SampleHistory::get_layout();
+  nat::NatLayout layout = SampleHistory::get_layout();
   layout.port_block_size = 64;
-  NatState state(layout, 1);
+  nat::NatState state(layout, 1);
   EXPECT_THROW(DiskStore(*files_).load(state), InputError);
 }
 
@@ -162,4 +162,4 @@ TEST_F(DiskStoreTest, ReturnsTheCleanStopOnlyOnce) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -7,7 +7,7 @@
 
 #include "tests/base/test_support.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 class FileSystemTest : public testing::Test {
@@ -44,4 +44,4 @@ TEST_F(FileSystemTest, RemovesLargeFilesAndLeavesAHardLinkWhole) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::recovery

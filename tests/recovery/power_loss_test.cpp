@@ -10,7 +10,7 @@
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/sample_history.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 constexpr std::uint32_t kTimeoutMs = 3000;
@@ -38,11 +38,13 @@ class PowerLossRun {
   PowerLossRun(const Scenario& scenario, std::uint64_t seed)
       : scenario_(scenario),
         random_(seed),
-        layout_{
-            {{Ipv4Address{kFirstInside}, 20}}, scenario.block_size, 100'000, Filtering::kAddressDependent} {
-    const NatSettings settings{.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
-                               .timeouts = {kTimeoutMs, 500, 500, kTimeoutMs, 500, 500, 200}};
-    adopt(std::make_unique<StandaloneNat>(layout_, settings, seed));
+        layout_{{{Ipv4Address{kFirstInside}, 20}},
+                scenario.block_size,
+                100'000,
+                nat::Filtering::kAddressDependent} {
+    const nat::NatSettings settings{.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
+                                    .timeouts = {kTimeoutMs, 500, 500, kTimeoutMs, 500, 500, 200}};
+    adopt(std::make_unique<nat::StandaloneNat>(layout_, settings, seed));
   }
 
   Outcome run() {
@@ -68,7 +70,7 @@ class PowerLossRun {
     BatchIndex batch;  // The last one that the log may need to explain it.
   };
 
-  void adopt(std::unique_ptr<StandaloneNat> nat) {
+  void adopt(std::unique_ptr<nat::StandaloneNat> nat) {
     reserver_.reset();
     sweeper_.reset();
     nat_ = std::move(nat);
@@ -82,9 +84,9 @@ class PowerLossRun {
     sweeper_->sweep_all(now_);
     nat_->advance_time(now_);
     while (reserver_->is_due(now_)) reserver_->run_step(now_);
-    for (const FlowKey& key : std::exchange(waiting_keys_, {})) send(key);
+    for (const packet::FlowKey& key : std::exchange(waiting_keys_, {})) send(key);
     const std::uint32_t active_count =
-        std::max(2U, kDynamicPortCount / scenario_.block_size * scenario_.active_percent / 100);
+        std::max(2U, nat::kDynamicPortCount / scenario_.block_size * scenario_.active_percent / 100);
     for (int index = 0; index < 40; ++index) {
       // The active subscribers drift, and a few send in bursts. Few inside ports make mappings recur.
       const auto subscriber = static_cast<std::uint32_t>(
@@ -94,7 +96,7 @@ class PowerLossRun {
               {0xC6130000 + static_cast<std::uint32_t>(random_() % 2)},
               static_cast<std::uint16_t>(random_() % (scenario_.block_size * 2)),
               80,
-              Protocol::kUdp});
+              packet::Protocol::kUdp});
       }
     }
     collect_batches();
@@ -102,10 +104,10 @@ class PowerLossRun {
     if (scenario_.waits_for_disk) nat_->get_executor().set_durable_batch(durable_batch_);
   }
 
-  void send(const FlowKey& key) {
-    const Decision decision = nat_->get_executor().process({key}, now_, true);
-    if (decision.drop_reason == DropReason::kDiskWait) waiting_keys_.push_back(key);
-    if (decision.drop_reason != DropReason::kNone) return;
+  void send(const packet::FlowKey& key) {
+    const nat::Decision decision = nat_->get_executor().process({key}, now_, true);
+    if (decision.drop_reason == packet::DropReason::kDiskWait) waiting_keys_.push_back(key);
+    if (decision.drop_reason != packet::DropReason::kNone) return;
     const Endpoint inside{key.local_address, key.local_port};
     const BatchIndex open_batch = nat_->get_log().get_last_batch() + 1;
     Binding& binding = bindings_[decision.translated];
@@ -117,16 +119,17 @@ class PowerLossRun {
   }
 
   void reload_settings() {
-    NatSettings settings = nat_->get_state().get_policy().get_settings();
+    nat::NatSettings settings = nat_->get_state().get_policy().get_settings();
     const Ipv4Address address{kFirstExternal + static_cast<std::uint32_t>(random_() % 3)};
     settings.external_prefixes = {{address, 32}, {Ipv4Address{kFirstExternal + 3}, 32}};
     settings.max_ports_per_subscriber = 20 + random_() % 200;
     settings.static_mappings.clear();
     if (random_() % 2 == 0) {
       settings.static_mappings = {
-          {Protocol::kTcp,
+          {packet::Protocol::kTcp,
            {{kFirstInside + static_cast<std::uint32_t>(random_() % 4096)}, 80},
-           {address, static_cast<std::uint16_t>(kFirstDynamicPort + random_() % kDynamicPortCount)}}};
+           {address,
+            static_cast<std::uint16_t>(nat::kFirstDynamicPort + random_() % nat::kDynamicPortCount)}}};
     }
     try {
       nat_->reload(settings);
@@ -143,9 +146,9 @@ class PowerLossRun {
     }
   }
 
-  [[nodiscard]] std::unique_ptr<StandaloneNat> replay_log() const {
-    auto nat = std::make_unique<StandaloneNat>(layout_);
-    std::vector<BatchView> views;
+  [[nodiscard]] std::unique_ptr<nat::StandaloneNat> replay_log() const {
+    auto nat = std::make_unique<nat::StandaloneNat>(layout_);
+    std::vector<log::BatchView> views;
     for (const auto& batch : batches_) views.emplace_back(batch.data());
     EXPECT_TRUE(Replayer(nat->get_state()).replay(views));
     nat->resume(views.back().get_header().position);
@@ -161,7 +164,7 @@ class PowerLossRun {
       outcome_.lost_mapping_count +=
           binding.expiry_ms > real_time_ms_ && binding.batch > batches_.size() ? 1 : 0;
     waiting_keys_.clear();
-    now_ = BatchView(batches_.back().data()).get_header().group_time_ms;
+    now_ = log::BatchView(batches_.back().data()).get_header().group_time_ms;
     adopt(replay_log());
     nat_->advance_time(now_);
     if (scenario_.starts_quarantine) nat_->start_recovery_quarantine();
@@ -173,20 +176,20 @@ class PowerLossRun {
     std::map<Endpoint, Ipv4Address> owners;  // By first port.
     auto emission = emissions_.begin();
     for (BatchIndex batch = 1; batch <= batches_.size(); ++batch) {
-      std::vector<NatEvent> events;
-      extract_events(BatchView(batches_[batch - 1].data()), events);
-      for (const NatEvent& event : events) {
-        if (event.protocol != Protocol::kNone) continue;  // The static mappings carry no packet.
+      std::vector<nat::NatEvent> events;
+      nat::extract_events(log::BatchView(batches_[batch - 1].data()), events);
+      for (const nat::NatEvent& event : events) {
+        if (event.protocol != packet::Protocol::kNone) continue;  // The static mappings carry no packet.
         const Endpoint block{event.external_address, event.first_port};
-        if (event.kind == NatEventKind::kPortsAllocated) {
+        if (event.kind == nat::NatEventKind::kPortsAllocated) {
           EXPECT_TRUE(owners.emplace(block, event.inside_address).second);
-        } else if (event.kind == NatEventKind::kPortsReleased) {
+        } else if (event.kind == nat::NatEventKind::kPortsReleased) {
           EXPECT_EQ(owners.erase(block), 1);
         }
       }
       for (; emission != emissions_.end() && emission->batch == batch; ++emission) {
         Endpoint block = emission->external;
-        block.port -= (block.port - kFirstDynamicPort) % scenario_.block_size;
+        block.port -= (block.port - nat::kFirstDynamicPort) % scenario_.block_size;
         const auto owner = owners.find(block);
         outcome_.unaudited_count +=
             owner == owners.end() || owner->second != emission->inside_address ? 1 : 0;
@@ -199,7 +202,7 @@ class PowerLossRun {
     const std::uint64_t digest = nat_->get_state().compute_digest();
     EXPECT_EQ(replay_log()->get_state().compute_digest(), digest);
     SnapshotScanner scanner(nat_->get_state(), 0, {.position = nat_->get_log().get_position()});
-    NatState loaded(layout_, 1);
+    nat::NatState loaded(layout_, 1);
     SnapshotLoader(loaded).load_snapshot(scan_snapshot(scanner));
     EXPECT_TRUE(loaded.rebuild_derived_state(1));
     EXPECT_EQ(loaded.compute_digest(), digest);
@@ -207,15 +210,15 @@ class PowerLossRun {
 
   Scenario scenario_;
   std::mt19937_64 random_;
-  NatLayout layout_;
-  std::unique_ptr<StandaloneNat> nat_;
-  std::optional<IdleReserver> reserver_;
-  std::optional<Sweeper> sweeper_;
+  nat::NatLayout layout_;
+  std::unique_ptr<nat::StandaloneNat> nat_;
+  std::optional<nat::IdleReserver> reserver_;
+  std::optional<nat::Sweeper> sweeper_;
   GroupTimeMs now_ = 0;
   GroupTimeMs real_time_ms_ = 0;
   BatchIndex durable_batch_ = 0;
   std::deque<std::vector<std::uint8_t>> batches_;
-  std::vector<FlowKey> waiting_keys_;
+  std::vector<packet::FlowKey> waiting_keys_;
   std::map<Endpoint, Binding> bindings_;
   std::vector<Emission> emissions_;
   Outcome outcome_;
@@ -271,4 +274,4 @@ TEST(PowerLoss, WithoutTheWaitPortsAreBoundTwiceAndAuditRecordsAreLost) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -1,27 +1,27 @@
 // A small seeded history, for tests of what reads snapshots and logs.
 #pragma once
 
-#include "nat/standalone.h"
+#include "nat/translate/standalone.h"
 #include "tests/recovery/concurrent_nat.h"
 
 namespace ftnat {
 
 class SampleHistory {
  public:
-  static NatLayout get_layout() {
-    return {{{Ipv4Address{0x64400000}, 28}}, 4032, 200, Filtering::kAddressDependent};
+  static nat::NatLayout get_layout() {
+    return {{{Ipv4Address{0x64400000}, 28}}, 4032, 200, nat::Filtering::kAddressDependent};
   }
 
   // Runs some packets and expiries, and returns their batch.
-  BatchView run_batch() {
+  log::BatchView run_batch() {
     for (int step = 0; step < 20; ++step) {
       nat.advance_time(now_ += 20);
-      const FlowKey key{{0x64400000 + random_() % 16U},
-                        {0xC6130000 + random_() % 4U},
-                        static_cast<std::uint16_t>(random_() % 4),
-                        80,
-                        Protocol::kUdp};
-      const Decision decision = nat.get_executor().process({key}, now_, true);
+      const packet::FlowKey key{{0x64400000 + random_() % 16U},
+                                {0xC6130000 + random_() % 4U},
+                                static_cast<std::uint16_t>(random_() % 4),
+                                80,
+                                packet::Protocol::kUdp};
+      const nat::Decision decision = nat.get_executor().process({key}, now_, true);
       nat.get_executor().count_traffic(decision.subscriber, Side::kInside, 100);
     }
     nat.seal_batch();
@@ -29,15 +29,15 @@ class SampleHistory {
   }
 
   std::vector<std::uint8_t> take_snapshot(BatchIndex base) {
-    SnapshotScanner scanner(nat.get_state(), 0,
-                            {.position = nat.get_log().get_position(), .base_batch = base});
+    recovery::SnapshotScanner scanner(nat.get_state(), 0,
+                                      {.position = nat.get_log().get_position(), .base_batch = base});
     return scan_snapshot(scanner);
   }
 
-  StandaloneNat nat{get_layout(),
-                    {.external_prefixes = {{Ipv4Address{0xC6120000}, 31}},
-                     .timeouts = {.udp_ms = 500, .port_block_quarantine_ms = 100}},
-                    1};
+  nat::StandaloneNat nat{get_layout(),
+                         {.external_prefixes = {{Ipv4Address{0xC6120000}, 31}},
+                          .timeouts = {.udp_ms = 500, .port_block_quarantine_ms = 100}},
+                         1};
 
  private:
   std::linear_congruential_engine<std::uint32_t, 48271, 0, 2147483647> random_;

@@ -6,22 +6,22 @@
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/sample_history.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
-bool apply_snapshot(NatState& state, Bytes snapshot) {
+bool apply_snapshot(nat::NatState& state, Bytes snapshot) {
   static const ReplayOptions options{.thread_count = 4};
   SnapshotDiff diff(state);
   diff.compute(snapshot, options.thread_count);
   return diff.apply([]() -> const ReplayOptions& { return options; });
 }
 
-void load_snapshot(NatState& state, Bytes snapshot) {
+void load_snapshot(nat::NatState& state, Bytes snapshot) {
   SnapshotLoader(state).load_snapshot(snapshot);
   ASSERT_TRUE(state.rebuild_derived_state(1));
 }
 
-class SnapshotDiffTest : public testing::TestWithParam<Filtering> {
+class SnapshotDiffTest : public testing::TestWithParam<nat::Filtering> {
  protected:
   // Runs the primary, and returns a snapshot of its state.
   std::vector<std::uint8_t> advance_primary(std::size_t input_count, BatchIndex base) {
@@ -41,7 +41,7 @@ class SnapshotDiffTest : public testing::TestWithParam<Filtering> {
   }
 
   ConcurrentNat primary_{GetParam()};
-  NatState replica_{primary_.state.layout, 4};
+  nat::NatState replica_{primary_.state.layout, 4};
   BatchIndex cut_ = 0;
 };
 
@@ -66,7 +66,7 @@ TEST_P(SnapshotDiffTest, TheStateIsReadyToReplayAfterEachSnapshot) {
 
 TEST_P(SnapshotDiffTest, ARunningSnapshotOfTheReplicaKeepsItsCut) {
   load_snapshot(replica_, advance_primary(100, 0));
-  NatState loaded(primary_.state.layout, 1);
+  nat::NatState loaded(primary_.state.layout, 1);
   BatchIndex base = 0;
   for (const bool is_full : {false, true, false}) {
     const std::uint64_t expected_digest = replica_.compute_digest();
@@ -80,8 +80,9 @@ TEST_P(SnapshotDiffTest, ARunningSnapshotOfTheReplicaKeepsItsCut) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Filterings, SnapshotDiffTest,
-                         testing::Values(Filtering::kEndpointIndependent, Filtering::kAddressDependent,
-                                         Filtering::kAddressAndPortDependent));
+                         testing::Values(nat::Filtering::kEndpointIndependent,
+                                         nat::Filtering::kAddressDependent,
+                                         nat::Filtering::kAddressAndPortDependent));
 
 class SnapshotDiffHistoryTest : public testing::Test {
  protected:
@@ -91,14 +92,14 @@ class SnapshotDiffHistoryTest : public testing::Test {
   }
 
   SampleHistory history_;
-  NatState replica_{SampleHistory::get_layout(), 1};
+  nat::NatState replica_{SampleHistory::get_layout(), 1};
 };
 
 TEST_F(SnapshotDiffHistoryTest, InstallsAPolicyWithOtherAddresses) {
-  NatState& primary = history_.nat.get_state();
+  nat::NatState& primary = history_.nat.get_state();
   for (std::uint32_t round = 1; round < 8; ++round) {
     const BatchIndex base = history_.nat.get_log().get_last_batch();
-    NatSettings settings = primary.get_policy().get_settings();
+    nat::NatSettings settings = primary.get_policy().get_settings();
     settings.external_prefixes = {{Ipv4Address{0xC6120000 + 2 * (round / 2)}, 31}};
     history_.nat.reload(settings);
     history_.run_batch();
@@ -122,7 +123,7 @@ TEST_F(SnapshotDiffHistoryTest, ACorruptSnapshotChangesNothing) {
 }
 
 TEST_F(SnapshotDiffHistoryTest, RejectsABlockThatIsReleasedUnderAConnection) {
-  NatState& primary = history_.nat.get_state();
+  nat::NatState& primary = history_.nat.get_state();
   std::uint32_t block = 0;
   while (primary.pool.blocks.get_derived(block).port_count.get() == 0) ++block;
   primary.pool.blocks.restore(block, {}, 1);
@@ -130,4 +131,4 @@ TEST_F(SnapshotDiffHistoryTest, RejectsABlockThatIsReleasedUnderAConnection) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::recovery

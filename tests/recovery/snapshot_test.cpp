@@ -6,7 +6,7 @@
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/concurrent_nat.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 // Takes a snapshot while the workers run. The scan starts late, so that many rows come from pre-images.
@@ -32,18 +32,18 @@ std::vector<std::uint8_t> take_snapshot_under_load(ConcurrentNat& primary, std::
 }
 
 std::uint64_t compute_digest_at(const ConcurrentNat& primary, BatchIndex cut) {
-  NatState state(primary.state.layout, 1);
+  nat::NatState state(primary.state.layout, 1);
   EXPECT_TRUE(Replayer(state).replay(primary.get_batches(0, cut)));
   return state.compute_digest();
 }
 
 TEST(ConcurrentSnapshotTest, FullAndIncrementalSnapshotsEqualTheStateAtTheirCut) {
-  ConcurrentNat primary(Filtering::kAddressDependent);
+  ConcurrentNat primary(nat::Filtering::kAddressDependent);
   std::vector<std::vector<std::uint8_t>> chain;
   BatchIndex cut = 0;
   for (std::uint64_t round = 0; round < 4; ++round) {
     chain.push_back(take_snapshot_under_load(primary, 100 * round, cut));
-    NatState replica(primary.state.layout, 4);
+    nat::NatState replica(primary.state.layout, 4);
     for (const auto& snapshot : chain) {
       SnapshotLoader loader(replica);
       loader.load_snapshot(snapshot, 4);
@@ -59,11 +59,11 @@ TEST(ConcurrentSnapshotTest, FullAndIncrementalSnapshotsEqualTheStateAtTheirCut)
 }
 
 TEST(SnapshotTest, RejectsEveryTruncationAndBitFlip) {
-  ConcurrentNat primary(Filtering::kAddressAndPortDependent);
+  ConcurrentNat primary(nat::Filtering::kAddressAndPortDependent);
   primary.run_workers(1, 20);
   SnapshotScanner scanner(primary.state, 0, {.position = primary.log.get_position()});
   const auto snapshot = scan_snapshot(scanner);
-  NatState replica(primary.state.layout, 1);
+  nat::NatState replica(primary.state.layout, 1);
   std::mt19937 random(1);
   for (int trial = 0; trial < 100; ++trial) {
     auto corrupt = snapshot;
@@ -78,15 +78,15 @@ TEST(SnapshotTest, RejectsEveryTruncationAndBitFlip) {
 }
 
 TEST(SnapshotTest, RebuildRejectsAPortWithTwoInsideEndpoints) {
-  ConcurrentNat primary(Filtering::kAddressAndPortDependent);
+  ConcurrentNat primary(nat::Filtering::kAddressAndPortDependent);
   primary.run_workers(1, 20);
   SnapshotScanner scanner(primary.state, 0, {.position = primary.log.get_position()});
-  NatState replica(primary.state.layout, 1);
+  nat::NatState replica(primary.state.layout, 1);
   SnapshotLoader(replica).load_snapshot(scan_snapshot(scanner));
   const std::uint32_t end_slot = replica.get_connection_end_slot();
   std::uint32_t slot = 1;
-  while (replica.connections.load(slot).row.protocol == Protocol::kNone) ++slot;
-  Connection duplicate = replica.connections.load(slot).row;
+  while (replica.connections.load(slot).row.protocol == packet::Protocol::kNone) ++slot;
+  nat::Connection duplicate = replica.connections.load(slot).row;
   duplicate.local_ports[0] = 9999;
   replica.extend_loaded_slots(end_slot + 1);
   replica.connections.restore(end_slot, duplicate, 1);
@@ -94,4 +94,4 @@ TEST(SnapshotTest, RebuildRejectsAPortWithTwoInsideEndpoints) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::recovery

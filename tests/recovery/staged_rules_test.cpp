@@ -1,13 +1,13 @@
 // Rules that reach the replicas ahead of their barrier, and the encoding of a policy.
 #include <gtest/gtest.h>
 
-#include "nat/policy_change.h"
+#include "nat/policy/policy_change.h"
 #include "recovery/snapshot_diff.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/nat/large_rules.h"
 #include "tests/recovery/sample_history.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 using Buffer = std::vector<std::uint8_t>;
@@ -16,12 +16,12 @@ using Buffer = std::vector<std::uint8_t>;
 class StagedRulesTest : public testing::Test {
  protected:
   StagedRulesTest() {
-    NatState& state = history_.nat.get_state();
-    NatSettings settings = state.get_policy().get_settings();
+    nat::NatState& state = history_.nat.get_state();
+    nat::NatSettings settings = state.get_policy().get_settings();
     settings.firewall_rules = make_large_rules(RuleShape::kWideRanges, 100, 20);
-    policy_ = derive_policy(state, settings, {});
-    const auto buffer = std::make_shared<Buffer>(encode_rules(settings.firewall_rules));
-    const StagedRules rules{buffer, buffer->size()};
+    policy_ = nat::derive_policy(state, settings, {});
+    const auto buffer = std::make_shared<Buffer>(nat::encode_rules(settings.firewall_rules));
+    const nat::StagedRules rules{buffer, buffer->size()};
     add_batch(history_.nat.get_log().get_batch(1));
     state.rule_stage.set_rules(rules);
     for (std::size_t offset = 0; offset < rules.size_bytes;) {
@@ -29,29 +29,30 @@ class StagedRulesTest : public testing::Test {
       add_batch(history_.run_batch());
       primary_snapshots_.push_back(history_.take_snapshot(0));
     }
-    BatchHeader header = BatchView(batches_.back().data()).get_header();
-    header.kind = BatchKind::kBarrier;
+    log::BatchHeader header = log::BatchView(batches_.back().data()).get_header();
+    header.kind = log::BatchKind::kBarrier;
     ++header.position.batch;
-    batches_.push_back(build_batch(header, encode_policy(policy_->get_data(), RuleSource::kStaged, *buffer)));
+    batches_.push_back(
+        log::build_batch(header, nat::encode_policy(policy_->get_data(), nat::RuleSource::kStaged, *buffer)));
   }
 
   // As the disk stores it.
-  void add_batch(BatchView batch) { append_state_records(batch, batches_.emplace_back()); }
+  void add_batch(log::BatchView batch) { nat::append_state_records(batch, batches_.emplace_back()); }
 
-  bool replay_batches(NatState& state, std::size_t begin, std::size_t end) const {
-    std::vector<BatchView> views;
+  bool replay_batches(nat::NatState& state, std::size_t begin, std::size_t end) const {
+    std::vector<log::BatchView> views;
     for (std::size_t index = begin; index < end; ++index) views.emplace_back(batches_[index].data());
     return Replayer(state).replay(views);
   }
 
-  void expect_rules_after(NatState& state, std::size_t begin) const {
+  void expect_rules_after(nat::NatState& state, std::size_t begin) const {
     ASSERT_TRUE(replay_batches(state, begin, batches_.size())) << "from batch " << begin;
     EXPECT_EQ(state.get_policy().get_settings(), policy_->get_settings());
     EXPECT_FALSE(state.rule_stage.get_rules().buffer);
   }
 
   SampleHistory history_;
-  std::shared_ptr<Policy> policy_;
+  std::shared_ptr<nat::Policy> policy_;
   std::vector<Buffer> batches_;
   std::vector<Buffer> primary_snapshots_;  // After batches_[1] and so on.
 };
@@ -59,17 +60,17 @@ class StagedRulesTest : public testing::Test {
 TEST_F(StagedRulesTest, ASnapshotAtAnyCutLeadsToTheSamePolicy) {
   ASSERT_GT(primary_snapshots_.size(), 4U);
   for (std::size_t end = 2; end < batches_.size(); ++end) {
-    NatState replica(SampleHistory::get_layout(), 1);
+    nat::NatState replica(SampleHistory::get_layout(), 1);
     ASSERT_TRUE(replay_batches(replica, 0, end));
     SnapshotScanner scanner(replica, 0,
-                            {.position = BatchView(batches_[end - 1].data()).get_header().position});
+                            {.position = log::BatchView(batches_[end - 1].data()).get_header().position});
     for (const Buffer& snapshot : {scan_snapshot(scanner), primary_snapshots_[end - 2]}) {
-      NatState loaded(SampleHistory::get_layout(), 1);
+      nat::NatState loaded(SampleHistory::get_layout(), 1);
       SnapshotLoader(loaded).load_snapshot(snapshot);
       ASSERT_TRUE(loaded.rebuild_derived_state(1));
       expect_rules_after(loaded, end);
 
-      NatState cold(SampleHistory::get_layout(), 1);
+      nat::NatState cold(SampleHistory::get_layout(), 1);
       ASSERT_TRUE(replay_batches(cold, 0, 1));
       SnapshotDiff diff(cold);
       diff.compute(snapshot, 1);
@@ -82,7 +83,7 @@ TEST_F(StagedRulesTest, ASnapshotAtAnyCutLeadsToTheSamePolicy) {
 }
 
 TEST_F(StagedRulesTest, ABarrierWithoutItsRulesDiverges) {
-  NatState replica(SampleHistory::get_layout(), 1);
+  nat::NatState replica(SampleHistory::get_layout(), 1);
   ASSERT_TRUE(replay_batches(replica, 0, 3));
   replica.rule_stage.set_rules({});
   ASSERT_TRUE(replay_batches(replica, 3, batches_.size() - 1));
@@ -93,7 +94,7 @@ TEST_F(StagedRulesTest, AnIncrementLeavesOutUnchangedRules) {
   history_.nat.reload(policy_->get_settings());
   history_.nat.get_state().rule_stage.set_rules({});
   const BatchIndex base = history_.run_batch().get_header().position.batch;
-  NatState replica(SampleHistory::get_layout(), 1);
+  nat::NatState replica(SampleHistory::get_layout(), 1);
   SnapshotLoader(replica).load_snapshot(history_.take_snapshot(0));
   history_.run_batch();
   const Buffer increment = history_.take_snapshot(base);
@@ -103,36 +104,36 @@ TEST_F(StagedRulesTest, AnIncrementLeavesOutUnchangedRules) {
 }
 
 TEST(PolicyCodec, ReadsBackEveryMemberAndRefusesEveryTruncation) {
-  const StaticMapping mapping{Protocol::kUdp, {{1}, 2}, {{3}, 4}};
-  PolicyData data{
+  const nat::StaticMapping mapping{packet::Protocol::kUdp, {{1}, 2}, {{3}, 4}};
+  nat::PolicyData data{
       {1, 2, 3},
       {{{{0x0A000000}, 8}}, {{{0}, 0}}, 5, 6, 7, 1400, 1300, {8, 9, 10, 11, 12, 13, 14}, {mapping}},
-      {{{15}, 16, AddressState::kDraining}},
+      {{{15}, 16, nat::AddressState::kDraining}},
       {17, 18},
       true,
       {mapping, mapping},
       {mapping}};
   data.settings.firewall_rules = make_large_rules(RuleShape::kWideRanges, 2, 8);
-  data.settings.firewall_rules.push_back({true, RuleDirection::kInbound, Protocol::kIcmp});
-  Buffer bytes = encode_policy(data);
-  const PolicyData copy = decode_policy(bytes).value();
+  data.settings.firewall_rules.push_back({true, nat::RuleDirection::kInbound, packet::Protocol::kIcmp});
+  Buffer bytes = nat::encode_policy(data);
+  const nat::PolicyData copy = nat::decode_policy(bytes).value();
   EXPECT_EQ(copy.settings, data.settings);
-  EXPECT_EQ(encode_policy(copy), bytes);
+  EXPECT_EQ(nat::encode_policy(copy), bytes);
   EXPECT_EQ(copy.hash_key, data.hash_key);
   EXPECT_EQ(copy.recovery.end_tick, 18U);
-  EXPECT_EQ(copy.address_ranges.at(0).state, AddressState::kDraining);
-  EXPECT_EQ(decode_policy_differences(bytes).value().added_mappings, data.added_mappings);
+  EXPECT_EQ(copy.address_ranges.at(0).state, nat::AddressState::kDraining);
+  EXPECT_EQ(nat::decode_policy_differences(bytes).value().added_mappings, data.added_mappings);
   for (std::uint32_t size = 0; size < bytes.size(); ++size) {
     std::ranges::copy(get_object_bytes(size), bytes.begin());
-    ASSERT_FALSE(decode_policy(bytes)) << size;
+    ASSERT_FALSE(nat::decode_policy(bytes)) << size;
   }
 }
 
 TEST(Policy, FindsExemptAddressesInNestedPrefixes) {
-  PolicyData data;
+  nat::PolicyData data;
   for (const char* text : {"10.1.0.0/16", "10.0.0.0/24", "10.0.0.0/8", "192.0.2.0/25", "192.0.2.4"})
     data.settings.exempt_destinations.push_back(parse_prefix(text).value());
-  const Policy policy(SampleHistory::get_layout(), data);
+  const nat::Policy policy(SampleHistory::get_layout(), data);
   for (const char* text : {"10.0.0.0", "10.2.0.0", "10.255.255.255", "192.0.2.5", "192.0.2.127"})
     EXPECT_TRUE(policy.is_exempt(parse_address(text).value())) << text;
   for (const char* text : {"9.255.255.255", "11.0.0.0", "192.0.2.128"})
@@ -140,4 +141,4 @@ TEST(Policy, FindsExemptAddressesInNestedPrefixes) {
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::recovery

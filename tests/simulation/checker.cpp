@@ -81,7 +81,7 @@ void Checker::record_lease(Epoch epoch, MonotonicNs end_ns) {
   for (const auto& [other_epoch, other_end_ns] : lease_ends_) {
     if (other_end_ns > now_ns && other_epoch < lease_ends_.rbegin()->first) {
       throw Violation(fmt::format("P6: epoch {} may emit for {} us more, although epoch {} has begun to",
-                                  other_epoch, (other_end_ns - now_ns) / kMicrosecondNs,
+                                  other_epoch, (other_end_ns - now_ns) / group::kMicrosecondNs,
                                   lease_ends_.rbegin()->first));
     }
   }
@@ -92,12 +92,12 @@ Packet Checker::create_packet() {
   Packet packet{.id = is_resolved_.size()};
   is_resolved_.push_back(false);
   arrival_times_ns_.push_back(scheduler_.get_time_ns());
-  const std::uint64_t first_subscriber = scheduler_.get_time_ns() / (300 * kMillisecondNs);
+  const std::uint64_t first_subscriber = scheduler_.get_time_ns() / (300 * group::kMillisecondNs);
   const Endpoint inside{
       {static_cast<std::uint32_t>(0x64400000 + (first_subscriber + scheduler_.draw_below(4)) % 8)},
       static_cast<std::uint16_t>(5000 + scheduler_.draw_below(3))};
   const auto remote_port = static_cast<std::uint16_t>(80 + scheduler_.draw_below(2));
-  packet.key = {inside.address, kRemoteAddress, inside.port, remote_port, Protocol::kUdp};
+  packet.key = {inside.address, kRemoteAddress, inside.port, remote_port, packet::Protocol::kUdp};
   const auto flow = flows_.find({inside, remote_port});
   if (flow != flows_.end() && scheduler_.draw_percent(40)) {
     packet.key.side = Side::kOutside;
@@ -120,9 +120,9 @@ std::optional<Endpoint> Checker::find_live_owner(const Packet& packet, Endpoint 
 
 void Checker::record_drop(const Packet& packet, Epoch epoch, bool is_in_order) {
   resolve_packet(packet, is_in_order);
-  const FlowKey& key = packet.key;
+  const packet::FlowKey& key = packet.key;
   if (epoch >= committed_position_.epoch && epoch == emitting_epoch_ && key.side == Side::kOutside &&
-      packet.decision.drop_reason == DropReason::kUnsolicited &&
+      packet.decision.drop_reason == packet::DropReason::kUnsolicited &&
       find_live_owner(packet, {key.local_address, key.local_port}, key.remote_port)) {
     throw Violation(fmt::format("P2: epoch {} drops a reply to the live port {}", epoch, key.local_port));
   }

@@ -2,7 +2,7 @@
 // throws Violation if one is broken. It shares no logic with src/group.
 #pragma once
 
-#include "nat/decision.h"
+#include "nat/translate/decision.h"
 #include "packet/flow.h"
 #include "tests/simulation/scheduler.h"
 
@@ -12,9 +12,9 @@ constexpr GroupTimeMs kFlowTimeoutMs = 400;
 
 struct Packet {
   std::uint64_t id = 0;
-  FlowKey key;
+  packet::FlowKey key;
   GroupTimeMs processed_ms = 0;
-  Decision decision;
+  nat::Decision decision;
 };
 
 class Checker {

@@ -5,7 +5,7 @@
 namespace ftnat::simulation {
 namespace {
 
-constexpr MonotonicNs kSecondNs = 1000 * kMillisecondNs;
+constexpr MonotonicNs kSecondNs = 1000 * group::kMillisecondNs;
 
 // The fault, and whether it is on the links from the node and on those to it.
 using Impairment = std::tuple<LinkFault, std::pair<bool, bool>>;
@@ -22,7 +22,7 @@ class HalfWorkingLinkTest : public MemberTest, public testing::WithParamInterfac
 TEST_P(HalfWorkingLinkTest, OnThePrimaryCostsOneTakeoverAtMost) {
   start_group();
   impair_links(0);
-  EXPECT_LT(measure_commit_delay(world_, 5 * kSecondNs), 250 * kMillisecondNs);
+  EXPECT_LT(measure_commit_delay(world_, 5 * kSecondNs), 250 * group::kMillisecondNs);
   EXPECT_LE(world_.checker.get_epoch_count(), 2);
   world_.links = {};
   wait_for_protection(world_);
@@ -31,12 +31,12 @@ TEST_P(HalfWorkingLinkTest, OnThePrimaryCostsOneTakeoverAtMost) {
 TEST_P(HalfWorkingLinkTest, OnAReplicaCostsNothingAndIsReported) {
   start_group();
   impair_links(1);
-  EXPECT_LE(measure_commit_delay(world_, kSecondNs), kMillisecondNs);
+  EXPECT_LE(measure_commit_delay(world_, kSecondNs), group::kMillisecondNs);
   // An Ack is shorter than the MTU.
   const bool is_log_affected =
       std::get<0>(GetParam()) != LinkFault::kSmallMtu || std::get<1>(GetParam()).second;
   for (int sample = 0; sample < 100; ++sample) {
-    ASSERT_LE(measure_commit_delay(world_, 20 * kMillisecondNs), kMillisecondNs);
+    ASSERT_LE(measure_commit_delay(world_, 20 * group::kMillisecondNs), group::kMillisecondNs);
     ASSERT_EQ(get_status(0).is_protected, !is_log_affected) << sample;
     ASSERT_EQ(get_status(1).is_protected, !is_log_affected) << sample;
   }
@@ -59,9 +59,9 @@ class CommitWatchdogTest : public MemberTest {
 
 TEST_F(CommitWatchdogTest, SwitchoverToANodeThatCannotSendItsLogIsUndone) {
   start_group();
-  set_outgoing_links(1, {.max_message_bytes = sizeof(Ack)});
+  set_outgoing_links(1, {.max_message_bytes = sizeof(group::Ack)});
   ASSERT_EQ(get_member(0).request_switchover(1), std::nullopt);
-  EXPECT_LT(measure_commit_delay(world_, 3 * kSecondNs), 250 * kMillisecondNs);
+  EXPECT_LT(measure_commit_delay(world_, 3 * kSecondNs), 250 * group::kMillisecondNs);
   EXPECT_EQ(world_.checker.get_epoch_count(), 3);
 }
 
@@ -69,14 +69,14 @@ TEST_F(CommitWatchdogTest, SmallMtuIsFoundBeforeABatchExceedsIt) {
   start_group();
   set_outgoing_links(0, {.max_message_bytes = 1400});
   EXPECT_TRUE(world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; },
-                               250 * kMillisecondNs));
+                               250 * group::kMillisecondNs));
 }
 
 TEST_F(CommitWatchdogTest, EachNewFaultIsHandled) {
   start_group();
   for (int count = 0; count < 5; ++count) {
     set_outgoing_links(world_.find_primary()->get_node(), {.is_stream_stalled = true});
-    EXPECT_LT(measure_commit_delay(world_, 300 * kMillisecondNs), 150 * kMillisecondNs);
+    EXPECT_LT(measure_commit_delay(world_, 300 * group::kMillisecondNs), 150 * group::kMillisecondNs);
     world_.links = {};
     wait_for_protection(world_);
   }
@@ -85,7 +85,7 @@ TEST_F(CommitWatchdogTest, EachNewFaultIsHandled) {
 TEST_F(CommitWatchdogTest, NetworkThatIsTooSlowEverywhereCausesOneTakeover) {
   start_group({.log_bytes = 4 << 20});
   for (NodeIndex node = 0; node < kGroupSize; ++node)
-    set_outgoing_links(node, {.byte_ns = 50 * kMicrosecondNs});
+    set_outgoing_links(node, {.byte_ns = 50 * group::kMicrosecondNs});
   world_.scheduler.run_for(5 * kSecondNs);
   EXPECT_EQ(world_.checker.get_epoch_count(), 2);
   EXPECT_NE(world_.find_primary(), nullptr);
@@ -95,7 +95,8 @@ TEST_F(CommitWatchdogTest, PrimaryKeepsItsLeaseIfTheReplicasCannotFormAGroup) {
   start_group({.log_bytes = 4 << 20});
   get_process(2).crash();
   set_outgoing_links(0, {.is_stream_stalled = true});
-  EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
+  EXPECT_FALSE(
+      world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * group::kMillisecondNs));
 }
 
 TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
@@ -104,15 +105,16 @@ TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
   run_leases(1);
   EXPECT_THAT(get_status(0).reason, testing::HasSubstr("do not reach each other"));
   set_outgoing_links(0, {.is_stream_stalled = true});
-  EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
+  EXPECT_FALSE(
+      world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * group::kMillisecondNs));
 }
 
 // The links carry the load, but the backlog takes longer than the timeout to pass them.
 TEST_F(CommitWatchdogTest, ReplicasWhoseLogsAreFullCauseNoTakeover) {
-  start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 256 << 10});
-  set_outgoing_links(0, {.byte_ns = 2 * kMicrosecondNs});
+  start_group({.packet_interval_ns = 500 * group::kMicrosecondNs, .log_bytes = 256 << 10});
+  set_outgoing_links(0, {.byte_ns = 2 * group::kMicrosecondNs});
   for (const NodeIndex node : {1, 2}) get_process(node).get_host().stall_replay(2 * kSecondNs);
-  EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * kMillisecondNs);
+  EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * group::kMillisecondNs);
   wait_for_protection(world_);
   EXPECT_EQ(world_.checker.get_epoch_count(), 1);
 }
@@ -124,8 +126,8 @@ TEST_F(CommitWatchdogTest, LargeBarrierGetsTheTimeThatItNeeds) {
     get_process(node).get_host().stall_replay(9 * kSecondNs);
   get_process(0).get_host().request_reload(30 << 20);
   EXPECT_THAT(measure_commit_delay(world_, 2 * kSecondNs),
-              testing::AllOf(testing::Gt(900 * kMillisecondNs), testing::Lt(kSecondNs)));
-  EXPECT_EQ(get_status(0).role, Role::kPrimary);
+              testing::AllOf(testing::Gt(900 * group::kMillisecondNs), testing::Lt(kSecondNs)));
+  EXPECT_EQ(get_status(0).role, group::Role::kPrimary);
   EXPECT_EQ(world_.checker.get_epoch_count(), 1);
 }
 

@@ -12,8 +12,8 @@ namespace ftnat::simulation {
 class MemberTest : public testing::Test {
  protected:
   Process& get_process(NodeIndex node) { return *world_.machines[node].process; }
-  Member& get_member(NodeIndex node) { return get_process(node).get_member(); }
-  MemberStatus get_status(NodeIndex node) { return get_member(node).get_status(); }
+  group::Member& get_member(NodeIndex node) { return get_process(node).get_member(); }
+  group::MemberStatus get_status(NodeIndex node) { return get_member(node).get_status(); }
   void run_leases(MonotonicNs count) { world_.scheduler.run_for(count * kLeaseNs); }
 
   // Node 0 is then the primary, since it wins ties.
@@ -21,7 +21,7 @@ class MemberTest : public testing::Test {
     world_.start(settings);
     bootstrap_group(world_);
     run_leases(8);
-    ASSERT_EQ(get_status(0).role, Role::kPrimary);
+    ASSERT_EQ(get_status(0).role, group::Role::kPrimary);
   }
   void restart_node(NodeIndex node) {
     get_process(node).crash();

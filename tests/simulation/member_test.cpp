@@ -12,7 +12,7 @@ TEST_F(MemberTest, EmptyNodesWaitForABootstrap) {
   world_.start_process(0, true);
   world_.start_process(1, true);
   run_leases(20);
-  EXPECT_EQ(get_status(0).role, Role::kWaiting);
+  EXPECT_EQ(get_status(0).role, group::Role::kWaiting);
   EXPECT_THAT(get_member(0).request_recover(), Optional(HasSubstr("all three nodes")));
 
   restart_node(0);
@@ -24,7 +24,7 @@ TEST_F(MemberTest, EmptyNodesWaitForABootstrap) {
 
   EXPECT_EQ(get_member(1).request_recover(), std::nullopt);
   wait_for_protection(world_);
-  EXPECT_EQ(get_status(1).operation.state, OperationStatus::State::kSucceeded);
+  EXPECT_EQ(get_status(1).operation.state, group::OperationStatus::State::kSucceeded);
 }
 
 TEST_F(MemberTest, BootstrappingNodesDoNotAskForABootstrap) {
@@ -33,7 +33,7 @@ TEST_F(MemberTest, BootstrappingNodesDoNotAskForABootstrap) {
   while (world_.find_primary() == nullptr) {
     ASSERT_THAT(world_.describe_nodes(), testing::Not(HasSubstr("--bootstrap")));
     ASSERT_LT(world_.scheduler.get_time_ns(), 100 * kLeaseNs);
-    world_.scheduler.run_for(kMillisecondNs);
+    world_.scheduler.run_for(group::kMillisecondNs);
   }
 }
 
@@ -107,7 +107,7 @@ TEST_F(MemberTest, RecoveryAfterAPowerLossResumesFromDiskAboveTheFence) {
   RunResult result;
   request_recovery(world_, get_process(1), result);
   ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kLeaseNs));
-  const MemberStatus status = world_.find_primary()->get_member().get_status();
+  const group::MemberStatus status = world_.find_primary()->get_member().get_status();
   EXPECT_GT(status.epoch, 5000);
   EXPECT_GT(status.position.batch, newest.batch);
   world_.start_process(0);
@@ -171,7 +171,7 @@ TEST_F(MemberTest, NodeThatMissedARecoveryRejoinsAsAReplica) {
   const Epoch epoch = get_status(1).epoch;
   world_.links = {};
   wait_for_protection(world_);
-  EXPECT_EQ(get_status(0).role, Role::kReplica);
+  EXPECT_EQ(get_status(0).role, group::Role::kReplica);
   EXPECT_EQ(get_status(0).epoch, epoch);
 }
 
@@ -183,10 +183,10 @@ TEST_F(MemberTest, SwitchoverReachesItsTargetAndTheOldPrimaryKeepsItsState) {
   world_.handle_transition = [&](NodeIndex node) { transitions.push_back(node); };
   ASSERT_EQ(get_member(0).request_switchover(2), std::nullopt);
   get_process(0).wake();
-  world_.scheduler.run_for(2 * kMillisecondNs);
+  world_.scheduler.run_for(2 * group::kMillisecondNs);
   EXPECT_TRUE(get_status(2).is_serving);
   run_leases(4);
-  EXPECT_EQ(get_status(0).operation.state, OperationStatus::State::kSucceeded);
+  EXPECT_EQ(get_status(0).operation.state, group::OperationStatus::State::kSucceeded);
   EXPECT_THAT(transitions, testing::ElementsAre(2));
   EXPECT_TRUE(world_.is_protected());
 }
@@ -196,7 +196,7 @@ TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {
   ASSERT_EQ(get_member(0).request_switchover(1), std::nullopt);
   get_process(1).crash();
   run_leases(2);
-  EXPECT_EQ(get_status(0).operation.state, OperationStatus::State::kFailed);
+  EXPECT_EQ(get_status(0).operation.state, group::OperationStatus::State::kFailed);
   EXPECT_TRUE(get_status(0).is_serving);
   EXPECT_EQ(get_status(0).takeover_count, 1);
   EXPECT_THAT(get_status(0).reason, HasSubstr("node 1 does not answer"));
@@ -206,7 +206,7 @@ TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {
 TEST_F(MemberTest, TakeoverFollowsTheLeaseWithinOneMillisecond) {
   start_group();
   get_process(0).crash();
-  world_.scheduler.run_for(kLeaseNs + kMillisecondNs);
+  world_.scheduler.run_for(kLeaseNs + group::kMillisecondNs);
   EXPECT_NE(world_.find_primary(), nullptr);
 }
 
@@ -237,7 +237,7 @@ TEST_F(MemberTest, UnreplicatedNodeServesAloneAboveTheFence) {
   world_.start({.packet_interval_ns = 1000 * kLeaseNs, .is_replicated = false});
   world_.start_process(0);
   run_leases(40);
-  const MemberStatus status = get_status(0);
+  const group::MemberStatus status = get_status(0);
   EXPECT_TRUE(status.is_serving);
   EXPECT_EQ(status.epoch, 12);
   EXPECT_EQ(status.committed_batch, status.position.batch);

@@ -14,7 +14,7 @@ struct DiskFile {
 };
 using DiskImage = std::map<std::string, DiskFile>;
 
-class MemoryDisk final : public FileSystem {
+class MemoryDisk final : public recovery::FileSystem {
  public:
   // before_write() runs before each change, and may take the image of a crash.
   MemoryDisk(DiskImage image, std::function<void()> before_write)
@@ -38,7 +38,7 @@ class MemoryDisk final : public FileSystem {
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
     consume(image_.at(name).bytes);
   }
-  std::unique_ptr<OutputFile> create_file(const std::string& name) override {
+  std::unique_ptr<recovery::OutputFile> create_file(const std::string& name) override {
     before_write_();
     image_[name] = {};
     return std::make_unique<Output>(*this, name);
@@ -55,7 +55,7 @@ class MemoryDisk final : public FileSystem {
   }
 
  private:
-  class Output final : public OutputFile {
+  class Output final : public recovery::OutputFile {
    public:
     Output(MemoryDisk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
     void append(Bytes bytes) override {

@@ -7,8 +7,8 @@
 namespace ftnat::simulation {
 namespace {
 
-constexpr MonotonicNs kFaultPeriodNs = 1200 * kMillisecondNs;
-constexpr MonotonicNs kMaxFaultNs = 300 * kMillisecondNs;
+constexpr MonotonicNs kFaultPeriodNs = 1200 * group::kMillisecondNs;
+constexpr MonotonicNs kMaxFaultNs = 300 * group::kMillisecondNs;
 
 class OverlappingFaults {
  public:
@@ -31,11 +31,12 @@ class OverlappingFaults {
     if (scheduler_.draw_percent(90)) bootstrap_group(world_);
     world_.handle_transition = [this](NodeIndex node) {
       if (!scheduler_.draw_percent(30)) return;
-      scheduler_.schedule(scheduler_.draw_scale(kMicrosecondNs, 4 * kMillisecondNs),
+      scheduler_.schedule(scheduler_.draw_scale(group::kMicrosecondNs, 4 * group::kMillisecondNs),
                           [this, node] { inject_fault(node); });
     };
     end_ns_ = scheduler_.get_time_ns() + kFaultPeriodNs;
-    const MonotonicNs mean_gap_ns = scheduler_.draw_scale(15 * kMillisecondNs, 120 * kMillisecondNs);
+    const MonotonicNs mean_gap_ns =
+        scheduler_.draw_scale(15 * group::kMillisecondNs, 120 * group::kMillisecondNs);
     start_processes();
     while (scheduler_.get_time_ns() < end_ns_) {
       const Process* primary = world_.find_primary();
@@ -58,7 +59,7 @@ class OverlappingFaults {
     if (!process || scheduler_.get_time_ns() >= end_ns_) return;
     ++result_.fault_count;
     (this->*faults_[scheduler_.draw_below(faults_.size())])(
-        node, *process, scheduler_.draw_scale(4 * kMillisecondNs, kMaxFaultNs));
+        node, *process, scheduler_.draw_scale(4 * group::kMillisecondNs, kMaxFaultNs));
   }
 
   // As a service manager would.
@@ -72,13 +73,13 @@ class OverlappingFaults {
       if (node == 0 && scheduler_.draw_percent(50)) backup_ = disk;
       world_.start_process(node, world_.checker.get_epoch_count() == 0);
     }
-    scheduler_.schedule(scheduler_.draw_between(0, 4 * kMillisecondNs), [this] { start_processes(); });
+    scheduler_.schedule(scheduler_.draw_between(0, 4 * group::kMillisecondNs), [this] { start_processes(); });
   }
 
   void change_link(NodeIndex sender, NodeIndex receiver, MonotonicNs duration_ns, const Link& link) {
     world_.trace("link {} to {} for {} us: cut {}, stalled {}, loss {}%, delay {} us", sender, receiver,
-                 duration_ns / kMicrosecondNs, link.is_cut, link.is_stream_stalled, link.loss_percent,
-                 (link.extra_delay_ns + link.jitter_ns) / kMicrosecondNs);
+                 duration_ns / group::kMicrosecondNs, link.is_cut, link.is_stream_stalled, link.loss_percent,
+                 (link.extra_delay_ns + link.jitter_ns) / group::kMicrosecondNs);
     world_.links[sender][receiver] = link;
     scheduler_.schedule(duration_ns, [this, sender, receiver] { world_.links[sender][receiver] = {}; });
   }
@@ -105,8 +106,8 @@ class OverlappingFaults {
     change_link(node, draw_peer(node), duration_ns,
                 {.loss_percent = static_cast<std::uint32_t>(scheduler_.draw_below(60)),
                  .duplicate_percent = static_cast<std::uint32_t>(scheduler_.draw_below(100)),
-                 .extra_delay_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs),
-                 .jitter_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs)});
+                 .extra_delay_ns = scheduler_.draw_scale(10 * group::kMicrosecondNs, 2 * kLeaseNs),
+                 .jitter_ns = scheduler_.draw_scale(10 * group::kMicrosecondNs, 2 * kLeaseNs)});
   }
 
   void impair_links(NodeIndex node, Process&, MonotonicNs duration_ns) {
@@ -124,14 +125,14 @@ class OverlappingFaults {
   }
 
   void pause_node(NodeIndex node, Process& process, MonotonicNs duration_ns) {
-    world_.trace("node {} pauses for {} us", node, duration_ns / kMicrosecondNs);
+    world_.trace("node {} pauses for {} us", node, duration_ns / group::kMicrosecondNs);
     process.pause_at_any_step(duration_ns);
   }
 
   void stall_host(NodeIndex node, Process& process, MonotonicNs duration_ns) {
     const bool is_worker = scheduler_.draw_percent(50);
     world_.trace("node {} stalls {} for {} us", node, is_worker ? "a worker" : "replay",
-                 duration_ns / kMicrosecondNs);
+                 duration_ns / group::kMicrosecondNs);
     if (is_worker) return process.get_host().stall_worker(duration_ns);
     process.get_host().stall_replay(duration_ns);
   }
@@ -149,8 +150,8 @@ class OverlappingFaults {
 
   void schedule_restart(NodeIndex node, bool is_disk_damaged) {
     has_lost_memory_ = true;
-    restart_ns_[node] =
-        scheduler_.get_time_ns() + scheduler_.draw_scale(100 * kMicrosecondNs, 100 * kMillisecondNs);
+    restart_ns_[node] = scheduler_.get_time_ns() +
+                        scheduler_.draw_scale(100 * group::kMicrosecondNs, 100 * group::kMillisecondNs);
     is_disk_damaged_[node] = is_disk_damaged;
   }
 

@@ -12,25 +12,25 @@ constexpr std::uint64_t kMaxFaultPointsSkipped = 24;
 Process::Process(World& world, NodeIndex self)
     : world_(world),
       self_(self),
-      clock_offset_ns_(world.scheduler.draw_between(1, 1'000'000 * kMillisecondNs)),
+      clock_offset_ns_(world.scheduler.draw_between(1, 1'000'000 * group::kMillisecondNs)),
       clock_percent_(world.settings.has_drift ? world.scheduler.draw_between(99, 101) : 100),
       network_(world, *this, self),
       host_(world, *this, self) {}
 
 void Process::start(bool bootstrap) {
-  MemberOptions options{.self = self_,
-                        .lease_ms = kLeaseMs,
-                        .is_replicated = world_.settings.is_replicated,
-                        .bootstrap = bootstrap,
-                        .nonce = world_.scheduler.draw_word(),
-                        .clean_stop = host_.load_disk(),
-                        .read_clock = [this] {
-                          reach_fault_point();
-                          const MonotonicNs clock_ns = read_clock();
-                          reach_fault_point();
-                          return clock_ns;
-                        }};
-  member_ = std::make_unique<Member>(std::move(options), network_, host_.get_log(), host_);
+  group::MemberOptions options{.self = self_,
+                               .lease_ms = kLeaseMs,
+                               .is_replicated = world_.settings.is_replicated,
+                               .bootstrap = bootstrap,
+                               .nonce = world_.scheduler.draw_word(),
+                               .clean_stop = host_.load_disk(),
+                               .read_clock = [this] {
+                                 reach_fault_point();
+                                 const MonotonicNs clock_ns = read_clock();
+                                 reach_fault_point();
+                                 return clock_ns;
+                               }};
+  member_ = std::make_unique<group::Member>(std::move(options), network_, host_.get_log(), host_);
   run_background_work();
 }
 
@@ -39,7 +39,7 @@ MonotonicNs Process::read_clock() const {
 }
 
 MonotonicNs Process::convert_to_world_time(MonotonicNs clock_ns) const {
-  return clock_ns == kNeverNs ? kNeverNs : (clock_ns - clock_offset_ns_) * 100 / clock_percent_;
+  return clock_ns == group::kNeverNs ? group::kNeverNs : (clock_ns - clock_offset_ns_) * 100 / clock_percent_;
 }
 
 void Process::receive_packet(const Packet& packet) {
@@ -59,7 +59,7 @@ void Process::schedule_step(MonotonicNs delay_ns) {
 }
 
 void Process::run_steps() {
-  step_ns_ = kNeverNs;
+  step_ns_ = group::kNeverNs;
   if (is_suspended_ || has_exited_) return;
   for (int count = 0; !has_exited_; ++count) {
     if (is_paused()) return wake();
@@ -76,7 +76,7 @@ void Process::run_steps() {
       return crash();
     }
     if (!has_worked && network_.get_idle_us() > 0 && start_ns == world_.scheduler.get_time_ns()) {
-      return schedule_step(network_.get_idle_us() * kMicrosecondNs * 100 / clock_percent_ + 1);
+      return schedule_step(network_.get_idle_us() * group::kMicrosecondNs * 100 / clock_percent_ + 1);
     }
   }
 }
@@ -88,8 +88,8 @@ void Process::run_background_work() {
     network_.connect_peers();
     if (host_.run_background_work()) wake();
   }
-  if (step_ns_ == kNeverNs) wake();
-  world_.scheduler.schedule(world_.scheduler.draw_between(kMillisecondNs, 5 * kMillisecondNs),
+  if (step_ns_ == group::kNeverNs) wake();
+  world_.scheduler.schedule(world_.scheduler.draw_between(group::kMillisecondNs, 5 * group::kMillisecondNs),
                             [weak = weak_from_this()] {
                               if (const auto process = weak.lock()) process->run_background_work();
                             });
@@ -138,10 +138,10 @@ void Process::reach_fault_point() {
 }
 
 std::string Process::describe() {
-  const MemberStatus status = member_->get_status();
+  const group::MemberStatus status = member_->get_status();
   return fmt::format("node {}.{}: {}{}, promised {}: {}", self_, status.incarnation,
-                     get_role_name(status.role), status.is_serving ? ", serving" : "", status.promised_epoch,
-                     status.reason);
+                     group::get_role_name(status.role), status.is_serving ? ", serving" : "",
+                     status.promised_epoch, status.reason);
 }
 
 }  // namespace ftnat::simulation

@@ -33,7 +33,7 @@ class Process : public std::enable_shared_from_this<Process> {
   }
   [[nodiscard]] bool has_exited() const { return has_exited_; }
   [[nodiscard]] NodeIndex get_node() const { return self_; }
-  [[nodiscard]] Member& get_member() { return *member_; }
+  [[nodiscard]] group::Member& get_member() { return *member_; }
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
   [[nodiscard]] SimulatedHost& get_host() { return host_; }
   [[nodiscard]] std::string describe();
@@ -49,8 +49,8 @@ class Process : public std::enable_shared_from_this<Process> {
   std::int64_t clock_percent_;  // The clock's speed.
   SimulatedNetwork network_;
   SimulatedHost host_;
-  std::unique_ptr<Member> member_;
-  MonotonicNs step_ns_ = kNeverNs;  // Of the next scheduled step.
+  std::unique_ptr<group::Member> member_;
+  MonotonicNs step_ns_ = group::kNeverNs;  // Of the next scheduled step.
   MonotonicNs resume_ns_ = 0;
   bool is_suspended_ = false;  // In the middle of a function.
   bool has_exited_ = false;

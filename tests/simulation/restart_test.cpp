@@ -142,7 +142,7 @@ TEST_F(RestartTest, WinnerOfAForgottenRecoveryRejoins) {
   ASSERT_LT(get_status(1).promised_epoch, forgotten_epoch);
   world_.links = {};
   wait_for_protection(world_);
-  EXPECT_EQ(get_status(0).role, Role::kReplica);
+  EXPECT_EQ(get_status(0).role, group::Role::kReplica);
 }
 
 }  // namespace

@@ -18,10 +18,11 @@ namespace simulation {
 namespace {
 
 WorldSettings draw_settings(Scheduler& scheduler) {
-  return {.delay_ns = scheduler.draw_scale(8 * kMicrosecondNs, 700 * kMicrosecondNs),
-          .packet_interval_ns = scheduler.draw_scale(500 * kMicrosecondNs, 3 * kMillisecondNs),
-          .max_replay_ns =
-              scheduler.draw_percent(70) ? 0 : scheduler.draw_scale(kMillisecondNs, 600 * kMillisecondNs),
+  return {.delay_ns = scheduler.draw_scale(8 * group::kMicrosecondNs, 700 * group::kMicrosecondNs),
+          .packet_interval_ns = scheduler.draw_scale(500 * group::kMicrosecondNs, 3 * group::kMillisecondNs),
+          .max_replay_ns = scheduler.draw_percent(70)
+                               ? 0
+                               : scheduler.draw_scale(group::kMillisecondNs, 600 * group::kMillisecondNs),
           .log_bytes = static_cast<std::size_t>(scheduler.draw_scale(32 << 10, 256 << 10)),
           .has_drift = scheduler.draw_percent(70),
           .is_fence_visible = scheduler.draw_percent(20)};
@@ -34,7 +35,7 @@ void bootstrap_group(World& world) {
   const NodeIndex bootstrapper = world.scheduler.draw_below(kGroupSize);
   for (NodeIndex offset = 0; offset < kGroupSize; ++offset) {
     const NodeIndex node = (first + offset) % kGroupSize;
-    world.scheduler.run_for(world.scheduler.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs));
+    world.scheduler.run_for(world.scheduler.draw_scale(10 * group::kMicrosecondNs, 2 * kLeaseNs));
     world.start_process(node, node == bootstrapper || world.scheduler.draw_percent(50));
   }
   wait_for_protection(world);
@@ -45,7 +46,7 @@ void wait_for_protection(World& world) {
   const auto is_serving = [&] {
     return world.checker.get_emitted_count() > emitted_count && world.is_protected();
   };
-  if (!world.run_until(is_serving, 3000 * kMillisecondNs)) {
+  if (!world.run_until(is_serving, 3000 * group::kMillisecondNs)) {
     throw Violation("P5: the group does not become protected:" + world.describe_nodes());
   }
 }
@@ -54,7 +55,7 @@ void wait_for_protection(World& world) {
 Link create_half_working_link(LinkFault fault) {
   if (fault == LinkFault::kLoss) return {.loss_percent = 20};
   if (fault == LinkFault::kSmallMtu) return {.max_message_bytes = 100};
-  return {.byte_ns = 200 * kMicrosecondNs};
+  return {.byte_ns = 200 * group::kMicrosecondNs};
 }
 
 MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns) {
@@ -63,7 +64,7 @@ MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns) {
   MonotonicNs served_ns = scheduler.get_time_ns();
   MonotonicNs longest_ns = 0;
   for (const MonotonicNs end_ns = served_ns + duration_ns; scheduler.get_time_ns() < end_ns;
-       scheduler.run_for(kMillisecondNs)) {
+       scheduler.run_for(group::kMillisecondNs)) {
     const MonotonicNs now_ns = scheduler.get_time_ns();
     if (Process* primary = world.find_primary()) {
       served_ns = now_ns;
@@ -78,7 +79,7 @@ MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns) {
 }
 
 void wait_for_exit(World& world, NodeIndex node) {
-  if (!world.run_until([&] { return !world.machines[node].process; }, 1000 * kMillisecondNs)) {
+  if (!world.run_until([&] { return !world.machines[node].process; }, 1000 * group::kMillisecondNs)) {
     throw Violation("a node does not stop:" + world.describe_nodes());
   }
 }
@@ -89,7 +90,7 @@ std::optional<std::string> request_recovery(World& world, Process& process, RunR
   world.trace("recover on node {}: {}", process.get_node(), refusal.value_or("accepted"));
   if (refusal) return refusal;
   ++result.recovery_count;
-  world.checker.allow_loss(world.scheduler.get_time_ns() + 2000 * kMillisecondNs);
+  world.checker.allow_loss(world.scheduler.get_time_ns() + 2000 * group::kMillisecondNs);
   process.wake();
   return std::nullopt;
 }
@@ -97,7 +98,7 @@ std::optional<std::string> request_recovery(World& world, Process& process, RunR
 void restore_service(World& world, RunResult& result, bool may_need_recovery) {
   const auto wait_for_primary = [&] {
     return world.run_until([&] { return world.find_primary() != nullptr; },
-                           world.settings.max_replay_ns + 800 * kMillisecondNs);
+                           world.settings.max_replay_ns + 800 * group::kMillisecondNs);
   };
   world.scheduler.run_for(4 * kLeaseNs);
   if (may_need_recovery && !wait_for_primary()) {

@@ -159,7 +159,7 @@ class ScriptedFaults {
 
   void fill_replica_log() {
     Process& replica = get_process(first_);
-    const MonotonicNs stall_ns = 1500 * kMillisecondNs;
+    const MonotonicNs stall_ns = 1500 * group::kMillisecondNs;
     replica.get_host().stall_replay(stall_ns);
     scheduler_.run_for(stall_ns);
   }

@@ -6,10 +6,10 @@
 namespace ftnat::simulation {
 namespace {
 
-constexpr MonotonicNs kFetchTimeoutNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kFetchTimeoutNs = 200 * group::kMillisecondNs;
 
 // Six port blocks for eight subscribers.
-NatLayout create_layout() { return {{{Ipv4Address{0x64400000}, 29}}, kDynamicPortCount / 6, 64}; }
+nat::NatLayout create_layout() { return {{{Ipv4Address{0x64400000}, 29}}, nat::kDynamicPortCount / 6, 64}; }
 
 }  // namespace
 
@@ -21,18 +21,18 @@ SimulatedHost::SimulatedHost(World& world, Process& process, NodeIndex self)
       state_(create_layout(), kWorkerCount + 1),
       disk_(world.machines[self].disk, [&process] { process.reach_fault_point(); }),
       history_(world.scheduler.draw_word()),
-      executors_{Executor(state_, sequencer_.get_stream(0), 0),
-                 Executor(state_, sequencer_.get_stream(1), 1)} {}
+      executors_{nat::Executor(state_, sequencer_.get_stream(0), 0),
+                 nat::Executor(state_, sequencer_.get_stream(1), 1)} {}
 
-std::optional<CleanStopState> SimulatedHost::load_disk() {
+std::optional<group::CleanStopState> SimulatedHost::load_disk() {
   log_.reset(store_.load(state_).position);
   applied_batch_ = folded_batch_ = written_batch_ = log_.get_last_batch();
   const std::vector<std::uint8_t> saved = store_.take_clean_stop();
-  if (saved.size() != sizeof(CleanStopState)) return std::nullopt;
-  return load_unaligned<CleanStopState>(saved.data());
+  if (saved.size() != sizeof(group::CleanStopState)) return std::nullopt;
+  return load_unaligned<group::CleanStopState>(saved.data());
 }
 
-void SimulatedHost::save_clean_stop(const std::optional<CleanStopState>& state) {
+void SimulatedHost::save_clean_stop(const std::optional<group::CleanStopState>& state) {
   if (!state) return;
   replay_log();
   begin_snapshot();
@@ -41,7 +41,7 @@ void SimulatedHost::save_clean_stop(const std::optional<CleanStopState>& state) 
 }
 
 void SimulatedHost::report_stored() {
-  if (status_ == StateStatus::kReady) world_.checker.record_stored(self_, log_.get_position());
+  if (status_ == group::StateStatus::kReady) world_.checker.record_stored(self_, log_.get_position());
 }
 
 void SimulatedHost::set_committed_batch(BatchIndex batch) {
@@ -53,7 +53,7 @@ void SimulatedHost::set_committed_batch(BatchIndex batch) {
 void SimulatedHost::set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) {
   if (process_.has_exited()) return;
   if (std::max(batch, newest_synced_batch) > committed_batch_ ||
-      (batch < durable_batch_ && status_ != StateStatus::kLoading))
+      (batch < durable_batch_ && status_ != group::StateStatus::kLoading))
     throw Violation(fmt::format("the durable batch goes from {} to {}", durable_batch_, batch));
   durable_batch_ = batch;
 }
@@ -62,7 +62,7 @@ bool SimulatedHost::fetch_state(NodeIndex primary, LogPosition position) {
   if (epoch_ != 0) throw Violation("fetch_state() was called on a primary");
   if (world_.scheduler.draw_percent(30)) return false;
   world_.trace("node {} fetches ({}, {}) from node {}", self_, position.epoch, position.batch, primary);
-  status_ = StateStatus::kLoading;
+  status_ = group::StateStatus::kLoading;
   log_.reset(position);
   committed_batch_ = 0;
   open_snapshot_.reset();
@@ -72,9 +72,9 @@ bool SimulatedHost::fetch_state(NodeIndex primary, LogPosition position) {
 }
 
 bool SimulatedHost::run_background_work() {
-  const StateStatus status = status_;
+  const group::StateStatus status = status_;
   if (fetch_) advance_fetch();
-  if (status_ != StateStatus::kReady || world_.scheduler.get_time_ns() < replay_resume_ns_)
+  if (status_ != group::StateStatus::kReady || world_.scheduler.get_time_ns() < replay_resume_ns_)
     return status_ != status;
   // A cold standby replays only to make room in its log.
   if (world_.settings.max_replay_ns == 0 ||
@@ -101,41 +101,42 @@ void SimulatedHost::advance_fetch() {
     upload.transfer = fetch_;
   }
   if (is_connected && transfer.is_complete) {
-    const LogPosition cut = parse_snapshot_info(transfer.bytes).value_or(SnapshotInfo()).position;
+    const LogPosition cut =
+        recovery::parse_snapshot_info(transfer.bytes).value_or(recovery::SnapshotInfo()).position;
     if (log_.can_extend(cut)) {
-      SnapshotLoader(state_).load_snapshot(transfer.bytes);
+      recovery::SnapshotLoader(state_).load_snapshot(transfer.bytes);
       if (!state_.rebuild_derived_state(1)) throw Violation("the rows of a snapshot contradict each other");
       applied_batch_ = folded_batch_ = written_batch_ = cut.batch;
       history_ = world_.scheduler.draw_word();
       next_snapshot_ns_ = 0;
-      status_ = StateStatus::kReady;
+      status_ = group::StateStatus::kReady;
       fetch_.reset();
       return;
     }
   }
   if (world_.scheduler.get_time_ns() < transfer.deadline_ns) return;
-  status_ = StateStatus::kMissing;
+  status_ = group::StateStatus::kMissing;
   fetch_.reset();
 }
 
-std::vector<BatchView> SimulatedHost::get_batches(BatchIndex after, BatchIndex last) const {
+std::vector<log::BatchView> SimulatedHost::get_batches(BatchIndex after, BatchIndex last) const {
   if (after + 1 < log_.get_first_batch())
     throw Violation(fmt::format("P2: the log lacks batch {}", after + 1));
-  std::vector<BatchView> batches;
+  std::vector<log::BatchView> batches;
   for (BatchIndex index = after + 1; index <= last; ++index) batches.push_back(log_.get_batch(index));
   return batches;
 }
 
 void SimulatedHost::replay_log() {
   if (applied_batch_ == log_.get_last_batch()) return;
-  if (!Replayer(state_).replay(get_batches(applied_batch_, log_.get_last_batch()))) {
+  if (!recovery::Replayer(state_).replay(get_batches(applied_batch_, log_.get_last_batch()))) {
     throw Violation(fmt::format("P2: replay diverges on node {} after batch {}", self_, applied_batch_));
   }
   applied_batch_ = log_.get_last_batch();
 }
 
 void SimulatedHost::fold_counters() {
-  ftnat::fold_counters(state_.counters, get_batches(folded_batch_, applied_batch_));
+  ftnat::recovery::fold_counters(state_.counters, get_batches(folded_batch_, applied_batch_));
   folded_batch_ = applied_batch_;
 }
 
@@ -145,7 +146,7 @@ void SimulatedHost::write_disk() {
   if (written_batch_ + 1 >= log_.get_first_batch() && written_batch_ < last_batch &&
       world_.scheduler.draw_percent(20)) {
     std::vector<std::uint8_t> bytes;
-    for (const BatchView batch : get_batches(written_batch_, last_batch)) {
+    for (const log::BatchView batch : get_batches(written_batch_, last_batch)) {
       std::ranges::copy(batch.get_bytes(), std::back_inserter(bytes));
     }
     written_batch_ = last_batch;
@@ -166,8 +167,8 @@ void SimulatedHost::begin_snapshot() {
   fold_counters();
   const BatchIndex base_batch = store_.get_snapshot_base(history_, history_);
   if (base_batch == applied_batch_) return;
-  SnapshotScanner scanner(state_, self_,
-                          {.position = log_.get_position(), .base_batch = base_batch, .lineage = history_});
+  recovery::SnapshotScanner scanner(
+      state_, self_, {.position = log_.get_position(), .base_batch = base_batch, .lineage = history_});
   store_.begin_snapshot();
   for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
     store_.append_snapshot_chunk(chunk);
@@ -180,7 +181,7 @@ void SimulatedHost::finish_snapshot() {
   written_batch_ = std::max(written_batch_, open_snapshot_->position.batch);
   open_snapshot_.reset();
   next_snapshot_ns_ =
-      world_.scheduler.get_time_ns() + world_.scheduler.draw_between(50, 500) * kMillisecondNs;
+      world_.scheduler.get_time_ns() + world_.scheduler.draw_between(50, 500) * group::kMillisecondNs;
 }
 
 }  // namespace ftnat::simulation

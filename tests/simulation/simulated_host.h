@@ -6,7 +6,7 @@
 
 #include "group/member_options.h"
 #include "group/state_host.h"
-#include "nat/sweeper.h"
+#include "nat/state/sweeper.h"
 #include "recovery/counter_folder.h"
 #include "recovery/disk_store.h"
 #include "recovery/snapshot_scanner.h"
@@ -14,12 +14,12 @@
 
 namespace ftnat::simulation {
 
-class SimulatedHost final : public StateHost {
+class SimulatedHost final : public group::StateHost {
  public:
   SimulatedHost(World& world, Process& process, NodeIndex self);
 
-  std::optional<CleanStopState> load_disk();
-  void save_clean_stop(const std::optional<CleanStopState>& state);
+  std::optional<group::CleanStopState> load_disk();
+  void save_clean_stop(const std::optional<group::CleanStopState>& state);
   void queue_packet(const Packet& packet);
   void run_workers();
   // Replay, snapshots and the disk. Returns whether the link thread has anything to do because of it.
@@ -29,10 +29,10 @@ class SimulatedHost final : public StateHost {
   void end_lease();
   [[nodiscard]] bool may_emit() const;
   [[nodiscard]] bool has_committed_state() const {
-    return committed_batch_ != 0 && status_ == StateStatus::kReady;
+    return committed_batch_ != 0 && status_ == group::StateStatus::kReady;
   }
   [[nodiscard]] BatchIndex get_durable_batch() const { return durable_batch_; }
-  [[nodiscard]] BatchLog& get_log() { return log_; }
+  [[nodiscard]] log::BatchLog& get_log() { return log_; }
   [[nodiscard]] const MemoryDisk& get_disk() const { return disk_; }
 
   // Faults.
@@ -40,25 +40,25 @@ class SimulatedHost final : public StateHost {
     worker_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns;
   }
   void lose_state() {
-    if (epoch_ == 0 && !fetch_) status_ = StateStatus::kMissing;
+    if (epoch_ == 0 && !fetch_) status_ = group::StateStatus::kMissing;
   }
   void stall_disk(MonotonicNs duration_ns) { disk_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns; }
   // The next batch is a barrier of size_bytes. Its body is zeroes, so the test must stall replay.
   void request_reload(std::size_t size_bytes) { reload_bytes_ = size_bytes; }
-  void set_backlog(HostBacklog backlog) { backlog_ = backlog; }
+  void set_backlog(group::HostBacklog backlog) { backlog_ = backlog; }
   void stall_replay(MonotonicNs duration_ns) {
     replay_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns;
   }
 
-  [[nodiscard]] StateStatus get_state_status() const override { return status_; }
+  [[nodiscard]] group::StateStatus get_state_status() const override { return status_; }
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   [[nodiscard]] bool is_healthy() const override {
     return world_.scheduler.get_time_ns() >= worker_resume_ns_;
   }
-  [[nodiscard]] HostBacklog get_backlog() const override { return backlog_; }
+  [[nodiscard]] group::HostBacklog get_backlog() const override { return backlog_; }
   void set_committed_batch(BatchIndex batch) override;
   [[nodiscard]] BatchIndex get_synced_batch() const override {
-    return status_ == StateStatus::kReady ? store_.get_durable_batch(history_) : 0;
+    return status_ == group::StateStatus::kReady ? store_.get_durable_batch(history_) : 0;
   }
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override;
   void start_primary(Epoch epoch) override;
@@ -68,7 +68,7 @@ class SimulatedHost final : public StateHost {
   bool seal_batch() override;
   void set_emit_deadline(MonotonicNs deadline) override;
   bool stop_primary() override;
-  void begin_switchover() override { next_fence_ns_ = kNeverNs; }
+  void begin_switchover() override { next_fence_ns_ = group::kNeverNs; }
   bool discard_traffic() override;
   bool attract_traffic(Epoch epoch) override;
   bool drain_traffic() override;
@@ -90,7 +90,7 @@ class SimulatedHost final : public StateHost {
   };
   struct Upload {
     std::shared_ptr<Transfer> transfer;
-    std::optional<SnapshotScanner> scanner;
+    std::optional<recovery::SnapshotScanner> scanner;
   };
 
   void advance_fetch();
@@ -99,9 +99,9 @@ class SimulatedHost final : public StateHost {
   void write_disk();
   void begin_snapshot();
   void finish_snapshot();
-  [[nodiscard]] std::vector<BatchView> get_batches(BatchIndex after, BatchIndex last) const;
+  [[nodiscard]] std::vector<log::BatchView> get_batches(BatchIndex after, BatchIndex last) const;
   [[nodiscard]] GroupTimeMs get_group_time_ms() const {
-    return world_.scheduler.get_time_ns() / kMillisecondNs;
+    return world_.scheduler.get_time_ns() / group::kMillisecondNs;
   }
 
   bool append_first_batch();
@@ -114,12 +114,12 @@ class SimulatedHost final : public StateHost {
   World& world_;
   Process& process_;
   NodeIndex self_;
-  BatchLog log_;
-  NatState state_;
+  log::BatchLog log_;
+  nat::NatState state_;
   MemoryDisk disk_;
-  DiskStore store_{disk_};
-  StateStatus status_ = StateStatus::kReady;
-  HostBacklog backlog_;
+  recovery::DiskStore store_{disk_};
+  group::StateStatus status_ = group::StateStatus::kReady;
+  group::HostBacklog backlog_;
   BatchIndex applied_batch_ = 0;
   BatchIndex folded_batch_ = 0;
   BatchIndex committed_batch_ = 0;
@@ -128,7 +128,7 @@ class SimulatedHost final : public StateHost {
   MonotonicNs disk_resume_ns_ = 0;
   std::uint64_t history_ = 0;
   MonotonicNs next_snapshot_ns_ = 0;
-  std::optional<SnapshotInfo> open_snapshot_;  // Written, and waiting for its cut to commit.
+  std::optional<recovery::SnapshotInfo> open_snapshot_;  // Written, and waiting for its cut to commit.
   MonotonicNs replay_resume_ns_ = 0;
   std::shared_ptr<Transfer> fetch_;
 
@@ -143,9 +143,9 @@ class SimulatedHost final : public StateHost {
   bool is_working_ = false;
   bool is_drained_ = false;
   bool is_seal_pending_ = false;  // The log was full.
-  Sequencer sequencer_{kWorkerCount, 4096};
-  std::array<Executor, kWorkerCount> executors_;
-  std::optional<Sweeper> sweeper_;
+  log::Sequencer sequencer_{kWorkerCount, 4096};
+  std::array<nat::Executor, kWorkerCount> executors_;
+  std::optional<nat::Sweeper> sweeper_;
   std::deque<Packet> received_packets_;
   std::deque<Packet> held_packets_;
   std::array<Upload, kGroupSize> uploads_;

@@ -5,8 +5,9 @@
 namespace ftnat::simulation {
 namespace {
 
-constexpr MonotonicNs kRetransmissionTimeoutNs = 200 * kMillisecondNs;
-constexpr MonotonicNs kMaxRetryNs = 30 * kMillisecondNs;  // A stream resumes this soon after its link heals.
+constexpr MonotonicNs kRetransmissionTimeoutNs = 200 * group::kMillisecondNs;
+constexpr MonotonicNs kMaxRetryNs =
+    30 * group::kMillisecondNs;  // A stream resumes this soon after its link heals.
 constexpr std::size_t kMaxUnreadBytes = 4096;
 constexpr std::size_t kMaxArrivalCount = 200;  // A full socket buffer drops the newest datagrams.
 
@@ -56,7 +57,7 @@ void SimulatedNetwork::send_datagram(NodeIndex peer, Bytes payload) {
   };
   scheduler.schedule(world_.draw_delay_ns(link), deliver);
   if (scheduler.draw_percent(link.duplicate_percent)) {
-    scheduler.schedule(scheduler.draw_scale(kMillisecondNs, 500 * kMillisecondNs), deliver);
+    scheduler.schedule(scheduler.draw_scale(group::kMillisecondNs, 500 * group::kMillisecondNs), deliver);
   }
 }
 
@@ -87,12 +88,12 @@ void SimulatedNetwork::deliver_message(World& world, NodeIndex sender, NodeIndex
   const MonotonicNs now_ns = world.scheduler.get_time_ns();
   const std::size_t size_bytes = pipe->messages.front().size();
   if (link.is_cut || link.is_stream_stalled || size_bytes > link.max_message_bytes)
-    return retry_after(world.scheduler.draw_between(kMillisecondNs, kMaxRetryNs));
+    return retry_after(world.scheduler.draw_between(group::kMillisecondNs, kMaxRetryNs));
   if (now_ns >= pipe->blocked_end_ns && !std::exchange(pipe->is_first_sent, true)) {
     pipe->blocked_end_ns = now_ns + static_cast<MonotonicNs>(size_bytes) * link.byte_ns;
     // From a fast retransmission to a retransmission timeout.
     while (world.scheduler.draw_percent(link.loss_percent))
-      pipe->blocked_end_ns += world.scheduler.draw_scale(kMillisecondNs, kRetransmissionTimeoutNs);
+      pipe->blocked_end_ns += world.scheduler.draw_scale(group::kMillisecondNs, kRetransmissionTimeoutNs);
   }
   const bool is_healed = link.loss_percent == 0 && link.byte_ns == 0;
   if (now_ns < pipe->blocked_end_ns && !is_healed)
@@ -109,7 +110,7 @@ void SimulatedNetwork::reset_connection(NodeIndex peer) {
   add_arrival({Arrival::Kind::kReset, peer});
 }
 
-bool SimulatedNetwork::poll(PeerListener& listener, std::uint32_t timeout_us) {
+bool SimulatedNetwork::poll(group::PeerListener& listener, std::uint32_t timeout_us) {
   const std::vector<Arrival> arrivals = std::exchange(arrivals_, {});
   for (const Arrival& arrival : arrivals) {
     if (arrival.kind == Arrival::Kind::kDatagram) listener.handle_datagram(arrival.peer, arrival.payload);

@@ -8,7 +8,7 @@
 
 namespace ftnat::simulation {
 
-class SimulatedNetwork final : public PeerNetwork {
+class SimulatedNetwork final : public group::PeerNetwork {
  public:
   SimulatedNetwork(World& world, Process& process, NodeIndex self)
       : world_(world), process_(process), self_(self) {}
@@ -21,10 +21,10 @@ class SimulatedNetwork final : public PeerNetwork {
   void send_datagram(NodeIndex peer, Bytes payload) override;
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override;
   void reset_connection(NodeIndex peer) override;
-  bool poll(PeerListener& listener, std::uint32_t timeout_us) override;
+  bool poll(group::PeerListener& listener, std::uint32_t timeout_us) override;
   void wake() override {}
-  std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex) override { return nullptr; }
-  std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t) override { return nullptr; }
+  std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex) override { return nullptr; }
+  std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t) override { return nullptr; }
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex) const override { return std::nullopt; }
 
  private:

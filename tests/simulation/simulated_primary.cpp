@@ -1,5 +1,5 @@
 // The part of SimulatedHost that runs on a primary: workers, output commit, the fence and snapshot uploads.
-#include "nat/policy_change.h"
+#include "nat/policy/policy_change.h"
 #include "tests/simulation/process.h"
 
 namespace ftnat::simulation {
@@ -8,8 +8,8 @@ namespace {
 constexpr std::size_t kMaxQueuedPacketCount = 2000;
 constexpr GroupTimeMs kHoldLimitMs = 100;
 
-NatSettings create_settings() {
-  NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}}};
+nat::NatSettings create_settings() {
+  nat::NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}}};
   settings.timeouts.udp_ms = kFlowTimeoutMs;
   settings.timeouts.port_block_quarantine_ms = 10;
   return settings;
@@ -18,7 +18,7 @@ NatSettings create_settings() {
 }  // namespace
 
 void SimulatedHost::start_primary(Epoch epoch) {
-  if (epoch_ != 0 || status_ != StateStatus::kReady)
+  if (epoch_ != 0 || status_ != group::StateStatus::kReady)
     throw Violation("P5: start_primary() without a ready state");
   if (durable_batch_ > committed_batch_) throw Violation("the durable batch is of a replaced log");
   epoch_ = epoch;
@@ -39,7 +39,8 @@ bool SimulatedHost::seal_batch() {
   for (NodeIndex peer = 0; peer < kGroupSize && !is_seal_pending_; ++peer) {
     Upload& upload = uploads_[peer];
     if (!upload.transfer || upload.scanner) continue;
-    upload.scanner.emplace(state_, peer, SnapshotInfo{.position = {epoch_, sequencer_.get_open_batch()}});
+    upload.scanner.emplace(state_, peer,
+                           recovery::SnapshotInfo{.position = {epoch_, sequencer_.get_open_batch()}});
     has_new_cut = true;
   }
   return (has_new_cut || sequencer_.has_records()) && seal_records();
@@ -50,15 +51,15 @@ bool SimulatedHost::append_first_batch() {
   const LogPosition parent = log_.get_position();
   const std::uint64_t digest = state_.compute_digest();
   sequencer_.open_batch(parent.batch + 1);
-  const BatchHeader header{.position = {epoch_, 0}, .group_time_ms = get_group_time_ms()};
+  const log::BatchHeader header{.position = {epoch_, 0}, .group_time_ms = get_group_time_ms()};
   const bool has_policy = state_.share_policy() != nullptr;
   if (has_policy && !is_recovery(parent, epoch_)) {
     if (!sequencer_.seal_batch(header, log_)) return false;
   } else {
-    const auto policy = has_policy
-                            ? derive_recovery_policy(state_, header.group_time_ms)
-                            : derive_policy(state_, create_settings(), {static_cast<std::uint8_t>(epoch_)});
-    if (!append_policy(state_, sequencer_, log_, header, policy, encode_policy(policy->get_data())))
+    const auto policy =
+        has_policy ? nat::derive_recovery_policy(state_, header.group_time_ms)
+                   : nat::derive_policy(state_, create_settings(), {static_cast<std::uint8_t>(epoch_)});
+    if (!nat::append_policy(state_, sequencer_, log_, header, policy, nat::encode_policy(policy->get_data())))
       return false;
   }
   first_batch_ = applied_batch_ = log_.get_last_batch();
@@ -69,9 +70,9 @@ bool SimulatedHost::append_first_batch() {
 
 bool SimulatedHost::append_reload() {
   const std::vector<std::uint8_t> body(std::exchange(reload_bytes_, 0));
-  if (!append_policy(state_, sequencer_, log_,
-                     {.position = {epoch_, 0}, .group_time_ms = get_group_time_ms()},
-                     derive_policy(state_, create_settings(), {}), body)) {
+  if (!nat::append_policy(state_, sequencer_, log_,
+                          {.position = {epoch_, 0}, .group_time_ms = get_group_time_ms()},
+                          nat::derive_policy(state_, create_settings(), {}), body)) {
     throw Violation("the log has no space for the barrier");
   }
   applied_batch_ = log_.get_last_batch();
@@ -121,7 +122,7 @@ bool SimulatedHost::may_emit() const { return process_.read_clock() < emit_deadl
 // Repeated, since a late attract_traffic() of an abandoned switchover steers the traffic away.
 void SimulatedHost::raise_fence() {
   if (epoch_ < world_.fence_epoch || process_.has_exited()) return;
-  next_fence_ns_ = world_.scheduler.get_time_ns() + 100 * kMillisecondNs;
+  next_fence_ns_ = world_.scheduler.get_time_ns() + 100 * group::kMillisecondNs;
   world_.fence_epoch = epoch_;
   world_.steered_process = process_.weak_from_this();
 }
@@ -137,11 +138,11 @@ void SimulatedHost::run_workers() {
   const GroupTimeMs now_ms = get_group_time_ms();
   for (; !received_packets_.empty(); received_packets_.pop_front()) {
     Packet& packet = received_packets_.front();
-    Executor& executor = executors_[world_.scheduler.draw_below(kWorkerCount)];
+    nat::Executor& executor = executors_[world_.scheduler.draw_below(kWorkerCount)];
     if (!executor.get_stream().has_space(executor.get_stream().get_capacity_bytes() * 3 / 4)) break;
     packet.processed_ms = now_ms;
     packet.decision = executor.process({packet.key}, now_ms, true);
-    if (packet.decision.drop_reason != DropReason::kNone) {
+    if (packet.decision.drop_reason != packet::DropReason::kNone) {
       world_.checker.record_drop(packet, epoch_, held_packets_.empty());
       continue;
     }

@@ -26,7 +26,7 @@ class SingleFaults {
       throw Violation("P5: no primary, although no fault is active:" + world_.describe_nodes());
     primary_ = primary->get_node();
     node_ = scheduler_.draw_percent(40) ? primary_ : scheduler_.draw_below(kGroupSize);
-    duration_ns_ = scheduler_.draw_scale(2 * kMillisecondNs, 300 * kMillisecondNs);
+    duration_ns_ = scheduler_.draw_scale(2 * group::kMillisecondNs, 300 * group::kMillisecondNs);
     checker.take_longest_outage_ns();
     const std::size_t epoch_count = checker.get_epoch_count();
     const std::uint64_t first_packet_id = checker.get_next_packet_id();
@@ -37,7 +37,7 @@ class SingleFaults {
         &SingleFaults::replace_machine, &SingleFaults::switch_over,   &SingleFaults::add_scheduling_gaps,
         &SingleFaults::cut_one_link,    &SingleFaults::restart_group, &SingleFaults::impair_links};
     const std::size_t fault_index = scheduler_.draw_below(kFaults.size());
-    world_.trace("fault {} on node {} for {} us", fault_index, node_, duration_ns_ / kMicrosecondNs);
+    world_.trace("fault {} on node {} for {} us", fault_index, node_, duration_ns_ / group::kMicrosecondNs);
     const Allowance allowance = (this->*kFaults.at(fault_index))();
     world_.links = {};
     wait_for_protection(world_);
@@ -47,8 +47,8 @@ class SingleFaults {
 
     const MonotonicNs limit_ns = get_limit_ns(allowance);
     if (const MonotonicNs outage_ns = checker.take_longest_outage_ns(); outage_ns > limit_ns) {
-      throw Violation(fmt::format("P5: an outage of {} us exceeds {} us", outage_ns / kMicrosecondNs,
-                                  limit_ns / kMicrosecondNs));
+      throw Violation(fmt::format("P5: an outage of {} us exceeds {} us", outage_ns / group::kMicrosecondNs,
+                                  limit_ns / group::kMicrosecondNs));
     }
     if (checker.get_epoch_count() > epoch_count + (allowance.allows_takeover ? 1 : 0)) {
       throw Violation("a takeover has no cause");
@@ -65,7 +65,7 @@ class SingleFaults {
   [[nodiscard]] MonotonicNs get_limit_ns(const Allowance& allowance) const {
     const WorldSettings& settings = world_.settings;
     return allowance.detection_ns + (allowance.allows_takeover ? settings.max_replay_ns : 0) +
-           16 * settings.delay_ns + kMillisecondNs +
+           16 * settings.delay_ns + group::kMillisecondNs +
            (allowance.allows_loss ? 2 * settings.packet_interval_ns : 0);
   }
 
@@ -107,7 +107,7 @@ class SingleFaults {
   }
 
   Allowance slow_links() {
-    const MonotonicNs delay_ns = scheduler_.draw_scale(kMillisecondNs, 2 * kLeaseNs);
+    const MonotonicNs delay_ns = scheduler_.draw_scale(group::kMillisecondNs, 2 * kLeaseNs);
     world_.change_links(node_, true, true, [&](Link& link) { link.extra_delay_ns = delay_ns; });
     scheduler_.run_for(duration_ns_);
     return allow_if_primary(330 + 200 * delay_ns / kLeaseNs);
@@ -123,7 +123,7 @@ class SingleFaults {
     const Allowance allowance = allow_if_primary(1000);
     const MonotonicNs delay_ns = measure_commit_delay(world_, 3 * duration_ns_);
     if (delay_ns > get_limit_ns(allowance))
-      throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / kMicrosecondNs));
+      throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / group::kMicrosecondNs));
     return allowance;
   }
 
@@ -160,26 +160,27 @@ class SingleFaults {
 
   Allowance switch_over() {
     Process& primary = *world_.machines[primary_].process;
-    Member& member = primary.get_member();
+    group::Member& member = primary.get_member();
     if (const auto refusal =
             member.request_switchover(node_ == primary_ ? std::nullopt : std::optional(node_))) {
       throw Violation("a switchover is refused: " + *refusal);
     }
     primary.wake();
-    world_.run_until([&] { return member.get_status().operation.state != OperationStatus::State::kRunning; },
-                     2 * kLeaseNs);
-    if (member.get_status().operation.state != OperationStatus::State::kSucceeded) {
+    world_.run_until(
+        [&] { return member.get_status().operation.state != group::OperationStatus::State::kRunning; },
+        2 * kLeaseNs);
+    if (member.get_status().operation.state != group::OperationStatus::State::kSucceeded) {
       throw Violation("a switchover fails: " + member.get_status().operation.error);
     }
-    return {12 * world_.settings.delay_ns + 2 * kMillisecondNs, true, false};
+    return {12 * world_.settings.delay_ns + 2 * group::kMillisecondNs, true, false};
   }
 
   // Gaps of up to 5 ms on any node, or of any length on all three at once, as on one busy host.
   Allowance add_scheduling_gaps() {
-    constexpr MonotonicNs kMaxGapNs = 5 * kMillisecondNs;
+    constexpr MonotonicNs kMaxGapNs = 5 * group::kMillisecondNs;
     for (int round = 0; round < 10; ++round) {
       for (Machine& machine : world_.machines) machine.process->pause(scheduler_.draw_between(0, kMaxGapNs));
-      scheduler_.run_for(kMaxGapNs + scheduler_.draw_between(100 * kMicrosecondNs, kMaxGapNs));
+      scheduler_.run_for(kMaxGapNs + scheduler_.draw_between(100 * group::kMicrosecondNs, kMaxGapNs));
     }
     scheduler_.run_for(kLeaseNs);
     for (Machine& machine : world_.machines) machine.process->pause(duration_ns_);

@@ -38,7 +38,7 @@ bool World::run_until(const std::function<bool()>& condition, MonotonicNs timeou
   const MonotonicNs end_ns = scheduler.get_time_ns() + timeout_ns;
   while (!condition()) {
     if (scheduler.get_time_ns() >= end_ns) return false;
-    scheduler.run_for(2 * kMillisecondNs);
+    scheduler.run_for(2 * group::kMillisecondNs);
   }
   return true;
 }

@@ -13,7 +13,7 @@ namespace ftnat::simulation {
 class Process;
 
 constexpr std::uint32_t kLeaseMs = 25;
-constexpr MonotonicNs kLeaseNs = kLeaseMs * kMillisecondNs;
+constexpr MonotonicNs kLeaseNs = kLeaseMs * group::kMillisecondNs;
 
 // One direction between two machines.
 struct Link {
@@ -29,8 +29,8 @@ struct Link {
 
 // What stays the same throughout a run.
 struct WorldSettings {
-  MonotonicNs delay_ns = 20 * kMicrosecondNs;  // One way.
-  MonotonicNs packet_interval_ns = 2 * kMillisecondNs;
+  MonotonicNs delay_ns = 20 * group::kMicrosecondNs;  // One way.
+  MonotonicNs packet_interval_ns = 2 * group::kMillisecondNs;
   MonotonicNs max_replay_ns = 0;  // From start_primary() to the epoch's first batch. 0: a hot standby.
   std::size_t log_bytes = 64 << 10;
   bool has_drift = false;
@@ -70,7 +70,7 @@ class World {
   template <class... Arguments>
   void trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
     if (!settings.is_traced) return;
-    fmt::print("{:12.3f} ms  {}\n", static_cast<double>(scheduler.get_time_ns()) / kMillisecondNs,
+    fmt::print("{:12.3f} ms  {}\n", static_cast<double>(scheduler.get_time_ns()) / group::kMillisecondNs,
                fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 

@@ -8,11 +8,11 @@ function(wrap_in_mutant macro symbol)
   target_compile_definitions(ftnat_mutant PRIVATE ${macro}="${symbol}")
   target_link_options(ftnat_mutant PRIVATE LINKER:--wrap=${symbol})
 endfunction()
-wrap_in_mutant(RUN_NODE_SYMBOL _ZN5ftnat8run_nodeERKNS_6ConfigEjRKNS_11NodeOptionsE)
+wrap_in_mutant(RUN_NODE_SYMBOL _ZN5ftnat4node8run_nodeERKNS_6config6ConfigEjRKNS0_11NodeOptionsE)
 wrap_in_mutant(FOLD_COUNTERS_SYMBOL
-  _ZN5ftnat13fold_countersERNS_12CounterTableESt4spanIKNS_9BatchViewELm18446744073709551615EE)
+  _ZN5ftnat8recovery13fold_countersERNS_3nat12CounterTableESt4spanIKNS_3log9BatchViewELm18446744073709551615EE)
 wrap_in_mutant(REPLAY_SYMBOL
-  _ZN5ftnat8Replayer6replayESt4spanIKNS_9BatchViewELm18446744073709551615EERKNS_13ReplayOptionsE)
+  _ZN5ftnat8recovery8Replayer6replayESt4spanIKNS_3log9BatchViewELm18446744073709551615EERKNS0_13ReplayOptionsE)
 
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})

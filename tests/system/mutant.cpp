@@ -18,7 +18,7 @@ constexpr std::uint64_t kUncountedBatchInterval = 20;
 
 class LossyQueue final : public bench::ForwardingQueue {
  public:
-  LossyQueue(PortQueue& queue, std::size_t /*worker_index*/) : ForwardingQueue(queue) {}
+  LossyQueue(port::PortQueue& queue, std::size_t /*worker_index*/) : ForwardingQueue(queue) {}
 
   std::size_t receive(std::span<Frame> frames) override {
     std::size_t kept_count = 0;
@@ -37,14 +37,14 @@ class LossyQueue final : public bench::ForwardingQueue {
 };
 
 // A copy of `batch` in which every kSkippedRecordInterval-th state record has a type that replay ignores.
-std::vector<std::uint8_t> hide_records(BatchView batch) {
+std::vector<std::uint8_t> hide_records(log::BatchView batch) {
   static std::atomic<std::uint64_t> record_count;
   const Bytes bytes = batch.get_bytes();
   std::vector<std::uint8_t> copy(bytes.begin(), bytes.end());
   batch.visit_segments([&](Bytes segment) {
-    visit_records(segment, [&](std::uint8_t type, Bytes record) {
-      if (is_state_record(type) && ++record_count % kSkippedRecordInterval == 0)
-        copy[record.data() - bytes.data()] = static_cast<std::uint8_t>(RecordType::kNotice);
+    log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
+      if (nat::is_state_record(type) && ++record_count % kSkippedRecordInterval == 0)
+        copy[record.data() - bytes.data()] = static_cast<std::uint8_t>(nat::RecordType::kNotice);
     });
   });
   return copy;
@@ -58,38 +58,41 @@ bool is_mutation_enabled(std::string_view name) {
 }
 
 // CMakeLists.txt defines the three symbols.
-decltype(run_node) run_real_node asm("__real_" RUN_NODE_SYMBOL);
-decltype(run_node) run_mutant_node asm("__wrap_" RUN_NODE_SYMBOL);
-decltype(fold_counters) fold_real_counters asm("__real_" FOLD_COUNTERS_SYMBOL);
-decltype(fold_counters) fold_mutant_counters asm("__wrap_" FOLD_COUNTERS_SYMBOL);
-using ReplayFunction = bool(Replayer*, std::span<const BatchView>, const ReplayOptions&);
+decltype(node::run_node) run_real_node asm("__real_" RUN_NODE_SYMBOL);
+decltype(node::run_node) run_mutant_node asm("__wrap_" RUN_NODE_SYMBOL);
+decltype(recovery::fold_counters) fold_real_counters asm("__real_" FOLD_COUNTERS_SYMBOL);
+decltype(recovery::fold_counters) fold_mutant_counters asm("__wrap_" FOLD_COUNTERS_SYMBOL);
+using ReplayFunction = bool(recovery::Replayer*, std::span<const log::BatchView>,
+                            const recovery::ReplayOptions&);
 ReplayFunction run_real_replay asm("__real_" REPLAY_SYMBOL);
 ReplayFunction run_mutant_replay asm("__wrap_" REPLAY_SYMBOL);
 
-void run_mutant_node(const Config& config, NodeIndex self, const NodeOptions& options) {
+void run_mutant_node(const config::Config& config, NodeIndex self, const node::NodeOptions& options) {
   if (!is_mutation_enabled("drop_packets")) return run_real_node(config, self, options);
-  NodeOptions lossy_options = options;
-  lossy_options.wrap_port = [&](std::unique_ptr<TrafficPort> port) {
+  node::NodeOptions lossy_options = options;
+  lossy_options.wrap_port = [&](std::unique_ptr<port::TrafficPort> port) {
     if (options.wrap_port) port = options.wrap_port(std::move(port));
     return std::make_unique<bench::ForwardingPort<LossyQueue>>(std::move(port), config.datapath.worker_count);
   };
   run_real_node(config, self, lossy_options);
 }
 
-void fold_mutant_counters(CounterTable& counters, std::span<const BatchView> batches) {
-  std::vector<BatchView> kept_batches(batches.begin(), batches.end());
-  std::erase_if(kept_batches, [](BatchView batch) {
+void fold_mutant_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches) {
+  std::vector<log::BatchView> kept_batches(batches.begin(), batches.end());
+  std::erase_if(kept_batches, [](log::BatchView batch) {
     return is_mutation_enabled("lose_counts") &&
            batch.get_header().position.batch % kUncountedBatchInterval == 0;
   });
   fold_real_counters(counters, kept_batches);
 }
 
-bool run_mutant_replay(Replayer* replayer, std::span<const BatchView> batches, const ReplayOptions& options) {
+bool run_mutant_replay(recovery::Replayer* replayer, std::span<const log::BatchView> batches,
+                       const recovery::ReplayOptions& options) {
   if (!is_mutation_enabled("skip_records")) return run_real_replay(replayer, batches, options);
   std::vector<std::vector<std::uint8_t>> copies;
-  std::vector<BatchView> views;
-  for (const BatchView batch : batches) views.emplace_back(copies.emplace_back(hide_records(batch)).data());
+  std::vector<log::BatchView> views;
+  for (const log::BatchView batch : batches)
+    views.emplace_back(copies.emplace_back(hide_records(batch)).data());
   return run_real_replay(replayer, views, options);
 }
 

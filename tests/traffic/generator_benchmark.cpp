@@ -9,7 +9,7 @@
 #include "base/memory.h"
 #include "base/threads.h"
 #include "bench/traffic/traffic_run.h"
-#include "io/ring/ring_port.h"
+#include "port/ring/ring_port.h"
 
 namespace ftnat::bench {
 namespace {
@@ -41,7 +41,7 @@ void translate_frame(Frame& frame) {
   frame.side = is_outbound ? Side::kOutside : Side::kInside;
 }
 
-void run_worker(const std::stop_token& stop, PortQueue& queue, int cpu, int idle_us) {
+void run_worker(const std::stop_token& stop, port::PortQueue& queue, int cpu, int idle_us) {
   configure_thread("worker", {&cpu, 1});
   std::array<Frame, 256> burst;
   while (!stop.stop_requested()) {
@@ -61,8 +61,8 @@ void run_benchmark(const Workload& workload, TrafficOptions options, const std::
   options.cpus.resize(options.thread_count);
   std::iota(options.cpus.begin(), options.cpus.end(), workload.nat.worker_count);
   const std::filesystem::path path = fmt::format("/dev/shm/ftnat-generator-benchmark-{}", getpid());
-  RingNetwork ring(path, plan_ring_layout(workload, options));
-  const std::unique_ptr<TrafficPort> port = create_ring_port(path, workload.nat.worker_count);
+  port::RingNetwork ring(path, plan_ring_layout(workload, options));
+  const std::unique_ptr<port::TrafficPort> port = port::create_ring_port(path, workload.nat.worker_count);
   port->raise_fence(1);
   fmt::print("ring ready at {:.1f} s\n", get_elapsed_s());
   TrafficRun run(workload, ring, options);

@@ -2,7 +2,7 @@
 
 #include "base/clock.h"
 #include "bench/time_units.h"
-#include "io/ring/ring_port.h"
+#include "port/ring/ring_port.h"
 
 namespace ftnat::bench {
 namespace {
@@ -94,7 +94,7 @@ struct MockNat::Packet {
 };
 
 MockNat::MockNat(const Workload& workload, const std::filesystem::path& ring_file)
-    : workload_(workload), port_(create_ring_port(ring_file, workload.nat.worker_count)) {
+    : workload_(workload), port_(port::create_ring_port(ring_file, workload.nat.worker_count)) {
   port_->raise_fence(kEpoch);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
@@ -107,12 +107,12 @@ MockNat::MockNat(const Workload& workload, const std::filesystem::path& ring_fil
 
 void MockNat::poll_queue(std::size_t queue_index) {
   if (defect_ == Defect::kStalls || (defect_ == Defect::kStallsOneQueue && queue_index == 0)) return;
-  PortQueue& queue = port_->get_queue(queue_index);
+  port::PortQueue& queue = port_->get_queue(queue_index);
   std::array<Frame, 128> frames;
   for (const Frame& frame : std::span(frames).first(queue.receive(frames))) process(queue, frame);
 }
 
-void MockNat::process(PortQueue& queue, Frame frame) {
+void MockNat::process(port::PortQueue& queue, Frame frame) {
   const bool is_dropped = defect_ == Defect::kDropsAll || strikes(Defect::kDropsSome);
   if (!is_dropped && (get_field(frame.data + kIpOffset + 6, 2) & 0x3FFF) != 0)
     return process_fragment(queue, frame);
@@ -122,7 +122,7 @@ void MockNat::process(PortQueue& queue, Frame frame) {
 }
 
 // Reassembles, translates and fragments again, into buffers of its own.
-void MockNat::process_fragment(PortQueue& queue, const Frame& frame) {
+void MockNat::process_fragment(port::PortQueue& queue, const Frame& frame) {
   const auto [other, is_new] = fragments_.try_emplace(
       {load_unaligned<std::uint64_t>(frame.data + kIpOffset + 12), get_field(frame.data + kIpOffset + 4, 2)},
       frame);
@@ -151,7 +151,7 @@ void MockNat::process_fragment(PortQueue& queue, const Frame& frame) {
   queue.release(parts);
 }
 
-void MockNat::emit(PortQueue& queue, Frame frame) {
+void MockNat::emit(port::PortQueue& queue, Frame frame) {
   if (strikes(Defect::kChangesPayload)) frame.data[frame.length - 1] ^= 1;
   if (strikes(Defect::kChangesChecksum)) frame.data[kIpOffset + 10] ^= 1;
   if (strikes(Defect::kChangesLength)) --frame.length;

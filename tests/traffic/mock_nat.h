@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "bench/traffic/traffic_run.h"
-#include "io/traffic_port.h"
+#include "port/traffic_port.h"
 
 namespace ftnat::bench {
 
@@ -57,9 +57,9 @@ class MockNat {
   struct Packet;
 
   void poll_queue(std::size_t queue_index);
-  void process(PortQueue& queue, Frame frame);
-  void process_fragment(PortQueue& queue, const Frame& frame);
-  void emit(PortQueue& queue, Frame frame);
+  void process(port::PortQueue& queue, Frame frame);
+  void process_fragment(port::PortQueue& queue, const Frame& frame);
+  void emit(port::PortQueue& queue, Frame frame);
   // Rewrites `frame` and sets its side. Returns false to drop it.
   bool translate(Frame& frame);
   bool translate_outbound(Packet& packet);
@@ -70,7 +70,7 @@ class MockNat {
   bool strikes(Defect defect) { return defect_ == defect && random_() % 100 == 0; }
 
   const Workload workload_;
-  std::unique_ptr<TrafficPort> port_;
+  std::unique_ptr<port::TrafficPort> port_;
   std::minstd_rand random_;
   std::map<Key, Mapping> by_inside_;
   std::map<Key, Mapping*> by_external_;

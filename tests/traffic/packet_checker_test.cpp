@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "io/ring/ring_port.h"
+#include "port/ring/ring_port.h"
 
 namespace ftnat::bench {
 namespace {
@@ -32,9 +32,9 @@ class PacketCheckerTest : public testing::Test {
   }
 
   const std::filesystem::path path = fmt::format("/dev/shm/ftnat-checker-test-{}", getpid());
-  RingNetwork network{path, {.lane_count = 1}};
-  std::unique_ptr<TrafficPort> port = create_ring_port(path, 1);
-  PortQueue& queue = port->get_queue(0);
+  port::RingNetwork network{path, {.lane_count = 1}};
+  std::unique_ptr<port::TrafficPort> port = port::create_ring_port(path, 1);
+  port::PortQueue& queue = port->get_queue(0);
   Scenario scenario{
       {.subscriber_count = 1, .live_connections = 1, .packets_per_second = 1, .connections_per_second = 0},
       {},

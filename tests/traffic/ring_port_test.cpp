@@ -1,4 +1,4 @@
-#include "io/ring/ring_port.h"
+#include "port/ring/ring_port.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -13,7 +13,7 @@
 #include "base/mutation.h"
 #include "bench/traffic/packet_checker.h"
 
-namespace ftnat {
+namespace ftnat::port {
 namespace {
 
 std::string_view enabled_mutation;
@@ -260,4 +260,4 @@ TEST_F(RingPortTest, UnusableFilesAreRefused) {
 
 bool is_mutation_enabled(std::string_view name) { return name == enabled_mutation; }
 
-}  // namespace ftnat
+}  // namespace ftnat::port

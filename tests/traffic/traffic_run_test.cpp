@@ -32,7 +32,7 @@ class TrafficRunTest : public testing::Test {
 
   void start(Defect defect = Defect::kNone) {
     const std::filesystem::path path = fmt::format("/dev/shm/ftnat-traffic-test-{}", getpid());
-    RingLayout layout = plan_ring_layout(workload, options);
+    port::RingLayout layout = plan_ring_layout(workload, options);
     layout.lane_count = 1;
     ring.emplace(path, layout);
     nat.emplace(workload, path);
@@ -85,7 +85,7 @@ class TrafficRunTest : public testing::Test {
 
   Workload workload;
   TrafficOptions options{.thread_count = 2, .is_busy_polling = false};
-  std::optional<RingNetwork> ring;
+  std::optional<port::RingNetwork> ring;
   std::optional<MockNat> nat;
   std::optional<TrafficRun> run;
   PeriodResult period;

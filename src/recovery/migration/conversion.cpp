@@ -1,18 +1,19 @@
 #include "recovery/migration/conversion.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 Endpoint convert(const version1::Endpoint& endpoint) { return {{endpoint.address}, endpoint.port}; }
 Ipv4Prefix convert(const version1::Prefix& prefix) { return {prefix.address, prefix.length}; }
-PortRange convert(const version1::PortRange& range) { return {range.first, range.last}; }
-PoolRange convert(const version1::PoolRange& range) {
-  return {{range.first}, range.count, static_cast<AddressState>(range.state)};
+nat::PortRange convert(const version1::PortRange& range) { return {range.first, range.last}; }
+nat::PoolRange convert(const version1::PoolRange& range) {
+  return {{range.first}, range.count, static_cast<nat::AddressState>(range.state)};
 }
-StaticMapping convert(const version1::StaticMapping& mapping) {
-  return {static_cast<Protocol>(mapping.protocol), convert(mapping.inside), convert(mapping.external)};
+nat::StaticMapping convert(const version1::StaticMapping& mapping) {
+  return {static_cast<packet::Protocol>(mapping.protocol), convert(mapping.inside),
+          convert(mapping.external)};
 }
-FirewallRule convert(const version1::FirewallRule& rule);
+nat::FirewallRule convert(const version1::FirewallRule& rule);
 
 template <class Element>
 auto convert_list(const std::vector<Element>& elements) {
@@ -22,17 +23,17 @@ auto convert_list(const std::vector<Element>& elements) {
   return converted;
 }
 
-FirewallRule convert(const version1::FirewallRule& rule) {
+nat::FirewallRule convert(const version1::FirewallRule& rule) {
   return {.is_allowed = rule.is_allowed,
-          .direction = static_cast<RuleDirection>(rule.direction),
-          .protocol = static_cast<Protocol>(rule.protocol),
+          .direction = static_cast<nat::RuleDirection>(rule.direction),
+          .protocol = static_cast<packet::Protocol>(rule.protocol),
           .sources = convert_list(rule.sources),
           .destinations = convert_list(rule.destinations),
           .source_ports = convert_list(rule.source_ports),
           .destination_ports = convert_list(rule.destination_ports)};
 }
 
-NatSettings convert(const version1::Settings& settings) {
+nat::NatSettings convert(const version1::Settings& settings) {
   return {.external_prefixes = convert_list(settings.external_prefixes),
           .exempt_destinations = convert_list(settings.exempt_destinations),
           .max_ports_per_subscriber = settings.max_ports_per_subscriber,
@@ -51,7 +52,7 @@ NatSettings convert(const version1::Settings& settings) {
           .firewall_rules = convert_list(settings.firewall_rules)};
 }
 
-PolicyData convert(const version1::PolicyData& data) {
+nat::PolicyData convert(const version1::PolicyData& data) {
   return {.hash_key = data.hash_key,
           .settings = convert(data.settings),
           .address_ranges = convert_list(data.address_ranges),
@@ -63,12 +64,12 @@ PolicyData convert(const version1::PolicyData& data) {
 
 // Version 1 does not store which side opened a connection, and calls it established after a SYN from each
 // side.
-TcpTracker convert(const version1::TcpState& tcp) {
+nat::TcpTracker convert(const version1::TcpState& tcp) {
   using State = version1::TcpState;
-  TcpDescription description{.opener = (tcp.flags & State::kSyn) != 0 ? Side::kInside : Side::kOutside,
-                             .window_scales = tcp.window_scales,
-                             .is_reset = (tcp.flags & State::kReset) != 0,
-                             .has_advanced = (tcp.flags & State::kAdvanced) != 0};
+  nat::TcpDescription description{.opener = (tcp.flags & State::kSyn) != 0 ? Side::kInside : Side::kOutside,
+                                  .window_scales = tcp.window_scales,
+                                  .is_reset = (tcp.flags & State::kReset) != 0,
+                                  .has_advanced = (tcp.flags & State::kAdvanced) != 0};
   for (const Side side : {Side::kInside, Side::kOutside}) {
     const std::uint32_t index = to_index(side);
     if ((tcp.flags & State::kSyn << index) != 0) description.watermarks[index] = tcp.watermarks[index];
@@ -76,39 +77,41 @@ TcpTracker convert(const version1::TcpState& tcp) {
     if ((tcp.flags & State::kPendingSyn << index) != 0)
       description.pending_syn = {side, tcp.pending_sequence, tcp.pending_window_scale};
   }
-  return TcpTracker::restore(description);
+  return nat::TcpTracker::restore(description);
 }
 
-Connection convert(const version1::ConnectionRow& row) {
-  auto connection = std::bit_cast<Connection>(row);  // The high bits of its deadline are an unused budget.
-  const bool is_tcp = connection.protocol == Protocol::kTcp;
+nat::Connection convert(const version1::ConnectionRow& row) {
+  auto connection =
+      std::bit_cast<nat::Connection>(row);  // The high bits of its deadline are an unused budget.
+  const bool is_tcp = connection.protocol == packet::Protocol::kTcp;
   if (is_tcp) connection.tcp = convert(row.tcp);
-  if (is_tcp ? connection.tcp.get_opener() == Side::kOutside : !connection.has_flag(Connection::kHasOutbound))
-    connection.flags |= Connection::kUnverified;
+  if (is_tcp ? connection.tcp.get_opener() == Side::kOutside
+             : !connection.has_flag(nat::Connection::kHasOutbound))
+    connection.flags |= nat::Connection::kUnverified;
   return connection;
 }
 
-SubscriberRow convert(const version1::SubscriberRow& row) {
+nat::SubscriberRow convert(const version1::SubscriberRow& row) {
   return {.sequence = row.sequence,
           .paired_address = row.paired_address,
           .rate_arrivals_us = {row.rate_arrival_us, 0}};
 }
-BlockRow convert(const version1::BlockRow& row) {
+nat::BlockRow convert(const version1::BlockRow& row) {
   if (row.owner == 0) return {};
   return {.owner = row.owner, .generation = row.generation, .quarantine_end_tick = row.quarantine_end_tick};
 }
 
 }  // namespace
 
-void convert_rows(const version1::Rows& rows, NatState& state) {
+void convert_rows(const version1::Rows& rows, nat::NatState& state) {
   const BatchIndex batch = rows.info.batch;
-  const auto policy = std::make_shared<Policy>(state.layout, convert(rows.policy->get_data()));
+  const auto policy = std::make_shared<nat::Policy>(state.layout, convert(rows.policy->get_data()));
   policy->set_batch(rows.info.policy_batch);
   state.install_policy(policy);
   std::uint32_t slot = 1;
   for (std::uint32_t index = 0; index < rows.subscribers.size(); ++index) {
     const version1::Subscriber& subscriber = rows.subscribers[index];
-    if (!is_unused_row(subscriber.row)) state.subscribers.restore(index, convert(subscriber.row), batch);
+    if (!log::is_unused_row(subscriber.row)) state.subscribers.restore(index, convert(subscriber.row), batch);
     for (const auto& row : subscriber.connections) state.connections.restore(slot++, convert(row), batch);
   }
   state.extend_loaded_slots(slot);
@@ -120,19 +123,20 @@ void convert_rows(const version1::Rows& rows, NatState& state) {
     state.counters.restore(index, {rows.counters[index].packet_count, rows.counters[index].byte_count});
 }
 
-BatchHeader convert_batch_header(const version1::BatchHeader& header) {
-  return {.kind = header.kind == version1::BatchHeader::kBarrier ? BatchKind::kBarrier : BatchKind::kRecords,
+log::BatchHeader convert_batch_header(const version1::BatchHeader& header) {
+  return {.kind = header.kind == version1::BatchHeader::kBarrier ? log::BatchKind::kBarrier
+                                                                 : log::BatchKind::kRecords,
           .position = {header.epoch, header.batch},
           .group_time_ms = header.group_time_ms,
           .wall_time_ms = header.wall_time_ms};
 }
 
 // Releases come first: a block that one batch both releases and allocates was released first.
-std::vector<NatEvent> convert_batch_events(const version1::Batch& batch) {
-  std::vector<NatEvent> events;
+std::vector<nat::NatEvent> convert_batch_events(const version1::Batch& batch) {
+  std::vector<nat::NatEvent> events;
   const std::int64_t time_ms = batch.header.wall_time_ms;
   for (const bool is_release : {true, false}) {
-    const auto kind = is_release ? NatEventKind::kPortsReleased : NatEventKind::kPortsAllocated;
+    const auto kind = is_release ? nat::NatEventKind::kPortsReleased : nat::NatEventKind::kPortsAllocated;
     for (const version1::Record& record : batch.records) {
       if (!record.has_block() || (record.type == version1::Record::kBlockRelease) != is_release) continue;
       events.push_back({time_ms,
@@ -152,4 +156,4 @@ std::vector<NatEvent> convert_batch_events(const version1::Batch& batch) {
   return events;
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -3,16 +3,16 @@
 #pragma once
 
 #include "log/batch.h"
-#include "nat/state.h"
+#include "nat/state/state.h"
 #include "recovery/migration/version1_state.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 // Stores `rows` in the empty `state`, without the derived state. The state has a slot for each connection.
-void convert_rows(const version1::Rows& rows, NatState& state);
+void convert_rows(const version1::Rows& rows, nat::NatState& state);
 
-BatchHeader convert_batch_header(const version1::BatchHeader& header);
+log::BatchHeader convert_batch_header(const version1::BatchHeader& header);
 // The audit events of `batch`.
-std::vector<NatEvent> convert_batch_events(const version1::Batch& batch);
+std::vector<nat::NatEvent> convert_batch_events(const version1::Batch& batch);
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

@@ -10,7 +10,7 @@
 #include "recovery/migration/conversion.h"
 #include "recovery/snapshot_scanner.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 namespace {
 
 constexpr const char* kCleanStopName = "clean-stop";
@@ -33,7 +33,8 @@ std::uint16_t parse_version(Bytes bytes) {
 
 // Throws InputError for a later version.
 std::uint16_t read_version(FileSystem& files, const std::string& name) {
-  const std::uint16_t current_version = name.ends_with(".log") ? kLogFormatVersion : kSnapshotFormatVersion;
+  const std::uint16_t current_version =
+      name.ends_with(".log") ? log::kLogFormatVersion : kSnapshotFormatVersion;
   std::uint16_t version = 0;
   try {
     files.read_file(name, [&](Bytes bytes) { version = parse_version(bytes); });
@@ -66,7 +67,7 @@ std::vector<StateFile> list_state_files(FileSystem& files) {
 
 class Migration {
  public:
-  Migration(FileSystem& files, std::vector<StateFile> state_files, const NatLayout& layout,
+  Migration(FileSystem& files, std::vector<StateFile> state_files, const nat::NatLayout& layout,
             const MigrationOptions& options)
       : files_(files), state_files_(std::move(state_files)), layout_(layout), options_(options) {}
 
@@ -74,7 +75,7 @@ class Migration {
   void migrate_files() {
     find_snapshot_chain();
     while (!chain_.empty()) {
-      NatState state(layout_, 1);
+      nat::NatState state(layout_, 1);
       SnapshotInfo info{.lineage = generate_random_word()};
       if (const auto rows = load_rows()) {
         check_capacity(*rows, state);
@@ -127,7 +128,7 @@ class Migration {
   }
 
   // A table may be slightly above its own limit, in slots that a replica had taken for replay.
-  void check_capacity(const version1::Rows& rows, const NatState& state) const {
+  void check_capacity(const version1::Rows& rows, const nat::NatState& state) const {
     std::size_t count = 0;
     for (const version1::Subscriber& subscriber : rows.subscribers) count += subscriber.connections.size();
     const bool is_smaller = layout_.max_connections < rows.info.max_connections;
@@ -175,7 +176,7 @@ class Migration {
   }
 
   // A full snapshot of a new history supersedes every other snapshot and log, so the store removes them.
-  void write_snapshot(NatState& state, const SnapshotInfo& info) {
+  void write_snapshot(nat::NatState& state, const SnapshotInfo& info) {
     options_.flush_events();
     DiskStore store(files_);
     SnapshotScanner scanner(state, 0, info);
@@ -194,7 +195,7 @@ class Migration {
 
   FileSystem& files_;
   std::vector<StateFile> state_files_;
-  const NatLayout& layout_;
+  const nat::NatLayout& layout_;
   const MigrationOptions& options_;
   std::vector<StateFile> chain_;
   bool uses_log_ = true;
@@ -220,7 +221,8 @@ void migrate_clean_stop(FileSystem& files) {
 
 }  // namespace
 
-void migrate_state_directory(FileSystem& files, const NatLayout& layout, const MigrationOptions& options) {
+void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
+                             const MigrationOptions& options) {
   const bool has_old_clean_stop = std::ranges::count(files.list_files(), kCleanStopName) != 0 &&
                                   read_version(files, kCleanStopName) == version1::kVersion;
   std::vector<StateFile> state_files = list_state_files(files);
@@ -238,4 +240,4 @@ void migrate_state_directory(FileSystem& files, const NatLayout& layout, const M
   if (has_old_clean_stop) migrate_clean_stop(files);
 }
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

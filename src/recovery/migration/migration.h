@@ -7,16 +7,16 @@
 
 #include "log/batch.h"
 #include "nat/events.h"
-#include "nat/settings.h"
+#include "nat/policy/settings.h"
 #include "recovery/file_system.h"
 
-namespace ftnat {
+namespace ftnat::recovery {
 
 struct MigrationOptions {
   std::size_t thread_count = 1;
   // Called for each batch of the old log, with the position before it and the policy's hash key.
-  std::function<void(LogPosition predecessor, const BatchHeader& header, std::span<const NatEvent> events,
-                     Bytes hash_key)>
+  std::function<void(LogPosition predecessor, const log::BatchHeader& header,
+                     std::span<const nat::NatEvent> events, Bytes hash_key)>
       append_events = [](auto&&...) {};
   // Returns once the appended events are durable, or throws.
   std::function<void()> flush_events = [] {};
@@ -24,7 +24,7 @@ struct MigrationOptions {
 
 // Corrupt files are skipped, as DiskStore::load() skips them. Throws InputError, with nothing changed, if a
 // file is of a later version or the state does not fit `layout`; and std::system_error if a write fails.
-void migrate_state_directory(FileSystem& files, const NatLayout& layout,
+void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
                              const MigrationOptions& options = {});
 
-}  // namespace ftnat
+}  // namespace ftnat::recovery

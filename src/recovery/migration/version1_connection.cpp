@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 namespace {
 
 constexpr std::uint16_t kDnsPort = 53;
@@ -130,4 +130,4 @@ void advance_connection(ConnectionRow& connection, const Record& record, const T
   }
 }
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

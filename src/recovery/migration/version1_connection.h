@@ -3,11 +3,11 @@
 
 #include "recovery/migration/version1_policy.h"
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 
 // Applies a connection's first packet.
 void open_connection(ConnectionRow& connection, const Record& record, const Timeouts& timeouts);
 // Applies a later packet of a live connection.
 void advance_connection(ConnectionRow& connection, const Record& record, const Timeouts& timeouts);
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

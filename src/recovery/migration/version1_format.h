@@ -8,7 +8,7 @@
 
 #include "base/types.h"
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 
 constexpr std::uint16_t kVersion = 1;
 constexpr std::uint32_t kNoBlock = UINT32_MAX;
@@ -148,4 +148,4 @@ struct CounterRow {
   std::uint64_t byte_count;
 };
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

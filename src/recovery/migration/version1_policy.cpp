@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 
 // NOLINTBEGIN(readability-identifier-naming)
 void to_json(nlohmann::json& json, const Prefix& prefix) { json = to_string(prefix); }
@@ -97,4 +97,4 @@ std::optional<Endpoint> Policy::find_static_endpoint(std::uint8_t side, std::uin
   return found == static_endpoints_.end() ? std::nullopt : std::optional(found->second);
 }
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

@@ -8,7 +8,7 @@
 #include "base/address.h"
 #include "recovery/migration/version1_format.h"
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 
 struct Endpoint {
   std::uint32_t address;
@@ -118,4 +118,4 @@ class Policy {
   std::map<std::tuple<std::uint8_t, std::uint8_t, Endpoint>, Endpoint> static_endpoints_;
 };
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

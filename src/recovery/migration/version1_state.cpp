@@ -7,7 +7,7 @@
 #include <numeric>
 #include <utility>
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 namespace {
 
 constexpr std::size_t kWordBytes = 8;
@@ -227,4 +227,4 @@ Rows State::take_rows() {
   return std::move(rows_);
 }
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

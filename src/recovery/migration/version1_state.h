@@ -6,7 +6,7 @@
 
 #include "recovery/migration/version1_subscriber.h"
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 
 struct Layout {
   std::vector<Ipv4Prefix> inside_prefixes;
@@ -64,4 +64,4 @@ class State {
   std::vector<Record> pending_records_;          // Whole batches since the last barrier.
 };
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

@@ -8,7 +8,7 @@
 
 #include "recovery/migration/version1_connection.h"
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 namespace {
 
 // Part of the decision hash.
@@ -260,4 +260,4 @@ void replay_subscriber(Subscriber& subscriber, std::span<const Record*> records,
   replayer.store_rows();
 }
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

@@ -5,7 +5,7 @@
 
 #include "recovery/migration/version1_policy.h"
 
-namespace ftnat::version1 {
+namespace ftnat::recovery::version1 {
 
 struct Subscriber {
   SubscriberRow row{};
@@ -24,4 +24,4 @@ struct BlockChange {
 void replay_subscriber(Subscriber& subscriber, std::span<const Record*> records, const Policy& policy,
                        std::vector<BlockChange>& block_changes);
 
-}  // namespace ftnat::version1
+}  // namespace ftnat::recovery::version1

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "admin/admin_socket.h"
+
+namespace ftnat::admin {
+
+constexpr std::uint32_t kDefaultAdminTimeoutMs = 2000;
+
+// Sends a request such as {"command": "status"} and returns the reply's last line, without its "ok". Throws
+// std::runtime_error if the node is unreachable, is silent for timeout_ms, or replies with an error; an
+// InputError stays one.
+nlohmann::json send_admin_request(const std::filesystem::path& socket_path, const nlohmann::json& request,
+                                  std::uint32_t timeout_ms = kDefaultAdminTimeoutMs,
+                                  const AdminLineSink& handle_line = {});
+
+// The reply to `status`, or nothing if the node does not answer.
+std::optional<nlohmann::json> try_get_node_status(const std::filesystem::path& socket_path,
+                                                  std::uint32_t timeout_ms = kDefaultAdminTimeoutMs);
+
+}  // namespace ftnat::admin

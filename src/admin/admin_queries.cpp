@@ -1,0 +1,151 @@
+#include "admin/admin_queries.h"
+
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "nat/records.h"
+
+namespace ftnat::admin {
+namespace {
+
+std::string_view get_state_name(const nat::Connection& connection) {
+  if (connection.protocol != packet::Protocol::kTcp) return "open";
+  const nat::TcpPhase phase = connection.tcp.get_phase();
+  return phase == nat::TcpPhase::kOpening       ? "opening"
+         : phase == nat::TcpPhase::kEstablished ? "established"
+                                                : "closed";
+}
+
+double get_seconds_until(GroupTimeMs time_ms, GroupTimeMs now) {
+  return (std::max(time_ms, now) - now) / 1000.0;
+}
+
+nlohmann::json describe_block(const nat::PortPool& pool, const nat::Policy& policy, std::uint32_t block,
+                              const nat::BlockRow& row, GroupTimeMs now) {
+  const std::uint16_t used_port_count = pool.blocks.get_derived(block).port_count.get();
+  nlohmann::json description = {
+      {"external_address", to_string(policy.get_address(pool.get_address_index(block)))},
+      {"first_port", pool.get_first_port(block)},
+      {"last_port", pool.get_first_port(block) + pool.get_block_size() - 1},
+      {"used_ports", used_port_count}};
+  if (used_port_count == 0 && !pool.is_spare(block))
+    description["released_in_s"] = get_seconds_until(row.quarantine_end_tick * nat::kTickMs, now);
+  return description;
+}
+
+}  // namespace
+
+EndpointFilter EndpointFilter::parse(std::string_view text) {
+  const std::size_t colon = text.find(':');
+  const std::string_view prefix_text = text.substr(0, colon);
+  const auto prefix = prefix_text.empty() ? Ipv4Prefix() : parse_prefix(prefix_text);
+  const auto port =
+      colon == std::string_view::npos ? std::nullopt : parse_decimal(text.substr(colon + 1), UINT16_MAX);
+  if (!prefix || (colon != std::string_view::npos && !port)) {
+    throw InputError(fmt::format(
+        "invalid filter \"{}\": expected an address or a prefix with no host bits set, \":PORT\", or both",
+        text));
+  }
+  return {*prefix, port};
+}
+
+ConnectionFilter ConnectionFilter::parse(const nlohmann::json& request) {
+  return {EndpointFilter::parse(request.value("inside", "")),
+          EndpointFilter::parse(request.value("external", "")),
+          EndpointFilter::parse(request.value("remote", "")), request.value("protocol", "")};
+}
+
+bool ConnectionFilter::matches(const nat::Connection& connection) const {
+  return inside.matches(connection.get_local_endpoint(Side::kInside)) &&
+         external.matches(connection.get_local_endpoint(Side::kOutside)) &&
+         remote.matches({connection.remote_address, connection.remote_port}) &&
+         (protocol.empty() || protocol == packet::get_name(connection.protocol));
+}
+
+QueryResult<std::vector<nat::Connection>> find_connections(const nat::NatState& state,
+                                                           const ConnectionFilter& filter, GroupTimeMs now,
+                                                           std::uint32_t first_slot,
+                                                           std::uint32_t slot_count) {
+  QueryResult<std::vector<nat::Connection>> result;
+  const std::uint32_t end_slot = std::min(first_slot + slot_count, state.get_connection_end_slot());
+  for (std::uint32_t slot = first_slot; slot < end_slot; ++slot) {
+    const auto [connection, batch] = state.connections.load(slot);
+    result.batch = std::max(result.batch, batch);
+    if (connection.is_live(now) && filter.matches(connection)) result.value.push_back(connection);
+  }
+  return result;
+}
+
+std::string format_connection(const nat::Connection& connection, GroupTimeMs now) {
+  return fmt::format(
+      R"({{"protocol":"{}","inside":"{}","external":"{}","remote":"{}","state":"{}","expires_in_s":{}}})",
+      packet::get_name(connection.protocol), to_string(connection.get_local_endpoint(Side::kInside)),
+      to_string(connection.get_local_endpoint(Side::kOutside)),
+      to_string(Endpoint{connection.remote_address, connection.remote_port}), get_state_name(connection),
+      get_seconds_until(connection.deadline_ms, now));
+}
+
+QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
+                                                Ipv4Address address, GroupTimeMs now) {
+  const std::optional<std::uint32_t> index = state.numbering.find_index(address);
+  if (!index) throw InputError(fmt::format("{} is not in nat.inside_prefixes", to_string(address)));
+  const nat::SubscriberUsage& usage = state.subscribers.get_derived(*index);
+  const nat::NatSettings& settings = policy.get_settings();
+  QueryResult<nlohmann::json> result{{{"address", to_string(address)},
+                                      {"connections", usage.connection_count.get()},
+                                      {"max_connections", settings.max_connections_per_subscriber},
+                                      {"ports", usage.port_count.get()},
+                                      {"max_ports", settings.max_ports_per_subscriber},
+                                      {"blocks", nlohmann::json::array()},
+                                      {"spare_blocks", nlohmann::json::array()}}};
+  for (const auto& [name, side] : {std::pair("outbound", Side::kInside), {"inbound", Side::kOutside}}) {
+    const nat::CounterRow counter = state.counters.load(nat::get_traffic_counter(*index, side));
+    result.value[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
+  }
+  // Only blocks with a free port are linked to their subscriber, so this scans the pool.
+  const nat::PortPool& pool = state.pool;
+  const std::uint32_t block_count = policy.get_address_count() * pool.get_blocks_per_address();
+  for (std::uint32_t block = 0; block < block_count && usage.block_count.get() != 0; ++block) {
+    const nat::BlockRow row = pool.blocks.load(block).row;
+    if (row.owner == *index + 1)
+      result.value[pool.is_spare(block) ? "spare_blocks" : "blocks"].push_back(
+          describe_block(pool, policy, block, row, now));
+  }
+  result.batch = std::max(policy.get_batch(), state.subscribers.get_batch(*index));
+  return result;
+}
+
+nlohmann::json describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now) {
+  std::uint64_t active_count = 0;
+  std::uint64_t draining_count = 0;
+  std::uint64_t used_block_count = 0;
+  std::uint64_t spare_block_count = 0;
+  std::uint64_t draining_block_count = 0;
+  for (std::uint32_t index = 0; index < policy.get_address_count(); ++index) {
+    const std::uint32_t owned_count = state.pool.addresses.get_derived(index).owned_block_count.get();
+    const bool is_active = policy.get_address_state(index) == nat::AddressState::kActive;
+    const std::uint32_t spare_count = std::min(owned_count, state.pool.count_spare_blocks(index));
+    spare_block_count += spare_count;
+    (is_active ? used_block_count : draining_block_count) += owned_count - spare_count;
+    active_count += is_active ? 1 : 0;
+    draining_count += !is_active && owned_count != spare_count ? 1 : 0;
+  }
+  return {{"addresses", active_count},
+          {"total_blocks", active_count * state.pool.get_blocks_per_address()},
+          {"used_blocks", used_block_count},
+          {"spare_blocks", spare_block_count},
+          {"draining_addresses", draining_count},
+          {"draining_blocks", draining_block_count},
+          {"recovery_quarantine_s", get_seconds_until(policy.get_recovery().end_tick * nat::kTickMs, now)}};
+}
+
+nlohmann::json get_firewall_hits(const nat::NatState& state, const nat::Policy& policy) {
+  nlohmann::json hits = nlohmann::json::object();
+  for (std::uint32_t rule = 0; rule < policy.get_settings().firewall_rules.size(); ++rule) {
+    if (const std::uint64_t count = state.counters.load(rule).packet_count)
+      hits[std::to_string(rule)] = count;
+  }
+  return hits;
+}
+
+}  // namespace ftnat::admin

@@ -1,0 +1,55 @@
+// Reads the NAT's state for the operator, without locks and while the workers run. Each result carries the
+// newest batch that it depends on, which must be committed before the result is shown.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "nat/state/state.h"
+
+namespace ftnat::admin {
+
+// "192.0.2.1", "192.0.2.0/24", either followed by ":80", or ":80" alone.
+struct EndpointFilter {
+  Ipv4Prefix prefix;
+  std::optional<std::uint16_t> port;
+
+  // Throws InputError. An empty text matches everything.
+  static EndpointFilter parse(std::string_view text);
+  [[nodiscard]] bool matches(Endpoint endpoint) const {
+    return prefix.contains(endpoint.address) && port.value_or(endpoint.port) == endpoint.port;
+  }
+};
+
+struct ConnectionFilter {
+  EndpointFilter inside;
+  EndpointFilter external;
+  EndpointFilter remote;
+  std::string protocol;  // Empty: any.
+
+  // From the request's members of these names.
+  static ConnectionFilter parse(const nlohmann::json& request);
+  [[nodiscard]] bool matches(const nat::Connection& connection) const;
+};
+
+template <class Value>
+struct QueryResult {
+  Value value;
+  BatchIndex batch = 0;
+};
+
+// The live connections that match, in slot_count slots from first_slot.
+QueryResult<std::vector<nat::Connection>> find_connections(const nat::NatState& state,
+                                                           const ConnectionFilter& filter, GroupTimeMs now,
+                                                           std::uint32_t first_slot,
+                                                           std::uint32_t slot_count);
+// A JSON object.
+std::string format_connection(const nat::Connection& connection, GroupTimeMs now);
+
+// Throws InputError if `address` is not a subscriber's.
+QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
+                                                Ipv4Address address, GroupTimeMs now);
+nlohmann::json describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now);
+// By rule index, for the rules that have matched.
+nlohmann::json get_firewall_hits(const nat::NatState& state, const nat::Policy& policy);
+
+}  // namespace ftnat::admin

@@ -1,0 +1,79 @@
+#include "admin/admin_server.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include "base/errors.h"
+#include "base/threads.h"
+
+namespace ftnat::admin {
+namespace {
+
+void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
+  try {
+    connection.write_line(format_admin_line(line));
+    connection.flush();
+  } catch (const std::system_error&) {
+    // The client is gone, so there is nobody to tell.
+  }
+  connection.shut_down();
+}
+
+}  // namespace
+
+AdminServer::AdminServer(std::filesystem::path path, AdminHandler handler, std::uint32_t client_timeout_ms)
+    : path_(std::move(path)),
+      handler_(std::move(handler)),
+      client_timeout_ms_(client_timeout_ms),
+      listener_(listen_on_admin_socket(path_)),
+      accept_thread_([this](const std::stop_token& stop_token) { accept_clients(stop_token); }) {}
+
+AdminServer::~AdminServer() {
+  unlink(path_.c_str());
+  accept_thread_.request_stop();
+  shutdown(listener_.get(), SHUT_RDWR);
+  accept_thread_.join();
+  for (const auto& client : clients_) client->connection.shut_down();
+}
+
+void AdminServer::accept_clients(const std::stop_token& stop_token) {
+  configure_thread("admin", {});
+  while (!stop_token.stop_requested()) {
+    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    clients_.remove_if([](const auto& client) { return client->is_finished.load(); });
+    if (!socket.is_open()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      continue;
+    }
+    AdminConnection connection(std::move(socket), client_timeout_ms_);
+    if (clients_.size() >= kMaxAdminClientCount) {
+      const std::string error = fmt::format("the limit of {} admin clients is reached", kMaxAdminClientCount);
+      send_last_line(connection, {{"error", error}});
+      continue;
+    }
+    Client& client = *clients_.emplace_back(new Client{std::move(connection)});
+    client.thread = std::jthread([this, &client] {
+      serve_client(client.connection);
+      client.is_finished = true;
+    });
+  }
+}
+
+void AdminServer::serve_client(AdminConnection& connection) const {
+  nlohmann::json last_line;
+  try {
+    const nlohmann::json request = parse_admin_line(connection.read_line(kMaxAdminRequestBytes));
+    if (!request.contains("command") || !request["command"].is_string()) {
+      throw std::runtime_error(R"(the request has no string "command")");
+    }
+    last_line = handler_(request, [&](std::string_view line) { connection.write_line(line); });
+    last_line["ok"] = true;
+  } catch (const InputError& error) {
+    last_line = {{"error", error.what()}, {"is_input_error", true}};
+  } catch (const std::exception& error) {
+    last_line = {{"error", error.what()}};
+  }
+  send_last_line(connection, last_line);
+}
+
+}  // namespace ftnat::admin

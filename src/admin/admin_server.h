@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <thread>
+
+#include "admin/admin_socket.h"
+
+namespace ftnat::admin {
+
+constexpr std::size_t kMaxAdminClientCount = 32;
+constexpr std::size_t kMaxAdminRequestBytes = 65536;
+
+// Returns the reply's last line (an object or null), to which the server adds "ok". An exception becomes the
+// reply's "error". request["command"] is a string. write_line blocks while the client is slow, and throws if
+// it is gone. Several calls may run at once.
+using AdminHandler =
+    std::function<nlohmann::json(const nlohmann::json& request, const AdminLineSink& write_line)>;
+
+// Serves each client on its own thread, which inherits the constructing thread's CPU affinity.
+class AdminServer {
+ public:
+  // A client is disconnected once it has made no progress for client_timeout_ms.
+  AdminServer(std::filesystem::path path, AdminHandler handler, std::uint32_t client_timeout_ms = 30'000);
+  // Disconnects the clients, waits for their handlers and removes the socket file.
+  ~AdminServer();
+
+ private:
+  struct Client {
+    AdminConnection connection;
+    std::atomic<bool> is_finished{false};
+    std::jthread thread;
+  };
+
+  void accept_clients(const std::stop_token& stop_token);
+  void serve_client(AdminConnection& connection) const;
+
+  std::filesystem::path path_;
+  AdminHandler handler_;
+  std::uint32_t client_timeout_ms_;
+  FileDescriptor listener_;
+  std::list<std::unique_ptr<Client>> clients_;  // Owned by the accepting thread.
+  std::jthread accept_thread_;
+};
+
+}  // namespace ftnat::admin

@@ -1,0 +1,39 @@
+// Copies the audit records that one node lacks from another, for the current group and for earlier ones.
+//
+// Each channel carries one request and one reply of bounded size. The requester uses its disk only between
+// channels, and the peer sends keepalives while it waits for its own, so neither times out.
+//
+//   request: kAuditChannelTag | GroupId | LogPosition limit | a block with the requester's spans
+//   reply:   for each file with other spans up to the limit, blocks of records and then a block of spans;
+//            an index block; a last message that says whether files were left out, and lists the peer's
+//            groups
+//
+// A block with neither records nor spans is a keepalive.
+#pragma once
+
+#include <stop_token>
+
+#include "audit/audit_store.h"
+#include "group/peer_network.h"
+
+namespace ftnat::audit {
+
+// The first byte of a bulk channel's first message.
+constexpr std::uint8_t kAuditChannelTag = 2;
+
+struct BackfillOptions {
+  std::function<std::unique_ptr<group::BulkChannel>()> open_channel;
+  GroupId group_id = 0;  // The current group.
+  LogPosition limit;     // Its batches after this one and after the end of its files are not copied.
+  std::int64_t retention_ms = 0;
+  std::stop_token stop_token;
+};
+
+// All throw std::runtime_error if the channel or the disk fails or a message is invalid.
+// These two return the count of new files.
+std::size_t copy_current_group(AuditStore& store, const BackfillOptions& options);
+// Leaves out the groups that retention would remove.
+std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& options);
+void serve_audit_records(group::BulkChannel& channel, AuditStore& store, Bytes request);
+
+}  // namespace ftnat::audit

@@ -1,0 +1,196 @@
+#include "audit/audit_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <future>
+#include <random>
+
+#include "base/errors.h"
+#include "base/files.h"
+
+namespace ftnat::audit {
+namespace {
+
+constexpr std::size_t kPageRecordCount = 2048;
+constexpr std::size_t kPageBytes = kAuditBlockHeaderBytes + kPageRecordCount * sizeof(AuditRecord);
+// A long trail has tens of thousands of files, and an SSD serves many requests at once.
+constexpr std::size_t kMaxThreadCount = 16;
+constexpr std::size_t kMinFilesPerThread = 64;
+constexpr std::string_view kExtension = ".audit";
+
+// Throws std::system_error if the file is unreadable.
+class BlockReader {
+ public:
+  explicit BlockReader(const std::filesystem::path& path)
+      : file_(open_file(path, O_RDONLY)), operation_("cannot read " + path.string()) {
+    struct stat status {};
+    check_system_call(fstat(file_.get(), &status), operation_);
+    size_bytes_ = status.st_size;
+  }
+
+  void skip_bytes(std::size_t size_bytes) { offset_ = std::min(offset_ + size_bytes, size_bytes_); }
+
+  std::optional<AuditBlock> read_block() {
+    buffer_.clear();
+    if (!fill_buffer(kAuditBlockHeaderBytes)) return std::nullopt;
+    const auto size_bytes = get_audit_block_size(buffer_);
+    const bool is_truncated = size_bytes && !fill_buffer(*size_bytes);
+    std::optional<AuditBlock> block = decode_audit_block(buffer_);
+    has_invalid_block_ = !block && (!is_truncated || is_audit_index(buffer_));
+    return block;
+  }
+
+  // False for the torn end of a journal.
+  [[nodiscard]] bool has_invalid_block() const { return has_invalid_block_; }
+
+ private:
+  bool fill_buffer(std::size_t size_bytes) {
+    std::size_t filled_bytes = buffer_.size();
+    if (size_bytes - filled_bytes > size_bytes_ - offset_) return false;
+    buffer_.resize(size_bytes);
+    while (filled_bytes < size_bytes) {
+      const std::size_t length = check_system_call(
+          pread(file_.get(), &buffer_[filled_bytes], size_bytes - filled_bytes, static_cast<off_t>(offset_)),
+          operation_);
+      if (length == 0) return false;
+      filled_bytes += length;
+      offset_ += length;
+    }
+    return true;
+  }
+
+  FileDescriptor file_;
+  std::string operation_;
+  std::size_t size_bytes_ = 0;
+  std::size_t offset_ = 0;
+  bool has_invalid_block_ = false;
+  std::vector<std::uint8_t> buffer_;
+};
+
+Ipv4Address get_external_address(const AuditRecord& record) { return record.event.external_address; }
+
+void add_block(const AuditBlock& block, AddressFilter addresses, AuditFile& file) {
+  file.spans.insert(file.spans.end(), block.spans.begin(), block.spans.end());
+  std::ranges::copy_if(block.records, std::back_inserter(file.records), [&](const AuditRecord& record) {
+    const nat::NatEvent& event = record.event;
+    return event.external_address >= addresses.first && event.external_address <= addresses.last &&
+           (!addresses.port || (event.first_port <= *addresses.port && *addresses.port <= event.last_port));
+  });
+}
+
+// page_addresses holds the first address of each page. Returns false if a page is damaged.
+bool read_pages(BlockReader& reader, const std::vector<Ipv4Address>& page_addresses, AddressFilter addresses,
+                AuditFile& file) {
+  if (addresses.first > addresses.last) return true;
+  auto page = std::ranges::lower_bound(page_addresses, addresses.first);
+  if (page != page_addresses.begin()) --page;
+  reader.skip_bytes((page - page_addresses.begin()) * kPageBytes);
+  for (; page != page_addresses.end() && *page <= addresses.last; ++page) {
+    const auto block = reader.read_block();
+    if (!block) return false;
+    add_block(*block, addresses, file);
+  }
+  return true;
+}
+
+}  // namespace
+
+AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses) try {
+  BlockReader reader(path);
+  AuditFile file{.path = path};
+  while (const auto block = reader.read_block()) {
+    add_block(*block, addresses, file);
+    if (!block->is_index) continue;
+    file.is_sealed = true;
+    if (read_pages(reader, block->page_addresses, addresses, file)) return file;
+    file = {.path = path, .is_sealed = true};
+    break;
+  }
+  if (file.is_sealed || reader.has_invalid_block()) {
+    file.defect = FileDefect::kDamaged;
+    file.error = path.string() + " is damaged";
+  }
+  return file;
+} catch (const std::system_error& error) {
+  // Retention may have removed the file since it was listed.
+  if (error.code() == std::errc::no_such_file_or_directory) return {.path = path};
+  return {.path = path, .defect = FileDefect::kUnreadable, .error = error.what()};
+}
+
+std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  if (!std::filesystem::exists(directory)) return paths;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().native().ends_with(kExtension)) paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths, {}, &std::filesystem::path::native);
+  return paths;
+}
+
+void run_file_operations(std::size_t count, const std::function<void(std::size_t)>& operation) {
+  const std::size_t thread_count = std::min(kMaxThreadCount, count / kMinFilesPerThread + 1);
+  const auto run_operations = [&](std::size_t first_index) {
+    for (std::size_t index = first_index; index < count; index += thread_count) operation(index);
+  };
+  std::vector<std::future<void>> tasks;
+  for (std::size_t index = 1; index < thread_count; ++index)
+    tasks.push_back(std::async(std::launch::async, run_operations, index));
+  run_operations(0);
+  for (std::future<void>& task : tasks) task.get();
+}
+
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses) {
+  const std::vector<std::filesystem::path> paths = list_audit_files(directory);
+  std::vector<AuditFile> files(paths.size());
+  run_file_operations(paths.size(),
+                      [&](std::size_t index) { files[index] = read_audit_file(paths[index], addresses); });
+  return files;
+}
+
+AuditCoverage compute_coverage(const std::vector<AuditFile>& files) {
+  std::vector<AuditSpan> spans;
+  for (const AuditFile& file : files) spans.insert(spans.end(), file.spans.begin(), file.spans.end());
+  return AuditCoverage(std::move(spans));
+}
+
+std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span) {
+  std::filesystem::create_directories(directory);
+  return directory / fmt::format("{:08}-{:016}-{:08x}{}", span.last.epoch, span.get_first().batch,
+                                 std::random_device()(), kExtension);
+}
+
+void write_sealed_audit_file(AuditFile file) {
+  std::vector<AuditRecord>& records = file.records;
+  std::ranges::stable_sort(records, {}, get_external_address);
+  AuditBlock index{.spans = AuditCoverage(std::move(file.spans)).get_spans(), .is_index = true};
+  for (std::size_t first = 0; first < records.size(); first += kPageRecordCount) {
+    index.page_addresses.push_back(get_external_address(records[first]));
+  }
+  std::vector<std::uint8_t> contents;
+  encode_audit_block(index, contents);
+  contents.reserve(contents.size() + index.page_addresses.size() * kPageBytes);
+  for (std::size_t first = 0; first < records.size(); first += kPageRecordCount) {
+    const auto page = std::span(records).subspan(first, std::min(kPageRecordCount, records.size() - first));
+    encode_audit_block({.records = {page.begin(), page.end()}}, contents);
+  }
+  replace_file(file.path, {reinterpret_cast<const char*>(contents.data()), contents.size()}, 0640);
+}
+
+void repair_audit_file(const std::filesystem::path& path) {
+  AuditFile file = read_audit_file(path, kAllAddresses);
+  if (file.defect == FileDefect::kUnreadable) throw std::runtime_error(file.error);
+  if (!file.spans.empty()) {
+    if (!file.is_sealed) write_sealed_audit_file(std::move(file));
+  } else if (file.defect == FileDefect::kDamaged) {
+    spdlog::error("audit trail: {}", file.error);
+    std::filesystem::rename(path, path.string() + ".damaged");
+  } else {
+    std::filesystem::remove(path);
+  }
+}
+
+}  // namespace ftnat::audit

@@ -1,0 +1,59 @@
+// The files of an audit directory. Each holds one epoch's spans and their records; files may overlap.
+//
+// A file starts as a journal: blocks in log order, of which the last may be torn. Sealing replaces it, under
+// the same name, by an index block and pages of records that are stably sorted by external address.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "audit/audit_coverage.h"
+
+namespace ftnat::audit {
+
+constexpr std::string_view kAuditDirectoryName = "audit";  // In a node's data directory.
+
+enum class FileDefect : std::uint8_t {
+  kNone,
+  kDamaged,     // A block is invalid, or a sealed file is truncated.
+  kUnreadable,  // A system call failed.
+};
+
+struct AuditFile {
+  std::filesystem::path path;
+  std::vector<AuditSpan> spans;  // Empty if the file is gone, unreadable, or sealed and damaged.
+  std::vector<AuditRecord> records;
+  bool is_sealed = false;
+  FileDefect defect = FileDefect::kNone;
+  std::string error;  // Describes `defect`.
+};
+
+// The records to read: those whose external address is from `first` to `last`, and that cover `port` if it is
+// set.
+struct AddressFilter {
+  Ipv4Address first;
+  Ipv4Address last;
+  std::optional<std::uint16_t> port;
+};
+constexpr AddressFilter kAllAddresses{{0}, {UINT32_MAX}};
+constexpr AddressFilter kNoAddresses{{1}, {0}};
+
+// Verifies only the blocks that it needs. A journal ends at its first invalid block.
+AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses);
+// In the order of their names. A missing directory has no files.
+std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory);
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses);
+AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
+
+// An unused path for a file that starts with `span`. Creates the directory.
+std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span);
+// Creates or replaces file.path atomically and durably.
+void write_sealed_audit_file(AuditFile file);
+// Seals a journal that is no longer written, and removes one without a block. Renames a damaged file to
+// *.damaged, which leaves a gap for the backfill. Throws std::runtime_error if the file is unreadable.
+void repair_audit_file(const std::filesystem::path& path);
+
+// Calls operation(0) to operation(count - 1), on several threads if count is large. Passes an exception on.
+void run_file_operations(std::size_t count, const std::function<void(std::size_t)>& operation);
+
+}  // namespace ftnat::audit

@@ -1,0 +1,102 @@
+#include "audit/audit_format.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace ftnat::audit {
+namespace {
+
+constexpr std::uint32_t kMagic = 0x55415446;  // "FTAU"
+// Sums of a few times cannot overflow.
+constexpr std::int64_t kMaxTimeMs = std::int64_t{1} << 56;
+
+struct BlockHeader {
+  std::uint64_t checksum = 0;  // XXH3 of the rest of the block.
+  std::uint32_t magic = kMagic;
+  std::uint16_t version = kAuditFormatVersion;
+  std::uint16_t is_index = 0;
+  std::uint32_t span_count = 0;
+  std::uint32_t page_count = 0;
+  std::uint32_t record_count = 0;
+  std::uint32_t reserved = 0;
+};
+static_assert(sizeof(BlockHeader) == kAuditBlockHeaderBytes);
+
+std::uint64_t compute_checksum(Bytes block) {
+  const Bytes covered = block.subspan(sizeof BlockHeader::checksum);
+  return XXH3_64bits(covered.data(), covered.size());
+}
+
+template <class Element>
+void append_elements(const std::vector<Element>& elements, std::vector<std::uint8_t>& output) {
+  const auto* data = reinterpret_cast<const std::uint8_t*>(elements.data());
+  output.insert(output.end(), data, data + elements.size() * sizeof(Element));
+}
+
+template <class Element>
+std::vector<Element> consume_elements(Bytes& input, std::size_t count) {
+  std::vector<Element> elements(count);
+  std::copy_n(input.data(), count * sizeof(Element), reinterpret_cast<std::uint8_t*>(elements.data()));
+  input = input.subspan(count * sizeof(Element));
+  return elements;
+}
+
+bool is_valid_time(std::int64_t time_ms) { return time_ms > -kMaxTimeMs && time_ms < kMaxTimeMs; }
+
+bool is_valid_span(const AuditSpan& span) {
+  const auto times = {span.first_time.wall_ms, span.first_time.group_ms, span.last_time.wall_ms,
+                      span.last_time.group_ms};
+  return span.predecessor.epoch <= span.last.epoch && span.predecessor.batch < span.last.batch &&
+         span.clock_error <= ClockError::kUnbounded && std::ranges::all_of(times, is_valid_time);
+}
+
+bool is_valid_record(const AuditRecord& record) {
+  const nat::NatEvent& event = record.event;
+  return (event.kind == nat::NatEventKind::kPortsAllocated ||
+          event.kind == nat::NatEventKind::kPortsReleased) &&
+         event.first_port <= event.last_port && is_valid_time(event.wall_time_ms);
+}
+
+}  // namespace
+
+void encode_audit_block(const AuditBlock& block, std::vector<std::uint8_t>& output) {
+  const std::size_t offset = output.size();
+  const BlockHeader header{.is_index = block.is_index,
+                           .span_count = static_cast<std::uint32_t>(block.spans.size()),
+                           .page_count = static_cast<std::uint32_t>(block.page_addresses.size()),
+                           .record_count = static_cast<std::uint32_t>(block.records.size())};
+  append_elements(std::vector{header}, output);
+  append_elements(block.spans, output);
+  append_elements(block.page_addresses, output);
+  append_elements(block.records, output);
+  const std::uint64_t checksum = compute_checksum(Bytes(output).subspan(offset));
+  std::memcpy(&output[offset], &checksum, sizeof checksum);
+}
+
+std::optional<std::size_t> get_audit_block_size(Bytes header_bytes) {
+  if (header_bytes.size() < sizeof(BlockHeader)) return std::nullopt;
+  const auto header = load_unaligned<BlockHeader>(header_bytes.data());
+  if (header.magic != kMagic || header.version != kAuditFormatVersion) return std::nullopt;
+  return sizeof header + header.span_count * sizeof(AuditSpan) + header.page_count * sizeof(Ipv4Address) +
+         header.record_count * sizeof(AuditRecord);
+}
+
+bool is_audit_index(Bytes header) { return load_unaligned<BlockHeader>(header.data()).is_index != 0; }
+
+std::optional<AuditBlock> decode_audit_block(Bytes bytes) {
+  if (get_audit_block_size(bytes) != bytes.size()) return std::nullopt;
+  const auto header = load_unaligned<BlockHeader>(bytes.data());
+  if (header.checksum != compute_checksum(bytes)) return std::nullopt;
+  Bytes rest = bytes.subspan(sizeof header);
+  AuditBlock block{.spans = consume_elements<AuditSpan>(rest, header.span_count),
+                   .page_addresses = consume_elements<Ipv4Address>(rest, header.page_count),
+                   .records = consume_elements<AuditRecord>(rest, header.record_count),
+                   .is_index = header.is_index != 0};
+  const bool is_valid = std::ranges::all_of(block.spans, is_valid_span) &&
+                        std::ranges::all_of(block.records, is_valid_record) &&
+                        std::ranges::is_sorted(block.page_addresses);
+  return is_valid ? std::optional(std::move(block)) : std::nullopt;
+}
+
+}  // namespace ftnat::audit

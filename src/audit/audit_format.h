@@ -1,0 +1,78 @@
+// The encoding of the port audit trail. Files and backfill messages are sequences of checksummed blocks:
+//
+//   header | AuditSpan... | page address... | AuditRecord...
+//
+// A record is one allocation or release. A span states that a range of log batches is covered: the same file
+// holds every record of those batches. All integers are little-endian.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/clock_error.h"
+#include "nat/events.h"
+
+namespace ftnat::audit {
+
+constexpr std::uint16_t kAuditFormatVersion = 1;
+constexpr std::size_t kAuditBlockHeaderBytes = 32;
+
+// The wall time and the group time of one batch.
+struct AuditTime {
+  std::int64_t wall_ms = 0;
+  std::int64_t group_ms = 0;
+  bool operator==(const AuditTime&) const = default;
+};
+
+// The batches after `predecessor` up to `last`. They have one epoch and one clock error, and the wall clock
+// did not step.
+struct AuditSpan {
+  // The group was not serving before the first batch, so wall time that group time lacks is not a clock step.
+  // Set only if the clock error is unmeasured.
+  static constexpr std::uint32_t kFollowsDowntime = 1;
+  // Stands for the whole log up to `last`. Its records are the allocations still in force there.
+  static constexpr std::uint32_t kBaseline = 2;
+  // A baseline that was computed from a trail with a gap.
+  static constexpr std::uint32_t kIncomplete = 4;
+  // A baseline that replaced a clock error, a clock step, a recovery or the release of a static mapping, so
+  // that its records do not settle a time before its end.
+  static constexpr std::uint32_t kLossy = 8;
+
+  LogPosition predecessor;
+  LogPosition last;
+  AuditTime first_time;
+  AuditTime last_time;
+  std::uint32_t flags = 0;
+  ClockError clock_error = ClockError::kUnmeasured;
+  std::array<std::uint8_t, 3> reserved{};
+
+  [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (flags & flag) != 0; }
+  [[nodiscard]] LogPosition get_first() const { return {last.epoch, predecessor.batch + 1}; }
+  bool operator==(const AuditSpan&) const = default;
+};
+static_assert(sizeof(AuditSpan) == 72);
+
+struct AuditRecord {
+  BatchIndex batch = 0;  // The epoch is that of the file's spans.
+  nat::NatEvent event;
+};
+static_assert(sizeof(AuditRecord) == 32);
+
+struct AuditBlock {
+  std::vector<AuditSpan> spans;
+  std::vector<Ipv4Address> page_addresses;  // Only in the first block of a sealed file.
+  std::vector<AuditRecord> records;
+  bool is_index = false;  // The first block of a sealed file.
+};
+
+// Appends the block to `output`.
+void encode_audit_block(const AuditBlock& block, std::vector<std::uint8_t>& output);
+// The size of the block that starts with `header`, or nothing if that is no header of this format version.
+std::optional<std::size_t> get_audit_block_size(Bytes header);
+// Whether `header` is that of a sealed file's first block. get_audit_block_size() has accepted it.
+bool is_audit_index(Bytes header);
+// Checks the size, the checksum and the ranges of the fields.
+std::optional<AuditBlock> decode_audit_block(Bytes bytes);
+
+}  // namespace ftnat::audit

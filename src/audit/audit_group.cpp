@@ -1,0 +1,73 @@
+#include "audit/audit_group.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "base/files.h"
+
+namespace ftnat::audit {
+namespace {
+
+constexpr std::string_view kLabelName = "group.json";
+constexpr std::string_view kArchivePrefix = "before-";
+constexpr std::size_t kMaxLabelBytes = std::size_t{1} << 30;
+
+using StoredPort = std::tuple<std::uint32_t, std::uint16_t, packet::Protocol>;
+
+}  // namespace
+
+AuditGroup describe_audit_group(Bytes hash_key, std::span<const nat::StaticMapping> static_mappings) {
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), hash_key.data(), hash_key.size(), nullptr, 0);
+  AuditGroup group{.id = load_unaligned<GroupId>(hash.data())};
+  for (const nat::StaticMapping& mapping : static_mappings)
+    group.static_ports.insert({mapping.external, mapping.protocol});
+  return group;
+}
+
+std::optional<AuditGroup> read_group_label(const std::filesystem::path& directory) try {
+  if (!std::filesystem::exists(directory / kLabelName)) return std::nullopt;
+  const auto label = nlohmann::json::parse(read_input_file(directory / kLabelName, kMaxLabelBytes));
+  AuditGroup group{.id = label.at("id")};
+  for (const auto& [address, port, protocol] : label.at("static_ports").get<std::vector<StoredPort>>())
+    group.static_ports.insert({{{address}, port}, protocol});
+  return group;
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+void write_group_label(const std::filesystem::path& directory, const AuditGroup& group) {
+  std::vector<StoredPort> ports;
+  ports.reserve(group.static_ports.size());
+  for (const auto& [endpoint, protocol] : group.static_ports)
+    ports.emplace_back(endpoint.address.value, endpoint.port, protocol);
+  replace_file(directory / kLabelName, nlohmann::json{{"id", group.id}, {"static_ports", ports}}.dump(),
+               0640);
+}
+
+std::vector<std::filesystem::path> list_group_directories(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> directories{directory};
+  if (!std::filesystem::exists(directory)) return directories;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().filename().native().starts_with(kArchivePrefix) && entry.is_directory())
+      directories.push_back(entry.path());
+  }
+  std::sort(directories.begin() + 1, directories.end(), std::greater());
+  return directories;
+}
+
+std::filesystem::path create_archive(const std::filesystem::path& directory, const AuditGroup& group,
+                                     std::int64_t time_ms) {
+  std::filesystem::path archive;
+  do {
+    archive = directory / fmt::format("{}{:015}", kArchivePrefix, time_ms++);
+  } while (!std::filesystem::create_directories(archive));
+  write_group_label(archive, group);
+  return archive;
+}
+
+}  // namespace ftnat::audit

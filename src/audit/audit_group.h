@@ -1,0 +1,39 @@
+// Which group wrote the files of a directory. Each bootstrap starts a group, which numbers its batches from
+// 1, so the records of two groups must not mix. An audit directory has those of the current group, and one
+// subdirectory, an archive, for each earlier one.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "nat/policy/settings.h"
+
+namespace ftnat::audit {
+
+using GroupId = std::uint64_t;
+
+struct AuditGroup {
+  GroupId id = 0;
+  // The external ports that are known to have had a static mapping. Its allocation may lie in a gap, and it
+  // takes precedence over the block around it.
+  std::set<std::pair<Endpoint, packet::Protocol>> static_ports;
+  bool operator==(const AuditGroup&) const = default;
+};
+
+// `hash_key` is the policy's, which a bootstrap chooses at random and nothing changes. The ID does not reveal
+// it.
+AuditGroup describe_audit_group(Bytes hash_key, std::span<const nat::StaticMapping> static_mappings);
+
+// Nothing if the directory has no valid label. Throws std::runtime_error if the label is unreadable.
+std::optional<AuditGroup> read_group_label(const std::filesystem::path& directory);
+void write_group_label(const std::filesystem::path& directory, const AuditGroup& group);
+
+// The audit directory itself, then its archives from the newest to the oldest.
+std::vector<std::filesystem::path> list_group_directories(const std::filesystem::path& directory);
+// Creates a labeled archive for a group that ended before time_ms, and returns its path.
+std::filesystem::path create_archive(const std::filesystem::path& directory, const AuditGroup& group,
+                                     std::int64_t time_ms);
+
+}  // namespace ftnat::audit

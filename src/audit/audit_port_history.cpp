@@ -1,0 +1,228 @@
+#include "audit/audit_port_history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace ftnat::audit {
+namespace {
+
+// A clock step casts doubt on the times this close to it, plus the size of the step.
+constexpr std::int64_t kClockStepHorizonMs = 86'400'000;
+constexpr std::uint16_t kFirstBlockPort = 1024;
+
+bool is_block(const Holding& holding) { return holding.allocation.protocol == packet::Protocol::kNone; }
+
+}  // namespace
+
+std::set<Ipv4Address> get_subscribers(const std::vector<Holding>& holdings) {
+  std::set<Ipv4Address> subscribers;
+  for (const Holding& holding : holdings) subscribers.insert(holding.allocation.inside_address);
+  return subscribers;
+}
+
+std::string format_subscribers(const std::vector<Holding>& holdings) {
+  std::vector<std::string> names;
+  for (const Ipv4Address subscriber : get_subscribers(holdings)) names.push_back(to_string(subscriber));
+  return names.empty() ? "no subscriber" : fmt::format("{}", fmt::join(names, " or "));
+}
+
+PortHistory::PortHistory(const std::vector<AuditFile>& files, const AuditGroup& group,
+                         const LookupQuery& query)
+    : query_(query),
+      coverage_(compute_coverage(files)),
+      timeline_(coverage_),
+      events_(collect_events(files, coverage_)) {
+  const auto is_queried = [&](packet::Protocol protocol) {
+    return protocol == packet::Protocol::kNone || query.protocol == packet::Protocol::kNone ||
+           protocol == query.protocol;
+  };
+  std::erase_if(events_, [&](const PositionedEvent& entry) { return !is_queried(entry.event.protocol); });
+  holdings_ = build_holdings(events_, coverage_);
+  for (const PositionedEvent& entry : events_) static_protocols_.insert(entry.event.protocol);
+  static_protocols_.erase(packet::Protocol::kNone);
+  for (const auto& [endpoint, protocol] : group.static_ports) {
+    if (endpoint == query.external && is_queried(protocol)) static_protocols_.insert(protocol);
+  }
+}
+
+WallTimeRange PortHistory::get_extent() const {
+  WallTimeRange extent{INT64_MAX, INT64_MIN};
+  for (const AuditSpan& span : coverage_.get_spans()) {
+    extent = {std::min(extent.first_ms, timeline_.get_first_bounds(span).first_ms),
+              std::max(extent.last_ms, timeline_.get_last_bounds(span).last_ms)};
+  }
+  return extent;
+}
+
+bool PortHistory::has_measured_query() const {
+  return std::ranges::any_of(timeline_.get_segments(), [&](const ClockSegment& segment) {
+    return segment.is_measured && WallTimeRange{segment.start_ms, segment.end_ms}.contains(query_.time);
+  });
+}
+
+LookupResult PortHistory::look_up() const {
+  LookupResult result{.holdings = find_holdings({})};
+  check_ends(result);
+  check_baseline(result);
+  check_gaps(result);
+  check_recoveries(result);
+  check_clock_errors(result);
+  check_clock_steps(result);
+  return result;
+}
+
+bool PortHistory::is_held_in_segment(const Holding& holding, const ClockSegment& segment,
+                                     std::int64_t shift_ms) const {
+  if (holding.start > segment.last || holding.end < segment.first) return false;
+  const bool starts_in_segment = holding.start >= segment.first;
+  const bool ends_in_segment = holding.end <= segment.last;
+  const std::int64_t start_ms =
+      starts_in_segment ? timeline_.clamp_time(holding.start, holding.start_ms) : segment.start_ms;
+  const std::int64_t end_ms =
+      ends_in_segment ? timeline_.clamp_time(holding.end, holding.end_ms) : segment.end_ms;
+  // The millisecond of a release belongs to the next holder, so a holding may have none. Neither has one that
+  // a deposed primary began after the takeover. Only an unmeasured clock can reverse a real holding
+  // unnoticed.
+  if (starts_in_segment && ends_in_segment && (segment.is_measured ? start_ms >= end_ms : start_ms == end_ms))
+    return false;
+  const auto [first_ms, last_ms] = std::minmax({start_ms, ends_in_segment ? end_ms - 1 : end_ms});
+  return first_ms <= query_.time.last_ms + shift_ms && last_ms >= query_.time.first_ms + shift_ms;
+}
+
+std::vector<Holding> PortHistory::find_holdings(const ClockAssumption& assumption) const {
+  const std::vector<ClockSegment>& segments = timeline_.get_segments();
+  std::vector<Holding> matches;
+  std::ranges::copy_if(holdings_, std::back_inserter(matches), [&](const Holding& holding) {
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      const bool is_shifted = index >= assumption.first_index && index < assumption.end_index &&
+                              (assumption.includes_measured_segments || !segments[index].is_measured);
+      if (is_held_in_segment(holding, segments[index], is_shifted ? assumption.error_ms : 0)) return true;
+    }
+    return false;
+  });
+  // A static mapping takes precedence over a block around its port, if it lasted for the whole query.
+  const auto hides_blocks = [&](const Holding& holding) {
+    return !is_block(holding) && WallTimeRange{holding.start_ms, holding.end_ms - 1}.contains(query_.time);
+  };
+  if (query_.protocol != packet::Protocol::kNone && std::ranges::any_of(matches, hides_blocks))
+    std::erase_if(matches, is_block);
+  return matches;
+}
+
+// Whether the records after `position` and before the query's time determine the holder.
+bool PortHistory::is_settled_since(LogPosition position, const LookupResult& result) const {
+  std::set<packet::Protocol> required = static_protocols_;
+  const bool has_static_holder =
+      query_.protocol != packet::Protocol::kNone && !std::ranges::all_of(result.holdings, is_block);
+  if (required.empty() || (query_.external.port >= kFirstBlockPort && !has_static_holder))
+    required.insert(packet::Protocol::kNone);
+  for (const auto& [event_position, event] : events_) {
+    if (event_position > position &&
+        timeline_.get_bounds(event_position, event.wall_time_ms).last_ms <= query_.time.first_ms)
+      required.erase(event.protocol);
+  }
+  return required.empty();
+}
+
+void PortHistory::check_ends(LookupResult& result) const {
+  const AuditSpan& first = coverage_.get_spans().front();
+  const std::int64_t start_ms = timeline_.get_first_bounds(first).last_ms;
+  // If the trail starts with a gap, check_gaps() reports that.
+  if (first.predecessor.batch == 0 && query_.time.first_ms < start_ms && result.holdings.empty())
+    result.warnings.push_back("the audit trail starts at " + format_wall_time(start_ms));
+  const std::int64_t end_ms = timeline_.get_last_bounds(coverage_.get_spans().back()).first_ms;
+  result.is_after_end = query_.time.last_ms > end_ms;
+  if (result.is_after_end) result.warnings.push_back("the audit trail ends at " + format_wall_time(end_ms));
+}
+
+void PortHistory::check_baseline(LookupResult& result) const {
+  const AuditSpan* baseline = coverage_.find_baseline();
+  if (!baseline) return;
+  const std::int64_t horizon_ms = timeline_.get_last_bounds(*baseline).last_ms;
+  const bool has_older_holding = std::ranges::any_of(
+      result.holdings, [&](const Holding& holding) { return holding.start_ms <= query_.time.first_ms; });
+  // Without a protocol, or next to a block, a static mapping does not show who else had the port.
+  const bool is_answered =
+      has_older_holding && !baseline->has_flag(AuditSpan::kLossy) &&
+      (query_.protocol != packet::Protocol::kNone || query_.external.port < kFirstBlockPort ||
+       std::ranges::any_of(result.holdings, is_block));
+  if (query_.time.first_ms < horizon_ms && !is_answered)
+    result.warnings.push_back("retention has removed the records before " + format_wall_time(horizon_ms));
+  if (baseline->has_flag(AuditSpan::kIncomplete) && !is_settled_since(baseline->last, result))
+    result.warnings.push_back("the audit trail had a gap before " + format_wall_time(horizon_ms));
+}
+
+void PortHistory::check_gaps(LookupResult& result) const {
+  for (const AuditGap& gap : coverage_.find_gaps()) {
+    const auto [start_ms, end_ms] = std::minmax({timeline_.get_bounds(gap.start, gap.start_ms).first_ms,
+                                                 timeline_.get_bounds(gap.end, gap.end_ms).last_ms});
+    if (start_ms > query_.time.last_ms) continue;
+    if (end_ms < query_.time.first_ms && is_settled_since(gap.end, result)) continue;
+    result.warnings.push_back(fmt::format("the audit trail has a gap from {} to {}",
+                                          start_ms == INT64_MIN ? "its start" : format_wall_time(start_ms),
+                                          format_wall_time(end_ms)));
+  }
+}
+
+// Blocks may have changed hands after the last batch that any trail has. The recovery ended those holdings.
+void PortHistory::check_recoveries(LookupResult& result) const {
+  const std::vector<AuditSpan>& spans = coverage_.get_spans();
+  for (std::size_t index = 1; index < spans.size(); ++index) {
+    if (!is_recovery(spans[index].predecessor, spans[index].last.epoch)) continue;
+    const std::int64_t start_ms = timeline_.get_last_bounds(spans[index - 1]).first_ms;
+    const std::int64_t end_ms = timeline_.get_first_bounds(spans[index]).last_ms;
+    if (query_.time.last_ms < start_ms || query_.time.first_ms >= end_ms) continue;
+    result.warnings.push_back(fmt::format("records from {} until the recovery at {} may be lost",
+                                          format_wall_time(start_ms), format_wall_time(end_ms)));
+  }
+}
+
+// The answer stands unless a holding or a segment may have begun or ended on either side of the query.
+void PortHistory::check_clock_errors(LookupResult& result) const {
+  std::int64_t max_range_ms = 0;
+  const auto check_time = [&](LogPosition position, std::int64_t recorded_ms) {
+    const WallTimeRange bounds = timeline_.get_bounds(position, recorded_ms);
+    if (bounds.overlaps(query_.time)) max_range_ms = std::max(max_range_ms, bounds.last_ms - bounds.first_ms);
+    return bounds;
+  };
+  for (const ClockSegment& segment : std::span(timeline_.get_segments()).subspan(1))
+    check_time(segment.first, segment.start_ms);
+  std::vector<Holding> candidates;
+  for (const Holding& holding : holdings_) {
+    const WallTimeRange period{check_time(holding.start, holding.start_ms).first_ms,
+                               check_time(holding.end, holding.end_ms).last_ms};
+    if (period.overlaps(query_.time)) candidates.push_back(holding);
+  }
+  if (max_range_ms == 0) return;
+  result.warnings.push_back(fmt::format(
+      "the nodes' clocks disagreed, so the time of a record is known only to within {:.3f} s; the "
+      "holder may have been {}",
+      static_cast<double>(max_range_ms) / 1000, format_subscribers(candidates)));
+}
+
+// Either the clock before a step or the clock after it was wrong. Repeats the query under each assumption.
+void PortHistory::check_clock_steps(LookupResult& result) const {
+  const std::vector<ClockSegment>& segments = timeline_.get_segments();
+  const std::set<Ipv4Address> recorded_subscribers = get_subscribers(result.holdings);
+  for (std::size_t index = 1; index < segments.size(); ++index) {
+    const std::int64_t step_ms = segments[index].step_ms;
+    const std::int64_t time_ms = segments[index - 1].end_ms;
+    if (step_ms == 0 || std::abs(query_.time.first_ms - time_ms) > std::abs(step_ms) + kClockStepHorizonMs)
+      continue;
+    const auto check_assumption = [&](const ClockAssumption& assumption, std::string_view side) {
+      const std::vector<Holding> holdings = find_holdings(assumption);
+      if (get_subscribers(holdings) == recorded_subscribers) return;
+      result.warnings.push_back(fmt::format(
+          "the recorded time stepped by {:+.3f} s at {}; if it was wrong {} the step, the holder was {}",
+          static_cast<double>(step_ms) / 1000, format_wall_time(time_ms), side,
+          format_subscribers(holdings)));
+    };
+    // A measured time is in doubt only if two clocks jumped together.
+    const bool is_measured = segments[index - 1].is_measured && segments[index].is_measured;
+    check_assumption({0, index, -step_ms, is_measured}, "before");
+    check_assumption({index, segments.size(), step_ms, is_measured}, "after");
+  }
+}
+
+}  // namespace ftnat::audit

@@ -1,0 +1,115 @@
+#include "audit/audit_store.h"
+
+#include <xxhash.h>
+
+#include "base/clock.h"
+#include "base/hash.h"
+
+namespace ftnat::audit {
+namespace {
+
+namespace fs = std::filesystem;
+
+void move_audit_files(const fs::path& source, const fs::path& target) {
+  for (const fs::path& path : list_audit_files(source)) fs::rename(path, target / path.filename());
+}
+
+}  // namespace
+
+std::optional<GroupId> AuditStore::get_group_id(const fs::path& directory) const {
+  if (const auto label = read_group_label(directory)) return label->id;
+  if (directory == directory_) return std::nullopt;
+  const std::string name = directory.filename();
+  return XXH3_64bits(name.data(), name.size());
+}
+
+std::optional<fs::path> AuditStore::find_directory(GroupId id) const {
+  for (const fs::path& directory : list_group_directories(directory_)) {
+    if (get_group_id(directory) == id) return directory;
+  }
+  return std::nullopt;
+}
+
+void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files) {
+  fs::create_directories(directory_);
+  std::optional<AuditGroup> label = read_group_label(directory_);
+  if (label && label->id == group.id) {
+    group.static_ports.insert(label->static_ports.begin(), label->static_ports.end());
+    if (group != *label) write_group_label(directory_, group);
+  } else if (!label && owns_unlabeled_files) {
+    write_group_label(directory_, group);
+  } else {
+    replace_current_group(label, group);
+  }
+}
+
+// After a crash at any step, each file is in a directory with its group's label. An archive may then have the
+// same label as the audit directory, and the backfill supplies the files that stayed in it.
+void AuditStore::replace_current_group(const std::optional<AuditGroup>& previous, const AuditGroup& group) {
+  const std::unique_lock lock(layout_mutex_);
+  if (!list_audit_files(directory_).empty()) {
+    const AuditGroup label = previous.value_or(AuditGroup{.id = generate_random_word()});
+    if (!previous) write_group_label(directory_, label);
+    const std::vector<fs::path> directories = list_group_directories(directory_);
+    const auto archive = std::find_if(directories.begin() + 1, directories.end(),
+                                      [&](const fs::path& path) { return get_group_id(path) == label.id; });
+    move_audit_files(directory_, archive != directories.end()
+                                     ? *archive
+                                     : create_archive(directory_, label, get_wall_time_ms()));
+  }
+  const std::optional<fs::path> archive = find_directory(group.id);
+  write_group_label(directory_, group);
+  if (!archive) return;
+  move_audit_files(*archive, directory_);
+  fs::remove_all(*archive);
+}
+
+void AuditStore::add_files(GroupId id, std::vector<AuditFile> files) {
+  if (files.empty()) return;
+  const std::shared_lock lock(layout_mutex_);
+  std::optional<fs::path> directory = find_directory(id);
+  if (!directory)
+    directory = create_archive(directory_, {.id = id}, files.back().spans.back().last_time.wall_ms);
+  run_file_operations(files.size(), [&](std::size_t index) {
+    files[index].path = make_audit_path(*directory, files[index].spans.front());
+    write_sealed_audit_file(std::move(files[index]));
+  });
+}
+
+std::vector<GroupFiles> AuditStore::list_groups() {
+  std::vector<GroupFiles> result;
+  run_on_groups([&](std::vector<GroupFiles> groups) { result = std::move(groups); });
+  return result;
+}
+
+void AuditStore::run_on_groups(const std::function<void(std::vector<GroupFiles>)>& function) {
+  const std::shared_lock layout_lock(layout_mutex_);
+  std::vector<GroupFiles> groups;
+  {
+    const std::scoped_lock cache_lock(cache_mutex_);
+    decltype(sealed_spans_) listed_spans;
+    for (const fs::path& directory : list_group_directories(directory_)) {
+      std::vector<AuditFile> files;
+      std::vector<std::size_t> unknown_indexes;
+      for (fs::path& path : list_audit_files(directory)) {
+        const auto entry = sealed_spans_.find(path.native());
+        if (entry == sealed_spans_.end()) unknown_indexes.push_back(files.size());
+        files.push_back({.path = std::move(path), .is_sealed = true});
+        if (entry != sealed_spans_.end()) files.back().spans = entry->second;
+      }
+      run_file_operations(unknown_indexes.size(), [&](std::size_t index) {
+        AuditFile& file = files[unknown_indexes[index]];
+        file = read_audit_file(file.path, kNoAddresses);
+      });
+      for (const AuditFile& file : files) {
+        if (file.is_sealed && file.defect == FileDefect::kNone) listed_spans[file.path.native()] = file.spans;
+      }
+      AuditCoverage coverage = compute_coverage(files);
+      groups.push_back({directory, get_group_id(directory), std::move(files), std::move(coverage)});
+    }
+    sealed_spans_ = std::move(listed_spans);
+  }
+  function(std::move(groups));
+}
+
+}  // namespace ftnat::audit

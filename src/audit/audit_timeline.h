@@ -1,0 +1,46 @@
+// Relates the recorded times of a trail to true time.
+//
+// A measured time has an error bound, which the spans before and after it narrow. A clock step is a
+// difference between elapsed wall time and elapsed group time that neither those bounds nor a period without
+// service explains. Steps divide the trail into segments, each with a consistent clock.
+#pragma once
+
+#include "audit/audit_coverage.h"
+#include "audit/wall_time.h"
+
+namespace ftnat::audit {
+
+struct ClockSegment {
+  LogPosition first;
+  LogPosition last;
+  std::int64_t start_ms = 0;
+  std::int64_t end_ms = INT64_MAX;  // The time of the next segment's first batch, by this segment's clock.
+  std::int64_t step_ms = 0;         // From the previous segment. 0 if only is_measured changed.
+  bool is_measured = false;
+};
+
+class AuditTimeline {
+ public:
+  // `coverage` must outlive it.
+  explicit AuditTimeline(const AuditCoverage& coverage);
+
+  [[nodiscard]] const std::vector<ClockSegment>& get_segments() const { return segments_; }
+  // The true times at which the batch at `position` can have been given recorded_ms. INT64_MIN and INT64_MAX
+  // stand for themselves.
+  [[nodiscard]] WallTimeRange get_bounds(LogPosition position, std::int64_t recorded_ms) const;
+  // The time within those bounds that is nearest to recorded_ms.
+  [[nodiscard]] std::int64_t clamp_time(LogPosition position, std::int64_t recorded_ms) const;
+  [[nodiscard]] WallTimeRange get_first_bounds(const AuditSpan& span) const {
+    return get_bounds(span.get_first(), span.first_time.wall_ms);
+  }
+  [[nodiscard]] WallTimeRange get_last_bounds(const AuditSpan& span) const {
+    return get_bounds(span.last, span.last_time.wall_ms);
+  }
+
+ private:
+  const std::vector<AuditSpan>& spans_;
+  std::vector<WallTimeRange> limits_;  // For each span, from the measured spans before and after it.
+  std::vector<ClockSegment> segments_;
+};
+
+}  // namespace ftnat::audit

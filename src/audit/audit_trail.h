@@ -1,0 +1,121 @@
+// Writes a node's port audit trail from the committed log, and keeps it complete. See docs/audit.md.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <semaphore>
+
+#include "audit/audit_backfill.h"
+#include "base/file_descriptor.h"
+#include "base/threads.h"
+#include "log/batch.h"
+
+namespace ftnat::audit {
+
+struct AuditOptions {
+  std::filesystem::path directory;
+  std::int64_t retention_ms = 0;
+  // The other nodes. open_channel throws std::runtime_error if the peer is unreachable.
+  std::vector<NodeIndex> peers;
+  std::function<std::unique_ptr<group::BulkChannel>(NodeIndex)> open_channel;
+  std::size_t max_queued_record_count = std::size_t{1} << 22;
+  std::size_t rotation_record_count = std::size_t{1} << 21;
+  std::uint32_t flush_interval_ms = 200;
+  std::uint32_t write_timeout_ms =
+      10'000;  // After this long in one round of writes, the disk counts as failed.
+  std::uint32_t maintenance_interval_ms = 60'000;  // Of backfill, retention and verification, without a gap.
+};
+
+struct AuditStatistics {
+  Counter written_record_count;
+  Counter dropped_record_count;  // The queue was full.
+  Counter write_error_count;
+  Counter gap_count;
+};
+
+class AuditTrail {
+ public:
+  // Starts two threads, which inherit the caller's CPU affinity.
+  explicit AuditTrail(AuditOptions options);
+  // Writes what is queued.
+  ~AuditTrail();
+
+  // One thread at a time calls these four. They never wait for the disk.
+  // Reports the next committed batch. Batches without events may be left out, though the trail then ends
+  // earlier. Batches that were reported before, by this process or an earlier one, do no harm.
+  void append(const log::BatchHeader& header, std::span<const nat::NatEvent> events);
+  // The next batch follows `position`, as after loading a snapshot. It may be behind the last batch reported,
+  // or belong to another group. Discards the batches that still wait for set_group().
+  void skip_to(LogPosition position);
+  // Names the group of the batches since skip_to(), which stay in memory until then. If is_from_disk, the
+  // group is that of the node's stored state, and so of any audit files without a label.
+  void set_group(AuditGroup group, bool is_from_disk);
+  [[nodiscard]] bool has_group() const { return group_ != nullptr; }
+
+  // Any thread. Waits up to 500 ms, and returns whether the batches that append() has queued are durable.
+  bool flush();
+  // Any thread. `request` is the channel's first message, which starts with kAuditChannelTag.
+  void serve_backfill(group::BulkChannel& channel, Bytes request);
+  // Whether the disk fails or hangs, or the peers may have records that were skipped or dropped here. False
+  // for a gap that they share.
+  [[nodiscard]] bool lacks_records() const;
+  [[nodiscard]] const AuditStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  using GroupPointer = std::shared_ptr<const AuditGroup>;
+  struct QueuedBlock {
+    AuditBlock block;    // It has one span.
+    GroupPointer group;  // Null until set_group().
+  };
+
+  [[nodiscard]] bool is_after_downtime(const AuditTime& time) const;
+  void add_static_ports(std::span<const nat::NatEvent> events);
+  void request_backfill(LogPosition limit);
+  void run_writer(const std::stop_token& stop_token);
+  bool run_write_round(const GroupPointer& group, bool is_flushing);
+  void select_group(const GroupPointer& group);
+  void write_block(const AuditBlock& block);
+  void close_journal();
+  void run_maintenance(const std::stop_token& stop_token);
+  void maintain_files(const std::vector<GroupFiles>& groups, std::size_t pass_index);
+  bool backfill_from_peers(BackfillOptions options);
+
+  const AuditOptions options_;
+  AuditStatistics statistics_;
+  AuditStore store_{options_.directory};
+  std::counting_semaphore<> serving_semaphore_;
+
+  // Owned by the caller of append().
+  const std::int64_t start_wall_ms_;
+  LogPosition cursor_;
+  std::int64_t last_wall_ms_ = 0;
+  MonotonicNs last_append_ns_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable_any wakeup_;
+  GroupPointer group_;                  // Only the caller of append() writes it.
+  std::optional<GroupId> owner_id_;     // The group to which the files in the audit directory belong.
+  std::filesystem::path journal_path_;  // Only the writer thread writes it. Set until the journal is sealed.
+  std::deque<QueuedBlock> queue_;
+  std::size_t queued_record_count_ = 0;
+  LogPosition backfill_limit_;         // The end of the last range that append() was not given or dropped.
+  Relaxed<bool> is_backfill_pending_;  // Written under mutex_.
+  bool is_backfill_urgent_ = false;
+  std::uint64_t requested_flush_count_ = 0;
+  std::uint64_t completed_flush_count_ = 0;
+
+  // Owned by the writer thread.
+  std::deque<QueuedBlock> unwritten_blocks_;
+  GroupPointer selected_group_;
+  FileDescriptor journal_;
+  AuditSpan journal_span_;
+  std::size_t journal_record_count_ = 0;
+  Relaxed<bool> has_write_error_;
+  Relaxed<MonotonicNs> round_start_ns_;  // 0 between rounds.
+
+  std::jthread writer_thread_;
+  std::jthread maintenance_thread_;
+};
+
+}  // namespace ftnat::audit

@@ -1,0 +1,167 @@
+#include "audit/ipfix_encoder.h"
+
+#include <fixbuf/public.h>
+
+#include <algorithm>
+#include <array>
+#include <stdexcept>
+#include <vector>
+
+#include "base/errors.h"
+
+namespace ftnat::audit {
+namespace {
+
+// The template identifiers. libfixbuf converts from the internal template to each of the others.
+enum TemplateId : std::uint16_t {
+  kBlock = 256,
+  kMapping,
+  kNoAddress,
+  kNoPort,
+  kSubscriberQuota,
+  kTableQuota,
+  kInternal
+};
+
+// Values of natEvent and natQuotaExceededEvent.
+constexpr std::uint8_t kAddressesExhausted = 3;
+constexpr std::uint8_t kBibCreate = 8;
+constexpr std::uint8_t kBibDelete = 9;
+constexpr std::uint8_t kPortsExhausted = 12;
+constexpr std::uint8_t kQuotaExceeded = 13;
+constexpr std::uint8_t kBlockAllocation = 16;
+constexpr std::uint8_t kBlockDeallocation = 17;
+constexpr std::uint32_t kMaxSessionEntries = 1;
+constexpr std::uint32_t kMaxEntriesPerUser = 3;
+
+struct Record {
+  std::uint64_t time_ms;
+  std::uint32_t inside_address;
+  std::uint32_t external_address;
+  std::uint32_t quota_event;
+  std::uint32_t pool_id;
+  std::uint16_t first_port;
+  std::uint16_t last_port;
+  std::uint16_t external_port;
+  std::uint8_t nat_event;
+  std::uint8_t protocol;
+};
+static_assert(sizeof(Record) == 32);
+
+struct Element {
+  const char* name;
+  std::uint16_t size_bytes;
+  std::vector<TemplateId> templates;  // Empty: all.
+};
+
+// In the order of Record's fields.
+const std::vector<Element> kElements = {
+    {"observationTimeMilliseconds", 8, {}},
+    {"sourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kSubscriberQuota}},
+    {"postNATSourceIPv4Address", 4, {kBlock, kMapping, kNoPort}},
+    {"natQuotaExceededEvent", 4, {kSubscriberQuota, kTableQuota}},
+    {"natPoolId", 4, {kNoAddress}},
+    {"portRangeStart", 2, {kBlock}},
+    {"portRangeEnd", 2, {kBlock}},
+    {"postNAPTSourceTransportPort", 2, {kMapping}},
+    {"natEvent", 1, {}},
+    {"protocolIdentifier", 1, {kMapping, kNoPort}},
+};
+
+struct EventType {
+  TemplateId template_id;
+  std::uint8_t nat_event;
+  std::uint32_t quota_event = 0;
+};
+
+EventType get_event_type(const nat::NatEvent& event) {
+  const bool is_block = event.protocol == packet::Protocol::kNone;
+  switch (event.kind) {
+    case nat::NatEventKind::kPortsAllocated:
+      return is_block ? EventType{kBlock, kBlockAllocation} : EventType{kMapping, kBibCreate};
+    case nat::NatEventKind::kPortsReleased:
+      return is_block ? EventType{kBlock, kBlockDeallocation} : EventType{kMapping, kBibDelete};
+    case nat::NatEventKind::kPoolExhausted:
+      return {kNoAddress, kAddressesExhausted};
+    case nat::NatEventKind::kAddressExhausted:
+      return {kNoPort, kPortsExhausted};
+    case nat::NatEventKind::kPortQuotaExceeded:
+    case nat::NatEventKind::kConnectionQuotaExceeded:
+      return {kSubscriberQuota, kQuotaExceeded, kMaxEntriesPerUser};
+    case nat::NatEventKind::kTableFull:
+      break;
+  }
+  return {kTableQuota, kQuotaExceeded, kMaxSessionEntries};
+}
+
+}  // namespace
+
+struct IpfixEncoder::Session {
+  std::array<std::uint8_t, 1472> message;
+  std::unique_ptr<fbInfoModel_t, void (*)(fbInfoModel_t*)> model{fbInfoModelAlloc(), fbInfoModelFree};
+  fbSession_t* session = fbSessionAlloc(model.get());  // `buffer` owns this and the exporter.
+  fbExporter_t* exporter = fbExporterAllocBuffer(message.data(), message.size());
+  std::unique_ptr<fBuf_t, void (*)(fBuf_t*)> buffer{nullptr, fBufFree};
+  GError* error = nullptr;
+
+  void check_result(int result) {
+    if (result != 0) return;
+    const std::string text = error ? error->message : "unknown error";
+    g_clear_error(&error);
+    throw std::runtime_error("libfixbuf: " + text);
+  }
+
+  void add_template(TemplateId id) {
+    fbTemplate_t* new_template = fbTemplateAlloc(model.get());
+    for (const Element& element : kElements) {
+      if (id != kInternal && !element.templates.empty() && std::ranges::count(element.templates, id) == 0)
+        continue;
+      fbInfoElementSpec_t specification{const_cast<char*>(element.name), element.size_bytes, 0};
+      check_result(fbTemplateAppendSpec(new_template, &specification, 0, &error));
+    }
+    check_result(fbSessionAddTemplate(session, id == kInternal, id, new_template, &error));
+  }
+
+  Bytes emit_message() {
+    check_result(fBufEmit(buffer.get(), &error));
+    return {message.data(), fbExporterGetMsgLen(exporter)};
+  }
+};
+
+IpfixEncoder::IpfixEncoder(std::uint32_t observation_domain) : session_(std::make_unique<Session>()) {
+  fbSessionSetDomain(session_->session, observation_domain);
+  for (int id = kBlock; id <= kInternal; ++id) session_->add_template(static_cast<TemplateId>(id));
+  session_->buffer.reset(fBufAllocForExport(session_->session, session_->exporter));
+  session_->check_result(fBufSetInternalTemplate(session_->buffer.get(), kInternal, &session_->error));
+}
+
+IpfixEncoder::~IpfixEncoder() = default;
+
+Bytes IpfixEncoder::encode_templates() {
+  session_->check_result(fbSessionExportTemplates(session_->session, &session_->error));
+  return session_->emit_message();
+}
+
+// The buffer's automatic mode emits a message by itself only when it is full, which kMaxEventCount prevents.
+Bytes IpfixEncoder::encode_events(std::span<const nat::NatEvent> events) {
+  FTNAT_ASSERT(events.size() <= kMaxEventCount);
+  for (const nat::NatEvent& event : events) {
+    const EventType type = get_event_type(event);
+    Record record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms),
+                  .inside_address = event.inside_address.value,
+                  .external_address = event.external_address.value,
+                  .quota_event = type.quota_event,
+                  .first_port = event.first_port,
+                  .last_port = event.last_port,
+                  .external_port = event.first_port,
+                  .nat_event = type.nat_event,
+                  .protocol = static_cast<std::uint8_t>(event.protocol)};
+    fBuf_t* buffer = session_->buffer.get();
+    session_->check_result(fBufSetExportTemplate(buffer, type.template_id, &session_->error));
+    session_->check_result(
+        fBufAppend(buffer, reinterpret_cast<std::uint8_t*>(&record), sizeof record, &session_->error));
+  }
+  return session_->emit_message();
+}
+
+}  // namespace ftnat::audit

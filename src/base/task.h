@@ -1,0 +1,28 @@
+// One activity of a node, without a thread. src/node runs each task on a thread of its own, and the simulator
+// runs the tasks of three nodes on one thread, in simulated time.
+#pragma once
+
+#include "base/event.h"
+#include "base/types.h"
+
+namespace ftnat {
+
+class Task {
+ public:
+  virtual ~Task() = default;
+
+  // Does a bounded amount of work, and returns the time of the next step; now_ns means at once. A step may
+  // come earlier or later than that. It never sleeps, never waits for another task's step, and holds no lock
+  // when it returns. Only a call of an injected file system or traffic port may block it.
+  virtual MonotonicNs step(MonotonicNs now_ns) = 0;
+
+  // Requests a step at once. Any thread may call it.
+  void wake() { wakeup_.signal(); }
+  // For whoever runs the task.
+  [[nodiscard]] Event& get_wakeup() { return wakeup_; }
+
+ private:
+  Event wakeup_;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,180 @@
+#include "datapath/load_shedder.h"
+
+#include <bitset>
+#include <numeric>
+
+namespace ftnat::datapath {
+namespace {
+
+// The cost of a packet that needs the Translator or waits for a commit, where any other costs 1.
+constexpr std::uint32_t kSlowWeight = 4;
+// Heavy sources with less of the load are left alone: the search for their packets would cost more than they
+// do.
+constexpr double kMinHeavyShare = 0.125;
+// The samples lose half of their weight after this time or at this total.
+constexpr GroupTimeMs kHalfLifeMs = 250;
+constexpr std::uint32_t kMaxTotalWeight = 32'768;
+// Every packet is sampled at first, and about one in 30 in the end: 2 of 5 packets in one burst of 12. Many
+// samples of few bursts cost less than the reverse, since their cache misses overlap.
+constexpr std::uint32_t kWeightPerSampleGap = 512;
+constexpr std::uint32_t kMaxSampleGap = 4;
+
+void prefetch_connections(const nat::NatState& state, std::span<const packet::FlowKey> keys) {
+  const nat::FlowIndex& index = state.flow_index;
+  for (const packet::FlowKey& key : keys) prefetch_for_read(index.locate(index.compute_hash(key)));
+  for (const packet::FlowKey& key : keys)
+    prefetch_for_read(state.connections.locate(index.predict_slot(index.compute_hash(key))));
+}
+
+}  // namespace
+
+LoadShedder::LoadShedder(const port::PortQueue& port, nat::Executor& executor, OutputQueue& output,
+                         const std::atomic<BatchIndex>& committed_batch, bool holds_all)
+    : port_(port),
+      stream_(executor.get_stream()),
+      state_(executor.get_state()),
+      output_(output),
+      committed_batch_(committed_batch),
+      holds_all_(holds_all),
+      work_sources_(state_.layout.port_block_size),
+      held_sources_(state_.layout.port_block_size) {}
+
+bool LoadShedder::is_held_above(std::size_t eighth_count) const {
+  return !holds_all_ && output_.get_held_count() >= output_.get_hold_capacity() * eighth_count / 8;
+}
+
+bool LoadShedder::is_stream_above(std::size_t eighth_count) const {
+  return !stream_.has_space(stream_.get_capacity_bytes() / 8 * (8 - eighth_count));
+}
+
+LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, GroupTimeMs now) {
+  const bool is_congested = port_.is_congested();
+  unbroken_frame_count_ = is_congested ? unbroken_frame_count_ + frames.size() : 0;
+  // Sampling starts early, so that it covers the packets that fill the queue.
+  if (!is_congested && !is_held_above(2) && !is_stream_above(2)) [[likely]]
+    return {frames};
+  decay_samples(now);
+  sample_burst(frames, now, is_held_above(2));
+  if (is_congested) {
+    if (now > std::exchange(congestion_time_ms_, now) + kHalfLifeMs) recent_frame_count_ = 0;
+    recent_frame_count_ += frames.size();
+  }
+  // A backlog from a pause or a switchover drains by itself, and must cost no established packet.
+  const bool drops_established =
+      is_stream_above(3) || (is_congested && recent_frame_count_ > port_.get_buffer_count());
+  if (is_congested || drops_established)
+    frames = frames.first(drop_heavy_frames(frames, work_sources_, drops_established));
+  if (is_held_above(5)) frames = frames.first(drop_heavy_frames(frames, held_sources_, true));
+  return {frames, !is_held_above(6) && (!is_congested || is_congestion_explained())};
+}
+
+// Heavy sources with less than half of the load explain it only while dropping them brings relief.
+bool LoadShedder::is_congestion_explained() const {
+  const bool has_relief = unbroken_frame_count_ <= 2 * port_.get_buffer_count();
+  return work_sources_.get_heavy_share() >= (has_relief ? kMinHeavyShare : 0.5);
+}
+
+void LoadShedder::decay_samples(GroupTimeMs now) {
+  const auto time_shift =
+      static_cast<unsigned>(std::min<GroupTimeMs>((now - decay_time_ms_) / kHalfLifeMs, 31));
+  if (time_shift != 0) decay_time_ms_ = now;
+  for (LoadSources* sources : {&work_sources_, &held_sources_}) {
+    if (time_shift != 0 || sources->get_total_weight() >= kMaxTotalWeight)
+      sources->decay_samples(std::max(time_shift, 1U));
+  }
+}
+
+void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, bool samples_held) {
+  const nat::Policy& policy = state_.get_policy();
+  const std::uint32_t interval =
+      (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
+  // A general overload needs all of the worker's time, so it is sampled less once a full sample has shown it.
+  const bool is_general = !samples_held && work_sources_.get_total_weight() >= kMaxTotalWeight / 2 &&
+                          work_sources_.get_heavy_share() < kMinHeavyShare;
+  if (random_() % (1 + (is_general ? interval : interval / kMaxSampleGap)) != 0) return;
+  const std::uint32_t max_gap = std::min(1 + interval, kMaxSampleGap);
+  for (const Frame& frame : frames) prefetch_for_write(frame.data);
+  std::size_t count = 0;
+  for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
+    packet::Packet packet;
+    const bool is_valid =
+        packet::parse_packet(frames[next_sample_index_], packet) == packet::DropReason::kNone &&
+        (packet.flow.key.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address));
+    keys_[count] = packet.flow.key;
+    segments_[count] = packet.flow.tcp;
+    samples_[count] = is_valid ? LoadSample{packet.flow.key, classify_unconnected(packet), 0, kSlowWeight}
+                               : LoadSample{.weight = 1};
+  }
+  next_sample_index_ -= frames.size();
+  prefetch_connections(state_, std::span(keys_).first(count));
+  const auto samples = std::span(samples_).first(count);
+  std::bitset<kMaxBurstSize> is_held;
+  for (std::size_t index = 0; index < count; ++index) {
+    LoadSample& sample = samples[index];
+    is_held[index] = sample.load_class != LoadClass::kInvalid;
+    if (sample.load_class != LoadClass::kOpening) continue;
+    const auto [slot, version] = state_.find_connection(sample.key);
+    if (slot == nat::kNoSlot) continue;
+    const bool is_steady = version.row.is_steady({sample.key, segments_[index]}, now, policy.get_timeouts());
+    sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
+    is_held[index] = !is_steady || (samples_held && version.batch > committed_batch_.load());
+  }
+  work_sources_.add_samples(samples);
+  if (!samples_held) return;
+  for (std::size_t index = 0; index < count; ++index)
+    samples[index].weight = is_held[index] ? kSlowWeight : 0;
+  held_sources_.add_samples(samples);
+}
+
+void LoadShedder::unmark_connections(std::span<bool> is_heavy) const {
+  std::array<packet::FlowKey, kMaxBurstSize> marked_keys;
+  std::array<std::uint16_t, kMaxBurstSize> indexes;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < is_heavy.size(); count += is_heavy[index++] ? 1 : 0) {
+    marked_keys[count] = keys_[index];
+    indexes[count] = index;
+  }
+  prefetch_connections(state_, std::span(marked_keys).first(count));
+  for (std::size_t index = 0; index < count; ++index)
+    is_heavy[indexes[index]] = state_.find_connection(marked_keys[index]).slot == nat::kNoSlot;
+}
+
+// Dropping a frame must cost less than forwarding it, so no loop over the burst branches on the verdict.
+std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
+                                           bool drops_established) {
+  const auto get_share = [&](LoadClass load_class) {
+    return drops_established || load_class == LoadClass::kOpening ? sources.get_heavy_share(load_class) : 0;
+  };
+  constexpr std::array kClasses{LoadClass::kConnection, LoadClass::kOpening, LoadClass::kOther};
+  if (std::transform_reduce(kClasses.begin(), kClasses.end(), 0.0, std::plus(), get_share) < kMinHeavyShare)
+    return frames.size();
+  std::array<LoadClass, kMaxBurstSize> classes;
+  for (const Frame& frame : frames) prefetch_for_write(frame.data);
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    packet::Packet packet;
+    const bool is_valid = packet::parse_packet(frames[index], packet) == packet::DropReason::kNone;
+    classes[index] = is_valid ? classify_unconnected(packet) : LoadClass::kInvalid;
+    keys_[index] = packet.flow.key;
+  }
+  std::array<bool, kMaxBurstSize> is_dropped{};
+  for (const LoadClass load_class : kClasses) {
+    if (get_share(load_class) == 0) continue;
+    std::array<bool, kMaxBurstSize> is_heavy{};
+    sources.mark_heavy_keys(std::span(keys_).first(frames.size()), load_class, is_heavy);
+    // Only a look-up tells a packet of a connection from an opening one.
+    const LoadClass parsed_class = load_class == LoadClass::kOther ? load_class : LoadClass::kOpening;
+    for (std::size_t index = 0; index < frames.size(); ++index)
+      is_heavy[index] &= classes[index] == parsed_class;
+    if (load_class == LoadClass::kOpening) unmark_connections(std::span(is_heavy).first(frames.size()));
+    std::ranges::transform(is_dropped, is_heavy, is_dropped.begin(), std::bit_or());
+  }
+  std::array<Frame, kMaxBurstSize> dropped_frames;
+  std::size_t dropped_count = 0;
+  for (std::size_t index = 0; index < frames.size(); dropped_count += is_dropped[index++] ? 1 : 0)
+    dropped_frames[dropped_count] = frames[index - dropped_count] = Frame(frames[index]);
+  for (const Frame frame : std::span(dropped_frames).first(dropped_count))
+    output_.drop(frame, packet::DropReason::kOverload);
+  return frames.size() - dropped_count;
+}
+
+}  // namespace ftnat::datapath

@@ -1,0 +1,1 @@
+add_layer(gateway ftnat_config ftnat_port)

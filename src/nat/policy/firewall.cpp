@@ -1,0 +1,263 @@
+#include "nat/policy/firewall.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+#include <random>
+
+#include "base/errors.h"
+#include "base/threads.h"
+
+namespace ftnat::nat {
+namespace {
+
+// A dimension with at most this many ranges is cut at every boundary.
+constexpr std::size_t kMaxExactRangeCount = kMaxFirewallRuleCount;
+// Of a larger one, about this many boundaries are sampled. Each costs up to 4.3 KiB of bit vectors.
+constexpr std::size_t kSampleSize = 8192;
+
+// Side and protocol share a dimension.
+std::uint32_t get_class_value(Side side, packet::Protocol protocol) {
+  return static_cast<std::uint32_t>(side) << 8 | static_cast<std::uint32_t>(protocol);
+}
+
+bool matches_class(const FirewallRule& rule, Side side, packet::Protocol protocol) {
+  const RuleDirection excluded = side == Side::kInside ? RuleDirection::kInbound : RuleDirection::kOutbound;
+  const bool has_ports = !rule.source_ports.empty() || !rule.destination_ports.empty();
+  return rule.direction != excluded &&
+         (rule.protocol == packet::Protocol::kNone || rule.protocol == protocol) &&
+         !(has_ports && protocol == packet::Protocol::kIcmp);
+}
+
+// Calls visit(first, last, rule_index) for each range of one dimension, in the order of the rules.
+template <class Visitor>
+void visit_ranges(std::span<const FirewallRule> rules, std::size_t dimension_index, Visitor visit) {
+  for (std::size_t rule_index = 0; rule_index < rules.size(); ++rule_index) {
+    const FirewallRule& rule = rules[rule_index];
+    if (dimension_index < 2) {
+      const auto& prefixes = dimension_index == 0 ? rule.sources : rule.destinations;
+      if (prefixes.empty()) visit(0, UINT32_MAX, rule_index);
+      for (const Ipv4Prefix& prefix : prefixes)
+        visit(prefix.address.value, prefix.address.value + (prefix.get_address_count() - 1), rule_index);
+    } else if (dimension_index < 4) {
+      const auto& ranges = dimension_index == 2 ? rule.source_ports : rule.destination_ports;
+      if (ranges.empty()) visit(0, UINT32_MAX, rule_index);
+      for (const PortRange& range : ranges) visit(range.first, range.last, rule_index);
+    } else {
+      for (const Side side : {Side::kInside, Side::kOutside}) {
+        for (const packet::Protocol protocol :
+             {packet::Protocol::kIcmp, packet::Protocol::kTcp, packet::Protocol::kUdp}) {
+          const std::uint32_t value = get_class_value(side, protocol);
+          if (matches_class(rule, side, protocol)) visit(value, value, rule_index);
+        }
+      }
+    }
+  }
+}
+
+// The sample affects only the speed of a look-up. Its gaps are random, since rules often repeat a pattern.
+std::vector<std::uint32_t> choose_interval_starts(std::span<const FirewallRule> rules,
+                                                  std::size_t dimension_index, std::size_t range_count) {
+  const std::size_t max_gap = range_count <= kMaxExactRangeCount ? 1 : 4 * range_count / kSampleSize;
+  std::minstd_rand random;
+  std::vector<std::uint32_t> starts{0};
+  std::size_t gap = 0;
+  visit_ranges(rules, dimension_index, [&](std::uint32_t first, std::uint32_t last, std::size_t) {
+    for (const std::uint32_t boundary : {first, last + 1}) {  // The end of the last value wraps to 0.
+      if (gap-- > 0) continue;
+      starts.push_back(boundary);
+      gap = random() % max_gap;
+    }
+  });
+  std::ranges::sort(starts);
+  starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
+  starts.resize(std::min<std::size_t>(starts.size(), UINT16_MAX + 1));  // See locate_ranges().
+  return starts;
+}
+
+// For each value, the last interval that starts at or below it. Unlike std::upper_bound it has no branch to
+// mispredict, so the searches overlap.
+template <std::size_t kCount>
+std::array<std::uint32_t, kCount> find_intervals(const std::vector<std::uint32_t>& starts,
+                                                 const std::array<std::uint32_t, kCount>& values) {
+  std::array<std::uint32_t, kCount> indexes{};
+  for (std::uint32_t count = starts.size(); count > 1; count -= count / 2) {
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kCount; ++lane) {
+      const std::uint32_t middle = indexes[lane] + count / 2;
+      indexes[lane] = starts[middle] <= values[lane] ? middle : indexes[lane];
+    }
+  }
+  return indexes;
+}
+
+// The intervals of each range's first and last value, in the order of visit_ranges().
+std::vector<std::uint16_t> locate_ranges(std::span<const FirewallRule> rules, std::size_t dimension_index,
+                                         std::size_t range_count, const std::vector<std::uint32_t>& starts) {
+  constexpr std::size_t kLaneCount = 8;
+  std::vector<std::uint16_t> intervals(2 * range_count + kLaneCount);
+  std::array<std::uint32_t, kLaneCount> values{};
+  std::size_t count = 0;
+  visit_ranges(rules, dimension_index, [&](std::uint32_t first, std::uint32_t last, std::size_t) {
+    values[count++ % kLaneCount] = first;
+    values[count++ % kLaneCount] = last;
+    if (count % kLaneCount != 0 && count != 2 * range_count) return;
+    std::ranges::copy(find_intervals(starts, values), &intervals[(count - 1) / kLaneCount * kLaneCount]);
+  });
+  return intervals;
+}
+
+}  // namespace
+
+template <class Element>
+void Firewall::IntervalLists<Element>::allocate() {
+  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+  elements_.resize(offsets_.back());
+}
+
+Firewall::Firewall(std::span<const FirewallRule> rules)
+    : chunk_count_((rules.size() + kChunkRuleCount - 1) / kChunkRuleCount) {
+  FTNAT_ASSERT(rules.size() <= kMaxFirewallRuleCount);
+  const std::size_t thread_count = count_rule_elements(rules) > kMaxExactRangeCount ? kDimensionCount : 1;
+  run_on_threads(thread_count, [&](std::size_t thread_index) {
+    for (std::size_t index = thread_index; index < kDimensionCount; index += thread_count)
+      build_dimension(rules, index);
+  });
+  has_partial_ranges_ = std::ranges::any_of(
+      dimensions_, [](const Dimension& dimension) { return !dimension.partial_ranges.is_empty(); });
+}
+
+void Firewall::build_dimension(std::span<const FirewallRule> rules, std::size_t dimension_index) {
+  Dimension& dimension = dimensions_[dimension_index];
+  std::size_t range_count = 0;
+  visit_ranges(rules, dimension_index, [&](std::uint32_t, std::uint32_t, std::size_t) { ++range_count; });
+  dimension.interval_starts = choose_interval_starts(rules, dimension_index, range_count);
+  const std::vector<std::uint32_t>& starts = dimension.interval_starts;
+  const std::vector<std::uint16_t> intervals = locate_ranges(rules, dimension_index, range_count, starts);
+  const auto get_last_value = [&](std::size_t interval) {
+    return interval + 1 < starts.size() ? starts[interval + 1] - 1 : UINT32_MAX;
+  };
+  // Calls store(lists, interval, element) for each partial range and each boundary.
+  IntervalLists<Boundary> boundaries(starts.size() + 1);
+  dimension.partial_ranges = IntervalLists<Range>(starts.size());
+  const auto divide_ranges = [&](auto store) {
+    auto next_interval = intervals.begin();
+    visit_ranges(rules, dimension_index,
+                 [&](std::uint32_t first, std::uint32_t last, std::uint16_t rule_index) {
+                   const std::size_t low = *next_interval++;
+                   const std::size_t high = *next_interval++;
+                   const std::size_t covered_begin = low + (first != starts[low] ? 1 : 0);
+                   const std::size_t covered_end = high + (last == get_last_value(high) ? 1 : 0);
+                   const Range range{first, last, rule_index};
+                   if (low < covered_begin || low >= covered_end) store(dimension.partial_ranges, low, range);
+                   if (high != low && high >= covered_end) store(dimension.partial_ranges, high, range);
+                   if (covered_begin >= covered_end) return;
+                   store(boundaries, covered_begin, Boundary{rule_index, 1});
+                   store(boundaries, covered_end, Boundary{rule_index, 0});
+                 });
+  };
+  divide_ranges([](auto& lists, std::size_t interval, auto /*element*/) { lists.count(interval); });
+  boundaries.allocate();
+  dimension.partial_ranges.allocate();
+  divide_ranges([](auto& lists, std::size_t interval, auto element) { lists.add(interval, element); });
+  build_bit_vectors(dimension, boundaries);
+}
+
+void Firewall::build_bit_vectors(Dimension& dimension, const IntervalLists<Boundary>& boundaries) const {
+  const std::size_t interval_count = dimension.interval_starts.size();
+  std::size_t max_chunk_count = 1;
+  for (std::size_t interval = 0; interval < interval_count; ++interval)
+    max_chunk_count += std::min(chunk_count_, boundaries.get_list(interval).size());
+  dimension.chunks.reserve(max_chunk_count);
+  dimension.chunk_indexes.reserve(interval_count * chunk_count_);
+  std::vector<int> open_range_counts(chunk_count_ * kChunkRuleCount);  // A rule's ranges may overlap.
+  std::vector<Chunk> current_chunks(chunk_count_);
+  std::vector<std::uint32_t> current_indexes(chunk_count_);
+  std::uint64_t summary = 0;
+  for (std::size_t interval = 0; interval < interval_count; ++interval) {
+    std::uint64_t changed_chunks = 0;
+    for (const Boundary boundary : boundaries.get_list(interval)) {
+      const std::size_t rule_index = boundary.rule_index;
+      std::uint64_t& word =
+          current_chunks[rule_index / kChunkRuleCount].words[rule_index / 64 % kChunkWordCount];
+      const bool is_covered = (open_range_counts[rule_index] += 2 * boundary.is_start - 1) > 0;
+      word = (word & ~(std::uint64_t{1} << rule_index % 64)) | std::uint64_t{is_covered} << rule_index % 64;
+      changed_chunks |= std::uint64_t{1} << rule_index / kChunkRuleCount;
+    }
+    summary &= ~changed_chunks;
+    for (; changed_chunks != 0; changed_chunks &= changed_chunks - 1) {
+      const int chunk = std::countr_zero(changed_chunks);
+      current_indexes[chunk] = 0;
+      if (current_chunks[chunk] == Chunk{}) continue;
+      summary |= std::uint64_t{1} << chunk;
+      current_indexes[chunk] = dimension.chunks.size();
+      dimension.chunks.push_back(current_chunks[chunk]);
+    }
+    dimension.summaries.push_back(summary);
+    dimension.chunk_indexes.insert(dimension.chunk_indexes.end(), current_indexes.begin(),
+                                   current_indexes.end());
+  }
+}
+
+std::optional<std::uint32_t> Firewall::find_rule(Side side, packet::Protocol protocol, Endpoint source,
+                                                 Endpoint destination) const {
+  const Values values = {source.address.value, destination.address.value, source.port, destination.port,
+                         get_class_value(side, protocol)};
+  return has_partial_ranges_ ? find_first_match<true>(values) : find_first_match<false>(values);
+}
+
+std::uint64_t Firewall::set_matching_bits(std::span<const Range> ranges, std::uint32_t value,
+                                          std::span<std::uint64_t> words) {
+  constexpr std::size_t kRangesPerGroup = 16;
+  std::uint64_t summary = 0;
+  for (std::size_t first = 0; first < ranges.size(); first += kRangesPerGroup) {
+    // One branch for a group: either almost no range has the value, or it is unpredictable which do.
+    const auto group = ranges.subspan(first, std::min(kRangesPerGroup, ranges.size() - first));
+    std::uint32_t matches = 0;
+    for (const Range& range : group) matches = 2 * matches + (range.contains(value) ? 1 : 0);
+    for (; matches != 0; matches &= matches - 1) {
+      const std::size_t rule_index = group[group.size() - 1 - std::countr_zero(matches)].rule_index;
+      words[rule_index / 64] |= std::uint64_t{1} << rule_index % 64;
+      summary |= std::uint64_t{1} << rule_index / kChunkRuleCount;
+    }
+  }
+  return summary;
+}
+
+template <bool kHasPartialRanges>
+std::optional<std::uint32_t> Firewall::find_first_match(const Values& values) const {
+  // For each dimension, a bit for each rule with a partial range that has the value.
+  std::array<std::array<std::uint64_t, kHasPartialRanges ? kMaxFirewallRuleCount / 64 : 0>, kDimensionCount>
+      partial_words;
+  std::array<const std::uint32_t*, kDimensionCount> rows;
+  std::uint64_t candidate_chunks = ~std::uint64_t{0};
+  for (std::size_t index = 0; index < kDimensionCount; ++index) {
+    const Dimension& dimension = dimensions_[index];
+    const std::size_t interval = find_intervals<1>(dimension.interval_starts, {values[index]})[0];
+    std::uint64_t summary = dimension.summaries[interval];
+    if constexpr (kHasPartialRanges) {
+      std::fill_n(partial_words[index].begin(), chunk_count_ * kChunkWordCount, 0);
+      summary |=
+          set_matching_bits(dimension.partial_ranges.get_list(interval), values[index], partial_words[index]);
+    }
+    candidate_chunks &= summary;
+    rows[index] = dimension.chunk_indexes.data() + interval * chunk_count_;
+  }
+  for (; candidate_chunks != 0; candidate_chunks &= candidate_chunks - 1) {
+    const int chunk = std::countr_zero(candidate_chunks);
+    const auto get_word = [&](std::size_t index, std::size_t word) {
+      std::uint64_t bits = dimensions_[index].chunks[rows[index][chunk]].words[word];
+      if constexpr (kHasPartialRanges) bits |= partial_words[index][chunk * kChunkWordCount + word];
+      return bits;
+    };
+#pragma GCC unroll 8
+    for (std::size_t word = 0; word < kChunkWordCount; ++word) {
+      const std::uint64_t matches =
+          get_word(0, word) & get_word(1, word) & get_word(2, word) & get_word(3, word) & get_word(4, word);
+      if (matches != 0) return chunk * kChunkRuleCount + word * 64 + std::countr_zero(matches);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace ftnat::nat

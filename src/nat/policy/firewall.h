@@ -1,0 +1,99 @@
+// First-match packet classification by bit vectors.
+//
+// Each header field is a dimension, cut into intervals. An interval has one bit for each rule that covers it,
+// and the first rule set in all dimensions wins. A bit vector is stored as 512-rule chunks that neighboring
+// intervals share, with a summary word of its non-empty chunks.
+//
+// A dimension with few ranges is cut at every boundary. One with millions is cut at a sample of them, and
+// each interval lists the ranges that cover only part of it. So the build sorts no more than the sample, and
+// takes linear time and at most 28 bytes for each range, plus 35 MiB for each dimension.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "nat/policy/settings.h"
+
+namespace ftnat::nat {
+
+// Immutable, so any number of threads may call find_rule().
+class Firewall {
+ public:
+  // At most kMaxFirewallRuleCount rules.
+  explicit Firewall(std::span<const FirewallRule> rules);
+
+  // The index of the first rule that matches a packet that arrived on `side`. A rule with a port range
+  // never matches ICMP.
+  [[nodiscard]] std::optional<std::uint32_t> find_rule(Side side, packet::Protocol protocol, Endpoint source,
+                                                       Endpoint destination) const;
+
+ private:
+  static constexpr std::size_t kChunkWordCount = 8;
+  static constexpr std::size_t kChunkRuleCount = kChunkWordCount * 64;
+  static_assert(kMaxFirewallRuleCount <= 64 * kChunkRuleCount, "The summary has one bit for each chunk");
+
+  struct alignas(kCacheLineBytes) Chunk {
+    std::array<std::uint64_t, kChunkWordCount> words{};
+    bool operator==(const Chunk&) const = default;
+  };
+
+  struct [[gnu::packed]] Range {
+    std::uint32_t first;
+    std::uint32_t last;
+    std::uint16_t rule_index;
+
+    [[nodiscard]] bool contains(std::uint32_t value) const { return value - first <= last - first; }
+  };
+
+  // One rule starts or ceases to cover the intervals.
+  struct Boundary {
+    std::uint16_t rule_index : 15;
+    std::uint16_t is_start : 1;
+  };
+
+  // A list for each interval, filled in two passes: count() for each element, allocate(), then add() for
+  // each.
+  template <class Element>
+  class IntervalLists {
+   public:
+    explicit IntervalLists(std::size_t interval_count = 0) : offsets_(interval_count + 2) {}
+    void count(std::size_t interval) { ++offsets_[interval + 2]; }
+    void allocate();
+    void add(std::size_t interval, Element element) { elements_[offsets_[interval + 1]++] = element; }
+    [[nodiscard]] std::span<const Element> get_list(std::size_t interval) const {
+      return {elements_.data() + offsets_[interval], elements_.data() + offsets_[interval + 1]};
+    }
+    [[nodiscard]] bool is_empty() const { return elements_.empty(); }
+
+   private:
+    std::vector<std::uint32_t> offsets_;
+    std::vector<Element> elements_;
+  };
+
+  struct Dimension {
+    std::vector<std::uint32_t> interval_starts;  // Sorted; the first is 0.
+    std::vector<std::uint64_t> summaries;        // For each interval.
+    std::vector<std::uint32_t> chunk_indexes;    // chunk_count_ for each interval; they index `chunks`.
+    std::vector<Chunk> chunks{1};                // Chunk 0 is empty.
+    IntervalLists<Range> partial_ranges;
+  };
+
+  static constexpr std::size_t kDimensionCount = 5;
+  using Values = std::array<std::uint32_t, kDimensionCount>;
+
+  void build_dimension(std::span<const FirewallRule> rules, std::size_t dimension_index);
+  void build_bit_vectors(Dimension& dimension, const IntervalLists<Boundary>& boundaries) const;
+  // Sets the bit of each rule with a range that has `value`, and returns the summary of those bits.
+  static std::uint64_t set_matching_bits(std::span<const Range> ranges, std::uint32_t value,
+                                         std::span<std::uint64_t> words);
+  template <bool kHasPartialRanges>
+  [[nodiscard]] std::optional<std::uint32_t> find_first_match(const Values& values) const;
+
+  bool has_partial_ranges_ = false;
+  std::size_t chunk_count_;
+  std::array<Dimension, kDimensionCount> dimensions_;
+};
+
+}  // namespace ftnat::nat

@@ -1,0 +1,139 @@
+#include "nat/policy/policy.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace ftnat::nat {
+namespace {
+
+constexpr std::uint32_t kMaxBlockCount = 1U << 28;
+
+std::uint64_t pack_static_key(Side side, packet::Protocol protocol, Endpoint endpoint) {
+  return std::uint64_t{endpoint.address.value} << 32 | std::uint64_t{endpoint.port} << 16 |
+         static_cast<std::uint64_t>(protocol) << 8 | to_index(side);
+}
+
+// The result is sorted and disjoint.
+std::vector<Ipv4Prefix> remove_nested_prefixes(std::vector<Ipv4Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  std::vector<Ipv4Prefix> outermost;
+  for (const Ipv4Prefix& prefix : prefixes) {
+    if (outermost.empty() || !outermost.back().contains(prefix.address)) outermost.push_back(prefix);
+  }
+  return outermost;
+}
+
+}  // namespace
+
+AddressNumbering::AddressNumbering(std::vector<Ipv4Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  for (const Ipv4Prefix& prefix : prefixes) {
+    if (first_addresses_.empty() || get_address(get_count() - 1).value + 1 != prefix.address.value) {
+      first_addresses_.push_back(prefix.address);
+      first_indexes_.push_back(get_count());
+    }
+    first_indexes_.back() += prefix.get_address_count();
+  }
+}
+
+std::optional<std::uint32_t> AddressNumbering::find_index(Ipv4Address address) const {
+  const std::size_t end = std::ranges::upper_bound(first_addresses_, address) - first_addresses_.begin();
+  if (end == 0) return std::nullopt;
+  const std::uint32_t offset = address.value - first_addresses_[end - 1].value;
+  if (offset >= first_indexes_[end] - first_indexes_[end - 1]) return std::nullopt;
+  return first_indexes_[end - 1] + offset;
+}
+
+Ipv4Address AddressNumbering::get_address(std::uint32_t index) const {
+  const std::size_t run = std::ranges::upper_bound(first_indexes_, index) - first_indexes_.begin() - 1;
+  return {first_addresses_[run].value + (index - first_indexes_[run])};
+}
+
+std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {
+  return std::min(kMaxExternalAddressCount, kMaxBlockCount / (kDynamicPortCount / layout.port_block_size));
+}
+
+Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
+    : data_(std::move(data)),
+      timeouts_(build_timeout_table(data_.settings.timeouts)),
+      subscribers_(layout.inside_prefixes),
+      exempt_prefixes_(remove_nested_prefixes(data_.settings.exempt_destinations)),
+      firewall_(previous != nullptr &&
+                        previous->get_settings().firewall_rules == data_.settings.firewall_rules
+                    ? previous->firewall_
+                    : std::make_shared<Firewall>(data_.settings.firewall_rules)) {
+  for (const PoolRange& range : data_.address_ranges) {
+    if (addresses_.size() + range.count > get_max_address_count(layout)) {
+      throw InputError(
+          fmt::format("nat.external_prefixes: with port_block_size = {}, the pool can have at most {} "
+                      "addresses, including those that a reload removed",
+                      layout.port_block_size, get_max_address_count(layout)));
+    }
+    sorted_ranges_.push_back({range.first.value, range.count, get_address_count()});
+    for (std::uint32_t offset = 0; offset < range.count; ++offset)
+      addresses_.push_back({range.first.value + offset});
+    address_states_.resize(addresses_.size(), range.state);
+  }
+  std::ranges::sort(sorted_ranges_, {}, &IndexedRange::first_address);
+  const auto is_overlap = [](const IndexedRange& range, const IndexedRange& next) {
+    return next.first_address - range.first_address < range.count;
+  };
+  if (std::ranges::adjacent_find(sorted_ranges_, is_overlap) != sorted_ranges_.end()) {
+    throw InputError("nat.external_prefixes: an address is listed twice");
+  }
+  for (const StaticMapping& mapping : data_.settings.static_mappings) {
+    static_mappings_[pack_static_key(Side::kInside, mapping.protocol, mapping.inside)] = &mapping;
+    static_mappings_[pack_static_key(Side::kOutside, mapping.protocol, mapping.external)] = &mapping;
+    if (const auto index = find_address_index(mapping.external.address)) {
+      static_address_indexes_.emplace(mapping.inside.address.value, *index);
+    }
+  }
+}
+
+std::optional<std::uint32_t> Policy::find_address_index(Ipv4Address address) const {
+  const auto end = std::ranges::upper_bound(sorted_ranges_, address.value, {}, &IndexedRange::first_address);
+  if (end == sorted_ranges_.begin()) return std::nullopt;
+  const IndexedRange& range = *(end - 1);
+  const std::uint32_t offset = address.value - range.first_address;
+  return offset < range.count ? std::optional(range.first_index + offset) : std::nullopt;
+}
+
+bool Policy::is_external(Ipv4Address address) const {
+  const auto index = find_address_index(address);
+  return index && get_address_state(*index) != AddressState::kRetired;
+}
+
+bool Policy::is_exempt(Ipv4Address address) const {
+  const auto end = std::ranges::upper_bound(exempt_prefixes_, address, {}, &Ipv4Prefix::address);
+  return end != exempt_prefixes_.begin() && (end - 1)->contains(address) && !is_external(address);
+}
+
+Ipv4Address Policy::get_first_external_address() const {
+  const auto& prefixes = data_.settings.external_prefixes;
+  return prefixes.empty() ? Ipv4Address{} : prefixes.front().address;
+}
+
+const StaticMapping* Policy::find_static_mapping(Side side, packet::Protocol protocol,
+                                                 Endpoint endpoint) const {
+  if (static_mappings_.empty()) return nullptr;
+  const auto iterator = static_mappings_.find(pack_static_key(side, protocol, endpoint));
+  return iterator == static_mappings_.end() ? nullptr : iterator->second;
+}
+
+std::optional<std::uint32_t> Policy::find_static_address_index(Ipv4Address inside_address) const {
+  const auto iterator = static_address_indexes_.find(inside_address.value);
+  return iterator == static_address_indexes_.end() ? std::nullopt : std::optional(iterator->second);
+}
+
+std::uint64_t Policy::compute_keyed_hash(std::uint64_t first, std::uint64_t second) const {
+  const std::array input{first, second};
+  std::array<std::uint8_t, crypto_shorthash_BYTES> hash{};
+  crypto_shorthash(hash.data(), get_object_bytes(input).data(), sizeof input, data_.hash_key.data());
+  return load_unaligned<std::uint64_t>(hash.data());
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,138 @@
+// The configuration as replicated state: the settings, the numbering of the external addresses and the key of
+// the port hash, with the look-up structures for them. Immutable once installed. A barrier batch replaces it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <unordered_map>
+
+#include "nat/events.h"
+#include "nat/policy/firewall.h"
+#include "nat/state/connection.h"
+#include "nat/state/expiry_schedule.h"
+
+namespace ftnat::nat {
+
+using HashKey = std::array<std::uint8_t, 16>;
+
+// An address keeps its index for ever. One that a reload removed drains until it has no port block.
+enum class AddressState : std::uint8_t { kActive, kDraining, kRetired };
+
+struct PoolRange {
+  Ipv4Address first;
+  std::uint32_t count = 0;
+  AddressState state = AddressState::kActive;
+};
+
+// See recovery_quarantine.h.
+struct RecoveryQuarantine {
+  static constexpr std::uint32_t kGenerationBitCount = 5;
+
+  std::uint32_t generation = 0;  // Changes at each recovery.
+  Tick end_tick = kNoTick;       // kNoTick: the group has had no recovery.
+
+  [[nodiscard]] bool is_active(GroupTimeMs now) const { return get_current_tick(now) < end_tick; }
+};
+
+// What a barrier batch and a snapshot store.
+struct PolicyData {
+  HashKey hash_key{};
+  NatSettings settings;
+  std::vector<PoolRange> address_ranges;  // In index order.
+  RecoveryQuarantine recovery;
+  // The differences from the previous policy.
+  bool resets_rule_counters = false;
+  std::vector<StaticMapping> added_mappings;
+  std::vector<StaticMapping> removed_mappings;
+};
+
+class Policy;
+
+// Where the reader of an encoded policy finds its firewall rules. See rule_stage.h.
+enum class RuleSource : std::uint8_t { kInline, kPrevious, kStaged };
+
+std::vector<std::uint8_t> encode_rules(const std::vector<FirewallRule>& rules);
+std::optional<std::vector<FirewallRule>> decode_rules(Bytes bytes);
+// With kStaged, staged_rules is encode_rules() of the policy's rules.
+std::vector<std::uint8_t> encode_policy(const PolicyData& data, RuleSource source = RuleSource::kInline,
+                                        Bytes staged_rules = {});
+// These three ignore bytes after the encoding. The result is 0 or empty if `bytes` is not one.
+std::size_t get_encoded_policy_size(Bytes bytes);
+// With kStaged, staged_policy has the rules that staged_rules encodes.
+std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous = nullptr,
+                                        Bytes staged_rules = {}, const Policy* staged_policy = nullptr);
+// Only the differences from the previous policy.
+std::optional<PolicyData> decode_policy_differences(Bytes bytes);
+
+// Numbers the addresses of disjoint prefixes. A subscriber is its address's index in the inside prefixes.
+class AddressNumbering {
+ public:
+  explicit AddressNumbering(std::vector<Ipv4Prefix> prefixes);
+  [[nodiscard]] std::optional<std::uint32_t> find_index(Ipv4Address address) const;
+  [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const;
+  [[nodiscard]] std::uint32_t get_count() const { return first_indexes_.back(); }
+
+ private:
+  // By run of adjacent prefixes.
+  std::vector<Ipv4Address> first_addresses_;
+  std::vector<std::uint32_t> first_indexes_{0};  // Then the total.
+};
+
+class Policy {
+ public:
+  // Throws InputError if the pool has more addresses or port blocks than the tables can number.
+  // It shares the compiled rules of `previous` if they are equal.
+  Policy(const NatLayout& layout, PolicyData data, const Policy* previous = nullptr);
+  static std::uint32_t get_max_address_count(const NatLayout& layout);
+
+  [[nodiscard]] const PolicyData& get_data() const { return data_; }
+  [[nodiscard]] const NatSettings& get_settings() const { return data_.settings; }
+  [[nodiscard]] const RecoveryQuarantine& get_recovery() const { return data_.recovery; }
+  [[nodiscard]] const TimeoutTable& get_timeouts() const { return timeouts_; }
+  [[nodiscard]] const Firewall& get_firewall() const { return *firewall_; }
+  // The batch that installed this policy. Every output waits for it.
+  [[nodiscard]] BatchIndex get_batch() const { return batch_; }
+  void set_batch(BatchIndex batch) { batch_ = batch; }
+
+  [[nodiscard]] bool is_inside(Ipv4Address address) const {
+    return subscribers_.find_index(address).has_value();
+  }
+  [[nodiscard]] bool is_external(Ipv4Address address) const;
+  [[nodiscard]] bool is_exempt(Ipv4Address address) const;
+  [[nodiscard]] Ipv4Address get_first_external_address() const;
+
+  [[nodiscard]] std::uint32_t get_address_count() const { return addresses_.size(); }
+  [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const { return addresses_[index]; }
+  [[nodiscard]] AddressState get_address_state(std::uint32_t index) const { return address_states_[index]; }
+  [[nodiscard]] std::optional<std::uint32_t> find_address_index(Ipv4Address address) const;
+
+  // The static mapping whose endpoint on `side` is `endpoint`, or null.
+  [[nodiscard]] const StaticMapping* find_static_mapping(Side side, packet::Protocol protocol,
+                                                         Endpoint endpoint) const;
+  // The index of the external address of a static mapping of inside_address, with which it should be paired.
+  [[nodiscard]] std::optional<std::uint32_t> find_static_address_index(Ipv4Address inside_address) const;
+
+  // A cryptographic hash under the replicated key, so that ports are hard to guess (RFC 6888 REQ-15).
+  [[nodiscard]] std::uint64_t compute_keyed_hash(std::uint64_t first, std::uint64_t second) const;
+
+ private:
+  struct IndexedRange {
+    std::uint32_t first_address;
+    std::uint32_t count;
+    std::uint32_t first_index;
+  };
+
+  PolicyData data_;
+  BatchIndex batch_ = 0;
+  TimeoutTable timeouts_;
+  AddressNumbering subscribers_;
+  std::vector<Ipv4Prefix> exempt_prefixes_;  // Sorted and disjoint.
+  std::shared_ptr<const Firewall> firewall_;
+  std::vector<Ipv4Address> addresses_;
+  std::vector<AddressState> address_states_;
+  std::vector<IndexedRange> sorted_ranges_;
+  std::unordered_map<std::uint64_t, const StaticMapping*> static_mappings_;
+  std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
+};
+
+}  // namespace ftnat::nat

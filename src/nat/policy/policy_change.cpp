@@ -1,0 +1,126 @@
+#include "nat/policy/policy_change.h"
+
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "nat/pool/recovery_quarantine.h"
+
+namespace ftnat::nat {
+namespace {
+
+void append_address(std::vector<PoolRange>& ranges, Ipv4Address address, AddressState state) {
+  if (!ranges.empty() && ranges.back().state == state &&
+      ranges.back().first.value + ranges.back().count == address.value) {
+    ++ranges.back().count;
+  } else {
+    ranges.push_back({address, 1, state});
+  }
+}
+
+bool is_drained(const NatState& state, const Policy& policy, std::uint32_t address_index) {
+  return policy.get_address_state(address_index) != AddressState::kActive &&
+         state.pool.addresses.get_derived(address_index).owned_block_count.get() == 0;
+}
+
+std::vector<PoolRange> number_addresses(const NatState& state, const Policy* previous,
+                                        const NatSettings& settings) {
+  const AddressNumbering configured(settings.external_prefixes);
+  std::vector<PoolRange> ranges;
+  for (std::uint32_t index = 0; previous != nullptr && index < previous->get_address_count(); ++index) {
+    const Ipv4Address address = previous->get_address(index);
+    const auto removed_state =
+        is_drained(state, *previous, index) ? AddressState::kRetired : AddressState::kDraining;
+    append_address(ranges, address, configured.find_index(address) ? AddressState::kActive : removed_state);
+  }
+  for (std::uint32_t index = 0; index < configured.get_count(); ++index) {
+    const Ipv4Address address = configured.get_address(index);
+    if (previous == nullptr || !previous->find_address_index(address))
+      append_address(ranges, address, AddressState::kActive);
+  }
+  return ranges;
+}
+
+// The mappings of `settings` that `other` lacks.
+std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other) {
+  const auto get_fields = [](const StaticMapping& mapping) {
+    return std::tuple(mapping.protocol, mapping.inside, mapping.external);
+  };
+  auto sorted = other.static_mappings;
+  std::ranges::sort(sorted, {}, get_fields);
+  auto difference = settings.static_mappings;
+  std::erase_if(difference, [&](const StaticMapping& mapping) {
+    return std::ranges::binary_search(sorted, get_fields(mapping), {}, get_fields);
+  });
+  return difference;
+}
+
+}  // namespace
+
+std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
+                                      const HashKey& hash_key, std::optional<RecoveryQuarantine> recovery) {
+  const auto previous = state.share_policy();
+  const NatSettings no_settings;
+  const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
+  return std::make_shared<Policy>(
+      state.layout,
+      PolicyData{
+          .hash_key = previous ? previous->get_data().hash_key : hash_key,
+          .settings = settings,
+          .address_ranges = number_addresses(state, previous.get(), settings),
+          .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
+          .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
+          .added_mappings = subtract_mappings(settings, previous_settings),
+          .removed_mappings = subtract_mappings(previous_settings, settings)},
+      previous.get());
+}
+
+std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now) {
+  return derive_policy(state, state.share_policy()->get_settings(), {},
+                       start_recovery_quarantine(state, now));
+}
+
+bool has_drained_address(const NatState& state, const Policy& policy) {
+  for (std::uint32_t index = 0; index < policy.get_address_count(); ++index) {
+    if (policy.get_address_state(index) == AddressState::kDraining && is_drained(state, policy, index))
+      return true;
+  }
+  return false;
+}
+
+void check_policy_conflicts(const NatState& state, const Policy& policy) {
+  const auto previous = state.share_policy();
+  for (std::uint32_t index = 0; previous && index < previous->get_address_count(); ++index) {
+    if (index >= policy.get_address_count() || policy.get_address(index) != previous->get_address(index)) {
+      throw InputError("the policy renumbers the external addresses");
+    }
+  }
+  const PolicyData& data = policy.get_data();
+  for (const auto* mappings : {&data.added_mappings, &data.removed_mappings}) {
+    for (const auto& [protocol, inside, external] : *mappings) {
+      const std::uint32_t subscriber = state.numbering.find_index(inside.address).value_or(0);
+      if (state.mappings.find(MappingKey::for_mapping(subscriber, protocol, inside.port))) {
+        throw InputError(fmt::format(
+            "nat.static_mapping: {} still has connections; end them, then reload again", to_string(inside)));
+      }
+      const std::uint32_t block = state.pool.find_block(policy, external);
+      if (block != kNoIndex && state.pool.get_owner(block) != kNoIndex) {
+        throw InputError(fmt::format(
+            "nat.static_mapping: {} is in a port block that subscriber {} holds; choose another port",
+            to_string(external), to_string(state.numbering.get_address(state.pool.get_owner(block)))));
+      }
+    }
+  }
+}
+
+bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& log, log::BatchHeader header,
+                   std::shared_ptr<Policy> policy, Bytes body) {
+  header.kind = log::BatchKind::kBarrier;
+  header.position.batch = sequencer.get_open_batch();
+  if (!log.append(log::BatchView(log::build_batch(header, body).data()))) return false;
+  sequencer.open_batch(header.position.batch + 1);
+  policy->set_batch(header.position.batch);
+  state.install_policy(std::move(policy));
+  return true;
+}
+
+}  // namespace ftnat::nat

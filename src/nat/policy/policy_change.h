@@ -1,0 +1,31 @@
+// Derives the next policy from new settings, and installs a policy as a barrier in the log.
+#pragma once
+
+#include "log/sequencer.h"
+#include "nat/state/state.h"
+
+namespace ftnat::nat {
+
+// The policy that follows the state's current one; hash_key is used only if there is none. Addresses that
+// `settings` no longer has start to drain, and those that have drained are retired. Without `recovery` it
+// keeps the current one. Throws InputError.
+std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
+                                      const HashKey& hash_key,
+                                      std::optional<RecoveryQuarantine> recovery = {});
+
+// The policy that starts a recovery quarantine at `now`.
+std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now);
+
+// Whether a draining address has no port block left, so that deriving the policy again would retire it.
+bool has_drained_address(const NatState& state, const Policy& policy);
+
+// Throws InputError if `policy` changes a static mapping that connections or port blocks conflict with. No
+// writer may be running.
+void check_policy_conflicts(const NatState& state, const Policy& policy);
+
+// Appends the barrier with `body`, the encoding of `policy`, and installs it. No writer may be running and
+// the sequencer has no records. Returns false if the log is full.
+bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& log, log::BatchHeader header,
+                   std::shared_ptr<Policy> policy, Bytes body);
+
+}  // namespace ftnat::nat

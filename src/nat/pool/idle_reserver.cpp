@@ -1,0 +1,98 @@
+#include "nat/pool/idle_reserver.h"
+
+namespace ftnat::nat {
+namespace {
+
+// For all reservers together. A visit can take a block, and the audit trail and IPFIX are sized for this
+// rate.
+constexpr double kVisitsPerMs = 200;
+constexpr double kMaxCreditMs = 10;
+constexpr int kVisitsPerStep = 8;
+constexpr GroupTimeMs kPassIntervalMs = 60'000;
+
+}  // namespace
+
+IdleReserver::IdleReserver(Executor& executor, std::size_t share_index, std::size_t share_count)
+    : executor_(executor),
+      state_(executor.get_state()),
+      share_index_(share_index),
+      share_count_(share_count) {}
+
+IdleReserver::Range IdleReserver::get_share(std::uint32_t count) const {
+  return {static_cast<std::uint32_t>(count * share_index_ / share_count_),
+          static_cast<std::uint32_t>(count * (share_index_ + 1) / share_count_)};
+}
+
+void IdleReserver::run_step(GroupTimeMs now) {
+  const auto elapsed_ms = static_cast<double>(now - std::exchange(paced_time_ms_, now));
+  const double visits_per_ms = kVisitsPerMs / static_cast<double>(share_count_);
+  credit_ = std::min(credit_ + elapsed_ms * visits_per_ms, std::max(1.0, kMaxCreditMs * visits_per_ms));
+  const Policy& policy = state_.get_policy();
+  const bool has_finished = addresses_.next == addresses_.end && subscribers_.next == subscribers_.end;
+  const bool was_in_quarantine = std::exchange(is_in_quarantine_, policy.get_recovery().is_active(now));
+  if (std::exchange(policy_batch_, policy.get_batch()) != policy.get_batch() ||
+      was_in_quarantine != is_in_quarantine_ || (has_finished && now >= next_pass_ms_)) {
+    next_pass_ms_ = now + kPassIntervalMs;
+    addresses_ = get_share(policy.get_address_count());
+    subscribers_ = get_share(state_.numbering.get_count());
+  }
+  log::Stream& stream = executor_.get_stream();
+  for (int count = 0; count < kVisitsPerStep && credit_ >= 1; ++count) {
+    // An eighth of the stream at most, so that it never causes a packet to be dropped as overload.
+    const bool has_space = stream.has_space(stream.get_capacity_bytes() / 8 * 7);
+    credit_ = has_space && visit_next(now) ? credit_ - 1 : 0;
+  }
+}
+
+bool IdleReserver::visit_next(GroupTimeMs now) {
+  if (addresses_.next < addresses_.end) {
+    const bool is_draining = state_.get_policy().get_address_state(addresses_.next) != AddressState::kActive;
+    const bool needs_blocks = is_draining || state_.pool.is_above_half(addresses_.next);
+    if (!needs_blocks || !executor_.release_spare_block(addresses_.next, now)) ++addresses_.next;
+    return true;
+  }
+  if (subscribers_.next == subscribers_.end) return false;
+  if (may_gain_ports(subscribers_.next, now)) executor_.reserve_ports(subscribers_.next, now);
+  ++subscribers_.next;
+  return true;
+}
+
+// Reads without a lock, to spare most subscribers a transaction.
+bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const {
+  const Policy& policy = state_.get_policy();
+  const PortPool& pool = state_.pool;
+  if (state_.subscribers.get_derived(subscriber).block_count.get() == 0) {
+    const std::uint32_t address_index = pool.choose_address(subscriber * 0x9E3779B97F4A7C15ULL);
+    return address_index != kNoIndex && pool.has_room(address_index);
+  }
+  const ReservationRow row = state_.reservations.load(subscriber).row;
+  const std::uint32_t address_index = pool.get_address_index(pool.get_block(row.sets[0].group));
+  return row.has_empty_set() || policy.get_recovery().is_active(now) ||
+         address_index >= policy.get_address_count() ||
+         policy.get_address_state(address_index) != AddressState::kActive;
+}
+
+bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, GroupTimeMs now) {
+  const NatState& state = executor.get_state();
+  const PortPool& pool = state.pool;
+  const auto release_if_spare = [&](std::uint32_t block) {
+    if (block < pool.get_block_count() && pool.is_spare(block)) executor.release_block(block, now);
+  };
+  for (const StaticMapping& mapping : policy.get_data().added_mappings) {
+    if (!executor.has_space_for_creation()) return false;
+    const std::uint32_t block = pool.find_block(policy, mapping.external);
+    release_if_spare(block);
+    const auto subscriber = state.numbering.find_index(mapping.inside.address);
+    if (!subscriber) continue;
+    for (const ReservedPorts& set : state.reservations.load(*subscriber).row.sets) {
+      const std::uint32_t reserved_block = pool.get_block(set.group);
+      if (set.bits != 0 &&
+          pool.get_address_index(reserved_block) != policy.find_address_index(mapping.external.address)) {
+        release_if_spare(reserved_block);
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace ftnat::nat

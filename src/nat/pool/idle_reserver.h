@@ -1,0 +1,49 @@
+// Gives reserved ports to the subscribers that send nothing, so that their next connection does not wait for
+// a disk, and returns the spare blocks that a reload has made unusable, or that a recovery quarantine kept
+// from giving way. Like the Sweeper it only creates inputs.
+#pragma once
+
+#include "nat/translate/executor.h"
+
+namespace ftnat::nat {
+
+// Each of share_count reservers passes over its share of the addresses, then of the subscribers. A pass
+// starts with each new policy, at the end of a recovery quarantine, and again every minute, since the pool
+// may have room again.
+class IdleReserver {
+ public:
+  IdleReserver(Executor& executor, std::size_t share_index, std::size_t share_count);
+
+  [[nodiscard]] bool is_due(GroupTimeMs now) const { return now != paced_time_ms_ || credit_ >= 1; }
+  // Does some microseconds of work.
+  void run_step(GroupTimeMs now);
+
+ private:
+  struct Range {
+    std::uint32_t next = 0;
+    std::uint32_t end = 0;
+  };
+
+  [[nodiscard]] Range get_share(std::uint32_t count) const;
+  [[nodiscard]] bool may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const;
+  // Returns false at the end of the pass.
+  bool visit_next(GroupTimeMs now);
+
+  Executor& executor_;
+  NatState& state_;
+  std::size_t share_index_;
+  std::size_t share_count_;
+  GroupTimeMs paced_time_ms_ = 0;
+  double credit_ = 0;
+  BatchIndex policy_batch_ = 0;
+  bool is_in_quarantine_ = false;
+  GroupTimeMs next_pass_ms_ = 0;
+  Range addresses_;
+  Range subscribers_;
+};
+
+// Returns the spare blocks that would keep the static mappings that `policy` adds from their external ports,
+// or pair their subscribers with another address. Returns false, and must be repeated, if the stream is full.
+bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, GroupTimeMs now);
+
+}  // namespace ftnat::nat

@@ -1,0 +1,280 @@
+#include "nat/pool/port_pool.h"
+
+#include "base/hash.h"
+
+namespace ftnat::nat {
+namespace {
+
+constexpr std::uint32_t kWordBits = 64;
+constexpr int kProbeCount = 8;
+constexpr std::uint64_t kHashMultiplier = 0xD1342543DE82EF95ULL;
+
+std::uint32_t count_words(std::uint32_t bit_count) { return (bit_count + kWordBits - 1) / kWordBits; }
+
+std::uint64_t get_bit(std::uint32_t index) { return std::uint64_t{1} << (index % kWordBits); }
+
+// The first set bit at or after `start`, wrapping at bit_count, in the words that get_word(index) returns.
+template <class GetWord>
+std::uint32_t find_set_bit(std::uint32_t start, std::uint32_t bit_count, GetWord get_word) {
+  const std::uint32_t word_count = count_words(bit_count);
+  std::uint64_t mask = ~(get_bit(start) - 1);
+  std::uint32_t index = start / kWordBits;
+  for (std::uint32_t step = 0; step <= word_count; ++step) {
+    const std::uint64_t word = get_word(index) & mask;
+    const std::uint32_t bit = index * kWordBits + std::countr_zero(word);
+    if (word != 0 && bit < bit_count) return bit;
+    index = index + 1 == word_count ? 0 : index + 1;
+    mask = UINT64_MAX;
+  }
+  return kNoIndex;
+}
+
+std::size_t get_max_block_count(const NatLayout& layout) {
+  return std::size_t{Policy::get_max_address_count(layout)} * (kDynamicPortCount / layout.port_block_size);
+}
+
+}  // namespace
+
+// The tables reserve address space for the largest pool, so that a reload can add addresses.
+PortPool::PortPool(const NatLayout& layout, log::CaptureSet& captures)
+    : addresses(kAddressTable, Policy::get_max_address_count(layout), captures),
+      blocks(kBlockTable, get_max_block_count(layout), captures),
+      quarantined_ports(kQuarantineTable, get_max_block_count(layout) * count_words(layout.port_block_size),
+                        captures),
+      quarantines(get_max_block_count(layout)),
+      block_size_(layout.port_block_size),
+      blocks_per_address_(kDynamicPortCount / block_size_),
+      groups_per_block_(count_words(block_size_)),
+      address_word_count_(count_words(blocks_per_address_)),
+      large_bitmaps_(count_large_bitmap_words(get_max_block_count(layout))),
+      block_bits_(std::size_t{Policy::get_max_address_count(layout)} * address_word_count_),
+      available_addresses_(kMaxExternalAddressCount / kWordBits) {}
+
+void PortPool::install_policy(const Policy& policy, const Policy* previous) {
+  if (previous != nullptr) reserve_static_blocks(*previous, false);
+  reserve_static_blocks(policy, true);
+  policy_ = &policy;
+  address_count_.set(std::max(get_address_count(), policy.get_address_count()));
+  if (policy.get_recovery().end_tick != kNoTick)
+    quarantined_group_count_.set(get_block_count() * groups_per_block_);
+  active_addresses_.clear();
+  for (std::uint32_t index = 0; index < get_address_count(); ++index) {
+    update_availability(index);
+    if (index < policy.get_address_count() && policy.get_address_state(index) == AddressState::kActive)
+      active_addresses_.push_back(index);
+  }
+}
+
+void PortPool::reserve_static_blocks(const Policy& policy, bool is_reserved) {
+  for (const StaticMapping& mapping : policy.get_settings().static_mappings) {
+    const std::uint32_t block = find_block(policy, mapping.external);
+    if (block == kNoIndex || std::exchange(blocks.get_derived(block).is_reserved, is_reserved) == is_reserved)
+      continue;
+    addresses.get_derived(get_address_index(block)).static_block_count += is_reserved ? 1 : -1;
+    flip_used_bit(block);
+  }
+}
+
+void PortPool::prefault(const Policy& policy) const {
+  const std::size_t block_count = std::size_t{policy.get_address_count()} * blocks_per_address_;
+  addresses.prefault(policy.get_address_count());
+  blocks.prefault(block_count);
+  if (policy.get_recovery().end_tick != kNoTick) quarantined_ports.prefault(block_count * groups_per_block_);
+  quarantines.prefault(block_count);
+  large_bitmaps_.prefault(count_large_bitmap_words(block_count));
+  block_bits_.prefault(std::size_t{policy.get_address_count()} * address_word_count_);
+}
+
+void PortPool::clear() {
+  addresses.clear(get_address_count());
+  blocks.clear(get_block_count());
+  quarantined_ports.clear(get_quarantined_group_count());
+  quarantined_group_count_.set(0);
+  quarantines.clear(get_block_count());
+  large_bitmaps_.clear(count_large_bitmap_words(get_block_count()));
+  block_bits_.clear(std::size_t{get_address_count()} * address_word_count_);
+  available_addresses_.clear(count_words(get_address_count()));
+  address_count_.set(0);
+  active_addresses_.clear();
+  policy_ = nullptr;
+}
+
+std::size_t PortPool::estimate_size_bytes(std::size_t address_count) const {
+  const std::size_t block_count = address_count * blocks_per_address_;
+  return block_count * (blocks.get_slot_bytes() + sizeof(Tick)) +
+         count_large_bitmap_words(block_count) * sizeof(std::uint64_t);
+}
+
+std::uint32_t PortPool::find_block(const Policy& policy, Endpoint external) const {
+  const auto address_index = policy.find_address_index(external.address);
+  if (!address_index || external.port < kFirstDynamicPort) return kNoIndex;
+  const std::uint32_t offset = (external.port - kFirstDynamicPort) / block_size_;
+  return offset < blocks_per_address_ ? *address_index * blocks_per_address_ + offset : kNoIndex;
+}
+
+// The availability bits are relaxed: hints, except under the address's lock, which orders them.
+void PortPool::update_availability(std::uint32_t address_index) {
+  const bool has_free_block = address_index < policy_->get_address_count() &&
+                              policy_->get_address_state(address_index) == AddressState::kActive &&
+                              count_used_blocks(address_index) < blocks_per_address_;
+  if (has_free_block == is_available(address_index)) return;
+  available_addresses_[address_index / kWordBits].fetch_xor(get_bit(address_index),
+                                                            std::memory_order_relaxed);
+}
+
+bool PortPool::is_available(std::uint32_t address_index) const {
+  return (available_addresses_[address_index / kWordBits].load(std::memory_order_relaxed) &
+          get_bit(address_index)) != 0;
+}
+
+// Each available address is as likely as any other, unless nearly all active ones are full.
+std::uint32_t PortPool::choose_candidate(std::uint64_t hash) const {
+  std::uint32_t index = kNoIndex;
+  for (int probe = 0; probe < kProbeCount; ++probe, hash = hash * kHashMultiplier + 1) {
+    index = active_addresses_[reduce_hash(hash, active_addresses_.size())];
+    if (is_available(index)) return index;
+  }
+  return find_set_bit(index, get_address_count(), [this](std::uint32_t word) {
+    return available_addresses_[word].load(std::memory_order_relaxed);
+  });
+}
+
+// The emptier of two candidates, which keeps the addresses evenly loaded and leaves each room to grow.
+std::uint32_t PortPool::choose_address(std::uint64_t hash) const {
+  if (active_addresses_.empty()) return kNoIndex;
+  const std::uint32_t first = choose_candidate(hash);
+  const std::uint32_t second = first == kNoIndex ? kNoIndex : choose_candidate(std::rotl(hash, 32));
+  if (second == kNoIndex) return first;
+  const auto count_blocks = [this](std::uint32_t index) {
+    return addresses.get_derived(index).owned_block_count.get();
+  };
+  return count_blocks(second) < count_blocks(first) ? second : first;
+}
+
+void PortPool::flip_used_bit(std::uint32_t block) {
+  const std::uint32_t offset = block % blocks_per_address_;
+  get_block_bits(get_address_index(block))[offset / kWordBits].used ^= get_bit(offset);
+}
+
+// The spare bits are relaxed: hints, which a transaction checks against the block's row.
+void PortPool::set_spare_bit(std::uint32_t block, bool is_spare) {
+  const std::uint32_t offset = block % blocks_per_address_;
+  std::atomic<std::uint64_t>& word = get_block_bits(get_address_index(block))[offset / kWordBits].spare;
+  if (((word.load(std::memory_order_relaxed) & get_bit(offset)) != 0) != is_spare)
+    word.fetch_xor(get_bit(offset), std::memory_order_relaxed);
+}
+
+bool PortPool::is_spare(std::uint32_t block) const {
+  const BlockRow row = blocks.load(block).row;
+  return row.owner != 0 && row.quarantine_end_tick == kNoTick &&
+         blocks.get_derived(block).port_count.get() == 0;
+}
+
+std::uint32_t PortPool::find_spare_block(std::uint32_t address_index, std::uint64_t hash) const {
+  const BlockBits* bits = get_block_bits(address_index);
+  const std::uint32_t offset =
+      find_set_bit(reduce_hash(hash, blocks_per_address_), blocks_per_address_,
+                   [bits](std::uint32_t word) { return bits[word].spare.load(std::memory_order_relaxed); });
+  return offset == kNoIndex ? kNoIndex : address_index * blocks_per_address_ + offset;
+}
+
+std::uint32_t PortPool::count_spare_blocks(std::uint32_t address_index) const {
+  std::uint32_t count = 0;
+  for (const BlockBits& bits : std::span(get_block_bits(address_index), address_word_count_))
+    count += std::popcount(bits.spare.load(std::memory_order_relaxed));
+  return count;
+}
+
+std::uint32_t PortPool::count_used_blocks(std::uint32_t address_index) const {
+  const AddressUsage& usage = addresses.get_derived(address_index);
+  return usage.owned_block_count.get() + usage.static_block_count;
+}
+
+std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64_t hash) const {
+  if (!is_available(address_index)) return kNoIndex;
+  const std::uint32_t start = reduce_hash(hash, blocks_per_address_);
+  const std::uint32_t first_block = address_index * blocks_per_address_;
+  prefetch_for_write(blocks.locate(first_block + start));  // The likely result, during the bitmap's miss.
+  const BlockBits* bits = get_block_bits(address_index);
+  const std::uint32_t offset =
+      find_set_bit(start, blocks_per_address_, [bits](std::uint32_t word) { return ~bits[word].used; });
+  return offset == kNoIndex ? kNoIndex : first_block + offset;
+}
+
+std::uint16_t PortPool::get_port(std::uint32_t group, std::uint32_t bit) const {
+  const std::uint32_t block = get_block(group);
+  return get_first_port(block) + (group - block * groups_per_block_) * kWordBits + bit;
+}
+
+std::uint64_t PortPool::get_unbound_ports(std::uint32_t group) const {
+  const std::uint32_t port_count = block_size_ - (group - get_block(group) * groups_per_block_) * kWordBits;
+  return ~get_bound_ports(group) & (port_count >= kWordBits ? UINT64_MAX : get_bit(port_count) - 1);
+}
+
+void PortPool::delay_release(std::uint32_t block, Tick end_tick, BatchIndex batch, std::size_t writer) {
+  BlockRow row = blocks.load(block).row;
+  if (is_spare(block)) set_spare_bit(block, false);
+  row.quarantine_end_tick = std::max(row.quarantine_end_tick, end_tick);
+  blocks.store(block, row, batch, writer);
+  quarantines.schedule(block, row.quarantine_end_tick);
+}
+
+bool PortPool::is_port_used(std::uint32_t block, std::uint16_t port) const {
+  const std::uint32_t offset = port - get_first_port(block);
+  return (get_bitmap(block)[offset / kWordBits].get() & get_bit(offset)) != 0;
+}
+
+OptionalIndex& PortPool::find_list_position(SubscriberUsage& subscriber, std::uint32_t block) const {
+  OptionalIndex* position = &subscriber.first_open_block;
+  while (position->get() < block) position = &blocks.get_derived(position->get()).next_open_block;
+  return *position;
+}
+
+void PortPool::insert_open_block(SubscriberUsage& subscriber, std::uint32_t block) const {
+  OptionalIndex& position = find_list_position(subscriber, block);
+  blocks.get_derived(block).next_open_block.set(position.get());
+  position.set(block);
+}
+
+void PortPool::remove_open_block(SubscriberUsage& subscriber, std::uint32_t block) const {
+  find_list_position(subscriber, block).set(blocks.get_derived(block).next_open_block.get());
+}
+
+void PortPool::link_block(SubscriberUsage& subscriber, std::uint32_t block) {
+  insert_open_block(subscriber, block);
+  subscriber.block_count.add();
+  addresses.get_derived(get_address_index(block)).owned_block_count.add();
+  flip_used_bit(block);
+  update_spare_bit(block);
+  update_availability(get_address_index(block));
+}
+
+void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
+  remove_open_block(subscriber, block);
+  subscriber.block_count.subtract();
+  addresses.get_derived(get_address_index(block)).owned_block_count.subtract();
+  flip_used_bit(block);
+  set_spare_bit(block, false);
+  update_availability(get_address_index(block));
+}
+
+void PortPool::link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port) {
+  const std::uint32_t offset = port - get_first_port(block);
+  if (is_spare(block)) set_spare_bit(block, false);
+  get_bitmap(block)[offset / kWordBits].add(get_bit(offset));
+  subscriber.port_count.add();
+  auto& port_count = blocks.get_derived(block).port_count;
+  port_count.add();
+  if (port_count.get() == block_size_) remove_open_block(subscriber, block);
+}
+
+void PortPool::unlink_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port) {
+  const std::uint32_t offset = port - get_first_port(block);
+  get_bitmap(block)[offset / kWordBits].subtract(get_bit(offset));
+  subscriber.port_count.subtract();
+  auto& port_count = blocks.get_derived(block).port_count;
+  if (port_count.get() == block_size_) insert_open_block(subscriber, block);
+  port_count.subtract();
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,172 @@
+// The external ports that all workers share. Each address has ports 1024 to 65535, cut into blocks. A
+// subscriber takes whole blocks from one address, and ports from its own blocks; a port serves one protocol
+// at a time.
+//
+// A block whose last port was freed stays with its subscriber, who may use it again, until its quarantine
+// ends (RFC 6888 REQ-8). Only taking and returning a block need the address's lock; the rest needs the
+// subscriber's.
+//
+// A spare block was taken for reserved ports (port_reservations.h) and has never had a mapping. Spare blocks
+// fill an address up to one half at most. Beyond that, each block that a mapping needs replaces one of them.
+//
+// A group is up to 64 adjacent ports of one block, and sets of ports are bitmaps of one group.
+#pragma once
+
+#include "nat/policy/policy.h"
+#include "nat/state/expiry_schedule.h"
+#include "nat/state/subscriber.h"
+
+namespace ftnat::nat {
+
+struct AddressRow {
+  std::uint64_t sequence;  // The number of records that have changed which of its blocks are owned.
+};
+
+struct AddressUsage {
+  SpinLock lock;
+  Relaxed<std::uint32_t> owned_block_count;
+  std::uint32_t static_block_count;      // Blocks that contain the port of a static mapping.
+  std::array<std::uint8_t, 24> padding;  // Gives each address its own cache line.
+};
+
+struct BlockRow {
+  std::uint32_t owner : 32 - RecoveryQuarantine::kGenerationBitCount;  // 1 + the subscriber; 0: free.
+  std::uint32_t generation : RecoveryQuarantine::kGenerationBitCount;  // See recovery_quarantine.h.
+  // The block is not returned before then. kNoTick until its last port has been freed for the first time.
+  Tick quarantine_end_tick;
+};
+static_assert(sizeof(BlockRow) == 8 &&
+              kMaxSubscriberCount >> (32 - RecoveryQuarantine::kGenerationBitCount) == 0);
+
+struct BlockUsage {
+  OptionalIndex next_open_block;
+  Relaxed<std::uint16_t> port_count;
+  bool is_reserved;
+  Relaxed<std::uint64_t> bitmap;  // The ports in use, if the block has at most 64.
+};
+
+struct QuarantineRow {
+  std::uint64_t bits;  // See recovery_quarantine.h.
+};
+
+class PortPool {
+ public:
+  PortPool(const NatLayout& layout, log::CaptureSet& captures);
+
+  // Adopts the addresses and static mappings of `policy` in place of those of `previous`, which may be null.
+  void install_policy(const Policy& policy, const Policy* previous);
+  void prefault(const Policy& policy) const;
+  void clear();
+  [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
+
+  [[nodiscard]] std::uint32_t get_block_size() const { return block_size_; }
+  [[nodiscard]] std::uint32_t get_blocks_per_address() const { return blocks_per_address_; }
+  [[nodiscard]] std::uint32_t get_address_count() const { return address_count_.get(); }
+  [[nodiscard]] std::uint32_t get_block_count() const { return get_address_count() * blocks_per_address_; }
+  [[nodiscard]] std::uint32_t get_address_index(std::uint32_t block) const {
+    return block / blocks_per_address_;
+  }
+  [[nodiscard]] std::uint16_t get_first_port(std::uint32_t block) const {
+    return kFirstDynamicPort + block % blocks_per_address_ * block_size_;
+  }
+  [[nodiscard]] std::uint32_t get_groups_per_block() const { return groups_per_block_; }
+  [[nodiscard]] std::uint32_t get_first_group(std::uint32_t block) const { return block * groups_per_block_; }
+  [[nodiscard]] std::uint32_t get_block(std::uint32_t group) const {
+    return groups_per_block_ == 1 ? group : group / groups_per_block_;
+  }
+  [[nodiscard]] std::uint16_t get_port(std::uint32_t group, std::uint32_t bit) const;
+  // The slots of quarantined_ports that may be in use: none until the first recovery.
+  [[nodiscard]] std::uint32_t get_quarantined_group_count() const { return quarantined_group_count_.get(); }
+  // The block that contains `external`, or kNoIndex.
+  [[nodiscard]] std::uint32_t find_block(const Policy& policy, Endpoint external) const;
+  // The subscriber that owns `block`, or kNoIndex.
+  [[nodiscard]] std::uint32_t get_owner(std::uint32_t block) const {
+    return blocks.load(block).row.owner - 1;
+  }
+
+  // These seven take no lock, so what depends on them is logged as an input.
+  // An active address with a free block, or kNoIndex.
+  [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash) const;
+  [[nodiscard]] bool is_available(std::uint32_t address_index) const;
+  // Whether at most half of the address would be in use with one more block.
+  [[nodiscard]] bool has_room(std::uint32_t address_index) const {
+    return 2 * (count_used_blocks(address_index) + 1) <= blocks_per_address_;
+  }
+  [[nodiscard]] bool is_above_half(std::uint32_t address_index) const {
+    return 2 * count_used_blocks(address_index) > blocks_per_address_;
+  }
+  [[nodiscard]] bool is_spare(std::uint32_t block) const;
+  // The first spare block of the address at or after an offset that `hash` chooses, or kNoIndex.
+  [[nodiscard]] std::uint32_t find_spare_block(std::uint32_t address_index, std::uint64_t hash) const;
+  [[nodiscard]] std::uint32_t count_spare_blocks(std::uint32_t address_index) const;
+
+  // A free block of the address, whose lock the caller holds, or kNoIndex.
+  [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash) const;
+  // The block after `block` in its owner's list of blocks with an unbound port, or kNoIndex.
+  [[nodiscard]] std::uint32_t get_next_open_block(std::uint32_t block) const {
+    return blocks.get_derived(block).next_open_block.get();
+  }
+  [[nodiscard]] std::uint64_t get_bound_ports(std::uint32_t group) const {
+    return groups_per_block_ == 1 ? blocks.get_derived(group).bitmap.get() : large_bitmaps_[group].get();
+  }
+  [[nodiscard]] std::uint64_t get_unbound_ports(std::uint32_t group) const;
+  [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
+  // Keeps `block` with its owner, whose lock the caller holds, until end_tick at least.
+  void delay_release(std::uint32_t block, Tick end_tick, BatchIndex batch, std::size_t writer);
+
+  // These five keep the derived state in step with the rows.
+  void update_spare_bit(std::uint32_t block) { set_spare_bit(block, is_spare(block)); }
+  void link_block(SubscriberUsage& subscriber, std::uint32_t block);
+  void unlink_block(SubscriberUsage& subscriber, std::uint32_t block);
+  void link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port);
+  void unlink_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port);
+
+  log::RowTable<AddressRow, AddressUsage> addresses;
+  log::RowTable<BlockRow, BlockUsage> blocks;
+  log::RowTable<QuarantineRow> quarantined_ports;  // By group.
+  ExpirySchedule quarantines;                      // By block.
+
+ private:
+  // A bit for each of 64 blocks of one address.
+  struct BlockBits {
+    std::uint64_t used;  // Owned, or containing a static mapping. Under the address's lock.
+    std::atomic<std::uint64_t> spare;
+  };
+
+  [[nodiscard]] Relaxed<std::uint64_t>* get_bitmap(std::uint32_t block) const {
+    return groups_per_block_ == 1 ? &blocks.get_derived(block).bitmap
+                                  : &large_bitmaps_[std::size_t{block} * groups_per_block_];
+  }
+  [[nodiscard]] std::size_t count_large_bitmap_words(std::size_t block_count) const {
+    return groups_per_block_ == 1 ? 0 : block_count * groups_per_block_;
+  }
+  // The blocks of the address that are owned or contain a static mapping.
+  [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
+  [[nodiscard]] BlockBits* get_block_bits(std::uint32_t address_index) const {
+    return &block_bits_[std::size_t{address_index} * address_word_count_];
+  }
+  void flip_used_bit(std::uint32_t block);
+  void set_spare_bit(std::uint32_t block, bool is_spare);
+  [[nodiscard]] std::uint32_t choose_candidate(std::uint64_t hash) const;
+  // The list element that points to the first open block at or after `block`.
+  [[nodiscard]] OptionalIndex& find_list_position(SubscriberUsage& subscriber, std::uint32_t block) const;
+  void insert_open_block(SubscriberUsage& subscriber, std::uint32_t block) const;
+  void remove_open_block(SubscriberUsage& subscriber, std::uint32_t block) const;
+  void reserve_static_blocks(const Policy& policy, bool is_reserved);
+  void update_availability(std::uint32_t address_index);
+
+  std::uint32_t block_size_;
+  std::uint32_t blocks_per_address_;
+  std::uint32_t groups_per_block_;
+  std::uint32_t address_word_count_;
+  Relaxed<std::uint32_t> address_count_;
+  Relaxed<std::uint32_t> quarantined_group_count_;
+  const Policy* policy_ = nullptr;
+  LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;
+  LargeArray<BlockBits> block_bits_;
+  std::vector<std::uint32_t> active_addresses_;
+  LargeArray<std::atomic<std::uint64_t>>
+      available_addresses_;  // A bit for each active address with a free block.
+};
+
+}  // namespace ftnat::nat

@@ -1,0 +1,66 @@
+// The ports that a subscriber's next mappings will take (journal/power-loss.md).
+//
+// No packet leaves from a port until two disks have a record that sets the port aside for its subscriber. So
+// whatever a power loss erases, the recovered state knows every port that may be in use, and who has it. The
+// record is written ahead of the need, so that a packet almost never waits for it.
+//
+// Example: a subscriber has two sets of 8 ports. Its next 8 mappings empty the first set. The second moves
+// up, and a new one is reserved behind it, which has the time of 8 mappings to reach the disks.
+#pragma once
+
+#include "nat/state/expiry_schedule.h"
+#include "nat/state/subscriber.h"
+
+namespace ftnat::nat {
+
+struct ReservedPorts {
+  std::uint64_t bits;  // Ports of the group. 0: the set is empty.
+  std::uint32_t group;
+  std::uint32_t batch_low_bits;  // Of the batch that reserved them.
+
+  // A batch that is not before the one that reserved them. row_batch is that of the row's last change.
+  [[nodiscard]] BatchIndex get_batch(BatchIndex row_batch) const {
+    return row_batch - static_cast<std::uint32_t>(row_batch - batch_low_bits);
+  }
+};
+
+struct ReservationRow {
+  static constexpr std::uint32_t kMinSetSize = 8;
+  static constexpr std::uint32_t kMaxSetSize = 64;
+
+  std::array<ReservedPorts, 2> sets;  // The older one first.
+  // The last batch that bound a port before its reservation was on the disks, or with none.
+  BatchIndex unsynced_batch;
+  Tick refill_tick;        // When a set was last reserved.
+  std::uint32_t set_size;  // Follows the subscriber's rate.
+
+  [[nodiscard]] bool has_empty_set() const { return sets[1].bits == 0; }
+  [[nodiscard]] std::uint32_t count_ports() const {
+    return std::popcount(sets[0].bits) + std::popcount(sets[1].bits);
+  }
+  [[nodiscard]] std::uint64_t get_ports(std::uint32_t group) const {
+    return (sets[0].group == group ? sets[0].bits : 0) | (sets[1].group == group ? sets[1].bits : 0);
+  }
+  // For hashes and digests. Like a row's own batch, these batches only tell a primary what to wait for.
+  [[nodiscard]] ReservationRow copy_without_batches() const {
+    return {{{{sets[0].bits, sets[0].group}, {sets[1].bits, sets[1].group}}}, 0, refill_tick, set_size};
+  }
+  void remove_empty_sets() {
+    if (sets[1].bits == 0) sets[1] = {};
+    if (sets[0].bits == 0) sets[0] = std::exchange(sets[1], {});
+  }
+  // Starts a refill at `now`: scales set_size so that a set lasts about four seconds.
+  void adapt_set_size(GroupTimeMs now) {
+    constexpr Tick kTargetTickCount = 4000 / kTickMs;
+    const Tick tick = std::max(get_current_tick(now), refill_tick);
+    const Tick elapsed_count = std::max(tick - std::exchange(refill_tick, tick), kTargetTickCount / 2);
+    set_size = std::clamp(std::min(set_size, kMaxSetSize) * kTargetTickCount / elapsed_count, kMinSetSize,
+                          kMaxSetSize);
+  }
+};
+static_assert(sizeof(ReservationRow) == 48);
+
+// By subscriber, and under its lock.
+using ReservationTable = log::RowTable<ReservationRow>;
+
+}  // namespace ftnat::nat

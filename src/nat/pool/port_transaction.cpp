@@ -1,0 +1,280 @@
+#include "nat/pool/port_transaction.h"
+
+#define XXH_INLINE_ALL  // For keys of a fixed size.
+#include <xxhash.h>
+
+#include "nat/pool/recovery_quarantine.h"
+
+namespace ftnat::nat {
+namespace {
+
+constexpr int kAddressAttemptCount = 4;
+
+// Another hash, for the next choice of one record.
+std::uint64_t advance_hash(std::uint64_t hash) { return XXH3_64bits(&hash, sizeof hash); }
+
+std::uint64_t choose_bits(std::uint64_t bits, int count, std::uint64_t hash) {
+  if (std::popcount(bits) <= count) return bits;
+  std::uint64_t chosen_bits = 0;
+  for (; count > 0; --count) {
+    hash = advance_hash(hash);
+    chosen_bits |= std::uint64_t{1} << choose_bit(bits & ~chosen_bits, hash);
+  }
+  return chosen_bits;
+}
+
+}  // namespace
+
+std::uint64_t compute_port_hash(const Policy& policy, Endpoint inside, std::uint32_t subscriber_sequence) {
+  return policy.compute_keyed_hash(std::uint64_t{inside.address.value} << 32 | subscriber_sequence,
+                                   inside.port);
+}
+
+std::uint32_t choose_bit(std::uint64_t bits, std::uint64_t hash) {
+  for (auto rank = reduce_hash(hash << 32, std::popcount(bits)); rank > 0; --rank) bits &= bits - 1;
+  return std::countr_zero(bits);
+}
+
+// Leaves out the ports that a new mapping may not take.
+void PortTransaction::load_reservations() {
+  const Policy& policy = get_policy();
+  if (subscriber_.paired_address > policy.get_address_count() ||
+      (subscriber_.paired_address != 0 &&
+       policy.get_address_state(subscriber_.paired_address - 1) != AddressState::kActive)) {
+    subscriber_.paired_address = 0;  // Its address is draining.
+  }
+  const auto [row, batch] = state_.reservations.load(record_.subscriber);
+  reservations_ = row;
+  for (ReservedPorts& set : reservations_.sets) {
+    if (set.bits == 0) continue;
+    const std::uint32_t block = pool_.get_block(set.group);
+    const bool is_usable = pool_.get_address_index(block) == subscriber_.paired_address - 1 &&
+                           pool_.get_owner(block) == record_.subscriber;
+    set.bits &= is_usable ? get_free_ports(set.group) : 0;
+  }
+  reservations_.remove_empty_sets();
+  old_set_count_ = reservations_.sets[0].bits == 0 ? 0 : reservations_.has_empty_set() ? 1 : 2;
+  if (old_set_count_ > 0) reservation_batch_ = reservations_.sets[0].get_batch(batch);
+  has_loaded_reservations_ = true;
+}
+
+std::uint64_t PortTransaction::get_free_ports(std::uint32_t group) const {
+  return pool_.get_unbound_ports(group) & ~get_quarantined_ports(state_, group, record_.time_ms);
+}
+
+// Free ports that are not reserved: those of the first group with expected_count, or else of the group with
+// the most. The subscriber's blocks come in index order, so that the later ones can drain. It searches
+// max_block_count of the open ones at most.
+PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash, int expected_count,
+                                                             std::uint32_t max_block_count) const {
+  GroupPorts best;
+  const auto search_block = [&](std::uint32_t block) {
+    const std::uint32_t group_count = pool_.get_groups_per_block();
+    const std::size_t start = reduce_hash(std::rotl(hash, 48), group_count);
+    for (std::uint32_t step = 0; step < group_count && std::popcount(best.bits) < expected_count; ++step) {
+      const std::uint32_t group = pool_.get_first_group(block) + (start + step) % group_count;
+      const std::uint64_t bits = get_free_ports(group) & ~reservations_.get_ports(group);
+      if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
+    }
+  };
+  for (std::uint32_t block = get_usage().first_open_block.get();
+       block != kNoIndex && max_block_count > 0 && std::popcount(best.bits) < expected_count;
+       block = pool_.get_next_open_block(block)) {
+    if (pool_.get_address_index(block) != subscriber_.paired_address - 1) continue;
+    search_block(block);
+    --max_block_count;
+  }
+  if (block_ != kNoIndex) search_block(block_);
+  return best;
+}
+
+// How many of the paired address's open blocks would hold their mappings and one more. A large subscriber
+// keeps an eighth of its blocks besides, or its sets would have a port or two.
+std::uint32_t PortTransaction::count_needed_open_blocks() const {
+  std::uint32_t port_count = 0;
+  for (std::uint32_t block = get_usage().first_open_block.get(); block != kNoIndex;
+       block = pool_.get_next_open_block(block)) {
+    if (pool_.get_address_index(block) == subscriber_.paired_address - 1)
+      port_count += pool_.blocks.get_derived(block).port_count.get();
+  }
+  return port_count / pool_.get_block_size() + 1 + get_usage().block_count.get() / 8;
+}
+
+packet::DropReason PortTransaction::plan_binding(bool is_replay) {
+  const packet::FlowKey& key = record_.input.key;
+  load_reservations();
+  const std::uint64_t hash =
+      compute_port_hash(get_policy(), {key.local_address, key.local_port}, subscriber_.sequence);
+  ReservedPorts& set = reservations_.sets[0];
+  GroupPorts ports = set.bits != 0 ? GroupPorts{set.group, set.bits} : find_free_ports(hash, 1);
+  if (ports.bits == 0) {
+    if (const packet::DropReason reason = plan_block(hash, is_replay); reason != packet::DropReason::kNone)
+      return reason;
+    ports = find_free_ports(hash, 1);
+  }
+  const std::uint32_t bit = choose_bit(ports.bits, hash);
+  set.bits &= ~(std::uint64_t{1} << bit);
+  reservations_.remove_empty_sets();
+  external_ = {get_policy().get_address(subscriber_.paired_address - 1), pool_.get_port(ports.group, bit)};
+  bound_block_ = pool_.get_block(ports.group);
+  return packet::DropReason::kNone;
+}
+
+// A subscriber never reserves more ports than its quota has left, nor takes a block for them that the quota
+// could not fill. On a crowded address it reserves none in the blocks that its mappings do not need, so that
+// those drain. A recovery quarantine suspends that, since it leaves fewer ports in each block.
+bool PortTransaction::plan_reservation(bool is_replay) {
+  load_reservations();
+  reservations_.adapt_set_size(record_.time_ms);
+  const std::int64_t quota = get_policy().get_settings().max_ports_per_subscriber;
+  std::uint64_t hash = compute_port_hash(get_policy(), {state_.numbering.get_address(record_.subscriber), 0},
+                                         subscriber_.sequence);
+  bool may_take_block = std::int64_t{get_usage().block_count.get()} * pool_.get_block_size() < quota;
+  if (!is_replay) {
+    record_.is_address_crowded = get_usage().block_count.get() > 1 && subscriber_.paired_address != 0 &&
+                                 !get_policy().get_recovery().is_active(record_.time_ms) &&
+                                 pool_.is_above_half(subscriber_.paired_address - 1);
+  }
+  const std::uint32_t max_block_count = record_.is_address_crowded ? count_needed_open_blocks() : UINT32_MAX;
+  bool has_reserved = false;
+  for (ReservedPorts& set : std::span(reservations_.sets).subspan(old_set_count_)) {
+    const auto count = static_cast<int>(
+        std::min<std::int64_t>({reservations_.set_size, pool_.get_block_size(),
+                                quota - get_usage().port_count.get() - reservations_.count_ports()}));
+    if (count <= 0) break;
+    const int expected_count = (count + 1) / 2;
+    GroupPorts ports = find_free_ports(hash, expected_count, max_block_count);
+    if (std::popcount(ports.bits) < expected_count && std::exchange(may_take_block, false) &&
+        plan_spare_block(hash, is_replay)) {
+      ports = find_free_ports(hash, std::popcount(ports.bits) + 1);
+    }
+    if (ports.bits == 0) break;
+    set = {choose_bits(ports.bits, count, hash), ports.group};
+    hash = advance_hash(~hash);
+    has_reserved = true;
+  }
+  return has_reserved;
+}
+
+std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay) const {
+  if (subscriber_.paired_address != 0) return subscriber_.paired_address - 1;
+  if (is_replay) return get_policy().find_address_index(record_.pool.external_address).value_or(kNoIndex);
+  const auto static_index =
+      get_policy().find_static_address_index(state_.numbering.get_address(record_.subscriber));
+  if (static_index && pool_.is_available(*static_index)) return *static_index;
+  return pool_.choose_address(advance_hash(hash));
+}
+
+packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_replay) {
+  // RFC 7857 section 4: a full paired address does not spill.
+  if (subscriber_.paired_address != 0) {
+    return try_take_block(subscriber_.paired_address - 1, hash, false)
+               ? packet::DropReason::kNone
+               : packet::DropReason::kAddressExhausted;
+  }
+  // Another worker can take an address's last block between the choice and the lock.
+  for (int attempt = 0; attempt < kAddressAttemptCount; ++attempt) {
+    const std::uint32_t address_index = choose_address(hash, is_replay);
+    if (address_index == kNoIndex) break;
+    if (try_take_block(address_index, hash, false)) return packet::DropReason::kNone;
+  }
+  return packet::DropReason::kPoolExhausted;
+}
+
+bool PortTransaction::plan_spare_block(std::uint64_t hash, bool is_replay) {
+  const std::uint32_t address_index = choose_address(hash, is_replay);
+  // The unlocked test for room is an input, which the record's size logs.
+  return address_index != kNoIndex &&
+         (is_replay ? record_.has_pool_access() : pool_.has_room(address_index)) &&
+         try_take_block(address_index, hash, true);
+}
+
+bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t hash, bool needs_room) {
+  lock_address(address_index);
+  if (!needs_room || pool_.has_room(address_index)) block_ = pool_.find_free_block(address_index, hash);
+  if (block_ == kNoIndex) {
+    address_guard_.unlock();
+    return false;
+  }
+  subscriber_.paired_address = address_index + 1;
+  return true;
+}
+
+void PortTransaction::lock_address(std::uint32_t address_index) {
+  address_guard_ = std::unique_lock(pool_.addresses.get_derived(address_index).lock);
+  const auto version = pool_.addresses.load(address_index);
+  address_ = version.row;
+  dependency_ = std::max(dependency_, version.batch);
+}
+
+bool PortTransaction::plan_release() {
+  const std::uint32_t block =
+      pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
+  if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber ||
+      pool_.blocks.get_derived(block).port_count.get() != 0 ||
+      pool_.blocks.load(block).row.quarantine_end_tick > get_current_tick(record_.time_ms) ||
+      has_quarantined_ports(state_, block, record_.time_ms)) {
+    return false;
+  }
+  load_reservations();
+  for (ReservedPorts& set : reservations_.sets) {
+    if (pool_.get_block(set.group) == block) set.bits = 0;
+  }
+  reservations_.remove_empty_sets();
+  block_ = block;
+  lock_address(pool_.get_address_index(block));
+  if (get_usage().block_count.get() == 1) subscriber_.paired_address = 0;
+  return true;
+}
+
+std::uint64_t PortTransaction::complete_record() {
+  record_.word_count = block_ == kNoIndex ? StateRecord::kShortWordCount : StateRecord::kLongWordCount;
+  if (block_ != kNoIndex) {
+    const std::uint16_t first_port = pool_.get_first_port(block_);
+    record_.pool = {get_policy().get_address(pool_.get_address_index(block_)),
+                    static_cast<std::uint32_t>(address_.sequence++),
+                    state_.numbering.get_address(record_.subscriber), first_port,
+                    static_cast<std::uint16_t>(first_port + pool_.get_block_size() - 1)};
+  }
+  if (!has_loaded_reservations_) return 0;
+  const ReservationRow row = reservations_.copy_without_batches();
+  return XXH3_64bits_withSeed(&row, sizeof row, block_);
+}
+
+void PortTransaction::apply(BatchIndex batch, std::size_t writer) {
+  if (!has_loaded_reservations_) return;
+  if (pool_.get_quarantined_group_count() != 0) {
+    const auto record_block = [&](std::uint32_t block) {
+      if (block < pool_.get_block_count() && pool_.get_owner(block) == record_.subscriber)
+        record_quarantined_ports(state_, block, record_.time_ms, batch, writer);
+    };
+    for (const ReservationRow& row : {state_.reservations.load(record_.subscriber).row, reservations_}) {
+      for (const ReservedPorts& set : row.sets)
+        record_block(set.bits != 0 ? pool_.get_block(set.group) : kNoIndex);
+    }
+    record_block(bound_block_);
+  }
+  if (block_ != kNoIndex) apply_block_change(batch, writer);
+  for (ReservedPorts& set : std::span(reservations_.sets).subspan(old_set_count_)) {
+    if (set.bits != 0) set.batch_low_bits = static_cast<std::uint32_t>(batch);
+  }
+  if (record_.waits_for_disk) reservations_.unsynced_batch = batch;
+  state_.reservations.store(record_.subscriber, reservations_, batch, writer);
+}
+
+void PortTransaction::apply_block_change(BatchIndex batch, std::size_t writer) {
+  if (record_.type == RecordType::kBlockRelease) {
+    clear_quarantined_ports(state_, block_, batch, writer);
+    pool_.unlink_block(get_usage(), block_);
+    pool_.blocks.store(block_, {}, batch, writer);
+  } else {
+    pool_.blocks.store(
+        block_, {.owner = record_.subscriber + 1, .generation = get_policy().get_recovery().generation},
+        batch, writer);
+    pool_.link_block(get_usage(), block_);
+  }
+  pool_.addresses.store(pool_.get_address_index(block_), address_, batch, writer);
+  address_guard_.unlock();
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,81 @@
+#include "nat/pool/recovery_quarantine.h"
+
+#include <bitset>
+
+namespace ftnat::nat {
+namespace {
+
+constexpr std::uint32_t kGenerationCount = 1U << RecoveryQuarantine::kGenerationBitCount;
+
+// The next generation that no owned block has, so that every block is stale however old it is.
+std::uint32_t choose_generation(const PortPool& pool, std::uint32_t previous) {
+  std::bitset<kGenerationCount> used_generations;
+  for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
+    if (const BlockRow row = pool.blocks.load(block).row; row.owner != 0)
+      used_generations.set(row.generation);
+  }
+  std::uint32_t step = 1;
+  while (step < kGenerationCount - 1 && used_generations[(previous + step) % kGenerationCount]) ++step;
+  return (previous + step) % kGenerationCount;
+}
+
+}  // namespace
+
+RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now) {
+  const auto policy = state.share_policy();
+  const RecoveryQuarantine& previous = policy->get_recovery();
+  // No lost connection would have lasted longer without a packet.
+  const GroupTimeMs timeout_ms = std::ranges::max(policy->get_timeouts());
+  return {.generation = choose_generation(state.pool, previous.generation),
+          .end_tick = std::max(previous.end_tick, get_tick_after(now + timeout_ms + timeout_ms / 8))};
+}
+
+std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, GroupTimeMs now) {
+  const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
+  if (!recovery.is_active(now)) return 0;
+  const PortPool& pool = state.pool;
+  const BlockRow row = pool.blocks.load(pool.get_block(group)).row;
+  if (row.owner == 0) return 0;
+  const std::uint64_t recorded_ports = pool.quarantined_ports.load(group).row.bits;
+  if (row.generation == recovery.generation) return recorded_ports;
+  const bool has_earlier_quarantine = row.quarantine_end_tick > get_current_tick(now);
+  return (has_earlier_quarantine ? recorded_ports : 0) | pool.get_bound_ports(group) |
+         state.reservations.load(row.owner - 1).row.get_ports(group);
+}
+
+bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now) {
+  const PortPool& pool = state.pool;
+  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
+    if (get_quarantined_ports(state, group, now) != 0) return true;
+  }
+  return false;
+}
+
+void record_quarantined_ports(NatState& state, std::uint32_t block, GroupTimeMs now, BatchIndex batch,
+                              std::size_t writer) {
+  const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
+  PortPool& pool = state.pool;
+  BlockRow row = pool.blocks.load(block).row;
+  if (row.generation == recovery.generation) return;
+  row.generation = recovery.generation;
+  bool has_ports = false;
+  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
+    const std::uint64_t bits = get_quarantined_ports(state, group, now);
+    if (bits != pool.quarantined_ports.load(group).row.bits)
+      pool.quarantined_ports.store(group, {bits}, batch, writer);
+    has_ports |= bits != 0;
+  }
+  pool.blocks.store(block, row, batch, writer);
+  if (has_ports) pool.delay_release(block, recovery.end_tick, batch, writer);
+}
+
+void clear_quarantined_ports(NatState& state, std::uint32_t block, BatchIndex batch, std::size_t writer) {
+  PortPool& pool = state.pool;
+  if (pool.get_quarantined_group_count() == 0) return;
+  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
+    if (pool.quarantined_ports.load(group).row.bits != 0)
+      pool.quarantined_ports.store(group, {}, batch, writer);
+  }
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,93 @@
+// A connection: one 5-tuple with its translation, its idle deadline and its TCP state.
+//
+// The deadline has slack, so that most packets only read it. With a 120 s timeout, a packet at t = 0 sets it
+// to 135 s, the packets until t = 15 s change nothing, and the next one sets it 135 s ahead again.
+#pragma once
+
+#include "nat/policy/settings.h"
+#include "nat/state/tcp_tracker.h"
+
+namespace ftnat::nat {
+
+enum class TimeoutClass : std::uint8_t { kTcpOpening, kTcpEstablished, kTcpClosed, kUdp, kDns, kIcmp };
+// Milliseconds by TimeoutClass, padded so that every 3-bit value is an index.
+using TimeoutTable = std::array<std::uint32_t, 8>;
+
+TimeoutTable build_timeout_table(const Timeouts& timeouts);
+
+struct Connection {
+  static constexpr std::uint8_t kStatic = 0x01;   // The mapping is a static one.
+  static constexpr std::uint8_t kExempt = 0x02;   // Not translated: the external endpoint is the inside one.
+  static constexpr std::uint8_t kHairpin = 0x04;  // The remote address is in the external pool.
+  static constexpr std::uint8_t kHasOutbound = 0x08;  // The subscriber has sent on it.
+  static constexpr std::uint8_t kTerminated = 0x10;   // Ended by the operator.
+  // Opened from the outside, where the source may be forged, and no TCP handshake has proved it.
+  static constexpr std::uint8_t kUnverified = 0x20;
+  // No packet has left yet, and none may until two disks have the row (port_reservations.h).
+  static constexpr std::uint8_t kWaitsForDisk = 0x80;
+
+  std::array<Ipv4Address, 2> local_addresses;  // By Side: the inside endpoint, then the external one.
+  std::array<std::uint16_t, 2> local_ports;
+  Ipv4Address remote_address;
+  std::uint16_t remote_port;
+  packet::Protocol protocol;  // kNone in an unused row.
+  std::uint8_t flags;
+  std::uint32_t subscriber;
+  GroupTimeMs deadline_ms : 42;  // 139 years.
+  std::uint64_t change_budget : ChangeBudget::kBitCount;
+  std::uint64_t timeout_class : 3;
+  TcpTracker tcp;
+
+  bool operator==(const Connection&) const = default;
+  [[nodiscard]] bool has_flag(std::uint8_t flag) const { return (flags & flag) != 0; }
+  [[nodiscard]] bool is_live(GroupTimeMs now) const { return now < deadline_ms && !has_flag(kTerminated); }
+  [[nodiscard]] Endpoint get_local_endpoint(Side side) const {
+    return {local_addresses[to_index(side)], local_ports[to_index(side)]};
+  }
+  void set_local_endpoint(Side side, Endpoint endpoint) {
+    local_addresses[to_index(side)] = endpoint.address;
+    local_ports[to_index(side)] = endpoint.port;
+  }
+  [[nodiscard]] packet::FlowKey get_key(Side side) const {
+    return {local_addresses[to_index(side)],
+            remote_address,
+            local_ports[to_index(side)],
+            remote_port,
+            protocol,
+            side};
+  }
+  [[nodiscard]] bool has_key(const packet::FlowKey& key) const {
+    const Endpoint local = get_local_endpoint(key.side);
+    return (local.address == key.local_address) & (local.port == key.local_port) &
+           (remote_address == key.remote_address) & (remote_port == key.remote_port) &
+           (protocol == key.protocol);
+  }
+
+  // The common case of advance(), without branches: true only if it would pass `input` and change nothing.
+  [[nodiscard]] bool is_steady(const packet::FlowInput& input, GroupTimeMs now,
+                               const TimeoutTable& timeouts) const {
+    const bool is_tcp = protocol == packet::Protocol::kTcp;
+    const bool needs_refresh =
+        (is_tcp | (input.key.side == Side::kInside)) & (now + timeouts[timeout_class] > deadline_ms);
+    return (now < deadline_ms) & ((flags & (kTerminated | kWaitsForDisk | kHasOutbound)) == kHasOutbound) &
+           !needs_refresh & (!is_tcp | tcp.is_steady(input.key.side, input.tcp));
+  }
+  // Whether `input` can start another connection in this live row. If advance() passes it, it changes the
+  // row.
+  [[nodiscard]] bool is_reopened_by(const packet::FlowInput& input) const {
+    return protocol == packet::Protocol::kTcp && tcp.is_reopening(input.key.side, input.tcp);
+  }
+  // Starts the timer and the TCP state from the connection's first packet.
+  void open(const packet::FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts);
+  // Judges a later packet of a live connection and updates the state. A dropped packet changes nothing.
+  packet::DropReason advance(const packet::FlowInput& input, GroupTimeMs now, const TimeoutTable& timeouts);
+
+ private:
+  packet::DropReason advance_tcp(const packet::FlowInput& input, GroupTimeMs now,
+                                 const TimeoutTable& timeouts);
+  void refresh_timer(GroupTimeMs now, const TimeoutTable& timeouts);
+  void restart_timer(GroupTimeMs now, const TimeoutTable& timeouts);
+};
+static_assert(sizeof(Connection) == 48);
+
+}  // namespace ftnat::nat

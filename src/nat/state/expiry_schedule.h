@@ -1,0 +1,78 @@
+// Finds the rows whose deadline may have passed, without reading the rows. It is a hint and decides nothing:
+// expiry itself is a logged input.
+//
+// Each slot has a tick that is not after its deadline, so extending a deadline writes nothing here; the
+// sweeper finds the tick due, reads the row and reschedules it. Each page of slots has the minimum of its
+// ticks.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <vector>
+
+#include "base/memory.h"
+
+namespace ftnat::nat {
+
+// Group time in eighths of a second; 32 bits last 17 years.
+using Tick = std::uint32_t;
+constexpr GroupTimeMs kTickMs = 125;
+constexpr Tick kNoTick = 0;
+
+// The first tick after time_ms.
+constexpr Tick get_tick_after(GroupTimeMs time_ms) {
+  return std::min<GroupTimeMs>(time_ms / kTickMs + 1, UINT32_MAX);
+}
+constexpr Tick get_current_tick(GroupTimeMs now) { return static_cast<Tick>(now / kTickMs); }
+
+struct DueSlot {
+  std::uint32_t slot;
+  Tick tick;
+};
+
+class ExpirySchedule {
+ public:
+  static constexpr std::uint32_t kPageSlots = 512;
+
+  explicit ExpirySchedule(std::size_t slot_count)
+      : ticks_(count_pages(slot_count) * kPageSlots), page_ticks_(count_pages(slot_count)) {}
+  static std::size_t count_pages(std::size_t slot_count) {
+    return (slot_count + kPageSlots - 1) / kPageSlots;
+  }
+
+  void schedule(std::uint32_t slot, Tick tick) {
+    ticks_[slot] = tick;  // Sequentially consistent, like the reset in collect_page(): one sees the other.
+    lower_page_tick(slot / kPageSlots, tick);
+  }
+  // Replaces a collected tick, unless a writer has scheduled the slot since. kNoTick unschedules it.
+  void reschedule(DueSlot due, Tick tick) {
+    if (ticks_[due.slot].compare_exchange_strong(due.tick, tick))
+      lower_page_tick(due.slot / kPageSlots, tick);
+  }
+  // Appends the page's due slots to due_slots. The caller reschedules each.
+  void collect_page(std::size_t page, Tick now, std::vector<DueSlot>& due_slots);
+  [[nodiscard]] bool is_scheduled(std::uint32_t slot) const { return ticks_[slot] != kNoTick; }
+
+  [[nodiscard]] const void* locate(std::uint32_t slot) const { return &ticks_[slot]; }
+  void prefetch_page(std::size_t page, Tick now) const;
+  void prefault(std::size_t slot_count) const { ticks_.prefault(slot_count); }
+  void clear(std::size_t slot_count) const {
+    ticks_.clear(slot_count);
+    page_ticks_.clear(count_pages(slot_count));
+  }
+
+ private:
+  // Subtracting 1 makes kNoTick the greatest value.
+  static bool is_before(Tick tick, Tick other) { return tick - 1 < other - 1; }
+  static bool is_due(Tick tick, Tick now) { return tick - 1 < now; }
+  void lower_page_tick(std::size_t page, Tick tick) {
+    Tick current = page_ticks_[page];
+    while (is_before(tick, current) && !page_ticks_[page].compare_exchange_weak(current, tick)) {
+    }
+  }
+
+  LargeArray<std::atomic<Tick>> ticks_;
+  LargeArray<std::atomic<Tick>> page_ticks_;
+};
+
+}  // namespace ftnat::nat

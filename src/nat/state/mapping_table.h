@@ -1,0 +1,93 @@
+// Mappings and filter permissions. Both are derived from the connections, and live as long as one refers to
+// them.
+//
+// A mapping takes a subscriber's inside port to its external endpoint, whatever the remote end (RFC 4787
+// REQ-1). A permission takes an external endpoint and a remote address to the inside port, and admits a new
+// inbound connection (REQ-8); with endpoint-independent filtering the remote address is 0.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "base/hash.h"
+#include "base/prefetch_list.h"
+#include "packet/flow.h"
+
+namespace ftnat::nat {
+
+class MappingKey {
+ public:
+  static MappingKey for_mapping(std::uint32_t subscriber, packet::Protocol protocol,
+                                std::uint16_t inside_port) {
+    return {pack(subscriber, protocol, inside_port), {}};
+  }
+  static MappingKey for_permission(std::uint32_t external_address_index, packet::Protocol protocol,
+                                   std::uint16_t external_port, Ipv4Address remote_address) {
+    return {pack(external_address_index, protocol, external_port) | kPermissionBit, remote_address};
+  }
+  [[nodiscard]] Ipv4Address get_remote_address() const { return remote_address_; }
+
+ private:
+  friend class MappingTable;
+  static constexpr std::uint64_t kPermissionBit = std::uint64_t{1} << 44;
+
+  MappingKey(std::uint64_t word, Ipv4Address remote_address) : word_(word), remote_address_(remote_address) {}
+  static std::uint64_t pack(std::uint32_t index, packet::Protocol protocol, std::uint16_t port) {
+    const std::uint64_t protocol_code = protocol == packet::Protocol::kTcp   ? 1
+                                        : protocol == packet::Protocol::kUdp ? 2
+                                                                             : 3;
+    return std::uint64_t{index} << 18 | protocol_code << 16 | port;
+  }
+
+  std::uint64_t word_;
+  Ipv4Address remote_address_;
+};
+
+// A hash table with reference counts, probed like FlowIndex. The caller holds the lock of the key's
+// subscriber, which for a permission is the owner of its port block. The value of a permission is its remote
+// address and the inside port.
+class MappingTable {
+ public:
+  // Sized for a load of two thirds at key_count. The caller never fills it.
+  explicit MappingTable(std::size_t key_count) : buckets_(key_count * 3 / (2 * kBucketSize) + 1) {}
+
+  [[nodiscard]] std::optional<Endpoint> find(const MappingKey& key) const;
+  // Returns whether this was the key's first reference, which sets its value.
+  bool add_reference(const MappingKey& key, Endpoint value);
+  // Returns whether this was the key's last reference. The key must be present.
+  bool remove_reference(const MappingKey& key);
+
+  void add_prefetches(const MappingKey& key, PrefetchList& list) const;
+  void prefault() const { buckets_.prefault(); }
+  void clear() const { buckets_.clear(); }
+  [[nodiscard]] std::size_t get_size_bytes() const { return buckets_.size() * sizeof(Bucket); }
+
+ private:
+  static constexpr std::size_t kBucketSize = 4;
+  static constexpr std::uint64_t kOneReference = std::uint64_t{1} << 45;
+
+  struct alignas(kCacheLineBytes) Bucket {
+    std::array<std::atomic<std::uint64_t>, kBucketSize> words;  // The reference count above the key; 0: free.
+    std::array<Ipv4Address, kBucketSize> addresses;
+    std::array<std::uint16_t, kBucketSize> ports;
+    std::atomic<std::uint32_t> spill_count;
+  };
+  struct Element {
+    std::size_t bucket;
+    std::size_t index;
+  };
+
+  [[nodiscard]] std::optional<Element> find_element(const MappingKey& key) const;
+  [[nodiscard]] std::size_t get_home(const MappingKey& key) const {
+    return reduce_hash(hash_(key.word_, key.remote_address_.value), buckets_.size());
+  }
+  [[nodiscard]] std::size_t get_next(std::size_t index) const {
+    return index + 1 == buckets_.size() ? 0 : index + 1;
+  }
+
+  TableHash hash_;
+  LargeArray<Bucket> buckets_;
+};
+
+}  // namespace ftnat::nat

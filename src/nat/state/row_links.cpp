@@ -1,0 +1,102 @@
+#include "nat/state/row_links.h"
+
+namespace ftnat::nat {
+namespace {
+
+// Whether the connection's external endpoint is its inside endpoint's, and no other's (P3).
+bool has_valid_mapping(const NatState& state, const Connection& connection) {
+  const Endpoint inside = connection.get_local_endpoint(Side::kInside);
+  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
+  if (connection.has_flag(Connection::kExempt)) return external == inside;
+  const StaticMapping* mapping =
+      state.get_policy().find_static_mapping(Side::kInside, connection.protocol, inside);
+  if (mapping != nullptr || connection.has_flag(Connection::kStatic)) {
+    return mapping != nullptr && connection.has_flag(Connection::kStatic) && mapping->external == external;
+  }
+  if (const auto existing = state.mappings.find(get_mapping_key(connection))) return *existing == external;
+  const std::uint32_t block = state.pool.find_block(state.get_policy(), external);
+  return block != kNoIndex && state.pool.get_owner(block) == connection.subscriber &&
+         !state.pool.is_port_used(block, external.port);
+}
+
+// Whether the two rows have the same entries in the flow index, the mappings and the pool.
+bool is_same_flow(const Connection& left, const Connection& right) {
+  constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
+  return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
+         left.subscriber == right.subscriber && ((left.flags ^ right.flags) & kMappingFlags) == 0;
+}
+
+void call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t subscriber,
+                           void (PortPool::*function)(SubscriberUsage&, std::uint32_t)) {
+  SubscriberUsage& usage = state.subscribers.get_derived(subscriber);
+  const std::lock_guard subscriber_guard(usage.lock);
+  const std::lock_guard address_guard(
+      state.pool.addresses.get_derived(state.pool.get_address_index(block)).lock);
+  (state.pool.*function)(usage, block);
+}
+
+}  // namespace
+
+bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
+  if (before.owner == 0 || before.owner == after.owner) return true;
+  if (state.pool.blocks.get_derived(slot).port_count.get() != 0) return false;
+  call_with_block_locks(state, slot, before.owner - 1, &PortPool::unlink_block);
+  return true;
+}
+
+bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
+  if (after.owner == 0) return true;
+  if (after.owner > state.numbering.get_count() || state.pool.blocks.get_derived(slot).is_reserved)
+    return false;
+  state.pool.quarantines.schedule(slot, std::max<Tick>(after.quarantine_end_tick, 1));
+  if (before.owner == after.owner) {
+    state.pool.update_spare_bit(slot);
+    return true;
+  }
+  call_with_block_locks(state, slot, after.owner - 1, &PortPool::link_block);
+  return true;
+}
+
+void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockRow& other,
+                        PrefetchList& list) {
+  if (row.owner != other.owner && row.owner - 1U < state.numbering.get_count())
+    list.add_write(state.subscribers.locate(row.owner - 1));
+}
+
+bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after) {
+  if (before.protocol == packet::Protocol::kNone || is_same_flow(before, after)) return true;
+  const std::lock_guard guard(state.subscribers.get_derived(before.subscriber).lock);
+  state.unlink_connection(slot, before);
+  return true;
+}
+
+bool link_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after) {
+  if (after.protocol == packet::Protocol::kNone) return true;
+  if (is_same_flow(before, after)) {
+    state.expiries.schedule(slot, get_tick_after(after.deadline_ms));
+    if (before.flags == after.flags) return true;
+    const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);
+    state.update_flag_state(before, after);
+    return true;
+  }
+  if (slot == kNoSlot || !packet::is_translated_protocol(after.protocol) ||
+      state.numbering.find_index(after.get_local_endpoint(Side::kInside).address) != after.subscriber) {
+    return false;
+  }
+  SubscriberUsage& usage = state.subscribers.get_derived(after.subscriber);
+  const std::lock_guard guard(usage.lock);
+  if (usage.connection_count.get() >= kMaxConnectionsPerSubscriber || !has_valid_mapping(state, after))
+    return false;
+  state.link_connection(slot, after);
+  return true;
+}
+
+void add_row_prefetches(const NatState& state, const Connection& row, const Connection& other,
+                        PrefetchList& list) {
+  if (row.protocol != packet::Protocol::kNone && row.subscriber < state.numbering.get_count() &&
+      !is_same_flow(row, other)) {
+    state.add_link_prefetches(row, list);
+  }
+}
+
+}  // namespace ftnat::nat

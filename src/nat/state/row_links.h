@@ -1,0 +1,62 @@
+// Keeps the derived state in step with rows that come from a snapshot, not from a Transaction.
+//
+// A slot changes from `before` to `after` in two steps: unlink_row() under the old policy, and link_row()
+// once `after` is stored and the new policy is installed. Every unlink precedes every link, since a port may
+// have moved from one slot to another. Both return false if the rows contradict each other; the state is then
+// unusable. Threads may work on different slots of one table at the same time.
+#pragma once
+
+#include "nat/state/state.h"
+
+namespace ftnat::nat {
+
+// Every table but the counters. A row refers only to earlier tables, so tables are unlinked in reverse.
+inline constexpr std::array kLinkOrder = {kSubscriberTable, kReservationTable, kAddressTable,
+                                          kBlockTable,      kQuarantineTable,  kConnectionTable};
+
+bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after);
+bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after);
+// Adds the lines that linking or unlinking `row` needs, if the slot's other version is `other`.
+void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockRow& other,
+                        PrefetchList& list);
+
+bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after);
+bool link_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after);
+void add_row_prefetches(const NatState& state, const Connection& row, const Connection& other,
+                        PrefetchList& list);
+
+// The rows from which nothing is derived.
+template <class Row>
+concept UnlinkedRow = std::same_as<Row, SubscriberRow> || std::same_as<Row, ReservationRow> ||
+    std::same_as<Row, AddressRow> || std::same_as<Row, QuarantineRow>;
+
+template <class Table>
+concept LinkedTable = !std::same_as<Table, CounterTable> && !UnlinkedRow<typename Table::RowType>;
+
+// Calls prefetch(index, list), and later process(index, thread_index), for each index in [begin, end).
+// Returns false once a process() does.
+template <class Prefetch, class Process>
+bool process_in_parallel(std::size_t begin, std::size_t end, std::size_t thread_count,
+                         std::span<const int> cpus, Prefetch prefetch, Process process) {
+  constexpr std::size_t kSliceSize = 2048;
+  constexpr std::size_t kPrefetchCount = 128;  // Prefetched together.
+  std::atomic<std::size_t> next_start = begin;
+  std::atomic<bool> is_valid = true;
+  run_on_threads(std::min(thread_count, (end - begin) / kSliceSize + 1), cpus, [&](std::size_t thread_index) {
+    for (std::size_t start = 0; is_valid && (start = next_start.fetch_add(kSliceSize)) < end;) {
+      const std::size_t slice_end = std::min(start + kSliceSize, end);
+      PrefetchList list;
+      for (std::size_t group = start; group < slice_end; group += kPrefetchCount) {
+        const std::size_t group_end = std::min(group + kPrefetchCount, slice_end);
+        for (std::size_t index = group; index < group_end; ++index) prefetch(index, list);
+        list.issue();
+        for (std::size_t index = group; index < group_end; ++index) {
+          if (!process(index, thread_index)) is_valid = false;
+        }
+      }
+    }
+  });
+  return is_valid;
+}
+
+}  // namespace ftnat::nat

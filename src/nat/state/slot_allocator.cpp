@@ -1,0 +1,75 @@
+#include "nat/state/slot_allocator.h"
+
+#include <algorithm>
+
+#include "nat/state/flow_index.h"
+
+namespace ftnat::nat {
+
+// The caches hold at most about a thousandth of the slots, and none in a small table, whose limit is exact.
+SlotAllocator::SlotAllocator(std::uint32_t slot_count, std::size_t writer_count)
+    : group_size_(std::clamp<std::size_t>(slot_count / (2048 * writer_count), 1, 256)),
+      caches_(writer_count),
+      stack_(slot_count) {
+  for (Cache& cache : caches_) cache.slots.reserve(2 * group_size_);
+  end_slot_.set(1);
+}
+
+std::uint32_t SlotAllocator::allocate(std::size_t writer, std::uint32_t limit) {
+  Cache& cache = caches_[writer];
+  if (cache.slots.empty()) {
+    const std::lock_guard guard(lock_);
+    while (cache.slots.size() < group_size_ && get_end_slot() - 1 - stack_size_ < limit) {
+      cache.slots.push_back(stack_size_ > 0 ? stack_[--stack_size_] : get_end_slot());
+      if (cache.slots.back() == get_end_slot()) end_slot_.add();
+    }
+    if (cache.slots.empty()) return kNoSlot;
+  }
+  const std::uint32_t slot = cache.slots.back();
+  cache.slots.pop_back();
+  cache.used_count.add();
+  return slot;
+}
+
+void SlotAllocator::release(std::size_t writer, std::uint32_t slot) {
+  Cache& cache = caches_[writer];
+  cache.slots.push_back(slot);
+  cache.used_count.subtract();
+  if (cache.slots.size() < 2 * group_size_ - 1) return;
+  const std::lock_guard guard(lock_);
+  std::copy_n(cache.slots.begin(), group_size_, &stack_[stack_size_]);
+  stack_size_ += group_size_;
+  cache.slots.erase(cache.slots.begin(), cache.slots.begin() + group_size_);
+}
+
+std::uint32_t SlotAllocator::peek(std::size_t writer, std::size_t distance) const {
+  const auto& slots = caches_[writer].slots;
+  return distance < slots.size() ? slots[slots.size() - 1 - distance] : kNoSlot;
+}
+
+std::uint64_t SlotAllocator::get_used_count() const {
+  std::int64_t count = 0;
+  for (const Cache& cache : caches_) count += static_cast<std::int64_t>(cache.used_count.get());
+  return std::max<std::int64_t>(count, 0);
+}
+
+std::vector<std::uint32_t> SlotAllocator::list_free_slots(std::uint32_t end_slot) const {
+  std::vector<std::uint32_t> free_slots(stack_.data(), stack_.data() + stack_size_);
+  for (const Cache& cache : caches_)
+    free_slots.insert(free_slots.end(), cache.slots.begin(), cache.slots.end());
+  for (std::uint32_t slot = get_end_slot(); slot < end_slot; ++slot) free_slots.push_back(slot);
+  return free_slots;
+}
+
+void SlotAllocator::reset(std::uint32_t end_slot, std::span<const std::uint32_t> free_slots) {
+  for (Cache& cache : caches_) {
+    cache.slots.clear();
+    cache.used_count.set(0);
+  }
+  caches_[0].used_count.set(end_slot - 1 - free_slots.size());
+  std::ranges::copy(free_slots, stack_.data());
+  stack_size_ = free_slots.size();
+  end_slot_.set(end_slot);
+}
+
+}  // namespace ftnat::nat

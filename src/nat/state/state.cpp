@@ -1,0 +1,210 @@
+#include "nat/state/state.h"
+
+#include <xxhash.h>
+
+#include "nat/records.h"
+
+namespace ftnat::nat {
+namespace {
+
+// The indexes hold 1.5 times their nominal size. Replay may run all creations of a batch before its removals,
+// and one batch can replace every connection of a small table, so that gets over twice max_connections slots.
+std::size_t get_nominal_size(const NatLayout& layout) {
+  return layout.max_connections + 64 + std::min<std::size_t>(layout.max_connections / 2, 65'536);
+}
+std::size_t get_slot_count(const NatLayout& layout) { return get_nominal_size(layout) * 7 / 5; }
+
+log::SnapshotCapture create_capture(const NatLayout& layout, std::size_t writer_count) {
+  return {writer_count, std::max<std::size_t>(layout.max_connections / 20,
+                                              std::min<std::size_t>(16 * get_nominal_size(layout), 262'144))};
+}
+
+template <class... Values>
+std::uint64_t hash_values(const Values&... values) {
+  std::uint64_t hash = 0;
+  ((hash = XXH3_64bits_withSeed(&values, sizeof values, hash)), ...);
+  return hash;
+}
+
+}  // namespace
+
+NatState::NatState(NatLayout nat_layout, std::size_t writer_count)
+    : layout(std::move(nat_layout)),
+      numbering(layout.inside_prefixes),
+      captures{create_capture(layout, writer_count), create_capture(layout, writer_count),
+               create_capture(layout, writer_count)},
+      counters(get_traffic_counter(numbering.get_count(), Side::kInside)),
+      subscribers(kSubscriberTable, numbering.get_count(), captures),
+      reservations(kReservationTable, numbering.get_count(), captures),
+      connections(kConnectionTable, get_slot_count(layout), captures),
+      pool(layout, captures),
+      flow_index(2 * get_nominal_size(layout)),
+      mappings((layout.filtering == Filtering::kAddressAndPortDependent ? 1 : 2) * get_nominal_size(layout)),
+      slots(get_slot_count(layout), writer_count),
+      expiries(get_slot_count(layout)),
+      writer_count_(writer_count) {}
+
+void NatState::prefault() const {
+  counters.prefault();
+  subscribers.prefault(subscribers.get_slot_count());
+  reservations.prefault(reservations.get_slot_count());
+  connections.prefault(get_nominal_size(layout));
+  flow_index.prefault();
+  mappings.prefault();
+  slots.prefault(get_nominal_size(layout));
+  expiries.prefault(get_nominal_size(layout));
+}
+
+std::size_t NatState::estimate_size_bytes(std::size_t address_count) const {
+  return counters.get_slot_count() * sizeof(CounterRow) +
+         subscribers.get_slot_count() * (subscribers.get_slot_bytes() + reservations.get_slot_bytes()) +
+         get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick) + sizeof(std::uint32_t)) +
+         flow_index.get_size_bytes() + mappings.get_size_bytes() + pool.estimate_size_bytes(address_count);
+}
+
+std::shared_ptr<const Policy> NatState::share_policy() const {
+  const std::lock_guard guard(policy_mutex_);
+  return policy_;
+}
+
+void NatState::install_policy(std::shared_ptr<const Policy> policy) {
+  pool.install_policy(*policy, policy_.get());
+  const std::lock_guard guard(policy_mutex_);
+  policy_.swap(policy);
+}
+
+FoundConnection NatState::find_connection(const packet::FlowKey& key) const {
+  FoundConnection found;
+  found.slot = flow_index.find(flow_index.compute_hash(key), [&](std::uint32_t slot) {
+    found.version = connections.load(slot);
+    return found.version.row.has_key(key);
+  });
+  return found;
+}
+
+// Only a connection that the subscriber has used opens the filter, so that a remote host cannot keep a
+// mapping open by itself (RFC 7857 section 7).
+bool NatState::has_permission(const Connection& connection) const {
+  return layout.filtering != Filtering::kAddressAndPortDependent &&
+         connection.has_flag(Connection::kHasOutbound) &&
+         !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kTerminated |
+                              Connection::kWaitsForDisk) &&
+         connection.protocol != packet::Protocol::kIcmp;
+}
+
+MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key) const {
+  const bool checks_address = layout.filtering == Filtering::kAddressDependent;
+  return MappingKey::for_permission(policy_->find_address_index(inbound_key.local_address).value_or(0),
+                                    inbound_key.protocol, inbound_key.local_port,
+                                    checks_address ? inbound_key.remote_address : Ipv4Address{});
+}
+
+void NatState::update_flag_state(const Connection& before, const Connection& after) {
+  if (before.has_flag(Connection::kUnverified))
+    subscribers.get_derived(before.subscriber).unverified_count.subtract();
+  if (after.has_flag(Connection::kUnverified))
+    subscribers.get_derived(after.subscriber).unverified_count.add();
+  if (has_permission(before) == has_permission(after)) return;
+  if (has_permission(before)) {
+    mappings.remove_reference(get_permission_key(before.get_key(Side::kOutside)));
+    return;
+  }
+  const MappingKey key = get_permission_key(after.get_key(Side::kOutside));
+  mappings.add_reference(key, {key.get_remote_address(), after.get_local_endpoint(Side::kInside).port});
+}
+
+void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
+  SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
+  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
+  usage.connection_count.add();
+  if (!connection.has_flag(Connection::kExempt) &&
+      mappings.add_reference(get_mapping_key(connection), external) &&
+      !connection.has_flag(Connection::kStatic)) {
+    pool.link_port(usage, pool.find_block(*policy_, external), external.port);
+  }
+  update_flag_state({}, connection);
+  expiries.schedule(slot, get_tick_after(connection.deadline_ms));
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    flow_index.insert(flow_index.compute_hash(connection.get_key(side)), slot);
+  }
+}
+
+std::uint32_t NatState::unlink_connection(std::uint32_t slot, const Connection& connection) {
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    flow_index.erase(flow_index.compute_hash(connection.get_key(side)), slot);
+  }
+  update_flag_state(connection, {});
+  SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
+  usage.connection_count.subtract();
+  if (connection.has_flag(Connection::kExempt) || !mappings.remove_reference(get_mapping_key(connection)) ||
+      connection.has_flag(Connection::kStatic)) {
+    return kNoIndex;
+  }
+  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
+  const std::uint32_t block = pool.find_block(*policy_, external);
+  pool.unlink_port(usage, block, external.port);
+  return pool.blocks.get_derived(block).port_count.get() == 0 ? block : kNoIndex;
+}
+
+void NatState::add_link_prefetches(const Connection& connection, PrefetchList& list) const {
+  list.add_write(subscribers.locate(connection.subscriber));
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    list.add_write(flow_index.locate(flow_index.compute_hash(connection.get_key(side))));
+  }
+  mappings.add_prefetches(get_mapping_key(connection), list);
+  const std::uint32_t block = pool.find_block(*policy_, connection.get_local_endpoint(Side::kOutside));
+  if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
+}
+
+void NatState::clear() {
+  if (policy_ == nullptr) return;  // Nothing is stored before a policy.
+  counters.clear();
+  subscribers.clear(subscribers.get_slot_count());
+  reservations.clear(reservations.get_slot_count());
+  connections.clear(get_connection_end_slot());
+  expiries.clear(get_connection_end_slot());
+  pool.clear();
+  if (slots.get_end_slot() > 1) {
+    flow_index.clear();
+    mappings.clear();
+  }
+  slots.reset(1, {});
+  loaded_end_slot_.set(0);
+  const std::lock_guard guard(policy_mutex_);
+  policy_.reset();
+}
+
+// A sum, so that the order of the slots does not matter.
+std::uint64_t NatState::compute_digest() const {
+  if (policy_ == nullptr) return 0;
+  const auto encoded_policy = encode_policy(policy_->get_data());
+  std::uint64_t digest = XXH3_64bits(encoded_policy.data(), encoded_policy.size());
+  for (std::uint32_t slot = 1; slot < get_connection_end_slot(); ++slot) {
+    const Connection connection = connections.load(slot).row;
+    if (connection.protocol != packet::Protocol::kNone) digest += hash_values(connection);
+  }
+  for (std::uint32_t index = 0; index < subscribers.get_slot_count(); ++index) {
+    if (subscribers.get_batch(index) == 0) continue;
+    const SubscriberUsage& usage = subscribers.get_derived(index);
+    digest +=
+        hash_values(index, subscribers.load(index).row, reservations.load(index).row.copy_without_batches(),
+                    usage.connection_count.get(), usage.unverified_count.get(), usage.port_count.get(),
+                    usage.block_count.get(), usage.first_open_block.get());
+  }
+  for (std::uint32_t index = 0; index < pool.get_address_count(); ++index) {
+    digest += hash_values(index, pool.addresses.load(index).row,
+                          pool.addresses.get_derived(index).owned_block_count.get());
+  }
+  for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
+    if (pool.get_owner(block) == kNoIndex) continue;
+    digest +=
+        hash_values(block, pool.blocks.load(block).row, pool.blocks.get_derived(block).port_count.get());
+  }
+  for (std::uint32_t group = 0; group < pool.get_quarantined_group_count(); ++group) {
+    if (const QuarantineRow row = pool.quarantined_ports.load(group).row; row.bits != 0)
+      digest += hash_values(group, row);
+  }
+  return digest;
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,106 @@
+// All state of the NAT, shared by all workers. The rows of the tables and the policy are the logged
+// state; the indexes, counts and schedules are derived from them and rebuilt after a snapshot is loaded.
+#pragma once
+
+#include <mutex>
+
+#include "nat/policy/rule_stage.h"
+#include "nat/pool/port_pool.h"
+#include "nat/pool/port_reservations.h"
+#include "nat/state/counter_table.h"
+#include "nat/state/flow_index.h"
+#include "nat/state/mapping_table.h"
+#include "nat/state/slot_allocator.h"
+
+namespace ftnat::nat {
+
+// The result of a look-up. `slot` is kNoSlot after a miss.
+struct FoundConnection {
+  std::uint32_t slot = kNoSlot;
+  log::RowTable<Connection>::Version version{};
+};
+
+class NatState {
+ public:
+  // Each thread that changes the state has its own writer index below writer_count. Touches no memory.
+  NatState(NatLayout nat_layout, std::size_t writer_count);
+  void prefault() const;
+  [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
+  [[nodiscard]] std::size_t get_writer_count() const { return writer_count_; }
+  // The number of slots that replay may use: it can run creations ahead of the removals that made room for
+  // them.
+  [[nodiscard]] std::uint32_t get_replay_slot_limit() const { return connections.get_slot_count() - 1; }
+
+  // For writers and workers, which never run during install_policy(). There must be a policy.
+  [[nodiscard]] const Policy& get_policy() const { return *policy_; }
+  // For other threads. Null before the first barrier.
+  [[nodiscard]] std::shared_ptr<const Policy> share_policy() const;
+  void install_policy(std::shared_ptr<const Policy> policy);
+
+  // Takes no lock. A miss is final only under the lock of the key's subscriber.
+  [[nodiscard]] FoundConnection find_connection(const packet::FlowKey& key) const;
+  // These keep the derived state in step with the connection rows, under the subscriber's lock.
+  // unlink_connection() returns the block whose last port it freed, or kNoIndex.
+  void link_connection(std::uint32_t slot, const Connection& connection);
+  std::uint32_t unlink_connection(std::uint32_t slot, const Connection& connection);
+  void add_link_prefetches(const Connection& connection, PrefetchList& list) const;
+  // Updates what is derived from a connection's flags: its filter permission and the unverified count.
+  void update_flag_state(const Connection& before, const Connection& after);
+  // The local address of inbound_key is in the pool.
+  [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key) const;
+
+  // These need exclusive access.
+  void clear();
+  // Builds the derived state of loaded rows. Returns false if the rows contradict each other.
+  bool rebuild_derived_state(std::size_t thread_count, std::span<const int> cpus = {});
+  // Equal on two nodes if their logged state and what is derived from it are equal. Excludes the counters.
+  [[nodiscard]] std::uint64_t compute_digest() const;
+
+  // Calls visit(table, end_slot) with the table of table_index and the end of its slots in use.
+  template <class Visitor>
+  void visit_table(std::uint32_t table_index, Visitor visit) {
+    if (table_index == kCounterTable) visit(counters, counters.get_slot_count());
+    if (table_index == kSubscriberTable) visit(subscribers, subscribers.get_slot_count());
+    if (table_index == kReservationTable) visit(reservations, reservations.get_slot_count());
+    if (table_index == kAddressTable) visit(pool.addresses, pool.get_address_count());
+    if (table_index == kConnectionTable) visit(connections, get_connection_end_slot());
+    if (table_index == kBlockTable) visit(pool.blocks, pool.get_block_count());
+    if (table_index == kQuarantineTable) visit(pool.quarantined_ports, pool.get_quarantined_group_count());
+  }
+  [[nodiscard]] std::uint32_t get_connection_end_slot() const {
+    return std::max(slots.get_end_slot(), loaded_end_slot_.get());
+  }
+  // A snapshot is about to store connections in slots before end_slot.
+  void extend_loaded_slots(std::uint32_t end_slot) {
+    loaded_end_slot_.set(std::max(end_slot, loaded_end_slot_.get()));
+  }
+
+  const NatLayout layout;
+  const AddressNumbering numbering;
+  log::CaptureSet captures;
+  CounterTable counters;
+  SubscriberTable subscribers;
+  ReservationTable reservations;
+  log::RowTable<Connection> connections;
+  PortPool pool;
+  FlowIndex flow_index;
+  MappingTable mappings;
+  SlotAllocator slots;
+  ExpirySchedule expiries;  // By connection slot.
+  RuleStage rule_stage;
+
+ private:
+  [[nodiscard]] bool has_permission(const Connection& connection) const;
+
+  std::size_t writer_count_;
+  Relaxed<std::uint32_t> loaded_end_slot_;
+  std::shared_ptr<const Policy> policy_;
+  alignas(kCacheLineBytes) mutable std::mutex policy_mutex_;
+};
+
+inline MappingKey get_mapping_key(const Connection& connection) {
+  return MappingKey::for_mapping(connection.subscriber, connection.protocol,
+                                 connection.get_local_endpoint(Side::kInside).port);
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,33 @@
+// NatState::rebuild_derived_state(): validates loaded rows and links them into the indexes, in parallel.
+#include "nat/state/row_links.h"
+
+namespace ftnat::nat {
+
+bool NatState::rebuild_derived_state(std::size_t thread_count, std::span<const int> cpus) {
+  const std::uint32_t end_slot = get_connection_end_slot();
+  slots.reset(end_slot, {});
+  if (policy_ == nullptr) return true;
+  bool is_valid = true;
+  const auto link_table = [&]<class Table>(Table& table, std::uint32_t table_end_slot) {
+    if constexpr (LinkedTable<Table>) {
+      is_valid = process_in_parallel(
+          0, table_end_slot, thread_count, cpus,
+          [&](std::uint32_t slot, PrefetchList& list) {
+            add_row_prefetches(*this, table.load(slot).row, {}, list);
+          },
+          [&](std::uint32_t slot, std::size_t) { return link_row(*this, slot, {}, table.load(slot).row); });
+    }
+  };
+  for (const TableIndex table_index : kLinkOrder) {
+    visit_table(table_index, link_table);
+    if (!is_valid) return false;
+  }
+  std::vector<std::uint32_t> free_slots;
+  for (std::uint32_t slot = end_slot - 1; slot > kNoSlot; --slot) {
+    if (!expiries.is_scheduled(slot)) free_slots.push_back(slot);
+  }
+  slots.reset(end_slot, free_slots);
+  return true;
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "log/row_table.h"
+
+namespace ftnat::nat {
+
+constexpr std::uint32_t kNoIndex = UINT32_MAX;
+
+// An index in zero-filled memory, where zero means kNoIndex.
+class OptionalIndex {
+ public:
+  [[nodiscard]] std::uint32_t get() const { return successor_.get() - 1; }
+  void set(std::uint32_t index) { successor_.set(index + 1); }
+
+ private:
+  Relaxed<std::uint32_t> successor_;
+};
+
+struct SubscriberRow {
+  std::uint32_t sequence;        // The number of records that have changed this subscriber, modulo 2^32.
+  std::uint32_t paired_address;  // 1 + the index of the address for new mappings (RFC 6888 REQ-2); 0: none.
+  // The theoretical arrival time of the connection rate limit (GCRA), by the Side that opens the connection.
+  std::array<std::uint64_t, 2> rate_arrivals_us;
+};
+
+// `lock` covers the subscriber's row, these fields, and its port blocks, mappings and connections.
+struct SubscriberUsage {
+  SpinLock lock;
+  Relaxed<std::uint32_t> connection_count;
+  Relaxed<std::uint32_t> unverified_count;  // Those of its connections with Connection::kUnverified.
+  Relaxed<std::uint32_t> port_count;
+  Relaxed<std::uint32_t> block_count;
+  OptionalIndex first_open_block;  // The list of its blocks with a free port, in index order.
+  std::uint32_t next_notice_tick;  // Rate-limits the events about its quota; decides nothing.
+};
+
+using SubscriberTable = log::RowTable<SubscriberRow, SubscriberUsage>;
+
+// The tables of logged state, in the order that a snapshot scans them: those that need the most pre-images
+// first.
+enum TableIndex : std::uint8_t {
+  kSubscriberTable,
+  kReservationTable,
+  kAddressTable,
+  kConnectionTable,
+  kBlockTable,
+  kQuarantineTable,
+  kCounterTable
+};
+
+}  // namespace ftnat::nat

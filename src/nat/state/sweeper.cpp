@@ -1,0 +1,172 @@
+#include "nat/state/sweeper.h"
+
+#include <bit>
+
+namespace ftnat::nat {
+namespace {
+
+constexpr GroupTimeMs kCycleMs = 1000;
+constexpr std::size_t kGroupSlots = 24;  // Prefetched together.
+constexpr std::size_t kMaxPagesPerStep = 16;
+// For all sweepers together, and besides one for each new connection (journal/expiry-pacing.md).
+constexpr double kRecordsPerMs = 500;
+constexpr double kMaxRecordCredit = 8 * ExpirySchedule::kPageSlots;
+
+}  // namespace
+
+Sweeper::Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms,
+                 bool renews_reservations)
+    : executor_(executor),
+      state_(executor.get_state()),
+      share_index_(share_index),
+      share_count_(share_count),
+      grace_ms_(grace_ms),
+      renews_reservations_(renews_reservations) {
+  due_connections_.reserve(kGroupSlots + ExpirySchedule::kPageSlots);
+  due_blocks_.reserve(kGroupSlots + ExpirySchedule::kPageSlots);
+}
+
+std::size_t Sweeper::count_pages(std::size_t slot_count) const {
+  return (ExpirySchedule::count_pages(slot_count) + share_count_ - 1 - share_index_) / share_count_;
+}
+
+std::size_t Sweeper::count_all_pages() const {
+  return count_block_pages() + count_pages(state_.slots.get_end_slot());
+}
+
+void Sweeper::add_credits(GroupTimeMs now) {
+  const auto page_count = static_cast<double>(count_all_pages());
+  const auto elapsed_ms = static_cast<double>(now - std::exchange(paced_time_ms_, now));
+  page_credit_ = std::min(page_count, page_credit_ + page_count * elapsed_ms / kCycleMs);
+  const std::uint64_t creation_count = executor_.get_created_count();
+  record_credit_ +=
+      static_cast<double>(creation_count - std::exchange(credited_creation_count_, creation_count));
+  record_credit_ = std::min(kMaxRecordCredit,
+                            record_credit_ + kRecordsPerMs * elapsed_ms / static_cast<double>(share_count_));
+}
+
+void Sweeper::sweep_step(GroupTimeMs now) {
+  if (now != paced_time_ms_) add_credits(now);
+  if (record_credit_ <= 0) return;
+  for (std::size_t step = 0; step < kMaxPagesPerStep && page_credit_ >= 1 &&
+                             due_connections_.size() + due_blocks_.size() < kGroupSlots;
+       ++step) {
+    page_credit_ -= 1;
+    collect_page(cursor_, now);
+    advance_cursor(now);
+  }
+  process_due_slots(now);
+}
+
+void Sweeper::return_due_slots() {
+  for (const DueSlot due : due_connections_) state_.expiries.reschedule(due, due.tick);
+  for (const DueSlot due : due_blocks_) state_.pool.quarantines.reschedule(due, due.tick);
+  due_connections_.clear();
+  due_blocks_.clear();
+}
+
+bool Sweeper::sweep_all(GroupTimeMs now) {
+  has_failed_ = false;
+  for (std::size_t index = 0, count = count_all_pages(); index < count; ++index) {
+    collect_page(index, now);
+    while (!due_connections_.empty() || !due_blocks_.empty()) process_due_slots(now);
+  }
+  return !has_failed_;
+}
+
+void Sweeper::collect_page(std::size_t index, GroupTimeMs now) {
+  if (index < count_block_pages()) {
+    state_.pool.quarantines.collect_page(get_page(index), get_current_tick(now), due_blocks_);
+  } else if (index < count_all_pages()) {
+    state_.expiries.collect_page(get_page(index - count_block_pages()), get_expiry_tick(now),
+                                 due_connections_);
+  }
+}
+
+// Counts in bit-reversed order. Connections that opened together have adjacent slots and expire together, so
+// a sweep in slot order would log a second's expiries within milliseconds (journal/expiry-pacing.md). The
+// order of the existing pages stays the same when the table grows.
+void Sweeper::advance_cursor(GroupTimeMs now) {
+  const std::size_t page_count = std::max<std::size_t>(count_all_pages(), 1);
+  const std::size_t top_bit = std::bit_ceil(page_count) / 2;
+  cursor_ &= std::bit_ceil(page_count) - 1;
+  do {
+    std::size_t bit = top_bit;
+    for (; (cursor_ & bit) != 0; bit /= 2) cursor_ ^= bit;
+    cursor_ |= bit;
+  } while (cursor_ >= page_count);
+  if (cursor_ >= count_block_pages() && cursor_ < count_all_pages())
+    state_.expiries.prefetch_page(get_page(cursor_ - count_block_pages()), get_expiry_tick(now));
+}
+
+void Sweeper::process_due_slots(GroupTimeMs now) {
+  std::vector<DueSlot>& due_slots = due_connections_.empty() ? due_blocks_ : due_connections_;
+  const auto group = std::span(due_slots).last(std::min(due_slots.size(), kGroupSlots));
+  if (group.empty()) return;
+  executor_.get_stream().prefetch();
+  if (due_connections_.empty()) {
+    release_blocks(group, now);
+  } else {
+    expire_connections(group, now);
+  }
+  due_slots.resize(due_slots.size() - group.size());
+}
+
+void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now) {
+  const auto is_expired = [&](const Connection& connection) {
+    return connection.protocol != packet::Protocol::kNone && connection.deadline_ms + grace_ms_ <= now;
+  };
+  for (const DueSlot due : due_slots) prefetch_for_read(state_.connections.locate(due.slot));
+  PrefetchList list;
+  for (const DueSlot due : due_slots) {
+    const Connection connection = state_.connections.load(due.slot).row;
+    if (!is_expired(connection)) continue;
+    list.add_write(state_.connections.locate(due.slot));
+    state_.add_link_prefetches(connection, list);
+  }
+  list.issue();
+  for (const DueSlot due : due_slots) {
+    const Connection connection = state_.connections.load(due.slot).row;
+    Tick tick =
+        connection.protocol == packet::Protocol::kNone ? kNoTick : get_tick_after(connection.deadline_ms);
+    if (is_expired(connection)) {
+      // The transaction checks the deadline again, under the lock, against this earlier time.
+      const bool is_removed = executor_.execute({.type = RecordType::kExpiry,
+                                                 .subscriber = connection.subscriber,
+                                                 .input = {connection.get_key(Side::kInside)},
+                                                 .time_ms = now - grace_ms_}) != 0;
+      record_credit_ -= 1;
+      tick = is_removed ? kNoTick : due.tick;
+      has_failed_ |= !is_removed;
+    }
+    state_.expiries.reschedule(due, tick);
+  }
+}
+
+void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now) {
+  PortPool& pool = state_.pool;
+  for (const DueSlot due : due_slots) prefetch_for_read(pool.blocks.locate(due.slot));
+  for (const DueSlot due : due_slots) {
+    const BlockRow row = pool.blocks.load(due.slot).row;
+    Tick tick = kNoTick;
+    // A block that is in use is scheduled again when its last port is freed.
+    if (row.owner != 0 && pool.blocks.get_derived(due.slot).port_count.get() == 0 &&
+        !pool.is_spare(due.slot)) {
+      record_credit_ -= 1;
+      if (!executor_.release_block(due.slot, now)) {
+        const RecoveryQuarantine& recovery = state_.get_policy().get_recovery();
+        const bool is_stream_full = !executor_.get_stream().has_space(sizeof(StateRecord));
+        tick = std::max(due.tick, row.quarantine_end_tick);
+        // The block has reserved ports from before the recovery.
+        if (!is_stream_full && tick <= get_current_tick(now) && row.generation != recovery.generation)
+          tick = std::max(tick, recovery.end_tick);
+        has_failed_ |= tick <= get_current_tick(now);
+      } else if (renews_reservations_) {
+        record_credit_ -= executor_.reserve_ports(row.owner - 1, now) ? 1 : 0;
+      }
+    }
+    pool.quarantines.reschedule(due, tick);
+  }
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,61 @@
+// Turns passed deadlines into logged inputs: connection expiries and port block releases. A verdict never
+// waits for it, since packets compare the deadline themselves; it reclaims slots and ports.
+#pragma once
+
+#include "nat/translate/executor.h"
+
+namespace ftnat::nat {
+
+// Each of share_count sweepers owns the schedule pages p with p % share_count == share_index.
+class Sweeper {
+ public:
+  // A connection is removed, and its port freed, no sooner than grace_ms after its deadline. With
+  // renews_reservations, a subscriber whose reserved ports leave with a block gets new ones.
+  Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms,
+          bool renews_reservations = false);
+
+  // Does some microseconds of work, paced to visit each page once a second. It takes longer if that would
+  // exceed the rate of new connections by more than a replica's one replay thread absorbs.
+  void sweep_step(GroupTimeMs now);
+  [[nodiscard]] bool is_due(GroupTimeMs now) const {
+    const bool has_work = page_credit_ >= 1 || !due_connections_.empty() || !due_blocks_.empty();
+    return now != paced_time_ms_ || (has_work && record_credit_ > 0);
+  }
+  // Puts the slots that it has collected back into the schedules, when the node stops being the primary.
+  void return_due_slots();
+  // Visits every page once. Returns false if the stream had no space for all that is due.
+  bool sweep_all(GroupTimeMs now);
+
+ private:
+  [[nodiscard]] std::size_t count_pages(std::size_t slot_count) const;
+  [[nodiscard]] std::size_t count_block_pages() const { return count_pages(state_.pool.get_block_count()); }
+  [[nodiscard]] std::size_t count_all_pages() const;
+  [[nodiscard]] std::size_t get_page(std::size_t index) const { return index * share_count_ + share_index_; }
+  [[nodiscard]] Tick get_expiry_tick(GroupTimeMs now) const {
+    return get_current_tick(now - std::min(now, grace_ms_));
+  }
+  // `index` counts this sweeper's block pages, then its connection pages.
+  void collect_page(std::size_t index, GroupTimeMs now);
+  void advance_cursor(GroupTimeMs now);
+  void add_credits(GroupTimeMs now);
+  void process_due_slots(GroupTimeMs now);
+  void expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now);
+  void release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now);
+
+  Executor& executor_;
+  NatState& state_;
+  std::size_t share_index_;
+  std::size_t share_count_;
+  GroupTimeMs grace_ms_;
+  bool renews_reservations_;
+  GroupTimeMs paced_time_ms_ = 0;
+  double page_credit_ = 0;
+  double record_credit_ = 0;
+  std::uint64_t credited_creation_count_ = 0;
+  std::size_t cursor_ = share_index_;  // The next index for collect_page(). Sweepers start out of phase.
+  std::vector<DueSlot> due_connections_;
+  std::vector<DueSlot> due_blocks_;
+  bool has_failed_ = false;
+};
+
+}  // namespace ftnat::nat

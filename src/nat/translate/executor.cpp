@@ -1,0 +1,168 @@
+#include "nat/translate/executor.h"
+
+namespace ftnat::nat {
+namespace {
+
+constexpr GroupTimeMs kSubscriberNoticeIntervalMs = 60'000;
+constexpr GroupTimeMs kSharedNoticeIntervalMs = 1000;
+
+Decision get_passing_decision(const Connection& connection, Side side, BatchIndex required_batch) {
+  return {packet::DropReason::kNone, connection.get_local_endpoint(get_opposite(side)), connection.subscriber,
+          required_batch};
+}
+
+}  // namespace
+
+Decision Executor::find(const packet::FlowKey& key, GroupTimeMs now) const {
+  const auto [slot, version] = state_.find_connection(key);
+  if (slot == kNoSlot || !version.row.is_live(now) || version.row.has_flag(Connection::kWaitsForDisk))
+    return {.drop_reason = packet::DropReason::kUnsolicited};
+  return get_passing_decision(version.row, key.side, std::max(version.batch, get_policy().get_batch()));
+}
+
+Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool may_create) {
+  const Policy& policy = get_policy();
+  const auto [slot, version] = state_.find_connection(input.key);
+  if (slot == kNoSlot) {
+    const Decision located = locate_subscriber(input.key);
+    if (located.drop_reason != packet::DropReason::kNone) return located;
+    return process_locked({.subscriber = located.subscriber, .input = input, .time_ms = now}, may_create);
+  }
+  if (version.row.is_live(now) && !version.row.has_flag(Connection::kWaitsForDisk)) {
+    Connection advanced = version.row;
+    const packet::DropReason reason = advanced.advance(input, now, policy.get_timeouts());
+    if (advanced == version.row) {
+      Decision decision =
+          get_passing_decision(advanced, input.key.side, std::max(version.batch, policy.get_batch()));
+      decision.drop_reason = reason;
+      return decision;
+    }
+  }
+  return process_locked({.subscriber = version.row.subscriber, .input = input, .time_ms = now}, may_create);
+}
+
+// A drop here gets no reply, so it needs no lock and waits for nothing. A packet cannot be a valid answer to
+// a connection that is still being inserted, since none of that connection's packets has left.
+Decision Executor::locate_subscriber(const packet::FlowKey& key) const {
+  const Policy& policy = get_policy();
+  Ipv4Address inside_address = key.local_address;
+  if (key.side == Side::kOutside) {
+    // RFC 6598 section 4.
+    if (policy.is_inside(key.remote_address))
+      return {.drop_reason = packet::DropReason::kInsideSourceFromOutside};
+    const Endpoint external{key.local_address, key.local_port};
+    const StaticMapping* mapping = policy.find_static_mapping(Side::kOutside, key.protocol, external);
+    if (mapping == nullptr) {
+      if (!policy.is_external(external.address))
+        return {.drop_reason = packet::DropReason::kInvalidDestination};
+      const bool has_permissions = state_.layout.filtering != Filtering::kAddressAndPortDependent;
+      const std::uint32_t block = has_permissions ? state_.pool.find_block(policy, external) : kNoIndex;
+      const std::uint32_t owner = block == kNoIndex ? kNoIndex : state_.pool.get_owner(block);
+      return {.drop_reason = owner == kNoIndex ? packet::DropReason::kUnsolicited : packet::DropReason::kNone,
+              .subscriber = owner};
+    }
+    inside_address = mapping->inside.address;
+  }
+  const auto subscriber = state_.numbering.find_index(inside_address);
+  if (!subscriber) return {.drop_reason = packet::DropReason::kSourceNotInside};
+  return {.subscriber = *subscriber};
+}
+
+Decision Executor::process_locked(StateRecord record, bool may_create) {
+  if (!stream_.has_space(sizeof record)) return {.drop_reason = packet::DropReason::kLogFull};
+  Decision decision;
+  bool needs_reservation = false;
+  {
+    Transaction transaction(state_, writer_, record, durable_batch_);
+    decision = decide(transaction, record, may_create && has_space_for_creation());
+    needs_reservation = transaction.is_insertion() && transaction.get_ports().needs_reservation();
+  }
+  if (record.has_pool_access()) {
+    const std::uint32_t address_index = *get_policy().find_address_index(record.pool.external_address);
+    if (!state_.pool.has_room(address_index)) release_spare_block(address_index, record.time_ms);
+  }
+  if (needs_reservation) reserve_ports(record.subscriber, record.time_ms);
+  return decision;
+}
+
+Decision Executor::decide(Transaction& transaction, const StateRecord& record, bool may_create) {
+  const bool is_change = transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused);
+  const BatchIndex batch = is_change ? commit(transaction, record) : transaction.get_dependency();
+  if (transaction.is_insertion()) created_count_.add();
+  if (transaction.get_rule() != kNoIndex) add_traffic_entry(transaction.get_rule(), 0);
+  Decision decision = get_passing_decision(transaction.get_connection(), record.input.key.side, batch);
+  decision.drop_reason = transaction.get_drop_reason();
+  if (decision.drop_reason != packet::DropReason::kNone) report_refusal(decision.drop_reason, record);
+  if (transaction.is_insertion() && record.waits_for_disk) {
+    decision.drop_reason = packet::DropReason::kDiskWait;
+    disk_wait_count_.add();
+  }
+  return decision;
+}
+
+BatchIndex Executor::execute(StateRecord record) {
+  if (!stream_.has_space(sizeof record)) return 0;
+  Transaction transaction(state_, writer_, record);
+  return transaction.plan(CreationMode::kRefused) ? commit(transaction, record) : 0;
+}
+
+bool Executor::reserve_ports(std::uint32_t subscriber, GroupTimeMs now) {
+  return execute({.type = RecordType::kReservation, .subscriber = subscriber, .time_ms = now}) != 0;
+}
+
+bool Executor::release_block(std::uint32_t block, GroupTimeMs now) {
+  const PortPool& pool = state_.pool;
+  const std::uint32_t owner = pool.get_owner(block);
+  const PoolAccess access{.external_address = get_policy().get_address(pool.get_address_index(block)),
+                          .first_port = pool.get_first_port(block)};
+  return owner != kNoIndex &&
+         execute({.type = RecordType::kBlockRelease, .subscriber = owner, .time_ms = now, .pool = access}) !=
+             0;
+}
+
+bool Executor::release_spare_block(std::uint32_t address_index, GroupTimeMs now) {
+  // The stream's length stands in for a random number, so that no block is always the first to go.
+  const std::uint32_t block =
+      state_.pool.find_spare_block(address_index, stream_.get_appended_bytes() * 0x9E3779B97F4A7C15ULL);
+  return block != kNoIndex && release_block(block, now);
+}
+
+BatchIndex Executor::commit(Transaction& transaction, const StateRecord& record) {
+  const BatchIndex batch = stream_.append(
+      get_object_bytes(record).first(record.word_count * log::kLogWordBytes), transaction.get_dependency());
+  transaction.apply(batch);
+  return batch;
+}
+
+// The caller holds the subscriber's lock.
+void Executor::report_refusal(packet::DropReason reason, const StateRecord& record) {
+  const auto kind = get_limit_event(reason);
+  if (!kind || !stream_.has_space(sizeof(NoticeRecord))) return;
+  if (*kind == NatEventKind::kPoolExhausted || *kind == NatEventKind::kTableFull) {
+    if (record.time_ms < next_notice_ms_) return;
+    next_notice_ms_ = record.time_ms + kSharedNoticeIntervalMs;
+  } else {
+    std::uint32_t& next_tick = state_.subscribers.get_derived(record.subscriber).next_notice_tick;
+    if (get_current_tick(record.time_ms) < next_tick) return;
+    next_tick = get_tick_after(record.time_ms + kSubscriberNoticeIntervalMs);
+  }
+  stream_.append(get_object_bytes(NoticeRecord{
+                     .kind = *kind, .inside_address = state_.numbering.get_address(record.subscriber)}),
+                 0);
+}
+
+BatchIndex Executor::flush_traffic(BatchIndex dependency) {
+  const std::size_t entry_count = std::exchange(traffic_entry_count_, 0);
+  const std::size_t word_count =
+      (sizeof(TrafficHeader) + entry_count * kTrafficEntryBytes + log::kLogWordBytes - 1) /
+      log::kLogWordBytes;
+  if (entry_count > 0 && stream_.has_space(word_count * log::kLogWordBytes)) {
+    const TrafficHeader header{.word_count = static_cast<std::uint8_t>(word_count),
+                               .entry_count = static_cast<std::uint16_t>(entry_count)};
+    std::memcpy(traffic_record_.data(), &header, sizeof header);
+    return stream_.append(Bytes(traffic_record_).first(word_count * log::kLogWordBytes), dependency);
+  }
+  return std::max(dependency, stream_.get_last_batch());
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,72 @@
+// One thread's access to the state for live traffic. A packet that changes nothing is judged without a lock.
+// Any other input runs as a Transaction, whose record enters the thread's stream before the locks are
+// released.
+#pragma once
+
+#include "log/sequencer.h"
+#include "nat/translate/transaction.h"
+
+namespace ftnat::nat {
+
+class Executor {
+ public:
+  Executor(NatState& state, log::Stream& stream, std::size_t writer)
+      : state_(state), stream_(stream), writer_(writer) {}
+
+  [[nodiscard]] NatState& get_state() const { return state_; }
+  [[nodiscard]] log::Stream& get_stream() const { return stream_; }
+  [[nodiscard]] const Policy& get_policy() const { return state_.get_policy(); }
+  [[nodiscard]] std::uint64_t get_created_count() const { return created_count_.get(); }
+  // The connections whose first packet had to wait for the disks.
+  [[nodiscard]] std::uint64_t get_disk_wait_count() const { return disk_wait_count_.get(); }
+  // Two disks have the log up to `batch`. Nothing waits for them before the first call.
+  void set_durable_batch(BatchIndex batch) { durable_batch_ = batch; }
+  // New connections leave half of the stream to the established ones.
+  [[nodiscard]] bool has_space_for_creation() { return stream_.has_space(stream_.get_capacity_bytes() / 2); }
+
+  // Judges a packet. With may_create false, one that would open a connection is dropped as overload. After
+  // DropReason::kDiskWait, it can be judged again once the decision's required_batch is durable.
+  Decision process(const packet::FlowInput& input, GroupTimeMs now, bool may_create);
+  // The translation of a live connection, for an ICMP error. Changes nothing (RFC 4787 REQ-12).
+  [[nodiscard]] Decision find(const packet::FlowKey& key, GroupTimeMs now) const;
+  // Runs an input that is not a packet. Returns its batch, or 0 if it changed nothing or the stream is full.
+  BatchIndex execute(StateRecord record);
+  // These three are such inputs, and return whether they changed the state.
+  bool reserve_ports(std::uint32_t subscriber, GroupTimeMs now);
+  bool release_block(std::uint32_t block, GroupTimeMs now);
+  bool release_spare_block(std::uint32_t address_index, GroupTimeMs now);
+
+  void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) {
+    add_traffic_entry(get_traffic_counter(subscriber, side), ip_length);
+  }
+  // Logs the counts since the last call in a batch at or after `dependency`, and returns a batch that is at
+  // or after both. Counts for which the stream has no space are lost.
+  BatchIndex flush_traffic(BatchIndex dependency = 0);
+  [[nodiscard]] bool has_unflushed_traffic() const { return traffic_entry_count_ != 0; }
+
+ private:
+  void add_traffic_entry(std::uint32_t counter, std::uint16_t ip_length) {
+    std::uint8_t* entry = &traffic_record_[sizeof(TrafficHeader) + traffic_entry_count_ * kTrafficEntryBytes];
+    std::memcpy(entry, &counter, sizeof counter);
+    std::memcpy(entry + sizeof counter, &ip_length, sizeof ip_length);
+    if (++traffic_entry_count_ == kMaxTrafficEntryCount) flush_traffic();
+  }
+  // The subscriber that could own the connection of a key that has none, or a reason to drop.
+  [[nodiscard]] Decision locate_subscriber(const packet::FlowKey& key) const;
+  Decision process_locked(StateRecord record, bool may_create);
+  Decision decide(Transaction& transaction, const StateRecord& record, bool may_create);
+  BatchIndex commit(Transaction& transaction, const StateRecord& record);
+  void report_refusal(packet::DropReason reason, const StateRecord& record);
+
+  NatState& state_;
+  log::Stream& stream_;
+  std::size_t writer_;
+  std::size_t traffic_entry_count_ = 0;
+  GroupTimeMs next_notice_ms_ = 0;
+  BatchIndex durable_batch_ = kMaxBatchIndex;
+  Counter created_count_;
+  Counter disk_wait_count_;
+  std::array<std::uint8_t, log::kMaxRecordBytes> traffic_record_{};
+};
+
+}  // namespace ftnat::nat

@@ -1,0 +1,53 @@
+// Limits the ICMP errors that one worker generates (RFC 1812, section 4.3.2.8).
+//
+// Each message has its own budget, so that a flood of refused connections cannot stop path MTU discovery.
+// Within it each destination has a smaller one, so that one subscriber cannot use it up.
+#pragma once
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+
+#include "packet/icmp_error.h"
+
+namespace ftnat::nat {
+
+class IcmpRateLimiter {
+ public:
+  static constexpr std::uint64_t kDestinationRate = 50;  // Each second, and the burst size.
+  static constexpr std::uint64_t kTotalRate = 5000;
+
+  explicit IcmpRateLimiter(std::uint64_t seed) : seed_(seed) {}
+
+  // Takes a token for `message` to `destination` if both budgets have one.
+  bool try_acquire(packet::IcmpMessage message, Ipv4Address destination, GroupTimeMs now) {
+    Budget& budget = budgets_[message.type == packet::kIcmpTimeExceeded ? 0
+                              : message.next_hop_mtu != 0               ? 1
+                                                                        : 2];
+    const std::size_t index = XXH3_64bits_withSeed(&destination, sizeof destination, seed_) % kBucketCount;
+    const std::uint64_t now_us = now * 1000;
+    const std::uint64_t destination_us =
+        std::max(budget.destination_us[index], now_us) + kSecondUs / kDestinationRate;
+    const std::uint64_t total_us = std::max(budget.total_us, now_us) + kSecondUs / kTotalRate;
+    if (std::max(destination_us, total_us) > now_us + kSecondUs) return false;
+    budget.destination_us[index] = destination_us;
+    budget.total_us = total_us;
+    return true;
+  }
+
+ private:
+  static constexpr std::uint64_t kSecondUs = 1'000'000;
+  static constexpr std::size_t kBucketCount = 1024;
+
+  // Each token bucket is stored as the time at which it is full again.
+  struct Budget {
+    std::uint64_t total_us = 0;
+    std::array<std::uint64_t, kBucketCount> destination_us{};
+  };
+
+  std::uint64_t seed_;
+  std::array<Budget, 3> budgets_;
+};
+
+}  // namespace ftnat::nat

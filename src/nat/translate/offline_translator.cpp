@@ -1,0 +1,65 @@
+#include "nat/translate/offline_translator.h"
+
+#include "base/errors.h"
+
+namespace ftnat::nat {
+namespace {
+
+constexpr std::uint32_t kInputHandle = 0;
+
+}  // namespace
+
+OfflineTranslator::OfflineTranslator(StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms)
+    : nat_(nat), now_(start_ms), fragments_(seed), translator_(nat.get_executor(), fragments_, *this, seed) {}
+
+// A block's quarantine starts when its last connection is removed, so a long gap is crossed in steps.
+void OfflineTranslator::advance_time(GroupTimeMs duration_ms) {
+  constexpr GroupTimeMs kMinStepMs = 1000;
+  constexpr GroupTimeMs kMaxStepCount = 256;
+  const GroupTimeMs step_ms = std::max(kMinStepMs, duration_ms / kMaxStepCount);
+  for (const GroupTimeMs end_ms = now_ + duration_ms; now_ < end_ms;) {
+    now_ = std::min(end_ms, now_ + step_ms);
+    nat_.advance_time(now_);
+  }
+}
+
+TranslationResult OfflineTranslator::translate(Bytes bytes, Side side) {
+  nat_.advance_time(now_);
+  buffers_.clear();
+  Frame frame = create_frame(bytes.size());
+  frame.side = side;
+  std::ranges::copy(bytes, frame.data);
+  packet::Packet packet;
+  if (const packet::DropReason reason = packet::parse_packet(frame, packet);
+      reason != packet::DropReason::kNone) {
+    drop(frame, reason);
+  } else {
+    translator_.translate(frame, packet, now_, true);
+  }
+  FTNAT_ASSERT(std::ranges::all_of(buffers_, [](const auto& buffer) { return buffer == nullptr; }));
+  return std::exchange(result_, {});
+}
+
+Frame OfflineTranslator::create_frame(std::uint16_t length) {
+  buffers_.push_back(std::make_unique_for_overwrite<std::uint8_t[]>(length));
+  return {buffers_.back().get(), static_cast<std::uint32_t>(buffers_.size() - 1), length};
+}
+
+void OfflineTranslator::emit(Frame frame, BatchIndex required_batch) {
+  result_.frames.push_back({{frame.data, frame.data + frame.length}, frame.side, required_batch});
+  discard(frame);
+}
+
+void OfflineTranslator::drop(Frame frame, packet::DropReason reason) {
+  // A packet is dropped after the error about it has been emitted.
+  if (frame.handle == kInputHandle && result_.frames.size() == 1) result_.frames[0].is_generated = true;
+  count_drop(reason);
+  discard(frame);
+}
+
+void OfflineTranslator::discard(Frame frame) {
+  FTNAT_ASSERT(buffers_[frame.handle] != nullptr);
+  buffers_[frame.handle].reset();
+}
+
+}  // namespace ftnat::nat

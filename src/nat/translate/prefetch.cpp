@@ -1,0 +1,92 @@
+#include "nat/translate/prefetch.h"
+
+#include "nat/translate/transaction.h"
+
+namespace ftnat::nat {
+
+void TransactionPrefetcher::add_input(RecordType type, const packet::FlowKey& key, std::uint32_t subscriber) {
+  if (subscriber != kNoIndex) list_.add_write(state_.subscribers.locate(subscriber));
+  if (!has_flow(type)) {
+    inputs_.push_back({key, 0, subscriber, kNoSlot, type});
+    return list_.add_write(state_.reservations.locate(subscriber));
+  }
+  inputs_.push_back({key, state_.flow_index.compute_hash(key), subscriber, kNoSlot, type});
+  list_.add_read(state_.flow_index.locate(inputs_.back().hash));
+}
+
+void TransactionPrefetcher::add_record(const StateRecord& record) {
+  add_input(record.type, record.input.key, record.subscriber);
+  if (!record.has_pool_access()) return;
+  const PortPool& pool = state_.pool;
+  const std::uint32_t block =
+      pool.find_block(state_.get_policy(), {record.pool.external_address, record.pool.first_port});
+  if (block == kNoIndex) return;
+  list_.add_write(pool.blocks.locate(block));
+  list_.add_write(pool.addresses.locate(pool.get_address_index(block)));
+}
+
+void TransactionPrefetcher::prefetch_inputs() {
+  list_.issue();
+  for (const Input& input : inputs_) {
+    if (!has_flow(input.type)) continue;
+    if (const void* bucket = state_.flow_index.locate_spill(input.hash)) list_.add_read(bucket);
+  }
+  list_.issue();
+  for (Input& input : inputs_) add_second_level(input);
+  list_.issue();
+  for (const Input& input : inputs_) add_third_level(input);
+  list_.issue();
+  inputs_.clear();
+}
+
+void TransactionPrefetcher::add_second_level(Input& input) {
+  if (!has_flow(input.type)) return add_reserved_blocks(input.subscriber);
+  input.slot = state_.flow_index.find(input.hash, [](std::uint32_t /*slot*/) { return true; });
+  if (input.slot != kNoSlot) {
+    list_.add_write(state_.connections.locate(input.slot));
+    if (input.key.protocol == packet::Protocol::kTcp)
+      list_.add_write(state_.expiries.locate(input.slot));  // For a close.
+    return;
+  }
+  if (input.subscriber == kNoIndex || input.key.side != Side::kInside) return;
+  list_.add_write(state_.flow_index.locate(input.hash));
+  state_.mappings.add_prefetches(
+      MappingKey::for_mapping(input.subscriber, input.key.protocol, input.key.local_port), list_);
+  list_.add_write(state_.reservations.locate(input.subscriber));
+}
+
+void TransactionPrefetcher::add_reserved_blocks(std::uint32_t subscriber) {
+  const PortPool& pool = state_.pool;
+  const std::uint32_t open_block = state_.subscribers.get_derived(subscriber).first_open_block.get();
+  if (open_block != kNoIndex) list_.add_write(pool.blocks.locate(open_block));
+  for (const ReservedPorts& set : state_.reservations.load(subscriber).row.sets) {
+    const std::uint32_t block = pool.get_block(set.group);
+    if (set.bits != 0 && block != open_block && block < pool.get_block_count())
+      list_.add_write(pool.blocks.locate(block));
+  }
+}
+
+void TransactionPrefetcher::add_third_level(const Input& input) {
+  if (input.subscriber == kNoIndex || !has_flow(input.type)) return;
+  if (input.slot != kNoSlot) {
+    if (input.type == RecordType::kExpiry)
+      state_.add_link_prefetches(state_.connections.load(input.slot).row, list_);
+    return;
+  }
+  if (input.key.side != Side::kInside) return;
+  add_reserved_blocks(input.subscriber);
+  const ReservedPorts set = state_.reservations.load(input.subscriber).row.sets[0];
+  const std::uint32_t block = state_.pool.get_block(set.group);
+  if (set.bits == 0 || block >= state_.pool.get_block_count()) return;
+  // The inbound key of a new connection, unless another of the subscriber's records runs first.
+  const Policy& policy = state_.get_policy();
+  const std::uint64_t port_hash = compute_port_hash(policy, {input.key.local_address, input.key.local_port},
+                                                    state_.subscribers.load(input.subscriber).row.sequence);
+  packet::FlowKey inbound_key = input.key;
+  inbound_key.side = Side::kOutside;
+  inbound_key.local_address = policy.get_address(state_.pool.get_address_index(block));
+  inbound_key.local_port = state_.pool.get_port(set.group, choose_bit(set.bits, port_hash));
+  list_.add_write(state_.flow_index.locate(state_.flow_index.compute_hash(inbound_key)));
+}
+
+}  // namespace ftnat::nat

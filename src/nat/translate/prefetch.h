@@ -1,0 +1,39 @@
+// Prefetches what a group of transactions will touch. A dependent cache miss costs about 300 ns and a
+// transaction has up to eight, in three levels, so each level runs over the whole group. It reads without
+// locks and changes nothing.
+#pragma once
+
+#include "nat/records.h"
+#include "nat/state/state.h"
+
+namespace ftnat::nat {
+
+class TransactionPrefetcher {
+ public:
+  explicit TransactionPrefetcher(const NatState& state) : state_(state) {}
+
+  // `subscriber` is in range, or kNoIndex if it is not known.
+  void add_input(RecordType type, const packet::FlowKey& key, std::uint32_t subscriber);
+  void add_record(const StateRecord& record);
+  // Prefetches for the inputs that were added since the last call.
+  void prefetch_inputs();
+
+ private:
+  struct Input {
+    packet::FlowKey key;
+    std::uint64_t hash;
+    std::uint32_t subscriber;
+    std::uint32_t slot;
+    RecordType type;
+  };
+
+  void add_second_level(Input& input);
+  void add_reserved_blocks(std::uint32_t subscriber);
+  void add_third_level(const Input& input);
+
+  const NatState& state_;
+  std::vector<Input> inputs_;
+  PrefetchList list_;
+};
+
+}  // namespace ftnat::nat

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "nat/translate/decision.h"
+
+namespace ftnat::nat {
+
+// What happens to one datagram, and so to each of its fragments. An outbound datagram has an outbound leg,
+// an inbound datagram an inbound leg, and a hairpin both.
+struct Route {
+  struct Leg {
+    Endpoint translated;
+    std::uint32_t subscriber = 0;
+  };
+
+  [[nodiscard]] Side get_egress() const { return inbound ? Side::kInside : Side::kOutside; }
+
+  std::optional<Leg> outbound;  // Replaces the source.
+  std::optional<Leg> inbound;   // Replaces the destination.
+  // Replaces the IP identification.
+  std::optional<std::uint16_t> identification;
+  packet::DropReason drop_reason = packet::DropReason::kNone;
+  BatchIndex required_batch = 0;
+};
+
+}  // namespace ftnat::nat

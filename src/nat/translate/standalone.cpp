@@ -1,0 +1,56 @@
+#include "nat/translate/standalone.h"
+
+#include "base/errors.h"
+#include "nat/policy/policy_change.h"
+#include "nat/pool/idle_reserver.h"
+
+namespace ftnat::nat {
+
+StandaloneNat::StandaloneNat(const NatLayout& layout) : state_(layout, 1) {}
+
+StandaloneNat::StandaloneNat(const NatLayout& layout, const NatSettings& settings, std::uint64_t seed)
+    : StandaloneNat(layout) {
+  resume({});
+  install_policy(derive_policy(state_, settings, std::bit_cast<HashKey>(std::array{seed, ~seed})));
+}
+
+void StandaloneNat::resume(LogPosition position) {
+  log_.reset(position);
+  sequencer_.open_batch(position.batch + 1);
+  header_.position.epoch = position.epoch + 1;
+}
+
+void StandaloneNat::advance_time(GroupTimeMs now) {
+  header_.group_time_ms = now;
+  log::Stream& stream = executor_.get_stream();
+  if (get_current_tick(now) != std::exchange(swept_tick_, get_current_tick(now))) {
+    while (!sweeper_.sweep_all(now)) seal_batch();
+  }
+  if (!stream.has_space(stream.get_capacity_bytes() * 3 / 4)) seal_batch();
+}
+
+void StandaloneNat::seal_batch() {
+  executor_.flush_traffic();
+  log_.release_batches(log_.get_last_batch());
+  FTNAT_ASSERT(sequencer_.seal_batch(header_, log_));
+}
+
+void StandaloneNat::reload(const NatSettings& settings) {
+  const auto policy = derive_policy(state_, settings, {});
+  while (!release_conflicting_spare_blocks(executor_, *policy, header_.group_time_ms)) seal_batch();
+  seal_batch();
+  install_policy(policy);
+}
+
+void StandaloneNat::start_recovery_quarantine() {
+  seal_batch();
+  install_policy(derive_recovery_policy(state_, header_.group_time_ms));
+}
+
+void StandaloneNat::install_policy(const std::shared_ptr<Policy>& policy) {
+  check_policy_conflicts(state_, *policy);
+  log_.release_batches(log_.get_last_batch());
+  FTNAT_ASSERT(append_policy(state_, sequencer_, log_, header_, policy, encode_policy(policy->get_data())));
+}
+
+}  // namespace ftnat::nat

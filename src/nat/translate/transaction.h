@@ -1,0 +1,81 @@
+// The deterministic function: (state, input) -> (state, verdict). Live traffic and replay both run it. It
+// does no I/O and reads no clock.
+//
+// A transaction holds one subscriber's lock, and one address's lock if it takes or returns a port block.
+// plan() only reads. The caller then logs the record, which gives it a batch, and apply() writes.
+#pragma once
+
+#include "nat/pool/port_transaction.h"
+#include "nat/translate/decision.h"
+
+namespace ftnat::nat {
+
+enum class CreationMode : std::uint8_t {
+  kAllowed,
+  kRefused,  // Overload: a packet that would open a connection is dropped.
+  kReplay,   // The table had room. The record shows where a block was taken, and a wait for the disks.
+};
+
+class Transaction {
+ public:
+  // `record` has its type, its time, its input and a subscriber in range; a block release also has its pool
+  // access. Two disks have the log up to durable_batch.
+  Transaction(NatState& state, std::size_t writer, StateRecord& record,
+              BatchIndex durable_batch = kMaxBatchIndex);
+
+  // Returns whether the input changes the state. If so, it fills in the rest of the record, and the caller
+  // must call apply().
+  bool plan(CreationMode mode);
+  void apply(BatchIndex batch);
+
+  // The last batch that changed anything that plan() read.
+  [[nodiscard]] BatchIndex get_dependency() const { return dependency_; }
+  [[nodiscard]] bool is_insertion() const { return change_ == Change::kInsert; }
+  [[nodiscard]] packet::DropReason get_drop_reason() const { return drop_reason_; }
+  [[nodiscard]] const Connection& get_connection() const { return after_; }
+  // The firewall rule that judged the packet, or kNoIndex.
+  [[nodiscard]] std::uint32_t get_rule() const { return rule_; }
+  [[nodiscard]] const PortTransaction& get_ports() const { return ports_; }
+
+ private:
+  enum class Change : std::uint8_t { kNone, kUpdate, kInsert, kRemove, kPortsOnly };
+
+  Change plan_packet();
+  Change plan_expiry();
+  Change plan_termination();
+  bool find_own_connection();
+  packet::DropReason plan_opening();
+  packet::DropReason admit_outbound();
+  packet::DropReason admit_inbound();
+  // What applies to every new connection, also to one that needs no new row.
+  packet::DropReason judge_first_packet();
+  [[nodiscard]] bool is_within_connection_quota() const;
+  packet::DropReason check_firewall();
+  packet::DropReason charge_connection_rate();
+  packet::DropReason plan_insertion();
+  packet::DropReason plan_mapping();
+  [[nodiscard]] BatchIndex get_port_batch() const;
+  void complete_record();
+  void apply_removal(BatchIndex batch);
+
+  NatState& state_;
+  const Policy& policy_;
+  std::size_t writer_;
+  StateRecord& record_;
+  SubscriberUsage& usage_;
+  std::lock_guard<SpinLock> subscriber_guard_;
+  BatchIndex durable_batch_;
+
+  CreationMode mode_ = CreationMode::kAllowed;
+  Change change_ = Change::kNone;
+  packet::DropReason drop_reason_ = packet::DropReason::kNone;
+  std::uint32_t rule_ = kNoIndex;
+  BatchIndex dependency_;
+  SubscriberRow subscriber_;
+  PortTransaction ports_{state_, record_, subscriber_, dependency_};
+  std::uint32_t slot_ = kNoSlot;
+  Connection before_{};
+  Connection after_{};
+};
+
+}  // namespace ftnat::nat

@@ -1,0 +1,280 @@
+#include "nat/translate/translator.h"
+
+#include "nat/translate/executor.h"
+#include "packet/rewrite.h"
+
+namespace ftnat::nat {
+namespace {
+
+bool is_fragment(const Frame& frame, const packet::Packet& packet) {
+  return packet::is_ip_fragment(frame.data + packet.ip_offset);
+}
+
+// These two name the fault of a packet that the state machine does not judge, as it would (RFC 6598).
+packet::DropReason check_source(const Policy& policy, const packet::FlowKey& key) {
+  if (key.side == Side::kInside) {
+    return policy.is_inside(key.local_address) ? packet::DropReason::kNone
+                                               : packet::DropReason::kSourceNotInside;
+  }
+  const bool is_forged = policy.is_inside(key.remote_address) && !policy.is_exempt(key.remote_address);
+  return is_forged ? packet::DropReason::kInsideSourceFromOutside : packet::DropReason::kNone;
+}
+
+packet::DropReason check_addresses(const Policy& policy, const packet::FlowKey& key) {
+  if (const packet::DropReason reason = check_source(policy, key); reason != packet::DropReason::kNone)
+    return reason;
+  const bool is_valid = key.side == Side::kInside
+                            ? is_unicast(key.remote_address) && !policy.is_inside(key.remote_address)
+                            : policy.is_external(key.local_address);
+  return is_valid || policy.is_exempt(key.remote_address) ? packet::DropReason::kNone
+                                                          : packet::DropReason::kInvalidDestination;
+}
+
+// Whether `key` came from the outside and would pass for the inbound leg of a hairpin.
+bool is_forged_hairpin(const Policy& policy, const packet::FlowKey& key) {
+  return key.side == Side::kOutside && policy.is_external(key.remote_address);
+}
+
+packet::DropReason get_first_reason(packet::DropReason first, packet::DropReason second) {
+  return first != packet::DropReason::kNone ? first : second;
+}
+
+// Applies the leg of a packet that arrives on `side`. Returns the delta for the IP header checksum.
+packet::ChecksumDelta rewrite_leg(const Frame& frame, const packet::Packet& packet, Side side,
+                                  Endpoint translated) {
+  std::uint8_t* ip = frame.data + packet.ip_offset;
+  switch (packet.kind) {
+    case packet::PacketKind::kFlow:
+    case packet::PacketKind::kFirstFragment:
+      return packet::replace_endpoint(ip, frame.data + packet.transport_offset, packet.flow.key.protocol,
+                                      packet::get_local_end(side), translated);
+    case packet::PacketKind::kIcmpError:
+      packet::rewrite_icmp_error(frame, packet, side, translated);
+      return 0;
+    default:
+      return packet::replace_address(ip, packet::get_local_end(side), translated.address);
+  }
+}
+
+// An inbound error must not seem to come from a subscriber (RFC 6598), and hosts discard one whose source is
+// not unicast. Returns the delta for the IP header checksum.
+packet::ChecksumDelta replace_invalid_reporter(const Policy& policy, std::uint8_t* ip,
+                                               const packet::FlowKey& key) {
+  if (check_source(policy, key) == packet::DropReason::kNone && is_unicast(key.remote_address)) return 0;
+  return packet::replace_address(ip, packet::PacketEnd::kSource, policy.get_first_external_address());
+}
+
+}  // namespace
+
+Translator::Translator(Executor& executor, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed)
+    : executor_(executor), fragments_(fragments), sink_(sink), icmp_limiter_(seed) {}
+
+void Translator::translate(Frame frame, const packet::Packet& packet, GroupTimeMs now, bool may_create) {
+  const Policy& policy = executor_.get_policy();
+  const packet::FlowKey& key = packet.flow.key;
+  if (packet.kind != packet::PacketKind::kIcmpError && is_forged_hairpin(policy, key)) {
+    return sink_.drop(frame, packet::DropReason::kExternalSourceFromOutside);
+  }
+  if (packet.kind == packet::PacketKind::kLaterFragment) {
+    const packet::DropReason reason = check_addresses(policy, key);
+    return reason != packet::DropReason::kNone ? sink_.drop(frame, reason)
+                                               : translate_fragment(frame, packet, std::nullopt, now);
+  }
+  // No subscriber is behind an external address alone, so no query comes in and no reply goes out.
+  const packet::DropReason query_reason =
+      key.side == Side::kInside ? packet::DropReason::kIcmpNoState : packet::DropReason::kUnsolicited;
+  Route route = packet.kind == packet::PacketKind::kIcmpError ? route_icmp_error(frame, packet, now)
+                : packet.kind == packet::PacketKind::kReverseQuery
+                    ? refuse(get_first_reason(check_addresses(policy, key), query_reason))
+                    : route_flow(frame, packet, now, may_create);
+  if (route.drop_reason == packet::DropReason::kDiskWait)
+    return sink_.wait_for_disk(frame, key.local_address, route.required_batch);
+  if (route.drop_reason == packet::DropReason::kNone) {
+    route.drop_reason = check_ttl_and_mtu(frame, packet, route.get_egress());
+  }
+  if (route.drop_reason != packet::DropReason::kNone) {
+    send_icmp_error(frame, packet, route, now);
+  } else if (is_fragment(frame, packet) || packet.ip_length > get_mtu(route.get_egress())) {
+    // Subscribers choose their identifications independently, so they collide behind one external address.
+    if (route.outbound && route.outbound->translated.address != key.local_address) {
+      route.identification =
+          fragments_.allocate_identification(route.outbound->translated.address, key.remote_address);
+    }
+  }
+  if (is_fragment(frame, packet)) return translate_fragment(frame, packet, route, now);
+  forward(frame, packet, route);
+}
+
+packet::DropReason Translator::check_ttl_and_mtu(const Frame& frame, const packet::Packet& packet,
+                                                 Side egress) const {
+  if (packet.ttl <= 1) return packet::DropReason::kTtlExpired;
+  const bool may_fragment = !(packet::load_be16(frame.data + packet.ip_offset + packet::kIpFragmentOffset) &
+                              packet::kIpDontFragment);
+  return may_fragment || packet.ip_length <= get_mtu(egress) ? packet::DropReason::kNone
+                                                             : packet::DropReason::kTooBig;
+}
+
+std::uint16_t Translator::get_mtu(Side egress) const {
+  const NatSettings& settings = executor_.get_policy().get_settings();
+  return egress == Side::kInside ? settings.inside_mtu : settings.outside_mtu;
+}
+
+Side Translator::get_egress(const packet::FlowKey& key) const {
+  const bool is_hairpin = key.side == Side::kInside && executor_.get_policy().is_external(key.remote_address);
+  return is_hairpin ? Side::kInside : get_opposite(key.side);
+}
+
+bool Translator::is_opened_to_own_address(const packet::FlowKey& key, GroupTimeMs now) const {
+  return std::ranges::binary_search(executor_.get_state().layout.own_addresses, key.remote_address) &&
+         executor_.find(key, now).drop_reason != packet::DropReason::kNone;
+}
+
+Route Translator::refuse(packet::DropReason reason) const {
+  return {.drop_reason = reason, .required_batch = executor_.get_policy().get_batch()};
+}
+
+template <class Decide>
+Route Translator::find_route(packet::FlowKey key, Decide decide) {
+  Route route = refuse(packet::DropReason::kNone);
+  const auto run_leg = [&](std::optional<Route::Leg>& leg) {
+    const Decision decision = decide(key);
+    route.drop_reason = decision.drop_reason;
+    // A packet that waited for a later batch than its connection does would be overtaken by the next one.
+    route.required_batch = decision.drop_reason == packet::DropReason::kDiskWait
+                               ? decision.required_batch
+                               : std::max(route.required_batch, decision.required_batch);
+    if (decision.drop_reason == packet::DropReason::kNone) leg = {decision.translated, decision.subscriber};
+  };
+  if (key.side == Side::kInside) {
+    run_leg(route.outbound);
+    if (!route.outbound || get_egress(key) == Side::kOutside) return route;
+    key = {.local_address = key.remote_address,
+           .remote_address = route.outbound->translated.address,
+           .local_port = key.remote_port,
+           .remote_port = route.outbound->translated.port,
+           .protocol = key.protocol,
+           .side = Side::kOutside};
+  }
+  run_leg(route.inbound);
+  return route;
+}
+
+Route Translator::route_flow(const Frame& frame, const packet::Packet& packet, GroupTimeMs now,
+                             bool may_create) {
+  const packet::FlowKey& key = packet.flow.key;
+  // An outbound packet that cannot be forwarded opens no connection. An inbound one is judged first,
+  // because an unsolicited packet gets no answer (RFC 5382 REQ-4).
+  if (key.side == Side::kInside) {
+    const Side egress = get_egress(key);
+    const bool is_query_to_pool = egress == Side::kInside && key.protocol == packet::Protocol::kIcmp;
+    const packet::DropReason reason = is_query_to_pool ? packet::DropReason::kUnsolicited
+                                      : egress == Side::kOutside && is_opened_to_own_address(key, now)
+                                          ? packet::DropReason::kInvalidDestination
+                                          : check_ttl_and_mtu(frame, packet, egress);
+    if (reason != packet::DropReason::kNone)
+      return refuse(get_first_reason(check_addresses(executor_.get_policy(), key), reason));
+  }
+  return find_route(key, [&](const packet::FlowKey& leg_key) {
+    return executor_.process({leg_key, packet.flow.tcp}, now, may_create);
+  });
+}
+
+// An error changes no state (RFC 5508 REQ-6). Only its quote is judged (RFC 4787 REQ-12a), since a router on
+// either side may have any address.
+Route Translator::route_icmp_error(const Frame& frame, const packet::Packet& packet, GroupTimeMs now) {
+  packet::FlowKey key;
+  if (const packet::DropReason reason = packet::parse_icmp_error(frame, packet, key);
+      reason != packet::DropReason::kNone)
+    return refuse(reason);
+  if (is_forged_hairpin(executor_.get_policy(), key)) return refuse(packet::DropReason::kIcmpNoState);
+  Route route = find_route(key, [&](const packet::FlowKey& leg_key) { return executor_.find(leg_key, now); });
+  if (route.drop_reason != packet::DropReason::kNone) route.drop_reason = packet::DropReason::kIcmpNoState;
+  return route;
+}
+
+void Translator::translate_fragment(Frame frame, const packet::Packet& packet,
+                                    const std::optional<Route>& first_route, GroupTimeMs now) {
+  const FragmentCache::Result result = fragments_.add_fragment(frame, packet, first_route, now);
+  for (std::size_t index = 0; index < result.expired_count + result.evicted_count; ++index) {
+    sink_.count_drop(index < result.expired_count ? packet::DropReason::kFragmentTimeout
+                                                  : packet::DropReason::kFragmentCacheFull);
+  }
+  if (!result.route) return sink_.discard(frame);
+  forward(frame, packet, *result.route);
+  for (const FragmentCache::HeldFragment& held : result.released) forward_held_fragment(held, *result.route);
+}
+
+void Translator::forward_held_fragment(const FragmentCache::HeldFragment& held, const Route& route) {
+  if (route.drop_reason != packet::DropReason::kNone) return sink_.count_drop(route.drop_reason);
+  std::optional<Frame> frame = sink_.allocate();
+  if (!frame) return sink_.count_drop(packet::DropReason::kNoBuffer);
+  if (frame->length < held.bytes.size()) return sink_.drop(*frame, packet::DropReason::kNoBuffer);
+  frame->length = held.bytes.size();
+  std::ranges::copy(held.bytes, frame->data);
+  forward(*frame, held.packet, route);
+}
+
+void Translator::forward(Frame frame, const packet::Packet& packet, const Route& route) {
+  if (route.drop_reason != packet::DropReason::kNone) return sink_.drop(frame, route.drop_reason);
+  frame.side = route.get_egress();
+  // A later fragment has its own TTL and length.
+  if (const packet::DropReason reason = check_ttl_and_mtu(frame, packet, frame.side);
+      reason != packet::DropReason::kNone) {
+    return sink_.drop(frame, reason);
+  }
+  std::uint8_t* ip = frame.data + packet.ip_offset;
+  packet::ChecksumDelta delta = packet::decrement_ttl(ip);
+  for (const auto& [side, leg] :
+       {std::pair(Side::kInside, route.outbound), std::pair(Side::kOutside, route.inbound)}) {
+    if (!leg) continue;
+    delta += rewrite_leg(frame, packet, side, leg->translated);
+    executor_.count_traffic(leg->subscriber, side, packet.ip_length);
+  }
+  if (packet.kind == packet::PacketKind::kIcmpError && !route.outbound)
+    delta += replace_invalid_reporter(executor_.get_policy(), ip, packet.flow.key);
+  if (route.identification)
+    delta += packet::replace_be16(ip + packet::kIpIdentificationOffset, *route.identification);
+  packet::adjust_checksum(ip + packet::kIpChecksumOffset, delta);
+  if (packet.ip_length > get_mtu(frame.side)) return emit_fragments(frame, packet, route.required_batch);
+  sink_.emit(frame, route.required_batch);
+}
+
+// RFC 4787 REQ-13a: in order.
+void Translator::emit_fragments(Frame frame, const packet::Packet& packet, BatchIndex required_batch) {
+  for (std::size_t offset = 0; offset < packet.get_transport_length();) {
+    std::optional<Frame> fragment = sink_.allocate();
+    if (!fragment) return sink_.drop(frame, packet::DropReason::kNoBuffer);
+    offset = packet::build_fragment(frame, packet, offset, get_mtu(frame.side), *fragment);
+    sink_.emit(*fragment, required_batch);
+  }
+  sink_.discard(frame);
+}
+
+void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packet, const Route& route,
+                                 GroupTimeMs now) {
+  const packet::FlowKey& key = packet.flow.key;
+  const bool is_outbound = key.side == Side::kInside;
+  packet::IcmpMessage message;
+  if (route.drop_reason == packet::DropReason::kTtlExpired) {
+    message = packet::kTtlExceeded;
+  } else if (route.drop_reason == packet::DropReason::kTooBig) {
+    message = packet::make_fragmentation_needed(get_mtu(get_egress(key)));  // RFC 4787 REQ-13.
+  } else if (get_limit_event(route.drop_reason) && is_outbound && !route.outbound) {
+    message = packet::kHostUnreachable;  // RFC 6888 REQ-11.
+  } else {
+    return;
+  }
+  const Ipv4Address sender = is_outbound ? key.local_address : key.remote_address;
+  if (!packet::may_cause_icmp_error(frame, packet) || !icmp_limiter_.try_acquire(message, sender, now))
+    return;
+  std::optional<Frame> reply = sink_.allocate();
+  if (!reply) return;
+  const Policy& policy = executor_.get_policy();
+  const bool is_addressed_to_pool = !is_outbound && policy.is_external(key.local_address);
+  packet::build_icmp_error(frame, packet, message,
+                           is_addressed_to_pool ? key.local_address : policy.get_first_external_address(),
+                           *reply);
+  sink_.emit(*reply, route.required_batch);
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,91 @@
+#include "peer/handshake_set.h"
+
+#include <netinet/tcp.h>
+
+#include <algorithm>
+
+#include "base/clock.h"
+
+namespace ftnat::peer {
+namespace {
+
+constexpr std::size_t kMaxPendingCount = 64;
+
+bool write_output(PendingConnection& connection) {
+  std::vector<std::uint8_t>& output = connection.handshake.get_output();
+  if (output.empty()) return true;
+  const ssize_t size = send(connection.socket.get(), output.data(), output.size(), MSG_NOSIGNAL);
+  if (size < 0) return is_transient_error();
+  output.erase(output.begin(), output.begin() + size);
+  return true;
+}
+
+// Reads no byte beyond the handshake. Returns false if the connection has failed.
+bool transfer_bytes(PendingConnection& connection) {
+  std::array<std::uint8_t, 4096> buffer;
+  while (const std::size_t limit = std::min(buffer.size(), connection.handshake.get_expected_size())) {
+    const ssize_t size = recv(connection.socket.get(), buffer.data(), limit, 0);
+    if (size < 0 && is_transient_error()) break;
+    if (size <= 0) return false;
+    connection.handshake.consume_input(Bytes(buffer).first(size));
+  }
+  return write_output(connection);
+}
+
+}  // namespace
+
+void HandshakeSet::add_connection(FileDescriptor socket, Handshake handshake) {
+  if (connections_.size() == kMaxPendingCount) {
+    connections_.erase(std::ranges::min_element(
+        connections_, {}, [](const PendingConnection& other) { return other.handshake.get_state(); }));
+  }
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Packets wait for this connection. BBR, if it is the default, paces a burst at the rate that it last saw,
+  // and cuts the window to four segments for 200 ms every 10 s. Linux always allows Reno.
+  constexpr std::string_view kCongestionControl = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  connections_.push_back({std::move(socket), std::move(handshake), get_monotonic_ns()});
+}
+
+void HandshakeSet::dial_peer(Ipv4Address source, const Endpoint& destination, Handshake handshake) {
+  FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // A node that restarts can then bind its port even if this socket happened to take it as its source port.
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  const sockaddr_in local = to_socket_address({source, 0});
+  const sockaddr_in remote = to_socket_address(destination);
+  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) return;
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote) == 0 ||
+      errno == EINPROGRESS) {
+    add_connection(std::move(socket), std::move(handshake));
+  }
+}
+
+std::optional<PendingConnection> HandshakeSet::advance_handshakes(MonotonicNs timeout_ns,
+                                                                  int other_descriptor) {
+  std::vector<pollfd> descriptors;
+  for (PendingConnection& connection : connections_) {
+    const short events = connection.handshake.get_output().empty() ? POLLIN : POLLIN | POLLOUT;
+    descriptors.push_back({connection.socket.get(), events});
+  }
+  descriptors.push_back({other_descriptor, POLLIN});
+  wait_for_events(descriptors, timeout_ns);
+
+  const MonotonicNs now_ns = get_monotonic_ns();
+  auto descriptor = descriptors.begin();
+  for (auto connection = connections_.begin(); connection != connections_.end(); ++descriptor) {
+    if (now_ns - connection->start_ns > kHandshakeTimeoutNs ||
+        (descriptor->revents != 0 && !transfer_bytes(*connection))) {
+      connection = connections_.erase(connection);
+    } else if (connection->handshake.get_expected_size() == 0 && connection->handshake.get_output().empty()) {
+      PendingConnection finished = std::move(*connection);
+      connections_.erase(connection);
+      return finished;
+    } else {
+      ++connection;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace ftnat::peer

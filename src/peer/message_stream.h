@@ -1,0 +1,69 @@
+// Authenticated, length-prefixed messages on a non-blocking TCP connection. One thread uses a stream.
+#pragma once
+
+#include "base/file_descriptor.h"
+#include "base/memory.h"
+#include "peer/handshake.h"
+
+namespace ftnat::peer {
+
+// A connection whose handshake has succeeded.
+struct Session {
+  FileDescriptor socket;
+  SessionKeys keys;
+  MonotonicNs handshake_ns = 0;  // How long the handshake took: at least one round trip.
+};
+
+// A contiguous byte queue that stays within its first kResidentBytes unless one message needs more.
+class ByteQueue {
+ public:
+  static constexpr std::size_t kResidentBytes = std::size_t{4} << 20;
+
+  ByteQueue();
+  void prefault() const { region_.prefault(kResidentBytes); }
+  [[nodiscard]] Bytes get_bytes() const { return {region_.data() + begin_, end_ - begin_}; }
+  // Space for size_bytes at the end. Invalidates earlier results of get_bytes().
+  std::uint8_t* reserve(std::size_t size_bytes);
+  void commit(std::size_t size_bytes) { end_ += size_bytes; }
+  void consume(std::size_t size_bytes);
+
+ private:
+  MemoryRegion region_;
+  std::size_t begin_ = 0;
+  std::size_t end_ = 0;
+};
+
+// A socket error or a wrong tag closes the stream. Its buffers serve one session after another.
+class MessageStream {
+ public:
+  void prefault() const;
+  void open(Session session);
+  void close() { session_.socket = {}; }
+  [[nodiscard]] bool is_open() const { return session_.socket.is_open(); }
+  [[nodiscard]] int get_descriptor() const { return session_.socket.get(); }
+
+  // Writes what the socket takes and queues the rest. False, with nothing sent, if closed or full.
+  bool send_message(Bytes header, Bytes body);
+  // A message that the other end authenticates and discards.
+  void send_keepalive();
+  [[nodiscard]] bool has_queued_output() const { return !output_.get_bytes().empty(); }
+  void flush_output();
+
+  // One bounded read. Returns whether bytes arrived. The caller first takes every complete message.
+  bool read_input();
+  // The next complete message, valid until read_input() or open().
+  std::optional<Bytes> take_message();
+
+ private:
+  void send_frame(std::uint32_t length, Bytes header, Bytes body);
+  // The byte count of a socket call's result; closes the stream on an error.
+  std::size_t check_transfer(ssize_t result);
+
+  Session session_;
+  std::uint64_t send_sequence_ = 0;
+  std::uint64_t receive_sequence_ = 0;
+  ByteQueue input_;
+  ByteQueue output_;
+};
+
+}  // namespace ftnat::peer

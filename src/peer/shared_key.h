@@ -1,0 +1,26 @@
+// The secret that the nodes of a group and its gateways share.
+#pragma once
+
+#include <array>
+#include <filesystem>
+
+#include "base/types.h"
+
+namespace ftnat::peer {
+
+struct SharedKey {
+  std::array<std::uint8_t, 32> bytes{};
+  bool operator==(const SharedKey&) const = default;
+};
+
+void fill_random_bytes(MutableBytes bytes);
+SharedKey generate_shared_key();
+
+// The file holds 64 hexadecimal digits; white space and a byte order mark are ignored. Throws InputError.
+SharedKey load_shared_key(const std::filesystem::path& path);
+// The contents of a key file.
+std::string format_shared_key(const SharedKey& key);
+// Writes a new random key with mode 0600. Throws InputError if `path` exists or cannot be created.
+void create_shared_key_file(const std::filesystem::path& path);
+
+}  // namespace ftnat::peer

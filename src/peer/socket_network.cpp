@@ -1,0 +1,281 @@
+#include "peer/socket_network.h"
+
+#include <linux/pkt_sched.h>
+#include <netinet/ip.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "peer/connector.h"
+#include "peer/datagram_codec.h"
+
+namespace ftnat::peer {
+namespace {
+
+constexpr MonotonicNs kKeepaliveIntervalNs = 25'000'000;
+// A connection that is silent for this long, plus twice its handshake time, is replaced. That is sooner than
+// TCP's first retransmission, so a healed partition never waits for TCP's back-off.
+constexpr MonotonicNs kSilenceTimeoutNs = 150'000'000;
+constexpr MonotonicNs kBulkTimeoutNs = 2'000'000'000;
+// Linux doubles it. Bounds what a snapshot can queue ahead of a lease datagram, to 4 ms at 1 Gbit/s.
+constexpr int kBulkSendBufferBytes = 256 << 10;
+constexpr std::size_t kDatagramBurstCount = 32;
+
+class SocketBulkChannel final : public group::BulkChannel {
+ public:
+  explicit SocketBulkChannel(Session session) {
+    set_socket_option(session.socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes);
+    stream_.open(std::move(session));
+  }
+
+  void send(Bytes message) override {
+    stream_.send_message({}, message);
+    while (check_open(), stream_.has_queued_output()) {
+      wait_for_socket(POLLOUT);
+      stream_.flush_output();
+    }
+  }
+
+  Bytes receive() override {
+    while (true) {
+      if (const auto message = stream_.take_message()) return *message;
+      check_open();
+      wait_for_socket(POLLIN);
+      stream_.read_input();
+    }
+  }
+
+ private:
+  void check_open() const {
+    if (!stream_.is_open()) throw std::runtime_error("the bulk connection with the peer was closed");
+  }
+
+  void wait_for_socket(short events) const {
+    pollfd descriptor{stream_.get_descriptor(), events};
+    const MonotonicNs deadline_ns = get_monotonic_ns() + kBulkTimeoutNs;
+    while (!wait_for_events({&descriptor, 1}, deadline_ns - get_monotonic_ns())) {
+      if (get_monotonic_ns() < deadline_ns) continue;  // A signal ended the wait.
+      throw std::runtime_error("the bulk connection with the peer made no progress for 2 s");
+    }
+  }
+
+  MessageStream stream_;
+};
+
+// The link thread's state for one peer.
+struct Link {
+  MessageStream stream;
+  bool is_announced = false;  // The listener's last reset was for the connection now in `stream`.
+  MonotonicNs silence_timeout_ns = 0;
+  MonotonicNs last_receive_ns = 0;
+  MonotonicNs last_send_ns = 0;
+  // These outlive the connection, so that leases do not depend on TCP.
+  std::optional<DatagramCodec> codec;
+  std::optional<Endpoint> address;
+};
+
+struct Datagram {
+  DatagramHeader header;
+  std::array<std::uint8_t, group::kMaxDatagramBytes> payload;
+};
+
+class SocketNetwork final : public group::PeerNetwork {
+ public:
+  explicit SocketNetwork(const PeerNetworkOptions& options)
+      : self_(options.self),
+        peers_{(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize},
+        datagram_socket_(create_bound_socket(SOCK_DGRAM, get_listen_endpoint(options.addresses[self_]))),
+        wake_event_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
+        connector_(options, [this] {
+          has_updates_ = true;
+          wake();
+        }) {
+    set_socket_option(datagram_socket_, SOL_SOCKET, SO_RCVBUF, 1 << 20);
+    // Network control: on a link that also carries the tunnel, queues that honour it pass leases first.
+    set_socket_option(datagram_socket_, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS6);
+    set_socket_option(datagram_socket_, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
+    for (const NodeIndex peer : peers_) links_[peer].stream.prefault();
+    for (std::size_t index = 0; index < kDatagramBurstCount; ++index) {
+      datagram_vectors_[index] = {&datagrams_[index], sizeof(Datagram)};
+      datagram_headers_[index] = {{.msg_iov = &datagram_vectors_[index], .msg_iovlen = 1}};
+    }
+  }
+
+  void send_datagram(NodeIndex peer, Bytes payload) override {
+    FTNAT_ASSERT(payload.size() <= group::kMaxDatagramBytes);
+    Link& link = links_[peer];
+    std::unique_lock lock(datagram_mutex_);
+    if (!link.codec || !link.address) return;
+    Datagram datagram;
+    datagram.header = link.codec->create_header(self_, payload);
+    const Endpoint address = *link.address;
+    lock.unlock();
+    std::ranges::copy(payload, datagram.payload.begin());
+    send_datagram_to(datagram_socket_,
+                     get_object_bytes(datagram).first(sizeof datagram.header + payload.size()), address);
+  }
+
+  bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
+    if (!links_[peer].stream.send_message(header, body)) return false;
+    links_[peer].last_send_ns = now_ns_;
+    return true;
+  }
+
+  void reset_connection(NodeIndex peer) override { links_[peer].stream.close(); }
+
+  bool poll(group::PeerListener& listener, std::uint32_t timeout_us) override {
+    bool has_delivered = apply_updates(listener);
+    now_ns_ = get_monotonic_ns();  // Before the wait: a pause of this thread must not count as silence.
+    std::array<pollfd, 4> descriptors = {create_poll_entry(peers_[0]), create_poll_entry(peers_[1]),
+                                         pollfd{datagram_socket_.get(), POLLIN},
+                                         pollfd{wake_event_.get(), POLLIN}};
+    wait_for_input(descriptors,
+                   has_delivered ? 0 : std::min(MonotonicNs{timeout_us} * 1000, kKeepaliveIntervalNs));
+    if (descriptors[2].revents != 0) has_delivered |= deliver_datagrams(listener);
+    for (std::size_t index = 0; index < peers_.size(); ++index) {
+      has_delivered |= serve_link(listener, peers_[index], descriptors[index].revents);
+    }
+    return has_delivered;
+  }
+
+  void wake() override {
+    // Sequentially consistent with wait_for_input(): either it sees is_woken_, or this sees is_sleeping_.
+    if (!is_woken_.exchange(true) && is_sleeping_) eventfd_write(wake_event_.get(), 1);
+  }
+
+  std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override {
+    return std::make_unique<SocketBulkChannel>(connector_.dial_bulk_session(peer));
+  }
+
+  std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
+    std::optional<Session> session = connector_.accept_bulk_session(timeout_ms);
+    return session ? std::make_unique<SocketBulkChannel>(std::move(*session)) : nullptr;
+  }
+
+  [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex peer) const override {
+    return connector_.get_refusal(peer);
+  }
+
+  void set_peer_address(NodeIndex peer, const std::string& host, std::uint16_t port) override {
+    connector_.set_peer_address(peer, {host, port});
+  }
+
+ private:
+  [[nodiscard]] pollfd create_poll_entry(NodeIndex peer) const {
+    const MessageStream& stream = links_[peer].stream;
+    return {stream.get_descriptor(),
+            static_cast<short>(stream.has_queued_output() ? POLLIN | POLLOUT : POLLIN)};
+  }
+
+  // The last of `descriptors` is the wake event.
+  void wait_for_input(std::span<pollfd> descriptors, MonotonicNs timeout_ns) {
+    if (timeout_ns == 0) {
+      wait_for_events(descriptors.first(descriptors.size() - 1), 0);
+      return;
+    }
+    is_sleeping_ = true;
+    wait_for_events(descriptors, is_woken_ ? 0 : timeout_ns);
+    is_sleeping_ = false;
+    is_woken_.exchange(
+        false);  // Reads the waker's write, so that the caller sees the work that it announced.
+    eventfd_t count = 0;
+    if (descriptors.back().revents != 0) eventfd_read(wake_event_.get(), &count);
+  }
+
+  // Installs new connections and announces lost ones.
+  bool apply_updates(group::PeerListener& listener) {
+    const bool has_updates = has_updates_ && has_updates_.exchange(false);
+    bool has_delivered = false;
+    for (const NodeIndex peer : peers_) {
+      Link& link = links_[peer];
+      const bool is_new = has_updates && apply_update(link, connector_.take_update(peer));
+      if (!is_new && link.is_announced == link.stream.is_open()) continue;
+      link.is_announced = is_new;
+      if (!is_new) connector_.report_lost_link(peer);
+      listener.handle_connection_reset(peer);
+      has_delivered = true;
+    }
+    return has_delivered;
+  }
+
+  // Returns whether the link has a new connection.
+  bool apply_update(Link& link, PeerUpdate update) {
+    const std::lock_guard guard(datagram_mutex_);
+    if (update.has_new_address) {
+      link.stream.close();
+      link.codec.reset();
+      link.address.reset();
+    }
+    if (update.endpoint) link.address = update.endpoint;
+    if (!update.session) return false;
+    link.codec.emplace(update.session->keys);
+    link.silence_timeout_ns = kSilenceTimeoutNs + 2 * update.session->handshake_ns;
+    link.last_receive_ns = get_monotonic_ns();
+    link.stream.open(std::move(*update.session));
+    return true;
+  }
+
+  bool deliver_datagrams(group::PeerListener& listener) {
+    const int count =
+        recvmmsg(datagram_socket_.get(), datagram_headers_.data(), kDatagramBurstCount, 0, nullptr);
+    bool has_delivered = false;
+    for (int index = 0; index < count; ++index) {
+      const auto& [header, buffer] = datagrams_[index];
+      const std::size_t size = datagram_headers_[index].msg_len;
+      if (size < sizeof header || header.source >= kGroupSize) continue;
+      const Bytes payload = Bytes(buffer).first(size - sizeof header);
+      std::optional<DatagramCodec>& codec = links_[header.source].codec;
+      if (!codec || !codec->accept_datagram(header, payload)) continue;
+      listener.handle_datagram(header.source, payload);
+      has_delivered = true;
+    }
+    return has_delivered;
+  }
+
+  bool serve_link(group::PeerListener& listener, NodeIndex peer, short events) {
+    Link& link = links_[peer];
+    bool has_delivered = false;
+    if ((events & ~POLLOUT) != 0 && link.stream.read_input()) {
+      while (const auto message = link.stream.take_message()) {
+        listener.handle_message(peer, *message);
+        has_delivered = true;
+      }
+      link.last_receive_ns = now_ns_;
+    } else if (now_ns_ - link.last_receive_ns > link.silence_timeout_ns) {
+      link.stream.close();
+    }
+    if ((events & POLLOUT) != 0) link.stream.flush_output();
+    if (now_ns_ - link.last_send_ns >= kKeepaliveIntervalNs) {
+      link.stream.send_keepalive();
+      link.last_send_ns = now_ns_;
+    }
+    return has_delivered;
+  }
+
+  const NodeIndex self_;
+  const std::array<NodeIndex, kGroupSize - 1> peers_;
+  const FileDescriptor datagram_socket_;
+  const FileDescriptor wake_event_;
+  MonotonicNs now_ns_ = 0;  // At the start of the latest poll.
+  std::array<Link, kGroupSize> links_;
+  std::mutex datagram_mutex_;  // Held to send with, or to replace, a link's codec and address.
+  std::array<Datagram, kDatagramBurstCount> datagrams_;
+  std::array<iovec, kDatagramBurstCount> datagram_vectors_;
+  std::array<mmsghdr, kDatagramBurstCount> datagram_headers_;
+  // Sequentially consistent: see wake().
+  alignas(kCacheLineBytes) std::atomic<bool> is_woken_{false};
+  std::atomic<bool> is_sleeping_{false};
+  alignas(kCacheLineBytes) std::atomic<bool> has_updates_{false};
+  Connector connector_;  // Last: its threads use the members above.
+};
+
+}  // namespace
+
+std::unique_ptr<group::PeerNetwork> create_socket_network(const PeerNetworkOptions& options) {
+  return std::make_unique<SocketNetwork>(options);
+}
+
+}  // namespace ftnat::peer

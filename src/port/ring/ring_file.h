@@ -1,0 +1,126 @@
+// The format of the ring file, and its mapping. docs/ring-port.md describes the protocol.
+//
+// A *lane* is one node incarnation's private set of queues and buffers. A *link* is one thread of the network
+// end. A *channel* joins one link to one queue of one lane: a receive ring toward the node and a completion
+// ring back, each with one producer and one consumer. A link lends a buffer through the receive ring and gets
+// it back through the completion ring, emitted or freed, so neither ring can overflow.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <filesystem>
+
+#include "base/file_descriptor.h"
+#include "port/network_end.h"
+
+namespace ftnat::port {
+
+constexpr std::uint32_t kMaxRingLaneCount = 8;
+constexpr std::uint32_t kMaxRingLinkCount = 64;
+constexpr std::uint32_t kMaxRingQueueCount = 64;
+constexpr std::uint32_t kMaxRingBufferCount = 1U << 22;
+
+struct RingLayout {
+  std::uint32_t queue_count = 1;  // The nodes' worker_count.
+  std::uint32_t link_count = 1;
+  std::uint32_t buffer_count = 1024;      // In each lane, shared equally by the links.
+  std::uint32_t node_buffer_count = 128;  // For each queue's allocate().
+  std::uint32_t lane_count = 4;
+
+  [[nodiscard]] std::uint32_t get_link_buffer_count() const { return buffer_count / link_count; }
+  // A channel's equal share of its link's buffers.
+  [[nodiscard]] std::uint32_t get_channel_share() const { return get_link_buffer_count() / queue_count; }
+  // The most buffers that a link lends to one queue, so that a stalled worker leaves some for the others.
+  [[nodiscard]] std::uint32_t get_channel_limit() const {
+    return std::min(get_link_buffer_count(), 4 * get_channel_share());
+  }
+};
+
+// An element of a receive ring or of a completion ring.
+struct RingDescriptor {
+  static constexpr unsigned kStampBits = 26;
+
+  std::uint64_t handle : 23;  // The buffer's index in its lane.
+  std::uint64_t length : 12;
+  std::uint64_t side : 1;
+  std::uint64_t flag : 1;            // Receive: the parity of the ring's lap. Completion: emitted, not freed.
+  std::uint64_t stamp : kStampBits;  // Receive: the lane's generation. Completion: the epoch.
+  std::uint64_t is_link_low : 1;     // Receive: the link had lent three quarters of its buffers.
+};
+static_assert(sizeof(RingDescriptor) == 8);
+
+// An epoch and a value that change together in one compare-and-swap.
+struct alignas(8) FencedWord {
+  std::uint32_t epoch;
+  std::uint32_t value;
+};
+
+// Keeps a shared word out of the pair of cache lines that the hardware prefetches together with another.
+template <class Value>
+struct alignas(2 * kCacheLineBytes) SharedWord : std::atomic<Value> {};
+
+struct RingHeader {
+  std::array<char, 16> format;
+  RingLayout layout;
+  // The fence's epoch, and 1 + the index of the lane that traffic is steered to, or 0.
+  SharedWord<FencedWord> steering;
+  // How many incarnations have claimed each lane.
+  std::array<std::atomic<std::uint32_t>, kMaxRingLaneCount> generations;
+};
+
+// The shared memory of one channel.
+struct RingChannel {
+  std::atomic<FencedWord>* publication;  // The fence's epoch, and the count of published completions.
+  std::atomic<RingDescriptor>* receive_ring;
+  RingDescriptor* completion_ring;
+};
+
+// An open and mapped ring file.
+class RingFile {
+ public:
+  // Replaces `path` with a new file whose buffers are filled. Throws InputError if `layout` is out of range.
+  RingFile(const std::filesystem::path& path, const RingLayout& layout);
+  // Opens `path`. Throws InputError if it is not a ring file of this format.
+  explicit RingFile(const std::filesystem::path& path);
+  RingFile(const RingFile&) = delete;
+  RingFile& operator=(const RingFile&) = delete;
+  ~RingFile();
+
+  // Locks `lane` until this object is destroyed or its process is gone. False if another has the lock.
+  [[nodiscard]] bool try_lock_lane(std::size_t lane) const;
+  // Maps every page of `lane`, as huge pages where the kernel can.
+  void prefault_lane(std::size_t lane) const;
+
+  [[nodiscard]] const RingLayout& get_layout() const { return layout_; }
+  [[nodiscard]] RingHeader& get_header() const { return *reinterpret_cast<RingHeader*>(data_); }
+  // The number of descriptors in each ring, a power of two.
+  [[nodiscard]] std::uint32_t get_ring_capacity() const { return ring_capacity_; }
+  [[nodiscard]] RingChannel get_channel(std::size_t lane, std::size_t queue, std::size_t link) const;
+  // A futex: 1 while the queue's worker is blocked or about to block.
+  [[nodiscard]] std::atomic<std::uint32_t>& get_sleep_flag(std::size_t lane, std::size_t queue) const;
+  // Buffer 0 of `lane`. The links' buffers come first, then node_buffer_count for each queue.
+  [[nodiscard]] std::uint8_t* get_buffers(std::size_t lane) const;
+
+ private:
+  void set_layout(const RingLayout& layout);
+  void map_file();
+  [[nodiscard]] std::size_t get_file_bytes() const {
+    return control_bytes_ + layout_.lane_count * lane_bytes_;
+  }
+
+  FileDescriptor file_;
+  RingLayout layout_;
+  std::uint32_t ring_capacity_ = 0;
+  std::size_t control_bytes_ = 0;
+  std::size_t ring_bytes_ = 0;
+  std::size_t buffer_bytes_ = 0;
+  std::size_t lane_bytes_ = 0;
+  std::uint8_t* data_ = nullptr;
+};
+
+// The last byte of a node's buffer: 1 from its publication until the network end has read the frame.
+inline std::atomic_ref<std::uint8_t> get_in_use_flag(std::uint8_t* buffer) {
+  return std::atomic_ref(buffer[kNetworkBufferBytes - 1]);
+}
+
+}  // namespace ftnat::port

@@ -1,0 +1,322 @@
+#include "port/ring/ring_port.h"
+
+#include <fmt/format.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <bit>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "base/memory.h"
+#include "base/mutation.h"
+#include "base/threads.h"
+#include "port/ring/ring_file.h"
+
+namespace ftnat::port {
+namespace {
+
+// Frame::handle is the index of the link that gets the completion, above the buffer's index.
+constexpr unsigned kLinkShift = 24;
+constexpr std::uint32_t kBufferIndexMask = (1U << kLinkShift) - 1;
+constexpr std::uint32_t kDescriptorsPerLine = kCacheLineBytes / sizeof(RingDescriptor);
+// Longer than a store stays invisible to other cores. See wait_for_frames.
+constexpr MonotonicNs kSleepAnnouncementNs = 3000;
+
+std::uint32_t narrow_epoch(Epoch epoch) {
+  FTNAT_ASSERT(epoch >> RingDescriptor::kStampBits == 0);
+  return static_cast<std::uint32_t>(epoch);
+}
+
+class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
+ public:
+  RingQueue(const RingFile& file, std::size_t lane, std::size_t queue, std::uint32_t generation)
+      : layout_(file.get_layout()),
+        capacity_(file.get_ring_capacity()),
+        generation_(generation),
+        congested_share_(layout_.get_channel_share() / 4 * 3),
+        congested_limit_(layout_.get_channel_limit() / 4 * 3),
+        buffers_(file.get_buffers(lane)),
+        sleep_flag_(file.get_sleep_flag(lane, queue)),
+        first_own_buffer_(layout_.buffer_count + queue * layout_.node_buffer_count),
+        is_allocated_(layout_.node_buffer_count) {
+    for (std::size_t link = 0; link < layout_.link_count; ++link) {
+      Channel& channel = channels_[link];
+      channel.shared = file.get_channel(lane, queue, link);
+      channel.published = channel.shared.publication->load();
+      channel.completion_count = channel.published.value;
+    }
+  }
+
+  // Takes as much as it can from one link before the next, so that a burst needs few publications.
+  std::size_t receive(std::span<Frame> frames) override {
+    for (std::uint32_t link = 0; link < layout_.link_count; ++link) {
+      prefetch_for_read(get_receive_slot(channels_[link], 0));
+    }
+    std::size_t count = 0;
+    const Channel* channel = nullptr;
+    for (std::uint32_t visited = 0; visited < layout_.link_count && count < frames.size(); ++visited) {
+      channel = &channels_[next_link_];
+      count += receive_from_link(next_link_, frames.subspan(count));
+      if (++next_link_ == layout_.link_count) next_link_ = 0;
+    }
+    backlogged_channel_ = count == frames.size() ? channel : nullptr;
+    return count;
+  }
+
+  std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
+    return complete(frames, true, narrow_epoch(epoch));
+  }
+
+  void release(std::span<const Frame> frames) override { complete(frames, false, 0); }
+
+  std::optional<Frame> allocate() override {
+    for (std::uint32_t attempt = 0; attempt < layout_.node_buffer_count; ++attempt) {
+      const std::uint32_t index = next_own_buffer_;
+      if (++next_own_buffer_ == layout_.node_buffer_count) next_own_buffer_ = 0;
+      std::uint8_t* data = buffers_ + (first_own_buffer_ + index) * kNetworkBufferBytes;
+      // Acquire: the network end has finished reading the previous frame.
+      if (is_allocated_[index] || get_in_use_flag(data).load(std::memory_order_acquire) != 0) continue;
+      is_allocated_[index] = true;
+      const std::uint32_t link = index % layout_.link_count;
+      return Frame{data, link << kLinkShift | (first_own_buffer_ + index),
+                   kNetworkBufferBytes - kCacheLineBytes};
+    }
+    return std::nullopt;
+  }
+
+  // A link reads the flag after its descriptor stores with no fence between them, which would stall it on
+  // every burst. Polling after the announcement sees those stores; timeout_us bounds a missed wake-up.
+  void wait_for_frames(std::uint32_t timeout_us) override {
+    sleep_flag_.store(1);
+    const MonotonicNs deadline_ns = get_monotonic_ns() + kSleepAnnouncementNs;
+    while (!has_frames() && get_monotonic_ns() < deadline_ns) _mm_pause();
+    if (!has_frames()) {
+      const timespec timeout{timeout_us / 1'000'000, timeout_us % 1'000'000 * 1000L};
+      syscall(SYS_futex, &sleep_flag_, FUTEX_WAIT, 1, &timeout);
+    }
+    sleep_flag_.store(0);
+  }
+
+  // A channel's capacity is its limit, or only its share when the other queues need theirs too.
+  [[nodiscard]] bool is_congested() const override {
+    const Channel* channel = backlogged_channel_;
+    return channel != nullptr && has_more_than(*channel, congested_share_) &&
+           (get_receive_slot(*channel, congested_share_)->load().is_link_low != 0 ||
+            has_more_than(*channel, congested_limit_));
+  }
+
+  [[nodiscard]] std::size_t get_buffer_count() const override {
+    return layout_.buffer_count / layout_.queue_count;
+  }
+
+ private:
+  struct Channel {
+    RingChannel shared{};
+    std::uint32_t receive_count = 0;
+    std::uint32_t completion_count = 0;
+    FencedWord published{};  // The last known value of shared.publication.
+  };
+
+  [[nodiscard]] std::atomic<RingDescriptor>* get_receive_slot(const Channel& channel,
+                                                              std::uint32_t offset) const {
+    return &channel.shared.receive_ring[(channel.receive_count + offset) & (capacity_ - 1)];
+  }
+
+  // Whether `descriptor` is the one for `position`, not one of an earlier lap or incarnation.
+  static bool is_current(RingDescriptor descriptor, std::uint32_t position, std::uint32_t capacity,
+                         std::uint32_t generation) {
+    return descriptor.stamp == generation && descriptor.flag == ((position & capacity) != 0);
+  }
+
+  // Whether more than `count` frames are waiting.
+  [[nodiscard]] bool has_more_than(const Channel& channel, std::uint32_t count) const {
+    return is_current(get_receive_slot(channel, count)->load(), channel.receive_count + count, capacity_,
+                      generation_);
+  }
+
+  [[nodiscard]] bool has_frames() const {
+    return std::any_of(channels_.begin(), channels_.begin() + layout_.link_count,
+                       [this](const Channel& channel) { return has_more_than(channel, 0); });
+  }
+
+  // The loop works on local copies, which the stores to `frames` cannot alias.
+  std::size_t receive_from_link(std::uint32_t link, std::span<Frame> frames) {
+    Channel& channel = channels_[link];
+    const std::atomic<RingDescriptor>* ring = channel.shared.receive_ring;
+    const std::uint32_t first = channel.receive_count;
+    const std::uint32_t capacity = capacity_;
+    const std::uint32_t generation = generation_;
+    std::uint8_t* buffers = buffers_;
+    std::uint32_t prefetched_count = kDescriptorsPerLine;
+    std::uint32_t count = 0;
+    for (; count < frames.size(); ++count) {
+      // The backlog is unknown, and a prefetch beyond it takes a line from the producer.
+      if (count == prefetched_count) prefetch_receive_ring(channel, count, prefetched_count *= 4);
+      // Acquire: the frame's bytes.
+      const RingDescriptor descriptor =
+          ring[(first + count) & (capacity - 1)].load(std::memory_order_acquire);
+      if (!is_current(descriptor, first + count, capacity, generation)) break;
+      frames[count] = {buffers + descriptor.handle * kNetworkBufferBytes,
+                       static_cast<std::uint32_t>(link << kLinkShift | descriptor.handle),
+                       static_cast<std::uint16_t>(descriptor.length), static_cast<Side>(descriptor.side)};
+    }
+    channel.receive_count += count;
+    // These frames will complete on this channel.
+    for (std::uint32_t offset = 0; offset < count; offset += kDescriptorsPerLine) {
+      prefetch_for_write(
+          &channel.shared.completion_ring[(channel.completion_count + offset) & (capacity - 1)]);
+    }
+    return count;
+  }
+
+  void prefetch_receive_ring(const Channel& channel, std::uint32_t first, std::uint32_t end) const {
+    for (std::uint32_t offset = first; offset < end; offset += kDescriptorsPerLine) {
+      prefetch_for_read(get_receive_slot(channel, offset));
+    }
+  }
+
+  // Returns how many frames were published as emitted.
+  std::size_t complete(std::span<const Frame> frames, bool is_emitted, std::uint32_t epoch) {
+    const std::uint32_t index_mask = capacity_ - 1;
+    const std::uint32_t link_buffer_count = layout_.buffer_count;
+    std::uint64_t link_mask = 0;
+    // Each iteration takes a run of frames of one link.
+    for (auto frame = frames.begin(); frame != frames.end();) {
+      const std::uint32_t link = frame->handle >> kLinkShift;
+      Channel& channel = channels_[link];
+      RingDescriptor* ring = channel.shared.completion_ring;
+      std::uint32_t count = channel.completion_count;
+      prefetch_for_write(channel.shared.publication);
+      link_mask |= std::uint64_t{1} << link;
+      for (; frame != frames.end() && frame->handle >> kLinkShift == link; ++frame) {
+        const std::uint32_t index = frame->handle & kBufferIndexMask;
+        if (index >= link_buffer_count) {
+          is_allocated_[index - first_own_buffer_] = false;
+          // Relaxed: the publication orders it.
+          get_in_use_flag(frame->data).store(1, std::memory_order_relaxed);
+        }
+        ring[count++ & index_mask] = {index, frame->length, static_cast<std::uint64_t>(frame->side),
+                                      is_emitted, epoch};
+      }
+      channel.completion_count = count;
+    }
+    std::size_t emitted_count = 0;
+    for (; link_mask != 0; link_mask &= link_mask - 1) {
+      emitted_count += publish(channels_[std::countr_zero(link_mask)], is_emitted, epoch);
+    }
+    return emitted_count;
+  }
+
+  // The egress fence (P6): the compare-and-swap fails if raise_fence has changed the word's epoch, however
+  // long this thread was paused before it. Fenced frames are published as freed.
+  std::size_t publish(Channel& channel, bool is_emitted, std::uint32_t epoch) const {
+    const std::uint32_t first = channel.published.value;
+    FencedWord desired{};
+    do {
+      if (is_emitted && channel.published.epoch > epoch && !is_mutation_enabled("ring_ignores_fence")) {
+        is_emitted = false;
+        for (std::uint32_t count = first; count != channel.completion_count; ++count) {
+          channel.shared.completion_ring[count & (capacity_ - 1)].flag = 0;
+        }
+      }
+      desired = {channel.published.epoch, channel.completion_count};
+    } while (!channel.shared.publication->compare_exchange_strong(channel.published, desired));
+    channel.published = desired;
+    return is_emitted ? desired.value - first : 0;
+  }
+
+  const RingLayout layout_;
+  const std::uint32_t capacity_;
+  const std::uint32_t generation_;
+  const std::uint32_t congested_share_;
+  const std::uint32_t congested_limit_;
+  std::uint8_t* const buffers_;
+  std::atomic<std::uint32_t>& sleep_flag_;
+  const std::uint32_t first_own_buffer_;
+  std::uint32_t next_own_buffer_ = 0;
+  std::uint32_t next_link_ = 0;
+  const Channel* backlogged_channel_ = nullptr;  // The channel that filled the last burst.
+  std::vector<bool> is_allocated_;
+  std::array<Channel, kMaxRingLinkCount> channels_;
+};
+
+class RingPort final : public TrafficPort {
+ public:
+  RingPort(const std::filesystem::path& path, std::size_t worker_count) : file_(path) {
+    const RingLayout& layout = file_.get_layout();
+    if (layout.queue_count != worker_count) {
+      throw InputError(fmt::format("ring_file {} has {} queues, but worker_count is {}", path.string(),
+                                   layout.queue_count, worker_count));
+    }
+    while (lane_ < layout.lane_count && !file_.try_lock_lane(lane_)) ++lane_;
+    if (lane_ == layout.lane_count) {
+      throw InputError(fmt::format("all {} lanes of ring_file {} are in use", lane_, path.string()));
+    }
+    file_.prefault_lane(lane_);
+    const std::uint32_t generation = ++file_.get_header().generations[lane_];
+    for (std::size_t queue = 0; queue < worker_count; ++queue) {
+      queues_.push_back(std::make_unique<RingQueue>(file_, lane_, queue, generation));
+    }
+  }
+
+  PortQueue& get_queue(std::size_t worker_index) override { return *queues_.at(worker_index); }
+
+  // The steering word takes an epoch only after every publication word has it.
+  bool raise_fence(Epoch epoch) override {
+    const std::uint32_t new_epoch = narrow_epoch(epoch);
+    if (get_fence_epoch() < epoch) fence_all_channels(new_epoch);
+    return update_unless_fenced(file_.get_header().steering, new_epoch, [&](FencedWord) {
+      return FencedWord{new_epoch, lane_ + 1};
+    });
+  }
+
+  bool attract_traffic(Epoch epoch) override {
+    return update_unless_fenced(file_.get_header().steering, narrow_epoch(epoch), [&](FencedWord word) {
+      return FencedWord{word.epoch, lane_ + 1};
+    });
+  }
+
+  void withdraw() override {}
+  void maintain(Epoch /*promised_epoch*/) override {}
+  Epoch get_fence_epoch() override { return file_.get_header().steering.load().epoch; }
+
+ private:
+  // Replaces `word` with update(word). Returns false, with no change, if its epoch is above `epoch`.
+  template <class Update>
+  static bool update_unless_fenced(std::atomic<FencedWord>& word, std::uint32_t epoch, const Update& update) {
+    FencedWord current = word.load();
+    while (current.epoch <= epoch) {
+      if (word.compare_exchange_weak(current, update(current))) return true;
+    }
+    return false;
+  }
+
+  void fence_all_channels(std::uint32_t epoch) {
+    const RingLayout& layout = file_.get_layout();
+    for (std::size_t lane = 0; lane < layout.lane_count; ++lane) {
+      for (std::size_t queue = 0; queue < layout.queue_count; ++queue) {
+        for (std::size_t link = 0; link < layout.link_count; ++link) {
+          update_unless_fenced(*file_.get_channel(lane, queue, link).publication, epoch,
+                               [&](FencedWord word) {
+                                 return FencedWord{epoch, word.value};
+                               });
+        }
+      }
+    }
+  }
+
+  RingFile file_;
+  std::uint32_t lane_ = 0;
+  std::vector<std::unique_ptr<RingQueue>> queues_;
+};
+
+}  // namespace
+
+std::unique_ptr<TrafficPort> create_ring_port(const std::filesystem::path& ring_file,
+                                              std::size_t worker_count) {
+  return std::make_unique<RingPort>(ring_file, worker_count);
+}
+
+}  // namespace ftnat::port

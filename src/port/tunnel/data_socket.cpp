@@ -1,0 +1,129 @@
+#include "port/tunnel/data_socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <spdlog/spdlog.h>
+
+#include "base/clock.h"
+
+namespace ftnat::port {
+namespace {
+
+constexpr std::size_t kSlotBytes = std::size_t{64} << 10;
+// Holds the traffic that a switchover's target attracts until it serves.
+constexpr int kSocketBufferBytes = 16 << 20;
+
+}  // namespace
+
+DataSocket::DataSocket(const TunnelOptions& options, PortQueue& buffers, HeaderFilter filter)
+    : socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(options.gateway).address, 0})),
+      filter_(std::move(filter)),
+      decoder_(buffers),
+      slot_memory_(kSlotCount * kSlotBytes) {
+  // net.core.rmem_max and wmem_max limit the first two. The others override them, given CAP_NET_ADMIN.
+  for (const int option : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
+    set_socket_option(socket_, SOL_SOCKET, option, kSocketBufferBytes);
+  }
+  set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
+  slot_memory_.prefault(slot_memory_.size());
+  for (std::size_t index = 0; index < kSlotCount; ++index) {
+    Slot& slot = slots_[index];
+    slot.vector = {slot_memory_.data() + index * kSlotBytes, kSlotBytes};
+    messages_[index].msg_hdr = {.msg_iov = &slot.vector,
+                                .msg_iovlen = 1,
+                                .msg_control = slot.control.data(),
+                                .msg_controllen = slot.control.size()};
+  }
+}
+
+void DataSocket::send_frames(std::span<const Frame> frames, const DataPath& path, const DataHeader& header) {
+  if (encoder_.is_empty()) encoder_.set_mtu(path.mtu);
+  for (const Frame& frame : frames) prefetch_for_read(frame.data);
+  for (const Frame& frame : frames) {
+    while (!encoder_.append_frame(frame)) send_train(path, header);
+    ++pending_frame_count_;
+  }
+}
+
+std::size_t DataSocket::flush_frames(const DataPath& path, const DataHeader& header) {
+  if (has_pending_frames()) send_train(path, header);
+  return std::exchange(refused_frame_count_, 0);
+}
+
+void DataSocket::send_train(const DataPath& path, const DataHeader& header) {
+  const Bytes train = encoder_.finish_train(path.send_key, header);
+  sockaddr_in address = to_socket_address(path.destination);
+  iovec vector{const_cast<std::uint8_t*>(train.data()), train.size()};
+  msghdr message{.msg_name = &address, .msg_namelen = sizeof address, .msg_iov = &vector, .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+  if (const std::uint16_t segment_bytes = encoder_.get_datagram_bytes(); train.size() > segment_bytes) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    const cmsghdr segmentation{CMSG_LEN(sizeof segment_bytes), SOL_UDP, UDP_SEGMENT};
+    std::memcpy(control.data(), &segmentation, sizeof segmentation);
+    std::memcpy(&control[CMSG_LEN(0)], &segment_bytes, sizeof segment_bytes);
+  }
+  const std::size_t frame_count = std::exchange(pending_frame_count_, 0);
+  if (sendmsg(socket_.get(), &message, 0) >= 0) return;
+  refused_frame_count_ += frame_count;
+  if (const int error = errno; get_monotonic_ns() >= next_log_ns_) {
+    next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
+    spdlog::warn("tunnel: cannot send to {} with tunnel MTU {}: {}", to_string(path.destination), path.mtu,
+                 std::generic_category().message(error));
+  }
+}
+
+std::size_t DataSocket::receive_frames(std::span<Frame> frames) {
+  if (!has_buffered_input()) fill_slots();
+  std::size_t count = decoder_.decode_frames(frames);
+  while (!decoder_.has_input() && slot_index_ < slot_count_) {
+    start_next_datagram();
+    count += decoder_.decode_frames(frames.subspan(count));
+  }
+  return count;
+}
+
+void DataSocket::fill_slots() {
+  for (std::size_t index = 0; index < slot_count_; ++index) {
+    messages_[index].msg_hdr.msg_controllen = slots_[index].control.size();
+  }
+  slot_count_ = std::max(recvmmsg(socket_.get(), messages_.data(), kSlotCount, 0, nullptr), 0);
+  slot_index_ = 0;
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  is_congested_ = slot_count_ == kSlotCount &&
+                  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size) == 0 &&
+                  memory[SK_MEMINFO_RMEM_ALLOC] > memory[SK_MEMINFO_RCVBUF] / 4 * 3;
+}
+
+void DataSocket::start_next_datagram() {
+  const mmsghdr& message = messages_[slot_index_];
+  const Slot& slot = slots_[slot_index_];
+  Bytes datagram =
+      Bytes(static_cast<const std::uint8_t*>(slot.vector.iov_base), message.msg_len).subspan(slot_offset_);
+  if (message.msg_hdr.msg_controllen != 0) {  // UDP_GRO, the only control message enabled: the segment size.
+    datagram = datagram.first(
+        std::min<std::size_t>(datagram.size(), load_unaligned<int>(&slot.control[CMSG_LEN(0)])));
+  }
+  slot_offset_ += datagram.size();
+  if (slot_offset_ == message.msg_len) {
+    slot_offset_ = 0;
+    ++slot_index_;
+  }
+  if (datagram.size() < sizeof(DataHeader)) return;
+  const auto header = load_unaligned<DataHeader>(datagram.data());
+  if (filter_(header)) decoder_.start_datagram(header, datagram.subspan(sizeof header));
+}
+
+std::uint16_t find_route_mtu(const Endpoint& destination, std::uint16_t max_mtu) {
+  const FileDescriptor socket = create_socket(SOCK_DGRAM);
+  const sockaddr_in address = to_socket_address(destination);
+  int mtu = 1500;
+  socklen_t size = sizeof mtu;
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
+    getsockopt(socket.get(), IPPROTO_IP, IP_MTU, &mtu, &size);
+  }
+  return std::min<int>(mtu, max_mtu);
+}
+
+}  // namespace ftnat::port

@@ -1,0 +1,15 @@
+// A node's end of the UDP tunnel. The gateway at the other end is the egress fence.
+#pragma once
+
+#include <memory>
+
+#include "port/traffic_port.h"
+#include "port/tunnel/protocol.h"
+
+namespace ftnat::port {
+
+// Frames of up to max_frame_bytes pass. Throws InputError if the gateway's host name does not resolve.
+std::unique_ptr<TrafficPort> create_tunnel_port(const TunnelOptions& options, NodeIndex self,
+                                                std::size_t max_frame_bytes = 2048);
+
+}  // namespace ftnat::port

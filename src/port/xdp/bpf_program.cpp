@@ -1,0 +1,42 @@
+#include "port/xdp/bpf_program.h"
+
+#include <bpf/libbpf.h>
+
+#include "base/errors.h"
+
+#define FTNAT_EMBED_BPF_OBJECT(name)                                                               \
+  asm(".pushsection .rodata\n.balign 8\n" #name "_start: .incbin \"" FTNAT_BPF_DIRECTORY "/" #name \
+      ".bpf.o\"\n" #name "_end:\n.popsection");                                                    \
+  extern "C" const std::uint8_t name##_start[], name##_end[]
+
+FTNAT_EMBED_BPF_OBJECT(steering);
+FTNAT_EMBED_BPF_OBJECT(switch_filter);
+
+namespace ftnat::port {
+namespace {
+
+bpf_object* open_object(BpfProgram::Kind kind) {
+  const Bytes file = kind == BpfProgram::Kind::kSteering ? Bytes(steering_start, steering_end)
+                                                         : Bytes(switch_filter_start, switch_filter_end);
+  bpf_object* object = bpf_object__open_mem(file.data(), file.size(), nullptr);
+  check_system_call(object != nullptr ? 0 : -1, "opening a BPF object");
+  return object;
+}
+
+}  // namespace
+
+BpfProgram::BpfProgram(Kind kind, Bytes constants) : object_(open_object(kind), bpf_object__close) {
+  bpf_map* read_only_data = bpf_object__find_map_by_name(object_.get(), ".rodata");
+  check_system_call(bpf_map__set_initial_value(read_only_data, constants.data(), constants.size()),
+                    "setting the constants of a BPF program");
+  check_system_call(bpf_object__load(object_.get()),
+                    "loading a BPF program, which needs CAP_BPF and CAP_NET_ADMIN");
+}
+
+bpf_program* BpfProgram::get() const { return bpf_object__next_program(object_.get(), nullptr); }
+
+int BpfProgram::get_map_descriptor(const char* name) const {
+  return bpf_object__find_map_fd_by_name(object_.get(), name);
+}
+
+}  // namespace ftnat::port

@@ -1,0 +1,54 @@
+#include "port/xdp/control_socket.h"
+
+#include <arpa/inet.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <net/if.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include "base/errors.h"
+
+namespace ftnat::port {
+
+ControlSocket::ControlSocket(const Interface& interface)
+    : interface_name_(interface.name),
+      descriptor_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                                    "opening a packet socket, which needs CAP_NET_RAW")) {
+  const int enabled = 1;
+  for (const int option : {PACKET_AUXDATA, PACKET_IGNORE_OUTGOING}) {
+    check_system_call(setsockopt(descriptor_.get(), SOL_PACKET, option, &enabled, sizeof enabled),
+                      "setting a packet socket option");
+  }
+  // Only a socket for all protocols sees the VLAN tag of a frame.
+  const sockaddr_ll address{AF_PACKET, htons(ETH_P_ALL), interface.index};
+  check_system_call(bind(descriptor_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                    "binding a packet socket to " + interface.name);
+}
+
+void ControlSocket::send(Bytes frame) const { ::send(descriptor_.get(), frame.data(), frame.size(), 0); }
+
+std::optional<EthernetFrame> ControlSocket::receive(int timeout_ms) {
+  pollfd event{descriptor_.get(), POLLIN, 0};
+  if (poll(&event, 1, timeout_ms) <= 0) return std::nullopt;
+  iovec vector{buffer_.data(), buffer_.size()};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(tpacket_auxdata))> control{};
+  msghdr message{
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t length = recvmsg(descriptor_.get(), &message, 0);
+  if (length < 0) return std::nullopt;
+  const auto metadata = load_unaligned<tpacket_auxdata>(control.data() + CMSG_LEN(0));
+  const bool is_tagged = (metadata.tp_status & TP_STATUS_VLAN_VALID) != 0;
+  return parse_ethernet(Bytes(buffer_).first(length),
+                        is_tagged ? make_vlan_tag(metadata.tp_vlan_tpid, metadata.tp_vlan_tci) : 0);
+}
+
+// Unlike the ethtool query, this one does not wait for the kernel's network configuration lock.
+bool ControlSocket::has_carrier() const {
+  ifreq request{};
+  interface_name_.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(descriptor_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
+}
+
+}  // namespace ftnat::port

@@ -1,0 +1,60 @@
+// The ARP cache of one segment. It does no I/O: its methods say which ARP requests to send.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "port/xdp/ethernet.h"
+
+namespace ftnat::port {
+
+struct NextHop {
+  Ipv4Address address;
+  VlanTags tags{};
+  auto operator<=>(const NextHop&) const = default;
+};
+
+// The caller serializes all calls but get_version(). A neighbour that stops answering keeps its last MAC
+// address for as long as it is in use.
+class NeighbourTable {
+ public:
+  static constexpr std::size_t kMaxEntryCount = 65536;
+  static constexpr std::size_t kMaxUnresolvedCount = 1024;  // Bounds the ARP requests that a scan causes.
+  static constexpr MonotonicNs kRetryIntervalNs = 250'000'000;
+  static constexpr MonotonicNs kResolveTimeoutNs = 1'000'000'000;
+  static constexpr MonotonicNs kRefreshIntervalNs = 15'000'000'000;
+  static constexpr MonotonicNs kIdleTimeoutNs = 300'000'000'000;
+
+  struct Lookup {
+    std::optional<MacAddress> mac;
+    bool needs_request = false;
+  };
+
+  // Marks the entry as used, and creates it if there is room.
+  Lookup look_up(const NextHop& hop, MonotonicNs now);
+  // Records the sender of an ARP packet. Without `may_create`, only updates an entry that exists (RFC 826).
+  void learn(const NextHop& hop, const MacAddress& mac, bool may_create, MonotonicNs now);
+  [[nodiscard]] bool has_answered_since(const NextHop& hop, MonotonicNs time) const;
+  // Expires entries, and returns those to request again. Call it every kRetryIntervalNs.
+  std::vector<NextHop> run_timers(MonotonicNs now);
+
+  // A result of look_up() may be cached while this is unchanged. It is never 0, and it changes at least every
+  // kRefreshIntervalNs, so that cached entries are marked as used. Relaxed: look_up() takes the caller's
+  // lock.
+  [[nodiscard]] std::uint64_t get_version() const { return version_.load(std::memory_order_relaxed); }
+
+ private:
+  struct Entry {
+    MacAddress mac;
+    MonotonicNs answer_time;
+    MonotonicNs use_time;
+    MonotonicNs request_time;
+  };
+
+  std::map<NextHop, Entry> entries_;
+  std::map<NextHop, MonotonicNs> unresolved_;  // The time of the first request.
+  MonotonicNs next_invalidation_time_ = 0;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> version_{1};
+};
+
+}  // namespace ftnat::port

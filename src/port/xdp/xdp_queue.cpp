@@ -1,0 +1,103 @@
+#include "port/xdp/xdp_queue.h"
+
+#include <arpa/inet.h>
+#include <netinet/ip.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/clock.h"
+
+namespace ftnat::port {
+namespace {
+
+constexpr std::size_t kMaxWaitingFrameCount = 512;
+constexpr MonotonicNs kWaitTimeoutNs = 50'000'000;
+constexpr std::uint32_t kWaitingPollIntervalUs = 200;
+
+}  // namespace
+
+XdpQueue::XdpQueue(std::span<const QueueBinding> bindings, const XdpSettings& settings,
+                   const std::array<Segment*, 2>& segments)
+    : group_id_(settings.group_id),
+      sockets_(bindings, settings.allows_zero_copy),
+      caches_{{{segments[0]}, {segments[1]}}} {
+  waiting_frames_.reserve(kMaxWaitingFrameCount);
+}
+
+std::size_t XdpQueue::receive(std::span<Frame> frames) {
+  retry_waiting_frames();
+  return sockets_.receive(frames);
+}
+
+std::size_t XdpQueue::transmit(std::span<const Frame> frames, Epoch epoch) {
+  retry_waiting_frames();  // First, so that no frame overtakes an earlier one to the same next hop.
+  const MacAddress source = make_epoch_mac(group_id_, epoch);
+  for (const Frame& frame : frames) {
+    const std::optional<NextHop> hop = find_next_hop(frame);
+    if (hop) std::ranges::copy(source, frame.data + sizeof(MacAddress));
+    if (hop && send_if_resolved(frame, *hop)) continue;
+    if (hop && waiting_frames_.size() < kMaxWaitingFrameCount) {
+      waiting_frames_.push_back({frame, *hop, get_monotonic_ns() + kWaitTimeoutNs});
+    } else {
+      drop_frame(frame);
+    }
+  }
+  sockets_.flush();
+  const std::size_t drop_count = std::min(unreported_drop_count_, frames.size());
+  unreported_drop_count_ -= drop_count;
+  return frames.size() - drop_count;
+}
+
+void XdpQueue::release(std::span<const Frame> frames) {
+  for (const Frame& frame : frames) sockets_.release(frame);
+}
+
+void XdpQueue::wait_for_frames(std::uint32_t timeout_us) {
+  sockets_.wait_for_frames(waiting_frames_.empty() ? timeout_us
+                                                   : std::min(timeout_us, kWaitingPollIntervalUs));
+}
+
+std::optional<NextHop> XdpQueue::find_next_hop(const Frame& frame) const {
+  const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
+  if (!parsed || parsed->payload.size() < sizeof(iphdr)) return std::nullopt;
+  const Ipv4Address destination{ntohl(load_unaligned<iphdr>(parsed->payload.data()).daddr)};
+  const auto address = caches_[static_cast<std::size_t>(frame.side)].segment->find_next_hop(destination);
+  if (!address) return std::nullopt;
+  return NextHop{*address, parsed->header.tags};
+}
+
+bool XdpQueue::send_if_resolved(const Frame& frame, const NextHop& hop) {
+  NeighbourCache& cache = caches_[static_cast<std::size_t>(frame.side)];
+  CacheEntry& entry =
+      cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
+  if (entry.version != cache.version || entry.hop != hop)
+    entry = {hop, cache.segment->resolve(hop), cache.version};
+  if (!entry.mac) return false;
+  std::ranges::copy(*entry.mac, frame.data);
+  if (!sockets_.enqueue(frame)) ++unreported_drop_count_;
+  return true;
+}
+
+void XdpQueue::drop_frame(const Frame& frame) {
+  sockets_.release(frame);
+  ++unreported_drop_count_;
+}
+
+void XdpQueue::retry_waiting_frames() {
+  bool has_new_version = false;
+  for (NeighbourCache& cache : caches_) {
+    const std::uint64_t version = cache.segment->get_neighbour_version();
+    has_new_version |= std::exchange(cache.version, version) != version;
+  }
+  if (waiting_frames_.empty()) return;
+  const MonotonicNs now = get_monotonic_ns();
+  if (!has_new_version && now < waiting_frames_.front().deadline) return;
+  std::erase_if(waiting_frames_, [&](const WaitingFrame& waiting) {
+    if (now < waiting.deadline) return send_if_resolved(waiting.frame, waiting.hop);
+    drop_frame(waiting.frame);
+    return true;
+  });
+}
+
+}  // namespace ftnat::port

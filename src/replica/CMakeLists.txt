@@ -1,0 +1,1 @@
+add_layer(replica ftnat_audit ftnat_datapath ftnat_group ftnat_recovery)

@@ -1,5 +1,0 @@
-find_package(prometheus-cpp REQUIRED)
-pkg_check_modules(FIXBUF REQUIRED IMPORTED_TARGET libfixbuf)
-pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
-add_layer(telemetry ftnat_config ftnat_io ftnat_log nlohmann_json::nlohmann_json)
-target_link_libraries(ftnat_telemetry PRIVATE prometheus-cpp::core PkgConfig::FIXBUF PkgConfig::HTTPLIB)

@@ -1,0 +1,1 @@
+add_layer_tests(admin ftnat_admin)

@@ -1,0 +1,5 @@
+add_layer_tests(audit ftnat_audit)
+
+add_executable(audit_benchmark audit_benchmark.cpp)
+target_include_directories(audit_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(audit_benchmark PRIVATE ftnat_audit)

@@ -1,0 +1,110 @@
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <regex>
+
+#include "audit/ipfix_exporter.h"
+#include "base/child_process.h"
+#include "base/files.h"
+#include "tests/base/free_port.h"
+#include "tests/base/test_support.h"
+
+namespace ftnat::audit {
+namespace {
+
+using testing::HasSubstr;
+
+nat::NatEvent make_event(nat::NatEventKind kind, std::uint16_t first_port,
+                         packet::Protocol protocol = packet::Protocol::kNone) {
+  return {1'700'000'000'250, {0x64400001}, {0xCB007101}, first_port, 65535, kind, protocol};
+}
+
+// Receives over TCP and decodes with libfixbuf's ipfixDump.
+class IpfixTest : public testing::Test {
+ protected:
+  IpfixTest() { listen(listener_.get(), 1); }
+
+  // The next connection's data up to its end, as text with single spaces.
+  std::string decode_connection() {
+    FileDescriptor connection;
+    EXPECT_TRUE(wait_until(
+        [&] { return (connection = FileDescriptor(accept(listener_.get(), nullptr, nullptr))).is_open(); }));
+    std::string data(1 << 20, '\0');
+    data.resize(std::max<ssize_t>(0, recv(connection.get(), data.data(), data.size(), MSG_WAITALL)));
+    const TemporaryDirectory directory;
+    replace_file(directory.get_path() / "input", data);
+    ChildProcess decoder({"ipfixDump", "--data", "--in", directory.get_path() / "input"},
+                         directory.get_path() / "output");
+    EXPECT_EQ(decoder.wait_for_exit(30'000), 0);
+    return std::regex_replace(read_input_file(directory.get_path() / "output", 1 << 24),
+                              std::regex(R"((\s|\(\d+\))+)"), " ");
+  }
+
+  Endpoint address_ = resolve_endpoint(find_free_address()).value();
+  FileDescriptor listener_ = create_bound_socket(SOCK_STREAM, address_);
+  config::TelemetryConfig config_{.ipfix_collector = to_string(address_)};
+};
+
+TEST_F(IpfixTest, EveryEventKindDecodes) {
+  std::vector<nat::NatEvent> events(
+      100, make_event(nat::NatEventKind::kPortsAllocated, 80, packet::Protocol::kUdp));
+  for (int kind = 1; kind <= 7; ++kind)
+    events.push_back(make_event(static_cast<nat::NatEventKind>(kind), 1024));
+  {
+    IpfixExporter exporter(config_);
+    exporter.set_primary(true);
+    exporter.append(0, events);
+    ASSERT_TRUE(
+        wait_until([&] { return exporter.get_statistics().sent_event_count.get() == events.size(); }));
+  }
+  const std::string text = decode_connection();
+  const std::string start =
+      "observationTimeMilliseconds : 2023-11-14 22:13:20.250 sourceIPv4Address : 100.64.0.1 "
+      "postNATSourceIPv4Address : 203.0.113.1 ";
+  for (const std::string& expected : std::vector<std::string>{
+           start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 16",
+           start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 17",
+           start + "postNAPTSourceTransportPort : 80 natEvent : 8 protocolIdentifier : 17",
+           "natPoolId : 0 natEvent : 3", "203.0.113.1 natEvent : 12",
+           "natQuotaExceededEvent : 1 natEvent : 13", "100.64.0.1 natQuotaExceededEvent : 3 natEvent : 13",
+           " 107 Data Records"}) {
+    EXPECT_THAT(text, HasSubstr(expected));
+  }
+}
+
+TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
+  {
+    IpfixExporter exporter(config_);
+    exporter.append(0, std::array{make_event(nat::NatEventKind::kPortsAllocated, 1111)});
+    exporter.append(IpfixExporter::kWindowMs,
+                    std::array{make_event(nat::NatEventKind::kPortsAllocated, 2222)});
+    exporter.set_primary(true);
+    ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() == 1; }));
+    close(accept(listener_.get(), nullptr, nullptr));
+    ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() == 2; }));
+  }
+  EXPECT_THAT(decode_connection(),
+              testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
+}
+
+TEST_F(IpfixTest, BurstOfABootstrapIsSentWhole) {
+  constexpr std::size_t kBatchCount = 400;
+  const std::vector<nat::NatEvent> events(10'000, make_event(nat::NatEventKind::kPortsAllocated, 1024));
+  const std::jthread collector([&] {
+    FileDescriptor connection;
+    wait_until(
+        [&] { return (connection = FileDescriptor(accept(listener_.get(), nullptr, nullptr))).is_open(); });
+    for (std::vector<char> buffer(1 << 16); recv(connection.get(), buffer.data(), buffer.size(), 0) > 0;) {
+    }
+  });
+  IpfixExporter exporter(config_);
+  exporter.set_primary(true);
+  for (std::size_t batch = 0; batch < kBatchCount; ++batch) exporter.append(batch, events);
+  const IpfixStatistics& statistics = exporter.get_statistics();
+  EXPECT_TRUE(
+      wait_until([&] { return statistics.sent_event_count.get() == kBatchCount * events.size(); }, 200));
+  EXPECT_EQ(statistics.dropped_event_count.get(), 0U);
+}
+
+}  // namespace
+}  // namespace ftnat::audit

@@ -1,0 +1,389 @@
+// A real Worker behind a simulated port. The port is also the clock: each frame that the worker finishes lets
+// more arrive, so the overload does not depend on this machine's speed.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+#include "base/clock.h"
+#include "datapath/worker.h"
+#include "nat/policy/policy_change.h"
+#include "tests/packet/packet_builder.h"
+
+namespace ftnat::test {
+namespace {
+
+constexpr std::uint32_t kInsideBase = 0x64400000;  // 100.64.0.0/16
+constexpr std::uint32_t kRemoteBase = 0xC6120000;  // 198.18.0.0/15
+constexpr Endpoint kServer{{kRemoteBase}, 443};
+constexpr Endpoint kHeavyEndpoint{{kInsideBase + 60'000}, 5000};
+constexpr Endpoint kStaticEndpoint{{0xCB007101}, 80};
+constexpr std::uint32_t kQuietSubscriberCount = 2000;
+constexpr std::size_t kQueueCapacity = 4096;
+
+enum Traffic : std::uint8_t { kSetup, kHeavy, kEstablished, kNew, kFragments, kGenerated, kTrafficCount };
+
+struct Arrival {
+  ByteVector bytes;
+  Side side = Side::kInside;
+  Traffic traffic = kSetup;
+};
+
+class IdleNetwork final : public group::PeerNetwork {
+ public:
+  bool send_message(NodeIndex /*peer*/, Bytes /*header*/, Bytes /*body*/) override { return false; }
+  void reset_connection(NodeIndex /*peer*/) override {}
+  bool poll(group::PeerListener& /*listener*/, std::uint32_t /*timeout_us*/) override { return false; }
+  void send_datagram(NodeIndex /*peer*/, Bytes /*payload*/) override {}
+  void wake() override {}
+  std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex /*peer*/) override { return nullptr; }
+  std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t /*timeout_ms*/) override {
+    return nullptr;
+  }
+  [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex /*peer*/) const override { return {}; }
+};
+
+// A drop-tail receive queue. Time is in units of the cost of one emitted frame.
+class SimulatedPort final : public port::PortQueue, public port::TrafficPort {
+ public:
+  void add_arrival(Arrival arrival) {
+    ++sent_counts[arrival.traffic];
+    if (queue_.size() < kQueueCapacity) queue_.push_back(std::move(arrival));
+  }
+  [[nodiscard]] bool is_idle() const { return queue_.empty() && frames_.empty(); }
+  [[nodiscard]] bool has_backlog() const { return !queue_.empty(); }
+
+  std::size_t receive(std::span<Frame> frames) override {
+    before_receive();
+    is_congested_ = queue_.size() > kQueueCapacity / 4 * 3;
+    std::size_t count = 0;
+    for (; count < frames.size() && !queue_.empty(); queue_.pop_front())
+      frames[count++] = create_frame(std::move(queue_.front()));
+    return count;
+  }
+  std::size_t transmit(std::span<const Frame> frames, Epoch /*epoch*/) override {
+    for (const Frame& frame : frames) {
+      const Traffic traffic = frames_.at(frame.handle).traffic;
+      ++emitted_counts[traffic];
+      if (traffic == kSetup) setup_frames.emplace_back(frame.data, frame.data + frame.length);
+      frames_.erase(frame.handle);
+    }
+    time += static_cast<double>(frames.size());
+    return frames.size();
+  }
+  void release(std::span<const Frame> frames) override {
+    for (const Frame& frame : frames) frames_.erase(frame.handle);
+    time += drop_cost * static_cast<double>(frames.size());
+  }
+  std::optional<Frame> allocate() override {
+    return create_frame({ByteVector(2048), Side::kInside, kGenerated});
+  }
+  void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
+  [[nodiscard]] bool is_congested() const override { return is_congested_; }
+  [[nodiscard]] std::size_t get_buffer_count() const override { return 2 * kQueueCapacity; }
+
+  port::PortQueue& get_queue(std::size_t /*worker_index*/) override { return *this; }
+  bool raise_fence(Epoch /*epoch*/) override { return true; }
+  bool attract_traffic(Epoch /*epoch*/) override { return true; }
+  void withdraw() override {}
+  void maintain(Epoch /*promised_epoch*/) override {}
+  Epoch get_fence_epoch() override { return 0; }
+
+  std::function<void()> before_receive;
+  double time = 0;
+  double drop_cost = 0.25;
+  std::array<std::size_t, kTrafficCount> sent_counts{};
+  std::array<std::size_t, kTrafficCount> emitted_counts{};
+  std::vector<ByteVector> setup_frames;
+
+ private:
+  Frame create_frame(Arrival arrival) {
+    Arrival& stored = frames_[++last_handle_] = std::move(arrival);
+    return {stored.bytes.data(), last_handle_, static_cast<std::uint16_t>(stored.bytes.size()), stored.side};
+  }
+
+  std::deque<Arrival> queue_;
+  std::unordered_map<std::uint32_t, Arrival> frames_;
+  std::uint32_t last_handle_ = 0;
+  bool is_congested_ = false;
+};
+
+struct Load {
+  // Arrivals for each unit of time.
+  double quiet_rate = 0.2;
+  double heavy_rate = 2;
+  // In units of time.
+  double seal_interval = 0;
+  double commit_delay = 0;
+};
+
+class LoadShedding : public testing::Test {
+ protected:
+  LoadShedding() {
+    const nat::NatSettings settings{
+        .external_prefixes = {{{0xCB007100}, 24}},
+        .max_ports_per_subscriber = 64'000,
+        .max_connections_per_subscriber = 400'000,
+        .static_mappings = {{packet::Protocol::kTcp, kHeavyEndpoint, kStaticEndpoint}}};
+    const auto policy = nat::derive_policy(state_, settings, {});
+    sequencer_.open_batch(1);
+    nat::append_policy(state_, sequencer_, log_, {}, policy, nat::encode_policy(policy->get_data()));
+    config_.datapath.worker_count = 1;
+    config_.datapath.busy_poll_us = 1'000'000'000;
+    signals_.emit_deadline_ns = INT64_MAX;
+    signals_.durable_batch = kMaxBatchIndex;
+    for (std::uint32_t index = 0; index < kQuietSubscriberCount; ++index)
+      port_.add_arrival({build_frame({.source = {{kInsideBase + index}, 1000}, .destination = kServer})});
+    for (std::uint16_t port = 0; port < 1000; ++port)
+      port_.add_arrival({build_frame({.source = {kHeavyEndpoint.address, port}, .destination = kServer})});
+    run_worker({}, 0, {});
+    for (const ByteVector& frame : port_.setup_frames)
+      external_.push_back(read_translation({}, frame).source);
+  }
+
+  // Runs the worker until `duration` has passed and every frame has left.
+  void run_worker(const Load& load, double duration, const std::function<Arrival()>& make_heavy_arrival) {
+    double arrival_time = port_.time = 0;
+    double seal_time = 0;
+    std::deque<std::pair<double, BatchIndex>> commits;
+    port_.before_receive = [&] {
+      signals_.clock_offset_ns = (now_ms_ + std::llround(port_.time) / 1000) * 1'000'000 - get_monotonic_ns();
+      if (!port_.has_backlog()) port_.time += 16;
+      const double rate = load.quiet_rate + load.heavy_rate;
+      for (; arrival_time < std::min(port_.time, duration); arrival_time += 1 / rate) {
+        if (std::bernoulli_distribution(load.heavy_rate / rate)(random_)) {
+          port_.add_arrival(make_heavy_arrival());
+        } else {
+          add_quiet_arrivals();
+        }
+      }
+      if (port_.time >= seal_time && sequencer_.seal_batch({}, log_)) {
+        seal_time = port_.time + load.seal_interval;
+        commits.emplace_back(port_.time + load.commit_delay, log_.get_last_batch());
+        log_.release_batches(log_.get_last_batch());
+      }
+      for (; !commits.empty() && commits.front().first <= port_.time; commits.pop_front())
+        signals_.committed_batch = commits.front().second;
+      if (port_.time >= duration && port_.is_idle()) signals_.command = {datapath::WorkerMode::kExit};
+    };
+    signals_.command = {datapath::WorkerMode::kRun};
+    worker_->run();
+    now_ms_ += std::llround(port_.time) / 1000 + 1;
+  }
+
+  // One in twenty opens a connection, and one in twenty is a datagram of two fragments.
+  void add_quiet_arrivals() {
+    const std::uint32_t index = random_() % kQuietSubscriberCount;
+    const std::uint32_t choice = random_() % 20;
+    PacketSpec spec{.source = {{kInsideBase + index}, 1000}, .destination = kServer};
+    if (choice == 0) {
+      spec.destination.port = 1024 + ++serial_ % 60'000;
+      return port_.add_arrival({build_frame(spec), Side::kInside, kNew});
+    }
+    const Side side = random_() % 2 == 0 ? Side::kInside : Side::kOutside;
+    if (side == Side::kOutside) spec = {.source = kServer, .destination = external_[index]};
+    if (choice != 1) return port_.add_arrival({build_frame(spec), side, kEstablished});
+    spec.payload = make_payload(24);
+    spec.identification = ++serial_;
+    port_.add_arrival({build_fragment_frame(spec, 0, 16), side, kFragments});
+    port_.add_arrival({build_fragment_frame(spec, 16, SIZE_MAX), side, kFragments});
+  }
+
+  [[nodiscard]] double get_loss(Traffic traffic) const {
+    return 1 - static_cast<double>(port_.emitted_counts[traffic]) /
+                   static_cast<double>(port_.sent_counts[traffic]);
+  }
+
+  // The onset of a flood overflows the queue once, so the count starts after it.
+  void check_quiet_traffic_passes(const Load& load, const std::function<Arrival()>& make_heavy_arrival) {
+    run_worker(load, 20'000, make_heavy_arrival);
+    port_.sent_counts = port_.emitted_counts = {};
+    run_worker(load, 100'000, make_heavy_arrival);
+    for (const Traffic traffic : {kEstablished, kNew, kFragments}) {
+      EXPECT_GT(port_.sent_counts[traffic], 500U);
+      EXPECT_EQ(port_.emitted_counts[traffic], port_.sent_counts[traffic]) << "traffic " << int{traffic};
+    }
+    EXPECT_GT(get_loss(kHeavy), 0.05);
+  }
+
+  Endpoint draw_remote() {
+    return {{kRemoteBase + 1 + static_cast<std::uint32_t>(random_() % 100'000)}, draw_port()};
+  }
+  std::uint16_t draw_port() { return 1024 + random_() % 60'000; }
+  static Arrival make_heavy(const PacketSpec& spec, Side side = Side::kInside) {
+    return {build_frame(spec), side, kHeavy};
+  }
+  Arrival make_opening(packet::Protocol protocol, std::uint32_t subscriber_count = 1) {
+    const Ipv4Address source{kHeavyEndpoint.address.value +
+                             static_cast<std::uint32_t>(random_() % subscriber_count)};
+    return make_heavy({.protocol = protocol, .source = {source, 6000}, .destination = draw_remote()});
+  }
+  Arrival make_later_fragment(Endpoint source, Endpoint destination, Side side) {
+    const PacketSpec spec{.source = source,
+                          .destination = destination,
+                          .identification = draw_port(),
+                          .payload = make_payload(24)};
+    return {build_fragment_frame(spec, 16, SIZE_MAX), side, kHeavy};
+  }
+  // One of the heavy subscriber's first flow_count connections.
+  Arrival make_data(Side side, std::uint16_t flow_count = 1) {
+    const std::uint16_t port = random_() % flow_count;
+    return side == Side::kInside
+               ? make_heavy({.source = {kHeavyEndpoint.address, port}, .destination = kServer})
+               : make_heavy({.source = kServer, .destination = external_[kQuietSubscriberCount + port]},
+                            side);
+  }
+
+  std::mt19937 random_{1};
+  std::uint32_t serial_ = 0;
+  std::int64_t now_ms_ = 1000;
+  std::vector<Endpoint> external_;  // Of the quiet subscribers, then of the heavy one's connections.
+  config::Config config_;
+  nat::NatState state_{{{{{kInsideBase}, 16}}, 64, 1'000'000}, 1};
+  log::BatchLog log_{std::size_t{16} << 20};
+  log::Sequencer sequencer_{1, std::size_t{512} << 10};
+  SimulatedPort port_;
+  IdleNetwork network_;
+  datapath::WorkerSignals signals_;
+  nat::FragmentCache fragments_;
+  std::unique_ptr<datapath::Worker> worker_ = std::make_unique<datapath::Worker>(
+      datapath::WorkerEnvironment{config_, state_, sequencer_, port_, network_}, signals_, fragments_, 0);
+};
+
+TEST_F(LoadShedding, AnOutboundElephantFlowLosesItsOwnPackets) {
+  check_quiet_traffic_passes({}, [&] { return make_data(Side::kInside); });
+  EXPECT_GT(static_cast<double>(port_.emitted_counts[kHeavy]), 0.3 * port_.time);  // It keeps the spare time.
+}
+
+TEST_F(LoadShedding, AnInboundElephantFlowCostsTheServersOtherClientsNothing) {
+  check_quiet_traffic_passes({}, [&] { return make_data(Side::kOutside); });
+}
+
+TEST_F(LoadShedding, AnElephantFlowWithAThirdOfTheLoad) {
+  check_quiet_traffic_passes({.quiet_rate = 0.72, .heavy_rate = 0.36},
+                             [&] { return make_data(Side::kInside); });
+}
+
+TEST_F(LoadShedding, OneSubscribersThousandFlows) {
+  check_quiet_traffic_passes(
+      {}, [&] { return make_data(random_() % 2 == 0 ? Side::kInside : Side::kOutside, 1000); });
+}
+
+TEST_F(LoadShedding, AFloodAtOneConnectionSparesItsSubscribersOtherTraffic) {
+  check_quiet_traffic_passes({}, [&] {
+    return random_() % 100 == 0 ? Arrival{make_data(Side::kInside, 1000).bytes, Side::kInside, kEstablished}
+                                : make_data(Side::kOutside);
+  });
+}
+
+TEST_F(LoadShedding, ASynFloodFromOneSubscriber) {
+  check_quiet_traffic_passes({}, [&] { return make_opening(packet::Protocol::kTcp); });
+}
+
+TEST_F(LoadShedding, AUdpFloodFromAHundredSubscribers) {
+  check_quiet_traffic_passes({}, [&] { return make_opening(packet::Protocol::kUdp, 100); });
+}
+
+TEST_F(LoadShedding, AnInboundSynFloodWithForgedSendersAtOneSubscriber) {
+  check_quiet_traffic_passes({}, [&] {
+    return make_heavy(
+        {.protocol = packet::Protocol::kTcp, .source = draw_remote(), .destination = kStaticEndpoint},
+        Side::kOutside);
+  });
+}
+
+// Dropping a packet costs the same whoever decides it, so these floods keep the queue full of their own.
+class UnrelievedLoadShedding : public LoadShedding {
+ protected:
+  void check_new_connections_lose_no_more_than_established_ones(
+      const std::function<Arrival()>& make_arrival) {
+    port_.drop_cost = 1;
+    run_worker({.quiet_rate = 0.4, .heavy_rate = 1}, 100'000, make_arrival);
+    EXPECT_GT(get_loss(kEstablished), 0.1);
+    EXPECT_NEAR(get_loss(kNew), get_loss(kEstablished), 0.05);
+  }
+};
+
+TEST_F(UnrelievedLoadShedding, AnElephantFlow) {
+  check_new_connections_lose_no_more_than_established_ones([&] { return make_data(Side::kInside); });
+}
+
+TEST_F(UnrelievedLoadShedding, AFragmentFloodFromOneSubscriber) {
+  check_new_connections_lose_no_more_than_established_ones(
+      [&] { return make_later_fragment(kHeavyEndpoint, kServer, Side::kInside); });
+}
+
+TEST_F(UnrelievedLoadShedding, AFragmentFloodWithForgedSenders) {
+  check_new_connections_lose_no_more_than_established_ones(
+      [&] { return make_later_fragment(draw_remote(), kStaticEndpoint, Side::kOutside); });
+}
+
+TEST_F(UnrelievedLoadShedding, AScanOfThePoolWithForgedSenders) {
+  check_new_connections_lose_no_more_than_established_ones([&] {
+    const Endpoint target{{0xCB007100 + static_cast<std::uint32_t>(random_() % 256)}, draw_port()};
+    return make_heavy({.source = draw_remote(), .destination = target}, Side::kOutside);
+  });
+}
+
+TEST_F(UnrelievedLoadShedding, ForgedInsideAddresses) {
+  check_new_connections_lose_no_more_than_established_ones(
+      [&] { return make_heavy({.source = draw_remote(), .destination = kServer}); });
+}
+
+TEST_F(LoadShedding, ASynFloodThatFillsTheHoldQueue) {
+  check_quiet_traffic_passes({.heavy_rate = 0.5, .commit_delay = 12'000},
+                             [&] { return make_opening(packet::Protocol::kTcp); });
+}
+
+// Every segment moves the watermark, so each waits for a commit.
+TEST_F(LoadShedding, AnElephantFlowThatFillsTheHoldQueue) {
+  PacketSpec spec{
+      .protocol = packet::Protocol::kTcp, .source = {kHeavyEndpoint.address, 7000}, .destination = kServer};
+  port_.add_arrival({build_frame(spec)});
+  run_worker({}, 0, {});
+  port_.add_arrival({build_frame({.protocol = packet::Protocol::kTcp,
+                                  .source = kServer,
+                                  .destination = read_translation({}, port_.setup_frames.back()).source,
+                                  .tcp_flags = packet::kTcpSyn | packet::kTcpAck,
+                                  .acknowledgment = 1001}),
+                     Side::kOutside});
+  spec.tcp_flags = packet::kTcpAck;
+  spec.acknowledgment = 1001;
+  check_quiet_traffic_passes({.heavy_rate = 0.5, .commit_delay = 12'000}, [&] {
+    spec.sequence += 140;
+    return make_heavy(spec);
+  });
+}
+
+TEST_F(LoadShedding, AnElephantFlowWhoseCountsFillTheStream) {
+  check_quiet_traffic_passes({.quiet_rate = 0.1, .heavy_rate = 0.85, .seal_interval = 50'000},
+                             [&] { return make_data(Side::kInside); });
+}
+
+TEST_F(LoadShedding, AGeneralOverloadLosesNewConnectionsBeforeEstablishedOnes) {
+  run_worker({.quiet_rate = 0.975, .heavy_rate = 0}, 300'000, {});
+  EXPECT_GT(get_loss(kNew), 0.1);
+  EXPECT_EQ(get_loss(kEstablished), 0);
+  EXPECT_EQ(get_loss(kFragments), 0);
+}
+
+TEST_F(LoadShedding, AGeneralOverloadRefusesNewConnectionsDespiteASmallElephantFlow) {
+  run_worker({.quiet_rate = 3, .heavy_rate = 1}, 100'000, [&] { return make_data(Side::kInside); });
+  EXPECT_GT(get_loss(kNew), 0.9);
+  EXPECT_LT(get_loss(kEstablished), 0.8);
+}
+
+TEST_F(LoadShedding, AFlowWithAFewPercentOfAGeneralOverloadIsLeftAlone) {
+  run_worker({.quiet_rate = 0.87, .heavy_rate = 0.11}, 300'000, [&] { return make_data(Side::kInside); });
+  EXPECT_GT(get_loss(kNew), 0.1);
+  EXPECT_EQ(get_loss(kHeavy), 0);
+}
+
+TEST_F(LoadShedding, ABacklogThatDrainsByItselfCostsAnElephantFlowNothing) {
+  for (std::size_t index = 0; index < kQueueCapacity; ++index) port_.add_arrival(make_data(Side::kInside));
+  run_worker({.quiet_rate = 0, .heavy_rate = 0.5}, 20'000, [&] { return make_data(Side::kInside); });
+  EXPECT_EQ(get_loss(kHeavy), 0);
+}
+
+}  // namespace
+}  // namespace ftnat::test

@@ -1,6 +1,0 @@
-add_layer_tests(node ftnat_node)
-
-find_package(benchmark REQUIRED)
-add_executable(packet_path_benchmark packet_path_benchmark.cpp)
-target_include_directories(packet_path_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(packet_path_benchmark PRIVATE ftnat_node benchmark::benchmark_main)

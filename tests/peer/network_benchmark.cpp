@@ -1,0 +1,94 @@
+// The figures of docs/peer-network.md and docs/tunnel.md, on loopback.
+#include <benchmark/benchmark.h>
+
+#include <thread>
+
+#include "base/clock.h"
+#include "peer/socket_network.h"
+#include "port/tunnel/data_socket.h"
+#include "tests/base/free_port.h"
+
+namespace ftnat::peer {
+namespace {
+
+void measure_tag(benchmark::State& state) {
+  const std::vector<std::uint8_t> message(state.range(0));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(compute_tag({}, 1, {message}));
+  state.SetBytesProcessed(state.iterations() * state.range(0));
+}
+BENCHMARK(measure_tag)->Arg(256)->Arg(30'000);
+
+struct EchoNode final : group::PeerListener {
+  void handle_datagram(NodeIndex, Bytes) override {}
+  void handle_message(NodeIndex peer, Bytes payload) override {
+    ++message_count;
+    if (peer == 0) network->send_message(peer, {}, payload.first(32));
+  }
+  void handle_connection_reset(NodeIndex) override { ++reset_count; }
+
+  std::unique_ptr<group::PeerNetwork> network;
+  std::int64_t message_count = 0;
+  int reset_count = 0;
+};
+
+// One batch to one busy-polling peer and its acknowledgement. Size 0 measures an idle poll.
+void measure_peer_round_trip(benchmark::State& state) {
+  PeerNetworkOptions options{.addresses = {find_free_address(), find_free_address(), find_free_address()}};
+  std::array<EchoNode, 2> nodes;
+  for (EchoNode& node : nodes) {
+    node.network = create_socket_network(options);
+    ++options.self;
+  }
+  const std::jthread replica([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) nodes[1].network->poll(nodes[1], 0);
+  });
+  EchoNode& primary = nodes[0];
+  while (primary.reset_count == 0) primary.network->poll(primary, 1000);
+  const std::vector<std::uint8_t> batch(state.range(0));
+  while (state.KeepRunning()) {
+    const std::int64_t expected_count =
+        primary.message_count + (batch.empty() ? 0 : primary.network->send_message(1, {}, batch));
+    do primary.network->poll(primary, 0);
+    while (primary.message_count < expected_count && primary.reset_count == 1);
+  }
+  if (primary.reset_count != 1) state.SkipWithError("the connection was reset");
+}
+BENCHMARK(measure_peer_round_trip)->Arg(0)->Arg(256)->Arg(4000)->Arg(30'000)->UseRealTime();
+
+// Hands out one buffer for every frame.
+struct SingleBufferQueue final : port::PortQueue {
+  std::size_t receive(std::span<Frame>) override { return 0; }
+  std::size_t transmit(std::span<const Frame>, Epoch) override { return 0; }
+  void release(std::span<const Frame>) override {}
+  std::optional<Frame> allocate() override {
+    return Frame{buffer.data(), 0, static_cast<std::uint16_t>(buffer.size())};
+  }
+  void wait_for_frames(std::uint32_t) override {}
+  [[nodiscard]] bool is_congested() const override { return false; }
+  [[nodiscard]] std::size_t get_buffer_count() const override { return 1; }
+
+  std::array<std::uint8_t, 1000> buffer{};
+};
+
+// One thread sends and receives bursts of frames. Arguments: MTU, burst size, frame size.
+void measure_tunnel_hop(benchmark::State& state) {
+  const port::TunnelOptions options{.gateway = find_free_address()};
+  SingleBufferQueue queue;
+  port::DataSocket socket(options, queue, [](const port::DataHeader& header) {
+    return header.tag == port::compute_message_tag({}, header);
+  });
+  const port::DataPath path{.destination = {get_listen_endpoint(options.gateway).address, socket.get_port()},
+                            .mtu = static_cast<std::uint16_t>(state.range(0))};
+  std::vector<Frame> frames(state.range(1),
+                            Frame{queue.buffer.data(), 0, static_cast<std::uint16_t>(state.range(2))});
+  while (state.KeepRunning()) {
+    socket.send_frames(frames, path, {});
+    socket.flush_frames(path, {});
+    for (std::size_t count = 0; count < frames.size();) count += socket.receive_frames(frames);
+  }
+  state.SetItemsProcessed(state.iterations() * state.range(1));
+}
+BENCHMARK(measure_tunnel_hop)->ArgsProduct({{1500, 65535}, {1, 32}, {80, 1000}});
+
+}  // namespace
+}  // namespace ftnat::peer

@@ -1,0 +1,1 @@
+add_layer_tests(port ftnat_port rapidcheck)

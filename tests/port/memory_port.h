@@ -1,0 +1,83 @@
+// A network port in memory, with no fence of its own, so that a test sees everything that a gateway emits.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "port/traffic_port.h"
+
+namespace ftnat {
+
+struct TestFrame {
+  std::vector<std::uint8_t> bytes;
+  Side side = Side::kInside;
+  Epoch epoch = 0;  // Of an emitted frame.
+  bool operator==(const TestFrame&) const = default;
+};
+
+class MemoryQueue final : public port::PortQueue {
+ public:
+  static constexpr std::uint16_t kFrameCapacity = 2048;
+
+  void add_input(TestFrame frame) {
+    const std::lock_guard lock(mutex_);
+    input_.push_back(std::move(frame));
+  }
+  std::vector<TestFrame> get_output() {
+    const std::lock_guard lock(mutex_);
+    return output_;
+  }
+  [[nodiscard]] std::size_t get_owned_count() const { return buffers_.size(); }
+
+  std::size_t receive(std::span<Frame> frames) override {
+    const std::lock_guard lock(mutex_);
+    std::size_t count = 0;
+    for (; count < frames.size() && !input_.empty(); input_.pop_front()) {
+      frames[count++] = create_frame(input_.front().bytes, input_.front().side);
+    }
+    return count;
+  }
+  std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
+    const std::lock_guard lock(mutex_);
+    for (const Frame& frame : frames)
+      output_.push_back({{frame.data, frame.data + frame.length}, frame.side, epoch});
+    release(frames);
+    return frames.size();
+  }
+  void release(std::span<const Frame> frames) override {
+    for (const Frame& frame : frames) buffers_.erase(frame.handle);
+  }
+  std::optional<Frame> allocate() override {
+    return create_frame(std::vector<std::uint8_t>(kFrameCapacity, 0xEE), Side::kInside);
+  }
+  void wait_for_frames(std::uint32_t) override {}
+  [[nodiscard]] bool is_congested() const override { return false; }
+  [[nodiscard]] std::size_t get_buffer_count() const override { return 65536; }
+
+ private:
+  Frame create_frame(std::vector<std::uint8_t> bytes, Side side) {
+    std::vector<std::uint8_t>& buffer = buffers_[++last_handle_] = std::move(bytes);
+    return {buffer.data(), last_handle_, static_cast<std::uint16_t>(buffer.size()), side};
+  }
+
+  std::mutex mutex_;
+  std::deque<TestFrame> input_;
+  std::vector<TestFrame> output_;
+  std::map<std::uint32_t, std::vector<std::uint8_t>> buffers_;
+  std::uint32_t last_handle_ = 0;
+};
+
+struct MemoryPort final : port::TrafficPort {
+  MemoryQueue& get_queue(std::size_t worker_index) override { return queues.at(worker_index); }
+  bool raise_fence(Epoch) override { return true; }
+  bool attract_traffic(Epoch) override { return true; }
+  void withdraw() override {}
+  void maintain(Epoch) override {}
+  Epoch get_fence_epoch() override { return 0; }
+
+  std::array<MemoryQueue, 2> queues;
+};
+
+}  // namespace ftnat

@@ -1,0 +1,57 @@
+#include "port/xdp/neighbour_table.h"
+
+#include <gtest/gtest.h>
+
+namespace ftnat::port {
+namespace {
+
+constexpr NextHop kHop{{1}};
+constexpr MacAddress kMac = {2, 0, 0, 0, 0, 1};
+constexpr MacAddress kOtherMac = {2, 0, 0, 0, 0, 2};
+
+TEST(NeighbourTable, RetriesARequestUntilItsTimeout) {
+  NeighbourTable table;
+  EXPECT_TRUE(table.look_up(kHop, 0).needs_request);
+  EXPECT_FALSE(table.look_up(kHop, 0).needs_request);
+  EXPECT_EQ(table.run_timers(NeighbourTable::kRetryIntervalNs), std::vector{kHop});
+  const std::uint64_t version = table.get_version();
+  EXPECT_TRUE(table.run_timers(NeighbourTable::kResolveTimeoutNs + 1).empty());
+  EXPECT_NE(table.get_version(), version);
+  EXPECT_TRUE(table.look_up(kHop, NeighbourTable::kResolveTimeoutNs + 1).needs_request);
+}
+
+TEST(NeighbourTable, UnrequestedPacketUpdatesButDoesNotCreate) {
+  NeighbourTable table;
+  table.learn(kHop, kMac, false, 0);
+  EXPECT_FALSE(table.look_up(kHop, 0).mac);
+  table.learn(kHop, kMac, false, 0);
+  EXPECT_EQ(table.look_up(kHop, 0).mac, kMac);
+  const std::uint64_t version = table.get_version();
+  table.learn(kHop, kOtherMac, false, 0);
+  EXPECT_NE(table.get_version(), version);
+  EXPECT_EQ(table.look_up(kHop, 0).mac, kOtherMac);
+  EXPECT_FALSE(table.look_up({kHop.address, {make_vlan_tag(kEtherTypeVlan, 5)}}, 0).mac);
+}
+
+TEST(NeighbourTable, RefreshesAUsedEntryAndExpiresAnIdleOne) {
+  NeighbourTable table;
+  table.learn(kHop, kMac, true, 0);
+  const MonotonicNs time = 2 * NeighbourTable::kRefreshIntervalNs;
+  EXPECT_TRUE(table.run_timers(time).empty());
+  EXPECT_EQ(table.look_up(kHop, time).mac, kMac);
+  EXPECT_EQ(table.run_timers(time), std::vector{kHop});
+  table.run_timers(time + NeighbourTable::kIdleTimeoutNs + 1);
+  EXPECT_FALSE(table.look_up(kHop, time + NeighbourTable::kIdleTimeoutNs + 1).mac);
+}
+
+TEST(NeighbourTable, BoundsTheRequestsOfAScan) {
+  NeighbourTable table;
+  std::size_t request_count = 0;
+  for (std::uint32_t address = 0; address < 100'000; ++address) {
+    request_count += table.look_up({{address}}, 0).needs_request ? 1 : 0;
+  }
+  EXPECT_EQ(request_count, NeighbourTable::kMaxUnresolvedCount);
+}
+
+}  // namespace
+}  // namespace ftnat::port
