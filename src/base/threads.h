@@ -9,6 +9,10 @@
 #include <string>
 #include <thread>
 
+// States which mutex protects a member. It is not checked: libstdc++'s mutexes have no thread-safety
+// attributes.
+#define GUARDED_BY(mutex)
+
 namespace ftnat {
 
 // Names the calling thread and restricts it to `cpus`. An empty list leaves its affinity alone.

@@ -72,7 +72,7 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       disk_store_(*files_),
       workers_(environment_, node_config_.worker_cpus),
       follower_(state_, log_, loaded_position_, *this,
-                {config_.replication.standby, disk_store_.choose_history(),
+                {config_.replication.standby, disk_store_.choose_log_id(),
                  get_takeover_replay(config_, node_config_), get_background_replay(),
                  [this](recovery::StatePosition end) { writer_.prepare_epoch(end); },
                  [this] { network_->wake(); }}),
@@ -189,12 +189,12 @@ void Node::stop() {
   spdlog::info("saved the state at batch {}", clean_stop->position.batch);
 }
 
-void Node::handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t history) {
+void Node::handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) {
   if (ipfix_exporter_) ipfix_exporter_->set_primary(!follower_.is_following());
   // Until a fetch ends, the policy may be that of an earlier group.
   if (follower_.get_status() == group::StateStatus::kReady) identify_audit_group(false);
   for (const log::BatchView batch : batches) audit_batch(batch);
-  disk_writer_.get_log().queue_batches(batches, history);
+  disk_writer_.get_log().queue_batches(batches, log_id);
 }
 
 void Node::audit_batch(log::BatchView batch) {

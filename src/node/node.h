@@ -67,7 +67,7 @@ class Node final : private replica::CommitListener {
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const;
 
  private:
-  void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t history) override;
+  void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) override;
   void handle_log_reset(LogPosition position) override;
   void audit_batch(log::BatchView batch);
   void identify_audit_group(bool is_from_disk);

@@ -35,13 +35,13 @@ DiskStore::DiskStore(FileSystem& files) : files_(files) {
 
 // Fair, so that a log that is synced back to back cannot starve a snapshot.
 std::unique_lock<std::mutex> DiskStore::acquire_lock() const {
-  const std::lock_guard guard(turnstile_mutex_);
+  const std::lock_guard guard(fairness_mutex_);
   return std::unique_lock(mutex_);
 }
 
-DiskStore::StoredFile DiskStore::create_name(std::uint64_t history, bool is_log) {
+DiskStore::StoredFile DiskStore::create_name(std::uint64_t log_id, bool is_log) {
   const std::uint64_t sequence = next_sequence_++;
-  return {fmt::format("{:010}-{:016x}.{}", sequence, history, is_log ? "log" : "snapshot"), sequence, history,
+  return {fmt::format("{:010}-{:016x}.{}", sequence, log_id, is_log ? "log" : "snapshot"), sequence, log_id,
           is_log};
 }
 
@@ -60,8 +60,8 @@ std::vector<std::pair<DiskStore::StoredFile, SnapshotInfo>> DiskStore::find_snap
       continue;
     }
     if (info->base_batch == 0) chain.clear();
-    if (info->base_batch == 0 || (!chain.empty() && chain.back().first.history == file.history &&
-                                  chain.back().second.lineage == info->lineage &&
+    if (info->base_batch == 0 || (!chain.empty() && chain.back().first.log_id == file.log_id &&
+                                  chain.back().second.slot_layout_id == info->slot_layout_id &&
                                   chain.back().second.position.batch == info->base_batch)) {
       chain.emplace_back(file, *info);
     }
@@ -98,9 +98,9 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
       continue;
     }
     StatePosition end{chain.back().second.position, chain.back().second.group_time_ms};
-    if (!uses_log || replay_log(state, chain.back().first.history, options, visit_batch, end)) {
+    if (!uses_log || replay_log(state, chain.back().first.log_id, options, visit_batch, end)) {
       // Another load might get further in damaged files, and would then join two different logs.
-      if (!has_damage_) chain_history_ = chain.back().first.history;
+      if (!has_damage_) chain_log_id_ = chain.back().first.log_id;
       chain_end_ = chain.back().second;
       durable_batch_ = end.position.batch;
       return end;
@@ -124,7 +124,7 @@ StatePosition DiskStore::load_from_larger_table(std::uint32_t max_connections, n
   try {
     copy_state(saved, state, options);
   } catch (const TableTooSmallError&) {
-    chain_history_ = 0;  // What this process logs does not follow the saved state.
+    chain_log_id_ = 0;  // What this process logs does not follow the saved state.
     throw;
   }
   return end;
@@ -135,11 +135,11 @@ void DiskStore::report_damage(const std::string& message) {
   has_damage_ = true;
 }
 
-std::uint64_t DiskStore::choose_history() const {
-  return chain_history_ != 0 ? chain_history_.load() : generate_random_word();
+std::uint64_t DiskStore::choose_log_id() const {
+  return chain_log_id_ != 0 ? chain_log_id_.load() : generate_random_word();
 }
 
-bool DiskStore::replay_log(nat::NatState& state, std::uint64_t history, const ReplayOptions& options,
+bool DiskStore::replay_log(nat::NatState& state, std::uint64_t log_id, const ReplayOptions& options,
                            const BatchVisitor& visit_batch, StatePosition& end) {
   Replayer replayer(state);
   bool is_consistent = true;
@@ -164,7 +164,7 @@ bool DiskStore::replay_log(nat::NatState& state, std::uint64_t history, const Re
   };
   for (const StoredFile& file : stored_files_) {
     try {
-      if (is_consistent && file.is_log && file.history == history) files_.read_file(file.name, replay_file);
+      if (is_consistent && file.is_log && file.log_id == log_id) files_.read_file(file.name, replay_file);
     } catch (const std::system_error& error) {
       report_damage(error.what());
     }
@@ -172,7 +172,7 @@ bool DiskStore::replay_log(nat::NatState& state, std::uint64_t history, const Re
   return is_consistent;
 }
 
-void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last_batch) {
+void DiskStore::append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_batch) {
   const auto find_last_log = [this] {
     return std::find_if(stored_files_.rbegin(), stored_files_.rend(), std::mem_fn(&StoredFile::is_log));
   };
@@ -181,10 +181,10 @@ void DiskStore::append_log(std::uint64_t history, Bytes batches, BatchIndex last
   std::unique_ptr<OutputFile> file = std::move(log_file_);
   LogRange range = std::exchange(log_range_, {});
   const BatchIndex base_batch = log::BatchView(batches.data()).get_header().position.batch - 1;
-  if (range.history != history || range.last_batch != base_batch) range = {history, base_batch};
-  if (!file || log_bytes_ >= kMaxLogFileBytes || find_last_log()->history != history) {
+  if (range.log_id != log_id || range.last_batch != base_batch) range = {log_id, base_batch};
+  if (!file || log_bytes_ >= kMaxLogFileBytes || find_last_log()->log_id != log_id) {
     if (file) file->sync();
-    const StoredFile stored = create_name(history, true);
+    const StoredFile stored = create_name(log_id, true);
     file = files_.create_file(stored.name);
     stored_files_.push_back(stored);
     log_bytes_ = 0;
@@ -219,16 +219,16 @@ void DiskStore::sync_log_file() {
 
 // The caller holds mutex_.
 void DiskStore::update_durable_batch() {
-  const bool extends_chain = log_range_.history == chain_history_ && log_range_.base_batch <= durable_batch_;
+  const bool extends_chain = log_range_.log_id == chain_log_id_ && log_range_.base_batch <= durable_batch_;
   if (extends_chain) durable_batch_ = std::max(durable_batch_.load(), log_range_.synced_batch);
   gap_end_batch_ =
       extends_chain || log_range_.last_batch == 0 ? 0 : std::max<BatchIndex>(log_range_.base_batch, 1);
 }
 
-BatchIndex DiskStore::get_durable_batch(std::uint64_t history) const {
-  if (chain_history_ != history) return 0;
+BatchIndex DiskStore::get_durable_batch(std::uint64_t log_id) const {
+  if (chain_log_id_ != log_id) return 0;
   const BatchIndex batch = durable_batch_;
-  return chain_history_ == history ? batch : 0;
+  return chain_log_id_ == log_id ? batch : 0;
 }
 
 void DiskStore::probe_disk() {
@@ -247,9 +247,9 @@ void DiskStore::remove_log() {
   remove_files_if(lock, [](const StoredFile& file) { return file.is_log; });
 }
 
-BatchIndex DiskStore::get_snapshot_base(std::uint64_t history, std::uint64_t lineage) const {
-  const bool extends_chain = can_extend_chain_ && history == chain_history_ &&
-                             lineage == chain_end_.lineage && increment_bytes_ < full_bytes_ &&
+BatchIndex DiskStore::get_snapshot_base(std::uint64_t log_id, std::uint64_t slot_layout_id) const {
+  const bool extends_chain = can_extend_chain_ && log_id == chain_log_id_ &&
+                             slot_layout_id == chain_end_.slot_layout_id && increment_bytes_ < full_bytes_ &&
                              increment_count_ < kMaxIncrementCount;
   return extends_chain ? chain_end_.position.batch : 0;
 }
@@ -265,7 +265,7 @@ void DiskStore::forget_missing_files() {
     return file.sequence < end_sequence && std::ranges::count(names, file.name) == 0;
   };
   if (std::erase_if(stored_files_, is_missing) == 0) return;
-  chain_history_ = 0;
+  chain_log_id_ = 0;
   log_file_.reset();
   log_range_ = {};
   update_durable_batch();
@@ -289,10 +289,10 @@ void DiskStore::abandon_snapshot() {
   files_.remove_files(std::array{std::string(kUnfinishedSnapshotName)});
 }
 
-void DiskStore::finish_snapshot(std::uint64_t history, const SnapshotInfo& info) {
+void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) {
   std::exchange(snapshot_file_, nullptr)->sync();
   auto lock = acquire_lock();
-  const StoredFile snapshot = create_name(history, false);
+  const StoredFile snapshot = create_name(log_id, false);
   // A rename that fails may have happened, and load() would not get past that file to another increment.
   stored_files_.push_back(snapshot);
   can_extend_chain_ = false;
@@ -301,12 +301,12 @@ void DiskStore::finish_snapshot(std::uint64_t history, const SnapshotInfo& info)
   lock = acquire_lock();
   can_extend_chain_ = true;
   const bool is_full = info.base_batch == 0;
-  if (chain_history_ != history) {
-    chain_history_ = 0;
+  if (chain_log_id_ != log_id) {
+    chain_log_id_ = 0;
     durable_batch_ = 0;
   }
   durable_batch_ = std::max(durable_batch_.load(), info.position.batch);
-  chain_history_ = history;
+  chain_log_id_ = log_id;
   update_durable_batch();
   chain_end_ = info;
   if (is_full) full_bytes_ = snapshot_bytes_;
@@ -316,9 +316,9 @@ void DiskStore::finish_snapshot(std::uint64_t history, const SnapshotInfo& info)
   log_file_.reset();
   remove_files_if(lock, [&](const StoredFile& file) {
     if (!file.is_log) return is_full && file.sequence < snapshot.sequence;
-    // A log of another history that began during the snapshot is the newer of the two.
-    return file.history == history ? file.last_batch <= info.position.batch
-                                   : file.sequence < snapshot_start_sequence_;
+    // A log of another log ID that began during the snapshot is the newer of the two.
+    return file.log_id == log_id ? file.last_batch <= info.position.batch
+                                 : file.sequence < snapshot_start_sequence_;
   });
 }
 

@@ -1,7 +1,7 @@
 // A node's state on disk: a full snapshot, its increments, and the committed log since the last of them. It
 // serves a clean restart and `ftnat recover`; a takeover never reads it.
 //
-// Files are named <sequence>-<history>.snapshot and <sequence>-<history>.log. A history identifies one
+// Files are named <sequence>-<log ID>.snapshot and <sequence>-<log ID>.log. A log ID identifies one
 // unbroken log: it changes when the node discards its state, or starts from damaged files. A log file is a
 // concatenation of batches.
 #pragma once
@@ -34,16 +34,16 @@ class DiskStore {
   StatePosition load(nat::NatState& state, const ReplayOptions& options = {},
                      const BatchVisitor& visit_batch = {});
 
-  // After load(): a history for the batches that follow. If it is the loaded one, they need no new snapshot.
-  [[nodiscard]] std::uint64_t choose_history() const;
+  // After load(): a log ID for the batches that follow. If it is the loaded one, they need no new snapshot.
+  [[nodiscard]] std::uint64_t choose_log_id() const;
 
   // `batches` are consecutive and end with last_batch.
-  void append_log(std::uint64_t history, Bytes batches, BatchIndex last_batch);
+  void append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_batch);
   void sync_log();
   // The next three take no lock, so they do not wait for the disk.
-  // A batch of `history` that load() would reach after a power loss, or 0. It falls only with remove_log(),
+  // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only with remove_log(),
   // or when a snapshot finds that files have disappeared.
-  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t history) const;
+  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t log_id) const;
   // Whether the log that was last written cannot be replayed until there is a newer snapshot.
   [[nodiscard]] bool has_log_gap() const { return get_gap_end_batch() != 0; }
   // The earliest cut of such a snapshot, or 0.
@@ -56,13 +56,13 @@ class DiskStore {
   // Throws unless a file can be written and synced. Abandons any unfinished snapshot.
   void probe_disk();
 
-  // The cut on which the next snapshot of this lineage should build, or 0 for a full snapshot.
-  [[nodiscard]] BatchIndex get_snapshot_base(std::uint64_t history, std::uint64_t lineage) const;
+  // The cut on which the next snapshot of this slot layout ID should build, or 0 for a full snapshot.
+  [[nodiscard]] BatchIndex get_snapshot_base(std::uint64_t log_id, std::uint64_t slot_layout_id) const;
   // Abandons any unfinished snapshot.
   void begin_snapshot();
   void append_snapshot_chunk(Bytes chunk);
   // Call it once the cut is committed. Removes the files that the snapshot supersedes.
-  void finish_snapshot(std::uint64_t history, const SnapshotInfo& info);
+  void finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info);
   void abandon_snapshot();
 
   void save_clean_stop(Bytes contents);
@@ -73,14 +73,14 @@ class DiskStore {
   struct StoredFile {
     std::string name;
     std::uint64_t sequence = 0;
-    std::uint64_t history = 0;
+    std::uint64_t log_id = 0;
     bool is_log = false;
     BatchIndex last_batch = 0;  // Of a log that this process wrote.
   };
 
   // The last batches that were written without a gap or an error. Empty if last_batch is 0.
   struct LogRange {
-    std::uint64_t history = 0;
+    std::uint64_t log_id = 0;
     BatchIndex base_batch = 0;  // The one before the first.
     BatchIndex last_batch = 0;
     BatchIndex synced_batch = 0;
@@ -93,17 +93,17 @@ class DiskStore {
   StatePosition load_from_larger_table(std::uint32_t max_connections, nat::NatState& state,
                                        const ReplayOptions& options, const BatchVisitor& visit_batch);
   void report_damage(const std::string& message);
-  StoredFile create_name(std::uint64_t history, bool is_log);
+  StoredFile create_name(std::uint64_t log_id, bool is_log);
   // The newest full snapshot and its consecutive increments.
   std::vector<std::pair<StoredFile, SnapshotInfo>> find_snapshot_chain();
-  bool replay_log(nat::NatState& state, std::uint64_t history, const ReplayOptions& options,
+  bool replay_log(nat::NatState& state, std::uint64_t log_id, const ReplayOptions& options,
                   const BatchVisitor& visit_batch, StatePosition& end);
   // Releases `lock` during the I/O.
   void remove_files_if(std::unique_lock<std::mutex>& lock,
                        const std::function<bool(const StoredFile&)>& is_obsolete);
 
   FileSystem& files_;
-  mutable std::mutex turnstile_mutex_;
+  mutable std::mutex fairness_mutex_;
   mutable std::mutex mutex_;  // Covers the next five, and the writes to chain_end_ and the atomics.
   std::vector<StoredFile> stored_files_;  // The logs are in sequence, and so are the snapshots.
   std::uint64_t next_sequence_ = 1;
@@ -114,8 +114,8 @@ class DiskStore {
   std::uint64_t snapshot_start_sequence_ = 0;
   std::uint64_t snapshot_bytes_ = 0;
   bool has_damage_ = false;
-  // The history of the snapshots that load() would use; 0 while it changes. Sequentially consistent.
-  std::atomic<std::uint64_t> chain_history_{0};
+  // The log ID of the snapshots that load() would use; 0 while it changes. Sequentially consistent.
+  std::atomic<std::uint64_t> chain_log_id_{0};
   std::atomic<BatchIndex> durable_batch_{0};
   std::atomic<BatchIndex> gap_end_batch_{0};
   SnapshotInfo chain_end_;

@@ -32,8 +32,8 @@ struct SnapshotInfo {
   LogPosition position;  // The cut.
   GroupTimeMs group_time_ms = 0;
   BatchIndex base_batch = 0;  // 0: a full snapshot.
-  // Identifies the assignment of connections to slots. An increment applies only to its own lineage.
-  std::uint64_t lineage = 0;
+  // Identifies the assignment of connections to slots. An increment applies only to its own slot layout ID.
+  std::uint64_t slot_layout_id = 0;
   // The scanner fills in the rest.
   std::uint64_t layout_hash = 0;
   BatchIndex policy_batch = 0;

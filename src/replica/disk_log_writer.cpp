@@ -35,11 +35,11 @@ DiskLogWriter::DiskLogWriter(recovery::DiskStore& store, Options options)
 }
 
 // The queue stays consecutive. The store detects the gap before it.
-void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::uint64_t history) {
+void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) {
   bool is_awaited = false;
   {
     const std::lock_guard guard(mutex_);
-    if (std::exchange(queued_history_, history) != history) queued_bytes_.clear();
+    if (std::exchange(queued_log_id_, log_id) != log_id) queued_bytes_.clear();
     for (const log::BatchView batch : batches) {
       if (queued_bytes_.size() + batch.get_bytes().size() > kMaxQueuedBytes) queued_bytes_.clear();
       is_awaited |= nat::append_state_records(batch, queued_bytes_, options_.keeps_counts);
@@ -54,12 +54,12 @@ void DiskLogWriter::write_queued_batches() {
   written_bytes_.clear();
   std::unique_lock lock(mutex_);
   written_bytes_.swap(queued_bytes_);
-  const std::uint64_t history = queued_history_;
+  const std::uint64_t log_id = queued_log_id_;
   const BatchIndex last_batch = queued_last_batch_;
   lock.unlock();
   if (written_bytes_.empty() || is_paused_) return;
   write_start_ns_.set(get_monotonic_ns());
-  store_.append_log(history, written_bytes_, last_batch);
+  store_.append_log(log_id, written_bytes_, last_batch);
   store_.sync_log();
   options_.on_sync();
 }
@@ -69,8 +69,8 @@ MonotonicNs DiskLogWriter::get_write_duration_ns() const {
   return start_ns == 0 ? 0 : get_monotonic_ns() - start_ns;
 }
 
-bool DiskLogWriter::is_current(std::uint64_t history) const {
-  return !is_paused_ && get_durable_batch(history) != 0 && !store_.has_log_gap() &&
+bool DiskLogWriter::is_current(std::uint64_t log_id) const {
+  return !is_paused_ && get_durable_batch(log_id) != 0 && !store_.has_log_gap() &&
          get_write_duration_ns() < kSlowWriteNs;
 }
 

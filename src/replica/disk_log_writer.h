@@ -26,19 +26,19 @@ class DiskLogWriter {
   void stop_thread() { thread_ = {}; }
 
   // Queues the state records of `batches`.
-  void queue_batches(std::span<const log::BatchView> batches, std::uint64_t history);
+  void queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id);
   // While it is paused it discards the batches. Returns the previous value.
   bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
-  // The next three take no lock. `history` is the node's current one.
-  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t history) const {
-    return store_.get_durable_batch(history);
+  // The next three take no lock. `log_id` is the node's current one.
+  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t log_id) const {
+    return store_.get_durable_batch(log_id);
   }
   // How long the running write and sync have taken so far, or 0.
   [[nodiscard]] MonotonicNs get_write_duration_ns() const;
-  // Whether a batch that is queued now would soon be durable: the disk has a snapshot of `history` and the
+  // Whether a batch that is queued now would soon be durable: the disk has a snapshot of `log_id` and the
   // log since, and responds.
-  [[nodiscard]] bool is_current(std::uint64_t history) const;
+  [[nodiscard]] bool is_current(std::uint64_t log_id) const;
 
  private:
   void write_queued_batches();
@@ -48,7 +48,7 @@ class DiskLogWriter {
 
   std::mutex mutex_;  // Covers the next three.
   std::vector<std::uint8_t> queued_bytes_;
-  std::uint64_t queued_history_ = 0;
+  std::uint64_t queued_log_id_ = 0;
   BatchIndex queued_last_batch_ = 0;
 
   std::vector<std::uint8_t> written_bytes_;

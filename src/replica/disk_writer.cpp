@@ -80,7 +80,7 @@ void DiskWriter::resume_log(const std::stop_token& stop_token) {
   free_disk_space(stop_token);
   store_.probe_disk();
   flush_audit_trail(stop_token);
-  snapshot_history_ = 0;
+  snapshot_log_id_ = 0;
   log_.set_paused(false);
   discarded_batch_.set(follower_.get_delivered_batch());
 }
@@ -93,7 +93,7 @@ void DiskWriter::free_disk_space(const std::stop_token& stop_token) {
   is_disk_full_ = false;
 }
 
-// The delivered batch is lower only in another history, in which nothing was discarded.
+// The delivered batch is lower only in another log ID, in which nothing was discarded.
 BatchIndex DiskWriter::get_required_batch() const {
   return std::min(std::max(discarded_batch_.get(), store_.get_gap_end_batch()),
                   follower_.get_delivered_batch());
@@ -103,23 +103,23 @@ bool DiskWriter::is_snapshot_due() const {
   if (follower_.get_status() != group::StateStatus::kReady || follower_.get_committed_batch() == 0 ||
       follower_.get_applied_batch() == 0)
     return false;
-  const bool needs_repair = store_.has_log_gap() || snapshot_history_ != follower_.get_identity().history;
+  const bool needs_repair = store_.has_log_gap() || snapshot_log_id_ != follower_.get_identity().log_id;
   return (needs_repair && follower_.get_applied_batch() >= get_required_batch()) ||
          get_monotonic_ns() - get_last_snapshot_ns() >= snapshot_interval_ns_;
 }
 
-void DiskWriter::check_snapshot(const std::stop_token& stop_token, std::uint64_t history) const {
+void DiskWriter::check_snapshot(const std::stop_token& stop_token, std::uint64_t log_id) const {
   check_stop(stop_token);
-  if (follower_.get_identity().history != history) throw recovery::SnapshotError("the state was replaced");
+  if (follower_.get_identity().log_id != log_id) throw recovery::SnapshotError("the state was replaced");
 }
 
 // A scan that waits for a slow disk is outrun by the writers, and would be so every time. The next one goes
 // to memory first.
 SnapshotSource::Result DiskWriter::write_chunks(const std::stop_token& stop_token) {
-  const std::uint64_t history = follower_.get_identity().history;
+  const std::uint64_t log_id = follower_.get_identity().log_id;
   std::deque<std::vector<std::uint8_t>> chunks;
   const auto get_base = [this](const StateIdentity& identity) {
-    return store_.get_snapshot_base(identity.history, identity.lineage);
+    return store_.get_snapshot_base(identity.log_id, identity.slot_layout_id);
   };
   const auto consume = [&](Bytes chunk) {
     check_stop(stop_token);
@@ -134,13 +134,13 @@ SnapshotSource::Result DiskWriter::write_chunks(const std::stop_token& stop_toke
   try {
     result = source_.take_snapshot({self_, get_base, consume});
   } catch (const recovery::SnapshotError&) {
-    buffers_chunks_ = follower_.get_identity().history == history;
+    buffers_chunks_ = follower_.get_identity().log_id == log_id;
     throw;
   }
   if (!result) throw recovery::SnapshotError("the node has no state yet");
   buffers_chunks_ = false;
   for (; !chunks.empty(); chunks.pop_front()) {
-    check_snapshot(stop_token, result->identity.history);
+    check_snapshot(stop_token, result->identity.log_id);
     store_.append_snapshot_chunk(chunks.front());
   }
   return *result;
@@ -148,15 +148,15 @@ SnapshotSource::Result DiskWriter::write_chunks(const std::stop_token& stop_toke
 
 void DiskWriter::write_snapshot(const std::stop_token& stop_token) try {
   const auto [info, identity] = write_chunks(stop_token);
-  // The history is read second: a commit index that it confirms is of the snapshot's log.
+  // The log ID is read second: a commit index that it confirms is of the snapshot's log.
   for (bool is_committed = false; !is_committed; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
     is_committed =
         std::min(follower_.get_committed_batch(), follower_.get_delivered_batch()) >= info.position.batch;
-    check_snapshot(stop_token, identity.history);
+    check_snapshot(stop_token, identity.log_id);
   }
   flush_audit_trail(stop_token);
-  store_.finish_snapshot(identity.history, info);
-  snapshot_history_ = identity.history;
+  store_.finish_snapshot(identity.log_id, info);
+  snapshot_log_id_ = identity.log_id;
   last_snapshot_ns_.set(get_monotonic_ns());
   if (!log_.is_paused() && info.position.batch >= get_required_batch()) set_error({});
   store_.reserve_space(kReservedDiskBytes);
@@ -189,7 +189,7 @@ void DiskWriter::write_final_snapshot() {
     spdlog::error("{}", error.what());
   }
   const auto [info, identity] = write_chunks({});
-  store_.finish_snapshot(identity.history, info);
+  store_.finish_snapshot(identity.log_id, info);
 }
 
 void DiskWriter::set_error(std::string error) {

@@ -39,8 +39,8 @@ class DiskWriter {
   void write_snapshot(const std::stop_token& stop_token);
   // Scans the state into the store's unfinished snapshot.
   SnapshotSource::Result write_chunks(const std::stop_token& stop_token);
-  // Throws SnapshotError if the node is stopping or has left `history`.
-  void check_snapshot(const std::stop_token& stop_token, std::uint64_t history) const;
+  // Throws SnapshotError if the node is stopping or has left `log_id`.
+  void check_snapshot(const std::stop_token& stop_token, std::uint64_t log_id) const;
   // Throws std::system_error if the audit trail cannot be written.
   void flush_audit_trail(const std::stop_token& stop_token);
   void set_error(std::string error);
@@ -57,7 +57,7 @@ class DiskWriter {
   std::atomic<bool> is_disk_full_{false};
   Relaxed<MonotonicNs> last_snapshot_ns_;
   Relaxed<BatchIndex> discarded_batch_;  // The last one that the paused log may have discarded.
-  std::uint64_t snapshot_history_ = 0;   // 0 if a snapshot is needed whatever the history.
+  std::uint64_t snapshot_log_id_ = 0;    // 0 if a snapshot is needed whatever the log_id.
   bool buffers_chunks_ = false;          // The disk was too slow for the last scan.
   DiskLogWriter log_;
   std::jthread thread_;

@@ -34,9 +34,9 @@ void Host::maintain(MonotonicNs now_ns, Epoch promised_epoch) {
 }
 
 bool Host::fetch_state(NodeIndex primary, LogPosition position) {
-  const auto history = follower_.try_reset(position);
-  if (history) fetcher_.request_state(primary, *history);
-  return history.has_value();
+  const auto log_id = follower_.try_reset(position);
+  if (log_id) fetcher_.request_state(primary, *log_id);
+  return log_id.has_value();
 }
 
 void Host::set_committed_batch(BatchIndex batch) {
@@ -52,9 +52,9 @@ void Host::release_output() {
   if (waits_for_disk_) {
     // A node that has just fetched its state needs seconds to write it, and a disk may hang. A replica's disk
     // stands in meanwhile.
-    const std::uint64_t history = follower_.get_identity().history;
-    synced_batch = std::max({workers_.signals.committed_batch.load(), disk_log_.get_durable_batch(history),
-                             disk_log_.is_current(history) ? 0 : newest_synced_batch_});
+    const std::uint64_t log_id = follower_.get_identity().log_id;
+    synced_batch = std::max({workers_.signals.committed_batch.load(), disk_log_.get_durable_batch(log_id),
+                             disk_log_.is_current(log_id) ? 0 : newest_synced_batch_});
   }
   workers_.signals.committed_batch = std::min(epoch_committed_batch_, synced_batch);
 }

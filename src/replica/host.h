@@ -26,7 +26,7 @@ class Host final : public group::StateHost {
   }
   void set_committed_batch(BatchIndex batch) override;
   [[nodiscard]] BatchIndex get_synced_batch() const override {
-    return disk_log_.is_paused() ? 0 : disk_log_.get_durable_batch(follower_.get_identity().history);
+    return disk_log_.is_paused() ? 0 : disk_log_.get_durable_batch(follower_.get_identity().log_id);
   }
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override {
     workers_.signals.durable_batch = batch;

@@ -189,7 +189,7 @@ std::size_t LogFollower::fold_batches(BatchIndex last_batch, std::size_t max_byt
 
 std::size_t LogFollower::deliver_batches(BatchIndex last_batch, std::size_t max_bytes) {
   const std::size_t size_bytes = collect_batches(delivered_batch_, last_batch, max_bytes);
-  if (!batches_.empty()) listener_.handle_committed_batches(batches_, history_);
+  if (!batches_.empty()) listener_.handle_committed_batches(batches_, log_id_);
   delivered_batch_ += batches_.size();
   return size_bytes;
 }
@@ -209,14 +209,14 @@ std::optional<std::uint64_t> LogFollower::try_reset(LogPosition position) {
   has_state_ = false;
   held_snapshot_.reset();
   status_ = group::StateStatus::kLoading;
-  history_ = generate_random_word();
+  log_id_ = generate_random_word();
   log_.reset(position);
   applied_ = {position};
   replay_end_batch_ = 0;
   folded_batch_ = delivered_batch_ = position.batch;
   committed_batch_ = 0;
   listener_.handle_log_reset(position);
-  return history_;
+  return log_id_;
 }
 
 void LogFollower::request_promotion() {
@@ -251,16 +251,16 @@ bool LogFollower::read_rows(const StateIdentity& identity, const std::function<v
   return true;
 }
 
-bool LogFollower::write_rows(std::uint64_t history, const std::function<void()>& function) {
+bool LogFollower::write_rows(std::uint64_t log_id, const std::function<void()>& function) {
   const std::unique_lock lock(rows_mutex_);
-  if (history != history_) return false;
+  if (log_id != log_id_) return false;
   function();
   return true;
 }
 
-bool LogFollower::can_adopt(std::uint64_t history, const recovery::SnapshotInfo& info) const {
+bool LogFollower::can_adopt(std::uint64_t log_id, const recovery::SnapshotInfo& info) const {
   const BatchIndex cut = info.position.batch;
-  return history == history_ && is_following() && cut > applied_.position.batch &&
+  return log_id == log_id_ && is_following() && cut > applied_.position.batch &&
          cut <= log_.get_last_batch() && log_.get_batch(cut).get_header().position == info.position;
 }
 
@@ -271,19 +271,19 @@ void LogFollower::hold_snapshot(const recovery::SnapshotInfo& info) {
   publish_debt(info.position.batch);
 }
 
-bool LogFollower::adopt_state(std::uint64_t history, const recovery::SnapshotInfo& info) {
+bool LogFollower::adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info) {
   const auto lock = lock_between_rounds();
-  if (!can_adopt(history, info) || info.base_batch != 0) return false;
+  if (!can_adopt(log_id, info) || info.base_batch != 0) return false;
   const std::unique_lock rows_lock(rows_mutex_);
-  lineage_ = generate_random_word();
+  slot_layout_id_ = generate_random_word();
   has_state_ = true;
   hold_snapshot(info);
   return true;
 }
 
-void LogFollower::report_failed_fetch(std::uint64_t history) {
+void LogFollower::report_failed_fetch(std::uint64_t log_id) {
   const auto lock = lock_between_rounds();
-  if (history == history_) status_ = group::StateStatus::kMissing;
+  if (log_id == log_id_) status_ = group::StateStatus::kMissing;
 }
 
 std::optional<recovery::SnapshotInfo> LogFollower::get_held_snapshot() {
@@ -292,7 +292,7 @@ std::optional<recovery::SnapshotInfo> LogFollower::get_held_snapshot() {
   return is_current ? held_snapshot_ : std::nullopt;
 }
 
-bool LogFollower::update_state(std::uint64_t history, Bytes snapshot) {
+bool LogFollower::update_state(std::uint64_t log_id, Bytes snapshot) {
   auto lock = lock_between_rounds();
   if (!is_following()) return false;
   const LogPosition start = applied_.position;
@@ -301,9 +301,9 @@ bool LogFollower::update_state(std::uint64_t history, Bytes snapshot) {
   diff_.compute(snapshot, options_.background_replay.thread_count);
   const recovery::SnapshotInfo& info = diff_.get_info();
   lock = lock_between_rounds();
-  const bool extends_held =
-      held_snapshot_ && held_snapshot_->lineage == info.lineage && start.batch == info.base_batch;
-  if (status_ != group::StateStatus::kReady || !can_adopt(history, info) || applied_.position != start ||
+  const bool extends_held = held_snapshot_ && held_snapshot_->slot_layout_id == info.slot_layout_id &&
+                            start.batch == info.base_batch;
+  if (status_ != group::StateStatus::kReady || !can_adopt(log_id, info) || applied_.position != start ||
       (info.base_batch != 0 && !extends_held)) {
     return false;
   }

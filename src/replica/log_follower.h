@@ -21,16 +21,16 @@ namespace ftnat::replica {
 class CommitListener {
  public:
   virtual ~CommitListener() = default;
-  // The next committed batches. `history` changes whenever the log is reset.
-  virtual void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t history) = 0;
+  // The next committed batches. `log_id` changes whenever the log is reset.
+  virtual void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) = 0;
   // The next batch follows `position`.
   virtual void handle_log_reset(LogPosition position) = 0;
 };
 
 // Tells whether work that spans several locks still concerns the same rows.
 struct StateIdentity {
-  std::uint64_t history = 0;  // Changes when the log is reset.
-  std::uint64_t lineage = 0;  // Changes when the state is fetched after a reset.
+  std::uint64_t log_id = 0;          // Changes when the log is reset.
+  std::uint64_t slot_layout_id = 0;  // Changes when the state is fetched after a reset.
   bool operator==(const StateIdentity&) const = default;
 };
 
@@ -38,7 +38,7 @@ class LogFollower {
  public:
   struct Options {
     config::Standby standby;
-    std::uint64_t history;                    // Until the first reset.
+    std::uint64_t log_id;                     // Until the first reset.
     recovery::ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle on a replica.
     recovery::ReplayOptions background_replay;
     // These two run on its thread: with the state at the end of the log, and once the workers own it.
@@ -55,7 +55,7 @@ class LogFollower {
   void finish();
 
   // Only the link thread calls these seven. None blocks.
-  // Discards the state and resets the log. Returns the new history, or nothing if the state is busy.
+  // Discards the state and resets the log. Returns the new log ID, or nothing if the state is busy.
   std::optional<std::uint64_t> try_reset(LogPosition position);
   void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
   // Replays to the end of the log. The workers then own the state, once is_writing() is true.
@@ -83,7 +83,7 @@ class LogFollower {
   // How often the state was found inconsistent with the log, and how often try_reset() discarded it.
   [[nodiscard]] std::uint64_t get_divergence_count() const { return divergence_count_.get(); }
   [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_.get(); }
-  [[nodiscard]] StateIdentity get_identity() const { return {history_, lineage_}; }
+  [[nodiscard]] StateIdentity get_identity() const { return {log_id_, slot_layout_id_}; }
   // Keeps growing while replay or update_state() runs. Its thread takes part in all replay.
   [[nodiscard]] std::uint64_t get_progress() const { return cpu_clock_.read_ns() + update_step_count_.get(); }
   // The epoch of the log's last batch, as of the last round.
@@ -96,20 +96,20 @@ class LogFollower {
   // or its identity is no longer `identity`.
   bool read_rows(const StateIdentity& identity, const std::function<void()>& function) const;
 
-  // For a fetch after try_reset(): calls function() with exclusive access to the rows, unless `history` is
+  // For a fetch after try_reset(): calls function() with exclusive access to the rows, unless `log_id` is
   // past.
-  bool write_rows(std::uint64_t history, const std::function<void()>& function);
+  bool write_rows(std::uint64_t log_id, const std::function<void()>& function);
   // Makes the rows that write_rows() has loaded and linked the state, once the log has reached their cut.
   // Returns false if the snapshot does not fit the log or the node's role any more.
-  bool adopt_state(std::uint64_t history, const recovery::SnapshotInfo& info);
-  void report_failed_fetch(std::uint64_t history);
+  bool adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info);
+  void report_failed_fetch(std::uint64_t log_id);
 
   // The rest is for a cold replica's periodic snapshots.
   // The info of the primary's snapshot that equals the state, on which the next one can build.
   [[nodiscard]] std::optional<recovery::SnapshotInfo> get_held_snapshot();
   // Moves the state to `snapshot`, once the log has reached its cut. Returns false if it does not fit the
   // log, the state or the node's role any more. Throws SnapshotError if it is invalid.
-  bool update_state(std::uint64_t history, Bytes snapshot);
+  bool update_state(std::uint64_t log_id, Bytes snapshot);
   // The thread then replays the log if has_excessive_debt(), since no snapshot has reduced the debt.
   void report_failed_update() { has_failed_update_ = true; }
 
@@ -132,7 +132,7 @@ class LogFollower {
   // Fills batches_ with the batches in (after, last], up to about max_bytes, and returns their size.
   std::size_t collect_batches(BatchIndex after, BatchIndex last, std::size_t max_bytes);
   bool must_cold_replica_replay();
-  [[nodiscard]] bool can_adopt(std::uint64_t history, const recovery::SnapshotInfo& info) const;
+  [[nodiscard]] bool can_adopt(std::uint64_t log_id, const recovery::SnapshotInfo& info) const;
   void hold_snapshot(const recovery::SnapshotInfo& info);
   void publish_debt(BatchIndex applied_batch);
   void discard_state(std::string_view reason);
@@ -156,8 +156,8 @@ class LogFollower {
   std::vector<log::BatchView> batches_;
   double records_per_byte_ = 0;  // Of the last round of replay.
 
-  std::atomic<std::uint64_t> history_{options_.history};
-  std::atomic<std::uint64_t> lineage_{generate_random_word()};
+  std::atomic<std::uint64_t> log_id_{options_.log_id};
+  std::atomic<std::uint64_t> slot_layout_id_{generate_random_word()};
   std::atomic<BatchIndex> folded_batch_;
   Relaxed<BatchIndex> applied_batch_;
   Counter replay_debt_bytes_;

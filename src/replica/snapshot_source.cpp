@@ -17,7 +17,7 @@ std::optional<SnapshotSource::Result> SnapshotSource::take_snapshot(const Reques
     const BatchIndex base = request.get_base(identity);
     const auto arm = [&](const recovery::StatePosition& cut) {
       scanner.emplace(state_, request.capture_index,
-                      recovery::SnapshotInfo{cut.position, cut.group_time_ms, base, identity.lineage});
+                      recovery::SnapshotInfo{cut.position, cut.group_time_ms, base, identity.slot_layout_id});
     };
     if (!replica_position) {
       is_primary = writer_.arm_cut(arm);

@@ -20,7 +20,7 @@ struct SnapshotRequest {
   std::uint16_t version = recovery::kSnapshotFormatVersion;
   NodeIndex receiver = 0;
   // The snapshot that the receiver holds; base_batch is 0 if it has none.
-  std::uint64_t lineage = 0;
+  std::uint64_t slot_layout_id = 0;
   BatchIndex base_batch = 0;
 };
 
@@ -44,7 +44,7 @@ void serve_snapshot(SnapshotSource& source, group::BulkChannel& channel, Bytes r
     channel.send(chunk);
   };
   const auto get_base = [&](const StateIdentity& identity) {
-    return identity.lineage == request.lineage ? request.base_batch : 0;
+    return identity.slot_layout_id == request.slot_layout_id ? request.base_batch : 0;
   };
   // A new primary may still be replaying, and the receiver's previous transfer may not have timed out yet.
   const MonotonicNs deadline_ns = get_monotonic_ns() + kWaitTimeoutNs / 2;
@@ -90,10 +90,10 @@ SnapshotFetcher::SnapshotFetcher(const datapath::WorkerEnvironment& environment,
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
 }
 
-void SnapshotFetcher::request_state(NodeIndex primary, std::uint64_t history) {
+void SnapshotFetcher::request_state(NodeIndex primary, std::uint64_t log_id) {
   {
     const std::lock_guard guard(job_mutex_);
-    job_ = {primary, history};
+    job_ = {primary, log_id};
   }
   wakeup_.signal();
 }
@@ -111,13 +111,13 @@ void SnapshotFetcher::run(const std::stop_token& stop_token) {
         fetch_state(*job);
       } else if (is_increment_due()) {
         fetch_increment({static_cast<NodeIndex>(follower_.get_log_epoch() % kGroupSize),
-                         follower_.get_identity().history});
+                         follower_.get_identity().log_id});
       }
     } catch (const std::runtime_error& error) {
       spdlog::warn("fetching a snapshot failed: {}", error.what());
       std::this_thread::sleep_for(kRetryDelay);
       if (job) {
-        follower_.report_failed_fetch(job->history);
+        follower_.report_failed_fetch(job->log_id);
       } else {
         follower_.report_failed_update();
       }
@@ -140,7 +140,7 @@ bool SnapshotFetcher::is_increment_due() const {
 }
 
 void SnapshotFetcher::check_job(const Job& job) const {
-  if (stop_token_.stop_requested() || follower_.get_identity().history != job.history ||
+  if (stop_token_.stop_requested() || follower_.get_identity().log_id != job.log_id ||
       !follower_.is_following()) {
     throw recovery::SnapshotError("it is no longer needed");
   }
@@ -150,7 +150,7 @@ void SnapshotFetcher::receive_chunks(const Job& job, const std::optional<recover
                                      const std::function<bool(Bytes)>& consume) {
   const auto channel = network_.open_bulk_channel(job.primary);
   channel->send(get_object_bytes(SnapshotRequest{.receiver = self_,
-                                                 .lineage = base ? base->lineage : 0,
+                                                 .slot_layout_id = base ? base->slot_layout_id : 0,
                                                  .base_batch = base ? base->position.batch : 0}));
   for (Bytes chunk; chunk.empty() || !consume(chunk); chunk = channel->receive()) check_job(job);
 }
@@ -158,7 +158,7 @@ void SnapshotFetcher::receive_chunks(const Job& job, const std::optional<recover
 void SnapshotFetcher::fetch_state(const Job& job) {
   const MonotonicNs start_ns = get_monotonic_ns();
   const auto write_rows = [&](const std::function<void()>& function) {
-    if (!follower_.write_rows(job.history, function)) throw recovery::SnapshotError("it is no longer needed");
+    if (!follower_.write_rows(job.log_id, function)) throw recovery::SnapshotError("it is no longer needed");
   };
   write_rows([this] { state_.clear(); });  // Before the primary starts to queue pre-images.
   recovery::SnapshotLoader loader(state_);
@@ -175,7 +175,7 @@ void SnapshotFetcher::fetch_state(const Job& job) {
     }
   });
   wait_for_cut(job, loader.get_info());
-  if (!follower_.adopt_state(job.history, loader.get_info()))
+  if (!follower_.adopt_state(job.log_id, loader.get_info()))
     throw recovery::SnapshotError("its cut is not in this node's log");
   last_fetch_ns_ = start_ns;
   spdlog::info("fetched the state at batch {} in {} ms and rebuilt its indexes in {} ms",
@@ -199,7 +199,7 @@ void SnapshotFetcher::fetch_increment(const Job& job) {
   if (!info) throw recovery::SnapshotError("its first chunk is missing");
   wait_for_cut(job, *info);
   const MonotonicNs update_start_ns = get_monotonic_ns();
-  if (!follower_.update_state(job.history, snapshot))
+  if (!follower_.update_state(job.log_id, snapshot))
     throw recovery::SnapshotError("it no longer fits this node's log and state");
   last_fetch_ns_ = start_ns;
   spdlog::debug("fetched {} bytes of snapshot in {} ms and applied them in {} ms", size_bytes,

@@ -24,13 +24,13 @@ class SnapshotFetcher {
                   LogFollower& follower, recovery::ReplayOptions rebuild_options,
                   std::function<BatchIndex()> get_required_batch);
 
-  // Fetches the state for the log that was reset to `history`. Does not block.
-  void request_state(NodeIndex primary, std::uint64_t history);
+  // Fetches the state for the log that was reset to `log_id`. Does not block.
+  void request_state(NodeIndex primary, std::uint64_t log_id);
 
  private:
   struct Job {
     NodeIndex primary;
-    std::uint64_t history;
+    std::uint64_t log_id;
   };
 
   void run(const std::stop_token& stop_token);

@@ -7,7 +7,6 @@
 namespace ftnat::recovery {
 
 std::string_view enabled_mutation;
-bool is_mutation_enabled(std::string_view name) { return name == enabled_mutation; }
 
 namespace {
 
@@ -102,3 +101,5 @@ INSTANTIATE_TEST_SUITE_P(Concurrent, ReplayTest,
 
 }  // namespace
 }  // namespace ftnat::recovery
+
+bool ftnat::is_mutation_enabled(std::string_view name) { return name == recovery::enabled_mutation; }

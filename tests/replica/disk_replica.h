@@ -22,7 +22,7 @@ class DiskReplica final : private replica::CommitListener {
       config::Standby standby, std::uint32_t snapshot_interval_s, std::function<void()> before_write = [] {})
       : disk(std::move(before_write)),
         config_(create_config(snapshot_interval_s)),
-        follower(state, log_, {}, *this, {.standby = standby, .history = store_.choose_history()}) {
+        follower(state, log_, {}, *this, {.standby = standby, .log_id = store_.choose_log_id()}) {
     follower.start_thread();
   }
   ~DiskReplica() override { follower.stop_thread(); }
@@ -39,29 +39,29 @@ class DiskReplica final : private replica::CommitListener {
     return last_batch;
   }
 
-  // Discards the state and loads the primary's, which starts a new history.
+  // Discards the state and loads the primary's, which starts a new log ID.
   void fetch_state() {
-    std::optional<std::uint64_t> history;
-    FTNAT_ASSERT(wait_until([&] { return (history = follower.try_reset(log_.get_position())).has_value(); }));
+    std::optional<std::uint64_t> log_id;
+    FTNAT_ASSERT(wait_until([&] { return (log_id = follower.try_reset(log_.get_position())).has_value(); }));
     append_batch();
     recovery::SnapshotLoader loader(state);
-    follower.write_rows(*history, [&] {
+    follower.write_rows(*log_id, [&] {
       loader.load_snapshot(primary.take_snapshot(0));
       FTNAT_ASSERT(state.rebuild_derived_state(1));
     });
-    FTNAT_ASSERT(follower.adopt_state(*history, loader.get_info()));
+    FTNAT_ASSERT(follower.adopt_state(*log_id, loader.get_info()));
   }
 
   // For a cold replica: appends a batch and moves the state to it.
   void fetch_increment() {
     append_batch();
     const auto held = follower.get_held_snapshot();
-    FTNAT_ASSERT(follower.update_state(follower.get_identity().history,
+    FTNAT_ASSERT(follower.update_state(follower.get_identity().log_id,
                                        primary.take_snapshot(held ? held->position.batch : 0)));
   }
 
   BatchIndex get_durable_batch() {
-    return writer.get_log().get_durable_batch(follower.get_identity().history);
+    return writer.get_log().get_durable_batch(follower.get_identity().log_id);
   }
   [[nodiscard]] std::filesystem::path get_audit_directory() const { return directory_.get_path(); }
 
@@ -80,14 +80,14 @@ class DiskReplica final : private replica::CommitListener {
     return config;
   }
 
-  void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t history) override {
+  void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) override {
     if (!audit_trail_.has_group()) audit_trail_.set_group({.id = 1}, false);
     for (const log::BatchView batch : batches) {
       std::vector<nat::NatEvent> events;
       nat::extract_events(batch, events);
       audit_trail_.append(batch.get_header(), events);
     }
-    writer.get_log().queue_batches(batches, history);
+    writer.get_log().queue_batches(batches, log_id);
   }
   void handle_log_reset(LogPosition position) override { audit_trail_.skip_to(position); }
 

@@ -51,7 +51,7 @@ class ColdFollowerTest : public testing::Test, private CommitListener {
 
  private:
   void handle_committed_batches(std::span<const log::BatchView> /*batches*/,
-                                std::uint64_t /*history*/) override {}
+                                std::uint64_t /*log_id*/) override {}
   void handle_log_reset(LogPosition /*position*/) override {}
 };
 

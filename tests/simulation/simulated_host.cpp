@@ -20,7 +20,7 @@ SimulatedHost::SimulatedHost(World& world, Process& process, NodeIndex self)
       log_(world.settings.log_bytes),
       state_(create_layout(), kWorkerCount + 1),
       disk_(world.machines[self].disk, [&process] { process.reach_fault_point(); }),
-      history_(world.scheduler.draw_word()),
+      log_id_(world.scheduler.draw_word()),
       executors_{nat::Executor(state_, sequencer_.get_stream(0), 0),
                  nat::Executor(state_, sequencer_.get_stream(1), 1)} {}
 
@@ -107,7 +107,7 @@ void SimulatedHost::advance_fetch() {
       recovery::SnapshotLoader(state_).load_snapshot(transfer.bytes);
       if (!state_.rebuild_derived_state(1)) throw Violation("the rows of a snapshot contradict each other");
       applied_batch_ = folded_batch_ = written_batch_ = cut.batch;
-      history_ = world_.scheduler.draw_word();
+      log_id_ = world_.scheduler.draw_word();
       next_snapshot_ns_ = 0;
       status_ = group::StateStatus::kReady;
       fetch_.reset();
@@ -150,7 +150,7 @@ void SimulatedHost::write_disk() {
       std::ranges::copy(batch.get_bytes(), std::back_inserter(bytes));
     }
     written_batch_ = last_batch;
-    store_.append_log(history_, bytes, last_batch);
+    store_.append_log(log_id_, bytes, last_batch);
     if (world_.scheduler.draw_percent(50)) store_.sync_log();
   }
   const bool is_at_cut =
@@ -165,10 +165,10 @@ void SimulatedHost::begin_snapshot() {
   open_snapshot_.reset();
   if (applied_batch_ == 0) return;
   fold_counters();
-  const BatchIndex base_batch = store_.get_snapshot_base(history_, history_);
+  const BatchIndex base_batch = store_.get_snapshot_base(log_id_, log_id_);
   if (base_batch == applied_batch_) return;
   recovery::SnapshotScanner scanner(
-      state_, self_, {.position = log_.get_position(), .base_batch = base_batch, .lineage = history_});
+      state_, self_, {.position = log_.get_position(), .base_batch = base_batch, .slot_layout_id = log_id_});
   store_.begin_snapshot();
   for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
     store_.append_snapshot_chunk(chunk);
@@ -177,7 +177,7 @@ void SimulatedHost::begin_snapshot() {
 
 void SimulatedHost::finish_snapshot() {
   if (!open_snapshot_) return;
-  store_.finish_snapshot(history_, *open_snapshot_);
+  store_.finish_snapshot(log_id_, *open_snapshot_);
   written_batch_ = std::max(written_batch_, open_snapshot_->position.batch);
   open_snapshot_.reset();
   next_snapshot_ns_ =

@@ -58,7 +58,7 @@ class SimulatedHost final : public group::StateHost {
   [[nodiscard]] group::HostBacklog get_backlog() const override { return backlog_; }
   void set_committed_batch(BatchIndex batch) override;
   [[nodiscard]] BatchIndex get_synced_batch() const override {
-    return status_ == group::StateStatus::kReady ? store_.get_durable_batch(history_) : 0;
+    return status_ == group::StateStatus::kReady ? store_.get_durable_batch(log_id_) : 0;
   }
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override;
   void start_primary(Epoch epoch) override;
@@ -126,7 +126,7 @@ class SimulatedHost final : public group::StateHost {
   BatchIndex written_batch_ = 0;  // To disk.
   BatchIndex durable_batch_ = 0;
   MonotonicNs disk_resume_ns_ = 0;
-  std::uint64_t history_ = 0;
+  std::uint64_t log_id_ = 0;
   MonotonicNs next_snapshot_ns_ = 0;
   std::optional<recovery::SnapshotInfo> open_snapshot_;  // Written, and waiting for its cut to commit.
   MonotonicNs replay_resume_ns_ = 0;

@@ -258,6 +258,6 @@ TEST_F(RingPortTest, UnusableFilesAreRefused) {
 
 }  // namespace
 
-bool is_mutation_enabled(std::string_view name) { return name == enabled_mutation; }
-
 }  // namespace ftnat::port
+
+bool ftnat::is_mutation_enabled(std::string_view name) { return name == port::enabled_mutation; }

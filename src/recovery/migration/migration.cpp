@@ -19,7 +19,7 @@ constexpr const char* kUnfinishedCleanStopName = "clean-stop.tmp";
 struct StateFile {
   std::string name;
   std::uint64_t sequence = 0;
-  std::string history;
+  std::string log_id;
   bool is_log = false;
   std::uint16_t version = 0;  // 0: unreadable or corrupt.
 };
@@ -76,7 +76,7 @@ class Migration {
     find_snapshot_chain();
     while (!chain_.empty()) {
       nat::NatState state(layout_, 1);
-      SnapshotInfo info{.lineage = generate_random_word()};
+      SnapshotInfo info{.slot_layout_id = generate_random_word()};
       if (const auto rows = load_rows()) {
         check_capacity(*rows, state);
         convert_rows(*rows, state);
@@ -110,7 +110,7 @@ class Migration {
         continue;
       }
       if (info->base_batch == 0) chain_.clear();
-      if (info->base_batch == 0 || (!chain_.empty() && chain_.back().history == file.history &&
+      if (info->base_batch == 0 || (!chain_.empty() && chain_.back().log_id == file.log_id &&
                                     last.lineage == info->lineage && last.batch == info->base_batch)) {
         chain_.push_back(file);
         last = *info;
@@ -168,14 +168,13 @@ class Migration {
                              state.get_hash_key());
     };
     for (const StateFile& file : state_files_) {
-      if (!file.is_log || file.history != chain_.back().history || file.version != version1::kVersion)
-        continue;
+      if (!file.is_log || file.log_id != chain_.back().log_id || file.version != version1::kVersion) continue;
       files_.read_file(file.name, [&](Bytes bytes) { state.replay_log(bytes, append_events); });
       options_.flush_events();  // After each file, which bounds the events in memory.
     }
   }
 
-  // A full snapshot of a new history supersedes every other snapshot and log, so the store removes them.
+  // A full snapshot of a new log ID supersedes every other snapshot and log, so the store removes them.
   void write_snapshot(nat::NatState& state, const SnapshotInfo& info) {
     options_.flush_events();
     DiskStore store(files_);
