@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/mutation.h"
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
 #include "tests/recovery/concurrent_nat.h"

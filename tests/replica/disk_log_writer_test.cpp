@@ -66,7 +66,7 @@ class DiskLogWriterTest : public testing::Test {
   // Returns the durable batch once the writer has handled a new one.
   BatchIndex write_batch() {
     const int count = round_count_;
-    writer_.queue_batches(std::array{log_id_.run_batch()}, kHistory);
+    writer_.queue_batches(std::array{history_.run_batch()}, kHistory);
     EXPECT_TRUE(wait_until([&] { return round_count_ > count; }));
     return writer_.get_durable_batch(kHistory);
   }
@@ -82,7 +82,7 @@ class DiskLogWriterTest : public testing::Test {
   // Expects that a new batch is reported as durable, and that a restart would reach it.
   void check_log_is_durable() {
     const BatchIndex durable_batch = write_batch();
-    EXPECT_EQ(durable_batch, log_id_.nat.get_log().get_last_batch());
+    EXPECT_EQ(durable_batch, history_.nat.get_log().get_last_batch());
     EXPECT_EQ(load_last_batch(), durable_batch);
     EXPECT_FALSE(store_.has_log_gap());
   }
@@ -91,7 +91,7 @@ class DiskLogWriterTest : public testing::Test {
   std::atomic<bool> is_syncing_snapshot_{false};
   std::atomic<bool> fails_log_sync_{false};
   std::atomic<int> round_count_{0};
-  SampleHistory log_id_;
+  SampleHistory history_;
   ObservedDirectory files_;
   recovery::DiskStore store_{files_};
   DiskLogWriter writer_{store_, {{}, [this] { ++round_count_; }, [this](const auto&) { ++round_count_; }}};
@@ -99,11 +99,11 @@ class DiskLogWriterTest : public testing::Test {
 
 TEST_F(DiskLogWriterTest, TheLogDoesNotWaitForASnapshot) {
   EXPECT_EQ(write_batch(), 0) << "a log without a snapshot cannot be loaded";
-  write_snapshot(log_id_.take_snapshot(0));
+  write_snapshot(history_.take_snapshot(0));
   check_log_is_durable();
   blocks_snapshot_ = true;
   is_syncing_snapshot_ = false;
-  auto task = std::async([&, snapshot = log_id_.take_snapshot(0)] { write_snapshot(snapshot); });
+  auto task = std::async([&, snapshot = history_.take_snapshot(0)] { write_snapshot(snapshot); });
   EXPECT_TRUE(wait_until([&] { return is_syncing_snapshot_.load(); }));
   check_log_is_durable();
   blocks_snapshot_ = false;
@@ -113,10 +113,10 @@ TEST_F(DiskLogWriterTest, TheLogDoesNotWaitForASnapshot) {
 }
 
 TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
-  log_id_.run_batch();
-  write_snapshot(log_id_.take_snapshot(0));
+  history_.run_batch();
+  write_snapshot(history_.take_snapshot(0));
   DiskLogWriter writer(store_, {std::chrono::hours(1), [] {}, [](const auto&) {}});
-  BatchIndex last_batch = log_id_.nat.get_log().get_last_batch();
+  BatchIndex last_batch = history_.nat.get_log().get_last_batch();
   const auto queue_record = [&](bool waits_for_disk) {
     const nat::StateRecord record{.word_count = nat::StateRecord::kLongWordCount,
                                   .waits_for_disk = waits_for_disk};
@@ -137,21 +137,21 @@ TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
 }
 
 TEST_F(DiskLogWriterTest, NothingAfterAFailedSyncIsDurableUntilASnapshotCoversIt) {
-  write_snapshot(log_id_.take_snapshot(0));
+  write_snapshot(history_.take_snapshot(0));
   const BatchIndex last_synced_batch = write_batch();
-  const auto early_snapshot = log_id_.take_snapshot(0);
+  const auto early_snapshot = history_.take_snapshot(0);
   fails_log_sync_ = true;
   EXPECT_EQ(write_batch(), last_synced_batch);
   EXPECT_LE(write_batch(), last_synced_batch);
   write_snapshot(early_snapshot);
   EXPECT_EQ(write_batch(), last_synced_batch);
   EXPECT_TRUE(store_.has_log_gap());
-  write_snapshot(log_id_.take_snapshot(0));
+  write_snapshot(history_.take_snapshot(0));
   check_log_is_durable();
 }
 
 TEST_F(DiskLogWriterTest, ASnapshotOfTheOldHistoryKeepsTheLogOfTheNewOne) {
-  const auto snapshot = log_id_.take_snapshot(0);
+  const auto snapshot = history_.take_snapshot(0);
   store_.begin_snapshot();
   store_.append_snapshot_chunk(snapshot);
   write_batch();
