@@ -2,8 +2,6 @@
 
 #include <tuple>
 
-#include "base/mutation.h"
-
 namespace ftnat::group {
 namespace {
 
@@ -32,9 +30,7 @@ std::optional<Epoch> Election::advance(bool is_recovering) {
   // only late.
   const bool has_discarded_log = receiver_.is_fetching() && receiver_.get_vote_position() != LogPosition();
   const MonotonicNs delay_ns = has_discarded_log && grant_.end_ns != 0 ? context_.stall_timeout_ns : 0;
-  if (!context_.has_passed(grant_.end_ns + delay_ns) &&
-      !(is_mutation_enabled("vote_during_grant") &&
-        grant_.end_ns - context_.now_ns < context_.lease_ns / 2)) {
+  if (!context_.has_passed(grant_.end_ns + delay_ns)) {
     activity_ = Activity::kGranting;
   } else if ((standing != Standing::kVoter && !is_recovering) ||
              !context_.has_passed(membership_.get_first_vote_ns())) {
@@ -80,9 +76,7 @@ void Election::follow_primary() {
   std::optional<NodeIndex> primary;
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = membership_.get_heartbeat(peer).state;
-    const bool is_current = state.claimed_epoch >= membership_.get_promised_epoch() ||
-                            (is_mutation_enabled("catch_up_from_old_primary") &&
-                             membership_.get_standing() == Standing::kJoining);
+    const bool is_current = state.claimed_epoch >= membership_.get_promised_epoch();
     if (!is_admitted(membership_.get_standing()) || !membership_.is_accepted(peer) ||
         state.activity != Activity::kPrimary || !is_current) {
       continue;
@@ -131,10 +125,10 @@ bool Election::has_other_successor() {
 }
 
 bool Election::has_vote() const {
-  return is_mutation_enabled("win_without_vote") || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
-           return membership_.is_accepted(peer) &&
-                  membership_.get_heartbeat(peer).state.granted_epoch == candidate_epoch_;
-         });
+  return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+    return membership_.is_accepted(peer) &&
+           membership_.get_heartbeat(peer).state.granted_epoch == candidate_epoch_;
+  });
 }
 
 Epoch Election::win_election() {
@@ -158,8 +152,7 @@ void Election::cast_vote(bool is_recovering) {
       continue;
     }
     const bool is_voter = membership_.get_standing() == Standing::kVoter;
-    const bool is_complete =
-        request.position >= receiver_.get_vote_position() || is_mutation_enabled("vote_for_older_log");
+    const bool is_complete = request.position >= receiver_.get_vote_position();
     // In a recovery, a log that is being replaced cannot be resumed from, so it does not count.
     const bool may_vote = request.state.is_forced ? is_recovering && (is_complete || !receiver_.is_ready())
                                                   : is_voter && is_complete;
@@ -194,15 +187,12 @@ bool Election::should_stand(bool is_forced) const {
       const bool may_have_voted = !is_forced && activity_ == Activity::kCandidate &&
                                   heartbeat.state.activity == Activity::kElecting &&
                                   heartbeat.position <= position;
-      if (is_outranked_by(peer) && !may_have_voted && !is_mutation_enabled("vote_for_older_log"))
-        return false;
-      voter_count += (is_forced && position != LogPosition()) || heartbeat.position <= position ||
-                     is_mutation_enabled("vote_for_older_log");
+      if (is_outranked_by(peer) && !may_have_voted) return false;
+      voter_count += (is_forced && position != LogPosition()) || heartbeat.position <= position;
     }
   }
   const bool is_bootstrap = is_forced && position == LogPosition();
-  return voter_count >= (is_bootstrap ? context_.peers.size() : 1) ||
-         (!is_forced && is_mutation_enabled("win_without_vote"));
+  return voter_count >= (is_bootstrap ? context_.peers.size() : 1);
 }
 
 void Election::update_candidacy(bool is_recovering) {

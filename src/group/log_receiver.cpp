@@ -1,15 +1,10 @@
 #include "group/log_receiver.h"
 
-#include "base/mutation.h"
-
 namespace ftnat::group {
 
 void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
   const Epoch epoch = primary ? membership_.get_promised_epoch() : 0;
   if (primary == primary_ && epoch == epoch_) return;
-  if (!primary && membership_.get_promised_epoch() % kGroupSize != context_.self &&
-      is_mutation_enabled("store_after_promise"))
-    return;
   primary_ = primary;
   epoch_ = epoch;
   catch_up_position_.reset();
@@ -98,10 +93,6 @@ void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, By
     const LogPosition position = batch ? batch->get_header().position : LogPosition();
     const bool is_next =
         position.batch == end.batch + 1 && position.epoch >= end.epoch && position.epoch <= epoch_;
-    if (is_next && is_mutation_enabled("skip_unstored_batch") &&
-        context_.log.reserve(batch->get_bytes().size()).empty()) {
-      context_.log.reset(end);
-    }
     // After a lost connection the primary repeats the batches whose Ack it did not get.
     if (!batch || (position.batch > end.batch && !(is_next && context_.log.append(*batch)))) {
       acknowledge_batches();
@@ -132,10 +123,7 @@ bool LogReceiver::acknowledge_batches() {
 }
 
 LogPosition LogReceiver::get_vote_position() const {
-  LogPosition position = discarded_position_.value_or(context_.log.get_position());
-  if (is_fetching() && is_mutation_enabled("vote_with_empty_log_during_fetch")) return {};
-  if (is_mutation_enabled("take_epoch_before_cut")) position.epoch = std::max(position.epoch, epoch_);
-  return position;
+  return discarded_position_.value_or(context_.log.get_position());
 }
 
 }  // namespace ftnat::group

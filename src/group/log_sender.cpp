@@ -1,7 +1,5 @@
 #include "group/log_sender.h"
 
-#include "base/mutation.h"
-
 namespace ftnat::group {
 namespace {
 
@@ -26,9 +24,6 @@ constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 bool LogSender::can_extend(const Ack& ack) const {
   const log::BatchLog& log = context_.log;
   if (ack.needs_snapshot != 0) return false;
-  if (is_mutation_enabled("extend_log_by_length")) {
-    return ack.position.batch + 1 >= log.get_first_batch() && ack.position.batch <= log.get_position().batch;
-  }
   return log.can_extend(ack.position);
 }
 
@@ -50,8 +45,7 @@ void LogSender::handle_ack(NodeIndex peer, const Ack& ack) {
   stream.received_batch = ack.position.batch;
   stream.stalled_since_ns = 0;
   // A batch of an earlier epoch can still lose an election, even if two nodes have it (Raft, section 5.4.2).
-  stream.is_stored =
-      ack.is_stored != 0 && (ack.position.epoch == epoch_ || is_mutation_enabled("commit_earlier_epoch"));
+  stream.is_stored = ack.is_stored != 0 && ack.position.epoch == epoch_;
   if (!stream.is_stored) return;
   if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
   if (context_.commit_batch(ack.position.batch)) fastest_peer_index_ = peer == context_.peers[0] ? 0 : 1;
@@ -76,7 +70,7 @@ bool LogSender::seal_batch_if_due() {
   }
   sealed_ns_ = context_.now_ns;
   record_barrier();
-  if (!context_.options.is_replicated || is_mutation_enabled("commit_without_ack")) {
+  if (!context_.options.is_replicated) {
     if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
     context_.commit_batch(context_.log.get_position().batch);
   }

@@ -1,7 +1,5 @@
 #include "group/membership.h"
 
-#include "base/mutation.h"
-
 namespace ftnat::group {
 namespace {
 
@@ -33,7 +31,6 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
     // A process that has no number yet does not displace one that answers.
     if (is_current(peer, sender.nonce) || (!is_same_sender && is_timely(peer))) return;
   } else if (standing_ != Standing::kAsking) {
-    if (is_mutation_enabled("accept_old_incarnation")) incarnations_[peer] = sender;
     const bool is_refused = displaces(incarnations_[peer], sender);
     const Incarnation& rival = heartbeat.state.incarnations[context_.self];
     // A refused sender cannot end this incarnation. It can raise a claim, or the two might refuse each other
@@ -96,15 +93,12 @@ void Membership::claim_number(bool is_recovering) {
   std::size_t answer_count = 0;
   std::uint64_t number = 0;
   for (const NodeIndex peer : context_.peers) {
-    answer_count +=
-        is_timely(peer) || (is_mutation_enabled("admit_without_nonce") && get_heartbeat(peer).sequence != 0);
+    answer_count += is_timely(peer);
     number = std::max(number, get_heartbeat(peer).state.incarnations[context_.self].number);
   }
   const bool has_both_answers = answer_count == context_.peers.size();
   const bool is_confirmed = has_both_answers ? is_clean_disk_current() : is_confirmed_by_witness();
-  if (!has_both_answers && !is_confirmed &&
-      (answer_count == 0 || !(is_recovering || is_mutation_enabled("admit_with_one_peer"))))
-    return;
+  if (!has_both_answers && !is_confirmed && (answer_count == 0 || !is_recovering)) return;
   // An absent peer, or a stale disk after all three have lost their memory, may know a higher number.
   number = std::max(number, get_highest_epoch() << kIncarnationEpochShift);
   if (clean_disk_ && is_confirmed) {
@@ -121,7 +115,6 @@ void Membership::claim_number(bool is_recovering) {
 
 bool Membership::is_clean_disk_current() const {
   if (!clean_disk_) return false;
-  if (is_mutation_enabled("trust_stale_disk")) return true;
   const Incarnation& saved = clean_disk_->incarnations[context_.self];
   bool is_unknown_to_running_group = true;
   for (const NodeIndex peer : context_.peers) {
@@ -133,16 +126,14 @@ bool Membership::is_clean_disk_current() const {
   // too is believed, or one empty disk would keep a stopped group from starting.
   const auto has_no_evidence = [&](NodeIndex witness, NodeIndex other) {
     return is_witness(witness) && !has_memory(witness) &&
-           (!get_heartbeat(other).has_flag(Heartbeat::kHasCleanDisk) || has_unknown_fence_epoch(other)) &&
-           !is_mutation_enabled("trust_witness_without_memory");
+           (!get_heartbeat(other).has_flag(Heartbeat::kHasCleanDisk) || has_unknown_fence_epoch(other));
   };
   const auto [first, second] = context_.peers;
   return !is_unknown_to_running_group && !has_no_evidence(first, second) && !has_no_evidence(second, first);
 }
 
 bool Membership::is_witness(NodeIndex peer) const {
-  return clean_disk_ &&
-         ((clean_disk_->witness_mask >> peer & 1) != 0 || is_mutation_enabled("accept_any_witness"));
+  return clean_disk_ && (clean_disk_->witness_mask >> peer & 1) != 0;
 }
 
 bool Membership::has_memory(NodeIndex peer) const {
@@ -180,25 +171,20 @@ void Membership::complete_admission() {
   Epoch highest_promise = 0;
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = get_heartbeat(peer).state;
-    const bool is_fresh = is_accepted(peer) || is_mutation_enabled("admit_without_nonce");
-    if (!is_fresh || !(clean_disk_ || is_admitted(state.standing))) continue;
+    if (!is_accepted(peer) || !(clean_disk_ || is_admitted(state.standing))) continue;
     ++answer_count;
     has_witness_answer |= is_witness(peer);
     highest_promise = std::max(highest_promise, state.promised_epoch);
   }
-  if (!has_witness_answer &&
-      answer_count < (is_mutation_enabled("admit_with_one_peer") ? 1 : context_.peers.size()))
-    return;
-  if (!clean_disk_ && !is_mutation_enabled("forget_promise")) promise_epoch(highest_promise);
-  const bool is_voter = clean_disk_ || is_mutation_enabled("vote_before_catch_up");
-  standing_ = is_voter ? Standing::kVoter : Standing::kJoining;
+  if (!has_witness_answer && answer_count < context_.peers.size()) return;
+  if (!clean_disk_) promise_epoch(highest_promise);
+  standing_ = clean_disk_ ? Standing::kVoter : Standing::kJoining;
   clean_disk_.reset();
-  first_vote_ns_ =
-      context_.now_ns + (is_mutation_enabled("vote_right_after_restart") ? 0 : context_.lease_ns);
+  first_vote_ns_ = context_.now_ns + context_.lease_ns;
 }
 
 void Membership::promise_epoch(Epoch epoch) {
-  if (epoch > promised_epoch_ || is_mutation_enabled("catch_up_from_old_primary")) promised_epoch_ = epoch;
+  if (epoch > promised_epoch_) promised_epoch_ = epoch;
 }
 
 void Membership::describe(NodeIndex peer, Heartbeat& heartbeat) const {

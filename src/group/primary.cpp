@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/mutation.h"
-
 namespace ftnat::group {
 namespace {
 
@@ -33,8 +31,7 @@ void Primary::advance_term(bool is_recovering) {
   sender_.check_streams();
   if (successor_ && phase_ < Phase::kStopping) advance_switchover(*successor_);
   if (phase_ == Phase::kServing && is_stop_requested_) phase_ = Phase::kStopping;
-  if (phase_ < Phase::kStopping &&
-      (sender_.is_epoch_committed() || is_mutation_enabled("emit_before_epoch_commit"))) {
+  if (phase_ < Phase::kStopping && sender_.is_epoch_committed()) {
     set_emit_deadline(has_log_space() ? lease_end_ns_ : 0);
   }
   if (phase_ == Phase::kStopping) stop_workers();
@@ -66,25 +63,21 @@ void Primary::check_progress() {
   } else if (const std::uint64_t progress = context_.host.get_replay_progress();
              std::exchange(replay_progress_, progress) != progress) {
     replay_progress_ns_ = context_.running_ns;
-  } else if (context_.running_ns - replay_progress_ns_ >= context_.stall_timeout_ns &&
-             !is_mutation_enabled("wait_for_stalled_promotion")) {
+  } else if (context_.running_ns - replay_progress_ns_ >= context_.stall_timeout_ns) {
     has_stalled_promotion_ = true;
     step_down();
   }
 }
 
 void Primary::renew_lease() {
-  const MonotonicNs usable_ns =
-      context_.lease_ns / 100 * (is_mutation_enabled("ignore_clock_drift") ? 100 : kUsableLeasePercent);
+  const MonotonicNs usable_ns = context_.lease_ns / 100 * kUsableLeasePercent;
   bool has_timely_peer = false;
   for (const NodeIndex peer : context_.peers) {
     if (!membership_.is_accepted(peer)) continue;
     has_timely_peer |= membership_.is_timely(peer);
     const Announcement& state = membership_.get_heartbeat(peer).state;
     if (state.granted_epoch != epoch_ || state.granted_request_ns + usable_ns <= lease_end_ns_) continue;
-    lease_end_ns_ =
-        (is_mutation_enabled("count_lease_from_receipt") ? context_.now_ns : state.granted_request_ns) +
-        usable_ns;
+    lease_end_ns_ = state.granted_request_ns + usable_ns;
     if (has_lease()) has_lapsed_ = has_used_grace_ = false;
   }
   const bool is_in_grace = context_.polled_ns < grace_end_ns_;
@@ -96,9 +89,7 @@ void Primary::renew_lease() {
   }
   // A request whose answer cannot arrive in time would only keep the replicas from taking over.
   const bool expects_answer = (has_timely_peer || is_in_grace) && context_.now_ns >= quiet_end_ns_;
-  requests_lease_ = !is_deposed_ && context_.host.is_healthy() &&
-                    (!is_yielding() || is_mutation_enabled("renew_lease_without_commit")) &&
-                    (expects_answer || is_mutation_enabled("request_unanswered_lease"));
+  requests_lease_ = !is_deposed_ && context_.host.is_healthy() && !is_yielding() && expects_answer;
 }
 
 void Primary::handle_pause() {

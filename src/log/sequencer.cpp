@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/mutation.h"
 #include "base/threads.h"
 
 namespace ftnat::log {
@@ -62,10 +61,6 @@ bool Sequencer::seal_batch(BatchHeader header, BatchLog& log) {
       // Acquire and release: see append().
       const auto word = stream.word_.exchange(open_batch_ << Stream::kLengthBits, std::memory_order_acq_rel);
       sealed_bytes_[index] = (word & Stream::kLengthMask) * kLogWordBytes;
-      if (index == 0 && open_batch_ % 2 == 0 && is_mutation_enabled("seal_open_cut")) {
-        stream.word_ +=
-            std::exchange(sealed_bytes_[index], 0) / kLogWordBytes;  // Leaves them to the next batch.
-      }
       if (sealed_bytes_[index] == 0) continue;
       sealed_batch_bytes_ += sizeof(SegmentHeader) + sealed_bytes_[index];
       // Relaxed: only this thread writes the tail.

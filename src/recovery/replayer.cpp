@@ -3,7 +3,6 @@
 #include <latch>
 
 #include "base/errors.h"
-#include "base/mutation.h"
 #include "nat/policy/policy_change.h"
 #include "nat/translate/transaction.h"
 
@@ -26,7 +25,6 @@ bool is_valid(const nat::StateRecord& record, const nat::NatState& state) {
 }  // namespace
 
 bool Replayer::replay(std::span<const log::BatchView> batches, const ReplayOptions& options) {
-  ignores_order_ = is_mutation_enabled("ignore_recorded_order");
   // Threads run apart within a round, so its creations must fit the slots beyond the table's limit.
   const std::size_t spare_slot_count = state_.get_replay_slot_limit() - state_.layout.max_connections;
   const std::size_t max_round_bytes =
@@ -199,7 +197,6 @@ bool Replayer::execute_waiting_records(Lane& lane) {
 }
 
 Replayer::Readiness Replayer::get_readiness(const nat::StateRecord& record) const {
-  if (ignores_order_) return Readiness::kReady;
   if (state_.subscribers.load(record.subscriber).row.sequence != record.subscriber_sequence)
     return Readiness::kWaitsForSubscriber;
   if (!record.has_pool_access()) return Readiness::kReady;
@@ -214,9 +211,9 @@ Replayer::Readiness Replayer::get_readiness(const nat::StateRecord& record) cons
 bool Replayer::execute_record(const Lane& lane, const nat::StateRecord& logged) {
   nat::StateRecord record = logged;
   nat::Transaction transaction(state_, lane.index, record);
-  if (!transaction.plan(nat::CreationMode::kReplay)) return ignores_order_;
+  if (!transaction.plan(nat::CreationMode::kReplay)) return false;
   transaction.apply(lane.batch);
-  return ignores_order_ || std::ranges::equal(get_object_bytes(record), get_object_bytes(logged));
+  return std::ranges::equal(get_object_bytes(record), get_object_bytes(logged));
 }
 
 }  // namespace ftnat::recovery

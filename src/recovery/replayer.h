@@ -64,7 +64,6 @@ class Replayer {
   std::future<std::unique_ptr<nat::Policy>> staged_policy_;  // Of compiled_rules_. Null if they are invalid.
   std::atomic<bool> has_diverged_{false};
   std::size_t round_thread_count_ = 1;
-  bool ignores_order_ = false;
   std::uint64_t record_count_ = 0;
 };
 

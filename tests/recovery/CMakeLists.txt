@@ -1,1 +1,1 @@
-add_layer_tests(recovery ftnat_recovery)
+add_layer_tests(recovery ftnat_mutants ftnat_recovery)

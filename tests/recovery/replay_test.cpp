@@ -1,13 +1,11 @@
 #include <gtest/gtest.h>
 
-#include "base/mutation.h"
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
+#include "tests/mutants/mutant_switch.h"
 #include "tests/recovery/concurrent_nat.h"
 
 namespace ftnat::recovery {
-
-std::string_view enabled_mutation;
 
 namespace {
 
@@ -17,7 +15,6 @@ class ReplayTest : public testing::TestWithParam<nat::Filtering> {
     primary_.run_workers(1, 5000);
     batches_ = primary_.get_batches(0, primary_.log.get_last_batch());
   }
-  void TearDown() override { enabled_mutation = {}; }
 
   // Merges the record batches into one, as a log that was sealed late would be. Replay then needs the
   // recorded order throughout, and the log is long enough for every thread.
@@ -52,7 +49,7 @@ TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
 }
 
 TEST_P(ReplayTest, GivesAnotherDigestIfTheOrderIsIgnored) {
-  enabled_mutation = "ignore_recorded_order";
+  const mutants::ScopedMutant mutant("ignore_recorded_order");
   nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
   const auto merged = merge_batches();
   ASSERT_TRUE(
@@ -102,5 +99,3 @@ INSTANTIATE_TEST_SUITE_P(Concurrent, ReplayTest,
 
 }  // namespace
 }  // namespace ftnat::recovery
-
-bool ftnat::is_mutation_enabled(std::string_view name) { return name == recovery::enabled_mutation; }

@@ -2,19 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/mutation.h"
+#include "tests/mutants/mutant_switch.h"
 #include "tests/simulation/process.h"
 
-namespace ftnat {
-namespace {
-
-std::string_view enabled_mutation;
-
-}  // namespace
-
-bool is_mutation_enabled(std::string_view name) { return name == enabled_mutation; }
-
-namespace simulation {
+namespace ftnat::simulation {
 namespace {
 
 WorldSettings draw_settings(Scheduler& scheduler) {
@@ -135,7 +126,7 @@ void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
 
 RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced) {
   spdlog::set_level(spdlog::level::err);  // The disk store warns of each corrupt file.
-  enabled_mutation = mutation;
+  const mutants::ScopedMutant mutant(mutation);
   RunResult result;
   World world(seed);
   try {
@@ -151,7 +142,6 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced
   } catch (const Violation& violation) {
     result.violation = violation.what();
   }
-  enabled_mutation = {};
   result.emitted_count = world.checker.get_emitted_count();
   result.epoch_count = world.checker.get_epoch_count();
   result.simulated_ns = world.scheduler.get_time_ns();
@@ -159,5 +149,4 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced
   return result;
 }
 
-}  // namespace simulation
-}  // namespace ftnat
+}  // namespace ftnat::simulation

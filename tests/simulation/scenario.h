@@ -20,7 +20,7 @@ struct RunResult {
   bool operator==(const RunResult&) const = default;
 };
 
-// `mutation` names the one rule that is switched off (see base/mutation.h), or is empty.
+// `mutation` names the one rule that is switched off (see tests/mutants), or is empty.
 RunResult run_seed(std::uint64_t seed, std::string_view mutation = {}, bool is_traced = false);
 
 // Starts the three nodes, one of them with the bootstrap flag, and waits until the group is protected.
