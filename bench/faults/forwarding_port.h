@@ -1,10 +1,10 @@
-// Decorators of a traffic port that forward every call. A fault overrides the calls that it changes.
+// Decorators of a port's queues that forward every call. A fault overrides the calls that it changes.
 #pragma once
 
 #include <deque>
 #include <memory>
 
-#include "port/traffic_port.h"
+#include "port/port_queue.h"
 
 namespace ftnat::bench {
 
@@ -28,26 +28,19 @@ class ForwardingQueue : public port::PortQueue {
 
 // Decorates the queue of each worker as Queue(queue, worker_index, arguments...).
 template <class Queue>
-class ForwardingPort : public port::TrafficPort {
+class DecoratedQueueSet final : public port::QueueSet {
  public:
   template <class... Arguments>
-  ForwardingPort(std::unique_ptr<port::TrafficPort> port, std::size_t worker_count, Arguments&... arguments)
-      : port_(std::move(port)) {
+  DecoratedQueueSet(std::shared_ptr<port::QueueSet> inner, std::size_t worker_count, Arguments&... arguments)
+      : inner_(std::move(inner)) {
     for (std::size_t index = 0; index < worker_count; ++index)
-      queues_.emplace_back(port_->get_queue(index), index, arguments...);
+      queues_.emplace_back(inner_->get_queue(index), index, arguments...);
   }
 
   port::PortQueue& get_queue(std::size_t worker_index) override { return queues_.at(worker_index); }
-  bool raise_fence(Epoch epoch) override { return port_->raise_fence(epoch); }
-  bool attract_traffic(Epoch epoch) override { return port_->attract_traffic(epoch); }
-  void withdraw() override { port_->withdraw(); }
-  void maintain(Epoch promised_epoch) override { port_->maintain(promised_epoch); }
-  Epoch get_fence_epoch() override { return port_->get_fence_epoch(); }
-  bool has_carrier() override { return port_->has_carrier(); }
-  MonotonicNs get_diversion_time() override { return port_->get_diversion_time(); }
 
  private:
-  std::unique_ptr<port::TrafficPort> port_;
+  std::shared_ptr<port::QueueSet> inner_;
   std::deque<Queue> queues_;
 };
 

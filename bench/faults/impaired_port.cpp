@@ -31,27 +31,30 @@ class ImpairedQueue final : public ForwardingQueue {
   FaultControl& control_;
 };
 
-class ImpairedPort final : public ForwardingPort<ImpairedQueue> {
+class ImpairedFence final : public port::Fence {
  public:
-  ImpairedPort(std::unique_ptr<port::TrafficPort> port, std::size_t worker_count, FaultControl& control)
-      : ForwardingPort(std::move(port), worker_count, control), control_(control) {}
+  ImpairedFence(std::shared_ptr<port::Fence> fence, FaultControl& control)
+      : fence_(std::move(fence)), control_(control) {}
 
   bool raise_fence(Epoch epoch) override {
-    if (!ForwardingPort::raise_fence(epoch)) return false;
+    if (!fence_->raise_fence(epoch)) return false;
     if (std::exchange(raised_epoch_, epoch) != epoch) control_.stop_if_armed(StopPoint::kAfterFence);
     return true;
   }
+  Epoch get_fence_epoch() override { return fence_->get_fence_epoch(); }
 
  private:
+  std::shared_ptr<port::Fence> fence_;
   FaultControl& control_;
   Epoch raised_epoch_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<port::TrafficPort> impair_port(std::unique_ptr<port::TrafficPort> port,
-                                               std::size_t worker_count, FaultControl& control) {
-  return std::make_unique<ImpairedPort>(std::move(port), worker_count, control);
+port::TrafficPort impair_port(port::TrafficPort port, std::size_t worker_count, FaultControl& control) {
+  port.queues = std::make_shared<DecoratedQueueSet<ImpairedQueue>>(port.queues, worker_count, control);
+  port.fence = std::make_shared<ImpairedFence>(port.fence, control);
+  return port;
 }
 
 }  // namespace ftnat::bench

@@ -7,7 +7,6 @@
 namespace ftnat::bench {
 
 // `control` must outlive the result.
-std::unique_ptr<port::TrafficPort> impair_port(std::unique_ptr<port::TrafficPort> port,
-                                               std::size_t worker_count, FaultControl& control);
+port::TrafficPort impair_port(port::TrafficPort port, std::size_t worker_count, FaultControl& control);
 
 }  // namespace ftnat::bench

@@ -12,9 +12,9 @@ namespace {
 void run_gateway(const config::Config& config) {
   block_stop_signals();
   install_service_logger("gateway");
-  const std::unique_ptr<port::TrafficPort> network = gateway::create_gateway_port(config);
+  const port::TrafficPort network = gateway::create_gateway_port(config);
   const port::GatewayOptions options = gateway::load_gateway_options(config);
-  port::Gateway gateway(options, *network);
+  port::Gateway gateway(options, network);
   const std::vector<std::jthread> threads = gateway.start_threads(config.gateway.cpus);
   spdlog::info("listening on UDP {}", to_string(get_listen_endpoint(options.tunnel.gateway)));
   gateway::log_counters_until_stopped(gateway);

@@ -8,7 +8,7 @@
 
 #include "base/threads.h"
 #include "datapath/disk_wait_queue.h"
-#include "port/traffic_port.h"
+#include "port/port_queue.h"
 
 namespace ftnat::datapath {
 

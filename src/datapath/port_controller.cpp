@@ -13,7 +13,7 @@ constexpr MonotonicNs kAttractionNs = 20'000'000;
 
 PortController::PortController(port::TrafficPort& port, WorkerSignals& signals)
     : port_(port), signals_(signals) {
-  fence_epoch_.set(port_.get_fence_epoch());
+  fence_epoch_.set(port_.fence->get_fence_epoch());
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
     configure_thread("port-control", {});
     while (!stop_token.stop_requested())
@@ -51,23 +51,23 @@ bool PortController::is_diverted_since(MonotonicNs time_ns) {
 bool PortController::control_port() {
   const MonotonicNs now_ns = get_monotonic_ns();
   bool is_pending = false;
-  if (needs_withdrawal_.exchange(false)) port_.withdraw();
+  if (needs_withdrawal_.exchange(false)) port_.steering->withdraw();
   MonotonicNs next_fence_ns = next_fence_ns_;
   if (const Epoch epoch = serving_epoch_;
       epoch != 0 && now_ns >= next_fence_ns && now_ns < signals_.emit_deadline_ns) {
-    is_pending = !port_.raise_fence(epoch);
+    is_pending = !port_.fence->raise_fence(epoch);
     if (!is_pending) {
       signals_.fenced_epoch = epoch;
       next_fence_ns_.compare_exchange_strong(next_fence_ns, now_ns + kFenceRenewalNs);
     }
   } else if (now_ns < attract_until_ns_) {
-    if (port_.attract_traffic(attracting_epoch_)) is_attraction_confirmed_ = true;
+    if (port_.steering->advertise_next_hop(attracting_epoch_)) is_attraction_confirmed_ = true;
     is_pending = true;
   }
-  port_.maintain(promised_epoch_.get());
-  fence_epoch_.set(port_.get_fence_epoch());
-  has_carrier_ = port_.has_carrier();
-  diversion_ns_ = port_.get_diversion_time();
+  port_.steering->maintain(promised_epoch_.get());
+  fence_epoch_.set(port_.fence->get_fence_epoch());
+  has_carrier_ = port_.steering->has_carrier();
+  diversion_ns_ = port_.steering->get_diversion_time();
   const MonotonicNs awaited_ns = awaited_diversion_ns_;
   is_pending = is_pending || (diversion_ns_ < awaited_ns && now_ns - awaited_ns < kAttractionNs);
   return is_pending || (serving_epoch_ != 0 && signals_.fenced_epoch != serving_epoch_);

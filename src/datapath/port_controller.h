@@ -2,6 +2,7 @@
 #pragma once
 
 #include "datapath/worker.h"
+#include "port/traffic_port.h"
 
 namespace ftnat::datapath {
 

@@ -26,7 +26,7 @@ static_assert(kMaxBurstLogBytes < config::kMinStreamBytes);
 Worker::Worker(const WorkerEnvironment& environment, WorkerSignals& signals, nat::FragmentCache& fragments,
                std::size_t index)
     : signals_(signals),
-      port_(environment.port.get_queue(index)),
+      port_(environment.queues.get_queue(index)),
       network_(environment.network),
       holds_all_(environment.config.replication.enabled &&
                  environment.config.replication.output_commit == config::OutputCommit::kAll),

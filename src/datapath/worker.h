@@ -50,7 +50,7 @@ struct WorkerEnvironment {
   const config::Config& config;
   nat::NatState& state;
   log::Sequencer& sequencer;
-  port::TrafficPort& port;
+  port::QueueSet& queues;
   group::PeerNetwork& network;
 };
 

@@ -20,9 +20,8 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
     if (wait_for_stop_signal(local_.poll_interval_ms)) throw std::runtime_error("stopped by a signal");
   }
   const config::Config config = make_config();
-  port_ = create_port(config);
-  threads_ =
-      gateway_.emplace(gateway::make_gateway_options(config, key), *port_).start_threads(config.gateway.cpus);
+  threads_ = gateway_.emplace(gateway::make_gateway_options(config, key), create_port(config))
+                 .start_threads(config.gateway.cpus);
   threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(); }));
 }
 

@@ -10,7 +10,7 @@ namespace ftnat::fleet {
 class ShardGateway {
  public:
   // Returns the gateway's network port for the shard's configuration.
-  using CreatePort = std::function<std::unique_ptr<port::TrafficPort>(const config::Config&)>;
+  using CreatePort = std::function<port::TrafficPort(const config::Config&)>;
 
   // Polls etcd until the shard is placed, unless the copy on disk has it. Throws std::runtime_error if
   // SIGTERM or SIGINT arrives first.
@@ -28,7 +28,6 @@ class ShardGateway {
   FleetStore store_;
   RetriedStep step_;
   DesiredState desired_;
-  std::unique_ptr<port::TrafficPort> port_;
   std::optional<port::Gateway> gateway_;
   std::vector<std::jthread> threads_;
 };

@@ -9,7 +9,7 @@
 
 namespace ftnat::gateway {
 
-std::unique_ptr<port::TrafficPort> create_gateway_port(const config::Config& config) {
+port::TrafficPort create_gateway_port(const config::Config& config) {
   const config::DatapathConfig& datapath = config.datapath;
   if (datapath.port != config::PortKind::kTunnel) {
     throw InputError(fmt::format(R"({}: a gateway needs datapath.port = "tunnel")", config.path.string()));

@@ -7,7 +7,7 @@
 namespace ftnat::gateway {
 
 // The gateway's network side. Throws InputError if the group does not use the tunnel.
-std::unique_ptr<port::TrafficPort> create_gateway_port(const config::Config& config);
+port::TrafficPort create_gateway_port(const config::Config& config);
 
 // Logs the counters every minute, and once more on SIGTERM or SIGINT.
 void log_counters_until_stopped(const port::Gateway& gateway);

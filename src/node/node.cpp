@@ -33,7 +33,7 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
 }
 
 template <class Component, class Wrapper>
-std::unique_ptr<Component> apply_wrapper(std::unique_ptr<Component> component, const Wrapper& wrapper) {
+Component apply_wrapper(Component component, const Wrapper& wrapper) {
   return wrapper ? wrapper(std::move(component)) : std::move(component);
 }
 
@@ -82,7 +82,7 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
                    audit_trail_.get()),
       fetcher_(environment_, self, log_, follower_, get_background_replay(),
                [this] { return disk_writer_.get_required_batch(); }),
-      port_controller_(*port_, workers_.signals),
+      port_controller_(port_, workers_.signals),
       host_(config_.replication, follower_, workers_, writer_, port_controller_, fetcher_,
             disk_writer_.get_log(), audit_trail_.get()),
       bulk_server_(*network_, std::bind_front(&Node::serve_channel, this)),

@@ -84,11 +84,11 @@ class Node final : private replica::CommitListener {
   const config::NodeConfig& node_config_;
   FileDescriptor directory_lock_;
   std::unique_ptr<peer::ClockExchange> network_;
-  std::unique_ptr<port::TrafficPort> port_;
+  port::TrafficPort port_;
   nat::NatState state_;
   log::BatchLog log_;
   log::Sequencer sequencer_;
-  const datapath::WorkerEnvironment environment_{config_, state_, sequencer_, *port_, *network_};
+  const datapath::WorkerEnvironment environment_{config_, state_, sequencer_, *port_.queues, *network_};
   std::unique_ptr<audit::AuditTrail> audit_trail_;  // Null if disabled.
   std::unique_ptr<audit::IpfixExporter> ipfix_exporter_ = audit::create_ipfix_exporter(config_.telemetry);
   std::vector<nat::NatEvent> events_;

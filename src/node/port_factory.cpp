@@ -7,7 +7,7 @@
 
 namespace ftnat::node {
 
-std::unique_ptr<port::TrafficPort> create_traffic_port(const config::Config& config, NodeIndex self) {
+port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex self) {
   const config::DatapathConfig& datapath = config.datapath;
   if (datapath.port == config::PortKind::kRing)
     return port::create_ring_port(datapath.ring_file, datapath.worker_count);

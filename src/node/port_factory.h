@@ -8,6 +8,6 @@
 namespace ftnat::node {
 
 // The traffic port that config.datapath.port names, with one queue for each worker.
-std::unique_ptr<port::TrafficPort> create_traffic_port(const config::Config& config, NodeIndex self);
+port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex self);
 
 }  // namespace ftnat::node

@@ -10,7 +10,7 @@ struct NodeOptions {
   bool bootstrap = false;  // Starts a new group if all three nodes are empty.
   // Decorators, for fault injection.
   std::function<std::unique_ptr<group::PeerNetwork>(std::unique_ptr<group::PeerNetwork>)> wrap_network;
-  std::function<std::unique_ptr<port::TrafficPort>(std::unique_ptr<port::TrafficPort>)> wrap_port;
+  std::function<port::TrafficPort(port::TrafficPort)> wrap_port;
 };
 
 // Runs node `self` until SIGTERM or SIGINT, then hands over if it is the primary, and saves its state. Call

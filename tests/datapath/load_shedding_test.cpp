@@ -44,7 +44,7 @@ class IdleNetwork final : public group::PeerNetwork {
 };
 
 // A drop-tail receive queue. Time is in units of the cost of one emitted frame.
-class SimulatedPort final : public port::PortQueue, public port::TrafficPort {
+class SimulatedPort final : public port::PortQueue, public port::QueueSet {
  public:
   void add_arrival(Arrival arrival) {
     ++sent_counts[arrival.traffic];
@@ -83,11 +83,6 @@ class SimulatedPort final : public port::PortQueue, public port::TrafficPort {
   [[nodiscard]] std::size_t get_buffer_count() const override { return 2 * kQueueCapacity; }
 
   port::PortQueue& get_queue(std::size_t /*worker_index*/) override { return *this; }
-  bool raise_fence(Epoch /*epoch*/) override { return true; }
-  bool attract_traffic(Epoch /*epoch*/) override { return true; }
-  void withdraw() override {}
-  void maintain(Epoch /*promised_epoch*/) override {}
-  Epoch get_fence_epoch() override { return 0; }
 
   std::function<void()> before_receive;
   double time = 0;

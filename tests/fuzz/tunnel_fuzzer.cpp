@@ -43,7 +43,7 @@ void feed_control(Bytes input) {
         .node = node,
         .request = port::Request(input[4] % 5)};
     tickets[node] = control.handle_report(report, {}).ticket;
-    const port::Steering steering = control.get_steering();
+    const port::SteeringState steering = control.get_steering();
     FTNAT_ASSERT(steering.forwarded_epoch >= std::exchange(forwarded_epoch, steering.forwarded_epoch));
     FTNAT_ASSERT(steering.steered_node == port::kNoNode ||
                  control.get_session(steering.steered_node).header.session != 0);

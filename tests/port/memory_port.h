@@ -69,10 +69,10 @@ class MemoryQueue final : public port::PortQueue {
   std::uint32_t last_handle_ = 0;
 };
 
-struct MemoryPort final : port::TrafficPort {
+struct MemoryPort final : port::QueueSet, port::Steering, port::Fence {
   MemoryQueue& get_queue(std::size_t worker_index) override { return queues.at(worker_index); }
   bool raise_fence(Epoch) override { return true; }
-  bool attract_traffic(Epoch) override { return true; }
+  bool advertise_next_hop(Epoch) override { return true; }
   void withdraw() override {}
   void maintain(Epoch) override {}
   Epoch get_fence_epoch() override { return 0; }

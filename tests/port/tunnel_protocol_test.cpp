@@ -84,23 +84,23 @@ TEST_F(GatewayControlTest, IgnoresReplaysWithinASessionAndAcrossRestarts) {
   EXPECT_FALSE(control_.handle_report(report, {}).is_accepted);
   start_session(0, 3);
   EXPECT_FALSE(control_.handle_report(report, {}).is_accepted);
-  EXPECT_EQ(control_.get_steering(), (Steering{3, 3, 1}));
+  EXPECT_EQ(control_.get_steering(), (SteeringState{3, 3, 1}));
   EXPECT_FALSE(GatewayControl(options_).handle_report(report, {}).is_accepted);
 }
 
 TEST_F(GatewayControlTest, ACutOffCandidateDoesNotFenceThePrimaryForGood) {
   start_session(0, 3, Request::kHold);
   start_session(2, 5);
-  EXPECT_EQ(control_.get_steering(), (Steering{5, 0, kNoNode}));
+  EXPECT_EQ(control_.get_steering(), (SteeringState{5, 0, kNoNode}));
   start_session(1, 3);
-  EXPECT_EQ(control_.get_steering(), (Steering{3, 3, 0}));
+  EXPECT_EQ(control_.get_steering(), (SteeringState{3, 3, 0}));
 }
 
 TEST_F(GatewayControlTest, AnUnreplicatedNodeIsItsOwnWitness) {
   options_.nodes.resize(1);
   control_ = GatewayControl(options_);
   start_session(0, 3, Request::kRaise);
-  EXPECT_EQ(control_.get_steering(), (Steering{3, 3, 0}));
+  EXPECT_EQ(control_.get_steering(), (SteeringState{3, 3, 0}));
 }
 
 }  // namespace

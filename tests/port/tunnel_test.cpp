@@ -24,7 +24,8 @@ class TunnelTest : public testing::Test {
  protected:
   void start_gateway() {
     threads_.clear();
-    gateway_.emplace(GatewayOptions{.tunnel = options_, .thread_count = 2, .busy_poll_us = 0}, network_);
+    gateway_.emplace(GatewayOptions{.tunnel = options_, .thread_count = 2, .busy_poll_us = 0},
+                     TrafficPort{network_, network_, network_});
     threads_ = gateway_->start_threads();
   }
 
@@ -38,7 +39,8 @@ class TunnelTest : public testing::Test {
     for (const MonotonicNs end_ns = get_monotonic_ns() + timeout_ms * 1'000'000LL;
          get_monotonic_ns() < end_ns;) {
       for (NodeIndex node = 0; node < kGroupSize; ++node) {
-        if (ports_[node] && !is_paused_[node]) ports_[node]->maintain(promised_epochs_[node]);
+        if (ports_[node].steering && !is_paused_[node])
+          ports_[node].steering->maintain(promised_epochs_[node]);
       }
       if (condition()) return true;
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -50,14 +52,14 @@ class TunnelTest : public testing::Test {
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       if (!is_paused_[node]) promised_epochs_[node] = epoch;
     }
-    ASSERT_TRUE(maintain_until([&] { return ports_[primary]->raise_fence(epoch); }));
+    ASSERT_TRUE(maintain_until([&] { return ports_[primary].fence->raise_fence(epoch); }));
   }
 
   std::vector<Frame> receive_frames(NodeIndex node, std::size_t count, std::size_t queue = 0) {
     std::vector<Frame> frames(count);
     std::size_t size = 0;
     EXPECT_TRUE(maintain_until([&] {
-      size += ports_[node]->get_queue(queue).receive(std::span(frames).subspan(size));
+      size += ports_[node].queues->get_queue(queue).receive(std::span(frames).subspan(size));
       return size == count;
     }));
     frames.resize(size);
@@ -65,7 +67,7 @@ class TunnelTest : public testing::Test {
   }
 
   void transmit_frame(NodeIndex node, std::size_t size, Epoch epoch) {
-    PortQueue& queue = ports_[node]->get_queue(0);
+    PortQueue& queue = ports_[node].queues->get_queue(0);
     const TestFrame source = create_frame(size);
     Frame frame = queue.allocate().value();
     std::ranges::copy(source.bytes, frame.data);
@@ -75,8 +77,8 @@ class TunnelTest : public testing::Test {
   }
 
   std::vector<TestFrame> wait_for_output(std::size_t count, std::size_t queue = 0) {
-    EXPECT_TRUE(maintain_until([&] { return network_.queues[queue].get_output().size() >= count; }));
-    return network_.queues[queue].get_output();
+    EXPECT_TRUE(maintain_until([&] { return network_->queues[queue].get_output().size() >= count; }));
+    return network_->queues[queue].get_output();
   }
 
   bool wait_for_counter(const std::string& name, std::uint64_t value) {
@@ -87,10 +89,10 @@ class TunnelTest : public testing::Test {
                          .key = peer::generate_shared_key(),
                          .nodes = {{"a", 1}, {"b", 1}, {"c", 1}},
                          .queue_count = 2};
-  MemoryPort network_;
+  const std::shared_ptr<MemoryPort> network_ = std::make_shared<MemoryPort>();
   std::optional<Gateway> gateway_;
   std::vector<std::jthread> threads_;
-  std::array<std::unique_ptr<TrafficPort>, kGroupSize> ports_;
+  std::array<TrafficPort, kGroupSize> ports_;
   std::array<Epoch, kGroupSize> promised_epochs_{};
   std::array<bool, kGroupSize> is_paused_{};
 };
@@ -102,29 +104,29 @@ TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {
   start_group();
   std::vector<TestFrame> expected;
   for (std::size_t size = 1514; size > 14; size -= 15) expected.push_back(create_frame(size, 3));
-  for (const TestFrame& frame : expected) network_.queues[1].add_input(frame);
+  for (const TestFrame& frame : expected) network_->queues[1].add_input(frame);
   const std::vector<Frame> frames = receive_frames(0, expected.size(), 1);
-  EXPECT_EQ(ports_[0]->get_queue(1).transmit(frames, 3), expected.size());
+  EXPECT_EQ(ports_[0].queues->get_queue(1).transmit(frames, 3), expected.size());
   EXPECT_TRUE(wait_for_output(expected.size(), 1) == expected);
-  EXPECT_TRUE(network_.queues[0].get_output().empty());
+  EXPECT_TRUE(network_->queues[0].get_output().empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Mtus, TunnelMtuTest, testing::Values(576, 1500, 9000, 65535));
 
 TEST_F(TunnelTest, FencesAPrimaryThatPausedBetweenLeaseCheckAndTransmit) {
   start_group();
-  network_.queues[0].add_input(create_frame(100));
+  network_->queues[0].add_input(create_frame(100));
   const std::vector<Frame> held_frames = receive_frames(0, 1);
   is_paused_[0] = true;
   take_over(1, 4);
 
   is_paused_[0] = false;
-  ports_[0]->get_queue(0).transmit(held_frames, 3);
-  EXPECT_FALSE(
-      maintain_until([&] { return ports_[0]->get_fence_epoch() == 4 && ports_[0]->raise_fence(3); }, 30));
+  ports_[0].queues->get_queue(0).transmit(held_frames, 3);
+  EXPECT_FALSE(maintain_until(
+      [&] { return ports_[0].fence->get_fence_epoch() == 4 && ports_[0].fence->raise_fence(3); }, 30));
   EXPECT_TRUE(wait_for_counter("fenced_datagrams", 1));
-  network_.queues[0].add_input(create_frame(200));
-  ports_[1]->get_queue(0).transmit(receive_frames(1, 1), 4);
+  network_->queues[0].add_input(create_frame(200));
+  ports_[1].queues->get_queue(0).transmit(receive_frames(1, 1), 4);
   EXPECT_THAT(wait_for_output(1), ElementsAre(create_frame(200, 4)));
 }
 
@@ -138,36 +140,37 @@ TEST_F(TunnelTest, ARestartedGatewayNeedsTwoNodesBeforeItForwards) {
   ports_[2] = create_tunnel_port(options_, 2);
   start_gateway();
   const auto is_stale_frame_fenced = [&] {
-    ports_[0]->raise_fence(3);
+    ports_[0].fence->raise_fence(3);
     transmit_frame(0, 100, 3);
     return gateway_->get_counters().at("fenced_datagrams") >= 20;
   };
   EXPECT_TRUE(maintain_until(is_stale_frame_fenced));
   promised_epochs_[2] = 4;
-  EXPECT_TRUE(maintain_until([&] { return is_stale_frame_fenced() && ports_[0]->get_fence_epoch() == 4; }));
+  EXPECT_TRUE(
+      maintain_until([&] { return is_stale_frame_fenced() && ports_[0].fence->get_fence_epoch() == 4; }));
 
   is_paused_[1] = false;  // Its periodic reports alone restore the steering.
-  EXPECT_TRUE(maintain_until([&] { return gateway_->get_steering() == Steering{4, 4, 1}; }));
-  network_.queues[0].add_input(create_frame(200));
-  ports_[1]->get_queue(0).transmit(receive_frames(1, 1), 4);
+  EXPECT_TRUE(maintain_until([&] { return gateway_->get_steering() == SteeringState{4, 4, 1}; }));
+  network_->queues[0].add_input(create_frame(200));
+  ports_[1].queues->get_queue(0).transmit(receive_frames(1, 1), 4);
   EXPECT_THAT(wait_for_output(1), ElementsAre(create_frame(200, 4)));
 }
 
 TEST_F(TunnelTest, ASwitchoverLosesNoFrame) {
   start_group();
-  network_.queues[0].add_input(create_frame(100));
+  network_->queues[0].add_input(create_frame(100));
   const std::vector<Frame> old_frames = receive_frames(0, 1);
-  ASSERT_TRUE(maintain_until([&] { return ports_[1]->attract_traffic(3); }));
-  network_.queues[0].add_input(create_frame(200));
+  ASSERT_TRUE(maintain_until([&] { return ports_[1].steering->advertise_next_hop(3); }));
+  network_->queues[0].add_input(create_frame(200));
   ASSERT_TRUE(wait_for_counter("frames_to_nodes", 2));
 
   threads_.clear();  // The last frame of epoch 3 and the new fence reach a gateway that is behind.
-  ports_[0]->get_queue(0).transmit(old_frames, 3);
-  ports_[0]->withdraw();
-  EXPECT_FALSE(ports_[1]->raise_fence(4));
+  ports_[0].queues->get_queue(0).transmit(old_frames, 3);
+  ports_[0].steering->withdraw();
+  EXPECT_FALSE(ports_[1].fence->raise_fence(4));
   threads_ = gateway_->start_threads();
   take_over(1, 4);
-  ports_[1]->get_queue(0).transmit(receive_frames(1, 1), 4);
+  ports_[1].queues->get_queue(0).transmit(receive_frames(1, 1), 4);
   EXPECT_THAT(wait_for_output(2), ElementsAre(create_frame(100, 3), create_frame(200, 4)));
 }
 
@@ -175,10 +178,10 @@ TEST_F(TunnelTest, OnlyThePrimaryStepsDownForASilentGateway) {
   options_.silence_timeout_ms = 20;
   start_group();
   threads_.clear();
-  EXPECT_TRUE(maintain_until([&] { return !ports_[0]->has_carrier(); }));
-  EXPECT_TRUE(ports_[1]->has_carrier() && ports_[2]->has_carrier());
+  EXPECT_TRUE(maintain_until([&] { return !ports_[0].steering->has_carrier(); }));
+  EXPECT_TRUE(ports_[1].steering->has_carrier() && ports_[2].steering->has_carrier());
   start_gateway();
-  EXPECT_TRUE(maintain_until([&] { return ports_[0]->has_carrier(); }));
+  EXPECT_TRUE(maintain_until([&] { return ports_[0].steering->has_carrier(); }));
 }
 
 TEST_F(TunnelTest, RefusesAnotherKeyAndAReplacedNode) {
@@ -188,14 +191,15 @@ TEST_F(TunnelTest, RefusesAnotherKeyAndAReplacedNode) {
   ports_[2] = create_tunnel_port(other_options, 2);
   options_.nodes[1] = {"d", 1};
   gateway_->set_node_address(1, options_.nodes[1]);
-  EXPECT_FALSE(maintain_until([&] { return ports_[1]->raise_fence(4) || ports_[2]->raise_fence(5); }, 50));
+  EXPECT_FALSE(
+      maintain_until([&] { return ports_[1].fence->raise_fence(4) || ports_[2].fence->raise_fence(5); }, 50));
   transmit_frame(1, 100, 3);
   EXPECT_TRUE(wait_for_counter("unauthenticated_datagrams", 1));
-  EXPECT_EQ(gateway_->get_steering(), (Steering{3, 3, 0}));
+  EXPECT_EQ(gateway_->get_steering(), (SteeringState{3, 3, 0}));
 
   ports_[1] = create_tunnel_port(options_, 1);
   take_over(1, 4);
-  EXPECT_TRUE(network_.queues[0].get_output().empty());
+  EXPECT_TRUE(network_->queues[0].get_output().empty());
 }
 
 }  // namespace

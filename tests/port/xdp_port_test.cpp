@@ -123,16 +123,15 @@ class XdpPortTest : public testing::Test {
 
   const FileDescriptor original_namespace = open_file("/proc/thread-self/ns/net", O_RDONLY);
 
-  std::unique_ptr<TrafficPort> open_port(const std::string& node, std::uint32_t worker_count = 1) {
+  TrafficPort open_port(const std::string& node, std::uint32_t worker_count = 1) {
     settings.segments[0].interface = node + "-in";
     settings.segments[1].interface = node + "-out";
     return open_xdp_port(settings, nat, worker_count);
   }
 
-  std::unique_ptr<TrafficPort> open_primary(const std::string& node, Epoch epoch,
-                                            std::uint32_t worker_count = 1) {
-    std::unique_ptr<TrafficPort> port = open_port(node, worker_count);
-    EXPECT_TRUE(wait_until([&] { return port->raise_fence(epoch); }));
+  TrafficPort open_primary(const std::string& node, Epoch epoch, std::uint32_t worker_count = 1) {
+    TrafficPort port = open_port(node, worker_count);
+    EXPECT_TRUE(wait_until([&] { return port.fence->raise_fence(epoch); }));
     server->send_arp(true, kGateway, kOutsideAddress, settings.vlans[0]);
     EXPECT_EQ(server->receive_arp(false, kOutsideAddress, kGateway, kTimeoutMs, settings.vlans[0]),
               find_interface(node + "-out").mac);
@@ -165,7 +164,7 @@ class XdpPortTest : public testing::Test {
 
 TEST_F(XdpPortTest, ForwardsToTheGatewayFromTheEpochMacAndRecyclesBuffers) {
   const auto port = open_primary("a", 4);
-  PortQueue& queue = port->get_queue(0);
+  PortQueue& queue = port.queues->get_queue(0);
   constexpr std::size_t kBurstSize = 100;
   for (std::size_t total = 0; total < queue.get_buffer_count() + kBurstSize; total += kBurstSize) {
     ASSERT_EQ(queue.transmit(inject_frames(queue, "a", kRemoteServer, kBurstSize), 4), kBurstSize);
@@ -191,7 +190,7 @@ TEST_F(XdpPortTest, EveryQueueReachesAWorker) {
   std::array<Frame, 64> frames;
   EXPECT_TRUE(wait_until([&] {
     for (std::size_t worker = 0; worker < 2; ++worker)
-      counts.at(worker) += port->get_queue(worker).receive(frames);
+      counts.at(worker) += port.queues->get_queue(worker).receive(frames);
     return counts[0] + counts[1] == kFlowCount;
   }));
   EXPECT_THAT(counts, testing::Each(testing::Gt(0)));
@@ -202,7 +201,7 @@ TEST_F(XdpPortTest, IgnoresFramesForAnotherMac) {
   client->send_ip({2, 0, 0, 0, 0, 99}, kRemoteServer, 1);  // Unknown to the bridge, so flooded.
   client->send_ip(kBroadcastMac, kRemoteServer, 2);
   std::array<Frame, 1> frames;
-  EXPECT_FALSE(wait_until([&] { return port->get_queue(0).receive(frames) != 0; }, kSilenceMs));
+  EXPECT_FALSE(wait_until([&] { return port.queues->get_queue(0).receive(frames) != 0; }, kSilenceMs));
 }
 
 TEST_F(XdpPortTest, AnswersArpOnlyWhilePrimary) {
@@ -212,20 +211,20 @@ TEST_F(XdpPortTest, AnswersArpOnlyWhilePrimary) {
     return server->receive_arp(false, address, kGateway, timeout_ms);
   };
   EXPECT_FALSE(request_mac(kOutsideAddress, kSilenceMs));
-  ASSERT_TRUE(wait_until([&] { return port->raise_fence(1); }));
+  ASSERT_TRUE(wait_until([&] { return port.fence->raise_fence(1); }));
   const MacAddress mac = find_interface("a-out").mac;
   EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), mac);
   EXPECT_EQ(server->receive_arp(true, kOnLinkPoolAddress, kOnLinkPoolAddress), mac);
   EXPECT_EQ(request_mac(kOutsideAddress, kTimeoutMs), mac);
   EXPECT_EQ(request_mac(kOnLinkPoolAddress, kTimeoutMs), mac);
   EXPECT_FALSE(request_mac(kOnLinkServer, kSilenceMs));
-  port->withdraw();
+  port.steering->withdraw();
   EXPECT_FALSE(request_mac(kOutsideAddress, kSilenceMs));
 }
 
 TEST_F(XdpPortTest, FramesWaitInOrderForAnOnLinkNeighbour) {
   const auto port = open_primary("a", 1);
-  PortQueue& queue = port->get_queue(0);
+  PortQueue& queue = port.queues->get_queue(0);
   const std::vector<Frame> frames = inject_frames(queue, "a", kOnLinkServer, 3);
   EXPECT_EQ(queue.transmit(std::span(frames).first(2), 1), 2);
   ASSERT_TRUE(server->receive_arp(true, kOutsideAddress, kOnLinkServer));
@@ -239,7 +238,7 @@ TEST_F(XdpPortTest, FramesWaitInOrderForAnOnLinkNeighbour) {
 
 TEST_F(XdpPortTest, FrameForASilentNeighbourIsCountedAsRefused) {
   const auto port = open_primary("a", 1);
-  PortQueue& queue = port->get_queue(0);
+  PortQueue& queue = port.queues->get_queue(0);
   queue.transmit(inject_frames(queue, "a", kOnLinkServer), 1);
   EXPECT_FALSE(server->receive_ip(kSilenceMs));
   EXPECT_EQ(queue.transmit(inject_frames(queue, "a", kRemoteServer, 5), 1), 4);
@@ -251,7 +250,7 @@ TEST_F(XdpPortTest, KeepsVlanAndQinqTags) {
   for (const VlanTags& tags : {vlan, VlanTags{make_vlan_tag(kEtherTypeServiceVlan, 10), vlan[0]}}) {
     settings.vlans = {tags};
     const auto port = open_primary("a", 1);
-    PortQueue& queue = port->get_queue(0);
+    PortQueue& queue = port.queues->get_queue(0);
     queue.transmit(inject_frames(queue, "a", kRemoteServer, 1, tags), 1);
     EXPECT_EQ(server->receive_ip().value().header.tags, tags);
   }
@@ -259,7 +258,7 @@ TEST_F(XdpPortTest, KeepsVlanAndQinqTags) {
 
 TEST_F(XdpPortTest, FilterDropsTheFramesAndAnnouncementsOfAnOldEpoch) {
   const auto old_port = open_primary("a", 3);
-  PortQueue& queue = old_port->get_queue(0);
+  PortQueue& queue = old_port.queues->get_queue(0);
   const std::vector<Frame> frames = inject_frames(queue, "a", kRemoteServer, 2);
   const auto new_port = open_primary("b", 4);
   const ControlSocket old_socket(find_interface("a-out"));
@@ -270,8 +269,8 @@ TEST_F(XdpPortTest, FilterDropsTheFramesAndAnnouncementsOfAnOldEpoch) {
   EXPECT_FALSE(server->receive_ip(kSilenceMs));
   old_socket.send(old_announcement);
   EXPECT_FALSE(server->receive_arp(true, kOnLinkServer, kOnLinkServer, kSilenceMs));
-  EXPECT_FALSE(old_port->raise_fence(3));
-  EXPECT_EQ(old_port->get_fence_epoch(), 4);
+  EXPECT_FALSE(old_port.fence->raise_fence(3));
+  EXPECT_EQ(old_port.fence->get_fence_epoch(), 4);
 
   detach_switch_filter(kGroupId, kNodePorts);
   queue.transmit(std::span(frames).last(1), 3);
@@ -283,37 +282,38 @@ TEST_F(XdpPortTest, FilterDropsTheFramesAndAnnouncementsOfAnOldEpoch) {
 TEST_F(XdpPortTest, NewPortLearnsTheFenceFromTheFilter) {
   open_primary("a", 9);
   const auto port = open_port("a");
-  EXPECT_EQ(port->get_fence_epoch(), 9);
-  EXPECT_FALSE(port->raise_fence(6));
-  EXPECT_FALSE(port->attract_traffic(6));
+  EXPECT_EQ(port.fence->get_fence_epoch(), 9);
+  EXPECT_FALSE(port.fence->raise_fence(6));
+  EXPECT_FALSE(port.steering->advertise_next_hop(6));
 }
 
 TEST_F(XdpPortTest, FenceIsNotConfirmedWithoutTheFilterUnlessItIsOptional) {
   detach_switch_filter(kGroupId, {"to-a-out"});
   {
     const auto port = open_port("a");
-    EXPECT_FALSE(wait_until([&] { return port->raise_fence(1); }, kSilenceMs));
+    EXPECT_FALSE(wait_until([&] { return port.fence->raise_fence(1); }, kSilenceMs));
   }
   settings.requires_switch_filter = false;
-  EXPECT_TRUE(open_port("a")->raise_fence(1));
+  EXPECT_TRUE(open_port("a").fence->raise_fence(1));
 }
 
 TEST_F(XdpPortTest, SwitchoverSteersTrafficWhileThePrimaryStillEmits) {
   const auto primary = open_primary("a", 3);
   const auto target = open_port("b");
-  EXPECT_FALSE(wait_until([&] { return target->attract_traffic(3); }, kSilenceMs));  // No gateway answer yet.
+  EXPECT_FALSE(wait_until([&] { return target.steering->advertise_next_hop(3); },
+                          kSilenceMs));  // No gateway answer yet.
   EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), find_interface("b-out").mac);
   EXPECT_TRUE(wait_until([&] {
     server->send_arp(false, kGateway, {});
-    return target->attract_traffic(3);
+    return target.steering->advertise_next_hop(3);
   }));
-  PortQueue& queue = primary->get_queue(0);
+  PortQueue& queue = primary.queues->get_queue(0);
   queue.transmit(inject_frames(queue, "a", kRemoteServer), 3);
   EXPECT_TRUE(server->receive_ip());
   server->send_arp(true, kGateway, kOutsideAddress);  // An answer would steer the traffic back.
   EXPECT_FALSE(server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs));
 
-  EXPECT_TRUE(primary->raise_fence(3));  // Cancelled.
+  EXPECT_TRUE(primary.fence->raise_fence(3));  // Cancelled.
   EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), find_interface("a-out").mac);
 }
 

@@ -43,9 +43,10 @@ int main(int argc, char** argv) {
   app.add_flag("--bootstrap", options.bootstrap);
   CLI11_PARSE(app, argc, argv);
   const ftnat::config::Config config = ftnat::config::load_config(config_path);
-  options.wrap_port = [&](std::unique_ptr<ftnat::port::TrafficPort> port) {
-    return std::make_unique<ftnat::bench::ForwardingPort<ftnat::PausingQueue>>(std::move(port),
-                                                                               config.datapath.worker_count);
+  options.wrap_port = [&](ftnat::port::TrafficPort port) {
+    port.queues = std::make_shared<ftnat::bench::DecoratedQueueSet<ftnat::PausingQueue>>(
+        port.queues, config.datapath.worker_count);
+    return port;
   };
   ftnat::node::run_node(config, ftnat::config::find_node(config, node_name), options);
 }

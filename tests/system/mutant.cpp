@@ -70,9 +70,11 @@ ReplayFunction run_mutant_replay asm("__wrap_" REPLAY_SYMBOL);
 void run_mutant_node(const config::Config& config, NodeIndex self, const node::NodeOptions& options) {
   if (!is_mutation_enabled("drop_packets")) return run_real_node(config, self, options);
   node::NodeOptions lossy_options = options;
-  lossy_options.wrap_port = [&](std::unique_ptr<port::TrafficPort> port) {
+  lossy_options.wrap_port = [&](port::TrafficPort port) {
     if (options.wrap_port) port = options.wrap_port(std::move(port));
-    return std::make_unique<bench::ForwardingPort<LossyQueue>>(std::move(port), config.datapath.worker_count);
+    port.queues =
+        std::make_shared<bench::DecoratedQueueSet<LossyQueue>>(port.queues, config.datapath.worker_count);
+    return port;
   };
   run_real_node(config, self, lossy_options);
 }

@@ -62,13 +62,13 @@ void run_benchmark(const Workload& workload, TrafficOptions options, const std::
   std::iota(options.cpus.begin(), options.cpus.end(), workload.nat.worker_count);
   const std::filesystem::path path = fmt::format("/dev/shm/ftnat-generator-benchmark-{}", getpid());
   port::RingNetwork ring(path, plan_ring_layout(workload, options));
-  const std::unique_ptr<port::TrafficPort> port = port::create_ring_port(path, workload.nat.worker_count);
-  port->raise_fence(1);
+  const port::TrafficPort port = port::create_ring_port(path, workload.nat.worker_count);
+  port.fence->raise_fence(1);
   fmt::print("ring ready at {:.1f} s\n", get_elapsed_s());
   TrafficRun run(workload, ring, options);
   std::vector<std::jthread> workers;
   for (std::size_t index = 0; index < workload.nat.worker_count; ++index) {
-    workers.emplace_back(run_worker, std::ref(port->get_queue(index)), index, idle_us);
+    workers.emplace_back(run_worker, std::ref(port.queues->get_queue(index)), index, idle_us);
   }
   fmt::print("generator ready at {:.1f} s\n", get_elapsed_s());
   run.warm_up({});

@@ -95,7 +95,7 @@ struct MockNat::Packet {
 
 MockNat::MockNat(const Workload& workload, const std::filesystem::path& ring_file)
     : workload_(workload), port_(port::create_ring_port(ring_file, workload.nat.worker_count)) {
-  port_->raise_fence(kEpoch);
+  port_.fence->raise_fence(kEpoch);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       for (std::size_t index = 0; index < workload_.nat.worker_count; ++index) poll_queue(index);
@@ -107,7 +107,7 @@ MockNat::MockNat(const Workload& workload, const std::filesystem::path& ring_fil
 
 void MockNat::poll_queue(std::size_t queue_index) {
   if (defect_ == Defect::kStalls || (defect_ == Defect::kStallsOneQueue && queue_index == 0)) return;
-  port::PortQueue& queue = port_->get_queue(queue_index);
+  port::PortQueue& queue = port_.queues->get_queue(queue_index);
   std::array<Frame, 128> frames;
   for (const Frame& frame : std::span(frames).first(queue.receive(frames))) process(queue, frame);
 }

@@ -70,7 +70,7 @@ class MockNat {
   bool strikes(Defect defect) { return defect_ == defect && random_() % 100 == 0; }
 
   const Workload workload_;
-  std::unique_ptr<port::TrafficPort> port_;
+  port::TrafficPort port_;
   std::minstd_rand random_;
   std::map<Key, Mapping> by_inside_;
   std::map<Key, Mapping*> by_external_;

@@ -10,7 +10,7 @@ namespace {
 // The test plays a NAT whose translation is the identity.
 class PacketCheckerTest : public testing::Test {
  protected:
-  PacketCheckerTest() { port->raise_fence(1); }
+  PacketCheckerTest() { port.fence->raise_fence(1); }
 
   // Sends an inbound packet and returns the frame that a correct NAT would emit for it.
   Frame pass_packet(std::uint16_t length, PacketClass packet_class = PacketClass::kOrdinary) {
@@ -33,8 +33,8 @@ class PacketCheckerTest : public testing::Test {
 
   const std::filesystem::path path = fmt::format("/dev/shm/ftnat-checker-test-{}", getpid());
   port::RingNetwork network{path, {.lane_count = 1}};
-  std::unique_ptr<port::TrafficPort> port = port::create_ring_port(path, 1);
-  port::PortQueue& queue = port->get_queue(0);
+  port::TrafficPort port = port::create_ring_port(path, 1);
+  port::PortQueue& queue = port.queues->get_queue(0);
   Scenario scenario{
       {.subscriber_count = 1, .live_connections = 1, .packets_per_second = 1, .connections_per_second = 0},
       {},

@@ -31,7 +31,7 @@ class RingPortTest : public testing::Test {
 
   ~RingPortTest() override { enabled_mutation = {}; }
 
-  std::unique_ptr<TrafficPort> create_port() { return create_ring_port(path, kLayout.queue_count); }
+  TrafficPort create_port() { return create_ring_port(path, kLayout.queue_count); }
 
   // Sends a frame whose first bytes are `value`.
   bool send(std::uint32_t value, std::uint32_t queue_index = 0) {
@@ -48,9 +48,9 @@ class RingPortTest : public testing::Test {
     return count;
   }
 
-  static std::vector<Frame> receive_frames(TrafficPort& port, std::size_t max_count = 64) {
+  static std::vector<Frame> receive_frames(const TrafficPort& port, std::size_t max_count = 64) {
     std::vector<Frame> frames(max_count);
-    frames.resize(port.get_queue(0).receive(frames));
+    frames.resize(port.queues->get_queue(0).receive(frames));
     return frames;
   }
 
@@ -71,12 +71,12 @@ class RingPortTest : public testing::Test {
     const std::array ports = {create_port(), create_port()};
     std::array<std::vector<Frame>, 2> frames;
     for (const std::size_t index : {0, 1}) {
-      ports[index]->raise_fence(index + 1);
+      ports[index].fence->raise_fence(index + 1);
       send(0);
-      frames[index] = receive_frames(*ports[index]);
+      frames[index] = receive_frames(ports[index]);
     }
     for (const std::size_t index : {1, 0}) {
-      ports[index]->get_queue(0).transmit(frames[index], index + 1);
+      ports[index].queues->get_queue(0).transmit(frames[index], index + 1);
       for (int poll = 0; poll < 32; ++poll) checker.receive();
     }
     return checker.get_totals().violations[static_cast<std::size_t>(bench::Violation::kStaleEpochPackets)];
@@ -90,32 +90,32 @@ class RingPortTest : public testing::Test {
 TEST_F(RingPortTest, NothingIsSentBeforeTheFenceIsRaised) {
   const auto port = create_port();
   EXPECT_FALSE(send(1));
-  EXPECT_EQ(port->get_fence_epoch(), 0U);
+  EXPECT_EQ(port.fence->get_fence_epoch(), 0U);
 }
 
 TEST_F(RingPortTest, FramesCompleteInAnyOrderOverManyLaps) {
   const auto port = create_port();
-  port->raise_fence(3);
+  port.fence->raise_fence(3);
   std::minstd_rand random(1);
   for (int round = 0; round < 50; ++round) {
     ASSERT_EQ(fill_queue(), 64U);
-    std::vector<Frame> frames = receive_frames(*port);
+    std::vector<Frame> frames = receive_frames(port);
     ASSERT_EQ(frames.size(), 64U);
     EXPECT_EQ(frames[0].side, Side::kOutside);
     std::ranges::shuffle(frames, random);
     const std::span emitted = std::span(frames).first(random() % 64);
     std::vector<std::pair<std::uint32_t, Epoch>> expected;
     for (const Frame& frame : emitted) expected.emplace_back(load_unaligned<std::uint32_t>(frame.data), 3);
-    port->get_queue(0).release(std::span(frames).subspan(emitted.size()));
-    EXPECT_EQ(port->get_queue(0).transmit(emitted, 3), emitted.size());
+    port.queues->get_queue(0).release(std::span(frames).subspan(emitted.size()));
+    EXPECT_EQ(port.queues->get_queue(0).transmit(emitted, 3), emitted.size());
     EXPECT_EQ(collect_emitted(), expected);
   }
 }
 
 TEST_F(RingPortTest, OwnBuffersAreFreeAgainOnceTheNetworkHasReadThem) {
   const auto port = create_port();
-  port->raise_fence(1);
-  PortQueue& queue = port->get_queue(1);
+  port.fence->raise_fence(1);
+  PortQueue& queue = port.queues->get_queue(1);
   std::vector<Frame> frames;
   while (const std::optional<Frame> frame = queue.allocate()) frames.push_back(*frame);
   ASSERT_EQ(frames.size(), 4U);
@@ -131,12 +131,12 @@ TEST_F(RingPortTest, PrimaryPausedBeforeItsTransmitPublishesNothing) {
   const pid_t child = fork();
   if (child == 0) {
     const auto old_primary = create_port();
-    old_primary->raise_fence(1);
+    old_primary.fence->raise_fence(1);
     raise(SIGSTOP);
-    const std::vector<Frame> frames = receive_frames(*old_primary);
+    const std::vector<Frame> frames = receive_frames(old_primary);
     raise(SIGSTOP);  // Its lease check has passed.
-    _exit(frames.size() == 1 && old_primary->get_queue(0).transmit(frames, 1) == 0 &&
-                  !old_primary->raise_fence(1)
+    _exit(frames.size() == 1 && old_primary.queues->get_queue(0).transmit(frames, 1) == 0 &&
+                  !old_primary.fence->raise_fence(1)
               ? 0
               : 1);
   }
@@ -145,9 +145,9 @@ TEST_F(RingPortTest, PrimaryPausedBeforeItsTransmitPublishesNothing) {
   send(10);
   kill(child, SIGCONT);
   waitpid(child, &status, WUNTRACED);
-  EXPECT_TRUE(new_primary->raise_fence(2));
+  EXPECT_TRUE(new_primary.fence->raise_fence(2));
   send(20);
-  new_primary->get_queue(0).transmit(receive_frames(*new_primary), 2);
+  new_primary.queues->get_queue(0).transmit(receive_frames(new_primary), 2);
   kill(child, SIGCONT);
   waitpid(child, &status, 0);
   EXPECT_EQ(status, 0);
@@ -160,14 +160,14 @@ TEST_F(RingPortTest, FenceThatRacesWithTransmitsKeepsEpochsInOrder) {
   std::vector<std::jthread> nodes;
   for (const std::size_t index : {0, 1}) {
     nodes.emplace_back([&, index](const std::stop_token& stop) {
-      PortQueue& queue = ports[index]->get_queue(0);
+      PortQueue& queue = ports[index].queues->get_queue(0);
       for (Epoch epoch = 1 + index; !stop.stop_requested(); epoch += 2) {
-        ports[index]->raise_fence(epoch);
+        ports[index].fence->raise_fence(epoch);
         for (int count = 0; count < 8; ++count) {
           if (const std::optional<Frame> frame = queue.allocate())
             transmitted_count += queue.transmit({&*frame, 1}, epoch);
         }
-        epoch = std::max(epoch, ports[index]->get_fence_epoch() / 2 * 2 + 1 + index);
+        epoch = std::max(epoch, ports[index].fence->get_fence_epoch() / 2 * 2 + 1 + index);
         std::this_thread::sleep_for(std::chrono::microseconds(1));
       }
     });
@@ -191,55 +191,55 @@ TEST_F(RingPortTest, CheckerCountsAStalePacketWithoutTheFence) {
 
 TEST_F(RingPortTest, SwitchoverQueuesTrafficWhileTheOldPrimaryEmits) {
   const std::array ports = {create_port(), create_port()};
-  ports[0]->raise_fence(1);
+  ports[0].fence->raise_fence(1);
   send(10);
-  EXPECT_TRUE(ports[1]->attract_traffic(1));
+  EXPECT_TRUE(ports[1].steering->advertise_next_hop(1));
   send(20);
-  EXPECT_EQ(ports[0]->get_queue(0).transmit(receive_frames(*ports[0]), 1), 1U);
-  ports[1]->raise_fence(2);
-  ports[1]->get_queue(0).transmit(receive_frames(*ports[1]), 2);
+  EXPECT_EQ(ports[0].queues->get_queue(0).transmit(receive_frames(ports[0]), 1), 1U);
+  ports[1].fence->raise_fence(2);
+  ports[1].queues->get_queue(0).transmit(receive_frames(ports[1]), 2);
   EXPECT_THAT(collect_emitted(), ElementsAre(Pair(10, 1), Pair(20, 2)));
-  EXPECT_FALSE(ports[0]->attract_traffic(1));
+  EXPECT_FALSE(ports[0].steering->advertise_next_hop(1));
 }
 
 TEST_F(RingPortTest, RecycledLaneHasAllBuffersAndNoOldFrames) {
   auto port = create_port();
-  port->raise_fence(1);
+  port.fence->raise_fence(1);
   fill_queue();
-  port->get_queue(0).transmit(std::span<const Frame>(receive_frames(*port, 8)).first(1), 1);
-  port.reset();
+  port.queues->get_queue(0).transmit(std::span<const Frame>(receive_frames(port, 8)).first(1), 1);
+  port = {};
   port = create_port();
-  port->raise_fence(4);
-  EXPECT_THAT(receive_frames(*port), IsEmpty());
+  port.fence->raise_fence(4);
+  EXPECT_THAT(receive_frames(port), IsEmpty());
   EXPECT_THAT(collect_emitted(), ElementsAre(Pair(0, 1)));
   EXPECT_EQ(fill_queue(), 64U);
-  EXPECT_EQ(receive_frames(*port).size(), 64U);
+  EXPECT_EQ(receive_frames(port).size(), 64U);
 }
 
 TEST_F(RingPortTest, CongestionStartsAtThreeQuartersOfTheQueue) {
   const auto port = create_port();
-  port->raise_fence(1);
+  port.fence->raise_fence(1);
   fill_queue();
   EXPECT_TRUE(link.is_backlogged());
-  receive_frames(*port, 1);
-  EXPECT_TRUE(port->get_queue(0).is_congested());
-  receive_frames(*port, 39);
-  EXPECT_FALSE(port->get_queue(0).is_congested());
+  receive_frames(port, 1);
+  EXPECT_TRUE(port.queues->get_queue(0).is_congested());
+  receive_frames(port, 39);
+  EXPECT_FALSE(port.queues->get_queue(0).is_congested());
 }
 
 TEST_F(RingPortTest, QueuesThatAreAllBackloggedAreCongestedAtTheirShare) {
   const auto port = create_port();
-  port->raise_fence(1);
+  port.fence->raise_fence(1);
   for (std::uint32_t count = 0; send(count, count % 2);) ++count;
-  receive_frames(*port, 1);
-  EXPECT_TRUE(port->get_queue(0).is_congested());
+  receive_frames(port, 1);
+  EXPECT_TRUE(port.queues->get_queue(0).is_congested());
 }
 
 TEST_F(RingPortTest, SendWakesABlockedWorker) {
   const auto port = create_port();
-  port->raise_fence(1);
+  port.fence->raise_fence(1);
   std::future<void> wait =
-      std::async(std::launch::async, [&] { port->get_queue(1).wait_for_frames(60'000'000); });
+      std::async(std::launch::async, [&] { port.queues->get_queue(1).wait_for_frames(60'000'000); });
   EXPECT_EQ(wait.wait_for(std::chrono::milliseconds(30)), std::future_status::timeout);
   send(1, 1);
   EXPECT_EQ(wait.wait_for(std::chrono::seconds(30)), std::future_status::ready);

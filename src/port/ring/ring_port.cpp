@@ -242,7 +242,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   std::array<Channel, kMaxRingLinkCount> channels_;
 };
 
-class RingPort final : public TrafficPort {
+class RingPort final : public QueueSet, public Steering, public Fence {
  public:
   RingPort(const std::filesystem::path& path, std::size_t worker_count) : file_(path) {
     const RingLayout& layout = file_.get_layout();
@@ -272,7 +272,7 @@ class RingPort final : public TrafficPort {
     });
   }
 
-  bool attract_traffic(Epoch epoch) override {
+  bool advertise_next_hop(Epoch epoch) override {
     return update_unless_fenced(file_.get_header().steering, narrow_epoch(epoch), [&](FencedWord word) {
       return FencedWord{word.epoch, lane_ + 1};
     });
@@ -314,9 +314,9 @@ class RingPort final : public TrafficPort {
 
 }  // namespace
 
-std::unique_ptr<TrafficPort> create_ring_port(const std::filesystem::path& ring_file,
-                                              std::size_t worker_count) {
-  return std::make_unique<RingPort>(ring_file, worker_count);
+TrafficPort create_ring_port(const std::filesystem::path& ring_file, std::size_t worker_count) {
+  const auto port = std::make_shared<RingPort>(ring_file, worker_count);
+  return {port, port, port};
 }
 
 }  // namespace ftnat::port

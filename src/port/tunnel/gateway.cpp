@@ -9,7 +9,7 @@
 namespace ftnat::port {
 namespace {
 
-// The intervals that TrafficPort asks for.
+// The intervals that Steering and Fence ask for.
 constexpr MonotonicNs kMaintenanceIntervalNs = 10'000'000;
 constexpr MonotonicNs kAnnouncementIntervalNs = 100'000'000;
 
@@ -21,7 +21,7 @@ std::uint32_t get_sleep_us(MonotonicNs idle_ns, const GatewayOptions& options) {
 
 }  // namespace
 
-Gateway::Gateway(const GatewayOptions& options, TrafficPort& network)
+Gateway::Gateway(const GatewayOptions& options, const TrafficPort& network)
     : options_(options),
       network_(network),
       report_key_(derive_control_key(options.tunnel.key, Direction::kToGateway)),
@@ -31,9 +31,10 @@ Gateway::Gateway(const GatewayOptions& options, TrafficPort& network)
       control_(options.tunnel),
       routings_(options.tunnel.queue_count) {
   for (std::size_t index = 0; index < options.tunnel.queue_count; ++index) {
-    const DataSocket& socket =
-        queues_.emplace_back(options.tunnel, network.get_queue(index), MonotonicNs{options.batch_us} * 1000)
-            .get_socket();
+    const DataSocket& socket = queues_
+                                   .emplace_back(options.tunnel, network.queues->get_queue(index),
+                                                 MonotonicNs{options.batch_us} * 1000)
+                                   .get_socket();
     ports_.at(index) = socket.get_port();
     Thread& thread = threads_[index % threads_.size()];
     thread.queue_indexes.push_back(index);
@@ -100,7 +101,7 @@ void Gateway::set_node_address(NodeIndex node, const HostPort& address) {
   publish_routing();
 }
 
-Steering Gateway::get_steering() const {
+SteeringState Gateway::get_steering() const {
   const std::lock_guard lock(mutex_);
   return confirmed_steering_;
 }
@@ -178,17 +179,17 @@ void Gateway::publish_routing() {
 
 // A node hears of a new fence only when no thread can forward an older epoch any more.
 void Gateway::confirm_routing(MonotonicNs now_ns) {
-  const Steering steering = routings_[0].steering;
+  const SteeringState steering = routings_[0].steering;
   if (now_ns >= next_maintenance_ns_) {
     next_maintenance_ns_ = now_ns + kMaintenanceIntervalNs;
-    network_.maintain(steering.fence_epoch);
+    network_.steering->maintain(steering.fence_epoch);
   }
   if (!std::ranges::all_of(threads_,
                            [this](const Thread& thread) { return thread.applied_version == version_; }))
     return;
   if (steering.forwarded_epoch != 0 &&
       (steering.forwarded_epoch != confirmed_steering_.forwarded_epoch || now_ns >= next_announcement_ns_)) {
-    if (!network_.raise_fence(steering.forwarded_epoch)) return;
+    if (!network_.fence->raise_fence(steering.forwarded_epoch)) return;
     next_announcement_ns_ = now_ns + kAnnouncementIntervalNs;
   }
   if (confirmed_version_ == version_) return;
@@ -205,11 +206,12 @@ void Gateway::confirm_routing(MonotonicNs now_ns) {
 void Gateway::send_status(ControlHeader header, const Endpoint& destination, std::uint16_t mtu,
                           Refusal refusal) {
   header.ports = ports_;
-  GatewayStatus status{.header = header,
-                       .fence_epoch = std::max(confirmed_steering_.fence_epoch, network_.get_fence_epoch()),
-                       .time_ms = get_tunnel_time_ms(),
-                       .mtu = mtu,
-                       .refusal = refusal};
+  GatewayStatus status{
+      .header = header,
+      .fence_epoch = std::max(confirmed_steering_.fence_epoch, network_.fence->get_fence_epoch()),
+      .time_ms = get_tunnel_time_ms(),
+      .mtu = mtu,
+      .refusal = refusal};
   const auto is_session = [&](NodeIndex node) {
     return control_.get_session(node).header.session == header.session;
   };

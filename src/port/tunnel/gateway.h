@@ -19,9 +19,9 @@ struct GatewayOptions {
 
 class Gateway {
  public:
-  // `network` has tunnel.queue_count queues and outlives the gateway. Throws std::system_error if the port of
+  // `network` has tunnel.queue_count queues. Throws std::system_error if the port of
   // tunnel.gateway is in use.
-  Gateway(const GatewayOptions& options, TrafficPort& network);
+  Gateway(const GatewayOptions& options, const TrafficPort& network);
 
   // One bounded step of one thread's work; thread 0 also answers the nodes. Waits up to timeout_us for a
   // node, but cannot wait for the network port. Returns whether there was traffic.
@@ -33,7 +33,7 @@ class Gateway {
   // Machine replacement: only a node that is configured with `address` counts as `node` from now on.
   void set_node_address(NodeIndex node, const HostPort& address);
   // What every thread and the network port have applied.
-  [[nodiscard]] Steering get_steering() const;
+  [[nodiscard]] SteeringState get_steering() const;
   [[nodiscard]] std::map<std::string, std::uint64_t> get_counters() const;
 
  private:
@@ -54,7 +54,7 @@ class Gateway {
   void log_refusal(const Endpoint& source, std::string_view reason);
 
   const GatewayOptions options_;
-  TrafficPort& network_;
+  const TrafficPort network_;
   const peer::SharedKey report_key_;
   const peer::SharedKey status_key_;
   const FileDescriptor control_socket_;
@@ -70,7 +70,7 @@ class Gateway {
   mutable std::mutex mutex_;
   GatewayControl control_;
   std::vector<QueueRouting> routings_;
-  Steering confirmed_steering_;
+  SteeringState confirmed_steering_;
   MonotonicNs next_log_ns_ = 0;
 };
 

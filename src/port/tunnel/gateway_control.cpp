@@ -63,7 +63,7 @@ std::optional<Epoch> GatewayControl::find_initial_epoch() const {
   return epoch == UINT64_MAX ? std::nullopt : std::optional(epoch);
 }
 
-Steering GatewayControl::get_steering() const {
+SteeringState GatewayControl::get_steering() const {
   const std::optional<Epoch> initial_epoch = find_initial_epoch();
   if (!initial_epoch || raised_epoch_ < *initial_epoch) {
     return {.fence_epoch = std::max(raised_epoch_, initial_epoch.value_or(0))};

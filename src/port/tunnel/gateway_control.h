@@ -12,11 +12,11 @@ struct NodeSession {
   std::uint16_t mtu = 0;
 };
 
-struct Steering {
+struct SteeringState {
   Epoch fence_epoch = 0;
   Epoch forwarded_epoch = 0;  // fence_epoch once its primary has raised it and two nodes have reported, or 0.
   std::uint8_t steered_node = kNoNode;
-  bool operator==(const Steering&) const = default;
+  bool operator==(const SteeringState&) const = default;
 };
 
 class GatewayControl {
@@ -35,7 +35,7 @@ class GatewayControl {
   // Ends the node's session if `address` is new.
   void set_node_address(NodeIndex node, const HostPort& address);
   [[nodiscard]] const NodeSession& get_session(NodeIndex node) const { return nodes_[node].session; }
-  [[nodiscard]] Steering get_steering() const;
+  [[nodiscard]] SteeringState get_steering() const;
 
  private:
   struct Node {

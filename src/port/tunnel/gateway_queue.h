@@ -8,7 +8,7 @@
 namespace ftnat::port {
 
 struct QueueRouting {
-  Steering steering;
+  SteeringState steering;
   std::array<std::optional<DataPath>, kGroupSize> paths;
 };
 

@@ -112,7 +112,7 @@ Endpoint resolve_gateway(const HostPort& address) {
   throw InputError(fmt::format("tunnel.gateway: cannot resolve the host name {}", address.host));
 }
 
-class TunnelPort final : public TrafficPort {
+class TunnelPort final : public QueueSet, public Steering, public Fence {
  public:
   TunnelPort(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes)
       : options_(options),
@@ -138,7 +138,7 @@ class TunnelPort final : public TrafficPort {
     return request_steering(Request::kRaise, epoch, [&] { return status_.forwarded_epoch == epoch; });
   }
 
-  bool attract_traffic(Epoch epoch) override {
+  bool advertise_next_hop(Epoch epoch) override {
     return request_steering(Request::kAttract, epoch, [&] { return status_.fence_epoch <= epoch; });
   }
 
@@ -251,9 +251,9 @@ class TunnelPort final : public TrafficPort {
 
 }  // namespace
 
-std::unique_ptr<TrafficPort> create_tunnel_port(const TunnelOptions& options, NodeIndex self,
-                                                std::size_t max_frame_bytes) {
-  return std::make_unique<TunnelPort>(options, self, max_frame_bytes);
+TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes) {
+  const auto port = std::make_shared<TunnelPort>(options, self, max_frame_bytes);
+  return {port, port, port};
 }
 
 }  // namespace ftnat::port

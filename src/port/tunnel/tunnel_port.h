@@ -9,7 +9,7 @@
 namespace ftnat::port {
 
 // Frames of up to max_frame_bytes pass. Throws InputError if the gateway's host name does not resolve.
-std::unique_ptr<TrafficPort> create_tunnel_port(const TunnelOptions& options, NodeIndex self,
-                                                std::size_t max_frame_bytes = 2048);
+TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self,
+                               std::size_t max_frame_bytes = 2048);
 
 }  // namespace ftnat::port

@@ -45,7 +45,7 @@ struct Attachment {
   Segment segment;
 };
 
-class XdpPort final : public TrafficPort {
+class XdpPort final : public QueueSet, public Steering, public Fence {
  public:
   XdpPort(const XdpSettings& settings, const nat::NatSettings& nat, std::uint32_t worker_count)
       : requires_switch_filter_(settings.requires_switch_filter),
@@ -73,7 +73,7 @@ class XdpPort final : public TrafficPort {
            get_fence_epoch() <= epoch;
   }
 
-  bool attract_traffic(Epoch epoch) override {
+  bool advertise_next_hop(Epoch epoch) override {
     const bool has_inside_traffic = inside_.segment.attract_traffic(epoch);
     return outside_.segment.attract_traffic(epoch) && has_inside_traffic;
   }
@@ -119,9 +119,10 @@ class XdpPort final : public TrafficPort {
 
 }  // namespace
 
-std::unique_ptr<TrafficPort> open_xdp_port(const XdpSettings& settings, const nat::NatSettings& nat,
-                                           std::uint32_t worker_count) {
-  return std::make_unique<XdpPort>(settings, nat, worker_count);
+TrafficPort open_xdp_port(const XdpSettings& settings, const nat::NatSettings& nat,
+                          std::uint32_t worker_count) {
+  const auto port = std::make_shared<XdpPort>(settings, nat, worker_count);
+  return {port, port, port};
 }
 
 }  // namespace ftnat::port

@@ -12,7 +12,7 @@ namespace ftnat::port {
 // Queue q of each interface belongs to worker q % worker_count. `nat` supplies the MTUs and the external
 // addresses to answer ARP for. Throws InputError if an interface cannot work. The kernel detaches the port
 // when the process ends, however it ends.
-std::unique_ptr<TrafficPort> open_xdp_port(const XdpSettings& settings, const nat::NatSettings& nat,
-                                           std::uint32_t worker_count);
+TrafficPort open_xdp_port(const XdpSettings& settings, const nat::NatSettings& nat,
+                          std::uint32_t worker_count);
 
 }  // namespace ftnat::port

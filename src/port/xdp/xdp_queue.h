@@ -2,7 +2,7 @@
 // the epoch MAC as the source, and leaves the VLAN tags as they are.
 #pragma once
 
-#include "port/traffic_port.h"
+#include "port/port_queue.h"
 #include "port/xdp/segment.h"
 #include "port/xdp/xdp_sockets.h"
 

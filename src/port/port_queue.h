@@ -1,0 +1,42 @@
+// The queues through which workers receive and transmit bursts of frames: ring, tunnel or AF_XDP.
+#pragma once
+
+#include <optional>
+
+#include "base/frame.h"
+
+namespace ftnat::port {
+
+// One worker's queue, for both sides. Only that worker calls it. The worker owns a frame from receive() or
+// allocate() until it passes the frame to transmit() or release(), in any order. A worker holds at most
+// half of get_buffer_count() frames for output commit.
+class PortQueue {
+ public:
+  virtual ~PortQueue() = default;
+
+  // Fills the front of `frames` without blocking and returns the count. Does not read the frames' bytes
+  // unless the port has to: the worker prefetches them.
+  virtual std::size_t receive(std::span<Frame> frames) = 0;
+  // Emits `frames` in order under `epoch` and frees all of them. Returns how many were emitted; the egress
+  // fence or a full queue refused the rest.
+  virtual std::size_t transmit(std::span<const Frame> frames, Epoch epoch) = 0;
+  // Frees `frames` without emitting them.
+  virtual void release(std::span<const Frame> frames) = 0;
+  // A buffer for a generated frame, with `length` set to its capacity. Empty if none is free.
+  virtual std::optional<Frame> allocate() = 0;
+  // Blocks until a frame may be waiting, or for timeout_us.
+  virtual void wait_for_frames(std::uint32_t timeout_us) = 0;
+  // Whether the receive backlog was above three quarters of its capacity at the last receive().
+  [[nodiscard]] virtual bool is_congested() const = 0;
+  [[nodiscard]] virtual std::size_t get_buffer_count() const = 0;
+};
+
+// One queue for each worker.
+class QueueSet {
+ public:
+  virtual ~QueueSet() = default;
+
+  virtual PortQueue& get_queue(std::size_t worker_index) = 0;
+};
+
+}  // namespace ftnat::port
