@@ -1,179 +1,121 @@
-// The thread that consumes a node's log, and the owner of the relation between the log and the state.
+// The four objects that consume a node's log, wired together.
 //
-// It replays on a hot replica and at a takeover, folds the traffic counters, hands committed batches to the
-// audit trail and the disk, and releases what all of those have finished with.
+//   BatchLog --> ReplayDriver ------> rows <-- SnapshotInstaller      ReplicaState says who may use the rows
+//           \--> CommitDispatcher --> counters, EventRecorder, disk
 #pragma once
 
-#include <shared_mutex>
-
-#include "base/event.h"
 #include "base/thread_cpu_clock.h"
-#include "config/config.h"
-#include "group/state_host.h"
-#include "log/batch_log.h"
-#include "recovery/counter_folder.h"
-#include "recovery/disk_store.h"
-#include "recovery/snapshot_diff.h"
+#include "node/task_thread.h"
+#include "replica/snapshot_installer.h"
 
 namespace ftnat::replica {
 
-// Called by one thread at a time.
+// Transitional, like everything below that is so marked: it goes when the callers use the four members.
 class CommitListener {
  public:
   virtual ~CommitListener() = default;
-  // The next committed batches. `log_id` changes whenever the log is reset.
   virtual void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) = 0;
-  // The next batch follows `position`.
   virtual void handle_log_reset(LogPosition position) = 0;
 };
-
-// Tells whether work that spans several locks still concerns the same rows.
-struct StateIdentity {
-  std::uint64_t log_id = 0;          // Changes when the log is reset.
-  std::uint64_t slot_layout_id = 0;  // Changes when the state is fetched after a reset.
-  bool operator==(const StateIdentity&) const = default;
+struct TransitionalParts {
+  EventRecorder own_recorder;
+  SystemClock own_clock;
+  ThreadCpuClock cpu_clock;
+  CommitListener* listener = nullptr;
+  explicit TransitionalParts(nat::NatState& rows) : own_recorder(rows, nullptr, nullptr) {}
+};
+struct TransitionalOptions {
+  config::Standby standby;
+  std::uint64_t log_id;
+  recovery::ReplayOptions takeover_replay;
+  recovery::ReplayOptions background_replay;
+  std::function<void(recovery::StatePosition)> prepare_promotion;
+  std::function<void()> on_promotion;
 };
 
-class LogFollower {
- public:
+struct LogFollower : TransitionalParts {
   struct Options {
-    config::Standby standby;
-    std::uint64_t log_id;                     // Until the first reset.
-    recovery::ReplayOptions takeover_replay;  // On the workers' CPUs, which are idle on a replica.
-    recovery::ReplayOptions background_replay;
-    // These two run on its thread: with the state at the end of the log, and once the workers own it.
-    std::function<void(recovery::StatePosition)> prepare_promotion;
-    std::function<void()> on_promotion;
+    recovery::StatePosition start;  // Of the rows. The log ends there.
+    std::uint64_t log_id = 0;       // Until the first reset.
+    RandomSource random;
+    ReplayDriver::Options replay;
+    CommitDispatcher::StoreBatches store_batches;
   };
 
-  // `state` is at `start`, where `log` ends.
-  LogFollower(nat::NatState& state, log::BatchLog& log, recovery::StatePosition start,
-              CommitListener& listener, Options options);
-  void start_thread();
-  void stop_thread() { thread_ = {}; }
-  // Stops the thread, then brings a ready state to the end of the log and reports every batch as committed.
-  void finish();
+  LogFollower(nat::NatState& rows, log::BatchLog& log, EventRecorder& recorder, const Clock& clock,
+              const Options& options)
+      : TransitionalParts(rows),
+        state(log, options.start, options.log_id, options.random),
+        dispatcher(rows.counters, log, state, recorder, clock, options.store_batches),
+        replay(rows, log, state, clock, options.replay),
+        installer(rows, log, state, replay, dispatcher) {}
 
-  // Only the link thread calls these seven. None blocks.
-  // Discards the state and resets the log. Returns the new log ID, or nothing if the state is busy.
-  std::optional<std::uint64_t> try_reset(LogPosition position);
-  void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
-  // Replays to the end of the log. The workers then own the state, once is_writing() is true.
-  void request_promotion();
-  // The state is at `end`; or, if the promotion produced no batch, where replay left it.
-  void demote(std::optional<recovery::StatePosition> end);
-  void wake() { wakeup_.signal(); }
-  void mark_missing() { status_ = group::StateStatus::kMissing; }
-  [[nodiscard]] recovery::StatePosition get_promoted_position() const { return applied_; }
+  // For a clean stop: brings a ready state to the end of the log and reports every batch as committed.
+  void finish() {
+    if (replay.replay_to_end()) dispatcher.dispatch_to_end();
+  }
 
-  [[nodiscard]] bool is_writing() const { return role_ % kRoleCount == kWriting; }
-  [[nodiscard]] bool is_following() const { return role_ == kFollowing; }
-  [[nodiscard]] group::StateStatus get_status() const { return status_; }
-  [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
-  [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
-  [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }  // To the listener.
-  // The last batch that the state contains, as of the last round.
-  [[nodiscard]] BatchIndex get_applied_batch() const { return applied_batch_.get(); }
-  [[nodiscard]] std::uint64_t get_replay_debt_bytes() const { return replay_debt_bytes_.get(); }
-  // Whether a takeover would replay, or wait for update_state(), for more than about half a second.
-  [[nodiscard]] bool has_excessive_debt() const { return compute_debt_ratio() > 1; }
-  // The debt as a share of that limit.
-  [[nodiscard]] double compute_debt_ratio() const;
-  [[nodiscard]] std::uint64_t get_replayed_record_count() const { return replayed_record_count_.get(); }
-  // How often the state was found inconsistent with the log, and how often try_reset() discarded it.
-  [[nodiscard]] std::uint64_t get_divergence_count() const { return divergence_count_.get(); }
-  [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_.get(); }
-  [[nodiscard]] StateIdentity get_identity() const { return {log_id_, slot_layout_id_}; }
-  // Keeps growing while replay or update_state() runs. Its thread takes part in all replay.
-  [[nodiscard]] std::uint64_t get_progress() const { return cpu_clock_.read_ns() + update_step_count_.get(); }
-  // The epoch of the log's last batch, as of the last round.
-  [[nodiscard]] Epoch get_log_epoch() const { return log_epoch_.get(); }
+  ReplicaState state;
+  CommitDispatcher dispatcher;
+  ReplayDriver replay;
+  SnapshotInstaller installer;
 
-  // Calls function(position) between two rounds of replay. `position` is that of the state on a replica that
-  // has one, and empty otherwise.
-  void run_between_rounds(const std::function<void(std::optional<recovery::StatePosition>)>& function);
-  // Calls function() while no snapshot is being loaded. Returns false, without the call, if there is no state
-  // or its identity is no longer `identity`.
-  bool read_rows(const StateIdentity& identity, const std::function<void()>& function) const;
-
-  // For a fetch after try_reset(): calls function() with exclusive access to the rows, unless `log_id` is
-  // past.
-  bool write_rows(std::uint64_t log_id, const std::function<void()>& function);
-  // Makes the rows that write_rows() has loaded and linked the state, once the log has reached their cut.
-  // Returns false if the snapshot does not fit the log or the node's role any more.
-  bool adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info);
-  void report_failed_fetch(std::uint64_t log_id);
-
-  // The rest is for a cold replica's periodic snapshots.
-  // The info of the primary's snapshot that equals the state, on which the next one can build.
-  [[nodiscard]] std::optional<recovery::SnapshotInfo> get_held_snapshot();
-  // Moves the state to `snapshot`, once the log has reached its cut. Returns false if it does not fit the
-  // log, the state or the node's role any more. Throws SnapshotError if it is invalid.
-  bool update_state(std::uint64_t log_id, Bytes snapshot);
-  // The thread then replays the log if has_excessive_debt(), since no snapshot has reduced the debt.
-  void report_failed_update() { has_failed_update_ = true; }
-
- private:
-  // role_ is one of these, plus kRoleCount times the log's last batch at the request for promotion.
-  static constexpr std::uint64_t kFollowing = 0;
-  static constexpr std::uint64_t kPromoting = 1;
-  static constexpr std::uint64_t kWriting = 2;
-  static constexpr std::uint64_t kRoleCount = 4;
-
-  std::unique_lock<std::mutex> lock_between_rounds();
-  // Returns the bytes of log that it consumed.
-  std::size_t run_round();
-  std::size_t replay_in_background(BatchIndex last_batch);
-  bool catch_up(BatchIndex last_batch);
-  std::size_t replay_batches(BatchIndex last_batch, std::size_t max_bytes,
-                             const recovery::ReplayOptions& options);
-  std::size_t fold_batches(BatchIndex last_batch, std::size_t max_bytes);
-  std::size_t deliver_batches(BatchIndex last_batch, std::size_t max_bytes);
-  // Fills batches_ with the batches in (after, last], up to about max_bytes, and returns their size.
-  std::size_t collect_batches(BatchIndex after, BatchIndex last, std::size_t max_bytes);
-  bool must_cold_replica_replay();
-  [[nodiscard]] bool can_adopt(std::uint64_t log_id, const recovery::SnapshotInfo& info) const;
-  void hold_snapshot(const recovery::SnapshotInfo& info);
-  void publish_debt(BatchIndex applied_batch);
-  void discard_state(std::string_view reason);
-
-  nat::NatState& state_;
-  log::BatchLog& log_;
-  CommitListener& listener_;
-  const Options options_;
-  recovery::Replayer replayer_;
-  recovery::SnapshotDiff diff_;  // Owned by the caller of update_state().
-
-  // Held for each round. It covers the log's readers and the fields below, and comes before rows_mutex_.
-  std::mutex round_mutex_;
-  std::atomic<int> waiter_count_{0};
-  mutable std::shared_mutex rows_mutex_;
-  std::atomic<bool> has_state_{true};
-  recovery::StatePosition applied_;  // The link thread's while the role is kWriting.
-  std::atomic<BatchIndex> delivered_batch_;
-  std::optional<recovery::SnapshotInfo> held_snapshot_;  // Obsolete once applied_ has passed it.
-  BatchIndex replay_end_batch_ = 0;                      // A cold replica replays up to here.
-  std::vector<log::BatchView> batches_;
-  double records_per_byte_ = 0;  // Of the last round of replay.
-
-  std::atomic<std::uint64_t> log_id_{options_.log_id};
-  std::atomic<std::uint64_t> slot_layout_id_{generate_random_word()};
-  std::atomic<BatchIndex> folded_batch_;
-  Relaxed<BatchIndex> applied_batch_;
-  Counter replay_debt_bytes_;
-  Counter update_step_count_;
-  std::atomic<bool> has_failed_update_{false};
-  Counter pending_change_count_;  // Of the running update_state().
-  Counter replayed_record_count_;
-  Counter divergence_count_;
-  Counter reset_count_;
-  Relaxed<Epoch> log_epoch_;
-  ThreadCpuClock cpu_clock_;
-  alignas(kCacheLineBytes) std::atomic<std::uint64_t> role_{kFollowing};
-  std::atomic<group::StateStatus> status_{group::StateStatus::kReady};
-  alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch_{0};
-  Event wakeup_;
-  std::jthread thread_;
+  // Transitional.
+  LogFollower(nat::NatState& rows, log::BatchLog& log, recovery::StatePosition start, CommitListener& target,
+              const TransitionalOptions& options)
+      : TransitionalParts(rows),
+        state(log, start, options.log_id, generate_random_word),
+        dispatcher(rows.counters, log, state, own_recorder, own_clock,
+                   std::bind_front(&CommitListener::handle_committed_batches, &target)),
+        replay(rows, log, state, own_clock,
+               {options.standby, options.takeover_replay, options.background_replay,
+                [this] { return cpu_clock.read_ns(); }, options.prepare_promotion, options.on_promotion}),
+        installer(rows, log, state, replay, dispatcher) {
+    listener = &target;
+  }
+  void start_thread() {
+    threads = {node::start_task_thread(replay, "follower", {}, [this] { cpu_clock.bind_calling_thread(); }),
+               node::start_task_thread(dispatcher, "dispatch")};
+  }
+  void stop_thread() { threads = {}; }
+  std::optional<std::uint64_t> try_reset(LogPosition position) {
+    const auto log_id = installer.try_reset(position);
+    if (log_id && listener != nullptr) listener->handle_log_reset(position);
+    return log_id;
+  }
+  decltype(auto) get_status(auto&&... a) const { return state.get_status(a...); }
+  decltype(auto) get_identity(auto&&... a) const { return state.get_identity(a...); }
+  decltype(auto) is_following(auto&&... a) const { return state.is_following(a...); }
+  decltype(auto) is_writing(auto&&... a) const { return state.is_writing(a...); }
+  decltype(auto) get_applied_batch(auto&&... a) const { return state.get_applied_batch(a...); }
+  decltype(auto) read_rows(auto&&... a) const { return state.read_rows(a...); }
+  decltype(auto) write_rows(auto&&... a) { return state.write_rows(a...); }
+  decltype(auto) run_between_rounds(auto&&... a) { return state.run_between_steps(a...); }
+  decltype(auto) get_divergence_count(auto&&... a) const { return state.get_divergence_count(a...); }
+  decltype(auto) get_reset_count(auto&&... a) const { return state.get_reset_count(a...); }
+  decltype(auto) mark_missing(auto&&... a) { return state.mark_missing(a...); }
+  decltype(auto) get_promoted_position(auto&&... a) const { return state.get_position(a...); }
+  decltype(auto) request_promotion(auto&&... a) { return replay.request_promotion(a...); }
+  decltype(auto) demote(auto&&... a) { return replay.demote(a...); }
+  decltype(auto) get_replay_debt_bytes(auto&&... a) const { return replay.get_lag_bytes(a...); }
+  decltype(auto) compute_debt_ratio(auto&&... a) const { return replay.compute_lag_ratio(a...); }
+  decltype(auto) has_excessive_debt(auto&&... a) const { return replay.has_excessive_lag(a...); }
+  decltype(auto) get_progress(auto&&... a) const { return replay.get_progress(a...); }
+  decltype(auto) report_failed_update(auto&&... a) { return replay.report_failed_update(a...); }
+  decltype(auto) get_replayed_record_count(auto&&... a) const {
+    return replay.get_replayed_record_count(a...);
+  }
+  decltype(auto) set_committed_batch(auto&&... a) { return dispatcher.set_committed_batch(a...); }
+  decltype(auto) get_committed_batch(auto&&... a) const { return dispatcher.get_committed_batch(a...); }
+  decltype(auto) get_folded_batch(auto&&... a) const { return dispatcher.get_folded_batch(a...); }
+  decltype(auto) get_delivered_batch(auto&&... a) const { return dispatcher.get_delivered_batch(a...); }
+  decltype(auto) get_log_epoch(auto&&... a) const { return dispatcher.get_log_epoch(a...); }
+  decltype(auto) wake(auto&&... a) { return dispatcher.wake(a...); }
+  decltype(auto) adopt_state(auto&&... a) { return installer.adopt_state(a...); }
+  decltype(auto) update_state(auto&&... a) { return installer.update_state(a...); }
+  decltype(auto) get_held_snapshot(auto&&... a) { return installer.get_held_snapshot(a...); }
+  decltype(auto) report_failed_fetch(auto&&... a) { return installer.report_failed_fetch(a...); }
+  std::array<std::jthread, 2> threads;
 };
 
 }  // namespace ftnat::replica

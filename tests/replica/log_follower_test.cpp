@@ -23,7 +23,7 @@ class ColdFollowerTest : public testing::Test, private CommitListener {
     log_ = std::make_unique<log::BatchLog>(log_bytes);
     CommitListener& listener = *this;
     follower_ = std::make_unique<LogFollower>(state_, *log_, recovery::StatePosition{}, listener,
-                                              LogFollower::Options{.standby = config::Standby::kCold});
+                                              TransitionalOptions{.standby = config::Standby::kCold});
     follower_->start_thread();
   }
 

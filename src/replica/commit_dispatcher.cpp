@@ -1,0 +1,91 @@
+#include "replica/commit_dispatcher.h"
+
+#include "recovery/counter_folder.h"
+#include "replica/log_reading.h"
+
+namespace ftnat::replica {
+namespace {
+
+// Folding and delivery alternate at this size, so that a backlog of one hardly delays the other.
+constexpr std::size_t kStepBytes = std::size_t{512} << 10;
+
+}  // namespace
+
+CommitDispatcher::CommitDispatcher(nat::CounterTable& counters, log::BatchLog& log, const ReplicaState& state,
+                                   EventRecorder& recorder, const Clock& clock, StoreBatches store_batches)
+    : counters_(counters),
+      log_(log),
+      state_(state),
+      recorder_(recorder),
+      clock_(clock),
+      store_batches_(std::move(store_batches)),
+      folded_batch_(log.get_last_batch()),
+      delivered_batch_(log.get_last_batch()) {}
+
+MonotonicNs CommitDispatcher::step(MonotonicNs /*now_ns*/) {
+  std::unique_lock lock(mutex_);
+  const BatchIndex last_batch = log_.get_last_batch();
+  std::size_t size_bytes = deliver_batches(std::min(last_batch, get_committed_batch()));
+  size_bytes += fold_batches();
+  if (last_batch > log_.get_released_batch())
+    log_epoch_.set(log_.get_batch(last_batch).get_header().position.epoch);
+  // The rows contain every folded batch, so replay has finished with these too.
+  log_.release_batches(std::min(get_folded_batch(), get_delivered_batch()));
+  lock.unlock();
+  return clock_.get_monotonic_ns() + choose_poll_delay_ns(size_bytes, mutex_);
+}
+
+void CommitDispatcher::dispatch_to_end() {
+  fold_applied_batches();
+  const std::lock_guard guard(mutex_);
+  while (deliver_batches(log_.get_last_batch()) > 0) {
+  }
+}
+
+bool CommitDispatcher::try_reset_log(LogPosition position, const std::function<void()>& invalidate_rows) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return false;
+  committed_batch_ = 0;  // First, so that nobody takes it for a commit index of the new log.
+  invalidate_rows();
+  log_.reset(position);
+  folded_batch_ = delivered_batch_ = position.batch;
+  recorder_.skip_to(position);
+  return true;
+}
+
+void CommitDispatcher::fold_applied_batches() {
+  const std::lock_guard guard(mutex_);
+  while (fold_batches() > 0) {
+  }
+}
+
+void CommitDispatcher::skip_folding_to(BatchIndex cut) {
+  const std::lock_guard guard(mutex_);
+  FTNAT_ASSERT(cut >= folded_batch_ && cut <= log_.get_last_batch());
+  folded_batch_ = cut;
+}
+
+std::size_t CommitDispatcher::fold_batches() {
+  if (!state_.has_valid_rows()) return 0;
+  const auto [batches, size_bytes] =
+      read_batches(log_, folded_batch_, state_.get_applied_batch(), kStepBytes);
+  if (batches.empty()) return 0;
+  recovery::fold_counters(counters_, batches);
+  folded_batch_ = batches.back().get_header().position.batch;
+  return size_bytes;
+}
+
+std::size_t CommitDispatcher::deliver_batches(BatchIndex last_batch) {
+  // Until a fetch ends, the policy may be that of an earlier group. Replay may install the first policy after
+  // the delivery of its batch, so this does not depend on new batches.
+  if (state_.get_status() == group::StateStatus::kReady) recorder_.identify_group(/*is_from_disk=*/false);
+  const auto [batches, size_bytes] = read_batches(log_, delivered_batch_, last_batch, kStepBytes);
+  if (batches.empty()) return 0;
+  recorder_.set_primary(!state_.is_following());
+  for (const log::BatchView batch : batches) recorder_.record_batch(batch);
+  store_batches_(batches, state_.get_identity().log_id);
+  delivered_batch_ = batches.back().get_header().position.batch;
+  return size_bytes;
+}
+
+}  // namespace ftnat::replica

@@ -1,0 +1,68 @@
+// The task that passes a node's log to everything but replay, on the primary as on a replica.
+//
+// It folds (adds up) the traffic counts of the batches that the rows contain, delivers the committed batches
+// to the EventRecorder and the disk, and releases the batches that have had both. Delivery does not wait for
+// replay, and a takeover does not wait for this task.
+#pragma once
+
+#include "base/clock.h"
+#include "base/task.h"
+#include "replica/event_recorder.h"
+#include "replica/replica_state.h"
+
+namespace ftnat::replica {
+
+class CommitDispatcher final : public Task {
+ public:
+  // Queues the next committed batches for the disk. They are valid only during the call.
+  using StoreBatches = std::function<void(std::span<const log::BatchView> batches, std::uint64_t log_id)>;
+
+  // `counters` and `recorder` have had every batch up to the end of `log`.
+  CommitDispatcher(nat::CounterTable& counters, log::BatchLog& log, const ReplicaState& state,
+                   EventRecorder& recorder, const Clock& clock, StoreBatches store_batches);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+  // For a clean stop: treats the whole log as committed. A clean restart may commit its last batches without
+  // reading them again, and the audit trail must have them.
+  void dispatch_to_end();
+
+  // Only the link task calls it.
+  void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
+
+  // For SnapshotInstaller, which holds ReplicaState's step mutex.
+  // Calls invalidate_rows() and empties the log, so that it ends at `position`. Returns false, with no
+  // effect, during a step.
+  bool try_reset_log(LogPosition position, const std::function<void()>& invalidate_rows);
+  // Folds every batch that the rows contain.
+  void fold_applied_batches();
+  // A snapshot has supplied the counters up to `cut`.
+  void skip_folding_to(BatchIndex cut);
+
+  // Any thread calls the rest.
+  [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
+  [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
+  [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }
+  // The epoch of the log's last batch, as of the last step.
+  [[nodiscard]] Epoch get_log_epoch() const { return log_epoch_.get(); }
+
+ private:
+  // Each takes one step's share of the batches, and returns their size in bytes.
+  std::size_t fold_batches();
+  std::size_t deliver_batches(BatchIndex last_batch);
+
+  nat::CounterTable& counters_;
+  log::BatchLog& log_;
+  const ReplicaState& state_;
+  EventRecorder& recorder_ GUARDED_BY(mutex_);
+  const Clock& clock_;
+  const StoreBatches store_batches_;
+
+  StepMutex mutex_;
+  // Written under mutex_. Sequentially consistent: a reader also sees the effects of the batches.
+  std::atomic<BatchIndex> folded_batch_;
+  std::atomic<BatchIndex> delivered_batch_;
+  Relaxed<Epoch> log_epoch_;
+  alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch_{0};
+};
+
+}  // namespace ftnat::replica

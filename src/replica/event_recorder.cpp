@@ -1,0 +1,40 @@
+#include "replica/event_recorder.h"
+
+namespace ftnat::replica {
+
+EventRecorder::EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink,
+                             audit::IpfixExporter* ipfix_exporter, std::int64_t last_wall_time_ms)
+    : rows_(rows), audit_sink_(audit_sink), ipfix_exporter_(ipfix_exporter) {
+  last_wall_time_ms_.set(last_wall_time_ms);
+}
+
+void EventRecorder::record_batch(log::BatchView batch) {
+  const log::BatchHeader header = batch.get_header();
+  if (header.kind == log::BatchKind::kBarrier) last_barrier_batch_ = header.position.batch;
+  last_wall_time_ms_.set(header.wall_time_ms);
+  if (audit_sink_ == nullptr && ipfix_exporter_ == nullptr) return;
+  events_.clear();
+  nat::extract_events(batch, events_);
+  if (audit_sink_ != nullptr) audit_sink_->append(header, events_);
+  if (ipfix_exporter_ != nullptr) ipfix_exporter_->append(header.group_time_ms, events_);
+}
+
+void EventRecorder::skip_to(LogPosition position) {
+  last_barrier_batch_ = 0;
+  if (audit_sink_ != nullptr) audit_sink_->skip_to(position);
+}
+
+void EventRecorder::identify_group(bool is_from_disk) {
+  if (audit_sink_ == nullptr || audit_sink_->has_group()) return;
+  if (const auto policy = rows_.share_policy()) {
+    audit_sink_->set_group(
+        audit::describe_audit_group(policy->get_data().hash_key, policy->get_settings().static_mappings),
+        is_from_disk);
+  }
+}
+
+void EventRecorder::set_primary(bool is_primary) {
+  if (ipfix_exporter_ != nullptr) ipfix_exporter_->set_primary(is_primary);
+}
+
+}  // namespace ftnat::replica

@@ -1,0 +1,41 @@
+// Extracts the NAT events of each committed batch, and reports them to the audit trail and the IPFIX
+// exporter.
+#pragma once
+
+#include "audit/audit_sink.h"
+#include "audit/ipfix_exporter.h"
+#include "nat/state/state.h"
+
+namespace ftnat::replica {
+
+// One thread at a time calls the functions that are not const.
+class EventRecorder {
+ public:
+  // audit_sink and ipfix_exporter are null if disabled. get_last_wall_time_ms() starts at last_wall_time_ms.
+  EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink, audit::IpfixExporter* ipfix_exporter,
+                std::int64_t last_wall_time_ms = 0);
+
+  // `batch` is committed, and follows the last one or the position of skip_to().
+  void record_batch(log::BatchView batch);
+  // The next batch follows `position`.
+  void skip_to(LogPosition position);
+  // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy.
+  void identify_group(bool is_from_disk);
+  // Only the primary exports to the IPFIX collector.
+  void set_primary(bool is_primary);
+
+  // When the last recorded batch was sealed, or 0.
+  [[nodiscard]] std::int64_t get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
+  // The last barrier recorded since skip_to(), or 0.
+  [[nodiscard]] BatchIndex get_last_barrier_batch() const { return last_barrier_batch_; }
+
+ private:
+  const nat::NatState& rows_;
+  audit::AuditSink* const audit_sink_;
+  audit::IpfixExporter* const ipfix_exporter_;
+  std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
+  Relaxed<std::int64_t> last_wall_time_ms_;
+  std::atomic<BatchIndex> last_barrier_batch_{0};
+};
+
+}  // namespace ftnat::replica

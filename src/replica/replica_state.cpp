@@ -1,0 +1,106 @@
+#include "replica/replica_state.h"
+
+#include <spdlog/spdlog.h>
+
+namespace ftnat::replica {
+
+ReplicaState::ReplicaState(const log::BatchLog& log, recovery::StatePosition start, std::uint64_t log_id,
+                           RandomSource random)
+    : log_(log),
+      random_(std::move(random)),
+      position_(start),
+      position_batch_(start.position.batch),
+      log_id_(log_id),
+      slot_layout_id_(random_()) {}
+
+BatchIndex ReplicaState::get_applied_batch() const {
+  // Read before the role: after a demotion the log has batches that the rows lack.
+  const BatchIndex last_batch = log_.get_last_batch();
+  return is_writing() ? last_batch : position_batch_.load();
+}
+
+void ReplicaState::run_between_steps(
+    const std::function<void(std::optional<recovery::StatePosition>)>& function) {
+  const std::lock_guard guard(step_mutex_);
+  const bool has_position = is_following() && has_valid_rows_ && position_.position.batch > 0;
+  function(has_position ? std::optional(position_) : std::nullopt);
+}
+
+bool ReplicaState::read_rows(const StateIdentity& identity, const std::function<void()>& function) const {
+  if (identity != get_identity()) return false;  // Before the lock too, so that readers cannot starve a load.
+  const std::shared_lock lock(load_mutex_);
+  if (identity != get_identity() || !has_valid_rows_) return false;
+  function();
+  return true;
+}
+
+bool ReplicaState::write_rows(std::uint64_t log_id, const std::function<void()>& function) {
+  const std::lock_guard guard(load_mutex_);
+  if (log_id != log_id_) return false;
+  FTNAT_ASSERT(!has_valid_rows_);
+  function();
+  return true;
+}
+
+void ReplicaState::demote(std::optional<recovery::StatePosition> end) {
+  if (end) {
+    FTNAT_ASSERT(is_writing());
+    advance_to(*end);
+  }
+  role_ = Role::kFollowing;
+}
+
+void ReplicaState::advance_to(recovery::StatePosition position) {
+  FTNAT_ASSERT(position.position.batch >= position_.position.batch);
+  FTNAT_ASSERT(position.position.batch <= log_.get_last_batch());
+  set_position(position);
+}
+
+void ReplicaState::set_position(recovery::StatePosition position) {
+  position_ = position;
+  position_batch_ = position.position.batch;
+}
+
+bool ReplicaState::begin_promotion() {
+  Role role = role_;
+  return role == Role::kPromoting ||
+         (role == Role::kPromotionRequested && role_.compare_exchange_strong(role, Role::kPromoting));
+}
+
+bool ReplicaState::finish_promotion() {
+  FTNAT_ASSERT(has_valid_rows_);
+  Role expected = Role::kPromoting;
+  return role_.compare_exchange_strong(expected, Role::kWriting);
+}
+
+void ReplicaState::mark_ready() {
+  FTNAT_ASSERT(has_valid_rows_);
+  auto expected = group::StateStatus::kLoading;
+  status_.compare_exchange_strong(expected, group::StateStatus::kReady);
+}
+
+void ReplicaState::discard(std::string_view reason) {
+  spdlog::error("discarding the state: {}", reason);
+  divergence_count_.add();
+  has_valid_rows_ = false;
+  mark_missing();
+}
+
+void ReplicaState::reset(LogPosition position) {
+  FTNAT_ASSERT(is_following());
+  reset_count_.add();
+  has_valid_rows_ = false;
+  status_ = group::StateStatus::kLoading;
+  log_id_ = random_();
+  set_position({position});
+}
+
+void ReplicaState::adopt_rows(recovery::StatePosition position) {
+  const std::lock_guard guard(load_mutex_);
+  FTNAT_ASSERT(!has_valid_rows_);
+  slot_layout_id_ = random_();
+  advance_to(position);
+  has_valid_rows_ = true;
+}
+
+}  // namespace ftnat::replica

@@ -1,0 +1,109 @@
+// Says what a node's rows (its NatState) currently are, and who may read and write them.
+//
+// The rows are at a position of the log, or are invalid. Their writer depends on the role:
+//
+//   kFollowing --request_promotion()--> kPromotionRequested --begin_promotion()--> kPromoting
+//       ^          ReplayDriver and SnapshotInstaller write, under get_step_mutex()    |
+//       |                                                                      finish_promotion()
+//       +--demote(), from any role-- kWriting: the workers and LogWriter write <-------+
+//
+// Atomics are sequentially consistent unless they are Relaxed. Lock order: the step mutex, CommitDispatcher's
+// mutex, load_mutex_.
+#pragma once
+
+#include <shared_mutex>
+
+#include "base/errors.h"
+#include "base/hash.h"
+#include "group/state_host.h"
+#include "log/batch_log.h"
+#include "recovery/disk_store.h"
+#include "replica/step_mutex.h"
+
+namespace ftnat::replica {
+
+// Tells whether work that spans several locks still concerns the same rows.
+struct StateIdentity {
+  std::uint64_t log_id = 0;          // Changes when the log is reset.
+  std::uint64_t slot_layout_id = 0;  // Changes when the state is fetched after a reset.
+  bool operator==(const StateIdentity&) const = default;
+};
+
+class ReplicaState {
+ public:
+  // The rows are valid and at `start`, where `log` ends. log_id lasts until the first reset().
+  ReplicaState(const log::BatchLog& log, recovery::StatePosition start, std::uint64_t log_id,
+               RandomSource random);
+
+  // For any thread.
+  [[nodiscard]] group::StateStatus get_status() const { return status_; }
+  [[nodiscard]] StateIdentity get_identity() const { return {log_id_, slot_layout_id_}; }
+  [[nodiscard]] bool has_valid_rows() const { return has_valid_rows_; }
+  [[nodiscard]] bool is_following() const { return role_ == Role::kFollowing; }
+  [[nodiscard]] bool is_writing() const { return role_ == Role::kWriting; }
+  // The last batch of the log that the rows contain.
+  [[nodiscard]] BatchIndex get_applied_batch() const;
+  // How often discard() and reset() were called.
+  [[nodiscard]] std::uint64_t get_divergence_count() const { return divergence_count_.get(); }
+  [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_.get(); }
+  // Makes the group protocol fetch the state again.
+  void mark_missing() { status_ = group::StateStatus::kMissing; }
+
+  // Calls function(position) between two steps of replay. `position` is that of the rows on a replica that
+  // has applied a batch, and empty otherwise.
+  void run_between_steps(const std::function<void(std::optional<recovery::StatePosition>)>& function);
+  // Calls function() while no snapshot is being loaded. Returns false, without the call, if the rows are
+  // invalid or their identity is no longer `identity`.
+  bool read_rows(const StateIdentity& identity, const std::function<void()>& function) const;
+  // For loading a snapshot after reset(): calls function() with exclusive access to the rows. Returns false,
+  // without the call, if the log ID is no longer log_id.
+  bool write_rows(std::uint64_t log_id, const std::function<void()>& function);
+
+  // For the link task, through ReplayDriver.
+  void request_promotion() { role_ = Role::kPromotionRequested; }
+  // The rows are at `end`; or, if the workers have not written, where replay left them.
+  void demote(std::optional<recovery::StatePosition> end);
+
+  // The rest is for the holder of this mutex.
+  [[nodiscard]] StepMutex& get_step_mutex() { return step_mutex_; }
+  // While is_writing(), only the link task calls it, without the mutex, and gets the position of the
+  // promotion.
+  [[nodiscard]] recovery::StatePosition get_position() const { return position_; }
+  void advance_to(recovery::StatePosition position);
+  // Returns whether a promotion is requested or running.
+  bool begin_promotion();
+  // Gives the rows to the workers. Returns false if demote() was called since begin_promotion().
+  bool finish_promotion();
+  // Ends the status kLoading.
+  void mark_ready();
+  // Invalidates rows that are inconsistent with the log.
+  void discard(std::string_view reason);
+  // Invalidates the rows, for a log that now ends at `position`.
+  void reset(LogPosition position);
+  // Validates the rows that write_rows() has loaded.
+  void adopt_rows(recovery::StatePosition position);
+
+ private:
+  enum class Role : std::uint8_t { kFollowing, kPromotionRequested, kPromoting, kWriting };
+
+  void set_position(recovery::StatePosition position);
+
+  const log::BatchLog& log_;
+  const RandomSource random_;
+
+  StepMutex step_mutex_;
+  recovery::StatePosition position_ GUARDED_BY(step_mutex_);
+  std::atomic<BatchIndex> position_batch_;  // Of position_, for other threads.
+  Counter divergence_count_;
+  Counter reset_count_;
+  mutable std::shared_mutex load_mutex_;  // Exclusive while a snapshot is being loaded.
+
+  // The link task reads these in each step, and they rarely change.
+  alignas(kCacheLineBytes) std::atomic<Role> role_{Role::kFollowing};
+  std::atomic<group::StateStatus> status_{group::StateStatus::kReady};
+  std::atomic<bool> has_valid_rows_{true};
+  std::atomic<std::uint64_t> log_id_;
+  std::atomic<std::uint64_t> slot_layout_id_;
+};
+
+}  // namespace ftnat::replica

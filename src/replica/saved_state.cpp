@@ -1,0 +1,35 @@
+#include "replica/saved_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include "recovery/state_copy.h"
+
+namespace ftnat::replica {
+
+recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log,
+                                         EventRecorder& recorder, const recovery::ReplayOptions& options,
+                                         const std::function<bool()>& can_fetch_state) {
+  bool is_first_batch = true;
+  recovery::StatePosition loaded;
+  try {
+    loaded = store.load(rows, options, [&](LogPosition predecessor, log::BatchView batch) {
+      if (std::exchange(is_first_batch, false)) recorder.skip_to(predecessor);
+      recorder.identify_group(/*is_from_disk=*/true);
+      recorder.record_batch(batch);
+    });
+  } catch (const recovery::TableTooSmallError&) {
+    if (!can_fetch_state()) throw;
+    spdlog::warn("the saved connections exceed nat.max_connections; fetching the primary's state instead");
+  }
+  log.reset(loaded.position);
+  recorder.skip_to(loaded.position);
+  if (loaded.position.batch != 0) recorder.identify_group(/*is_from_disk=*/true);
+  if (const auto policy = rows.share_policy()) {
+    spdlog::info("loaded {} connections at batch {} of epoch {}", rows.slots.get_used_count(),
+                 loaded.position.batch, loaded.position.epoch);
+    rows.pool.prefault(*policy);
+  }
+  return loaded;
+}
+
+}  // namespace ftnat::replica
