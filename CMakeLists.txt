@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(ftnat VERSION 0.1.0 LANGUAGES C CXX)
+project(ftnat VERSION 0.2.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -42,9 +42,9 @@ set(FTNAT_LAYERS base packet log nat recovery group peer port config audit metri
 foreach(layer ${FTNAT_LAYERS})
   add_subdirectory(src/${layer})
 endforeach()
+add_subdirectory(src/cli)
 add_subdirectory(bench/traffic)
 add_subdirectory(bench)
-add_subdirectory(src/cli)
 
 include(cmake/install.cmake)
 

@@ -10,8 +10,9 @@ add_custom_command(
 add_custom_target(man_page DEPENDS ${man_page})
 add_dependencies(ftnat man_page)
 
-install(TARGETS ftnat)
+install(TARGETS ftnat ftnat-bench)
 install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME ftnat-bench.1.gz)
 install(FILES packaging/ftnat@.service DESTINATION lib/systemd/system)
 install(FILES packaging/ftnat.sysusers DESTINATION lib/sysusers.d RENAME ftnat.conf)
 install(FILES packaging/ftnat.toml packaging/alerts.yml DESTINATION ${data_directory})

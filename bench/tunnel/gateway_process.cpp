@@ -17,7 +17,8 @@ GatewayProcess::~GatewayProcess() {
 
 void GatewayProcess::start_process() {
   const std::scoped_lock lock(mutex_);
-  process_.emplace(std::vector<std::string>{get_executable_path(), "gateway", "--config", config_path_});
+  process_.emplace(
+      std::vector<std::string>{find_sibling_program("ftnat"), "gateway", "--config", config_path_});
 }
 
 void GatewayProcess::kill_process() {

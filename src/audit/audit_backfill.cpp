@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "audit/audit_retention.h"
-#include "base/clock.h"
 
 namespace ftnat::audit {
 namespace {
@@ -164,7 +163,8 @@ std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& option
   for (const GroupSummary& summary : request_files(options, {}, AuditCoverage({})).groups) {
     if (summary.id == options.group_id) continue;
     if (groups.empty()) groups = store.list_groups();
-    if (summary.end_ms < get_archive_horizon_ms(groups[0].coverage, options.retention_ms, get_wall_time_ms()))
+    if (summary.end_ms <
+        get_archive_horizon_ms(groups[0].coverage, options.retention_ms, options.now_wall_ms))
       continue;
     const auto local = std::ranges::find_if(groups, [&](const GroupFiles& group) {
       return group.id == summary.id || (summary.bootstrap_time != AuditTime() &&

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include "base/clock.h"
 #include "base/hash.h"
 
 namespace ftnat::audit {
@@ -30,7 +29,7 @@ std::optional<fs::path> AuditStore::find_directory(GroupId id) const {
   return std::nullopt;
 }
 
-void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files) {
+void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files, std::int64_t now_wall_ms) {
   fs::create_directories(directory_);
   std::optional<AuditGroup> label = read_group_label(directory_);
   if (label && label->id == group.id) {
@@ -39,13 +38,14 @@ void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files) {
   } else if (!label && owns_unlabeled_files) {
     write_group_label(directory_, group);
   } else {
-    replace_current_group(label, group);
+    replace_current_group(label, group, now_wall_ms);
   }
 }
 
 // After a crash at any step, each file is in a directory with its group's label. An archive may then have the
 // same label as the audit directory, and the backfill supplies the files that stayed in it.
-void AuditStore::replace_current_group(const std::optional<AuditGroup>& previous, const AuditGroup& group) {
+void AuditStore::replace_current_group(const std::optional<AuditGroup>& previous, const AuditGroup& group,
+                                       std::int64_t now_wall_ms) {
   const std::unique_lock lock(layout_mutex_);
   if (!list_audit_files(directory_).empty()) {
     const AuditGroup label = previous.value_or(AuditGroup{.id = generate_random_word()});
@@ -53,9 +53,8 @@ void AuditStore::replace_current_group(const std::optional<AuditGroup>& previous
     const std::vector<fs::path> directories = list_group_directories(directory_);
     const auto archive = std::find_if(directories.begin() + 1, directories.end(),
                                       [&](const fs::path& path) { return get_group_id(path) == label.id; });
-    move_audit_files(directory_, archive != directories.end()
-                                     ? *archive
-                                     : create_archive(directory_, label, get_wall_time_ms()));
+    move_audit_files(
+        directory_, archive != directories.end() ? *archive : create_archive(directory_, label, now_wall_ms));
   }
   const std::optional<fs::path> archive = find_directory(group.id);
   write_group_label(directory_, group);

@@ -24,8 +24,9 @@ class AuditStore {
   explicit AuditStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   // Makes `group` the current one: archives the files of another group, and takes those of `group` from their
-  // archive. Files without a label count as its own if owns_unlabeled_files. One thread calls it.
-  void select_group(AuditGroup group, bool owns_unlabeled_files);
+  // archive. Files without a label count as its own if owns_unlabeled_files. now_wall_ms names a new archive.
+  // One thread calls it.
+  void select_group(AuditGroup group, bool owns_unlabeled_files, std::int64_t now_wall_ms);
   // Stores the files, whose paths are unset, with the other files of their group.
   void add_files(GroupId id, std::vector<AuditFile> files);
 
@@ -37,7 +38,8 @@ class AuditStore {
  private:
   [[nodiscard]] std::optional<GroupId> get_group_id(const std::filesystem::path& directory) const;
   [[nodiscard]] std::optional<std::filesystem::path> find_directory(GroupId id) const;
-  void replace_current_group(const std::optional<AuditGroup>& previous, const AuditGroup& group);
+  void replace_current_group(const std::optional<AuditGroup>& previous, const AuditGroup& group,
+                             std::int64_t now_wall_ms);
 
   const std::filesystem::path directory_;
   std::shared_mutex layout_mutex_;  // Exclusive while files move between directories. Before cache_mutex_.

@@ -40,7 +40,7 @@ bool try_operation(std::string_view description, Function function) {
 AuditTrail::AuditTrail(AuditOptions options)
     : options_(std::move(options)),
       serving_semaphore_(kMaxServedChannelCount),
-      start_wall_ms_(get_wall_time_ms()) {
+      start_wall_ms_(options_.clock->get_wall_time_ms()) {
   writer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
   maintenance_thread_ =
       std::jthread([this](const std::stop_token& stop_token) { run_maintenance(stop_token); });
@@ -93,7 +93,8 @@ void AuditTrail::add_static_ports(std::span<const nat::NatEvent> events) {
 // Whether a node without peers can confirm that the wall time since the previous batch has passed: either it
 // waited that long, or it started since then and its own clock agrees with the batch.
 bool AuditTrail::is_after_downtime(const AuditTime& time) const {
-  if (last_wall_ms_ < start_wall_ms_) return std::abs(time.wall_ms - get_wall_time_ms()) < kClockToleranceMs;
+  if (last_wall_ms_ < start_wall_ms_)
+    return std::abs(time.wall_ms - options_.clock->get_wall_time_ms()) < kClockToleranceMs;
   return time.wall_ms - last_wall_ms_ <
          (get_monotonic_ns() - last_append_ns_) / 1'000'000 + kClockToleranceMs;
 }
@@ -215,7 +216,7 @@ void AuditTrail::select_group(const GroupPointer& group) {
   const bool is_owner = owner_id_ == group->id;
   lock.unlock();
   if (!is_owner) close_journal();
-  store_.select_group(*group, is_owner);
+  store_.select_group(*group, is_owner, options_.clock->get_wall_time_ms());
   selected_group_ = group;
   lock.lock();
   owner_id_ = group->id;
@@ -230,7 +231,8 @@ void AuditTrail::write_block(const AuditBlock& block) {
     close_journal();
   }
   if (!journal_.is_open()) {
-    store_.select_group(*selected_group_, true);  // Restores the label if the directory was lost.
+    // Restores the label if the directory was lost.
+    store_.select_group(*selected_group_, true, options_.clock->get_wall_time_ms());
     const std::filesystem::path path = make_audit_path(options_.directory, span);
     {
       const std::scoped_lock lock(mutex_);
@@ -285,6 +287,7 @@ void AuditTrail::run_maintenance(const std::stop_token& stop_token) {
         is_complete = backfill_from_peers({.group_id = *group_id,
                                            .limit = limit,
                                            .retention_ms = options_.retention_ms,
+                                           .now_wall_ms = options_.clock->get_wall_time_ms(),
                                            .stop_token = stop_token});
       });
     }
@@ -309,7 +312,7 @@ void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups, std::size
         try_operation("checking a file", [&] { repair_audit_file(file.path); });
     }
   }
-  apply_audit_retention(groups, options_.retention_ms, get_wall_time_ms());
+  apply_audit_retention(groups, options_.retention_ms, options_.clock->get_wall_time_ms());
 }
 
 // Asks the peers even without a gap: after `ftnat recover` they may hold batches that the log has lost.

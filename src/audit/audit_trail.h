@@ -7,6 +7,7 @@
 #include <semaphore>
 
 #include "audit/audit_backfill.h"
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/threads.h"
 #include "log/batch.h"
@@ -19,6 +20,7 @@ struct AuditOptions {
   // The other nodes. open_channel throws std::runtime_error if the peer is unreachable.
   std::vector<NodeIndex> peers;
   std::function<std::unique_ptr<group::BulkChannel>(NodeIndex)> open_channel;
+  const Clock* clock = &kSystemClock;  // For the wall time.
   std::size_t max_queued_record_count = std::size_t{1} << 22;
   std::size_t rotation_record_count = std::size_t{1} << 21;
   std::uint32_t flush_interval_ms = 200;

@@ -116,4 +116,13 @@ int ChildProcess::stop(std::uint32_t timeout_ms) {
 
 std::filesystem::path get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
+std::filesystem::path find_sibling_program(const std::string& name) {
+  std::filesystem::path path = get_executable_path().replace_filename(name);
+  if (!std::filesystem::exists(path)) {
+    throw std::runtime_error("this command needs " + path.string() +
+                             ", which does not exist; install ftnat and ftnat-bench in the same directory");
+  }
+  return path;
+}
+
 }  // namespace ftnat

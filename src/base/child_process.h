@@ -39,5 +39,7 @@ class ChildProcess {
 
 // The path of the running program.
 std::filesystem::path get_executable_path();
+// The program `name` in the running program's directory. Throws std::runtime_error if it is not there.
+std::filesystem::path find_sibling_program(const std::string& name);
 
 }  // namespace ftnat

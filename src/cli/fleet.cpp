@@ -6,7 +6,6 @@
 #include "base/errors.h"
 #include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
-#include "bench/fleet/fleet_report.h"
 #include "cli/operator_options.h"
 #include "fleet/agent.h"
 #include "fleet/fleet_file.h"
@@ -27,9 +26,6 @@ struct FleetArguments {
   bool is_json = false;
   bool is_forced = false;
   std::uint32_t wait_s = 0;
-  std::vector<std::filesystem::path> part_paths;
-  std::filesystem::path report_path;
-  std::optional<double> max_outage_ms;
 };
 
 json read_fleet_status(fleet::FleetStore& store) {
@@ -134,16 +130,6 @@ void run_shard_gateway(const fleet::Fleet& fleet, const FleetArguments& argument
       fleet::ShardGateway(fleet, arguments.shard, gateway::create_gateway_port).get_gateway());
 }
 
-void merge_reports(const fleet::Fleet& fleet, const FleetArguments& arguments) {
-  std::vector<bench::Report> parts;
-  std::ranges::transform(arguments.part_paths, std::back_inserter(parts), bench::load_fleet_report);
-  std::vector<std::string> shards;
-  for (const auto& [name, shard] : fleet.shards) shards.push_back(name);
-  const bench::Report report = bench::merge_fleet_reports(parts, shards, arguments.max_outage_ms);
-  bench::write_fleet_report(report, arguments.report_path);
-  if (report["passed"] != true) throw CLI::RuntimeError(1);
-}
-
 void add_fleet_command(CLI::App& app) {
   CLI::App& parent =
       *app.add_subcommand("fleet", "Run many groups on shared machines")->require_subcommand(1);
@@ -182,10 +168,6 @@ void add_fleet_command(CLI::App& app) {
   add_command("undrain", "Allow members on a drained machine again", undrain_machine)
       ->add_option("machine", arguments->machine, "The machine's name")
       ->required();
-  CLI::App* merge = add_command("merge-reports", "Merge the reports of `ftnat bench --fleet`", merge_reports);
-  merge->add_option("REPORT", arguments->part_paths, "One report from each generator")->required();
-  merge->add_option("--report", arguments->report_path, "Writes the merged report as JSON");
-  merge->add_option("--max-outage-ms", arguments->max_outage_ms, "Fails on a longer outage");
 }
 
 const CommandRegistration kRegistration(add_fleet_command);

@@ -61,12 +61,12 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       node_config_(config_.nodes[self]),
       directory_lock_(lock_directory(node_config_.data_directory)),
       network_(std::make_unique<peer::ClockExchange>(
-          apply_wrapper(create_peer_network(config_, self), options.wrap_network), self)),
+          apply_wrapper(create_peer_network(config_, self), options.wrap_network), self, *options.clock)),
       port_(apply_wrapper(create_traffic_port(config_, self), options.wrap_port)),
       state_(config_.layout, config_.datapath.worker_count + 1),
       log_(config::get_log_bytes(config_)),
       sequencer_(config_.datapath.worker_count + 1, config::get_stream_bytes(config_)),
-      audit_trail_(create_audit_trail()),
+      audit_trail_(create_audit_trail(*options.clock)),
       files_(open_state_directory()),
       initial_policy_(prepare_memory()),
       disk_store_(*files_),
@@ -105,12 +105,13 @@ std::shared_ptr<nat::Policy> Node::prepare_memory() {
   return policy;
 }
 
-std::unique_ptr<audit::AuditTrail> Node::create_audit_trail() {
+std::unique_ptr<audit::AuditTrail> Node::create_audit_trail(const Clock& clock) {
   if (!config_.telemetry.is_audit_enabled) return nullptr;
   audit::AuditOptions options{
       .directory = node_config_.data_directory / audit::kAuditDirectoryName,
       .retention_ms = static_cast<std::int64_t>(config_.telemetry.audit_retention_days * 86'400'000),
-      .open_channel = [this](NodeIndex peer) { return network_->open_bulk_channel(peer); }};
+      .open_channel = [this](NodeIndex peer) { return network_->open_bulk_channel(peer); },
+      .clock = &clock};
   if (config_.replication.enabled) options.peers = {(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize};
   return std::make_unique<audit::AuditTrail>(std::move(options));
 }

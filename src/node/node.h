@@ -72,7 +72,7 @@ class Node final : private replica::CommitListener {
   void audit_batch(log::BatchView batch);
   void identify_audit_group(bool is_from_disk);
   std::shared_ptr<nat::Policy> prepare_memory();
-  std::unique_ptr<audit::AuditTrail> create_audit_trail();
+  std::unique_ptr<audit::AuditTrail> create_audit_trail(const Clock& clock);
   std::unique_ptr<recovery::FileSystem> open_state_directory();
   recovery::StatePosition load_state();
   group::MemberOptions create_member_options(bool bootstrap);

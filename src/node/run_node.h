@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.h"
 #include "config/config.h"
 #include "group/peer_network.h"
 #include "port/traffic_port.h"
@@ -7,7 +8,8 @@
 namespace ftnat::node {
 
 struct NodeOptions {
-  bool bootstrap = false;  // Starts a new group if all three nodes are empty.
+  bool bootstrap = false;              // Starts a new group if all three nodes are empty.
+  const Clock* clock = &kSystemClock;  // The only source of wall time. It outlives the node.
   // Decorators, for fault injection.
   std::function<std::unique_ptr<group::PeerNetwork>(std::unique_ptr<group::PeerNetwork>)> wrap_network;
   std::function<port::TrafficPort(port::TrafficPort)> wrap_port;

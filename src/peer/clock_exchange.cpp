@@ -1,7 +1,5 @@
 #include "peer/clock_exchange.h"
 
-#include "base/clock.h"
-
 namespace ftnat::peer {
 namespace {
 
@@ -21,7 +19,7 @@ struct ClockDatagram {
 }  // namespace
 
 VotedTime ClockExchange::get_time(MonotonicNs now_ns) const {
-  return vote_.get_time(now_ns, get_wall_time_ms());
+  return vote_.get_time(now_ns, clock_.get_wall_time_ms());
 }
 
 bool ClockExchange::poll(group::PeerListener& listener, std::uint32_t timeout_us) {
@@ -30,7 +28,7 @@ bool ClockExchange::poll(group::PeerListener& listener, std::uint32_t timeout_us
 }
 
 void ClockExchange::handle_datagram(NodeIndex peer, Bytes payload) {
-  const MonotonicNs now_ns = get_monotonic_ns();
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
   const bool is_clock_datagram = handle_clock_datagram(peer, payload, now_ns);
   if (now_ns >= next_request_ns_[peer]) {
     next_request_ns_[peer] = now_ns + kRetryIntervalNs;
@@ -44,7 +42,7 @@ bool ClockExchange::handle_clock_datagram(NodeIndex peer, Bytes payload, Monoton
   auto datagram = load_unaligned<ClockDatagram>(payload.data());
   if (datagram.magic == kRequestMagic) {
     datagram.magic = kReplyMagic;
-    datagram.wall_ms = get_wall_time_ms();
+    datagram.wall_ms = clock_.get_wall_time_ms();
     network_->send_datagram(peer, get_object_bytes(datagram));
     return true;
   }
@@ -52,8 +50,8 @@ bool ClockExchange::handle_clock_datagram(NodeIndex peer, Bytes payload, Monoton
   if (datagram.nonce == nonce_ && datagram.request_ns >= 0 && datagram.request_ns <= now_ns &&
       datagram.wall_ms > -kMaxWallMs && datagram.wall_ms < kMaxWallMs) {
     vote_.add_sample(peer, datagram.request_ns, now_ns, datagram.wall_ms);
-    const std::int64_t own_wall_ms = get_wall_time_ms();
-    own_offset_ms_.set(own_wall_ms - vote_.get_time(get_monotonic_ns(), own_wall_ms).wall_ms);
+    const std::int64_t own_wall_ms = clock_.get_wall_time_ms();
+    own_offset_ms_.set(own_wall_ms - vote_.get_time(clock_.get_monotonic_ns(), own_wall_ms).wall_ms);
     next_request_ns_[peer] = std::max(next_request_ns_[peer], datagram.request_ns + kSampleIntervalNs);
   }
   return true;

@@ -2,6 +2,7 @@
 // reach the group protocol. A datagram from a peer triggers each request, so it needs no timer.
 #pragma once
 
+#include "base/clock.h"
 #include "base/hash.h"
 #include "base/threads.h"
 #include "group/peer_network.h"
@@ -11,8 +12,10 @@ namespace ftnat::peer {
 
 class ClockExchange final : public group::PeerNetwork, private group::PeerListener {
  public:
-  ClockExchange(std::unique_ptr<group::PeerNetwork> network, NodeIndex self)
-      : network_(std::move(network)), vote_(self) {}
+  // `nonce` differs for each run of the node.
+  ClockExchange(std::unique_ptr<group::PeerNetwork> network, NodeIndex self,
+                const Clock& clock = kSystemClock, std::uint64_t nonce = generate_random_word())
+      : network_(std::move(network)), clock_(clock), nonce_(nonce), vote_(self) {}
 
   // Only the link thread calls it.
   [[nodiscard]] VotedTime get_time(MonotonicNs now_ns) const;
@@ -49,7 +52,8 @@ class ClockExchange final : public group::PeerNetwork, private group::PeerListen
   bool handle_clock_datagram(NodeIndex peer, Bytes payload, MonotonicNs now_ns);
 
   const std::unique_ptr<group::PeerNetwork> network_;
-  const std::uint64_t nonce_ = generate_random_word();
+  const Clock& clock_;
+  const std::uint64_t nonce_;
   // Owned by the link thread.
   ClockVote vote_;
   Relaxed<std::int64_t> own_offset_ms_;

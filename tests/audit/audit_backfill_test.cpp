@@ -88,7 +88,7 @@ TEST_F(AuditBackfill, LongTrailIsCopiedInSeveralReplies) {
   constexpr std::size_t kFileRecordCount = std::size_t{1} << 21;
   add_batch();
   AuditStore store(make_options("peer").directory);
-  store.select_group(group_, false);
+  store.select_group(group_, false, get_wall_time_ms());
   for (BatchIndex batch = 1; batch <= 3; ++batch) {
     store.add_files(group_.id, {{.spans = {{{1, batch - 1}, {1, batch}}},
                                  .records = std::vector<AuditRecord>(kFileRecordCount, {batch, {}})}});

@@ -31,7 +31,7 @@ class SimulatedGroup {
   void expire_random_part(const std::filesystem::path& directory) {
     directory_ = directory;
     AuditStore store(directory);
-    store.select_group({}, false);
+    store.select_group({}, false, get_wall_time_ms());
     std::erase_if(files_, [](const AuditFile& file) { return file.spans.empty(); });
     store.add_files({}, files_);
     const std::int64_t retention_ms = draw(group_time_ms_);

@@ -114,10 +114,11 @@ class AuditTest : public testing::Test {
   std::size_t backfill(const std::string& node, const std::string& peer,
                        std::int64_t retention_ms = 10'000 * kDayMs) {
     audit::AuditStore store(make_options(node).directory);
-    store.select_group(group_, false);
+    store.select_group(group_, false, get_wall_time_ms());
     const auto peer_store = std::make_shared<audit::AuditStore>(make_options(peer).directory);
     const audit::BackfillOptions options{[&] { return std::make_unique<DirectoryChannel>(peer_store); },
-                                         group_.id, log_.back().header.position, retention_ms};
+                                         group_.id, log_.back().header.position, retention_ms,
+                                         get_wall_time_ms()};
     const std::size_t file_count = audit::copy_current_group(store, options);
     return file_count + audit::copy_earlier_groups(store, options);
   }

@@ -6,6 +6,7 @@ target_compile_definitions(operations_tests PRIVATE FTNAT_PROGRAM="$<TARGET_FILE
 target_sources(operations_tests PRIVATE running_group.cpp)
 
 add_executable(skewed_node skewed_node.cpp)
+target_include_directories(skewed_node PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(skewed_node PRIVATE ftnat_node)
 add_dependencies(operations_tests skewed_node)
 target_compile_definitions(operations_tests PRIVATE FTNAT_SKEWED_NODE="$<TARGET_FILE:skewed_node>")

@@ -2,7 +2,7 @@
 find_program(PYTEST pytest-3 REQUIRED)
 
 add_executable(ftnat_mutant mutant.cpp)
-target_link_libraries(ftnat_mutant PRIVATE ftnat_cli)
+target_link_libraries(ftnat_mutant PRIVATE ftnat_bench_cli)
 # Routes calls of the function with this mangled name to mutant.cpp.
 function(wrap_in_mutant macro symbol)
   target_compile_definitions(ftnat_mutant PRIVATE ${macro}="${symbol}")

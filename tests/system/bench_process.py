@@ -37,19 +37,22 @@ def list_speed_checks(report):
 
 
 class BenchRun:
-    """A context manager for one run. `workload` is a Path, or the text of a workload file."""
+    """A context manager for one run. `workload` is a Path, or the text of a workload file.
 
-    def __init__(self, workload, *options, program=FTNAT, environment=None, scale=SMALL_SCALE):
+    `program` is another build of ftnat-bench, to run instead of `ftnat bench`.
+    """
+
+    def __init__(self, workload, *options, program=None, environment=None, scale=SMALL_SCALE):
         self._temporary_directory = tempfile.TemporaryDirectory(prefix="ftnat-test-")
         self.directory = Path(self._temporary_directory.name)
         self.config_path = self.directory / "group/ftnat.toml"
         if isinstance(workload, str):
             (self.directory / "workload.toml").write_text(workload)
             workload = self.directory / "workload.toml"
+        command = [program] if program else [FTNAT, "bench"]
         with open(self.directory / "output", "w") as output:
             self.process = subprocess.Popen(
-                [program, "bench", workload, *scale, "--directory", "group", "--report", "report.json",
-                 *options],
+                [*command, workload, *scale, "--directory", "group", "--report", "report.json", *options],
                 cwd=self.directory, stdout=output, stderr=output, env={**os.environ, **(environment or {})})
 
     def __enter__(self):

@@ -1,0 +1,53 @@
+#include "cli/command_line.h"
+
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+
+namespace ftnat::cli {
+namespace {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kInputErrorExitCode = 2;
+
+// CLI11 reports an unknown subcommand as a missing one, and lists none.
+std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
+  const CLI::App* command = app;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(app, error);
+  const std::vector<std::string> unknown_arguments = app->remaining(true);
+  if (unknown_arguments.empty()) return app->help();
+  return fmt::format("ftnat: \"{}\" is not a subcommand\n\n{}", unknown_arguments.front(), app->help());
+}
+
+// The command has ended, so this may wait for a blocked standard error. Returns exit_code.
+int report_error(const std::exception& error, int exit_code) {
+  spdlog::default_logger_raw()->flush();
+  fmt::print(stderr, "ftnat: {}\n", error.what());
+  return exit_code;
+}
+
+}  // namespace
+
+int run_command_line(const std::function<void(CLI::App&)>& define_command, int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("ftnat"));
+  CLI::App app;
+  app.failure_message(format_usage_error);
+  define_command(app);
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kInputErrorExitCode;
+  } catch (const InputError& error) {
+    return report_error(error, kInputErrorExitCode);
+  } catch (const std::exception& error) {
+    return report_error(error, kFailureExitCode);
+  }
+}
+
+}  // namespace ftnat::cli
