@@ -2,12 +2,19 @@
 // memory. No function waits for the disk.
 #pragma once
 
-#include "audit/audit_trail.h"
+#include "audit/audit_group.h"
 #include "base/threads.h"
 #include "log/batch.h"
 #include "nat/events.h"
 
 namespace ftnat::audit {
+
+struct AuditStatistics {
+  Counter written_record_count;
+  Counter dropped_record_count;  // The queue was full.
+  Counter write_error_count;
+  Counter gap_count;
+};
 
 class AuditSink {
  public:

@@ -132,11 +132,21 @@ bool AuditTrail::lacks_records() const {
          (start_ns != 0 && (get_monotonic_ns() - start_ns) / 1'000'000 > options_.write_timeout_ms);
 }
 
-bool AuditTrail::flush() {
-  std::unique_lock lock(mutex_);
-  const std::uint64_t flush_count = ++requested_flush_count_;
+std::uint64_t AuditTrail::request_flush() {
+  const std::lock_guard guard(mutex_);
   wakeup_.notify_all();
-  return wakeup_.wait_for(lock, kFlushTimeout, [&] { return completed_flush_count_ >= flush_count; });
+  return ++requested_flush_count_;
+}
+
+bool AuditTrail::is_flushed(std::uint64_t ticket) const {
+  const std::lock_guard guard(mutex_);
+  return completed_flush_count_ >= ticket;
+}
+
+bool AuditTrail::flush() {
+  const std::uint64_t ticket = request_flush();
+  std::unique_lock lock(mutex_);
+  return wakeup_.wait_for(lock, kFlushTimeout, [&] { return completed_flush_count_ >= ticket; });
 }
 
 void AuditTrail::serve_backfill(group::BulkChannel& channel, Bytes request) {

@@ -8,9 +8,8 @@
 
 #include "audit/audit_backfill.h"
 #include "base/clock.h"
+#include "audit/audit_sink.h"
 #include "base/file_descriptor.h"
-#include "base/threads.h"
-#include "log/batch.h"
 
 namespace ftnat::audit {
 
@@ -29,40 +28,26 @@ struct AuditOptions {
   std::uint32_t maintenance_interval_ms = 60'000;  // Of backfill, retention and verification, without a gap.
 };
 
-struct AuditStatistics {
-  Counter written_record_count;
-  Counter dropped_record_count;  // The queue was full.
-  Counter write_error_count;
-  Counter gap_count;
-};
-
-class AuditTrail {
+class AuditTrail final : public AuditSink {
  public:
   // Starts two threads, which inherit the caller's CPU affinity.
   explicit AuditTrail(AuditOptions options);
   // Writes what is queued.
-  ~AuditTrail();
+  ~AuditTrail() override;
 
-  // One thread at a time calls these four. They never wait for the disk.
-  // Reports the next committed batch. Batches without events may be left out, though the trail then ends
-  // earlier. Batches that were reported before, by this process or an earlier one, do no harm.
-  void append(const log::BatchHeader& header, std::span<const nat::NatEvent> events);
-  // The next batch follows `position`, as after loading a snapshot. It may be behind the last batch reported,
-  // or belong to another group. Discards the batches that still wait for set_group().
-  void skip_to(LogPosition position);
-  // Names the group of the batches since skip_to(), which stay in memory until then. If is_from_disk, the
-  // group is that of the node's stored state, and so of any audit files without a label.
-  void set_group(AuditGroup group, bool is_from_disk);
-  [[nodiscard]] bool has_group() const { return group_ != nullptr; }
+  void append(const log::BatchHeader& header, std::span<const nat::NatEvent> events) override;
+  void skip_to(LogPosition position) override;
+  void set_group(AuditGroup group, bool is_from_disk) override;
+  [[nodiscard]] bool has_group() const override { return group_ != nullptr; }
+  std::uint64_t request_flush() override;
+  [[nodiscard]] bool is_flushed(std::uint64_t ticket) const override;
+  [[nodiscard]] bool lacks_records() const override;
+  [[nodiscard]] const AuditStatistics& get_statistics() const override { return statistics_; }
 
   // Any thread. Waits up to 500 ms, and returns whether the batches that append() has queued are durable.
   bool flush();
   // Any thread. `request` is the channel's first message, which starts with kAuditChannelTag.
   void serve_backfill(group::BulkChannel& channel, Bytes request);
-  // Whether the disk fails or hangs, or the peers may have records that were skipped or dropped here. False
-  // for a gap that they share.
-  [[nodiscard]] bool lacks_records() const;
-  [[nodiscard]] const AuditStatistics& get_statistics() const { return statistics_; }
 
  private:
   using GroupPointer = std::shared_ptr<const AuditGroup>;
@@ -94,7 +79,7 @@ class AuditTrail {
   std::int64_t last_wall_ms_ = 0;
   MonotonicNs last_append_ns_ = 0;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable_any wakeup_;
   GroupPointer group_;                  // Only the caller of append() writes it.
   std::optional<GroupId> owner_id_;     // The group to which the files in the audit directory belong.
