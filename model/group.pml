@@ -31,8 +31,8 @@
 #define HAS_LEASES 1
 #endif
 
-mtype = { none, win_without_vote, vote_for_older_log, vote_during_grant, store_after_promise,
-          take_epoch_before_cut, emit_before_epoch_commit, admit_with_one_peer, forget_promise,
+mtype = { none, win_without_vote, vote_for_older_log, vote_during_grant, store_after_vote,
+          take_epoch_before_cut, emit_before_epoch_commit, admit_with_one_peer, forget_adopted_epoch,
           vote_before_catch_up, vote_right_after_restart, accept_old_incarnation, reuse_candidate_epoch,
           accept_any_witness, trust_stale_disk,
           reachability };  /* Not a mutant: shows that a restarted node can take over at all. */
@@ -41,7 +41,7 @@ mtype = { none, win_without_vote, vote_for_older_log, vote_during_grant, store_a
 #endif
 #define RULE(name) (MUTANT != name)
 
-#define ASKING 0
+#define QUERYING_PEERS 0
 #define JOINING 1
 #define VOTER 2
 
@@ -53,11 +53,11 @@ mtype = { none, win_without_vote, vote_for_older_log, vote_during_grant, store_a
 #define PREVIOUS(node) (((node) + 2) % 3)
 
 /* Each node's memory. */
-byte standing[3] = VOTER;
-byte promised[3] = 1;
+byte admission_state[3] = VOTER;
+byte adopted[3] = 1;      /* The adopted epoch. */
 short log[3] = 1;
 bool is_primary[3];
-byte candidate_epoch[3];  /* Not 0: it stands, and a vote from voter[] is on its way. */
+byte candidate_epoch[3];  /* Not 0: it is a candidate, and a vote from voter[] is on its way. */
 byte voter[3];
 byte last_candidate_epoch[3];
 byte granted_epoch[3];    /* 0: its last grant has ended. */
@@ -78,25 +78,25 @@ byte restart_count;
 byte disk_witness = 3;  /* Not 3: it waits for this peer's answer. */
 bool is_disk_stale;
 byte first_witness;     /* The disk of its first stop. */
-byte first_promised;
+byte first_adopted;
 short first_log;
 byte informed_peers;    /* Those that know of a run after that stop. */
 
-#define HAS_LEASE(node) ((leases[NEXT(node)] | leases[PREVIOUS(node)]) & (1 << promised[node]))
+#define HAS_LEASE(node) ((leases[NEXT(node)] | leases[PREVIOUS(node)]) & (1 << adopted[node]))
 #define MAY_EMIT(node) \
   (is_primary[node] && HAS_LEASE(node) && \
-   ((committed & FIRST_BATCH(promised[node])) || !RULE(emit_before_epoch_commit)))
+   ((committed & FIRST_BATCH(adopted[node])) || !RULE(emit_before_epoch_commit)))
 #define MAY_VOTE(node) \
-  (standing[node] == VOTER && !is_primary[node] && (!granted_epoch[node] || !RULE(vote_during_grant)) && \
+  (admission_state[node] == VOTER && !is_primary[node] && (!granted_epoch[node] || !RULE(vote_during_grant)) && \
    (!is_waiting[node] || !RULE(vote_right_after_restart)))
 #define IS_FOLLOWING(node) \
-  (standing[node] != ASKING && OWNER(promised[node]) != node && epoch_log[promised[node]])
+  (admission_state[node] != QUERYING_PEERS && OWNER(adopted[node]) != node && epoch_log[adopted[node]])
 #define VOTE_LOG(node) \
-  (!RULE(take_epoch_before_cut) && epoch_log[promised[node]] -> log[node] | FIRST_BATCH(promised[node]) \
+  (!RULE(take_epoch_before_cut) && epoch_log[adopted[node]] -> log[node] | FIRST_BATCH(adopted[node]) \
                                                               : log[node])
-/* The first epoch that `node` owns above both promises and its last candidacy. */
+/* The first epoch that `node` owns above both adopted epochs and its last candidacy. */
 #define HIGHER(left, right) (left > right -> left : right)
-#define HIGHEST_EPOCH(node, peer) HIGHER(HIGHER(promised[node], promised[peer]), last_candidate_epoch[node])
+#define HIGHEST_EPOCH(node, peer) HIGHER(HIGHER(adopted[node], adopted[peer]), last_candidate_epoch[node])
 #define NEXT_EPOCH(node, peer) \
   (HIGHEST_EPOCH(node, peer) + 1 + (node + 2 - HIGHEST_EPOCH(node, peer) % 3) % 3)
 
@@ -108,23 +108,23 @@ byte informed_peers;    /* Those that know of a run after that stop. */
   if :: RULE(reuse_candidate_epoch) && !is_primary[node] -> END_CLAIM(node, candidate_epoch[node]) \
      :: else fi; \
   candidate_epoch[node] = 0; voter[node] = 0
-#define CLAIMS(node, epoch) (candidate_epoch[node] == epoch || (is_primary[node] && promised[node] == epoch))
+#define CLAIMS(node, epoch) (candidate_epoch[node] == epoch || (is_primary[node] && adopted[node] == epoch))
 
-#define PROMISE_EPOCH(epoch) \
-  promised[self] = epoch; catch_up_log[self] = 0; END_CANDIDACY(self); \
-  last_candidate_epoch[self] = (last_candidate_epoch[self] > promised[self] -> last_candidate_epoch[self] : 0)
+#define ADOPT_EPOCH(epoch) \
+  adopted[self] = epoch; catch_up_log[self] = 0; END_CANDIDACY(self); \
+  last_candidate_epoch[self] = (last_candidate_epoch[self] > adopted[self] -> last_candidate_epoch[self] : 0)
 
 inline grant_lease() {
-  granted_epoch[self] = HAS_LEASES * promised[self];
+  granted_epoch[self] = HAS_LEASES * adopted[self];
   leases[self] = leases[self] |
-                 ((HAS_LEASES && CLAIMS(OWNER(promised[self]), promised[self])) << promised[self])
+                 ((HAS_LEASES && CLAIMS(OWNER(adopted[self]), adopted[self])) << adopted[self])
 }
 
-#define START_EPOCH(epoch) is_primary[self] = true; PROMISE_EPOCH(epoch); append_first_batch()
+#define START_EPOCH(epoch) is_primary[self] = true; ADOPT_EPOCH(epoch); append_first_batch()
 
 inline append_first_batch() {
-  log[self] = log[self] | FIRST_BATCH(promised[self]);
-  epoch_log[promised[self]] = log[self]
+  log[self] = log[self] | FIRST_BATCH(adopted[self]);
+  epoch_log[adopted[self]] = log[self]
 }
 
 /* An Ack counts at once, even if its primary is gone: an earlier commit can only break more. */
@@ -135,18 +135,18 @@ inline store_batches(epoch) {
   :: else -> log[self] = epoch_log[epoch]  /* A snapshot. Until then the node votes by its old log. */
   fi;
   if
-  :: standing[self] == VOTER && log[self] >= FIRST_BATCH(epoch) ->
+  :: admission_state[self] == VOTER && log[self] >= FIRST_BATCH(epoch) ->
      assert(CONTAINS(log[self], committed) || CONTAINS(committed, log[self]));  /* P2: one chain. */
      committed = committed | log[self]
   :: else
   fi
 }
 
-/* The peer accepts this incarnation, refuses what the last one sent, and answers with its promise. */
+/* The peer accepts this incarnation, refuses what the last one sent, and answers with its adopted epoch. */
 inline receive_answer(peer) {
   answers[self] = answers[self] | (1 << peer);
   if
-  :: RULE(forget_promise) && promised[peer] > promised[self] -> promised[self] = promised[peer]
+  :: RULE(forget_adopted_epoch) && adopted[peer] > adopted[self] -> adopted[self] = adopted[peer]
   :: else
   fi;
   if
@@ -156,7 +156,7 @@ inline receive_answer(peer) {
   if
   :: (answers[self] | (1 << self)) == 7 || !RULE(admit_with_one_peer) ->
      answers[self] = 0;
-     standing[self] = (RULE(vote_before_catch_up) -> JOINING : VOTER)
+     admission_state[self] = (RULE(vote_before_catch_up) -> JOINING : VOTER)
   :: else
   fi
 }
@@ -164,9 +164,9 @@ inline receive_answer(peer) {
 #define HAS_CLEAN_DISK(node) (restarted_node == node && disk_witness != 3)
 
 inline stop_process() {
-  standing[self] = ASKING; answers[self] = 0;
-  if :: is_primary[self] -> END_CLAIM(self, promised[self]) :: else fi;
-  is_primary[self] = false; PROMISE_EPOCH(promised[self]); granted_epoch[self] = 0;
+  admission_state[self] = QUERYING_PEERS; answers[self] = 0;
+  if :: is_primary[self] -> END_CLAIM(self, adopted[self]) :: else fi;
+  is_primary[self] = false; ADOPT_EPOCH(adopted[self]); granted_epoch[self] = 0;
   is_waiting[self] = (leases[self] != 0);
   last_candidate_epoch[self] = 0
 }
@@ -174,37 +174,37 @@ inline stop_process() {
 inline restart_cleanly(peer) {
   stop_process();
   if
-  :: restart_count == 0 -> first_witness = peer; first_promised = promised[self]; first_log = log[self]
+  :: restart_count == 0 -> first_witness = peer; first_adopted = adopted[self]; first_log = log[self]
   :: else
   fi;
   restart_count++; restarted_node = self; disk_witness = peer; is_disk_stale = false
 }
 
-/* A node whose disk is exposed asks both peers, as after a crash. */
+/* A node whose disk is exposed queries both peers, as after a crash. */
 inline receive_witness_answer(peer) {
   if
-  :: is_disk_stale && (informed_peers & (1 << peer)) && RULE(trust_stale_disk) -> promised[self] = 0; log[self] = 0
-  :: else -> standing[self] = VOTER; informed_peers = informed_peers | (1 << peer)
+  :: is_disk_stale && (informed_peers & (1 << peer)) && RULE(trust_stale_disk) -> adopted[self] = 0; log[self] = 0
+  :: else -> admission_state[self] = VOTER; informed_peers = informed_peers | (1 << peer)
   fi;
   disk_witness = 3
 }
 
-/* The steps of `self` that concern one peer: vote for it, follow it, and ask it. */
+/* The steps of `self` that concern one peer: vote for it, follow it, and query it. */
 #define PEER_STEPS(peer) \
   :: d_step { MAY_VOTE(self) && MAY_VOTE(peer) && NEXT_EPOCH(peer, self) <= MAX_EPOCH && \
               (VOTE_LOG(peer) >= VOTE_LOG(self) || !RULE(vote_for_older_log)) -> \
        candidate_epoch[peer] = NEXT_EPOCH(peer, self); \
        last_candidate_epoch[peer] = (RULE(reuse_candidate_epoch) -> candidate_epoch[peer] : 0); \
        voter[peer] = self; \
-       PROMISE_EPOCH(candidate_epoch[peer]); \
+       ADOPT_EPOCH(candidate_epoch[peer]); \
        grant_lease() } \
-  :: d_step { standing[self] != ASKING && !is_primary[self] && is_primary[peer] && \
-              promised[peer] > promised[self] -> PROMISE_EPOCH(promised[peer]) } \
-  :: d_step { standing[self] == ASKING && !HAS_CLEAN_DISK(self) && standing[peer] != ASKING && \
+  :: d_step { admission_state[self] != QUERYING_PEERS && !is_primary[self] && is_primary[peer] && \
+              adopted[peer] > adopted[self] -> ADOPT_EPOCH(adopted[peer]) } \
+  :: d_step { admission_state[self] == QUERYING_PEERS && !HAS_CLEAN_DISK(self) && admission_state[peer] != QUERYING_PEERS && \
               !(answers[self] & (1 << peer)) -> receive_answer(peer) } \
-  :: d_step { restart_count < MAX_RESTART_COUNT && standing[self] == VOTER && \
+  :: d_step { restart_count < MAX_RESTART_COUNT && admission_state[self] == VOTER && \
               (restarted_node == 3 || restarted_node == self) -> restart_cleanly(peer) } \
-  :: d_step { HAS_CLEAN_DISK(self) && standing[peer] != ASKING && \
+  :: d_step { HAS_CLEAN_DISK(self) && admission_state[peer] != QUERYING_PEERS && \
               (disk_witness == peer || !RULE(accept_any_witness)) -> receive_witness_answer(peer) }
 
 proctype run_node(byte self) {
@@ -220,16 +220,16 @@ end:
        granted_epoch[self] && !CLAIMS(OWNER(granted_epoch[self]), granted_epoch[self]) ->
        granted_epoch[self] = 0 }
   :: d_step { IS_FOLLOWING(self) &&
-              (!candidate_epoch[self] || CONTAINS(epoch_log[promised[self]], log[self])) ->
-       store_batches(promised[self]) }
-  :: d_step { !RULE(store_after_promise) && OWNER(1) != self && log[self] == 1 -> store_batches(1) }
-  :: d_step { standing[self] == JOINING && IS_FOLLOWING(self) && !catch_up_log[self] &&
-              is_primary[OWNER(promised[self])] && promised[OWNER(promised[self])] == promised[self] ->
-       catch_up_log[self] = epoch_log[promised[self]] }
+              (!candidate_epoch[self] || CONTAINS(epoch_log[adopted[self]], log[self])) ->
+       store_batches(adopted[self]) }
+  :: d_step { !RULE(store_after_vote) && OWNER(1) != self && log[self] == 1 -> store_batches(1) }
+  :: d_step { admission_state[self] == JOINING && IS_FOLLOWING(self) && !catch_up_log[self] &&
+              is_primary[OWNER(adopted[self])] && adopted[OWNER(adopted[self])] == adopted[self] ->
+       catch_up_log[self] = epoch_log[adopted[self]] }
   :: d_step { catch_up_log[self] && CONTAINS(log[self], catch_up_log[self]) ->
-       standing[self] = VOTER; catch_up_log[self] = 0 }
+       admission_state[self] = VOTER; catch_up_log[self] = 0 }
 
-  /* A candidate. It promises its epoch only when it wins. */
+  /* A candidate. It adopts its epoch only when it wins. */
   :: d_step { candidate_epoch[self] -> START_EPOCH(candidate_epoch[self]) }
   :: d_step { END_CANDIDACY(self) }
   :: d_step { !RULE(win_without_vote) && MAY_VOTE(self) && NEXT_EPOCH(self, self) <= MAX_EPOCH ->
@@ -237,21 +237,21 @@ end:
 
   /* A primary. */
   :: d_step { is_primary[self] && !HAS_LEASES ->
-       log[self] = log[self] | (FIRST_BATCH(promised[self]) << 1); epoch_log[promised[self]] = log[self] }
+       log[self] = log[self] | (FIRST_BATCH(adopted[self]) << 1); epoch_log[adopted[self]] = log[self] }
   :: d_step { MAY_EMIT(self) ->
-       assert(committed & FIRST_BATCH(promised[self]));  /* P1, for all that it has replayed. */
+       assert(committed & FIRST_BATCH(adopted[self]));  /* P1, for all that it has replayed. */
        assert(CONTAINS(log[self], committed));           /* P2, and P6 without the egress fence. */
        assert(RULE(reachability) || crashed_node != self) }
-  :: d_step { is_primary[self] -> is_primary[self] = false; END_CLAIM(self, promised[self]) }
+  :: d_step { is_primary[self] -> is_primary[self] = false; END_CLAIM(self, adopted[self]) }
 
   /* A crash, which erases the memory and the disk. */
   :: d_step { crash_count < MAX_CRASH_COUNT ->
        crash_count++; crashed_node = (RULE(reachability) -> 3 : self); stop_process();
-       promised[self] = 0; log[self] = 0 }
+       adopted[self] = 0; log[self] = 0 }
 
   /* A backup is restored. */
   :: d_step { HAS_CLEAN_DISK(self) && restart_count > 1 ->
-       is_disk_stale = true; disk_witness = first_witness; promised[self] = first_promised; log[self] = first_log }
+       is_disk_stale = true; disk_witness = first_witness; adopted[self] = first_adopted; log[self] = first_log }
   od
 }
 

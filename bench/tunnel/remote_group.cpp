@@ -12,6 +12,7 @@
 #include "bench/report/verdict.h"
 #include "bench/run_setup.h"
 #include "bench/tunnel/gateway_process.h"
+#include "group/epoch.h"
 #include "peer/shared_key.h"
 
 namespace ftnat::bench {
@@ -67,14 +68,15 @@ void wait_for_primary(const config::Config& config, const port::RingNetwork& rin
   }
 }
 
-// Appends each epoch that the gateway forwards to `epochs`, until the result is destroyed.
+// Appends each epoch that the gateway forwards to `epochs`, until the result is destroyed. The nodes' admin
+// sockets are on other machines, so their status cannot name the primary.
 std::jthread record_epochs(const config::Config& config, const port::RingNetwork& ring, Report& epochs) {
   return std::jthread([&](const std::stop_token& stop) {
     for (Epoch last_epoch = 0; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
       const Epoch epoch = ring.get_fence_epoch();
       if (std::exchange(last_epoch, epoch) == epoch) continue;
       epochs.push_back({{"epoch", epoch},
-                        {"node", config.nodes[epoch % kGroupSize % config.nodes.size()].name},
+                        {"node", config.nodes[group::get_epoch_owner(epoch) % config.nodes.size()].name},
                         {"wall_time_ms", get_wall_time_ms()}});
     }
   });

@@ -66,7 +66,7 @@ class Planner {
     }
     // The primary once a pending switchover has finished.
     [[nodiscard]] NodeIndex get_next_primary() const {
-      return placement.switchover_epoch != 0 ? placement.switchover_target : health.epoch % kGroupSize;
+      return placement.switchover_epoch != 0 ? placement.switchover_target : health.primary.value_or(0);
     }
     [[nodiscard]] bool is_idle() const {
       return health.is_protected() && !is_changed && placement.switchover_epoch == 0;

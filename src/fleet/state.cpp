@@ -24,11 +24,13 @@ ShardHealth get_shard_health(const FleetState& state, const std::string& shard) 
     if (health.reports[index]) highest_epoch = std::max(highest_epoch, health.reports[index]->epoch);
   }
   // A crashed primary's report stays until its lease expires, so only the highest epoch counts.
-  const auto primary_index = static_cast<NodeIndex>(highest_epoch % kGroupSize);
-  const MemberReport* primary = health.reports[primary_index];
-  if (!primary || primary->role != "primary" || primary->epoch != highest_epoch) return health;
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    const MemberReport* report = health.reports[index];
+    if (report && report->role == "primary" && report->epoch == highest_epoch) health.primary = index;
+  }
+  if (!health.primary) return health;
 
-  health.primary = primary_index;
+  const MemberReport* primary = health.reports[*health.primary];
   health.epoch = highest_epoch;
   health.is_serving = primary->is_serving;
   for (NodeIndex index = 0; index < kGroupSize; ++index) {

@@ -25,10 +25,10 @@ bool CommitWatchdog::can_replicas_take_over() const {
   bool has_candidate = false;
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    if (!membership_.is_usable(peer) || !heartbeat.has_flag(Heartbeat::kAwaitsLog) ||
+    if (!membership_.is_live_member(peer) || !heartbeat.has_flag(Heartbeat::kAwaitsLog) ||
         !heartbeat.has_flag(Heartbeat::kReachesThirdNode))
       return false;
-    has_candidate |= heartbeat.state.can_stand;
+    has_candidate |= heartbeat.state.is_eligible;
   }
   return has_candidate;
 }

@@ -23,7 +23,7 @@ class CommitWatchdog {
   const Membership& membership_;
   const LogSender& sender_;
   LagDetector commit_lag_ = create_detector();
-  MonotonicNs clock_ns_ = 0;  // Runs only while nothing but this node's link explains a lag.
+  MonotonicNs clock_ns_ = 0;  // The detector's clock. It runs only while a takeover could end the lag.
   MonotonicNs checked_ns_ = 0;
   // Until both replicas are caught up, a lag has a cause that a takeover would not remove: a replica's log
   // was full, or the last primary yielded too, so every link may be too slow for the load.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/errors.h"
 #include "group/member_options.h"
 #include "group/peer_network.h"
 #include "group/state_host.h"
@@ -29,8 +30,11 @@ struct GroupContext {
   const MonotonicNs stall_timeout_ns = std::max(500 * kMillisecondNs, 4 * lease_ns);
 
   // The thread may be paused between any two statements, so each step reads the clock twice.
-  MonotonicNs polled_ns = 0;   // Before the poll: what had arrived by then has been read. For expiry.
-  MonotonicNs now_ns = 0;      // After the poll: not before any receipt, and not after any send.
+  // Read before the network poll, so every message that had arrived by then has been handled. Timeouts
+  // compare with it.
+  MonotonicNs polled_ns = 0;
+  // Read after the poll: not before any receipt of this step, and not after any send.
+  MonotonicNs now_ns = 0;
   MonotonicNs running_ns = 0;  // The time since the start, without this thread's pauses.
 
   MonotonicNs control_timer_ns = 0;  // When leases and elections must be looked at again.
@@ -54,16 +58,13 @@ struct GroupContext {
   // Returns whether `batch` was not committed before.
   bool commit_batch(BatchIndex batch) {
     if (batch <= committed_batch) return false;
+    FTNAT_ASSERT(batch <= log.get_position().batch);
     committed_batch = batch;
     host.set_committed_batch(batch);
     return true;
   }
   // Not 0, and different from the identifiers of other incarnations, since the nonce is random.
   std::uint64_t create_id() { return ++last_id == 0 ? ++last_id : last_id; }
-  // The first epoch above `epoch` that this node owns.
-  [[nodiscard]] Epoch get_next_epoch(Epoch epoch) const {
-    return epoch + 1 + (self + kGroupSize - (epoch + 1) % kGroupSize) % kGroupSize;
-  }
 };
 
 }  // namespace ftnat::group

@@ -23,7 +23,8 @@ DurabilityTracker::DurabilityTracker(GroupContext& context, const Membership& me
 BatchIndex DurabilityTracker::get_synced_batch(NodeIndex node) const {
   if (node == context_.self) return context_.host.get_synced_batch();
   const Heartbeat& heartbeat = membership_.get_heartbeat(node);
-  const bool is_same_log = membership_.is_accepted(node) && heartbeat.state.standing == Standing::kVoter &&
+  const bool is_same_log = membership_.is_accepted(node) &&
+                           heartbeat.state.admission_state == AdmissionState::kVoter &&
                            heartbeat.position.epoch == context_.log.get_position().epoch;
   return is_same_log ? heartbeat.synced_batch : 0;
 }

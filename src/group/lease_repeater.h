@@ -8,6 +8,7 @@
 
 #include <mutex>
 
+#include "base/threads.h"
 #include "group/messages.h"
 #include "group/peer_network.h"
 
@@ -33,7 +34,7 @@ class LeaseRepeater {
   PeerNetwork& network_;
   const MonotonicNs interval_ns_;
   std::mutex mutex_;
-  std::array<Request, kGroupSize> requests_;
+  std::array<Request, kGroupSize> requests_ GUARDED_BY(mutex_);
 };
 
 }  // namespace ftnat::group

@@ -3,7 +3,7 @@
 namespace ftnat::group {
 
 void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
-  const Epoch epoch = primary ? membership_.get_promised_epoch() : 0;
+  const Epoch epoch = primary ? membership_.get_adopted_epoch() : 0;
   if (primary == primary_ && epoch == epoch_) return;
   primary_ = primary;
   epoch_ = epoch;
@@ -19,7 +19,7 @@ void LogReceiver::start_session() {
   next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
 }
 
-// Otherwise the primary would spend its time sending batches that this node must discard.
+// Tells the primary to stop sending batches, which this node would have to discard.
 void LogReceiver::suspend_session(std::size_t refused_bytes) {
   session_ = 0;
   refused_bytes_ = refused_bytes;
@@ -59,12 +59,14 @@ void LogReceiver::advance_session() {
   if (needs_snapshot() != is_snapshot_requested_) return start_session();
   if (state == SessionState::kNone) return repeat_request();
 
-  // This heartbeat answers this incarnation, so it was sent after every Ack of the earlier ones had counted.
+  // This heartbeat answers this incarnation's session, so its position includes every batch that earlier
+  // incarnations acknowledged. A joining node that has stored that much may vote.
   const Heartbeat& heartbeat = membership_.get_heartbeat(primary);
   if (!catch_up_position_) catch_up_position_ = heartbeat.position;
   const LogPosition position = context_.log.get_position();
-  if (membership_.get_standing() == Standing::kJoining && position >= *catch_up_position_ && is_ready()) {
-    membership_.set_standing(Standing::kVoter);
+  if (membership_.get_admission_state() == AdmissionState::kJoining && position >= *catch_up_position_ &&
+      is_ready()) {
+    membership_.set_admission_state(AdmissionState::kVoter);
   }
   context_.commit_batch(std::min(heartbeat.committed_batch, position.batch));
   is_ack_due_ |= is_storing() != was_storing_;
@@ -87,6 +89,7 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
 
 void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches) {
   if (peer != primary_ || header.session != session_ || session_ == 0) return;
+  FTNAT_ASSERT(epoch_ == membership_.get_adopted_epoch());
   while (!batches.empty()) {
     const std::optional<log::BatchView> batch = log::BatchView::parse(batches);
     const LogPosition end = context_.log.get_position();
@@ -105,7 +108,9 @@ void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, By
   context_.commit_batch(std::min(header.committed_batch, context_.log.get_position().batch));
 }
 
-bool LogReceiver::is_storing() const { return membership_.get_standing() == Standing::kVoter && is_ready(); }
+bool LogReceiver::is_storing() const {
+  return membership_.get_admission_state() == AdmissionState::kVoter && is_ready();
+}
 
 bool LogReceiver::acknowledge_batches() {
   const bool has_stored_batches = std::exchange(has_stored_batches_, false);

@@ -13,7 +13,7 @@ class LogReceiver {
  public:
   LogReceiver(GroupContext& context, Membership& membership) : context_(context), membership_(membership) {}
 
-  // Follows `primary` in the promised epoch, or nobody. Must be called as soon as that epoch rises.
+  // Follows `primary` in the adopted epoch, or nobody. Must be called as soon as that epoch rises.
   void follow_primary(std::optional<NodeIndex> primary);
   // Acts on the primary's heartbeat and on the state's status.
   void advance_session();

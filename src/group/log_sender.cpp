@@ -22,13 +22,11 @@ constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 }  // namespace
 
 bool LogSender::can_extend(const Ack& ack) const {
-  const log::BatchLog& log = context_.log;
-  if (ack.needs_snapshot != 0) return false;
-  return log.can_extend(ack.position);
+  return ack.needs_snapshot == 0 && context_.log.can_extend(ack.position);
 }
 
 void LogSender::handle_ack(NodeIndex peer, const Ack& ack) {
-  if (ack.epoch != epoch_ || !membership_.is_current(peer, ack.nonce)) return;
+  if (ack.epoch != epoch_ || !membership_.is_current_incarnation(peer, ack.nonce)) return;
   Stream& stream = streams_[peer];
   if (ack.session == 0) return end_session(peer);
   if (ack.session != stream.session) {
@@ -68,6 +66,7 @@ bool LogSender::seal_batch_if_due() {
     if (!has_first_batch) context_.set_log_timer(context_.now_ns + kCoalesceIntervalNs);
     return false;
   }
+  FTNAT_ASSERT(context_.log.get_position().epoch == epoch_);
   sealed_ns_ = context_.now_ns;
   record_barrier();
   if (!context_.options.is_replicated) {
@@ -93,6 +92,7 @@ bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
   Stream& stream = streams_[peer];
   const BatchIndex end_batch = context_.log.get_position().batch;
   if (stream.state != SessionState::kStreaming || stream.sent_batch == end_batch) return false;
+  FTNAT_ASSERT(stream.received_batch <= stream.sent_batch && stream.sent_batch < end_batch);
   if (stream.sent_batch + 1 < context_.log.get_first_batch()) {
     stream = {.session = stream.session, .nonce = stream.nonce, .state = SessionState::kNeedsSnapshot};
     return false;
@@ -136,8 +136,8 @@ void LogSender::check_streams() {
   }
   for (const NodeIndex peer : context_.peers) {
     Stream& stream = streams_[peer];
-    if (stream.session != 0 && !membership_.is_current(peer, stream.nonce)) stream = {};
-    check_link(peer);
+    if (stream.session != 0 && !membership_.is_current_incarnation(peer, stream.nonce)) stream = {};
+    update_link_health(peer);
     send_padding_if_due(peer);
     if (stream.state != SessionState::kStreaming || count_missing_batches(peer) == 0 ||
         is_barrier_in_transit(stream.received_batch)) {
@@ -145,7 +145,7 @@ void LogSender::check_streams() {
     } else if (stream.stalled_since_ns == 0) {
       stream.stalled_since_ns = context_.now_ns;
     } else if (context_.now_ns - stream.stalled_since_ns > context_.stall_timeout_ns &&
-               membership_.is_usable(peer)) {
+               membership_.is_live_member(peer)) {
       // Datagrams pass but messages do not: TCP is backing off after an outage, or a message was lost.
       context_.network.reset_connection(peer);
       stream = {};
@@ -163,32 +163,33 @@ void LogSender::send_padding_if_due(NodeIndex peer) {
   stream.long_message_ns = context_.now_ns;
 }
 
-// A replica that is paused, cut off or restarted stops answering before its batches are overdue.
-void LogSender::check_link(NodeIndex peer) {
-  Link& link = links_[peer];
+// A link is slow if its replica falls behind while it still answers heartbeats. A replica that is paused, cut
+// off or restarted stops answering before its batches are overdue, so its link does not count as slow.
+void LogSender::update_link_health(NodeIndex peer) {
+  LinkHealth& link = link_health_[peer];
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
   if (const std::uint64_t nonce = heartbeat.state.incarnations[peer].nonce; nonce != link.nonce)
     link = {nonce};
-  const bool is_peer_current = is_current(peer);
-  const bool was_current = std::exchange(link.was_current, is_peer_current);
-  if (is_peer_current || !heartbeat.has_flag(Heartbeat::kAwaitsLog) ||
+  const bool is_peer_up_to_date = is_up_to_date(peer);
+  const bool was_up_to_date = std::exchange(link.was_up_to_date, is_peer_up_to_date);
+  if (is_peer_up_to_date || !heartbeat.has_flag(Heartbeat::kAwaitsLog) ||
       is_barrier_in_transit(streams_[peer].received_batch))
     return;
-  // A lossy link loses heartbeats too, so one that is known to be slow need not answer.
-  if (has_slow_link(peer) || (was_current && membership_.is_usable(peer)))
+  // A lossy link loses heartbeats too, so a link that is already slow stays slow without a recent answer.
+  if (has_slow_link(peer) || (was_up_to_date && membership_.is_live_member(peer)))
     link.slow_end_ns = context_.now_ns + kSlowLinkHoldNs;
 }
 
-void LogSender::describe(NodeIndex peer, Announcement& state) const {
+void LogSender::fill_announcement(NodeIndex peer, Announcement& state) const {
   state.session = streams_[peer].session;
   state.session_state = is_caught_up(peer) ? SessionState::kCaughtUp : streams_[peer].state;
 }
 
-bool LogSender::is_caught_up(NodeIndex peer) const { return is_current(peer) && !has_slow_link(peer); }
+bool LogSender::is_caught_up(NodeIndex peer) const { return is_up_to_date(peer) && !has_slow_link(peer); }
 
-bool LogSender::is_current(NodeIndex peer) const {
+bool LogSender::is_up_to_date(NodeIndex peer) const {
   return streams_[peer].is_stored && streams_[peer].received_batch >= overdue_batch_ &&
-         membership_.is_usable(peer);
+         membership_.is_live_member(peer);
 }
 
 bool LogSender::has_stored_log(NodeIndex peer) const {

@@ -18,7 +18,7 @@ class LogSender {
   bool send_batches();
   // Finds the replicas that lag, and resets the connections that are stalled.
   void check_streams();
-  void describe(NodeIndex peer, Announcement& state) const;
+  void fill_announcement(NodeIndex peer, Announcement& state) const;
 
   // Whether a batch of this epoch is committed.
   [[nodiscard]] bool is_epoch_committed() const { return is_epoch_committed_; }
@@ -26,7 +26,7 @@ class LogSender {
   [[nodiscard]] bool is_caught_up(NodeIndex peer) const;
   // Whether `peer` has recently fallen behind although it answered heartbeats and could store batches.
   [[nodiscard]] bool has_slow_link(NodeIndex peer) const {
-    return context_.now_ns < links_[peer].slow_end_ns;
+    return context_.now_ns < link_health_[peer].slow_end_ns;
   }
   // Whether a barrier that `batch` does not include may still be in transit on a link that works.
   [[nodiscard]] bool is_barrier_in_transit(BatchIndex batch) const {
@@ -51,17 +51,17 @@ class LogSender {
     MonotonicNs long_message_ns = 0;   // When it last sent a message that fills a packet.
   };
 
-  // What outlives a stream's resets.
-  struct Link {
+  // The health of the link to one replica. Unlike its Stream, it is kept when the connection is reset.
+  struct LinkHealth {
     std::uint64_t nonce = 0;
-    bool was_current = false;  // At the last check.
+    bool was_up_to_date = false;  // At the last check.
     MonotonicNs slow_end_ns = 0;
   };
 
   void record_barrier();
-  void check_link(NodeIndex peer);
+  void update_link_health(NodeIndex peer);
   void send_padding_if_due(NodeIndex peer);
-  [[nodiscard]] bool is_current(NodeIndex peer) const;
+  [[nodiscard]] bool is_up_to_date(NodeIndex peer) const;
   [[nodiscard]] bool can_extend(const Ack& ack) const;
   bool send_batches(NodeIndex peer, bool is_urgent);
   [[nodiscard]] Bytes get_adjacent_batches(BatchIndex& last_batch) const;
@@ -70,15 +70,15 @@ class LogSender {
   const Membership& membership_;
   const Epoch epoch_;
   std::array<Stream, kGroupSize> streams_;
-  std::array<Link, kGroupSize> links_;
+  std::array<LinkHealth, kGroupSize> link_health_;
   BatchIndex barrier_batch_ = 0;
   MonotonicNs barrier_end_ns_ = 0;      // In GroupContext::running_ns.
   std::size_t fastest_peer_index_ = 0;  // In context_.peers: the replica whose Ack committed last.
   bool is_epoch_committed_ = false;
   MonotonicNs sealed_ns_ = 0;
   MonotonicNs next_sample_ns_ = 0;
-  BatchIndex sampled_batch_ = 0;  // The last batch at the last sample,
-  BatchIndex overdue_batch_ = 0;  // and at the one before.
+  BatchIndex sampled_batch_ = 0;  // The log's last batch at the latest sample. Samples are one lease apart.
+  BatchIndex overdue_batch_ = 0;  // The previous sample. A replica that lacks this batch is not up to date.
 };
 
 }  // namespace ftnat::group

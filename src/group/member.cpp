@@ -1,5 +1,6 @@
 #include "group/member.h"
 
+#include "group/epoch.h"
 #include "group/protocol.h"
 
 namespace ftnat::group {
@@ -28,7 +29,7 @@ void Member::Protocol::handle_connection_reset(NodeIndex peer) {
 }
 
 bool Member::Protocol::step(std::uint32_t max_wait_us) {
-  if (membership_.get_standing() == Standing::kStopped) return false;
+  if (membership_.get_admission_state() == AdmissionState::kStopped) return false;
   const MonotonicNs previous_ns = context_.now_ns;
   const BatchIndex committed_batch = context_.committed_batch;
   context_.polled_ns = context_.options.read_clock();
@@ -73,6 +74,7 @@ void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
   if (is_stopping_) primary.request_stop();
   primary.advance_term(is_recovering);
   if (!primary.is_finished()) return;
+  FTNAT_ASSERT(!primary.is_serving());  // The next heartbeat releases the lease.
   if (const auto successor = primary.get_successor()) election_.name_successor(*successor);
   if (primary.has_stalled_promotion()) election_.wait_for_replay_progress();
   primary_.reset();
@@ -83,7 +85,7 @@ void Member::Protocol::advance_follower(bool is_recovering) {
     if (!receiver_.is_fetching() && context_.host.get_state_status() != StateStatus::kMissing) {
       clean_stop_state_ = membership_.get_clean_stop_state();
     }
-    membership_.set_standing(Standing::kStopped);
+    membership_.set_admission_state(AdmissionState::kStopped);
     receiver_.follow_primary(std::nullopt);
     return;
   }
@@ -92,8 +94,8 @@ void Member::Protocol::advance_follower(bool is_recovering) {
   if (context_.options.is_replicated) {
     epoch = election_.advance(is_recovering);
   } else if (receiver_.is_ready()) {
-    epoch = context_.get_next_epoch(membership_.get_highest_epoch());
-    membership_.promise_epoch(*epoch);
+    epoch = get_next_owned_epoch(membership_.get_highest_epoch(), context_.self);
+    membership_.adopt_epoch(*epoch);
   }
   if (!epoch) return;
   ++takeover_count_;
@@ -104,28 +106,29 @@ bool Member::Protocol::is_group_empty() const {
   return receiver_.get_vote_position() == LogPosition() &&
          std::ranges::all_of(context_.peers, [&](NodeIndex peer) {
            const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-           return membership_.is_timely(peer) && heartbeat.position == LogPosition() &&
-                  heartbeat.state.activity != Activity::kPrimary;
+           return membership_.has_recent_echo(peer) && heartbeat.position == LogPosition() &&
+                  heartbeat.state.election_state != ElectionState::kPrimary;
          });
 }
 
 bool Member::Protocol::requests_recovery() const {
   return (operation_.state == OperationStatus::State::kRunning && !switchover_target_) ||
-         (context_.options.bootstrap && !membership_.knows_history() && is_group_empty());
+         (context_.options.bootstrap && !membership_.has_seen_log() && is_group_empty());
 }
 
 bool Member::Protocol::is_recovering() const {
   return requests_recovery() || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
-           return membership_.get_heartbeat(peer).state.requests_recovery && membership_.is_timely(peer);
+           return membership_.get_heartbeat(peer).state.requests_recovery &&
+                  membership_.has_recent_echo(peer);
          });
 }
 
 std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   if (!receiver_.is_ready()) return 0;
   const HostBacklog backlog = context_.host.get_backlog();
-  return Heartbeat::kHasState | (backlog.has_replay_debt ? Heartbeat::kHasReplayDebt : 0) |
+  return Heartbeat::kHasState | (backlog.has_replay_lag ? Heartbeat::kHasReplayLag : 0) |
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
-         (membership_.is_timely(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
+         (membership_.has_recent_echo(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
          (receiver_.is_suspended() ? Heartbeat::kRefusesLog : 0) |
          (receiver_.awaits_log(peer) ? Heartbeat::kAwaitsLog : 0) |
          (primary_ && primary_->is_yielding() ? Heartbeat::kIsYielding : 0);
@@ -138,11 +141,11 @@ void Member::Protocol::send_heartbeats() {
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch,
                         .synced_batch = context_.host.get_synced_batch()};
-    membership_.describe(peer, heartbeat);
+    membership_.fill_heartbeat(peer, heartbeat);
     if (primary_) {
-      primary_->describe(peer, heartbeat.state);
+      primary_->fill_announcement(peer, heartbeat.state);
     } else {
-      election_.describe(peer, heartbeat.state);
+      election_.fill_announcement(peer, heartbeat.state);
     }
     heartbeat.state.requests_recovery = requests_recovery();
     SentHeartbeat& sent = sent_heartbeats_[peer];
@@ -180,11 +183,13 @@ void Member::request_stop() {
   protocol_->context_.request_control_step();
 }
 
-bool Member::has_stopped() const { return protocol_->membership_.get_standing() == Standing::kStopped; }
+bool Member::has_stopped() const {
+  return protocol_->membership_.get_admission_state() == AdmissionState::kStopped;
+}
 
 std::optional<CleanStopState> Member::get_clean_stop_state() const { return protocol_->clean_stop_state_; }
 
-Epoch Member::get_promised_epoch() const { return protocol_->membership_.get_promised_epoch(); }
+Epoch Member::get_adopted_epoch() const { return protocol_->membership_.get_adopted_epoch(); }
 
 MemberStatus Member::get_status() const { return protocol_->get_status(); }
 

@@ -1,5 +1,16 @@
 // One node's part in the group: replication, leases, takeover and rejoin. A state machine with no thread,
-// clock or I/O of its own. The link thread makes every call but repeat_lease_requests():
+// clock or I/O of its own.
+//
+// Terms used throughout this directory:
+//   - Epoch: the term of one primary. A node that adopts an epoch, by voting for it or by following its
+//     primary, refuses batches, lease requests and candidates of every lower epoch.
+//   - Lease: the time for which the primary may emit packets. A grant is the same lease as seen by the
+//     replica that gave it, which neither votes nor becomes a candidate until the grant ends.
+//   - Incarnation: one run of a node's process. See group/membership.h.
+//   - Recovery: an election that the operator forces after the quorum is lost. It may lose committed batches.
+//   - Link: the network path between two nodes. The link thread is the one that serves a node's links.
+//
+// The link thread makes every call but repeat_lease_requests():
 //
 //   while (!member.has_stopped()) member.step(is_busy ? 0 : 10'000);
 #pragma once
@@ -44,7 +55,7 @@ class Member {
   // complete replica. The host deletes the saved copy at the next start, just before the first step().
   [[nodiscard]] std::optional<CleanStopState> get_clean_stop_state() const;
 
-  [[nodiscard]] Epoch get_promised_epoch() const;
+  [[nodiscard]] Epoch get_adopted_epoch() const;
   // Allocates: not for every step.
   [[nodiscard]] MemberStatus get_status() const;
 

@@ -20,7 +20,7 @@ using Incarnations = std::array<Incarnation, kGroupSize>;
 
 // Trivially copyable and without padding: the host stores its bytes with a version and a checksum.
 struct CleanStopState {
-  Epoch promised_epoch = 0;
+  Epoch adopted_epoch = 0;
   LogPosition position;
   Incarnations incarnations;
   std::uint64_t witness_mask = 0;  // The bit of the one peer whose answer admits the next run, or 0.

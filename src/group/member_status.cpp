@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "group/epoch.h"
 #include "group/protocol.h"
 
 namespace ftnat::group {
@@ -14,11 +15,11 @@ constexpr std::string_view kHealthFaults =
 constexpr std::string_view kNoDiskState = "no snapshot on disk yet, which wait_for_disk needs";
 
 // Why the caught-up replica `name` could not take over within a second. Empty if it could.
-std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_debt,
+std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_lag,
                                     bool lacks_disk_state) {
   if (!is_healthy) return fmt::format("{} has {}", name, kHealthFaults);
   if (lacks_disk_state) return fmt::format("{} has {}", name, kNoDiskState);
-  return has_replay_debt ? fmt::format("{} has too much log to replay at a takeover", name) : "";
+  return has_replay_lag ? fmt::format("{} has too much log to replay at a takeover", name) : "";
 }
 
 }  // namespace
@@ -41,14 +42,15 @@ std::optional<std::string> Member::Protocol::request_switchover(std::optional<No
 std::optional<std::string> Member::Protocol::request_recover() {
   if (!context_.options.is_replicated) return "replication is disabled";
   if (operation_.state == OperationStatus::State::kRunning) return "a switchover or a recovery is running";
-  bool has_lease = primary_ ? primary_->has_lease() : election_.get_activity() == Activity::kGranting;
+  bool has_lease =
+      primary_ ? primary_->has_lease() : election_.get_election_state() == ElectionState::kGranting;
   bool has_state = receiver_.is_ready() && receiver_.get_vote_position() != LogPosition();
   bool has_peer = false;
   for (const NodeIndex peer : context_.peers) {
-    if (!membership_.is_timely(peer)) continue;
+    if (!membership_.has_recent_echo(peer)) continue;
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     has_peer = true;
-    has_lease |= heartbeat.state.activity == Activity::kGranting;
+    has_lease |= heartbeat.state.election_state == ElectionState::kGranting;
     has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }
   if (has_lease) return "the group has a primary with a lease, so there is nothing to recover";
@@ -71,58 +73,62 @@ void Member::Protocol::start_operation(std::optional<NodeIndex> switchover_targe
 void Member::Protocol::advance_operation() {
   if (operation_.state != OperationStatus::State::kRunning) return;
   const bool is_overdue = context_.has_passed(operation_deadline_ns_);
-  const auto leader =
-      election_.get_activity() == Activity::kGranting ? receiver_.get_primary() : std::nullopt;
+  const auto followed_primary =
+      election_.get_election_state() == ElectionState::kGranting ? receiver_.get_primary() : std::nullopt;
   const auto finish_operation = [&](bool has_succeeded, const char* error) {
     operation_ = has_succeeded ? OperationStatus{OperationStatus::State::kSucceeded}
                                : OperationStatus{OperationStatus::State::kFailed, error};
   };
   if (!switchover_target_) {
-    const bool has_primary = leader || (primary_ && primary_->has_lease());
+    const bool has_primary = followed_primary || (primary_ && primary_->has_lease());
     if (has_primary || is_overdue) {
       finish_operation(has_primary, "no reachable node with a usable state was elected in time");
     }
   } else if (primary_) {
     if (!primary_->get_successor())
       finish_operation(false, "the switchover was abandoned before the handover");
-  } else if (leader || is_overdue) {
-    finish_operation(leader == switchover_target_,
+  } else if (followed_primary || is_overdue) {
+    finish_operation(followed_primary == switchover_target_,
                      "the primary stepped down, but the target was not elected");
   }
 }
 
 Role Member::Protocol::get_role() const {
-  if (membership_.get_standing() == Standing::kStopped) {
+  if (membership_.get_admission_state() == AdmissionState::kStopped) {
     return membership_.is_superseded() ? Role::kSuperseded : Role::kStopped;
   }
   if (primary_) return Role::kPrimary;
-  if (election_.get_activity() == Activity::kCandidate) return Role::kCandidate;
-  if (!receiver_.get_primary() || election_.get_activity() != Activity::kGranting) return Role::kWaiting;
-  return membership_.get_standing() == Standing::kVoter && receiver_.is_ready() ? Role::kReplica
-                                                                                : Role::kJoining;
+  if (election_.get_election_state() == ElectionState::kCandidate) return Role::kCandidate;
+  if (!receiver_.get_primary() || election_.get_election_state() != ElectionState::kGranting)
+    return Role::kWaiting;
+  return membership_.get_admission_state() == AdmissionState::kVoter && receiver_.is_ready() ? Role::kReplica
+                                                                                             : Role::kJoining;
 }
 
 MemberStatus Member::Protocol::get_status() const {
-  const std::optional<NodeIndex> leader = receiver_.get_primary();
-  MemberStatus status{
-      .role = get_role(),
-      .epoch = primary_ || leader ? membership_.get_promised_epoch() : context_.log.get_position().epoch,
-      .promised_epoch = membership_.get_promised_epoch(),
-      .incarnation = membership_.get_incarnation().number,
-      .position = context_.log.get_position(),
-      .committed_batch = context_.committed_batch,
-      .is_serving = primary_ && primary_->is_serving(),
-      .takeover_count = takeover_count_,
-      .operation = operation_};
+  const std::optional<NodeIndex> followed_primary = receiver_.get_primary();
+  const Epoch epoch =
+      primary_ || followed_primary ? membership_.get_adopted_epoch() : context_.log.get_position().epoch;
+  MemberStatus status{.role = get_role(),
+                      .epoch = epoch,
+                      .primary = get_epoch_owner(epoch),
+                      .adopted_epoch = membership_.get_adopted_epoch(),
+                      .incarnation = membership_.get_incarnation().number,
+                      .position = context_.log.get_position(),
+                      .committed_batch = context_.committed_batch,
+                      .is_serving = primary_ && primary_->is_serving(),
+                      .takeover_count = takeover_count_,
+                      .operation = operation_};
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     const BatchIndex lag = status.position.batch - std::min(status.position.batch, heartbeat.position.batch);
     status.peers[peer] =
-        primary_ ? PeerStatus{membership_.is_timely(peer), primary_->get_sender().is_caught_up(peer),
+        primary_ ? PeerStatus{membership_.has_recent_echo(peer), primary_->get_sender().is_caught_up(peer),
                               primary_->get_sender().count_missing_batches(peer)}
-                 : PeerStatus{membership_.is_timely(peer),
-                              membership_.is_usable(peer) && (peer == leader || heartbeat.state.can_stand) &&
-                                  heartbeat.state.standing == Standing::kVoter,
+                 : PeerStatus{membership_.has_recent_echo(peer),
+                              membership_.is_live_member(peer) &&
+                                  (peer == followed_primary || heartbeat.state.is_eligible) &&
+                                  heartbeat.state.admission_state == AdmissionState::kVoter,
                               lag};
     status.peers[peer].position = heartbeat.position;
   }
@@ -136,7 +142,7 @@ MemberStatus Member::Protocol::get_status() const {
     status.reason = explain_primary(*primary_);
   } else {
     const bool is_following = status.role == Role::kReplica || status.role == Role::kJoining;
-    status.reason = leader && is_following ? explain_replica(*leader) : explain_waiting();
+    status.reason = followed_primary && is_following ? explain_replica(*followed_primary) : explain_waiting();
   }
   status.is_protected = status.reason.empty();
   return status;
@@ -176,7 +182,7 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
   if (audit_copy_count < 2)
     reasons.emplace_back("part of the audit trail is not yet copied to a second node");
   if (!primary.has_lease() && !primary.is_yielding() &&
-      membership_.is_timely(context_.peers[0]) + membership_.is_timely(context_.peers[1]) > 0) {
+      membership_.has_recent_echo(context_.peers[0]) + membership_.has_recent_echo(context_.peers[1]) > 0) {
     reasons.emplace_back("if two nodes have lost their memory, run `ftnat recover`");
   }
   return fmt::format("{}", fmt::join(reasons, "; "));
@@ -185,24 +191,24 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
 std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex peer) const {
   const std::string& name = context_.options.node_names[peer];
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-  if (heartbeat.state.activity == Activity::kPrimary &&
-      heartbeat.state.claimed_epoch > membership_.get_promised_epoch())
+  if (heartbeat.state.election_state == ElectionState::kPrimary &&
+      heartbeat.state.claimed_epoch > membership_.get_adopted_epoch())
     return name + " has taken over";
   if (primary.get_sender().is_caught_up(peer))
-    return explain_unready_replica(name, heartbeat.state.can_stand,
-                                   heartbeat.has_flag(Heartbeat::kHasReplayDebt),
+    return explain_unready_replica(name, heartbeat.state.is_eligible,
+                                   heartbeat.has_flag(Heartbeat::kHasReplayLag),
                                    context_.options.waits_for_disk && heartbeat.synced_batch == 0);
-  if (!membership_.is_timely(peer)) return explain_unreachable(peer);
+  if (!membership_.has_recent_echo(peer)) return explain_unreachable(peer);
   if (primary.get_sender().has_slow_link(peer)) return fmt::format("the log reaches {} too slowly", name);
-  const bool has_restarted = heartbeat.state.standing < Standing::kJoining;
+  const bool has_restarted = heartbeat.state.admission_state < AdmissionState::kJoining;
   return name + (has_restarted ? " has restarted and needs answers from both peers" : " is catching up");
 }
 
 std::string Member::Protocol::explain_replica(NodeIndex primary) const {
-  if (!membership_.is_timely(primary)) return explain_unreachable(primary);
+  if (!membership_.has_recent_echo(primary)) return explain_unreachable(primary);
   if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) {
     return explain_unready_replica("this node", context_.host.is_healthy(),
-                                   context_.host.get_backlog().has_replay_debt,
+                                   context_.host.get_backlog().has_replay_lag,
                                    context_.options.waits_for_disk && context_.host.get_synced_batch() == 0);
   }
   return fmt::format("{} from {}", receiver_.is_fetching() ? "fetching a snapshot" : "catching up",
@@ -212,18 +218,19 @@ std::string Member::Protocol::explain_replica(NodeIndex primary) const {
 std::string Member::Protocol::explain_waiting() const {
   if (is_group_empty()) {
     if (is_recovering()) return "all three nodes are empty, and are starting a new group";
-    return membership_.knows_history()
+    return membership_.has_seen_log()
                ? "every copy of the state is lost: run `ftnat recover` to start without it"
                : "all three nodes are empty: start one with --bootstrap, or run `ftnat recover`";
   }
   std::vector<std::string> reasons = {"the group has no primary that this node can follow"};
-  std::size_t voter_count = membership_.get_standing() == Standing::kVoter && receiver_.is_ready();
+  std::size_t voter_count =
+      membership_.get_admission_state() == AdmissionState::kVoter && receiver_.is_ready();
   std::size_t reachable_count = 1;
   for (const NodeIndex peer : context_.peers) {
-    if (membership_.is_timely(peer)) {
+    if (membership_.has_recent_echo(peer)) {
       ++reachable_count;
       const Announcement& state = membership_.get_heartbeat(peer).state;
-      voter_count += state.standing == Standing::kVoter && state.can_stand;
+      voter_count += state.admission_state == AdmissionState::kVoter && state.is_eligible;
     } else {
       reasons.push_back(explain_unreachable(peer));
     }

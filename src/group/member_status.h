@@ -38,8 +38,9 @@ struct PeerStatus {
 
 struct MemberStatus {
   Role role = Role::kWaiting;
-  Epoch epoch = 0;  // Of the primary that this node is or follows; otherwise of its last batch.
-  Epoch promised_epoch = 0;
+  Epoch epoch = 0;        // Of the primary that this node is or follows; otherwise of its last batch.
+  NodeIndex primary = 0;  // The node that is or was the primary of `epoch`, unless that is 0.
+  Epoch adopted_epoch = 0;
   std::uint64_t incarnation = 0;
   LogPosition position;
   BatchIndex committed_batch = 0;

@@ -6,13 +6,13 @@ namespace {
 // A number is at least an epoch shifted by this much. It is thus above the numbers of earlier epochs, unless
 // a node restarted a million times.
 constexpr int kIncarnationEpochShift = 20;
-// The nonce of an incarnation that a recovery made up for an absent node.
+// The nonce of the placeholder incarnation that a recovery records for an absent node.
 constexpr std::uint64_t kRetiredNonce = 0;
 // How long a node that has a witness still waits for the other peer, which may know more.
 constexpr MonotonicNs kSecondAnswerLeaseCount = 4;
 
-bool displaces(const Incarnation& rival, const Incarnation& incarnation) {
-  return rival.number >= incarnation.number && rival != incarnation;
+bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
+  return reported.number >= incarnation.number && reported != incarnation;
 }
 
 }  // namespace
@@ -29,37 +29,39 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
   if (is_same_sender && heartbeat.sequence <= last.sequence) return;
   if (sender.number == 0) {
     // A process that has no number yet does not displace one that answers.
-    if (is_current(peer, sender.nonce) || (!is_same_sender && is_timely(peer))) return;
-  } else if (standing_ != Standing::kAsking) {
+    if (is_current_incarnation(peer, sender.nonce) || (!is_same_sender && has_recent_echo(peer))) return;
+  } else if (admission_state_ != AdmissionState::kQueryingPeers) {
     const bool is_refused = displaces(incarnations_[peer], sender);
-    const Incarnation& rival = heartbeat.state.incarnations[context_.self];
-    // A refused sender cannot end this incarnation. It can raise a claim, or the two might refuse each other
-    // for ever.
-    if (displaces(rival, get_incarnation()) && (!is_refused || standing_ == Standing::kClaimed)) {
-      handle_conflict(rival);
+    const Incarnation& reported = heartbeat.state.incarnations[context_.self];
+    // A refused sender cannot end an admitted incarnation. It can make this node choose a higher number
+    // before admission; otherwise the two could refuse each other for ever.
+    if (displaces(reported, get_incarnation()) &&
+        (!is_refused || admission_state_ == AdmissionState::kAwaitingAcceptance)) {
+      handle_conflict(reported);
     }
-    if (is_refused && rival.nonce == kRetiredNonce && displaces(rival, get_incarnation()))
+    if (is_refused && reported.nonce == kRetiredNonce && displaces(reported, get_incarnation()))
       handle_refused_retirement(peer);
     if (is_refused) return;  // This node's heartbeats tell it so.
     merge_incarnations(heartbeat.state.incarnations);
   }
   last = heartbeat;
   refused_retirements_[peer].reset();
-  heard_epoch_ = std::max({heard_epoch_, heartbeat.state.promised_epoch, heartbeat.position.epoch});
-  knows_history_ |= heartbeat.has_flag(Heartbeat::kKnowsHistory) || heartbeat.position != LogPosition();
+  heard_epoch_ = std::max({heard_epoch_, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
+  has_seen_log_ |= heartbeat.has_flag(Heartbeat::kHasSeenLog) || heartbeat.position != LogPosition();
   context_.request_control_step();
 }
 
-// If both peers lose their memory and then recover without this node, their numbers can be below those that
-// it remembers. It forgets those once no other process has spoken for either peer for long.
+// If both peers lose their state and then recover without this node, their new incarnation numbers can be
+// below those that this node knows, so it refuses them. Once both have reported its retirement for
+// stall_timeout_ns, with no accepted heartbeat between, it forgets the old numbers and rejoins.
 void Membership::handle_refused_retirement(NodeIndex peer) {
   std::optional<Retirement>& retirement = refused_retirements_[peer];
   retirement = {retirement ? retirement->first_ns : context_.running_ns, context_.running_ns};
-  const bool is_outvoted = std::ranges::all_of(context_.peers, [&](NodeIndex node) {
+  const bool is_retired_by_both = std::ranges::all_of(context_.peers, [&](NodeIndex node) {
     const std::optional<Retirement>& run = refused_retirements_[node];
     return run && run->last_ns - run->first_ns >= context_.stall_timeout_ns;
   });
-  if (!is_outvoted) return;
+  if (!is_retired_by_both) return;
   for (const NodeIndex node : context_.peers) incarnations_[node] = {};
   is_retired_ = true;
 }
@@ -70,11 +72,11 @@ void Membership::merge_incarnations(const Incarnations& incarnations) {
   }
 }
 
-void Membership::handle_conflict(const Incarnation& rival) {
-  if (standing_ == Standing::kClaimed) {
-    incarnations_[context_.self].number = rival.number + 1;
+void Membership::handle_conflict(const Incarnation& reported) {
+  if (admission_state_ == AdmissionState::kAwaitingAcceptance) {
+    incarnations_[context_.self].number = reported.number + 1;
     forget_clean_disk();
-  } else if (rival.nonce == kRetiredNonce) {
+  } else if (reported.nonce == kRetiredNonce) {
     is_retired_ = true;
   } else {
     is_superseded_ = true;
@@ -82,18 +84,19 @@ void Membership::handle_conflict(const Incarnation& rival) {
 }
 
 void Membership::advance(bool is_recovering) {
-  // The fence may be the only trace of an epoch whose nodes have lost everything, and the candidate may not
-  // have read it.
-  if (is_recovering) promise_epoch(context_.host.get_fence_epoch());
-  if (standing_ == Standing::kAsking) claim_number(is_recovering);
-  if (standing_ == Standing::kClaimed) complete_admission();
+  // If every node of an epoch has lost its state, only the egress fence still records that epoch. Adopting it
+  // tells a candidate that cannot read the fence.
+  if (is_recovering) adopt_epoch(context_.host.get_fence_epoch());
+  if (admission_state_ == AdmissionState::kQueryingPeers) choose_incarnation_number(is_recovering);
+  if (admission_state_ == AdmissionState::kAwaitingAcceptance) complete_admission();
 }
 
-void Membership::claim_number(bool is_recovering) {
+void Membership::choose_incarnation_number(bool is_recovering) {
+  FTNAT_ASSERT(get_incarnation().number == 0);
   std::size_t answer_count = 0;
   std::uint64_t number = 0;
   for (const NodeIndex peer : context_.peers) {
-    answer_count += is_timely(peer);
+    answer_count += has_recent_echo(peer);
     number = std::max(number, get_heartbeat(peer).state.incarnations[context_.self].number);
   }
   const bool has_both_answers = answer_count == context_.peers.size();
@@ -104,12 +107,12 @@ void Membership::claim_number(bool is_recovering) {
   if (clean_disk_ && is_confirmed) {
     merge_incarnations(clean_disk_->incarnations);
     number = std::max(number, clean_disk_->incarnations[context_.self].number);
-    promise_epoch(clean_disk_->promised_epoch);
+    adopt_epoch(clean_disk_->adopted_epoch);
   } else {
     forget_clean_disk();
   }
   incarnations_[context_.self].number = number + 1;
-  standing_ = Standing::kClaimed;
+  admission_state_ = AdmissionState::kAwaitingAcceptance;
   first_vote_ns_ = context_.now_ns + context_.lease_ns;
 }
 
@@ -120,12 +123,13 @@ bool Membership::is_clean_disk_current() const {
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = get_heartbeat(peer).state;
     if (displaces(state.incarnations[context_.self], saved)) return false;
-    is_unknown_to_running_group &= is_admitted(state.standing) && state.incarnations[context_.self] != saved;
+    is_unknown_to_running_group &=
+        is_admitted(state.admission_state) && state.incarnations[context_.self] != saved;
   }
-  // Only the witness may have known of a later run. If it has lost its memory, a peer that stopped cleanly
-  // too is believed, or one empty disk would keep a stopped group from starting.
+  // Only the witness may have known of a later incarnation. If the witness has lost its state, the other
+  // peer's clean disk confirms this one; otherwise one empty disk would keep a stopped group from starting.
   const auto has_no_evidence = [&](NodeIndex witness, NodeIndex other) {
-    return is_witness(witness) && !has_memory(witness) &&
+    return is_witness(witness) && !knows_incarnations(witness) &&
            (!get_heartbeat(other).has_flag(Heartbeat::kHasCleanDisk) || has_unknown_fence_epoch(other));
   };
   const auto [first, second] = context_.peers;
@@ -136,8 +140,8 @@ bool Membership::is_witness(NodeIndex peer) const {
   return clean_disk_ && (clean_disk_->witness_mask >> peer & 1) != 0;
 }
 
-bool Membership::has_memory(NodeIndex peer) const {
-  return is_admitted(get_heartbeat(peer).state.standing) ||
+bool Membership::knows_incarnations(NodeIndex peer) const {
+  return is_admitted(get_heartbeat(peer).state.admission_state) ||
          get_heartbeat(peer).has_flag(Heartbeat::kHasCleanDisk);
 }
 
@@ -145,7 +149,7 @@ bool Membership::has_memory(NodeIndex peer) const {
 bool Membership::has_unknown_fence_epoch(NodeIndex peer) const {
   const Heartbeat& heartbeat = get_heartbeat(peer);
   return context_.host.get_fence_epoch() >
-         std::max({clean_disk_->promised_epoch, heartbeat.state.promised_epoch, heartbeat.position.epoch});
+         std::max({clean_disk_->adopted_epoch, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
 }
 
 bool Membership::is_confirmed_by_witness() const {
@@ -153,8 +157,8 @@ bool Membership::is_confirmed_by_witness() const {
   return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
     const Announcement& state = get_heartbeat(peer).state;
     // The disk of a witness that is not admitted may be stale too, and then only the fence can expose both.
-    const bool is_verifiable = is_admitted(state.standing) || context_.host.get_fence_epoch() != 0;
-    return is_witness(peer) && is_timely(peer) && has_memory(peer) && is_verifiable &&
+    const bool is_verifiable = is_admitted(state.admission_state) || context_.host.get_fence_epoch() != 0;
+    return is_witness(peer) && has_recent_echo(peer) && knows_incarnations(peer) && is_verifiable &&
            !has_unknown_fence_epoch(peer) &&
            state.incarnations[context_.self] == clean_disk_->incarnations[context_.self];
   });
@@ -166,37 +170,39 @@ void Membership::forget_clean_disk() {
 }
 
 void Membership::complete_admission() {
+  FTNAT_ASSERT(get_incarnation().number != 0);
   std::size_t answer_count = 0;
   bool has_witness_answer = false;
-  Epoch highest_promise = 0;
+  Epoch highest_epoch = 0;
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = get_heartbeat(peer).state;
-    if (!is_accepted(peer) || !(clean_disk_ || is_admitted(state.standing))) continue;
+    if (!is_accepted(peer) || !(clean_disk_ || is_admitted(state.admission_state))) continue;
     ++answer_count;
     has_witness_answer |= is_witness(peer);
-    highest_promise = std::max(highest_promise, state.promised_epoch);
+    highest_epoch = std::max(highest_epoch, state.adopted_epoch);
   }
   if (!has_witness_answer && answer_count < context_.peers.size()) return;
-  if (!clean_disk_) promise_epoch(highest_promise);
-  standing_ = clean_disk_ ? Standing::kVoter : Standing::kJoining;
+  if (!clean_disk_) adopt_epoch(highest_epoch);
+  admission_state_ = clean_disk_ ? AdmissionState::kVoter : AdmissionState::kJoining;
   clean_disk_.reset();
   first_vote_ns_ = context_.now_ns + context_.lease_ns;
 }
 
-void Membership::promise_epoch(Epoch epoch) {
-  if (epoch > promised_epoch_) promised_epoch_ = epoch;
+void Membership::adopt_epoch(Epoch epoch) {
+  if (epoch > adopted_epoch_) adopted_epoch_ = epoch;
 }
 
-void Membership::describe(NodeIndex peer, Heartbeat& heartbeat) const {
+void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
   Announcement& state = heartbeat.state;
   // The saved numbers let the peers check their own disks. They bind nobody until this disk has been checked.
-  state.incarnations =
-      standing_ == Standing::kAsking && clean_disk_ ? clean_disk_->incarnations : incarnations_;
+  state.incarnations = admission_state_ == AdmissionState::kQueryingPeers && clean_disk_
+                           ? clean_disk_->incarnations
+                           : incarnations_;
   state.incarnations[context_.self] = get_incarnation();
-  state.standing = standing_;
-  state.promised_epoch = promised_epoch_;
+  state.admission_state = admission_state_;
+  state.adopted_epoch = adopted_epoch_;
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
-  if (knows_history_) heartbeat.state_flags |= Heartbeat::kKnowsHistory;
+  if (has_seen_log_) heartbeat.state_flags |= Heartbeat::kHasSeenLog;
   if (clean_disk_) heartbeat.state_flags |= Heartbeat::kHasCleanDisk;
   heartbeat.echo_sent_ns = get_heartbeat(peer).sent_ns;
 }
@@ -207,43 +213,44 @@ bool Membership::is_accepted(NodeIndex peer) const {
          known[context_.self] == get_incarnation();
 }
 
-bool Membership::is_timely(NodeIndex peer) const {
+bool Membership::has_recent_echo(NodeIndex peer) const {
   const Heartbeat& heartbeat = get_heartbeat(peer);
   return heartbeat.state.echo_nonce == get_incarnation().nonce &&
-         heartbeat.state.standing != Standing::kStopped &&
+         heartbeat.state.admission_state != AdmissionState::kStopped &&
          context_.polled_ns - heartbeat.echo_sent_ns < context_.lease_ns / 4 * 3;
 }
 
 Epoch Membership::get_highest_epoch() const {
-  return std::max({promised_epoch_, heard_epoch_, clean_disk_ ? clean_disk_->promised_epoch : 0,
+  return std::max({adopted_epoch_, heard_epoch_, clean_disk_ ? clean_disk_->adopted_epoch : 0,
                    context_.log.get_position().epoch, context_.host.get_fence_epoch()});
 }
 
 bool Membership::has_polled_peers(MonotonicNs time_ns) const {
   return std::ranges::all_of(context_.peers, [&](NodeIndex peer) {
-    return !is_timely(peer) || get_heartbeat(peer).echo_sent_ns >= time_ns;
+    return !has_recent_echo(peer) || get_heartbeat(peer).echo_sent_ns >= time_ns;
   });
 }
 
-// If both peers are down, the one that was heard last has the newer log, and has named this node.
+// Returns CleanStopState::witness_mask. If both peers are down, the one that answered last has the newer log,
+// and has named this node as its own witness.
 std::uint64_t Membership::choose_witness() const {
   if (clean_disk_) return clean_disk_->witness_mask;
-  if (is_usable(context_.peers[0]) && is_usable(context_.peers[1])) return 0;
+  if (is_live_member(context_.peers[0]) && is_live_member(context_.peers[1])) return 0;
   return std::uint64_t{1} << std::ranges::max(context_.peers, {}, [&](NodeIndex peer) {
-           return std::pair(is_usable(peer), get_heartbeat(peer).echo_sent_ns);
+           return std::pair(is_live_member(peer), get_heartbeat(peer).echo_sent_ns);
          });
 }
 
 std::optional<CleanStopState> Membership::get_clean_stop_state() const {
   if (is_superseded_ || is_retired_) return std::nullopt;
-  if (standing_ == Standing::kAsking) return clean_disk_;
-  if (standing_ != Standing::kVoter && !clean_disk_) return std::nullopt;
-  return CleanStopState{promised_epoch_, context_.log.get_position(), incarnations_, choose_witness()};
+  if (admission_state_ == AdmissionState::kQueryingPeers) return clean_disk_;
+  if (admission_state_ != AdmissionState::kVoter && !clean_disk_) return std::nullopt;
+  return CleanStopState{adopted_epoch_, context_.log.get_position(), incarnations_, choose_witness()};
 }
 
 void Membership::retire_absent_peers(Epoch epoch) {
   for (const NodeIndex peer : context_.peers) {
-    if (is_usable(peer)) continue;
+    if (is_live_member(peer)) continue;
     incarnations_[peer] = {std::max(incarnations_[peer].number + 1, epoch << kIncarnationEpochShift),
                            kRetiredNonce};
   }
@@ -251,7 +258,7 @@ void Membership::retire_absent_peers(Epoch epoch) {
 
 void Membership::restart_incarnation() {
   incarnations_[context_.self] = {0, context_.create_id()};
-  standing_ = Standing::kAsking;
+  admission_state_ = AdmissionState::kQueryingPeers;
   first_vote_ns_ = kNeverNs;
   is_retired_ = false;
   forget_clean_disk();

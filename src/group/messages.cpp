@@ -10,15 +10,15 @@ constexpr Epoch kMaxEpoch = Epoch{1} << 40;
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
 
 // The greatest value of each one-byte field of an Announcement, in order.
-constexpr std::array<std::uint8_t, 8> kMaxByteValues = {static_cast<std::uint8_t>(Standing::kStopped),
-                                                        static_cast<std::uint8_t>(Activity::kPrimary),
+constexpr std::array<std::uint8_t, 8> kMaxByteValues = {static_cast<std::uint8_t>(AdmissionState::kStopped),
+                                                        static_cast<std::uint8_t>(ElectionState::kPrimary),
                                                         static_cast<std::uint8_t>(SessionState::kCaughtUp),
                                                         kNoNode,
                                                         1,
                                                         1,
                                                         1,
                                                         1};
-static_assert(offsetof(Announcement, standing) + kMaxByteValues.size() == sizeof(Announcement));
+static_assert(offsetof(Announcement, admission_state) + kMaxByteValues.size() == sizeof(Announcement));
 
 bool is_in_range(const Heartbeat& heartbeat) {
   const Announcement& state = heartbeat.state;
@@ -27,7 +27,7 @@ bool is_in_range(const Heartbeat& heartbeat) {
        static_cast<std::uint64_t>(state.granted_request_ns), heartbeat.position.batch,
        std::ranges::max(state.incarnations, {}, &Incarnation::number).number});
   return counter < kMaxCounter &&
-         std::max({state.promised_epoch, state.claimed_epoch, heartbeat.position.epoch}) < kMaxEpoch;
+         std::max({state.adopted_epoch, state.claimed_epoch, heartbeat.position.epoch}) < kMaxEpoch;
 }
 
 template <class Message>

@@ -14,23 +14,23 @@ namespace ftnat::group {
 constexpr std::uint32_t kGroupProtocolVersion = 2;
 constexpr std::uint8_t kNoNode = kGroupSize;
 
-// How much of its past a node knows, in the order in which a restarted node passes through.
-enum class Standing : std::uint8_t {
-  kAsking,   // Has no incarnation number yet.
-  kClaimed,  // Has chosen one, and waits for both peers to accept it.
-  kJoining,  // Knows the highest epoch that it may have promised, but may lack batches that it acknowledged.
-  kVoter,    // Knows both.
+// How far a restarted node is from being trusted to vote. It passes through these in order.
+enum class AdmissionState : std::uint8_t {
+  kQueryingPeers,       // Has no incarnation number yet.
+  kAwaitingAcceptance,  // Has chosen a number, and waits for both peers to accept it.
+  kJoining,  // Knows the highest epoch that it may have adopted, but may lack acknowledged batches.
+  kVoter,    // Also has every batch that it acknowledged.
   kStopped,
 };
 
-constexpr bool is_admitted(Standing standing) {
-  return standing == Standing::kJoining || standing == Standing::kVoter;
+constexpr bool is_admitted(AdmissionState admission_state) {
+  return admission_state == AdmissionState::kJoining || admission_state == AdmissionState::kVoter;
 }
 
-enum class Activity : std::uint8_t {
+enum class ElectionState : std::uint8_t {
   kIdle,       // May not vote.
   kGranting,   // Has granted a lease that has not ended.
-  kElecting,   // Would vote now. This is the pre-vote.
+  kPreVoting,  // Would vote now. This is the pre-vote.
   kCandidate,  // Asks for a vote for claimed_epoch. The vote is also its first lease.
   kPrimary,    // Owns claimed_epoch.
 };
@@ -40,29 +40,33 @@ enum class SessionState : std::uint8_t { kNone, kStreaming, kNeedsSnapshot, kCau
 
 // The part of a heartbeat whose change is sent at once.
 struct Announcement {
-  Incarnations incarnations;  // The newest known. The sender's own is its identity; number 0 while kAsking.
-  Epoch promised_epoch = 0;
-  Epoch claimed_epoch = 0;             // 0 unless the sender is a candidate or the primary.
-  std::uint64_t echo_nonce = 0;        // Of the last heartbeat from the receiver.
-  Epoch granted_epoch = 0;             // The sender's last vote or lease, if it went to the receiver,
-  MonotonicNs granted_request_ns = 0;  // and the sent_ns of the heartbeat that asked for it.
+  Incarnations
+      incarnations;  // The newest known. The sender's own is its identity; number 0 while kQueryingPeers.
+  Epoch adopted_epoch = 0;
+  Epoch claimed_epoch = 0;       // 0 unless the sender is a candidate or the primary.
+  std::uint64_t echo_nonce = 0;  // Of the last heartbeat from the receiver.
+  Epoch granted_epoch = 0;  // The epoch of the sender's last vote or lease, if that went to the receiver.
+  MonotonicNs granted_request_ns = 0;  // The sent_ns of the heartbeat that requested it.
   std::uint64_t session = 0;           // From the primary: the session that session_state answers.
-  std::uint64_t switchover_id = 0;     // From the primary: attract traffic. From the target: done.
-  Standing standing = Standing::kAsking;
-  Activity activity = Activity::kIdle;
+  // From the primary: asks the switchover's target to advertise itself as the next hop. The target echoes it
+  // once it has.
+  std::uint64_t switchover_id = 0;
+  AdmissionState admission_state = AdmissionState::kQueryingPeers;
+  ElectionState election_state = ElectionState::kIdle;
   SessionState session_state = SessionState::kNone;
-  std::uint8_t successor = kNoNode;  // After a switchover: the only node that should stand.
-  bool can_stand = false;
+  std::uint8_t successor = kNoNode;  // After a switchover: the only node that may become a candidate.
+  bool is_eligible = false;          // The sender is healthy and ready, so it may become a candidate.
   bool requests_lease = false;
   bool requests_recovery = false;  // A bootstrap or `ftnat recover`.
-  bool is_forced = false;          // The candidate stands in a recovery.
+  bool is_forced = false;          // The candidacy is part of a bootstrap or a recovery.
   bool operator==(const Announcement&) const = default;
 };
 
 struct Heartbeat {
-  static constexpr std::uint16_t kHasState = 1;  // The sender's state is complete, even if it cannot stand.
+  // The sender's state is complete, even if it is not eligible.
+  static constexpr std::uint16_t kHasState = 1;
   // The sender's HostBacklog. Only together with kHasState.
-  static constexpr std::uint16_t kHasReplayDebt = 2;
+  static constexpr std::uint16_t kHasReplayLag = 2;
   static constexpr std::uint16_t kLacksAuditRecords = 4;
   // The sender is a replica of the receiver, and would store and acknowledge a batch that arrived now.
   static constexpr std::uint16_t kAwaitsLog = 8;
@@ -70,7 +74,7 @@ struct Heartbeat {
   static constexpr std::uint16_t kIsYielding = 16;
   // The sender is not admitted yet, and its incarnations are those that it saved at a clean stop.
   static constexpr std::uint16_t kHasCleanDisk = 32;
-  static constexpr std::uint16_t kKnowsHistory = 64;  // The sender has heard of a log that was not empty.
+  static constexpr std::uint16_t kHasSeenLog = 64;  // The sender has heard of a log that was not empty.
   static constexpr std::uint16_t kReachesThirdNode = 128;  // That node answers the sender in time.
   static constexpr std::uint16_t kRefusesLog = 256;  // The sender has suspended its session: its log is full.
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }

@@ -2,19 +2,23 @@
 
 #include <fmt/format.h>
 
+#include "group/epoch.h"
+
 namespace ftnat::group {
 namespace {
 
 // Two clocks that each drift by 1% disagree by 2%, so the holder counts on less than the replica granted.
 constexpr MonotonicNs kUsableLeasePercent = 97;
-constexpr MonotonicNs kProbationLeaseCount = 20;
-constexpr MonotonicNs kQuietLeaseCount = 2;
+constexpr MonotonicNs kFlapWindowLeaseCount = 20;
+constexpr MonotonicNs kRenewalBackoffLeaseCount = 2;
 constexpr MonotonicNs kYieldLeaseCount = 4;
 
 }  // namespace
 
 Primary::Primary(GroupContext& context, const Membership& membership, Epoch epoch)
     : context_(context), membership_(membership), epoch_(epoch), sender_(context, membership, epoch) {
+  FTNAT_ASSERT(get_epoch_owner(epoch_) == context_.self);
+  FTNAT_ASSERT(epoch_ > context_.log.get_position().epoch && epoch_ <= membership_.get_adopted_epoch());
   if (!context_.options.is_replicated) lease_end_ns_ = kNeverNs;
   context_.host.start_primary(epoch_);
 }
@@ -54,8 +58,9 @@ bool Primary::advance_log() {
 // an epoch. So the workers stop while there is still space for their last records and for those batches.
 bool Primary::has_log_space() const { return !context_.log.is_half_full_after(context_.committed_batch); }
 
-// A primary whose log is slow stays the primary while its lease ends. If it stepped down, it would have the
-// newest log and win the election. One whose promotion is stuck steps down, since its vote may be needed.
+// If the log commits too slowly, the primary yields: it lets its lease end but keeps its role, since as a
+// candidate it would have the newest log and win again. If replay stalls before the epoch's first batch, it
+// steps down, since another candidate may need its vote.
 void Primary::check_progress() {
   if (context_.log.get_position().epoch == epoch_) {
     if (!is_yielding() && watchdog_.should_yield())
@@ -71,24 +76,26 @@ void Primary::check_progress() {
 
 void Primary::renew_lease() {
   const MonotonicNs usable_ns = context_.lease_ns / 100 * kUsableLeasePercent;
-  bool has_timely_peer = false;
+  bool has_responsive_peer = false;
   for (const NodeIndex peer : context_.peers) {
     if (!membership_.is_accepted(peer)) continue;
-    has_timely_peer |= membership_.is_timely(peer);
+    has_responsive_peer |= membership_.has_recent_echo(peer);
     const Announcement& state = membership_.get_heartbeat(peer).state;
     if (state.granted_epoch != epoch_ || state.granted_request_ns + usable_ns <= lease_end_ns_) continue;
     lease_end_ns_ = state.granted_request_ns + usable_ns;
-    if (has_lease()) has_lapsed_ = has_used_grace_ = false;
+    if (has_lease()) has_lease_expired_ = has_used_grace_ = false;
   }
   const bool is_in_grace = context_.polled_ns < grace_end_ns_;
-  if (!is_in_grace && context_.polled_ns >= lease_end_ns_ && !std::exchange(has_lapsed_, true)) {
-    // On a link that only just carries a lease, service would be intermittent for ever.
-    if (context_.now_ns < probation_end_ns_)
-      quiet_end_ns_ = context_.now_ns + kQuietLeaseCount * context_.lease_ns;
-    probation_end_ns_ = context_.now_ns + kProbationLeaseCount * context_.lease_ns;
+  if (!is_in_grace && context_.polled_ns >= lease_end_ns_ && !std::exchange(has_lease_expired_, true)) {
+    // If the round trip is close to the lease, the lease expires again and again. Backing off lets the
+    // replicas take over, which ends the intermittent service.
+    if (context_.now_ns < flap_window_end_ns_)
+      renewal_backoff_end_ns_ = context_.now_ns + kRenewalBackoffLeaseCount * context_.lease_ns;
+    flap_window_end_ns_ = context_.now_ns + kFlapWindowLeaseCount * context_.lease_ns;
   }
   // A request whose answer cannot arrive in time would only keep the replicas from taking over.
-  const bool expects_answer = (has_timely_peer || is_in_grace) && context_.now_ns >= quiet_end_ns_;
+  const bool expects_answer =
+      (has_responsive_peer || is_in_grace) && context_.now_ns >= renewal_backoff_end_ns_;
   requests_lease_ = !is_deposed_ && context_.host.is_healthy() && !is_yielding() && expects_answer;
 }
 
@@ -96,19 +103,22 @@ void Primary::handle_pause() {
   if (!std::exchange(has_used_grace_, true)) grace_end_ns_ = context_.now_ns + context_.lease_ns / 2;
 }
 
-// A reachable peer with a higher promise cannot store this epoch, so it needs an election to rejoin.
+// A reachable peer that has adopted a higher epoch refuses this epoch's batches, so it can rejoin only after
+// another election.
 bool Primary::has_newer_epoch() const {
   return context_.host.get_fence_epoch() > epoch_ || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
            const Announcement& state = membership_.get_heartbeat(peer).state;
-           return membership_.is_accepted(peer) && state.promised_epoch > epoch_ &&
-                  (state.activity == Activity::kPrimary || membership_.is_timely(peer));
+           return membership_.is_accepted(peer) && state.adopted_epoch > epoch_ &&
+                  (state.election_state == ElectionState::kPrimary || membership_.has_recent_echo(peer));
          });
 }
 
-// Such a peer grants a lease without a recovery. If it is still joining, it could not elect this node again.
+// An admitted peer grants a lease without a recovery, so the primary need not step down for one. If it did, a
+// peer that is still joining could not elect it again.
 bool Primary::has_admitted_peer() const {
   return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
-    return membership_.is_usable(peer) && is_admitted(membership_.get_heartbeat(peer).state.standing);
+    return membership_.is_live_member(peer) &&
+           is_admitted(membership_.get_heartbeat(peer).state.admission_state);
   });
 }
 
@@ -120,7 +130,7 @@ void Primary::step_down() {
 }
 
 bool Primary::can_take_over(NodeIndex peer) const {
-  return sender_.is_caught_up(peer) && membership_.get_heartbeat(peer).state.can_stand;
+  return sender_.is_caught_up(peer) && membership_.get_heartbeat(peer).state.is_eligible;
 }
 
 std::optional<std::string> Primary::start_switchover(std::optional<NodeIndex> target) {
@@ -136,7 +146,7 @@ std::optional<std::string> Primary::start_switchover(std::optional<NodeIndex> ta
   context_.host.begin_switchover();
   successor_ = *successor;
   switchover_id_ = context_.create_id();
-  phase_ = Phase::kAttracting;
+  phase_ = Phase::kAdvertising;
   phase_deadline_ns_ = context_.now_ns + context_.stall_timeout_ns;
   return std::nullopt;
 }
@@ -171,15 +181,17 @@ bool Primary::is_log_flushed() const {
 }
 
 void Primary::set_emit_deadline(MonotonicNs deadline) {
+  FTNAT_ASSERT(deadline <= lease_end_ns_);
+  FTNAT_ASSERT(deadline == 0 || (sender_.is_epoch_committed() && !is_deposed_));
   if (std::exchange(emit_deadline_ns_, deadline) != deadline) context_.host.set_emit_deadline(deadline);
 }
 
-void Primary::describe(NodeIndex peer, Announcement& state) const {
-  state.activity = Activity::kPrimary;
+void Primary::fill_announcement(NodeIndex peer, Announcement& state) const {
+  state.election_state = ElectionState::kPrimary;
   state.claimed_epoch = epoch_;
   state.requests_lease = requests_lease_;
   if (peer == successor_) state.switchover_id = switchover_id_;
-  sender_.describe(peer, state);
+  sender_.fill_announcement(peer, state);
 }
 
 }  // namespace ftnat::group

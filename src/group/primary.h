@@ -1,6 +1,6 @@
 // One term as the primary: its lease, when it may emit, and how it ends.
 //
-//   kServing -> kAttracting -> kDraining -> kStopping -> kFlushing -> kFinished   a switchover
+//   kServing -> kAdvertising -> kDraining -> kStopping -> kFlushing -> kFinished   a switchover
 //   kServing ------------------------------> kStopping -> kFlushing -> kFinished   a clean stop
 //   any phase -----------------------------> kStopping --------------> kFinished   a newer epoch exists
 #pragma once
@@ -20,7 +20,7 @@ class Primary {
   bool advance_log();
   // This node's thread did not run for a long time, so its peers could not have answered.
   void handle_pause();
-  void describe(NodeIndex peer, Announcement& state) const;
+  void fill_announcement(NodeIndex peer, Announcement& state) const;
 
   // Returns why it refuses.
   std::optional<std::string> start_switchover(std::optional<NodeIndex> target);
@@ -41,7 +41,7 @@ class Primary {
   [[nodiscard]] std::optional<NodeIndex> get_successor() const { return successor_; }
 
  private:
-  enum class Phase : std::uint8_t { kServing, kAttracting, kDraining, kStopping, kFlushing, kFinished };
+  enum class Phase : std::uint8_t { kServing, kAdvertising, kDraining, kStopping, kFlushing, kFinished };
 
   void check_progress();
   void renew_lease();
@@ -69,12 +69,16 @@ class Primary {
   MonotonicNs lease_end_ns_ = 0;
   MonotonicNs emit_deadline_ns_ = 0;
   bool requests_lease_ = true;
-  bool has_lapsed_ = false;           // Since the last renewal.
-  bool has_used_grace_ = false;       // Since the last renewal.
-  MonotonicNs grace_end_ns_ = 0;      // Until then, silence is explained by this node's own pause.
-  MonotonicNs probation_end_ns_ = 0;  // A lapse before then is a repeated one.
-  MonotonicNs quiet_end_ns_ = 0;      // Until then, it lets the replicas' grants run out.
-  MonotonicNs yield_end_ns_ = 0;      // The same, because its log commits too slowly.
+  bool has_lease_expired_ = false;  // Since the last renewal.
+  bool has_used_grace_ = false;     // Since the last renewal.
+  // The grace period follows a pause of this node. During it, missing answers do not count as an expiry.
+  MonotonicNs grace_end_ns_ = 0;
+  MonotonicNs flap_window_end_ns_ = 0;  // If the lease expires again before this time, it is flapping.
+  // Until this time a flapping lease is not requested, so that the replicas' grants end and they can take
+  // over.
+  MonotonicNs renewal_backoff_end_ns_ = 0;
+  // Until this time the lease is not requested because the log commits too slowly.
+  MonotonicNs yield_end_ns_ = 0;
 
   std::uint64_t replay_progress_ = 0;
   MonotonicNs replay_progress_ns_ = context_.running_ns;  // When replay_progress_ last changed.

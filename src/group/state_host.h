@@ -14,8 +14,10 @@ enum class StateStatus : std::uint8_t {
 
 // Work that a node with a complete state has not finished. It decides nothing: only the status reads it.
 struct HostBacklog {
-  bool has_replay_debt = false;      // Replay would make a takeover miss its second.
-  bool lacks_audit_records = false;  // It has not yet copied those of the batches that a snapshot skipped.
+  // True if replaying the pending log would take longer than the 1 s takeover limit.
+  bool has_replay_lag = false;
+  // True until the audit records of the batches that a snapshot skipped are copied from a peer.
+  bool lacks_audit_records = false;
 };
 
 class StateHost {
@@ -27,8 +29,8 @@ class StateHost {
   // `position` from `primary`. The caller then appends the batches after `position` as they arrive.
   // Returns false, and must be repeated, while earlier work still uses the state or the log.
   virtual bool fetch_state(NodeIndex primary, LogPosition position) = 0;
-  // False while a worker is stalled or a traffic link is down. Such a node neither renews a lease nor becomes
-  // a candidate.
+  // False while a worker is stalled or a traffic interface has no carrier. Such a node neither renews a lease
+  // nor becomes a candidate.
   [[nodiscard]] virtual bool is_healthy() const = 0;
   [[nodiscard]] virtual HostBacklog get_backlog() const = 0;
   // The log is committed up to `batch`. Called in every role; releases held packets and audit records.

@@ -24,6 +24,9 @@ enum class BatchKind : std::uint8_t {
 };
 
 struct BatchHeader {
+  // The first batch after a recovery: batches that were committed may be missing before it.
+  static constexpr std::uint64_t kFollowsRecovery = 1;
+
   std::uint64_t checksum = 0;    // XXH3 of the rest of the batch.
   std::uint32_t size_bytes = 0;  // Header included.
   std::uint16_t version = kLogFormatVersion;
@@ -32,8 +35,9 @@ struct BatchHeader {
   LogPosition position;
   GroupTimeMs group_time_ms = 0;  // Not before the time of any record in the batch.
   std::int64_t wall_time_ms = 0;
+  std::uint64_t flags = 0;
 };
-static_assert(sizeof(BatchHeader) == 48);
+static_assert(sizeof(BatchHeader) == 56);
 
 struct SegmentHeader {
   std::uint32_t size_bytes = 0;  // Header excluded.

@@ -49,6 +49,7 @@ MutableBytes BatchLog::reserve(std::size_t size_bytes) {
 void BatchLog::publish() {
   const BatchHeader header = BatchView(&bytes_[reserved_offset_ % bytes_.size()]).get_header();
   FTNAT_ASSERT(header.position.batch == position_.batch + 1);
+  FTNAT_ASSERT(header.position.epoch >= position_.epoch);
   position_ = header.position;
   offsets_[position_.batch % offsets_.size()] = reserved_offset_;
   end_offset_.store(reserved_offset_ + header.size_bytes, std::memory_order_relaxed);  // Published below.

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <optional>
 
+#include "base/errors.h"
 #include "base/memory.h"
 #include "log/batch.h"
 
@@ -30,13 +31,16 @@ class BatchLog {
   // Link thread only. The oldest retained batch; get_last_batch() + 1 if there is none.
   [[nodiscard]] BatchIndex get_first_batch() const { return evicted_position_.batch + 1; }
   // Link thread only. Whether a log that ends at `position` is a prefix of this one, with every later batch
-  // retained. Each epoch has one writer, so equal positions imply equal histories.
+  // retained. Each epoch has one writer, so equal positions imply equal logs.
   [[nodiscard]] bool can_extend(LogPosition position) const;
 
   // Acquire: makes the batch's bytes visible.
   [[nodiscard]] BatchIndex get_last_batch() const { return last_batch_.load(std::memory_order_acquire); }
+  // The batch must be retained.
   [[nodiscard]] BatchView get_batch(BatchIndex index) const {
-    return BatchView(&bytes_[offsets_[index % offsets_.size()] % bytes_.size()]);
+    const BatchView batch(&bytes_[offsets_[index % offsets_.size()] % bytes_.size()]);
+    FTNAT_ASSERT(batch.get_header().position.batch == index);
+    return batch;
   }
   // Allows the eviction of batches up to `index`. Release: orders the reads of them before their eviction.
   void release_batches(BatchIndex index) { released_batch_.store(index, std::memory_order_release); }

@@ -45,9 +45,9 @@ void Sequencer::open_batch(BatchIndex batch) {
 }
 
 bool Sequencer::has_records() const {
+  // The loads are sequentially consistent: see append().
   return sealed_batch_bytes_ != 0 || std::ranges::any_of(streams_, [](const auto& stream) {
-           return (stream->word_.load() & Stream::kLengthMask) !=
-                  0;  // Sequentially consistent: see append().
+           return (stream->word_.load() & Stream::kLengthMask) != 0;
          });
 }
 
@@ -61,6 +61,7 @@ bool Sequencer::seal_batch(BatchHeader header, BatchLog& log) {
       // Acquire and release: see append().
       const auto word = stream.word_.exchange(open_batch_ << Stream::kLengthBits, std::memory_order_acq_rel);
       sealed_bytes_[index] = (word & Stream::kLengthMask) * kLogWordBytes;
+      FTNAT_ASSERT(sealed_bytes_[index] <= stream.ring_.size());  // Each writer checks has_space().
       if (sealed_bytes_[index] == 0) continue;
       sealed_batch_bytes_ += sizeof(SegmentHeader) + sealed_bytes_[index];
       // Relaxed: only this thread writes the tail.

@@ -72,7 +72,7 @@ nlohmann::json AdminCommands::recover_group() {
   const group::MemberStatus before = node_.get_member_status();
   node_.recover();
   nlohmann::json reply = wait_for_new_primary(before.epoch);
-  const NodeIndex primary = reply["epoch"].get<Epoch>() % kGroupSize;
+  const NodeIndex primary = config::find_node(node_.get_config(), reply["primary"].get<std::string>());
   const LogPosition position =
       primary == node_.get_index() ? before.position : before.peers[primary].position;
   reply["resumed_from"] = {{"epoch", position.epoch}, {"batch", position.batch}};
@@ -84,15 +84,14 @@ nlohmann::json AdminCommands::recover_group() {
 
 nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
   constexpr int kMaxWaitMs = 2000;
-  Epoch epoch = node_.get_member_status().epoch;
-  for (int waited_ms = 0; epoch <= old_epoch && waited_ms < kMaxWaitMs; ++waited_ms) {
+  group::MemberStatus status = node_.get_member_status();
+  for (int waited_ms = 0; status.epoch <= old_epoch && waited_ms < kMaxWaitMs; ++waited_ms) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    epoch = node_.get_member_status().epoch;
+    status = node_.get_member_status();
   }
-  if (epoch <= old_epoch)
+  if (status.epoch <= old_epoch)
     throw std::runtime_error("this node has not heard from the new primary; see `ftnat status`");
-  const NodeIndex primary = node_.get_config().replication.enabled ? epoch % kGroupSize : node_.get_index();
-  return {{"primary", node_.get_config().nodes[primary].name}, {"epoch", epoch}};
+  return {{"primary", node_.get_config().nodes[status.primary].name}, {"epoch", status.epoch}};
 }
 
 // Not a snapshot: a connection that opens or ends during the scan may or may not be listed.

@@ -101,8 +101,7 @@ nlohmann::json AdminCommands::get_status() {
   if (member.role == group::Role::kPrimary || member.role == group::Role::kReplica ||
       member.role == group::Role::kJoining) {
     const std::scoped_lock lock(nodes_mutex_);
-    const config::NodeConfig& primary =
-        nodes_[member.role == group::Role::kPrimary ? node_.get_index() : member.epoch % kGroupSize];
+    const config::NodeConfig& primary = nodes_[member.primary];
     status["primary"] = {{"name", primary.name},
                          {"address", fmt::format("{}:{}", primary.host, primary.port)}};
   }

@@ -37,7 +37,7 @@ void LinkThread::run(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const MonotonicNs now_ns = get_monotonic_ns();
     measure_iteration(now_ns);
-    host_.maintain(now_ns, member_.get_promised_epoch());
+    host_.maintain(now_ns, member_.get_adopted_epoch());
     if (const auto* task = task_.load()) {
       (*task)();
       task_ = nullptr;

@@ -95,19 +95,19 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
                                .position = draw_position(),
                                .committed_batch = draw_below(256),
                                .synced_batch = draw_below(256)};
-    const Epoch epoch = sent_.state.promised_epoch + draw_below(2);
+    const Epoch epoch = sent_.state.adopted_epoch + draw_below(2);
     heartbeat.state = {.incarnations = sent_.state.incarnations,
-                       .promised_epoch = epoch,
+                       .adopted_epoch = epoch,
                        .claimed_epoch = epoch,
                        .echo_nonce = sent_.state.incarnations[0].nonce,
                        .granted_epoch = sent_.state.claimed_epoch,
                        .granted_request_ns = sent_.sent_ns,
                        .session = session_,
                        .switchover_id = draw_below(2),
-                       .standing = static_cast<group::Standing>(draw_below(5)),
-                       .activity = static_cast<group::Activity>(draw_below(5)),
+                       .admission_state = static_cast<group::AdmissionState>(draw_below(5)),
+                       .election_state = static_cast<group::ElectionState>(draw_below(5)),
                        .session_state = static_cast<group::SessionState>(draw_below(4)),
-                       .can_stand = draw_below(2) == 0,
+                       .is_eligible = draw_below(2) == 0,
                        .requests_lease = draw_below(2) == 0,
                        .requests_recovery = draw_below(2) == 0};
     heartbeat.state.incarnations[peer] = {1, peer};

@@ -11,7 +11,7 @@ endforeach()
 foreach(mutant accept_any_witness trust_stale_disk)
   add_test(NAME Model.Mutant.${mutant} COMMAND ${check} ${mutant} ${restarts})
 endforeach()
-foreach(mutant win_without_vote vote_for_older_log store_after_promise take_epoch_before_cut
-               admit_with_one_peer forget_promise vote_before_catch_up accept_old_incarnation)
+foreach(mutant win_without_vote vote_for_older_log store_after_vote take_epoch_before_cut
+               admit_with_one_peer forget_adopted_epoch vote_before_catch_up accept_old_incarnation)
   add_test(NAME Model.Mutant.${mutant} COMMAND ${check} ${mutant} -DHAS_LEASES=0)
 endforeach()

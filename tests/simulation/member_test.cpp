@@ -43,7 +43,7 @@ TEST_F(MemberTest, ReplicaThatCannotTakeOverInTimeIsNoProtection) {
   host.stall_worker(2 * kLeaseNs);
   run_leases(1);
   for (const NodeIndex node : {0, 1}) EXPECT_THAT(get_status(node).reason, HasSubstr("has a stalled worker"));
-  host.set_backlog({.has_replay_debt = true});
+  host.set_backlog({.has_replay_lag = true});
   run_leases(2);
   EXPECT_EQ(get_status(0).reason, "node 1 has too much log to replay at a takeover");
   EXPECT_FALSE(get_status(1).is_protected);
@@ -116,7 +116,7 @@ TEST_F(MemberTest, RecoveryAfterAPowerLossResumesFromDiskAboveTheFence) {
 
 TEST_F(MemberTest, RecoveryExceedsAFenceThatOnlyTheVotersHaveRead) {
   start_group({.is_fence_visible = false});
-  const Epoch old_epoch = get_status(0).promised_epoch;
+  const Epoch old_epoch = get_status(0).adopted_epoch;
   world_.fence_epoch = 5000;
   restart_node(1);
   restart_node(2);

@@ -139,9 +139,9 @@ void Process::reach_fault_point() {
 
 std::string Process::describe() {
   const group::MemberStatus status = member_->get_status();
-  return fmt::format("node {}.{}: {}{}, promised {}: {}", self_, status.incarnation,
+  return fmt::format("node {}.{}: {}{}, adopted epoch {}: {}", self_, status.incarnation,
                      group::get_role_name(status.role), status.is_serving ? ", serving" : "",
-                     status.promised_epoch, status.reason);
+                     status.adopted_epoch, status.reason);
 }
 
 }  // namespace ftnat::simulation

@@ -135,11 +135,11 @@ TEST_F(RestartTest, WinnerOfAForgottenRecoveryRejoins) {
   };
   get_process(0).get_host().stall_replay(12 * kLeaseNs);
   for (int count = 0; count < 3; ++count) recover_replicas();
-  const Epoch forgotten_epoch = get_status(0).promised_epoch;
+  const Epoch forgotten_epoch = get_status(0).adopted_epoch;
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
   recover_replicas();
   ASSERT_TRUE(wait_for_new_commit());
-  ASSERT_LT(get_status(1).promised_epoch, forgotten_epoch);
+  ASSERT_LT(get_status(1).adopted_epoch, forgotten_epoch);
   world_.links = {};
   wait_for_protection(world_);
   EXPECT_EQ(get_status(0).role, group::Role::kReplica);

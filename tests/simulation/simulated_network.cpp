@@ -50,7 +50,7 @@ void SimulatedNetwork::send_datagram(NodeIndex peer, Bytes payload) {
                         arrival =
                             Arrival{Arrival::Kind::kDatagram, self_, {payload.begin(), payload.end()}}] {
     if (machine.process && !is_cut) machine.process->get_network().add_arrival(arrival);
-    const bool is_admitted = machine.process && machine.process->get_member().get_promised_epoch() != 0;
+    const bool is_admitted = machine.process && machine.process->get_member().get_adopted_epoch() != 0;
     if (machine.replaced && (machine.replaced_peer ? reaches_replaced : is_admitted)) {
       machine.replaced->get_network().add_arrival(arrival);
     }

@@ -123,12 +123,19 @@ void convert_rows(const version1::Rows& rows, nat::NatState& state) {
     state.counters.restore(index, {rows.counters[index].packet_count, rows.counters[index].byte_count});
 }
 
-log::BatchHeader convert_batch_header(const version1::BatchHeader& header) {
+log::BatchHeader convert_batch_header(const version1::Batch& batch) {
+  // Format 1 has no flag for a recovery. The only trace of one is that it skipped this many epochs.
+  constexpr Epoch kVersion1RecoveryEpochGap = 1000;
+  const version1::BatchHeader& header = batch.header;
+  const bool follows_recovery =
+      header.batch > 1 && header.epoch >= batch.predecessor_epoch + kVersion1RecoveryEpochGap;
   return {.kind = header.kind == version1::BatchHeader::kBarrier ? log::BatchKind::kBarrier
                                                                  : log::BatchKind::kRecords,
+
           .position = {header.epoch, header.batch},
           .group_time_ms = header.group_time_ms,
-          .wall_time_ms = header.wall_time_ms};
+          .wall_time_ms = header.wall_time_ms,
+          .flags = follows_recovery ? log::BatchHeader::kFollowsRecovery : 0};
 }
 
 // Releases come first: a block that one batch both releases and allocates was released first.

@@ -11,7 +11,7 @@ namespace ftnat::recovery {
 // Stores `rows` in the empty `state`, without the derived state. The state has a slot for each connection.
 void convert_rows(const version1::Rows& rows, nat::NatState& state);
 
-log::BatchHeader convert_batch_header(const version1::BatchHeader& header);
+log::BatchHeader convert_batch_header(const version1::Batch& batch);
 // The audit events of `batch`.
 std::vector<nat::NatEvent> convert_batch_events(const version1::Batch& batch);
 

@@ -163,9 +163,8 @@ class Migration {
 
   void replay_log(version1::State& state) {
     const auto append_events = [&](const version1::Batch& batch) {
-      options_.append_events({batch.predecessor_epoch, batch.header.batch - 1},
-                             convert_batch_header(batch.header), convert_batch_events(batch),
-                             state.get_hash_key());
+      options_.append_events({batch.predecessor_epoch, batch.header.batch - 1}, convert_batch_header(batch),
+                             convert_batch_events(batch), state.get_hash_key());
     };
     for (const StateFile& file : state_files_) {
       if (!file.is_log || file.log_id != chain_.back().log_id || file.version != version1::kVersion) continue;

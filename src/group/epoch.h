@@ -1,0 +1,29 @@
+// How the protocol numbers its epochs. Other layers learn the primary from MemberStatus, and a recovery from
+// StateHost::start_primary() or log::BatchHeader.
+#pragma once
+
+#include "base/types.h"
+
+namespace ftnat::group {
+
+// A recovery skips this many epochs, since its nodes may have forgotten some that were used.
+constexpr Epoch kRecoveryEpochGap = 1000;
+
+// The only node that can be the primary of `epoch`. Two candidates therefore never compete for one epoch.
+constexpr NodeIndex get_epoch_owner(Epoch epoch) { return epoch % kGroupSize; }
+
+// The first epoch above `epoch` that `node` owns.
+constexpr Epoch get_next_owned_epoch(Epoch epoch, NodeIndex node) {
+  return epoch + 1 + (node + kGroupSize - get_epoch_owner(epoch + 1)) % kGroupSize;
+}
+
+// Whether committed batches may be missing between `log_end` and the first batch of `epoch`.
+//
+// The winner of a recovery can be replaced before its first batch commits. Its successor then wins an
+// ordinary election with the same incomplete log, perhaps after a restart. Epochs only rise, so the skipped
+// epochs identify that case too, which the kind of the election would not.
+constexpr bool is_recovery(LogPosition log_end, Epoch epoch) {
+  return log_end.batch != 0 && epoch >= log_end.epoch + kRecoveryEpochGap;
+}
+
+}  // namespace ftnat::group
