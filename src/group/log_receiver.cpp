@@ -7,6 +7,7 @@ void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
   if (primary == primary_ && epoch == epoch_) return;
   primary_ = primary;
   epoch_ = epoch;
+  if (primary) context_.host.follow_primary(*primary);
   catch_up_position_.reset();
   start_session();
 }
