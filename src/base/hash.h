@@ -24,6 +24,9 @@ inline std::uint64_t reduce_hash(std::uint64_t hash, std::uint64_t count) {
 
 class TableHash {
  public:
+  explicit TableHash(const RandomSource& random = generate_random_word)
+      : first_key_(random()), second_key_(random()) {}
+
   std::uint64_t operator()(std::uint64_t first, std::uint64_t second) const {
     return fold_product(fold_product(first ^ first_key_, second ^ second_key_), 0x9E3779B97F4A7C15ULL);
   }
@@ -34,8 +37,8 @@ class TableHash {
     return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
   }
 
-  std::uint64_t first_key_ = generate_random_word();
-  std::uint64_t second_key_ = generate_random_word();
+  std::uint64_t first_key_;
+  std::uint64_t second_key_;
 };
 
 }  // namespace ftnat

@@ -1,1 +1,1 @@
-add_layer(datapath ftnat_config ftnat_nat ftnat_port)
+add_layer(datapath ftnat_attach ftnat_config ftnat_nat)

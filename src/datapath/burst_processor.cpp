@@ -4,11 +4,12 @@
 
 namespace ftnat::datapath {
 
-BurstProcessor::BurstProcessor(nat::Executor& executor, nat::FragmentCache& fragments, OutputQueue& output)
+BurstProcessor::BurstProcessor(nat::Executor& executor, nat::FragmentCache& fragments, OutputQueue& output,
+                               std::uint64_t seed)
     : executor_(executor),
       state_(executor.get_state()),
       output_(output),
-      translator_(executor, fragments, output, generate_random_word()) {
+      translator_(executor, fragments, output, seed) {
   deferred_indexes_.reserve(kMaxBurstSize);
 }
 

@@ -19,7 +19,9 @@ constexpr std::size_t kMaxBurstSize = 256;
 
 class BurstProcessor {
  public:
-  BurstProcessor(nat::Executor& executor, nat::FragmentCache& fragments, OutputQueue& output);
+  // `seed` is that of the Translator.
+  BurstProcessor(nat::Executor& executor, nat::FragmentCache& fragments, OutputQueue& output,
+                 std::uint64_t seed);
 
   // Passes each of at most kMaxBurstSize frames to the output queue.
   void process_burst(std::span<const Frame> frames, GroupTimeMs now, bool may_create);

@@ -17,7 +17,7 @@ class DiskWaitQueue {
   static constexpr GroupTimeMs kTimeoutMs = 2000;
 
   // `sink` provides the buffers and counts the drops.
-  explicit DiskWaitQueue(nat::FrameSink& sink) : sink_(sink) {}
+  DiskWaitQueue(nat::FrameSink& sink, const RandomSource& random) : sink_(sink), hash_(random) {}
 
   // Consumes `frame`. Once half of the queue is in use, the local addresses that fill it are dropped.
   void push(Frame frame, Ipv4Address local_address, BatchIndex batch, GroupTimeMs now);

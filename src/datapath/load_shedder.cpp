@@ -29,15 +29,16 @@ void prefetch_connections(const nat::NatState& state, std::span<const packet::Fl
 }  // namespace
 
 LoadShedder::LoadShedder(const port::PortQueue& port, nat::Executor& executor, OutputQueue& output,
-                         const std::atomic<BatchIndex>& committed_batch, bool holds_all)
+                         const EmitPermission& permission, bool holds_all, const RandomSource& random)
     : port_(port),
       stream_(executor.get_stream()),
       state_(executor.get_state()),
       output_(output),
-      committed_batch_(committed_batch),
+      permission_(permission),
       holds_all_(holds_all),
-      work_sources_(state_.layout.port_block_size),
-      held_sources_(state_.layout.port_block_size) {}
+      work_sources_(state_.layout.port_block_size, random),
+      held_sources_(state_.layout.port_block_size, random),
+      random_(static_cast<std::uint32_t>(random())) {}
 
 bool LoadShedder::is_held_above(std::size_t eighth_count) const {
   return !holds_all_ && output_.get_held_count() >= output_.get_hold_capacity() * eighth_count / 8;
@@ -117,7 +118,7 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, b
     if (slot == nat::kNoSlot) continue;
     const bool is_steady = version.row.is_steady({sample.key, segments_[index]}, now, policy.get_timeouts());
     sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
-    is_held[index] = !is_steady || (samples_held && version.batch > committed_batch_.load());
+    is_held[index] = !is_steady || (samples_held && version.batch > permission_.get_released_batch());
   }
   work_sources_.add_samples(samples);
   if (!samples_held) return;

@@ -12,6 +12,7 @@
 #include <random>
 
 #include "datapath/burst_processor.h"
+#include "datapath/emit_permission.h"
 #include "datapath/load_sources.h"
 
 namespace ftnat::datapath {
@@ -25,7 +26,7 @@ class LoadShedder {
 
   // With holds_all the hold queue is full by design, and the receive queue takes the excess.
   LoadShedder(const port::PortQueue& port, nat::Executor& executor, OutputQueue& output,
-              const std::atomic<BatchIndex>& committed_batch, bool holds_all);
+              const EmitPermission& permission, bool holds_all, const RandomSource& random);
 
   // Drops some of at most kMaxBurstSize frames that were just received, and moves the rest to the front.
   Admission admit_burst(std::span<Frame> frames, GroupTimeMs now);
@@ -45,7 +46,7 @@ class LoadShedder {
   log::Stream& stream_;
   const nat::NatState& state_;
   OutputQueue& output_;
-  const std::atomic<BatchIndex>& committed_batch_;
+  const EmitPermission& permission_;
   const bool holds_all_;
 
   LoadSources work_sources_;  // Of the worker's time and of the stream's bytes.
@@ -55,7 +56,7 @@ class LoadShedder {
   GroupTimeMs congestion_time_ms_ = 0;
   std::size_t recent_frame_count_ = 0;
   std::size_t unbroken_frame_count_ = 0;
-  std::minstd_rand random_{static_cast<std::uint32_t>(generate_random_word())};
+  std::minstd_rand random_;
   std::size_t next_sample_index_ = 0;
   std::array<packet::FlowKey, kMaxBurstSize> keys_{};
   std::array<packet::TcpSegment, kMaxBurstSize> segments_{};

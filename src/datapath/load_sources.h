@@ -42,7 +42,8 @@ constexpr LoadClass classify_unconnected(const packet::Packet& packet) {
 
 class LoadSources {
  public:
-  explicit LoadSources(std::uint32_t port_block_size) : port_block_size_(port_block_size) {}
+  LoadSources(std::uint32_t port_block_size, const RandomSource& random)
+      : port_block_size_(port_block_size), hash_(random) {}
 
   void add_samples(std::span<const LoadSample> samples);
   // Halves the past `shift` times.

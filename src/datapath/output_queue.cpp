@@ -4,8 +4,11 @@
 
 namespace ftnat::datapath {
 
-OutputQueue::OutputQueue(port::PortQueue& port, PacketCounters& counters)
-    : port_(port), counters_(counters), hold_capacity_(port.get_buffer_count() / 2) {
+OutputQueue::OutputQueue(port::PortQueue& port, PacketCounters& counters, const RandomSource& random)
+    : port_(port),
+      counters_(counters),
+      hold_capacity_(port.get_buffer_count() / 2),
+      disk_waits_(*this, random) {
   ready_.reserve(port.get_buffer_count());
   discarded_.reserve(port.get_buffer_count());
   held_.reserve(hold_capacity_);

@@ -23,7 +23,7 @@ struct PacketCounters {
 
 class OutputQueue final : public nat::FrameSink {
  public:
-  OutputQueue(port::PortQueue& port, PacketCounters& counters);
+  OutputQueue(port::PortQueue& port, PacketCounters& counters, const RandomSource& random);
 
   void emit(Frame frame, BatchIndex required_batch) override {
     if (required_batch <= passing_batch_) [[likely]] {
@@ -93,7 +93,7 @@ class OutputQueue final : public nat::FrameSink {
   std::vector<Frame> ready_;
   std::vector<Frame> discarded_;
   std::vector<HeldFrame> held_;  // Oldest first.
-  DiskWaitQueue disk_waits_{*this};
+  DiskWaitQueue disk_waits_;
 };
 
 }  // namespace ftnat::datapath

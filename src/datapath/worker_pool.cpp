@@ -1,7 +1,5 @@
 #include "datapath/worker_pool.h"
 
-#include <fmt/format.h>
-
 namespace ftnat::datapath {
 namespace {
 
@@ -9,34 +7,26 @@ constexpr MonotonicNs kProgressCheckIntervalNs = 5'000'000;
 
 }  // namespace
 
-WorkerPool::WorkerPool(const WorkerEnvironment& environment, std::span<const int> cpus)
-    : stall_timeout_ns_(MonotonicNs{environment.config.replication.worker_stall_timeout_ms} * 1'000'000),
+WorkerPool::WorkerPool(const WorkerEnvironment& environment, std::size_t fragment_shard_count)
+    : link_feedback_(environment.network),
+      fragments_(environment.random(), fragment_shard_count),
+      stall_timeout_ns_(MonotonicNs{environment.config.replication.worker_stall_timeout_ms} * 1'000'000),
       progress_(environment.config.datapath.worker_count) {
-  for (std::size_t index = 0; index < progress_.size(); ++index) {
-    workers_.push_back(std::make_unique<Worker>(environment, signals, fragments, index));
-  }
-  for (std::size_t index = 0; index < workers_.size(); ++index) {
-    threads_.emplace_back([this, index, cpus] {
-      configure_thread(fmt::format("worker-{}", index),
-                       cpus.empty() ? cpus : cpus.subspan(index % cpus.size(), 1));
-      workers_[index]->run();
-    });
-  }
+  for (std::size_t index = 0; index < progress_.size(); ++index)
+    workers_.push_back(std::make_unique<Worker>(environment, control_, link_feedback_, fragments_, index));
 }
 
-WorkerPool::~WorkerPool() { set_mode(WorkerMode::kExit); }
-
 void WorkerPool::set_mode(WorkerMode mode) {
-  const WorkerSignals::Command command = signals.command;
+  const WorkerCommand command = control_.command;
   if (command.mode == mode) return;
-  signals.command = {.mode = mode, .number = command.number + 1};
-  for (const auto& worker : workers_) worker->command_event.signal();
+  control_.command = {.mode = mode, .number = command.number + 1};
+  for (const auto& worker : workers_) worker->wake();
 }
 
 bool WorkerPool::have_stopped() const {
-  const std::uint32_t number = signals.command.load().number;
-  return std::ranges::all_of(workers_,
-                             [number](const auto& worker) { return worker->stopped_command == number; });
+  const std::uint32_t number = control_.command.load().number;
+  return std::ranges::all_of(
+      workers_, [number](const auto& worker) { return worker->get_stopped_command() == number; });
 }
 
 bool WorkerPool::check_progress(MonotonicNs now_ns) {
@@ -46,27 +36,22 @@ bool WorkerPool::check_progress(MonotonicNs now_ns) {
   is_progressing_ = true;
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     Progress& progress = progress_[index];
-    const std::uint64_t count = workers_[index]->iteration_count;
-    progress = {count, count == progress.iteration_count ? progress.stalled_ns + elapsed_ns : 0};
+    const std::uint64_t count = workers_[index]->get_step_count();
+    progress = {count, count == progress.step_count ? progress.stalled_ns + elapsed_ns : 0};
     is_progressing_ &= progress.stalled_ns < stall_timeout_ns_;
   }
   return is_progressing_;
 }
 
 void WorkerPool::run_paused(const std::function<void()>& function) {
-  signals.is_pause_requested = true;
-  const std::shared_ptr<void> resume(nullptr, [this](void*) { signals.is_pause_requested = false; });
-  std::vector<std::unique_lock<std::mutex>> locks;
-  locks.reserve(workers_.size());
-  for (const auto& worker : workers_) locks.emplace_back(worker->gate);
+  const WorkerPause pause(*this);
+  while (!pause.is_complete()) std::this_thread::yield();
   function();
 }
 
-void WorkerPool::wait_for_running_bursts() {
-  for (const auto& worker : workers_) {
-    const std::uint64_t count = worker->iteration_count;
-    while (worker->iteration_count == count) std::this_thread::sleep_for(std::chrono::microseconds(50));
-  }
+void WorkerPool::wait_for_running_bursts() const {
+  const RunningBursts bursts(*this);
+  while (!bursts.have_ended()) std::this_thread::sleep_for(std::chrono::microseconds(50));
 }
 
 PacketStatistics WorkerPool::get_statistics() const {
@@ -83,6 +68,22 @@ PacketStatistics WorkerPool::get_statistics() const {
       statistics.drop_counts[reason] += counters.drops[reason].get();
   }
   return statistics;
+}
+
+RunningBursts::RunningBursts(const WorkerPool& workers) {
+  for (const auto& worker : workers.workers_) {
+    if (const auto id = worker->get_running_burst()) bursts_.push_back({worker.get(), *id});
+  }
+}
+
+bool RunningBursts::have_ended() const {
+  return std::ranges::none_of(
+      bursts_, [](const Burst& burst) { return burst.worker->get_running_burst() == burst.id; });
+}
+
+RunningBursts WorkerPause::begin_pause(WorkerPool& workers) {
+  ++workers.control_.pause_count;
+  return RunningBursts(workers);
 }
 
 }  // namespace ftnat::datapath

@@ -13,11 +13,11 @@ constexpr std::chrono::microseconds kBacklogBatchInterval(150);
 
 LinkThread::LinkThread(group::MemberOptions options, const datapath::WorkerEnvironment& environment,
                        std::span<const int> cpus, log::BatchLog& log, replica::Host& host,
-                       datapath::WorkerSignals& signals)
+                       datapath::LinkFeedback& feedback)
     : member_(std::move(options), environment.network, log, host),
       network_(environment.network),
       host_(host),
-      signals_(signals),
+      feedback_(feedback),
       busy_poll_ns_(MonotonicNs{environment.config.datapath.busy_poll_us} * 1000),
       thread_([this, cpus](const std::stop_token& stop_token) {
         configure_thread("link", cpus);
@@ -45,10 +45,9 @@ void LinkThread::run(const std::stop_token& stop_token) {
     }
     // A worker wakes this thread only if the flag is set, so one step after setting it must not wait.
     const bool is_idle = now_ns - last_work_ns >= busy_poll_ns_;
-    const bool was_asleep = signals_.is_link_asleep;
-    if (was_asleep != is_idle) signals_.is_link_asleep = is_idle;
+    const bool was_asleep = feedback_.set_link_asleep(is_idle);
     if (member_.step(is_idle && was_asleep ? kIdleWaitUs : 0)) last_work_ns = get_monotonic_ns();
-    if (now_ns < signals_.backlog_end_ns.get()) std::this_thread::sleep_for(kBacklogBatchInterval);
+    if (feedback_.has_backlog(now_ns)) std::this_thread::sleep_for(kBacklogBatchInterval);
   }
 }
 

@@ -12,7 +12,7 @@ class LinkThread {
  public:
   LinkThread(group::MemberOptions options, const datapath::WorkerEnvironment& environment,
              std::span<const int> cpus, log::BatchLog& log, replica::Host& host,
-             datapath::WorkerSignals& signals);
+             datapath::LinkFeedback& feedback);
 
   // Runs function(member) on the link thread and returns its result. Any other thread may call it.
   template <class Function>
@@ -34,7 +34,7 @@ class LinkThread {
   group::Member member_;
   group::PeerNetwork& network_;
   replica::Host& host_;
-  datapath::WorkerSignals& signals_;
+  datapath::LinkFeedback& feedback_;
   MonotonicNs busy_poll_ns_;
   MonotonicNs iteration_ns_ = 0;
   std::atomic<MonotonicNs> longest_iteration_ns_{0};

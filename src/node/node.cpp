@@ -70,24 +70,22 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       files_(open_state_directory()),
       initial_policy_(prepare_memory()),
       disk_store_(*files_),
-      workers_(environment_, node_config_.worker_cpus),
       follower_(state_, log_, loaded_position_, *this,
                 {config_.replication.standby, disk_store_.choose_log_id(),
                  get_takeover_replay(config_, node_config_), get_background_replay(),
                  [this](recovery::StatePosition end) { writer_.prepare_epoch(end); },
                  [this] { network_->wake(); }}),
-      writer_(environment_, log_, follower_, workers_, *network_, initial_policy_),
+      writer_(environment_, log_, follower_, workers_, group_clock_, *network_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
       disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_,
                    audit_trail_.get()),
       fetcher_(environment_, self, log_, follower_, get_background_replay(),
                [this] { return disk_writer_.get_required_batch(); }),
-      port_controller_(port_, workers_.signals),
-      host_(config_.replication, follower_, workers_, writer_, port_controller_, fetcher_,
-            disk_writer_.get_log(), audit_trail_.get()),
+      host_(config_.replication, clock_, follower_, workers_, emit_controller_, writer_, port_controller_,
+            fetcher_, disk_writer_.get_log(), audit_trail_.get()),
       bulk_server_(*network_, std::bind_front(&Node::serve_channel, this)),
       link_(create_member_options(options.bootstrap), environment_, node_config_.link_cpus, log_, host_,
-            workers_.signals) {
+            workers_.get_link_feedback()) {
   follower_.start_thread();
 }
 
@@ -235,7 +233,7 @@ group::MemberStatus Node::get_member_status() {
 
 NodeStatistics Node::get_statistics() const {
   NodeStatistics statistics{.packets = workers_.get_statistics(),
-                            .is_fenced = workers_.signals.fenced_epoch == workers_.signals.epoch,
+                            .is_fenced = emit_controller_.get_permission().is_fenced(),
                             .table_entry_count = state_.slots.get_used_count(),
                             .log_bytes = log_.get_appended_bytes(),
                             .replay_debt_bytes = follower_.get_replay_debt_bytes(),
@@ -246,7 +244,7 @@ NodeStatistics Node::get_statistics() const {
   return statistics;
 }
 
-GroupTimeMs Node::get_group_time() const { return workers_.signals.get_group_time(get_monotonic_ns()); }
+GroupTimeMs Node::get_group_time() const { return group_clock_.get_time(get_monotonic_ns()); }
 
 void Node::switch_over(std::optional<NodeIndex> target) {
   run_operation([target](group::Member& member) { return member.request_switchover(target); });

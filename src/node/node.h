@@ -10,6 +10,7 @@
 #include "base/file_descriptor.h"
 #include "node/link_thread.h"
 #include "node/run_node.h"
+#include "node/task_thread.h"
 #include "replica/bulk_server.h"
 #include "replica/disk_writer.h"
 
@@ -88,7 +89,13 @@ class Node final : private replica::CommitListener {
   nat::NatState state_;
   log::BatchLog log_;
   log::Sequencer sequencer_;
-  const datapath::WorkerEnvironment environment_{config_, state_, sequencer_, *port_.queues, *network_};
+  const SystemClock clock_;
+  datapath::EmitController emit_controller_{config_.replication};
+  datapath::GroupClock group_clock_;
+  const datapath::WorkerEnvironment environment_{
+      config_,     state_, sequencer_,           *port_.queues,
+      *network_,   clock_, generate_random_word, emit_controller_.get_permission(),
+      group_clock_};
   std::unique_ptr<audit::AuditTrail> audit_trail_;  // Null if disabled.
   std::unique_ptr<audit::IpfixExporter> ipfix_exporter_ = audit::create_ipfix_exporter(config_.telemetry);
   std::vector<nat::NatEvent> events_;
@@ -97,14 +104,16 @@ class Node final : private replica::CommitListener {
   std::unique_ptr<recovery::FileSystem> files_;
   std::shared_ptr<nat::Policy> initial_policy_;
   recovery::DiskStore disk_store_;
-  datapath::WorkerPool workers_;
+  datapath::WorkerPool workers_{environment_};
+  std::vector<std::jthread> worker_threads_ = start_worker_threads(workers_, node_config_.worker_cpus);
   const recovery::StatePosition loaded_position_ = load_state();
   replica::LogFollower follower_;
   replica::LogWriter writer_;
   replica::SnapshotSource snapshot_source_;
   replica::DiskWriter disk_writer_;
   replica::SnapshotFetcher fetcher_;
-  datapath::PortController port_controller_;
+  attach::PortController port_controller_{*port_.steering, *port_.fence, emit_controller_};
+  std::jthread port_thread_ = start_task_thread(port_controller_, "port-control");
   replica::Host host_;
   replica::BulkServer bulk_server_;
   // Taken last, so that a start that is refused or interrupted leaves the stop a clean one.

@@ -1,70 +1,75 @@
-// The StateHost of a real node: turns the group protocol's requests into work for the node's threads.
+// The StateHost of a node: turns the group protocol's requests into work for the node's tasks.
+// It decides the order of a promotion and of a demotion; what may be emitted is the EmitController's
+// decision.
 #pragma once
 
 #include "audit/audit_trail.h"
-#include "datapath/port_controller.h"
+#include "datapath/emit_controller.h"
 #include "replica/disk_log_writer.h"
 #include "replica/snapshot_transfer.h"
+#include "replica/switchover_traffic.h"
 
 namespace ftnat::replica {
 
 class Host final : public group::StateHost {
  public:
   // audit_trail is null if it is disabled.
-  Host(const config::ReplicationConfig& config, LogFollower& follower, datapath::WorkerPool& workers,
-       LogWriter& writer, datapath::PortController& port, SnapshotFetcher& fetcher,
-       const DiskLogWriter& disk_log, const audit::AuditTrail* audit_trail);
+  Host(const config::ReplicationConfig& config, const Clock& clock, LogFollower& follower,
+       datapath::WorkerPool& workers, datapath::EmitController& emit_controller, LogWriter& writer,
+       attach::PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log,
+       const audit::AuditTrail* audit_trail);
 
-  // The link thread calls it between steps of the protocol.
+  // The link task calls it between steps of the protocol.
   void maintain(MonotonicNs now_ns, Epoch promised_epoch);
 
-  [[nodiscard]] group::StateStatus get_state_status() const override { return follower_.get_status(); }
+  [[nodiscard]] group::StateStatus get_state_status() const override { return follower_.state.get_status(); }
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   [[nodiscard]] bool is_healthy() const override { return is_healthy_; }
   [[nodiscard]] group::HostBacklog get_backlog() const override {
-    return {follower_.has_excessive_debt(), audit_trail_ != nullptr && audit_trail_->lacks_records()};
+    return {follower_.replay.has_excessive_lag(), audit_trail_ != nullptr && audit_trail_->lacks_records()};
   }
   void set_committed_batch(BatchIndex batch) override;
   [[nodiscard]] BatchIndex get_synced_batch() const override {
-    return disk_log_.is_paused() ? 0 : disk_log_.get_durable_batch(follower_.get_identity().log_id);
+    return disk_log_.is_paused() ? 0 : disk_log_.get_durable_batch(follower_.state.get_identity().log_id);
   }
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override {
-    workers_.signals.durable_batch = batch;
+    emit_controller_.set_durable_batch(batch);
     newest_synced_batch_ = newest_synced_batch;
   }
   void start_primary(Epoch epoch) override;
-  [[nodiscard]] std::uint64_t get_replay_progress() const override { return follower_.get_progress(); }
+  [[nodiscard]] std::uint64_t get_replay_progress() const override { return follower_.replay.get_progress(); }
   bool seal_batch() override { return writer_.seal_batch(); }
   void set_emit_deadline(MonotonicNs deadline) override;
   bool stop_primary() override;
-  void begin_switchover() override;
-  bool discard_traffic() override;
-  bool attract_traffic(Epoch epoch) override;
-  bool drain_traffic() override;
+  void begin_switchover() override { drain_.begin(); }
+  bool discard_traffic() override { return buffer_.discard_traffic(clock_.get_monotonic_ns()); }
+  bool attract_traffic(Epoch epoch) override {
+    return buffer_.advertise_next_hop(epoch, clock_.get_monotonic_ns());
+  }
+  bool drain_traffic() override { return has_started_workers_ && drain_.drain_traffic(); }
   void cancel_drain() override;
   [[nodiscard]] Epoch get_fence_epoch() const override { return port_.get_fence_epoch(); }
 
  private:
-  // Lets the workers emit what depends on batches that are committed and, with wait_for_disk, durable.
-  void release_output();
+  // With wait_for_disk, tells the EmitController how much of the log is on a disk.
+  void report_synced_batch();
 
+  const Clock& clock_;
   LogFollower& follower_;
   datapath::WorkerPool& workers_;
+  datapath::EmitController& emit_controller_;
   LogWriter& writer_;
-  datapath::PortController& port_;
+  attach::PortController& port_;
   SnapshotFetcher& fetcher_;
   const DiskLogWriter& disk_log_;
   const audit::AuditTrail* audit_trail_;
-  bool waits_for_commit_;
+  SwitchoverDrain drain_{clock_, workers_, writer_, port_};
+  SwitchoverBuffer buffer_{workers_, port_};
   bool waits_for_disk_;
   bool is_healthy_ = true;
-  Epoch epoch_ = 0;                       // 0 unless this node is the primary.
-  BatchIndex epoch_committed_batch_ = 0;  // 0 until a batch commits in epoch_.
-  BatchIndex newest_synced_batch_ = 0;    // On any node's disk.
+  Epoch epoch_ = 0;                     // 0 unless this node is the primary.
+  BatchIndex newest_synced_batch_ = 0;  // On any node's disk.
   bool has_started_workers_ = false;
-  std::optional<MonotonicNs> drain_start_ns_;
-  std::optional<MonotonicNs> drain_end_ns_;  // When the workers had stopped.
-  MonotonicNs buffering_end_ns_ = 0;
 };
 
 }  // namespace ftnat::replica

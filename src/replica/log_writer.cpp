@@ -22,14 +22,15 @@ constexpr std::size_t kTerminationsPerLock = 256;
 }  // namespace
 
 LogWriter::LogWriter(const datapath::WorkerEnvironment& environment, log::BatchLog& log,
-                     LogFollower& follower, datapath::WorkerPool& workers, const peer::ClockExchange& clock,
-                     std::shared_ptr<nat::Policy> initial_policy)
+                     LogFollower& follower, datapath::WorkerPool& workers, datapath::GroupClock& group_clock,
+                     const peer::ClockExchange& clock, std::shared_ptr<nat::Policy> initial_policy)
     : state_(environment.state),
       sequencer_(environment.sequencer),
       network_(environment.network),
       log_(log),
       follower_(follower),
       workers_(workers),
+      group_clock_(group_clock),
       clock_(clock),
       initial_policy_(std::move(initial_policy)),
       operator_executor_(state_, sequencer_.get_stream(environment.config.datapath.worker_count),
@@ -58,9 +59,7 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
 void LogWriter::begin_epoch() {
   end_ = follower_.get_promoted_position();
   sequencer_.open_batch(end_.position.batch + 1);
-  workers_.signals.clock_offset_ns =
-      static_cast<MonotonicNs>(end_.group_time_ms + 1) * 1'000'000 - get_monotonic_ns();
-  workers_.signals.epoch = epoch_.load();
+  group_clock_.continue_after(end_.group_time_ms, get_monotonic_ns());
   barrier_ = std::exchange(first_barrier_, std::nullopt);
   needs_batch_ = !barrier_;
   last_batch_ns_ = get_monotonic_ns();
@@ -84,7 +83,7 @@ bool LogWriter::append_batch(MonotonicNs now_ns) {
   const peer::VotedTime time = clock_.get_time(now_ns);
   const log::BatchHeader header{.clock_error = time.error,
                                 .position = {epoch_, 0},
-                                .group_time_ms = workers_.signals.get_group_time(now_ns),
+                                .group_time_ms = group_clock_.get_time(now_ns),
                                 .wall_time_ms = time.wall_ms};
   if (has_batch) {
     if (!sequencer_.seal_batch(header, log_)) return false;
@@ -124,7 +123,7 @@ bool LogWriter::arm_cut(const std::function<void(const recovery::StatePosition&)
     const std::lock_guard guard(seal_mutex_);
     if (!is_writing_ || open_epoch_ == 0) return false;  // A cut must not precede the first barrier.
     requested_cut_ = sequencer_.get_open_batch();
-    arm({{workers_.signals.epoch, requested_cut_}, workers_.signals.get_group_time(get_monotonic_ns())});
+    arm({{epoch_, requested_cut_}, group_clock_.get_time(get_monotonic_ns())});
     needs_batch_ = true;
   }
   network_.wake();
@@ -204,7 +203,7 @@ void LogWriter::stage_rules(Epoch epoch, const nat::StagedRules& rules) try {
 void LogWriter::release_conflicting_blocks(const nat::Policy& policy) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + kBarrierTimeoutNs;
   while (!nat::release_conflicting_spare_blocks(operator_executor_, policy,
-                                                workers_.signals.get_group_time(get_monotonic_ns()))) {
+                                                group_clock_.get_time(get_monotonic_ns()))) {
     if (get_monotonic_ns() >= deadline_ns)
       throw std::runtime_error("the log does not accept changes now; nothing was applied");
     network_.wake();
@@ -236,7 +235,7 @@ std::size_t LogWriter::terminate_connections(std::span<const packet::FlowKey> ke
     std::unique_lock lock(operator_mutex_);
     if (get_open_epoch() != epoch)
       throw std::runtime_error("the primary changed; some connections may have been ended");
-    const GroupTimeMs now = workers_.signals.get_group_time(get_monotonic_ns());
+    const GroupTimeMs now = group_clock_.get_time(get_monotonic_ns());
     const std::size_t end = std::min(keys.size(), index + kTerminationsPerLock);
     for (; index < end && operator_executor_.get_stream().has_space(sizeof(nat::StateRecord)); ++index) {
       const auto subscriber = state_.numbering.find_index(keys[index].local_address);

@@ -13,8 +13,8 @@ class LogWriter {
   // initial_policy starts a new group. The operator's inputs use the stream and writer index after the
   // workers'.
   LogWriter(const datapath::WorkerEnvironment& environment, log::BatchLog& log, LogFollower& follower,
-            datapath::WorkerPool& workers, const peer::ClockExchange& clock,
-            std::shared_ptr<nat::Policy> initial_policy);
+            datapath::WorkerPool& workers, datapath::GroupClock& group_clock,
+            const peer::ClockExchange& clock, std::shared_ptr<nat::Policy> initial_policy);
 
   // Only the link thread calls these; see StateHost.
   void start(Epoch epoch);
@@ -66,6 +66,7 @@ class LogWriter {
   log::BatchLog& log_;
   LogFollower& follower_;
   datapath::WorkerPool& workers_;
+  datapath::GroupClock& group_clock_;
   const peer::ClockExchange& clock_;
   const std::shared_ptr<nat::Policy> initial_policy_;
 

@@ -39,7 +39,7 @@ class DiskWaitQueueTest : public testing::Test, public nat::FrameSink {
     return tags;
   }
 
-  DiskWaitQueue queue_{*this};
+  DiskWaitQueue queue_{*this, generate_random_word};
   std::vector<packet::DropReason> drops_;
   std::array<std::array<std::uint8_t, 1500>, 3> buffers_{};
   std::size_t allocated_count_ = 0;

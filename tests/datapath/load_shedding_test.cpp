@@ -5,9 +5,11 @@
 #include <deque>
 #include <random>
 
-#include "base/clock.h"
-#include "datapath/worker.h"
+#include "datapath/emit_controller.h"
+#include "datapath/worker_pool.h"
 #include "nat/policy/policy_change.h"
+#include "tests/base/manual_clock.h"
+#include "tests/datapath/idle_network.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat::test {
@@ -27,20 +29,6 @@ struct Arrival {
   ByteVector bytes;
   Side side = Side::kInside;
   Traffic traffic = kSetup;
-};
-
-class IdleNetwork final : public group::PeerNetwork {
- public:
-  bool send_message(NodeIndex /*peer*/, Bytes /*header*/, Bytes /*body*/) override { return false; }
-  void reset_connection(NodeIndex /*peer*/) override {}
-  bool poll(group::PeerListener& /*listener*/, std::uint32_t /*timeout_us*/) override { return false; }
-  void send_datagram(NodeIndex /*peer*/, Bytes /*payload*/) override {}
-  void wake() override {}
-  std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex /*peer*/) override { return nullptr; }
-  std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t /*timeout_ms*/) override {
-    return nullptr;
-  }
-  [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex /*peer*/) const override { return {}; }
 };
 
 // A drop-tail receive queue. Time is in units of the cost of one emitted frame.
@@ -123,10 +111,11 @@ class LoadShedding : public testing::Test {
     const auto policy = nat::derive_policy(state_, settings, {});
     sequencer_.open_batch(1);
     nat::append_policy(state_, sequencer_, log_, {}, policy, nat::encode_policy(policy->get_data()));
-    config_.datapath.worker_count = 1;
-    config_.datapath.busy_poll_us = 1'000'000'000;
-    signals_.emit_deadline_ns = INT64_MAX;
-    signals_.durable_batch = kMaxBatchIndex;
+    emit_controller_.begin_epoch(1);
+    emit_controller_.confirm_fence(1);
+    emit_controller_.set_lease_deadline(INT64_MAX);
+    emit_controller_.set_durable_batch(kMaxBatchIndex);
+    workers_.set_mode(datapath::WorkerMode::kRun);
     for (std::uint32_t index = 0; index < kQuietSubscriberCount; ++index)
       port_.add_arrival({build_frame({.source = {{kInsideBase + index}, 1000}, .destination = kServer})});
     for (std::uint16_t port = 0; port < 1000; ++port)
@@ -141,8 +130,9 @@ class LoadShedding : public testing::Test {
     double arrival_time = port_.time = 0;
     double seal_time = 0;
     std::deque<std::pair<double, BatchIndex>> commits;
+    bool has_ended = false;
     port_.before_receive = [&] {
-      signals_.clock_offset_ns = (now_ms_ + std::llround(port_.time) / 1000) * 1'000'000 - get_monotonic_ns();
+      clock_.now_ns = (now_ms_ + std::llround(port_.time) / 1000) * 1'000'000;
       if (!port_.has_backlog()) port_.time += 16;
       const double rate = load.quiet_rate + load.heavy_rate;
       for (; arrival_time < std::min(port_.time, duration); arrival_time += 1 / rate) {
@@ -158,11 +148,13 @@ class LoadShedding : public testing::Test {
         log_.release_batches(log_.get_last_batch());
       }
       for (; !commits.empty() && commits.front().first <= port_.time; commits.pop_front())
-        signals_.committed_batch = commits.front().second;
-      if (port_.time >= duration && port_.is_idle()) signals_.command = {datapath::WorkerMode::kExit};
+        emit_controller_.set_committed_batch(commits.front().second);
+      has_ended = port_.time >= duration && port_.is_idle();
     };
-    signals_.command = {datapath::WorkerMode::kRun};
-    worker_->run();
+    while (!has_ended) {
+      const MonotonicNs next_step_ns = workers_.get_worker(0).step(clock_.now_ns);
+      clock_.now_ns = std::max(clock_.now_ns, next_step_ns);
+    }
     now_ms_ += std::llround(port_.time) / 1000 + 1;
   }
 
@@ -233,16 +225,17 @@ class LoadShedding : public testing::Test {
   std::uint32_t serial_ = 0;
   std::int64_t now_ms_ = 1000;
   std::vector<Endpoint> external_;  // Of the quiet subscribers, then of the heavy one's connections.
-  config::Config config_;
+  const config::Config config_{.datapath = {.worker_count = 1, .busy_poll_us = 0}};
   nat::NatState state_{{{{{kInsideBase}, 16}}, 64, 1'000'000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   SimulatedPort port_;
   IdleNetwork network_;
-  datapath::WorkerSignals signals_;
-  nat::FragmentCache fragments_;
-  std::unique_ptr<datapath::Worker> worker_ = std::make_unique<datapath::Worker>(
-      datapath::WorkerEnvironment{config_, state_, sequencer_, port_, network_}, signals_, fragments_, 0);
+  ManualClock clock_;
+  datapath::EmitController emit_controller_{config_.replication};
+  datapath::GroupClock group_clock_;
+  datapath::WorkerPool workers_{{config_, state_, sequencer_, port_, network_, clock_, std::mt19937_64(1),
+                                 emit_controller_.get_permission(), group_clock_}};
 };
 
 TEST_F(LoadShedding, AnOutboundElephantFlowLosesItsOwnPackets) {

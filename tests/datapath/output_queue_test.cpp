@@ -43,7 +43,7 @@ class OutputQueueTest : public testing::TestWithParam<bool> {
 
   RecordingQueue port_;
   PacketCounters counters_;
-  OutputQueue output_{port_, counters_};
+  OutputQueue output_{port_, counters_, generate_random_word};
 };
 
 TEST_P(OutputQueueTest, EmitsEachFlowInOrderAndNothingBeforeItsCommit) {

@@ -2,6 +2,7 @@
 // order. There is no port and no second core, so these are lower bounds for `ftnat bench`.
 #include <benchmark/benchmark.h>
 
+#include "datapath/emit_controller.h"
 #include "datapath/load_shedder.h"
 #include "nat/policy/policy_change.h"
 #include "recovery/counter_folder.h"
@@ -37,6 +38,7 @@ void prefault_state(const nat::NatState& state, const nat::Policy& policy) {
 class Fixture {
  public:
   Fixture() {
+    emit_controller_.begin_epoch(1);
     const auto policy = nat::derive_policy(state, {.external_prefixes = {{{0xC6120000}, 18}}}, {});
     prefault_state(state, *policy);
     log.prefault();
@@ -79,11 +81,12 @@ class Fixture {
   log::Sequencer sequencer_{1, log::Stream::kMaxCapacityBytes};
   nat::Executor executor_{state, sequencer_.get_stream(0), 0};
   PacketCounters counters_;
-  OutputQueue output_{port, counters_};
-  std::atomic<BatchIndex> committed_batch_{kMaxBatchIndex};
-  LoadShedder shedder_{port, executor_, output_, committed_batch_, false};
+  OutputQueue output_{port, counters_, generate_random_word};
+  EmitController emit_controller_{{.enabled = false}};
+  LoadShedder shedder_{port,  executor_,           output_, emit_controller_.get_permission(),
+                       false, generate_random_word};
   nat::FragmentCache fragments_;
-  BurstProcessor processor_{executor_, fragments_, output_};
+  BurstProcessor processor_{executor_, fragments_, output_, generate_random_word()};
 };
 
 Fixture& get_fixture() {

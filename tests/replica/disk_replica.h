@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "datapath/emit_controller.h"
 #include "node/network_factory.h"
 #include "peer/clock_exchange.h"
 #include "recovery/snapshot_loader.h"
@@ -101,14 +102,20 @@ class DiskReplica final : private replica::CommitListener {
   log::Sequencer sequencer_{2, log::Stream::kMaxCapacityBytes};
   MemoryPort port_;
   peer::ClockExchange network_{node::create_peer_network(config_, 0), 0};
-  datapath::WorkerEnvironment environment_{config_, state, sequencer_, port_, network_};
-  datapath::WorkerPool workers_{environment_, {}};
+  const SystemClock clock_;
+  datapath::EmitController emit_controller_{config_.replication};
+  datapath::GroupClock group_clock_;
+  datapath::WorkerEnvironment environment_{
+      config_,     state,  sequencer_,           port_,
+      network_,    clock_, generate_random_word, emit_controller_.get_permission(),
+      group_clock_};
+  datapath::WorkerPool workers_{environment_};
 
  public:
   replica::LogFollower follower;
 
  private:
-  replica::LogWriter log_writer_{environment_, log_, follower, workers_, network_, nullptr};
+  replica::LogWriter log_writer_{environment_, log_, follower, workers_, group_clock_, network_, nullptr};
   replica::SnapshotSource source_{state, follower, log_writer_};
 
  public:

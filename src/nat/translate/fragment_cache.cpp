@@ -70,7 +70,8 @@ std::size_t FragmentCache::evict_datagram(Shard& shard, bool needs_bytes) {
   return remove_slot(shard, victim);
 }
 
-FragmentCache::FragmentCache(std::uint64_t seed) : seed_(seed) {
+FragmentCache::FragmentCache(std::uint64_t seed, std::size_t shard_count)
+    : seed_(seed), shards_(shard_count) {
   // Random starts make it unlikely that a new primary repeats its predecessor's identifications.
   std::mt19937_64 random(seed);
   for (auto& counter : identifications_) counter = random();
@@ -85,7 +86,7 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
   const std::uint32_t digest =
       XXH3_64bits_withSeed(frame.data + packet.transport_offset, packet.get_transport_length(),
                            seed_ + range.begin + range.is_last);
-  Shard& shard = shards_[XXH3_64bits_withSeed(&key, sizeof key, seed_) % kShardCount];
+  Shard& shard = shards_[XXH3_64bits_withSeed(&key, sizeof key, seed_) % shards_.size()];
   Result result;
 
   const std::scoped_lock lock(shard.mutex);

@@ -42,8 +42,8 @@ class FragmentCache {
     std::size_t evicted_count = 0;       // ... after kTimeoutMs, or for space.
   };
 
-  // `seed` keys the hash and the identifications.
-  explicit FragmentCache(std::uint64_t seed = std::random_device{}());
+  // `seed` keys the hash and the identifications. Each shard takes about 40 KB at once.
+  explicit FragmentCache(std::uint64_t seed = std::random_device{}(), std::size_t shard_count = kShardCount);
 
   // Records an untranslated fragment. `first_route` is set exactly for a first fragment.
   Result add_fragment(const Frame& frame, const packet::Packet& packet,
@@ -108,7 +108,7 @@ class FragmentCache {
 
   std::uint64_t seed_;
   std::unique_ptr<FragmentUsage> usage_ = std::make_unique<FragmentUsage>(seed_);
-  std::vector<Shard> shards_{kShardCount};
+  std::vector<Shard> shards_;
   std::array<std::atomic<std::uint16_t>, kCounterCount> identifications_;
 };
 

@@ -1,0 +1,1 @@
+add_layer(attach ftnat_port)
