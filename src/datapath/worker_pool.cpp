@@ -43,12 +43,6 @@ bool WorkerPool::check_progress(MonotonicNs now_ns) {
   return is_progressing_;
 }
 
-void WorkerPool::run_paused(const std::function<void()>& function) {
-  const WorkerPause pause(*this);
-  while (!pause.is_complete()) std::this_thread::yield();
-  function();
-}
-
 void WorkerPool::wait_for_running_bursts() const {
   const RunningBursts bursts(*this);
   while (!bursts.have_ended()) std::this_thread::sleep_for(std::chrono::microseconds(50));

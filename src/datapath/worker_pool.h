@@ -35,8 +35,7 @@ class WorkerPool {
   // Forgets the fragments of an earlier epoch.
   void clear_fragments() { fragments_.clear(); }
 
-  // Blocking forms of WorkerPause and RunningBursts.
-  void run_paused(const std::function<void()>& function);
+  // Blocking form of RunningBursts.
   void wait_for_running_bursts() const;
 
  private:

@@ -41,9 +41,9 @@ void apply_settings(Node& node, Epoch epoch, const nat::NatSettings& settings) {
   std::shared_ptr<const nat::Policy> policy;
   node.read_state(
       [&](const nat::NatState& state, const nat::Policy& /*policy*/) { policy = state.share_policy(); });
-  if (policy->get_settings() != settings) return node.get_log_writer().change_settings(settings);
+  if (policy->get_settings() != settings) return node.get_operator_task().change_settings(settings).get();
   // An earlier reload that timed out may have installed these settings without a commit.
-  node.get_log_writer().wait_for_commit(epoch, policy->get_batch());
+  node.get_operator_task().confirm_commit({epoch, policy->get_batch()}).get();
 }
 
 }  // namespace
@@ -100,7 +100,7 @@ nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
   const admin::ConnectionFilter filter = admin::ConnectionFilter::parse(request);
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   const bool should_end = request.value("end", false);
-  replica::LogWriter& writer = node_.get_log_writer();
+  const replica::LogWriter& writer = node_.get_log_writer();
   const Epoch epoch = writer.get_open_epoch();
   std::uint64_t count = 0;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit; slot += kScanSlotCount) {
@@ -113,11 +113,11 @@ nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
     });
     found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
     count += found.value.size();
-    writer.wait_for_commit(epoch, found.batch);
+    node_.get_operator_task().confirm_commit({epoch, found.batch}).get();
     if (should_end && !found.value.empty()) {
       std::vector<packet::FlowKey> keys;
       for (const nat::Connection& connection : found.value) keys.push_back(connection.get_key(Side::kInside));
-      writer.terminate_connections(keys);
+      node_.get_operator_task().terminate_connections(std::move(keys)).get();
     }
     for (const nat::Connection& connection : found.value)
       write_line(admin::format_connection(connection, now));
@@ -134,7 +134,7 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
     result = admin::describe_subscriber(state, policy, *address, node_.get_group_time());
   });
-  node_.get_log_writer().wait_for_commit(epoch, result.batch);
+  node_.get_operator_task().confirm_commit({epoch, result.batch}).get();
   return result.value;
 }
 

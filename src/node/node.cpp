@@ -14,7 +14,7 @@
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "peer/shared_key.h"
-#include "recovery/state_copy.h"
+#include "replica/saved_state.h"
 #include "replica/state_migration.h"
 
 namespace ftnat::node {
@@ -67,15 +67,29 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       log_(config::get_log_bytes(config_)),
       sequencer_(config_.datapath.worker_count + 1, config::get_stream_bytes(config_)),
       audit_trail_(create_audit_trail(*options.clock)),
-      files_(open_state_directory()),
+      files_(recovery::open_directory(node_config_.data_directory / "state")),
+      // Before the tables are committed, so that a migration has their memory.
+      recorder_(state_, audit_trail_.get(), ipfix_exporter_.get(),
+                replica::migrate_node_state(*files_, config_.layout, get_background_replay().thread_count,
+                                            audit_trail_.get())),
       initial_policy_(prepare_memory()),
       disk_store_(*files_),
-      follower_(state_, log_, loaded_position_, *this,
-                {config_.replication.standby, disk_store_.choose_log_id(),
-                 get_takeover_replay(config_, node_config_), get_background_replay(),
-                 [this](recovery::StatePosition end) { writer_.prepare_epoch(end); },
-                 [this] { network_->wake(); }}),
-      writer_(environment_, log_, follower_, workers_, group_clock_, *network_, initial_policy_),
+      follower_(state_, log_, recorder_, clock_,
+                {.start = loaded_position_,
+                 .log_id = disk_store_.choose_log_id(),
+                 .random = generate_random_word,
+                 .replay = {
+                     .standby = config_.replication.standby,
+                     .takeover_replay = get_takeover_replay(config_, node_config_),
+                     .background_replay = get_background_replay(),
+                     .read_cpu_time_ns = [this] { return replay_cpu_clock_.read_ns(); },
+                     .prepare_promotion = [this](recovery::StatePosition end) { writer_.prepare_epoch(end); },
+                     .on_promotion = [this] { network_->wake(); }},
+                 .store_batches =
+                     [this](std::span<const log::BatchView> batches, std::uint64_t log_id) {
+                       disk_writer_.get_log().queue_batches(batches, log_id);
+                     }}),
+      writer_(environment_, log_, follower_, group_clock_, *network_, initial_policy_),
       snapshot_source_(state_, follower_, writer_),
       disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_,
                    audit_trail_.get()),
@@ -86,10 +100,11 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       bulk_server_(*network_, std::bind_front(&Node::serve_channel, this)),
       link_(create_member_options(options.bootstrap), environment_, node_config_.link_cpus, log_, host_,
             workers_.get_link_feedback()) {
-  follower_.start_thread();
+  writer_.wait_for_running_inputs = [this] {  // Transitional.
+    workers_.wait_for_running_bursts();
+    writer_.synchronize_with_operator();
+  };
 }
-
-Node::~Node() { follower_.stop_thread(); }
 
 std::shared_ptr<nat::Policy> Node::prepare_memory() {
   nat::HashKey hash_key;
@@ -114,38 +129,12 @@ std::unique_ptr<audit::AuditTrail> Node::create_audit_trail(const Clock& clock) 
   return std::make_unique<audit::AuditTrail>(std::move(options));
 }
 
-// Before the tables are committed, so that a migration has their memory.
-std::unique_ptr<recovery::FileSystem> Node::open_state_directory() {
-  auto files = recovery::open_directory(node_config_.data_directory / "state");
-  last_wall_time_ms_.set(replica::migrate_node_state(
-      *files, config_.layout, get_background_replay().thread_count, audit_trail_.get()));
-  return files;
-}
-
 recovery::StatePosition Node::load_state() {
-  bool is_first_batch = true;
-  recovery::StatePosition loaded;
-  try {
-    loaded =
-        disk_store_.load(state_, get_background_replay(), [&](LogPosition predecessor, log::BatchView batch) {
-          if (std::exchange(is_first_batch, false)) handle_log_reset(predecessor);
-          identify_audit_group(true);
-          audit_batch(batch);
-        });
-  } catch (const recovery::TableTooSmallError&) {
-    if (!config_.replication.enabled || !replica::can_fetch_snapshot(*network_, self_)) throw;
-    spdlog::warn("the saved connections exceed nat.max_connections; fetching the primary's state instead");
-  }
-  log_.reset(loaded.position);
-  handle_log_reset(loaded.position);
-  if (loaded.position.batch != 0) identify_audit_group(true);
-  if (const auto policy = state_.share_policy()) {
-    spdlog::info("loaded {} connections at batch {} of epoch {}", state_.slots.get_used_count(),
-                 loaded.position.batch, loaded.position.epoch);
-    state_.pool.prefault(*policy);
-    if (policy->get_settings() != config_.nat)
-      spdlog::warn("the file's settings differ from the group's; `ftnat reload` applies them");
-  }
+  const recovery::StatePosition loaded = replica::load_saved_state(
+      disk_store_, state_, log_, recorder_, get_background_replay(),
+      [this] { return config_.replication.enabled && replica::can_fetch_snapshot(*network_, self_); });
+  if (const auto policy = state_.share_policy(); policy && policy->get_settings() != config_.nat)
+    spdlog::warn("the file's settings differ from the group's; `ftnat reload` applies them");
   return loaded;
 }
 
@@ -188,38 +177,6 @@ void Node::stop() {
   spdlog::info("saved the state at batch {}", clean_stop->position.batch);
 }
 
-void Node::handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) {
-  if (ipfix_exporter_) ipfix_exporter_->set_primary(!follower_.is_following());
-  // Until a fetch ends, the policy may be that of an earlier group.
-  if (follower_.get_status() == group::StateStatus::kReady) identify_audit_group(false);
-  for (const log::BatchView batch : batches) audit_batch(batch);
-  disk_writer_.get_log().queue_batches(batches, log_id);
-}
-
-void Node::audit_batch(log::BatchView batch) {
-  if (batch.get_header().kind == log::BatchKind::kBarrier)
-    last_barrier_batch_ = batch.get_header().position.batch;
-  last_wall_time_ms_.set(batch.get_header().wall_time_ms);
-  events_.clear();
-  nat::extract_events(batch, events_);
-  if (audit_trail_) audit_trail_->append(batch.get_header(), events_);
-  if (ipfix_exporter_) ipfix_exporter_->append(batch.get_header().group_time_ms, events_);
-}
-
-void Node::identify_audit_group(bool is_from_disk) {
-  if (!audit_trail_ || audit_trail_->has_group()) return;
-  if (const auto policy = state_.share_policy()) {
-    audit_trail_->set_group(
-        audit::describe_audit_group(policy->get_data().hash_key, policy->get_settings().static_mappings),
-        is_from_disk);
-  }
-}
-
-void Node::handle_log_reset(LogPosition position) {
-  last_barrier_batch_ = 0;
-  if (audit_trail_) audit_trail_->skip_to(position);
-}
-
 void Node::serve_channel(group::BulkChannel& channel, Bytes request, const std::stop_token& stop_token) {
   if (request[0] == replica::kSnapshotChannelTag)
     replica::serve_snapshot(snapshot_source_, channel, request, stop_token);
@@ -236,8 +193,8 @@ NodeStatistics Node::get_statistics() const {
                             .is_fenced = emit_controller_.get_permission().is_fenced(),
                             .table_entry_count = state_.slots.get_used_count(),
                             .log_bytes = log_.get_appended_bytes(),
-                            .replay_debt_bytes = follower_.get_replay_debt_bytes(),
-                            .replayed_record_count = follower_.get_replayed_record_count(),
+                            .replay_debt_bytes = follower_.replay.get_lag_bytes(),
+                            .replayed_record_count = follower_.replay.get_replayed_record_count(),
                             .disk_error = disk_writer_.get_error()};
   if (const MonotonicNs time_ns = disk_writer_.get_last_snapshot_ns())
     statistics.snapshot_age_s = (get_monotonic_ns() - time_ns) / 1e9;
@@ -268,16 +225,16 @@ std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
   const BatchIndex last_batch = log_.get_last_batch();
   const MonotonicNs deadline_ns = get_monotonic_ns() + kPolicyTimeoutNs;
   for (; get_monotonic_ns() < deadline_ns; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
-    if (follower_.get_delivered_batch() < last_batch) continue;
+    if (follower_.dispatcher.get_delivered_batch() < last_batch) continue;
     auto policy = state_.share_policy();
-    if (policy && policy->get_batch() >= last_barrier_batch_) return policy;
+    if (policy && policy->get_batch() >= recorder_.get_last_barrier_batch()) return policy;
   }
   return nullptr;
 }
 
 void Node::read_state(const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const {
   bool has_state = false;
-  follower_.read_rows(follower_.get_identity(), [&] {
+  follower_.state.read_rows(follower_.state.get_identity(), [&] {
     const auto policy = state_.share_policy();
     has_state = policy != nullptr;
     if (has_state) function(state_, *policy);

@@ -8,11 +8,13 @@
 #include "audit/audit_trail.h"
 #include "audit/ipfix_exporter.h"
 #include "base/file_descriptor.h"
+#include "base/thread_cpu_clock.h"
 #include "node/link_thread.h"
 #include "node/run_node.h"
 #include "node/task_thread.h"
 #include "replica/bulk_server.h"
 #include "replica/disk_writer.h"
+#include "replica/operator_task.h"
 
 namespace ftnat::node {
 
@@ -28,11 +30,10 @@ struct NodeStatistics {
 };
 
 // Any thread may call its functions.
-class Node final : private replica::CommitListener {
+class Node final {
  public:
   // Commits all memory, loads the state from disk and joins the group.
   Node(const config::Config& config, NodeIndex self, const NodeOptions& options);
-  ~Node() override;
   // Hands over if this node is the primary, leaves the group and saves the state for a clean restart.
   void stop();
 
@@ -41,7 +42,8 @@ class Node final : private replica::CommitListener {
   [[nodiscard]] peer::ClockExchange& get_network() const { return *network_; }
   // Only for what any thread may call. read_state() gives the rows.
   [[nodiscard]] const nat::NatState& get_state() const { return state_; }
-  [[nodiscard]] replica::LogWriter& get_log_writer() { return writer_; }
+  [[nodiscard]] const replica::LogWriter& get_log_writer() const { return writer_; }
+  [[nodiscard]] replica::OperatorTask& get_operator_task() { return operator_task_; }
   [[nodiscard]] const replica::LogFollower& get_log_follower() const { return follower_; }
   // These two are null if disabled.
   [[nodiscard]] const audit::AuditTrail* get_audit_trail() const { return audit_trail_.get(); }
@@ -53,7 +55,7 @@ class Node final : private replica::CommitListener {
   [[nodiscard]] GroupTimeMs get_group_time() const;
 
   // When the last committed batch that this node has seen was sealed, or 0.
-  [[nodiscard]] std::int64_t get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
+  [[nodiscard]] std::int64_t get_last_wall_time_ms() const { return recorder_.get_last_wall_time_ms(); }
 
   // These two return once the operation has ended. They throw std::runtime_error with the reason if it
   // failed.
@@ -68,13 +70,8 @@ class Node final : private replica::CommitListener {
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const;
 
  private:
-  void handle_committed_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) override;
-  void handle_log_reset(LogPosition position) override;
-  void audit_batch(log::BatchView batch);
-  void identify_audit_group(bool is_from_disk);
   std::shared_ptr<nat::Policy> prepare_memory();
   std::unique_ptr<audit::AuditTrail> create_audit_trail(const Clock& clock);
-  std::unique_ptr<recovery::FileSystem> open_state_directory();
   recovery::StatePosition load_state();
   group::MemberOptions create_member_options(bool bootstrap);
   void serve_channel(group::BulkChannel& channel, Bytes request, const std::stop_token& stop_token);
@@ -98,17 +95,17 @@ class Node final : private replica::CommitListener {
       group_clock_};
   std::unique_ptr<audit::AuditTrail> audit_trail_;  // Null if disabled.
   std::unique_ptr<audit::IpfixExporter> ipfix_exporter_ = audit::create_ipfix_exporter(config_.telemetry);
-  std::vector<nat::NatEvent> events_;
-  Relaxed<std::int64_t> last_wall_time_ms_;
-  std::atomic<BatchIndex> last_barrier_batch_{0};  // Committed, since the log's last reset.
   std::unique_ptr<recovery::FileSystem> files_;
+  replica::EventRecorder recorder_;
   std::shared_ptr<nat::Policy> initial_policy_;
   recovery::DiskStore disk_store_;
   datapath::WorkerPool workers_{environment_};
   std::vector<std::jthread> worker_threads_ = start_worker_threads(workers_, node_config_.worker_cpus);
   const recovery::StatePosition loaded_position_ = load_state();
+  ThreadCpuClock replay_cpu_clock_;
   replica::LogFollower follower_;
   replica::LogWriter writer_;
+  replica::OperatorTask operator_task_{state_, follower_.state, writer_, workers_};
   replica::SnapshotSource snapshot_source_;
   replica::DiskWriter disk_writer_;
   replica::SnapshotFetcher fetcher_;
@@ -119,6 +116,10 @@ class Node final : private replica::CommitListener {
   // Taken last, so that a start that is refused or interrupted leaves the stop a clean one.
   const std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
   LinkThread link_;
+  std::jthread replay_thread_ = start_task_thread(follower_.replay, "follower", {},
+                                                  [this] { replay_cpu_clock_.bind_calling_thread(); });
+  std::jthread dispatch_thread_ = start_task_thread(follower_.dispatcher, "dispatch");
+  std::jthread operator_thread_ = start_task_thread(operator_task_, "operator");
 };
 
 }  // namespace ftnat::node

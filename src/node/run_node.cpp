@@ -6,7 +6,6 @@
 #include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
 #include "metrics/metrics.h"
-#include "nat/policy/policy_change.h"
 #include "node/admin_commands.h"
 #include "node/host_check.h"
 
@@ -14,18 +13,6 @@ namespace ftnat::node {
 namespace {
 
 constexpr std::uint32_t kSupervisionIntervalMs = 100;
-
-void retire_drained_addresses(Node& node) {
-  try {
-    bool has_drained = false;
-    node.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
-      has_drained = nat::has_drained_address(state, policy);
-    });
-    if (has_drained) node.get_log_writer().change_settings(std::nullopt);
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("the policy is not updated yet: {}", error.what());
-  }
-}
 
 // Commits the memory of the addresses that a replayed reload has added. That can take seconds, so replay,
 // for which a takeover waits, does not.
@@ -41,7 +28,7 @@ void prefault_added_addresses(const Node& node, std::uint32_t& prefaulted_count)
 void supervise_node(Node& node) {
   std::string last_description;
   std::uint32_t prefaulted_count = 0;
-  for (std::uint64_t round = 0; !wait_for_stop_signal(kSupervisionIntervalMs); ++round) {
+  while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
     const group::MemberStatus status = node.get_member_status();
     if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
     const std::string description =
@@ -54,7 +41,6 @@ void supervise_node(Node& node) {
           "the link thread was delayed for {} ms; give it a CPU of its own or raise replication.lease_ms",
           delay_ms);
     }
-    if (status.is_serving && round % 10 == 0) retire_drained_addresses(node);
     prefault_added_addresses(node, prefaulted_count);
   }
 }

@@ -1,8 +1,11 @@
-// The primary's end of the log: starts an epoch, seals batches, and orders the operator's changes and the
-// snapshot cuts among them.
+// The primary's end of the log: starts an epoch, seals the writers' streams into batches, and orders barriers
+// and snapshot cuts among them.
+//
+// An epoch is open from its first batch until stop(). Only then does it accept cuts and the operator's
+// inputs. Atomics are sequentially consistent.
 #pragma once
 
-#include "datapath/worker_pool.h"
+#include "datapath/worker.h"
 #include "peer/clock_exchange.h"
 #include "replica/log_follower.h"
 
@@ -10,80 +13,86 @@ namespace ftnat::replica {
 
 class LogWriter {
  public:
-  // initial_policy starts a new group. The operator's inputs use the stream and writer index after the
-  // workers'.
-  LogWriter(const datapath::WorkerEnvironment& environment, log::BatchLog& log, LogFollower& follower,
-            datapath::WorkerPool& workers, datapath::GroupClock& group_clock,
-            const peer::ClockExchange& clock, std::shared_ptr<nat::Policy> initial_policy);
-
-  // Only the link thread calls these; see StateHost.
-  void start(Epoch epoch);
-  bool seal_batch();
-  // Whether every record and requested cut is in the log.
-  [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
-  // The workers have stopped. Returns false, and must be repeated, while an operator command is running.
-  bool stop();
-
-  // Builds the barrier, if any, with which the epoch starts after `end`. The follower's thread calls it,
-  // since a large policy takes longer than a lease.
-  void prepare_epoch(recovery::StatePosition end);
-
-  // Any thread calls the rest.
-  // Calls arm(cut) so that no record after the cut exists yet, and has the cut sealed. Returns false if this
-  // node is not writing. Once the cut is in the log, wait_for_running_inputs() makes it complete in the
-  // state.
-  bool arm_cut(const std::function<void(const recovery::StatePosition&)>& arm);
-  void wait_for_running_inputs();
-
-  // These three throw std::runtime_error if this node is not the primary, or stops being it.
-  // Changes the policy, all or nothing, and returns once that is committed. Throws InputError on a conflict.
-  // Without `settings` it keeps the current ones. It always retires the addresses that have drained.
-  void change_settings(const std::optional<nat::NatSettings>& settings);
-  // Ends the live connections with these outbound keys. Returns their number once that is committed.
-  std::size_t terminate_connections(std::span<const packet::FlowKey> keys);
-  void wait_for_commit(Epoch epoch, BatchIndex batch) const;
-  // The epoch in which this node accepts the operator's changes. Throws if there is none.
-  [[nodiscard]] Epoch get_open_epoch() const;
-
- private:
+  // A batch that installs `policy`, of which `body` is the encoding.
   struct Barrier {
     std::shared_ptr<nat::Policy> policy;
     std::vector<std::uint8_t> body;
   };
 
-  void begin_epoch();
-  bool append_batch(MonotonicNs now_ns);
-  // Locks operator_mutex_, or throws if `epoch` has ended.
-  std::unique_lock<std::mutex> lock_unapplied_change(Epoch epoch);
-  // Logs `rules` in small steps, while the workers run.
-  void stage_rules(Epoch epoch, const nat::StagedRules& rules);
-  void release_conflicting_blocks(const nat::Policy& policy);
-  void append_barrier(Barrier barrier);
+  // initial_policy starts a new group. The operator's inputs use the stream and writer index after the
+  // workers'.
+  LogWriter(const datapath::WorkerEnvironment& environment, log::BatchLog& log, LogFollower& follower,
+            datapath::GroupClock& group_clock, const peer::ClockExchange& wall_clock,
+            std::shared_ptr<nat::Policy> initial_policy);
 
-  nat::NatState& state_;
-  log::Sequencer& sequencer_;
-  group::PeerNetwork& network_;
+  // For the link task; see StateHost. None of them blocks.
+  void start(Epoch epoch);
+  bool seal_batch();
+  // Whether every record and requested cut is in the log.
+  [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
+  // The workers have stopped. Returns false, and must be repeated, while another task is in one of the
+  // functions below.
+  bool stop();
+
+  // For ReplayDriver. Builds the barrier, if any, with which the epoch starts after `end`. A large policy
+  // takes longer than a lease, so the link task cannot.
+  void prepare_epoch(recovery::StatePosition end);
+
+  // For snapshots. Calls arm(cut) so that no record after the cut exists yet, and has the cut sealed. Returns
+  // false if no epoch is open.
+  bool arm_cut(const std::function<void(const recovery::StatePosition&)>& arm);
+  // Makes the rows contain the operator's inputs that are in the log. RunningBursts does so for the workers'.
+  void synchronize_with_operator();
+  std::function<void()> wait_for_running_inputs;  // Transitional.
+
+  // For OperatorTask. Those that take `epoch` do nothing, and return false or nothing, if it is not open.
+  // Calls function(executor, group time), which may log inputs. The rows stay the primary's meanwhile.
+  bool run_operator_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function);
+  // Adds `rules` to later snapshots. Returns the last cut, which lacks them: their records must follow it.
+  std::optional<BatchIndex> stage_rules(Epoch epoch, const nat::StagedRules& rules);
+  // Has `barrier` appended after the pending records. No writer may run until withdraw_barrier(). Throws
+  // InputError if its policy conflicts with the rows.
+  bool submit_barrier(Epoch epoch, Barrier barrier);
+  // Cancels the barrier of `policy` if it is still pending. Returns its batch, or 0 if it was not appended.
+  BatchIndex withdraw_barrier(const nat::Policy& policy);
+
+  // Any thread calls the rest.
+  // Throws std::runtime_error if no epoch is open.
+  [[nodiscard]] Epoch get_open_epoch() const;
+  [[nodiscard]] bool is_epoch_open(Epoch epoch) const { return epoch != 0 && open_epoch_ == epoch; }
+  // Whether position.epoch is open and its log is committed up to position.batch.
+  [[nodiscard]] bool is_committed(LogPosition position) const;
+
+ private:
+  void begin_epoch(MonotonicNs now_ns);
+  bool append_batch(MonotonicNs now_ns);
+  // Calls function() under operator_mutex_ if `epoch` is open, and returns whether it was.
+  bool run_in_epoch(Epoch epoch, const std::function<void()>& function);
+
+  nat::NatState& rows_;
+  log::Sequencer& sequencer_ GUARDED_BY(seal_mutex_);
+  group::PeerNetwork& network_;  // To wake the link task.
+  const Clock& clock_;
   log::BatchLog& log_;
   LogFollower& follower_;
-  datapath::WorkerPool& workers_;
   datapath::GroupClock& group_clock_;
-  const peer::ClockExchange& clock_;
+  const peer::ClockExchange& wall_clock_;
   const std::shared_ptr<nat::Policy> initial_policy_;
 
-  std::mutex settings_mutex_;  // One change of settings at a time.
-  std::mutex operator_mutex_;  // Held while an operator command uses the state. Before seal_mutex_.
-  nat::Executor operator_executor_;
-  std::atomic<Epoch> open_epoch_{0};
+  std::atomic<Epoch> epoch_{0};       // From start() until stop() succeeds, and 0 otherwise.
+  std::atomic<Epoch> open_epoch_{0};  // epoch_ while it is open, and 0 otherwise.
 
-  std::mutex seal_mutex_;  // Covers the sequencer and the fields below. The link thread never waits for it.
-  std::atomic<Epoch> epoch_{0};
-  std::optional<Barrier> first_barrier_;
-  bool is_writing_ = false;
-  std::atomic<bool> needs_batch_{false};
-  BatchIndex requested_cut_ = 0;
-  std::optional<Barrier> barrier_;
-  recovery::StatePosition end_;
-  MonotonicNs last_batch_ns_ = 0;
+  // The link task only tries to lock these two, so whoever unlocks one wakes it. operator_mutex_ comes first.
+  std::mutex operator_mutex_;
+  std::mutex seal_mutex_;
+  nat::Executor operator_executor_ GUARDED_BY(operator_mutex_);
+  std::optional<Barrier> first_barrier_ GUARDED_BY(seal_mutex_);  // From prepare_epoch() to begin_epoch().
+  std::optional<Barrier> barrier_ GUARDED_BY(seal_mutex_);
+  bool has_begun_epoch_ GUARDED_BY(seal_mutex_) = false;
+  BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
+  recovery::StatePosition end_ GUARDED_BY(seal_mutex_);
+  MonotonicNs last_batch_ns_ GUARDED_BY(seal_mutex_) = 0;
+  std::atomic<bool> needs_batch_{false};  // Even an empty one. Written under seal_mutex_.
 };
 
 }  // namespace ftnat::replica

@@ -115,7 +115,7 @@ class DiskReplica final : private replica::CommitListener {
   replica::LogFollower follower;
 
  private:
-  replica::LogWriter log_writer_{environment_, log_, follower, workers_, group_clock_, network_, nullptr};
+  replica::LogWriter log_writer_{environment_, log_, follower, group_clock_, network_, nullptr};
   replica::SnapshotSource source_{state, follower, log_writer_};
 
  public:
