@@ -19,7 +19,8 @@ struct BlockHeader {
   std::uint32_t span_count = 0;
   std::uint32_t page_count = 0;
   std::uint32_t record_count = 0;
-  std::uint32_t reserved = 0;
+  // Readers accept every revision of their version. Revision 1 adds AuditSpan::kFollowsRecovery.
+  std::uint32_t revision = 1;
 };
 static_assert(sizeof(BlockHeader) == kAuditBlockHeaderBytes);
 
@@ -49,6 +50,13 @@ bool is_valid_span(const AuditSpan& span) {
                       span.last_time.group_ms};
   return span.predecessor.epoch <= span.last.epoch && span.predecessor.batch < span.last.batch &&
          span.clock_error <= ClockError::kUnbounded && std::ranges::all_of(times, is_valid_time);
+}
+
+// In revision 0, the only trace of a recovery is that it skipped epochs.
+void infer_recovery_flag(AuditSpan& span) {
+  constexpr Epoch kRevision0RecoveryEpochGap = 1000;
+  if (span.predecessor.batch != 0 && span.last.epoch >= span.predecessor.epoch + kRevision0RecoveryEpochGap)
+    span.flags |= AuditSpan::kFollowsRecovery;
 }
 
 bool is_valid_record(const AuditRecord& record) {
@@ -93,6 +101,7 @@ std::optional<AuditBlock> decode_audit_block(Bytes bytes) {
                    .page_addresses = consume_elements<Ipv4Address>(rest, header.page_count),
                    .records = consume_elements<AuditRecord>(rest, header.record_count),
                    .is_index = header.is_index != 0};
+  if (header.revision == 0) std::ranges::for_each(block.spans, infer_recovery_flag);
   const bool is_valid = std::ranges::all_of(block.spans, is_valid_span) &&
                         std::ranges::all_of(block.records, is_valid_record) &&
                         std::ranges::is_sorted(block.page_addresses);

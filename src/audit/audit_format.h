@@ -38,6 +38,8 @@ struct AuditSpan {
   // A baseline that replaced a clock error, a clock step, a recovery or the release of a static mapping, so
   // that its records do not settle a time before its end.
   static constexpr std::uint32_t kLossy = 8;
+  // The first batch follows a recovery, so records may be lost between `predecessor` and it.
+  static constexpr std::uint32_t kFollowsRecovery = 16;
 
   LogPosition predecessor;
   LogPosition last;

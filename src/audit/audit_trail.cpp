@@ -57,6 +57,7 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
   if (header.clock_error == ClockError::kUnmeasured && position.epoch != cursor_.epoch &&
       is_after_downtime(time))
     span.flags = AuditSpan::kFollowsDowntime;
+  if ((header.flags & log::BatchHeader::kFollowsRecovery) != 0) span.flags |= AuditSpan::kFollowsRecovery;
   cursor_ = position;
   last_wall_ms_ = time.wall_ms;
   last_append_ns_ = get_monotonic_ns();

@@ -3,8 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include "audit/audit_file.h"
 #include "base/errors.h"
 #include "recovery/disk_store.h"
+#include "recovery/migration/conversion.h"
 #include "tests/migration/version1_fixture.h"
 
 namespace ftnat {
@@ -117,6 +119,29 @@ TEST_F(Migration, AStateThatDoesNotFitTheConfigurationIsRefused) {
   layout = get_version1_layout();
   layout.max_connections = 100;
   check_refusal(layout);
+}
+
+TEST_F(Migration, ABatchAfterSkippedEpochsGetsTheRecoveryFlag) {
+  const auto convert_flags = [](LogPosition predecessor, Epoch epoch) {
+    recovery::version1::Batch batch{};
+    batch.predecessor_epoch = predecessor.epoch;
+    batch.header.epoch = epoch;
+    batch.header.batch = predecessor.batch + 1;
+    return recovery::convert_batch_header(batch).flags;
+  };
+  EXPECT_EQ(convert_flags({3, 130}, 1003), log::BatchHeader::kFollowsRecovery);
+  EXPECT_EQ(convert_flags({3, 130}, 1002), 0U);
+  EXPECT_EQ(convert_flags({}, 1003), 0U);
+}
+
+TEST_F(Migration, AnAuditTrailShowsItsOneRecovery) {
+  const audit::AuditCoverage coverage = audit::compute_coverage(
+      audit::read_audit_directory(FTNAT_FIXTURES "/version1/crash/b/audit", audit::kAllAddresses));
+  std::vector<LogPosition> recoveries;
+  for (const audit::AuditSpan& span : coverage.get_spans()) {
+    if (span.has_flag(audit::AuditSpan::kFollowsRecovery)) recoveries.push_back(span.get_first());
+  }
+  EXPECT_EQ(recoveries, (std::vector<LogPosition>{{1005, 131}}));
 }
 
 TEST_F(Migration, NothingIsWrittenUntilTheAuditEventsAreFlushed) {
