@@ -48,7 +48,7 @@ bool PortController::is_diverted_since(MonotonicNs time_ns) {
 
 MonotonicNs PortController::step(MonotonicNs now_ns) {
   const bool has_open_request = send_requests(now_ns);
-  steering_.maintain(promised_epoch_.get());
+  steering_.maintain(adopted_epoch_.get());
   const bool awaits_diversion = read_answers(now_ns);
   return now_ns + (has_open_request || awaits_diversion ? kRetryIntervalNs : kMaintenanceIntervalNs);
 }

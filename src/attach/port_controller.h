@@ -26,7 +26,7 @@ class PortController final : public Task {
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
-  void set_promised_epoch(Epoch epoch) { promised_epoch_.set(epoch); }
+  void set_adopted_epoch(Epoch epoch) { adopted_epoch_.set(epoch); }
   // Raises the fence to `epoch`, confirms that to the client, and keeps the traffic steered here.
   void serve_epoch(Epoch epoch);
   // Stops renewing the steering, so that a switchover can move it.
@@ -50,7 +50,7 @@ class PortController final : public Task {
   Epoch confirmed_epoch_ = 0;  // Only step() uses it.
 
   // Requests. Sequentially consistent, so that step() sees the fields of one request in the order written.
-  Relaxed<Epoch> promised_epoch_;
+  Relaxed<Epoch> adopted_epoch_;
   std::atomic<Epoch> serving_epoch_{0};
   std::atomic<MonotonicNs> next_fence_ns_{0};
   std::atomic<bool> needs_withdrawal_{false};

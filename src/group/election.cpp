@@ -111,7 +111,7 @@ void Election::prepare_switchover() {
   }
   if (state.switchover_id != 0 && state.switchover_id != switchover_id_ &&
       membership_.has_recent_echo(*primary) &&
-      context_.repeat_unless(context_.host.attract_traffic(state.claimed_epoch))) {
+      context_.repeat_unless(context_.host.advertise_next_hop(state.claimed_epoch))) {
     switchover_id_ = state.switchover_id;
   }
 }

@@ -59,19 +59,20 @@ class StateHost {
   // Stops the workers and appends their last records. Must be repeated until it returns true.
   virtual bool stop_primary() = 0;
 
-  // Switchover, on the primary, before the target attracts the traffic: stop steering it to this node.
+  // Switchover, on the primary, before the target advertises itself: stop steering traffic to this node.
   virtual void begin_switchover() = 0;
   // Switchover, on the target, before and after each attempt: discards the frames that an abandoned attempt
   // queued, since the primary has emitted later ones. Repeated until it returns true.
   virtual bool discard_traffic() = 0;
-  // Switchover, on the target: see TrafficPort::attract_traffic. Repeated until it returns true.
-  virtual bool attract_traffic(Epoch epoch) = 0;
+  // Switchover, on the target: asks the network to send the traffic to this node, while the primary of
+  // `epoch` may still emit. Repeated until it returns true.
+  virtual bool advertise_next_hop(Epoch epoch) = 0;
   // Switchover, on the primary. Repeated until it returns true: the receive queues are empty, every held
   // packet has left, and the workers have stopped with all of their records in the log.
   virtual bool drain_traffic() = 0;
   // Switchover abandoned: steers traffic back to this primary and resumes the workers.
   virtual void cancel_drain() = 0;
-  // See TrafficPort::get_fence_epoch. A bootstrap or a recovery chooses an epoch above it.
+  // The egress fence's epoch, or 0 if it is unknown. A bootstrap or a recovery chooses an epoch above it.
   [[nodiscard]] virtual Epoch get_fence_epoch() const = 0;
 };
 

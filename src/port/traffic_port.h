@@ -23,8 +23,8 @@ class Steering {
   virtual bool advertise_next_hop(Epoch epoch) = 0;
   // This node is no longer the primary: stop announcing and answering for the group.
   virtual void withdraw() = 0;
-  // Called about every 10 ms in every role, with the highest epoch that this node has promised.
-  virtual void maintain(Epoch promised_epoch) = 0;
+  // Called about every 10 ms in every role, with the highest epoch that this node has adopted.
+  virtual void maintain(Epoch adopted_epoch) = 0;
   // False while one of the port's own links is down. Such a node gives up being, or becoming, the primary.
   virtual bool has_carrier() { return true; }
   // Switchover, on the old primary: when it sent the latest message that the far end answered while steering

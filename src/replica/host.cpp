@@ -19,11 +19,11 @@ Host::Host(const config::ReplicationConfig& config, const Clock& clock, LogFollo
       audit_trail_(audit_trail),
       waits_for_disk_(config.wait_for_disk) {}
 
-void Host::maintain(MonotonicNs now_ns, Epoch promised_epoch) {
+void Host::maintain(MonotonicNs now_ns, Epoch adopted_epoch) {
   is_healthy_ =
       workers_.check_progress(now_ns) && port_.has_carrier() && !(waits_for_disk_ && disk_log_.is_paused());
   report_synced_batch();
-  port_.set_promised_epoch(promised_epoch);
+  port_.set_adopted_epoch(adopted_epoch);
   if (epoch_ == 0) buffer_.check_timeout(now_ns);
 }
 

@@ -20,7 +20,7 @@ class Host final : public group::StateHost {
        const audit::AuditTrail* audit_trail);
 
   // The link task calls it between steps of the protocol.
-  void maintain(MonotonicNs now_ns, Epoch promised_epoch);
+  void maintain(MonotonicNs now_ns, Epoch adopted_epoch);
 
   [[nodiscard]] group::StateStatus get_state_status() const override { return follower_.state.get_status(); }
   bool fetch_state(NodeIndex primary, LogPosition position) override;
@@ -43,7 +43,7 @@ class Host final : public group::StateHost {
   bool stop_primary() override;
   void begin_switchover() override { drain_.begin(); }
   bool discard_traffic() override { return buffer_.discard_traffic(clock_.get_monotonic_ns()); }
-  bool attract_traffic(Epoch epoch) override {
+  bool advertise_next_hop(Epoch epoch) override {
     return buffer_.advertise_next_hop(epoch, clock_.get_monotonic_ns());
   }
   bool drain_traffic() override { return has_started_workers_ && drain_.drain_traffic(); }

@@ -67,7 +67,7 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
   void set_emit_deadline(MonotonicNs) override {}
   bool stop_primary() override { return true; }
   void begin_switchover() override {}
-  bool attract_traffic(Epoch) override { return true; }
+  bool advertise_next_hop(Epoch) override { return true; }
   bool drain_traffic() override { return true; }
   bool discard_traffic() override { return true; }
   void cancel_drain() override {}

@@ -70,7 +70,7 @@ class SimulatedHost final : public group::StateHost {
   bool stop_primary() override;
   void begin_switchover() override { next_fence_ns_ = group::kNeverNs; }
   bool discard_traffic() override;
-  bool attract_traffic(Epoch epoch) override;
+  bool advertise_next_hop(Epoch epoch) override;
   bool drain_traffic() override;
   void cancel_drain() override;
   [[nodiscard]] Epoch get_fence_epoch() const override {

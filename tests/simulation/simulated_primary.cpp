@@ -119,7 +119,7 @@ void SimulatedHost::end_lease() {
 
 bool SimulatedHost::may_emit() const { return process_.read_clock() < emit_deadline_ns_; }
 
-// Repeated, since a late attract_traffic() of an abandoned switchover steers the traffic away.
+// Repeated, since a late advertise_next_hop() of an abandoned switchover steers the traffic away.
 void SimulatedHost::raise_fence() {
   if (epoch_ < world_.fence_epoch || process_.has_exited()) return;
   next_fence_ns_ = world_.scheduler.get_time_ns() + 100 * group::kMillisecondNs;
@@ -193,7 +193,7 @@ bool SimulatedHost::discard_traffic() {
   return true;
 }
 
-bool SimulatedHost::attract_traffic(Epoch epoch) {
+bool SimulatedHost::advertise_next_hop(Epoch epoch) {
   if (world_.scheduler.draw_percent(50)) return false;
   if (world_.fence_epoch <= epoch && !process_.has_exited())
     world_.steered_process = process_.weak_from_this();

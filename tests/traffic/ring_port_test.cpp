@@ -10,13 +10,12 @@
 #include <random>
 
 #include "base/errors.h"
-#include "base/mutation.h"
 #include "bench/traffic/packet_checker.h"
+#include "tests/mutants/mutant_switch.h"
 
 namespace ftnat::port {
 namespace {
 
-std::string_view enabled_mutation;
 const bench::Workload kTinyWorkload{
     .subscriber_count = 1, .live_connections = 1, .packets_per_second = 1, .connections_per_second = 0};
 
@@ -28,8 +27,6 @@ class RingPortTest : public testing::Test {
  protected:
   static constexpr RingLayout kLayout{
       .queue_count = 2, .buffer_count = 64, .node_buffer_count = 4, .lane_count = 3};
-
-  ~RingPortTest() override { enabled_mutation = {}; }
 
   TrafficPort create_port() { return create_ring_port(path, kLayout.queue_count); }
 
@@ -185,7 +182,7 @@ TEST_F(RingPortTest, FenceThatRacesWithTransmitsKeepsEpochsInOrder) {
 TEST_F(RingPortTest, CheckerSeesNoStalePacketBehindTheFence) { EXPECT_EQ(count_stale_packets(), 0U); }
 
 TEST_F(RingPortTest, CheckerCountsAStalePacketWithoutTheFence) {
-  enabled_mutation = "ring_ignores_fence";
+  const mutants::ScopedMutant mutant("ring_ignores_fence");
   EXPECT_EQ(count_stale_packets(), 1U);
 }
 
@@ -259,5 +256,3 @@ TEST_F(RingPortTest, UnusableFilesAreRefused) {
 }  // namespace
 
 }  // namespace ftnat::port
-
-bool ftnat::is_mutation_enabled(std::string_view name) { return name == port::enabled_mutation; }

@@ -10,7 +10,6 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/memory.h"
-#include "base/mutation.h"
 #include "base/threads.h"
 #include "port/ring/ring_file.h"
 
@@ -215,7 +214,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     const std::uint32_t first = channel.published.value;
     FencedWord desired{};
     do {
-      if (is_emitted && channel.published.epoch > epoch && !is_mutation_enabled("ring_ignores_fence")) {
+      if (is_emitted && channel.published.epoch > epoch) {
         is_emitted = false;
         for (std::uint32_t count = first; count != channel.completion_count; ++count) {
           channel.shared.completion_ring[count & (capacity_ - 1)].flag = 0;
@@ -279,7 +278,7 @@ class RingPort final : public QueueSet, public Steering, public Fence {
   }
 
   void withdraw() override {}
-  void maintain(Epoch /*promised_epoch*/) override {}
+  void maintain(Epoch /*adopted_epoch*/) override {}
   Epoch get_fence_epoch() override { return file_.get_header().steering.load().epoch; }
 
  private:

@@ -80,8 +80,8 @@ class XdpPort final : public QueueSet, public Steering, public Fence {
 
   void withdraw() override { maintain(UINT64_MAX); }
 
-  void maintain(Epoch promised_epoch) override {
-    for (Segment* segment : segments_) segment->withdraw_below(promised_epoch);
+  void maintain(Epoch adopted_epoch) override {
+    for (Segment* segment : segments_) segment->withdraw_below(adopted_epoch);
   }
 
   Epoch get_fence_epoch() override {
