@@ -3,18 +3,17 @@
 #include <algorithm>
 #include <array>
 #include <deque>
-#include <stdexcept>
 #include <thread>
 #include <utility>
 
 #include "base/clock.h"
 #include "bench/faults/link_shaper.h"
-#include "replica/snapshot_transfer.h"
+#include "replica/snapshot_request.h"
 
 namespace ftnat::bench {
 namespace {
 
-constexpr MonotonicNs kBulkTimeoutNs = 2'000'000'000;  // BulkChannel's contract.
+constexpr MonotonicNs kBulkPollIntervalNs = 1'000'000;
 constexpr std::uint32_t kQueuePollIntervalUs = 50;
 // A shorter bulk message is a request or a header, not snapshot data.
 constexpr std::size_t kMinSnapshotChunkBytes = 4096;
@@ -27,30 +26,34 @@ struct Direction {
   LinkShaper shaper;
 };
 
-void wait_until_passed(Direction& direction, std::size_t size_bytes) {
-  LinkShaper::Transit transit;
-  const MonotonicNs deadline = get_monotonic_ns() + kBulkTimeoutNs;
-  while (direction.is_cut || !direction.shaper.has_passed(transit, size_bytes, get_monotonic_ns())) {
-    if (get_monotonic_ns() > deadline) throw std::runtime_error("bulk channel timed out on an impaired link");
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-}
-
+// Holds each message until it has crossed the impaired link.
 class ImpairedBulkChannel : public group::BulkChannel {
  public:
   ImpairedBulkChannel(std::unique_ptr<group::BulkChannel> channel, FaultControl& control, Direction& outgoing,
                       Direction& incoming)
       : channel_(std::move(channel)), control_(control), outgoing_(outgoing), incoming_(incoming) {}
 
-  void send(Bytes message) override {
-    cross_link(outgoing_, message.size());
-    channel_->send(message);
-    if (is_snapshot_chunk(message)) control_.stop_if_armed(StopPoint::kSnapshot);
+  bool try_send(Bytes message) override {
+    if (!try_flush()) return false;
+    sent_ = start_crossing(outgoing_, message);
+    if (!try_forward()) {
+      sent_bytes_.assign(message.begin(), message.end());
+      sent_->message = sent_bytes_;
+    }
+    return true;
   }
 
-  Bytes receive() override {
-    const Bytes message = channel_->receive();
-    cross_link(incoming_, message.size());
+  bool try_flush() override { return try_forward() && channel_->try_flush(); }
+
+  std::optional<Bytes> try_receive() override {
+    if (!received_) {
+      const std::optional<Bytes> message = channel_->try_receive();
+      if (!message) return std::nullopt;
+      received_ = start_crossing(incoming_, *message);
+    }
+    if (!has_crossed(incoming_, *received_)) return std::nullopt;
+    const Bytes message = received_->message;
+    received_.reset();
     if (is_snapshot_chunk(message)) {
       control_.stop_if_armed(StopPoint::kCatchUp);
       control_.stop_if_armed(StopPoint::kSnapshot);
@@ -58,7 +61,20 @@ class ImpairedBulkChannel : public group::BulkChannel {
     return message;
   }
 
+  [[nodiscard]] std::uint64_t get_progress_count() const override { return channel_->get_progress_count(); }
+
+  void wait_until_ready(MonotonicNs timeout_ns) override {
+    if (!is_held_) return channel_->wait_until_ready(timeout_ns);
+    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(timeout_ns, kBulkPollIntervalNs)));
+  }
+
  private:
+  struct Crossing {
+    Bytes message;
+    MonotonicNs due_ns = 0;
+    LinkShaper::Transit transit;
+  };
+
   // Called for every message. The first byte of a channel says what it carries.
   bool is_snapshot_chunk(Bytes message) {
     if (!tag_ && !message.empty()) tag_ = message[0];
@@ -66,11 +82,25 @@ class ImpairedBulkChannel : public group::BulkChannel {
   }
 
   // Consecutive messages in one direction are pipelined, so only a change of direction pays the delay.
-  void cross_link(Direction& direction, std::size_t size_bytes) {
-    if (std::exchange(last_direction_, &direction) != &direction) {
-      std::this_thread::sleep_for(std::chrono::nanoseconds(control_.link_delay_ns));
-    }
-    wait_until_passed(direction, size_bytes);
+  Crossing start_crossing(const Direction& direction, Bytes message) {
+    const bool is_delayed = std::exchange(last_direction_, &direction) != &direction;
+    return {message, is_delayed ? get_monotonic_ns() + control_.link_delay_ns : 0};
+  }
+
+  bool has_crossed(Direction& direction, Crossing& crossing) {
+    const MonotonicNs now_ns = get_monotonic_ns();
+    is_held_ = now_ns < crossing.due_ns || direction.is_cut ||
+               !direction.shaper.has_passed(crossing.transit, crossing.message.size(), now_ns);
+    return !is_held_;
+  }
+
+  // Returns whether no sent message is held any more.
+  bool try_forward() {
+    if (!sent_) return true;
+    if (!has_crossed(outgoing_, *sent_) || !channel_->try_send(sent_->message)) return false;
+    if (is_snapshot_chunk(sent_->message)) control_.stop_if_armed(StopPoint::kSnapshot);
+    sent_.reset();
+    return true;
   }
 
   std::unique_ptr<group::BulkChannel> channel_;
@@ -79,6 +109,10 @@ class ImpairedBulkChannel : public group::BulkChannel {
   Direction& incoming_;
   const Direction* last_direction_ = nullptr;
   std::optional<std::uint8_t> tag_;
+  std::optional<Crossing> sent_;
+  std::optional<Crossing> received_;
+  std::vector<std::uint8_t> sent_bytes_;  // The copy of a sent message that is held.
+  bool is_held_ = false;                  // The last call waited for the impaired link, not for channel_.
 };
 
 // Payloads in flight in one direction, in order.
@@ -164,8 +198,6 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
   void wake() override { network_->wake(); }
 
   std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override {
-    wait_until_passed(outgoing_, 0);
-    wait_until_passed(incoming_, 0);
     return std::make_unique<ImpairedBulkChannel>(network_->open_bulk_channel(peer), control_, outgoing_,
                                                  incoming_);
   }

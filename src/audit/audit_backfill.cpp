@@ -36,7 +36,7 @@ struct Reply {
   std::vector<GroupSummary> groups;
 };
 
-void send_block(group::BulkChannel& channel, const AuditBlock& block,
+void send_block(peer::BlockingChannel& channel, const AuditBlock& block,
                 std::vector<std::uint8_t> message = {}) {
   encode_audit_block(block, message);
   channel.send(message);
@@ -54,7 +54,7 @@ void append_object(const Value& value, std::vector<std::uint8_t>& output) {
 }
 
 template <class Function>
-auto call_with_keepalives(group::BulkChannel& channel, Function function) {
+auto call_with_keepalives(peer::BlockingChannel& channel, Function function) {
   auto result = std::async(std::launch::async, function);
   for (int count = 0;
        count < kMaxKeepaliveCount && result.wait_for(kKeepaliveInterval) == std::future_status::timeout;
@@ -68,7 +68,7 @@ AuditTime get_bootstrap_time(const AuditCoverage& coverage) {
   return !spans.empty() && spans.front().predecessor.batch == 0 ? spans.front().first_time : AuditTime();
 }
 
-void send_file(group::BulkChannel& channel, const AuditFile& file, const AuditCoverage& coverage) {
+void send_file(peer::BlockingChannel& channel, const AuditFile& file, const AuditCoverage& coverage) {
   AuditBlock block;
   for (const AuditRecord& record : file.records) {
     if (coverage.contains(LogPosition{coverage.get_end().epoch, record.batch}))
@@ -80,8 +80,8 @@ void send_file(group::BulkChannel& channel, const AuditFile& file, const AuditCo
 }
 
 // Returns false if it left files out.
-bool send_missing_files(group::BulkChannel& channel, const GroupFiles& group, const AuditCoverage& coverage,
-                        LogPosition limit) {
+bool send_missing_files(peer::BlockingChannel& channel, const GroupFiles& group,
+                        const AuditCoverage& coverage, LogPosition limit) {
   AuditCoverage last_sent({});
   // The requester writes the batches after `limit` itself.
   const auto is_unneeded = [&](AuditSpan span) {
@@ -108,7 +108,7 @@ bool send_missing_files(group::BulkChannel& channel, const GroupFiles& group, co
 Reply request_files(const BackfillOptions& options, RequestHeader header, const AuditCoverage& coverage) {
   std::vector<std::uint8_t> request{kAuditChannelTag};
   append_object(header, request);
-  const std::unique_ptr<group::BulkChannel> channel = options.open_channel();
+  const std::unique_ptr<peer::BlockingChannel> channel = options.open_channel();
   send_block(*channel, {.spans = coverage.get_spans()}, request);
   Reply reply;
   std::vector<AuditRecord> records;
@@ -182,7 +182,7 @@ std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& option
   return file_count;
 }
 
-void serve_audit_records(group::BulkChannel& channel, AuditStore& store, Bytes request) {
+void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Bytes request) {
   const AuditCoverage coverage(
       decode_message(request.subspan(std::min(request.size(), 1 + sizeof(RequestHeader)))).spans);
   const auto header = load_unaligned<RequestHeader>(&request[1]);

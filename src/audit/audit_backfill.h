@@ -14,7 +14,7 @@
 #include <stop_token>
 
 #include "audit/audit_store.h"
-#include "group/peer_network.h"
+#include "peer/blocking_channel.h"
 
 namespace ftnat::audit {
 
@@ -22,7 +22,7 @@ namespace ftnat::audit {
 constexpr std::uint8_t kAuditChannelTag = 2;
 
 struct BackfillOptions {
-  std::function<std::unique_ptr<group::BulkChannel>()> open_channel;
+  std::function<std::unique_ptr<peer::BlockingChannel>()> open_channel;
   GroupId group_id = 0;  // The current group.
   LogPosition limit;     // Its batches after this one and after the end of its files are not copied.
   std::int64_t retention_ms = 0;
@@ -35,6 +35,6 @@ struct BackfillOptions {
 std::size_t copy_current_group(AuditStore& store, const BackfillOptions& options);
 // Leaves out the groups that retention would remove.
 std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& options);
-void serve_audit_records(group::BulkChannel& channel, AuditStore& store, Bytes request);
+void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Bytes request);
 
 }  // namespace ftnat::audit

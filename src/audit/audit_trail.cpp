@@ -150,7 +150,7 @@ bool AuditTrail::flush() {
   return wakeup_.wait_for(lock, kFlushTimeout, [&] { return completed_flush_count_ >= ticket; });
 }
 
-void AuditTrail::serve_backfill(group::BulkChannel& channel, Bytes request) {
+void AuditTrail::serve_backfill(peer::BlockingChannel& channel, Bytes request) {
   if (!serving_semaphore_.try_acquire())
     throw std::runtime_error("earlier audit transfers wait for the disk");
   const auto release = [](auto* semaphore) { semaphore->release(); };
@@ -185,6 +185,8 @@ void AuditTrail::run_writer(const std::stop_token& stop_token) {
     // A disk that returns may have lost files.
     if (had_error) request_backfill(std::max(backfill_limit_, journal_span_.last));
     has_write_error_.set(false);
+    // The retry left new batches in queue_, so a pending flush needs another round.
+    if (had_error && !completes_flush) ++requested_flush_count_;
     if (!completes_flush) continue;
     completed_flush_count_ = flush_count;
     wakeup_.notify_all();

@@ -7,8 +7,8 @@
 #include <semaphore>
 
 #include "audit/audit_backfill.h"
-#include "base/clock.h"
 #include "audit/audit_sink.h"
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 
 namespace ftnat::audit {
@@ -18,7 +18,7 @@ struct AuditOptions {
   std::int64_t retention_ms = 0;
   // The other nodes. open_channel throws std::runtime_error if the peer is unreachable.
   std::vector<NodeIndex> peers;
-  std::function<std::unique_ptr<group::BulkChannel>(NodeIndex)> open_channel;
+  std::function<std::unique_ptr<peer::BlockingChannel>(NodeIndex)> open_channel;
   const Clock* clock = &kSystemClock;  // For the wall time.
   std::size_t max_queued_record_count = std::size_t{1} << 22;
   std::size_t rotation_record_count = std::size_t{1} << 21;
@@ -47,7 +47,7 @@ class AuditTrail final : public AuditSink {
   // Any thread. Waits up to 500 ms, and returns whether the batches that append() has queued are durable.
   bool flush();
   // Any thread. `request` is the channel's first message, which starts with kAuditChannelTag.
-  void serve_backfill(group::BulkChannel& channel, Bytes request);
+  void serve_backfill(peer::BlockingChannel& channel, Bytes request);
 
  private:
   using GroupPointer = std::shared_ptr<const AuditGroup>;

@@ -16,6 +16,13 @@ class Task {
   // when it returns. Only a call of an injected file system or traffic port may block it.
   virtual MonotonicNs step(MonotonicNs now_ns) = 0;
 
+  // The thread of a task sleeps here between two steps, for at most timeout_ns. The simulator never calls it.
+  // A task overrides it to wait for a socket instead of wake(), and then requests its steps at short
+  // intervals.
+  virtual void wait_for_work(MonotonicNs timeout_ns) {
+    wakeup_.wait_for(std::chrono::microseconds((timeout_ns + 999) / 1000));
+  }
+
   // Requests a step at once. Any thread may call it.
   void wake() { wakeup_.signal(); }
   // For whoever runs the task.

@@ -43,11 +43,6 @@ bool WorkerPool::check_progress(MonotonicNs now_ns) {
   return is_progressing_;
 }
 
-void WorkerPool::wait_for_running_bursts() const {
-  const RunningBursts bursts(*this);
-  while (!bursts.have_ended()) std::this_thread::sleep_for(std::chrono::microseconds(50));
-}
-
 PacketStatistics WorkerPool::get_statistics() const {
   PacketStatistics statistics;
   for (const auto& worker : workers_) {

@@ -35,9 +35,6 @@ class WorkerPool {
   // Forgets the fragments of an earlier epoch.
   void clear_fragments() { fragments_.clear(); }
 
-  // Blocking form of RunningBursts.
-  void wait_for_running_bursts() const;
-
  private:
   friend class RunningBursts;
   friend class WorkerPause;

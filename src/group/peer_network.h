@@ -1,4 +1,4 @@
-// The authenticated network between the nodes of a group. Sockets implement it in src/io; the simulator and
+// The authenticated network between the nodes of a group. Sockets implement it in src/peer; the simulator and
 // the bench's fault injection implement it too.
 #pragma once
 
@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "group/bulk_channel.h"
 
 namespace ftnat::group {
 
@@ -27,16 +27,6 @@ class PeerListener {
   virtual void handle_connection_reset(NodeIndex peer) = 0;
 };
 
-// A blocking connection of its own for snapshots and audit records. Each call throws std::runtime_error if
-// the connection fails or makes no progress for two seconds.
-class BulkChannel {
- public:
-  virtual ~BulkChannel() = default;
-  virtual void send(Bytes message) = 0;
-  // The result is valid until the next call.
-  virtual Bytes receive() = 0;
-};
-
 class PeerNetwork {
  public:
   virtual ~PeerNetwork() = default;
@@ -53,9 +43,9 @@ class PeerNetwork {
   // Any thread calls the rest.
   virtual void send_datagram(NodeIndex peer, Bytes payload) = 0;
   virtual void wake() = 0;
-  // Throws std::runtime_error if `peer` cannot be reached.
+  // Does not block. If `peer` cannot be reached, this call or the channel throws std::runtime_error.
   virtual std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex peer) = 0;
-  // The next channel that a peer opened, or null after timeout_ms.
+  // The next channel that a peer opened, or null after timeout_ms. With 0 it does not block.
   virtual std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) = 0;
   // Why `peer` was last refused (wrong key, configuration or format version), until it is accepted.
   [[nodiscard]] virtual std::optional<std::string> get_refusal(NodeIndex peer) const = 0;

@@ -15,6 +15,7 @@
 #include "node/port_factory.h"
 #include "peer/shared_key.h"
 #include "replica/saved_state.h"
+#include "replica/snapshot_probe.h"
 #include "replica/state_migration.h"
 
 namespace ftnat::node {
@@ -90,21 +91,17 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
                        disk_writer_.get_log().queue_batches(batches, log_id);
                      }}),
       writer_(environment_, log_, follower_, group_clock_, *network_, initial_policy_),
-      snapshot_source_(state_, follower_, writer_),
-      disk_writer_(disk_store_, snapshot_source_, follower_, self, config_.replication, *network_,
-                   audit_trail_.get()),
-      fetcher_(environment_, self, log_, follower_, get_background_replay(),
-               [this] { return disk_writer_.get_required_batch(); }),
+      disk_writer_(config_.replication, disk_store_, snapshot_source_, follower_, clock_,
+                   {self, audit_trail_.get(), [this] { network_->wake(); }}),
+      fetcher_(
+          config_.replication, state_, log_, follower_, *network_, clock_,
+          {self, get_background_replay().thread_count, [this] { return disk_writer_.get_required_batch(); }}),
       host_(config_.replication, clock_, follower_, workers_, emit_controller_, writer_, port_controller_,
             fetcher_, disk_writer_.get_log(), audit_trail_.get()),
-      bulk_server_(*network_, std::bind_front(&Node::serve_channel, this)),
+      bulk_server_(*network_, snapshot_source_, self,
+                   std::bind_front(&audit::BackfillServer::start_transfer, &backfill_server_)),
       link_(create_member_options(options.bootstrap), environment_, node_config_.link_cpus, log_, host_,
-            workers_.get_link_feedback()) {
-  writer_.wait_for_running_inputs = [this] {  // Transitional.
-    workers_.wait_for_running_bursts();
-    writer_.synchronize_with_operator();
-  };
-}
+            workers_.get_link_feedback()) {}
 
 std::shared_ptr<nat::Policy> Node::prepare_memory() {
   nat::HashKey hash_key;
@@ -123,16 +120,23 @@ std::unique_ptr<audit::AuditTrail> Node::create_audit_trail(const Clock& clock) 
   audit::AuditOptions options{
       .directory = node_config_.data_directory / audit::kAuditDirectoryName,
       .retention_ms = static_cast<std::int64_t>(config_.telemetry.audit_retention_days * 86'400'000),
-      .open_channel = [this](NodeIndex peer) { return network_->open_bulk_channel(peer); },
+      .open_channel =
+          [this](NodeIndex peer) {
+            return std::make_unique<peer::BlockingBulkChannel>(network_->open_bulk_channel(peer));
+          },
       .clock = &clock};
   if (config_.replication.enabled) options.peers = {(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize};
   return std::make_unique<audit::AuditTrail>(std::move(options));
 }
 
 recovery::StatePosition Node::load_state() {
-  const recovery::StatePosition loaded = replica::load_saved_state(
-      disk_store_, state_, log_, recorder_, get_background_replay(),
-      [this] { return config_.replication.enabled && replica::can_fetch_snapshot(*network_, self_); });
+  const recovery::StatePosition loaded =
+      replica::load_saved_state(disk_store_, state_, log_, recorder_, get_background_replay(), [this] {
+        if (!config_.replication.enabled) return false;
+        replica::SnapshotProbe probe(*network_, self_);
+        run_task_until(probe, [&] { return probe.is_finished(); });
+        return probe.can_fetch_snapshot();
+      });
   if (const auto policy = state_.share_policy(); policy && policy->get_settings() != config_.nat)
     spdlog::warn("the file's settings differ from the group's; `ftnat reload` applies them");
   return loaded;
@@ -172,16 +176,12 @@ void Node::stop() {
       link_.call_member([](group::Member& member) { return member.get_clean_stop_state(); });
   if (!clean_stop || clean_stop->position.batch == 0) return;
   follower_.finish();
-  disk_writer_.write_final_snapshot();
+  disk_thread_ = {};
+  disk_log_thread_ = {};
+  disk_writer_.begin_final_snapshot();
+  run_task_until(disk_writer_, [this] { return disk_writer_.has_final_snapshot(); });
   disk_store_.save_clean_stop(get_object_bytes(*clean_stop));
   spdlog::info("saved the state at batch {}", clean_stop->position.batch);
-}
-
-void Node::serve_channel(group::BulkChannel& channel, Bytes request, const std::stop_token& stop_token) {
-  if (request[0] == replica::kSnapshotChannelTag)
-    replica::serve_snapshot(snapshot_source_, channel, request, stop_token);
-  else if (request[0] == audit::kAuditChannelTag && audit_trail_)
-    audit_trail_->serve_backfill(channel, request);
 }
 
 group::MemberStatus Node::get_member_status() {

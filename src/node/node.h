@@ -6,6 +6,7 @@
 #pragma once
 
 #include "audit/audit_trail.h"
+#include "audit/backfill_server.h"
 #include "audit/ipfix_exporter.h"
 #include "base/file_descriptor.h"
 #include "base/thread_cpu_clock.h"
@@ -15,6 +16,7 @@
 #include "replica/bulk_server.h"
 #include "replica/disk_writer.h"
 #include "replica/operator_task.h"
+#include "replica/writer_cuts.h"
 
 namespace ftnat::node {
 
@@ -74,7 +76,6 @@ class Node final {
   std::unique_ptr<audit::AuditTrail> create_audit_trail(const Clock& clock);
   recovery::StatePosition load_state();
   group::MemberOptions create_member_options(bool bootstrap);
-  void serve_channel(group::BulkChannel& channel, Bytes request, const std::stop_token& stop_token);
   void run_operation(const std::function<std::optional<std::string>(group::Member&)>& request);
 
   const config::Config config_;
@@ -106,12 +107,14 @@ class Node final {
   replica::LogFollower follower_;
   replica::LogWriter writer_;
   replica::OperatorTask operator_task_{state_, follower_.state, writer_, workers_};
-  replica::SnapshotSource snapshot_source_;
+  replica::WriterCuts cuts_{writer_, workers_};
+  replica::SnapshotSource snapshot_source_{state_, follower_, cuts_};
   replica::DiskWriter disk_writer_;
   replica::SnapshotFetcher fetcher_;
   attach::PortController port_controller_{*port_.steering, *port_.fence, emit_controller_};
   std::jthread port_thread_ = start_task_thread(port_controller_, "port-control");
   replica::Host host_;
+  audit::BackfillServer backfill_server_{audit_trail_.get()};
   replica::BulkServer bulk_server_;
   // Taken last, so that a start that is refused or interrupted leaves the stop a clean one.
   const std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
@@ -120,6 +123,12 @@ class Node final {
                                                   [this] { replay_cpu_clock_.bind_calling_thread(); });
   std::jthread dispatch_thread_ = start_task_thread(follower_.dispatcher, "dispatch");
   std::jthread operator_thread_ = start_task_thread(operator_task_, "operator");
+  std::jthread disk_log_thread_ = start_task_thread(disk_writer_.get_log(), "disk-log");
+  std::jthread disk_thread_ = start_task_thread(disk_writer_, "disk", {}, lower_thread_priority);
+  std::array<std::jthread, 4> transfer_threads_{start_task_thread(fetcher_, "fetch"),
+                                                start_task_thread(bulk_server_, "bulk"),
+                                                start_task_thread(bulk_server_.get_senders()[0], "bulk"),
+                                                start_task_thread(bulk_server_.get_senders()[1], "bulk")};
 };
 
 }  // namespace ftnat::node

@@ -22,9 +22,18 @@ inline std::jthread start_task_thread(Task& task, std::string name, std::vector<
       // At most an hour, so that the deadline of a task that only waits for wake() does not overflow.
       const MonotonicNs delay_ns =
           std::min<MonotonicNs>(next_step_ns - get_monotonic_ns(), 3'600'000'000'000);
-      if (delay_ns > 0) task.get_wakeup().wait_for(std::chrono::microseconds((delay_ns + 999) / 1000));
+      if (delay_ns > 0) task.wait_for_work(delay_ns);
     }
   });
+}
+
+// Runs `task` on the calling thread until is_finished(). No other thread may run it meanwhile.
+inline void run_task_until(Task& task, const std::function<bool()>& is_finished) {
+  while (!is_finished()) {
+    const MonotonicNs now_ns = get_monotonic_ns();
+    const MonotonicNs delay_ns = task.step(now_ns) - now_ns;
+    if (delay_ns > 0 && !is_finished()) task.wait_for_work(delay_ns);
+  }
 }
 
 // Returns when the worker's next step is due, or after delay_ns.

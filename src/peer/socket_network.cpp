@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <atomic>
+#include <future>
 #include <mutex>
 
 #include "base/clock.h"
@@ -19,50 +20,80 @@ constexpr MonotonicNs kKeepaliveIntervalNs = 25'000'000;
 // A connection that is silent for this long, plus twice its handshake time, is replaced. That is sooner than
 // TCP's first retransmission, so a healed partition never waits for TCP's back-off.
 constexpr MonotonicNs kSilenceTimeoutNs = 150'000'000;
-constexpr MonotonicNs kBulkTimeoutNs = 2'000'000'000;
 // Linux doubles it. Bounds what a snapshot can queue ahead of a lease datagram, to 4 ms at 1 Gbit/s.
 constexpr int kBulkSendBufferBytes = 256 << 10;
 constexpr std::size_t kDatagramBurstCount = 32;
 
 class SocketBulkChannel final : public group::BulkChannel {
  public:
-  explicit SocketBulkChannel(Session session) {
-    set_socket_option(session.socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes);
-    stream_.open(std::move(session));
+  explicit SocketBulkChannel(Session session) { open_stream(std::move(session)); }
+  explicit SocketBulkChannel(std::future<Session> dial) : dial_(std::move(dial)) {}
+
+  bool try_send(Bytes message) override {
+    if (!try_flush()) return false;
+    ++progress_count_;
+    return stream_.send_message({}, message);
   }
 
-  void send(Bytes message) override {
-    stream_.send_message({}, message);
-    while (check_open(), stream_.has_queued_output()) {
-      wait_for_socket(POLLOUT);
+  bool try_flush() override {
+    if (!try_connect()) return false;
+    awaited_events_ = POLLOUT;
+    if (stream_.has_queued_output() && wait_for_socket(0)) {
       stream_.flush_output();
+      ++progress_count_;
     }
+    check_open();
+    return !stream_.has_queued_output();
   }
 
-  Bytes receive() override {
+  std::optional<Bytes> try_receive() override {
+    if (!try_connect()) return std::nullopt;
+    awaited_events_ = POLLIN;
     while (true) {
-      if (const auto message = stream_.take_message()) return *message;
-      check_open();
-      wait_for_socket(POLLIN);
-      stream_.read_input();
+      if (const auto message = stream_.take_message()) return message;
+      if (!stream_.read_input()) break;
+      ++progress_count_;
+    }
+    check_open();
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
+
+  void wait_until_ready(MonotonicNs timeout_ns) override {
+    if (dial_.valid()) {
+      dial_.wait_for(std::chrono::nanoseconds(timeout_ns));
+    } else {
+      wait_for_socket(timeout_ns);
     }
   }
 
  private:
+  void open_stream(Session session) {
+    set_socket_option(session.socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes);
+    stream_.open(std::move(session));
+    ++progress_count_;
+  }
+
+  bool try_connect() {
+    if (dial_.valid() && dial_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
+      open_stream(dial_.get());
+    return !dial_.valid();
+  }
+
   void check_open() const {
     if (!stream_.is_open()) throw std::runtime_error("the bulk connection with the peer was closed");
   }
 
-  void wait_for_socket(short events) const {
-    pollfd descriptor{stream_.get_descriptor(), events};
-    const MonotonicNs deadline_ns = get_monotonic_ns() + kBulkTimeoutNs;
-    while (!wait_for_events({&descriptor, 1}, deadline_ns - get_monotonic_ns())) {
-      if (get_monotonic_ns() < deadline_ns) continue;  // A signal ended the wait.
-      throw std::runtime_error("the bulk connection with the peer made no progress for 2 s");
-    }
+  bool wait_for_socket(MonotonicNs timeout_ns) {
+    pollfd descriptor{stream_.get_descriptor(), awaited_events_};
+    return wait_for_events({&descriptor, 1}, timeout_ns);
   }
 
+  std::future<Session> dial_;  // Valid until the channel is connected.
   MessageStream stream_;
+  short awaited_events_ = POLLIN;
+  std::uint64_t progress_count_ = 0;
 };
 
 // The link thread's state for one peer.
@@ -147,7 +178,8 @@ class SocketNetwork final : public group::PeerNetwork {
   }
 
   std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override {
-    return std::make_unique<SocketBulkChannel>(connector_.dial_bulk_session(peer));
+    return std::make_unique<SocketBulkChannel>(
+        std::async(std::launch::async, [this, peer] { return connector_.dial_bulk_session(peer); }));
   }
 
   std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {

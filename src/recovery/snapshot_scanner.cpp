@@ -4,15 +4,16 @@ namespace ftnat::recovery {
 namespace {
 
 constexpr std::size_t kMaxEntryBytes = 1 + sizeof(std::uint32_t) + log::kMaxRowBytes;
-constexpr std::size_t kMaxEntryCount = 4096;  // Of one chunk, from the pre-images and again from the scan.
 constexpr std::uint32_t kMaxScannedSlots = 1U << 16;  // For one chunk.
 constexpr std::uint32_t kPrefetchDistance = 48;
 
 }  // namespace
 
-SnapshotScanner::SnapshotScanner(nat::NatState& state, std::size_t capture_index, SnapshotInfo info)
+SnapshotScanner::SnapshotScanner(nat::NatState& state, std::size_t capture_index, SnapshotInfo info,
+                                 std::size_t chunk_entry_count)
     : state_(state),
       capture_index_(capture_index),
+      chunk_entry_count_(chunk_entry_count),
       capture_(state.captures[capture_index]),
       info_(info),
       policy_(state.share_policy()),
@@ -50,7 +51,7 @@ void SnapshotScanner::write_start() {
   const auto staged_rules = staged_rules_.encode();
   policy.insert(policy.end(), staged_rules.begin(), staged_rules.end());
   size_bytes_ += sizeof info_ + policy.size();
-  buffer_.resize(std::max(size_bytes_, sizeof(ChunkHeader) + 2 * kMaxEntryCount * kMaxEntryBytes));
+  buffer_.resize(std::max(size_bytes_, sizeof(ChunkHeader) + 2 * chunk_entry_count_ * kMaxEntryBytes));
   std::ranges::copy(policy, std::ranges::copy(get_object_bytes(info_), &buffer_[sizeof(ChunkHeader)]).out);
   next_kind_ = ChunkKind::kRows;
 }
@@ -68,11 +69,12 @@ void SnapshotScanner::write_entry(log::RowAddress address, const Row& row) {
 
 // Pre-images come first: their queues are bounded, and the scan can wait.
 void SnapshotScanner::write_rows() {
-  const bool is_drained = capture_.drain_pre_images(kMaxEntryCount, [this](const log::PreImage& pre_image) {
-    state_.visit_table(pre_image.address >> 32, [&]<class Table>(const Table&, std::uint32_t) {
-      write_entry(pre_image.address, load_unaligned<typename Table::RowType>(pre_image.row.data()));
-    });
-  });
+  const bool is_drained =
+      capture_.drain_pre_images(chunk_entry_count_, [this](const log::PreImage& pre_image) {
+        state_.visit_table(pre_image.address >> 32, [&]<class Table>(const Table&, std::uint32_t) {
+          write_entry(pre_image.address, load_unaligned<typename Table::RowType>(pre_image.row.data()));
+        });
+      });
   if (capture_.has_overflowed())
     throw SnapshotError("the state changes faster than the snapshot is consumed");
   if (!is_drained) return;
@@ -92,7 +94,7 @@ void SnapshotScanner::write_rows() {
 void SnapshotScanner::scan_table(const nat::CounterTable& /*table*/, std::uint32_t end_slot) {
   const auto rows = state_.counters.get_copy(capture_index_);
   const std::uint32_t chunk_end_slot = std::min(end_slot, slot_ + kMaxScannedSlots);
-  for (std::size_t entry_count = 0; slot_ < chunk_end_slot && entry_count < kMaxEntryCount; ++slot_) {
+  for (std::size_t entry_count = 0; slot_ < chunk_end_slot && entry_count < chunk_entry_count_; ++slot_) {
     if (rows[slot_].packet_count == 0) continue;
     write_entry(log::make_row_address(nat::kCounterTable, slot_), rows[slot_]);
     ++entry_count;
@@ -105,7 +107,7 @@ void SnapshotScanner::scan_table(const Table& table, std::uint32_t end_slot) {
   const BatchIndex base = info_.base_batch;
   const BatchIndex cut = info_.position.batch;
   std::uint32_t slot = slot_;
-  for (std::size_t entry_count = 0; slot < chunk_end_slot && entry_count < kMaxEntryCount; ++slot) {
+  for (std::size_t entry_count = 0; slot < chunk_end_slot && entry_count < chunk_entry_count_; ++slot) {
     prefetch_for_read(table.locate(std::min(slot + kPrefetchDistance, end_slot - 1)));
     if (table.get_batch(slot) <= base) continue;
     // The writer of a row that has changed since the cut has saved its pre-image.

@@ -16,9 +16,13 @@ class SnapshotError : public std::runtime_error {
 
 class SnapshotScanner {
  public:
+  static constexpr std::size_t kDefaultChunkEntryCount = 4096;
+
   // Arms capture capture_index at info.position. The state has the policy of that position, and no writer has
-  // yet written in a later batch: on a primary, the cut is the open batch.
-  SnapshotScanner(nat::NatState& state, std::size_t capture_index, SnapshotInfo info);
+  // yet written in a later batch: on a primary, the cut is the open batch. A chunk has at most
+  // chunk_entry_count entries from the pre-images, and as many from the scan.
+  SnapshotScanner(nat::NatState& state, std::size_t capture_index, SnapshotInfo info,
+                  std::size_t chunk_entry_count = kDefaultChunkEntryCount);
   SnapshotScanner(const SnapshotScanner&) = delete;
   SnapshotScanner& operator=(const SnapshotScanner&) = delete;
   ~SnapshotScanner();
@@ -39,6 +43,7 @@ class SnapshotScanner {
 
   nat::NatState& state_;
   std::size_t capture_index_;
+  std::size_t chunk_entry_count_;
   log::SnapshotCapture& capture_;
   SnapshotInfo info_;
   std::shared_ptr<const nat::Policy> policy_;

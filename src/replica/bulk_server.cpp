@@ -2,45 +2,60 @@
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-
-#include "base/threads.h"
-
 namespace ftnat::replica {
 namespace {
 
-constexpr std::size_t kMaxChannelCount = 8;
-constexpr std::uint32_t kAcceptTimeoutMs = 100;
+constexpr std::size_t kMaxNewChannelCount = 8;
+constexpr MonotonicNs kAcceptIntervalNs = 10'000'000;
 
 }  // namespace
 
-BulkServer::BulkServer(group::PeerNetwork& network, Handler handler) : handler_(std::move(handler)) {
-  thread_ = std::jthread([this, &network](const std::stop_token& stop_token) {
-    configure_thread("bulk", {});
-    std::vector<std::future<void>> transfers;
-    while (!stop_token.stop_requested()) {
-      auto channel = network.accept_bulk_channel(kAcceptTimeoutMs);
-      std::erase_if(transfers, [](const auto& transfer) {
-        return transfer.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-      });
-      if (channel == nullptr || transfers.size() == kMaxChannelCount) continue;
-      transfers.push_back(std::async(
-          std::launch::async,
-          [this, stop_token](std::unique_ptr<group::BulkChannel> owned) {
-            serve_channel(*owned, stop_token);
-          },
-          std::move(channel)));
+BulkServer::BulkServer(group::PeerNetwork& network, SnapshotSource& source, NodeIndex self,
+                       Handler handle_other_request)
+    : network_(network),
+      handle_other_request_(std::move(handle_other_request)),
+      senders_{{{source, (self + 1) % kGroupSize}, {source, (self + 2) % kGroupSize}}} {}
+
+MonotonicNs BulkServer::step(MonotonicNs now_ns) {
+  const bool has_accepted = accept_channel(0);
+  for (auto& [channel, timeout] : new_channels_) {
+    try {
+      if (const std::optional<Bytes> request = channel->try_receive()) {
+        dispatch_request(std::exchange(channel, nullptr), *request, now_ns);
+      } else {
+        timeout.check_progress(*channel, now_ns);
+      }
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("a transfer to a peer failed: {}", error.what());
+      channel.reset();
     }
-  });
+  }
+  std::erase_if(new_channels_, [](const NewChannel& entry) { return entry.channel == nullptr; });
+  if (has_accepted) return now_ns;
+  return now_ns + (new_channels_.empty() ? kAcceptIntervalNs : kTransferPollIntervalNs);
 }
 
-void BulkServer::serve_channel(group::BulkChannel& channel, const std::stop_token& stop_token) const {
-  try {
-    const Bytes request = channel.receive();
-    if (!request.empty()) handler_(channel, request, stop_token);
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("a transfer to a peer failed: {}", error.what());
+void BulkServer::wait_for_work(MonotonicNs timeout_ns) { accept_channel((timeout_ns + 999'999) / 1'000'000); }
+
+bool BulkServer::accept_channel(std::uint32_t timeout_ms) {
+  auto channel = network_.accept_bulk_channel(timeout_ms);
+  if (channel == nullptr) return false;
+  if (new_channels_.size() < kMaxNewChannelCount) new_channels_.push_back({std::move(channel)});
+  return true;
+}
+
+void BulkServer::dispatch_request(std::unique_ptr<group::BulkChannel> channel, Bytes request,
+                                  MonotonicNs now_ns) {
+  if (!request.empty() && request[0] != kSnapshotChannelTag) {
+    if (handle_other_request_) handle_other_request_(std::move(channel), request);
+    return;
   }
+  if (request.size() != sizeof(SnapshotRequest)) throw recovery::SnapshotError("invalid snapshot request");
+  const auto parsed = load_unaligned<SnapshotRequest>(request.data());
+  auto* const sender = std::ranges::find(senders_, parsed.receiver, &SnapshotSender::get_receiver);
+  if (parsed.version != recovery::kSnapshotFormatVersion || sender == senders_.end())
+    throw recovery::SnapshotError("invalid snapshot request");
+  sender->queue_request(std::move(channel), parsed, now_ns);
 }
 
 }  // namespace ftnat::replica

@@ -1,25 +1,40 @@
-// Accepts the bulk channels that peers open, and serves each on its own thread.
+// The task that accepts the bulk channels that peers open. It reads each channel's first message, the
+// request, and hands the channel to whoever answers that.
 #pragma once
 
-#include <thread>
-
 #include "group/peer_network.h"
+#include "replica/snapshot_sender.h"
 
 namespace ftnat::replica {
 
-class BulkServer {
+class BulkServer final : public Task {
  public:
-  // Receives a channel with its first message, which is not empty. It may throw std::runtime_error.
-  using Handler =
-      std::function<void(group::BulkChannel& channel, Bytes request, const std::stop_token& stop_token)>;
+  // `request` is not empty, and is valid until the next try_receive() of `channel`. It must not block.
+  using Handler = std::function<void(std::unique_ptr<group::BulkChannel> channel, Bytes request)>;
 
-  BulkServer(group::PeerNetwork& network, Handler handler);
+  // handle_other_request gets the channels that do not request a snapshot. If it is empty, they are closed.
+  BulkServer(group::PeerNetwork& network, SnapshotSource& source, NodeIndex self,
+             Handler handle_other_request = {});
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+  void wait_for_work(MonotonicNs timeout_ns) override;
+
+  // One task for each peer, so that two snapshots are sent in parallel. The caller runs them too.
+  [[nodiscard]] std::span<SnapshotSender> get_senders() { return senders_; }
 
  private:
-  void serve_channel(group::BulkChannel& channel, const std::stop_token& stop_token) const;
+  struct NewChannel {
+    std::unique_ptr<group::BulkChannel> channel;  // Null once it is handed over or closed.
+    group::BulkTimeout timeout;
+  };
 
-  Handler handler_;
-  std::jthread thread_;
+  bool accept_channel(std::uint32_t timeout_ms);
+  void dispatch_request(std::unique_ptr<group::BulkChannel> channel, Bytes request, MonotonicNs now_ns);
+
+  group::PeerNetwork& network_;
+  const Handler handle_other_request_;
+  std::array<SnapshotSender, kGroupSize - 1> senders_;
+  std::vector<NewChannel> new_channels_;  // Their requests have not arrived yet.
 };
 
 }  // namespace ftnat::replica

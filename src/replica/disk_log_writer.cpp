@@ -1,72 +1,62 @@
 #include "replica/disk_log_writer.h"
 
-#include "base/clock.h"
 #include "nat/records.h"
 
 namespace ftnat::replica {
 namespace {
 
-constexpr std::size_t kMaxQueuedBytes = std::size_t{96} << 20;
-constexpr std::chrono::milliseconds kIdleInterval(50);
 constexpr MonotonicNs kSlowWriteNs = 100'000'000;
 
 }  // namespace
 
-DiskLogWriter::DiskLogWriter(recovery::DiskStore& store, Options options)
-    : store_(store), options_(std::move(options)) {
-  queued_bytes_.reserve(kMaxQueuedBytes);
-  written_bytes_.reserve(kMaxQueuedBytes);
-  thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    configure_thread("disk-log", {});
-    const std::stop_callback end_interval(stop_token, [this] { awaited_batch_.signal(); });
-    while (!stop_token.stop_requested()) {
-      if (!wakeup_.wait_for(kIdleInterval)) continue;
-      const auto start_time = std::chrono::steady_clock::now();
-      try {
-        write_queued_batches();
-      } catch (const std::system_error& error) {
-        options_.on_error(error);
-      }
-      write_start_ns_.set(0);
-      awaited_batch_.wait_for(std::chrono::duration_cast<std::chrono::microseconds>(
-          start_time + options_.sync_interval - std::chrono::steady_clock::now()));
-    }
-  });
+DiskLogWriter::DiskLogWriter(recovery::DiskStore& store, const Clock& clock, Options options)
+    : store_(store), clock_(clock), options_(std::move(options)) {
+  queued_bytes_.reserve(options_.max_queued_bytes);
+  written_bytes_.reserve(options_.max_queued_bytes);
 }
 
 // The queue stays consecutive. The store detects the gap before it.
 void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) {
-  bool is_awaited = false;
-  {
-    const std::lock_guard guard(mutex_);
-    if (std::exchange(queued_log_id_, log_id) != log_id) queued_bytes_.clear();
-    for (const log::BatchView batch : batches) {
-      if (queued_bytes_.size() + batch.get_bytes().size() > kMaxQueuedBytes) queued_bytes_.clear();
-      is_awaited |= nat::append_state_records(batch, queued_bytes_, options_.keeps_counts);
-      queued_last_batch_ = batch.get_header().position.batch;
-    }
+  std::unique_lock lock(mutex_);
+  const bool was_empty = queued_bytes_.empty();
+  if (std::exchange(queued_log_id_, log_id) != log_id) queued_bytes_.clear();
+  for (const log::BatchView batch : batches) {
+    if (queued_bytes_.size() + batch.get_bytes().size() > options_.max_queued_bytes) queued_bytes_.clear();
+    is_awaited_ |= nat::append_state_records(batch, queued_bytes_, options_.keeps_counts);
+    queued_last_batch_ = batch.get_header().position.batch;
   }
-  wakeup_.signal();
-  if (is_awaited) awaited_batch_.signal();
+  const bool needs_step = was_empty || is_awaited_;
+  lock.unlock();
+  if (needs_step) wake();
 }
 
-void DiskLogWriter::write_queued_batches() {
-  written_bytes_.clear();
+MonotonicNs DiskLogWriter::step(MonotonicNs now_ns) {
   std::unique_lock lock(mutex_);
+  if (queued_bytes_.empty()) return INT64_MAX;
+  if (!std::exchange(is_awaited_, false) && now_ns < next_sync_ns_) return next_sync_ns_;
+  written_bytes_.clear();
   written_bytes_.swap(queued_bytes_);
   const std::uint64_t log_id = queued_log_id_;
   const BatchIndex last_batch = queued_last_batch_;
   lock.unlock();
-  if (written_bytes_.empty() || is_paused_) return;
-  write_start_ns_.set(get_monotonic_ns());
-  store_.append_log(log_id, written_bytes_, last_batch);
-  store_.sync_log();
-  options_.on_sync();
+
+  next_sync_ns_ = now_ns + options_.sync_interval_ns;
+  if (is_paused_) return INT64_MAX;
+  write_start_ns_.set(now_ns);
+  try {
+    store_.append_log(log_id, written_bytes_, last_batch);
+    store_.sync_log();
+    options_.on_sync();
+  } catch (const std::system_error& error) {
+    options_.on_error(error);
+  }
+  write_start_ns_.set(0);
+  return INT64_MAX;  // The next queued batch wakes the task.
 }
 
 MonotonicNs DiskLogWriter::get_write_duration_ns() const {
   const MonotonicNs start_ns = write_start_ns_.get();
-  return start_ns == 0 ? 0 : get_monotonic_ns() - start_ns;
+  return start_ns == 0 ? 0 : clock_.get_monotonic_ns() - start_ns;
 }
 
 bool DiskLogWriter::is_current(std::uint64_t log_id) const {

@@ -2,17 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include <deque>
-
-#include "base/clock.h"
-#include "recovery/snapshot_scanner.h"
-
 namespace ftnat::replica {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval(10);
-// After a disk error the thread waits a multiple of the failed attempt's duration, within these limits.
-constexpr MonotonicNs kRetryDelayFactor = 4;
+constexpr MonotonicNs kIdleIntervalNs = 10'000'000;
+constexpr MonotonicNs kPollIntervalNs = 1'000'000;
+// After a disk error the task waits a multiple of the failed attempt's duration, within these limits.
+constexpr std::int64_t kRetryDelayFactor = 4;
 constexpr MonotonicNs kMinRetryDelayNs = 200'000'000;
 constexpr MonotonicNs kMaxRetryDelayNs = 5'000'000'000;
 constexpr MonotonicNs kHangingWriteNs = 5'000'000'000;
@@ -20,53 +16,228 @@ constexpr MonotonicNs kAuditFlushTimeoutNs = 30'000'000'000;
 // Given up on a full disk, so that the audit trail can store the records of the log that is then removed.
 constexpr std::size_t kReservedDiskBytes = std::size_t{16} << 20;
 
-void check_stop(const std::stop_token& stop_token) {
-  if (stop_token.stop_requested()) throw recovery::SnapshotError("the node is stopping");
-}
-
 }  // namespace
 
-DiskWriter::DiskWriter(recovery::DiskStore& store, SnapshotSource& source, LogFollower& follower,
-                       NodeIndex self, const config::ReplicationConfig& config, group::PeerNetwork& network,
-                       audit::AuditTrail* audit_trail)
+DiskWriter::DiskWriter(const config::ReplicationConfig& config, recovery::DiskStore& store,
+                       SnapshotSource& source, const LogFollower& follower, const Clock& clock,
+                       const Options& options)
     : store_(store),
       source_(source),
-      follower_(follower),
-      audit_trail_(audit_trail),
-      self_(self),
+      state_(follower.state),
+      dispatcher_(follower.dispatcher),
+      clock_(clock),
+      audit_sink_(options.audit_sink),
+      self_(options.self),
       snapshot_interval_ns_(MonotonicNs{config.disk_snapshot_interval_s} * 1'000'000'000),
-      log_(store, {.sync_interval =
-                       std::chrono::milliseconds(config.wait_for_disk ? 0 : config.disk_sync_interval_ms),
-                   .on_sync =
-                       [&config, &network] {
-                         if (config.wait_for_disk) network.wake();
-                       },
-                   .on_error = std::bind_front(&DiskWriter::handle_error, this),
-                   .keeps_counts = config.output_commit == config::OutputCommit::kAll}),
-      thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
+      log_(store, clock,
+           {.sync_interval_ns =
+                config.wait_for_disk ? 0 : MonotonicNs{config.disk_sync_interval_ms} * 1'000'000,
+            .on_sync = config.wait_for_disk ? options.wake_link : [] {},
+            .on_error = std::bind_front(&DiskWriter::handle_error, this),
+            .keeps_counts = config.output_commit == config::OutputCommit::kAll,
+            .max_queued_bytes = options.max_queued_log_bytes}) {}
 
-void DiskWriter::run(const std::stop_token& stop_token) {
-  configure_thread("disk", {});
-  lower_thread_priority();
-  for (MonotonicNs retry_time_ns = 0; !stop_token.stop_requested();
-       std::this_thread::sleep_for(kPollInterval)) {
-    const MonotonicNs start_ns = get_monotonic_ns();
-    if (start_ns < retry_time_ns) continue;
-    try {
-      if (log_.is_paused()) {
-        retry_time_ns = start_ns + kMinRetryDelayNs;
-        resume_log(stop_token);
-      }
-      if (is_snapshot_due()) write_snapshot(stop_token);
-    } catch (const recovery::SnapshotError& error) {
-      spdlog::debug("snapshot abandoned: {}", error.what());
-    } catch (const std::system_error& error) {
-      handle_error(error);
-      const MonotonicNs now_ns = get_monotonic_ns();
-      retry_time_ns =
-          now_ns + std::clamp(kRetryDelayFactor * (now_ns - start_ns), kMinRetryDelayNs, kMaxRetryDelayNs);
-    }
+MonotonicNs DiskWriter::step(MonotonicNs now_ns) {
+  bool has_progressed = false;
+  try {
+    has_progressed = run_phase(now_ns);
+  } catch (const recovery::SnapshotError& error) {
+    if (is_final_) throw;
+    spdlog::debug("snapshot abandoned: {}", error.what());
+  } catch (const std::system_error& error) {
+    if (is_final_) throw;
+    handle_error(error);
+    const MonotonicNs end_ns = clock_.get_monotonic_ns();
+    retry_time_ns_ = end_ns + std::clamp(kRetryDelayFactor * (end_ns - attempt_start_ns_), kMinRetryDelayNs,
+                                         kMaxRetryDelayNs);
   }
+  if (phase_ == Phase::kIdle || phase_ == Phase::kStopped) return now_ns + kIdleIntervalNs;
+  return has_progressed ? now_ns : now_ns + kPollIntervalNs;
+}
+
+bool DiskWriter::run_phase(MonotonicNs now_ns) try {
+  switch (phase_) {
+    case Phase::kIdle:
+      return start_attempt(now_ns);
+    case Phase::kFreeingSpace:
+      return free_space(now_ns);
+    case Phase::kResumingLog:
+      return resume_log(now_ns);
+    case Phase::kScanning:
+      return scan_chunk();
+    case Phase::kWritingBuffer:
+      write_buffered_chunk();
+      return true;
+    case Phase::kAwaitingCommit:
+      return await_commit();
+    case Phase::kFinishing:
+      return finish_snapshot(now_ns);
+    case Phase::kStopped:
+      break;
+  }
+  return false;
+} catch (const std::runtime_error&) {
+  const bool has_snapshot_file = phase_ >= Phase::kScanning;
+  abandon_attempt();
+  if (has_snapshot_file) store_.abandon_snapshot();
+  throw;
+}
+
+void DiskWriter::begin_final_snapshot() {
+  abandon_attempt();
+  is_final_ = true;
+  phase_ = Phase::kFreeingSpace;
+}
+
+bool DiskWriter::start_attempt(MonotonicNs now_ns) {
+  if (now_ns < retry_time_ns_) return false;
+  attempt_start_ns_ = now_ns;
+  if (!log_.is_paused()) {
+    if (is_snapshot_due(now_ns)) start_snapshot();
+  } else if (is_disk_full_) {
+    phase_ = Phase::kFreeingSpace;
+  } else {
+    probe_disk();
+  }
+  return true;
+}
+
+bool DiskWriter::free_space(MonotonicNs now_ns) {
+  try {
+    if (is_disk_full_ && !audit_flush_) store_.reserve_space(0);
+    if (!poll_audit_flush(now_ns)) return false;
+    if (is_disk_full_) store_.remove_log();
+    is_disk_full_ = false;
+  } catch (const std::system_error& error) {
+    if (!is_final_) throw;
+    // A failing audit trail must not cost the connections too: the peers have its records.
+    spdlog::error("{}", error.what());
+  }
+  if (is_final_) {
+    start_snapshot();
+  } else {
+    probe_disk();
+  }
+  return true;
+}
+
+void DiskWriter::probe_disk() {
+  store_.probe_disk();
+  phase_ = Phase::kResumingLog;
+}
+
+bool DiskWriter::resume_log(MonotonicNs now_ns) {
+  if (!poll_audit_flush(now_ns)) return false;
+  stored_log_id_ = 0;
+  // In this order, so that the log discards no batch after discarded_batch_.
+  log_.set_paused(false);
+  discarded_batch_.set(dispatcher_.get_delivered_batch());
+  retry_time_ns_ = attempt_start_ns_ + kMinRetryDelayNs;  // In case the log fails again at once.
+  phase_ = Phase::kIdle;
+  if (is_snapshot_due(now_ns)) start_snapshot();
+  return true;
+}
+
+// The delivered batch is lower only in another log ID, in which nothing was discarded.
+BatchIndex DiskWriter::get_required_batch() const {
+  return std::min(std::max(discarded_batch_.get(), store_.get_gap_end_batch()),
+                  dispatcher_.get_delivered_batch());
+}
+
+bool DiskWriter::is_snapshot_due(MonotonicNs now_ns) const {
+  if (state_.get_status() != group::StateStatus::kReady || dispatcher_.get_committed_batch() == 0 ||
+      state_.get_applied_batch() == 0)
+    return false;
+  const bool needs_repair = store_.has_log_gap() || stored_log_id_ != state_.get_identity().log_id;
+  return (needs_repair && state_.get_applied_batch() >= get_required_batch()) ||
+         now_ns - get_last_snapshot_ns() >= snapshot_interval_ns_;
+}
+
+void DiskWriter::start_snapshot() {
+  const auto get_base = [this](const StateIdentity& identity) {
+    return store_.get_snapshot_base(identity.log_id, identity.slot_layout_id);
+  };
+  phase_ = Phase::kScanning;
+  store_.begin_snapshot();
+  scan_ = source_.start_snapshot({self_, get_base});
+  if (!scan_) throw recovery::SnapshotError("the node has no state yet");
+  snapshot_log_id_ = scan_->get_log_id();
+}
+
+bool DiskWriter::scan_chunk() try {
+  const std::optional<Bytes> chunk = scan_->poll_chunk();
+  if (!chunk) return false;
+  if (chunk->empty()) {
+    snapshot_info_ = std::exchange(scan_, nullptr)->get_info();
+    buffers_chunks_ = false;
+    phase_ = Phase::kWritingBuffer;
+  } else if (buffers_chunks_) {
+    buffered_chunks_.emplace_back(chunk->begin(), chunk->end());
+  } else {
+    store_.append_snapshot_chunk(*chunk);
+  }
+  return true;
+} catch (const recovery::SnapshotError&) {
+  buffers_chunks_ = state_.get_identity().log_id == snapshot_log_id_;
+  throw;
+}
+
+void DiskWriter::write_buffered_chunk() {
+  check_log_id();
+  if (!buffered_chunks_.empty()) {
+    store_.append_snapshot_chunk(buffered_chunks_.front());
+    buffered_chunks_.pop_front();
+  } else if (is_final_) {
+    store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
+    phase_ = Phase::kStopped;
+  } else {
+    phase_ = Phase::kAwaitingCommit;
+  }
+}
+
+bool DiskWriter::await_commit() {
+  const bool is_committed = std::min(dispatcher_.get_committed_batch(), dispatcher_.get_delivered_batch()) >=
+                            snapshot_info_.position.batch;
+  check_log_id();  // Second: a commit index that it confirms is of the snapshot's log.
+  if (is_committed) phase_ = Phase::kFinishing;
+  return is_committed;
+}
+
+bool DiskWriter::finish_snapshot(MonotonicNs now_ns) {
+  if (!poll_audit_flush(now_ns)) return false;
+  store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
+  stored_log_id_ = snapshot_log_id_;
+  last_snapshot_ns_.set(clock_.get_monotonic_ns());
+  if (!log_.is_paused() && snapshot_info_.position.batch >= get_required_batch()) set_error({});
+  store_.reserve_space(kReservedDiskBytes);
+  phase_ = Phase::kIdle;
+  return true;
+}
+
+void DiskWriter::check_log_id() const {
+  if (state_.get_identity().log_id != snapshot_log_id_)
+    throw recovery::SnapshotError("the state was replaced");
+}
+
+bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {
+  if (audit_sink_ == nullptr) return true;
+  const std::uint64_t error_count = audit_sink_->get_statistics().write_error_count.get();
+  if (!audit_flush_)
+    audit_flush_ = AuditFlush{audit_sink_->request_flush(), error_count, now_ns + kAuditFlushTimeoutNs};
+  if (audit_sink_->is_flushed(audit_flush_->ticket)) {
+    audit_flush_.reset();
+    return true;
+  }
+  if (error_count != audit_flush_->error_count || now_ns >= audit_flush_->deadline_ns)
+    throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail");
+  return false;
+}
+
+void DiskWriter::abandon_attempt() {
+  phase_ = Phase::kIdle;
+  audit_flush_.reset();
+  scan_.reset();
+  buffered_chunks_.clear();
 }
 
 void DiskWriter::handle_error(const std::system_error& error) {
@@ -74,122 +245,6 @@ void DiskWriter::handle_error(const std::system_error& error) {
   set_error(error.what());
   if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) is_disk_full_ = true;
   log_.set_paused(true);
-}
-
-void DiskWriter::resume_log(const std::stop_token& stop_token) {
-  free_disk_space(stop_token);
-  store_.probe_disk();
-  flush_audit_trail(stop_token);
-  snapshot_log_id_ = 0;
-  log_.set_paused(false);
-  discarded_batch_.set(follower_.get_delivered_batch());
-}
-
-void DiskWriter::free_disk_space(const std::stop_token& stop_token) {
-  if (!is_disk_full_) return;
-  store_.reserve_space(0);
-  flush_audit_trail(stop_token);
-  store_.remove_log();
-  is_disk_full_ = false;
-}
-
-// The delivered batch is lower only in another log ID, in which nothing was discarded.
-BatchIndex DiskWriter::get_required_batch() const {
-  return std::min(std::max(discarded_batch_.get(), store_.get_gap_end_batch()),
-                  follower_.get_delivered_batch());
-}
-
-bool DiskWriter::is_snapshot_due() const {
-  if (follower_.get_status() != group::StateStatus::kReady || follower_.get_committed_batch() == 0 ||
-      follower_.get_applied_batch() == 0)
-    return false;
-  const bool needs_repair = store_.has_log_gap() || snapshot_log_id_ != follower_.get_identity().log_id;
-  return (needs_repair && follower_.get_applied_batch() >= get_required_batch()) ||
-         get_monotonic_ns() - get_last_snapshot_ns() >= snapshot_interval_ns_;
-}
-
-void DiskWriter::check_snapshot(const std::stop_token& stop_token, std::uint64_t log_id) const {
-  check_stop(stop_token);
-  if (follower_.get_identity().log_id != log_id) throw recovery::SnapshotError("the state was replaced");
-}
-
-// A scan that waits for a slow disk is outrun by the writers, and would be so every time. The next one goes
-// to memory first.
-SnapshotSource::Result DiskWriter::write_chunks(const std::stop_token& stop_token) {
-  const std::uint64_t log_id = follower_.get_identity().log_id;
-  std::deque<std::vector<std::uint8_t>> chunks;
-  const auto get_base = [this](const StateIdentity& identity) {
-    return store_.get_snapshot_base(identity.log_id, identity.slot_layout_id);
-  };
-  const auto consume = [&](Bytes chunk) {
-    check_stop(stop_token);
-    if (buffers_chunks_) {
-      chunks.emplace_back(chunk.begin(), chunk.end());
-    } else {
-      store_.append_snapshot_chunk(chunk);
-    }
-  };
-  store_.begin_snapshot();
-  std::optional<SnapshotSource::Result> result;
-  try {
-    result = source_.take_snapshot({self_, get_base, consume});
-  } catch (const recovery::SnapshotError&) {
-    buffers_chunks_ = follower_.get_identity().log_id == log_id;
-    throw;
-  }
-  if (!result) throw recovery::SnapshotError("the node has no state yet");
-  buffers_chunks_ = false;
-  for (; !chunks.empty(); chunks.pop_front()) {
-    check_snapshot(stop_token, result->identity.log_id);
-    store_.append_snapshot_chunk(chunks.front());
-  }
-  return *result;
-}
-
-void DiskWriter::write_snapshot(const std::stop_token& stop_token) try {
-  const auto [info, identity] = write_chunks(stop_token);
-  // The log ID is read second: a commit index that it confirms is of the snapshot's log.
-  for (bool is_committed = false; !is_committed; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
-    is_committed =
-        std::min(follower_.get_committed_batch(), follower_.get_delivered_batch()) >= info.position.batch;
-    check_snapshot(stop_token, identity.log_id);
-  }
-  flush_audit_trail(stop_token);
-  store_.finish_snapshot(identity.log_id, info);
-  snapshot_log_id_ = identity.log_id;
-  last_snapshot_ns_.set(get_monotonic_ns());
-  if (!log_.is_paused() && info.position.batch >= get_required_batch()) set_error({});
-  store_.reserve_space(kReservedDiskBytes);
-} catch (const std::runtime_error&) {
-  store_.abandon_snapshot();
-  throw;
-}
-
-void DiskWriter::flush_audit_trail(const std::stop_token& stop_token) {
-  if (audit_trail_ == nullptr) return;
-  const Counter& error_count = audit_trail_->get_statistics().write_error_count;
-  const std::uint64_t start_error_count = error_count.get();
-  const MonotonicNs deadline_ns = get_monotonic_ns() + kAuditFlushTimeoutNs;
-  while (!audit_trail_->flush()) {
-    check_stop(stop_token);
-    if (error_count.get() != start_error_count || get_monotonic_ns() >= deadline_ns)
-      throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail");
-    std::this_thread::sleep_for(kPollInterval);
-  }
-}
-
-// A failing audit trail must not cost the connections too: the peers have its records.
-void DiskWriter::write_final_snapshot() {
-  thread_ = {};
-  log_.stop_thread();
-  try {
-    free_disk_space({});
-    flush_audit_trail({});
-  } catch (const std::system_error& error) {
-    spdlog::error("{}", error.what());
-  }
-  const auto [info, identity] = write_chunks({});
-  store_.finish_snapshot(identity.log_id, info);
 }
 
 void DiskWriter::set_error(std::string error) {

@@ -50,6 +50,7 @@ void Host::report_synced_batch() {
 }
 
 void Host::start_primary(Epoch epoch) {
+  fetcher_.forget_primary();
   FTNAT_ASSERT(epoch_ == 0 && !has_started_workers_);
   epoch_ = epoch;
   emit_controller_.begin_epoch(epoch);

@@ -6,7 +6,8 @@
 #include "audit/audit_trail.h"
 #include "datapath/emit_controller.h"
 #include "replica/disk_log_writer.h"
-#include "replica/snapshot_transfer.h"
+#include "replica/log_writer.h"
+#include "replica/snapshot_fetcher.h"
 #include "replica/switchover_traffic.h"
 
 namespace ftnat::replica {
@@ -23,6 +24,7 @@ class Host final : public group::StateHost {
   void maintain(MonotonicNs now_ns, Epoch adopted_epoch);
 
   [[nodiscard]] group::StateStatus get_state_status() const override { return follower_.state.get_status(); }
+  void follow_primary(NodeIndex primary) override { fetcher_.set_primary(primary); }
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   [[nodiscard]] bool is_healthy() const override { return is_healthy_; }
   [[nodiscard]] group::HostBacklog get_backlog() const override {

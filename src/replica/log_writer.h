@@ -43,7 +43,6 @@ class LogWriter {
   bool arm_cut(const std::function<void(const recovery::StatePosition&)>& arm);
   // Makes the rows contain the operator's inputs that are in the log. RunningBursts does so for the workers'.
   void synchronize_with_operator();
-  std::function<void()> wait_for_running_inputs;  // Transitional.
 
   // For OperatorTask. Those that take `epoch` do nothing, and return false or nothing, if it is not open.
   // Calls function(executor, group time), which may log inputs. The rows stay the primary's meanwhile.

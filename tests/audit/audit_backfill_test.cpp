@@ -12,7 +12,7 @@ namespace {
 using AuditBackfill = AuditTest;
 
 // Counts the messages that it is given.
-class CountingChannel : public group::BulkChannel {
+class CountingChannel : public peer::BlockingChannel {
  public:
   void send(Bytes /*message*/) override { ++message_count; }
   Bytes receive() override { throw std::runtime_error("the peer is silent"); }

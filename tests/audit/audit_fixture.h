@@ -22,7 +22,7 @@ inline Endpoint get_block_endpoint(std::uint32_t block) {
 }
 
 // Serves a request from a directory at once, and queues the replies.
-class DirectoryChannel : public group::BulkChannel {
+class DirectoryChannel : public peer::BlockingChannel {
  public:
   explicit DirectoryChannel(std::shared_ptr<audit::AuditStore> store) : store_(std::move(store)) {}
   explicit DirectoryChannel(const std::filesystem::path& directory)

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 
+#include "peer/blocking_channel.h"
 #include "peer/socket_network.h"
 #include "tests/base/free_port.h"
 #include "tests/base/test_support.h"
@@ -75,7 +76,8 @@ TEST_P(NameResolution, ReconnectsAndOpensBulkChannelsWithoutDns) {
   dns_state = GetParam();
   dialer_->reset_connection(1);
   EXPECT_TRUE(deliver_message());
-  bulk_task_ = std::async(std::launch::async, [this] { dialer_->open_bulk_channel(1); });
+  bulk_task_ = std::async(std::launch::async,
+                          [this] { const BlockingBulkChannel channel(dialer_->open_bulk_channel(1)); });
   ASSERT_EQ(bulk_task_.wait_for(std::chrono::seconds(10)), std::future_status::ready);
   EXPECT_NO_THROW(bulk_task_.get());
 }

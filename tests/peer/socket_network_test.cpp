@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/clock.h"
+#include "peer/blocking_channel.h"
 #include "tests/base/free_port.h"
 
 namespace ftnat::peer {
@@ -95,7 +96,7 @@ class SocketNetworkTest : public testing::Test {
     EXPECT_THAT(dialer_.network->get_refusal(1).value_or(""), HasSubstr(dialer_reason));
     EXPECT_THAT(acceptor_.network->get_refusal(0).value_or(""), HasSubstr(acceptor_reason));
     EXPECT_EQ(dialer_.reset_count + acceptor_.reset_count, 0);
-    EXPECT_THROW(dialer_.network->open_bulk_channel(1), std::runtime_error);
+    EXPECT_THROW(BlockingBulkChannel(dialer_.network->open_bulk_channel(1)), std::runtime_error);
   }
 
   FileDescriptor connect_to_acceptor(int type) {
@@ -223,19 +224,19 @@ TEST_F(SocketNetworkTest, RefusesTheOldAddressOfAReplacedNode) {
 
 TEST_F(SocketNetworkTest, CarriesBulkMessagesUntilTheChannelCloses) {
   start_node(dialer_, 0);
-  EXPECT_THROW(dialer_.network->open_bulk_channel(1), std::runtime_error);
+  EXPECT_THROW(BlockingBulkChannel(dialer_.network->open_bulk_channel(1)), std::runtime_error);
   start_node(acceptor_, 1);
   EXPECT_EQ(dialer_.network->accept_bulk_channel(1), nullptr);
   const Message message = create_message(20'000'000, 5);
   auto echo = std::async([&] {
-    const auto channel = dialer_.network->accept_bulk_channel(20'000);
-    channel->send(channel->receive());
+    BlockingBulkChannel channel(dialer_.network->accept_bulk_channel(20'000));
+    channel.send(channel.receive());
   });
-  const auto channel = acceptor_.network->open_bulk_channel(0);
-  channel->send(message);
-  EXPECT_TRUE(std::ranges::equal(channel->receive(), message));
+  BlockingBulkChannel channel(acceptor_.network->open_bulk_channel(0));
+  channel.send(message);
+  EXPECT_TRUE(std::ranges::equal(channel.receive(), message));
   echo.get();
-  EXPECT_THROW(channel->receive(), std::runtime_error);
+  EXPECT_THROW(channel.receive(), std::runtime_error);
 }
 
 }  // namespace

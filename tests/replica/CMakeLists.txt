@@ -1,1 +1,1 @@
-add_layer_tests(replica ftnat_node)
+add_layer_tests(replica ftnat_replica)

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "packet/wire.h"
+#include "tests/base/manual_clock.h"
 #include "tests/base/test_support.h"
 #include "tests/recovery/sample_history.h"
 
@@ -65,9 +66,8 @@ class DiskLogWriterTest : public testing::Test {
 
   // Returns the durable batch once the writer has handled a new one.
   BatchIndex write_batch() {
-    const int count = round_count_;
     writer_.queue_batches(std::array{history_.run_batch()}, kHistory);
-    EXPECT_TRUE(wait_until([&] { return round_count_ > count; }));
+    writer_.step(clock_.get_monotonic_ns());
     return writer_.get_durable_batch(kHistory);
   }
   void write_snapshot(const std::vector<std::uint8_t>& snapshot) {
@@ -90,11 +90,11 @@ class DiskLogWriterTest : public testing::Test {
   std::atomic<bool> blocks_snapshot_{false};
   std::atomic<bool> is_syncing_snapshot_{false};
   std::atomic<bool> fails_log_sync_{false};
-  std::atomic<int> round_count_{0};
+  ManualClock clock_;
   SampleHistory history_;
   ObservedDirectory files_;
   recovery::DiskStore store_{files_};
-  DiskLogWriter writer_{store_, {{}, [this] { ++round_count_; }, [this](const auto&) { ++round_count_; }}};
+  DiskLogWriter writer_{store_, clock_, {0, [] {}, [](const auto&) {}}};
 };
 
 TEST_F(DiskLogWriterTest, TheLogDoesNotWaitForASnapshot) {
@@ -115,7 +115,8 @@ TEST_F(DiskLogWriterTest, TheLogDoesNotWaitForASnapshot) {
 TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
   history_.run_batch();
   write_snapshot(history_.take_snapshot(0));
-  DiskLogWriter writer(store_, {std::chrono::hours(1), [] {}, [](const auto&) {}});
+  constexpr MonotonicNs kIntervalNs = 1000;
+  DiskLogWriter writer(store_, clock_, {kIntervalNs, [] {}, [](const auto&) {}});
   BatchIndex last_batch = history_.nat.get_log().get_last_batch();
   const auto queue_record = [&](bool waits_for_disk) {
     const nat::StateRecord record{.word_count = nat::StateRecord::kLongWordCount,
@@ -128,12 +129,20 @@ TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
   };
   const auto is_durable = [&] { return writer.get_durable_batch(kHistory) == last_batch; };
   queue_record(false);
-  ASSERT_TRUE(wait_until(is_durable));
+  EXPECT_TRUE(writer.get_wakeup().take_signal());
+  writer.step(1);
+  ASSERT_TRUE(is_durable());
   queue_record(false);
-  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_TRUE(writer.get_wakeup().take_signal());
+  EXPECT_EQ(writer.step(kIntervalNs), 1 + kIntervalNs);
   EXPECT_FALSE(is_durable());
   queue_record(true);
-  EXPECT_TRUE(wait_until(is_durable));
+  EXPECT_TRUE(writer.get_wakeup().take_signal());
+  writer.step(kIntervalNs);
+  EXPECT_TRUE(is_durable());
+  queue_record(false);
+  writer.step(2 * kIntervalNs);
+  EXPECT_TRUE(is_durable());
 }
 
 TEST_F(DiskLogWriterTest, NothingAfterAFailedSyncIsDurableUntilASnapshotCoversIt) {

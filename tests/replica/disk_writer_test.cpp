@@ -6,118 +6,215 @@ namespace ftnat::replica {
 namespace {
 
 using Operation = FaultyDisk::Operation;
+using testing::HasSubstr;
 
 constexpr std::uint32_t kHourS = 3600;
-constexpr std::int64_t kPromptTimeoutS = 3;
+constexpr std::int64_t kPromptTimeoutMs = 3000;
 
-// Expects that a new batch becomes durable without further snapshots from the primary than the disk asks for.
-void check_new_batch_is_durable(DiskReplica& replica) {
-  const BatchIndex batch = replica.append_batch();
-  EXPECT_TRUE(wait_until([&] { return replica.get_durable_batch() >= batch; }, kPromptTimeoutS));
-  simulation::MemoryDisk image(replica.disk.create_crash_image(), [] {});
-  nat::NatState loaded(SampleHistory::get_layout(), 1);
-  EXPECT_EQ(recovery::DiskStore(image).load(loaded).position.batch, batch);
-  EXPECT_EQ(loaded.compute_digest(), replica.primary.nat.get_state().compute_digest());
-}
+// An audit trail that stores nothing, and whose flushes complete unless the test blocks them.
+struct FakeAuditSink final : audit::AuditSink {
+  void append(const log::BatchHeader& /*header*/, std::span<const nat::NatEvent> /*events*/) override {}
+  void skip_to(LogPosition /*position*/) override {}
+  void set_group(audit::AuditGroup /*group*/, bool /*is_from_disk*/) override {}
+  [[nodiscard]] bool has_group() const override { return true; }
+  std::uint64_t request_flush() override { return 0; }
+  [[nodiscard]] bool is_flushed(std::uint64_t /*ticket*/) const override { return !is_blocked; }
+  [[nodiscard]] bool lacks_records() const override { return false; }
+  [[nodiscard]] const audit::AuditStatistics& get_statistics() const override { return statistics; }
 
-void fail_disk(FaultyDisk& disk, int error_number) {
-  disk.set_fault_hook([error_number](Operation operation, const std::string&) {
-    // A full disk still creates empty files and removes files.
-    if (error_number != ENOSPC || operation == Operation::kAppend)
-      throw std::system_error(error_number, std::generic_category());
-  });
-}
+  bool is_blocked = false;
+  audit::AuditStatistics statistics;
+};
 
-TEST(DiskWriterTest, AFetchedStateIsWrittenAtOnceAfterAnEarlierSnapshot) {
-  DiskReplica replica(config::Standby::kHot, kHourS);
+class DiskWriterTest : public testing::Test {
+ protected:
+  void start_replica(config::Standby standby, std::uint32_t snapshot_interval_s) {
+    replica_ = std::make_unique<DiskReplica>(runner_, audit_sink_, standby, snapshot_interval_s);
+    runner_.add_task(replica_->writer.get_log());
+    runner_.add_task(replica_->writer);
+  }
+
+  bool run_until(const std::function<bool()>& condition) {
+    return runner_.run_until(condition, kPromptTimeoutMs);
+  }
+  [[nodiscard]] std::string get_error() const { return replica_->writer.get_error(); }
+
+  // Expects that a power loss now leaves the primary's state, at `batch`.
+  void check_restart(BatchIndex batch) {
+    simulation::MemoryDisk image(replica_->disk.create_crash_image(), [] {});
+    nat::NatState loaded(SampleHistory::get_layout(), 1);
+    EXPECT_EQ(recovery::DiskStore(image).load(loaded).position.batch, batch);
+    EXPECT_EQ(loaded.compute_digest(), replica_->primary.nat.get_state().compute_digest());
+  }
+
+  // Expects that a new batch becomes durable without more snapshots from the primary than the disk asks for.
+  void check_new_batch_is_durable() {
+    const BatchIndex batch = replica_->append_batch();
+    EXPECT_TRUE(run_until([&] { return replica_->get_durable_batch() >= batch; }));
+    check_restart(batch);
+  }
+
+  void fail_disk(int error_number) {
+    replica_->disk.set_fault_hook([error_number](Operation operation, const std::string&) {
+      // A full disk still creates empty files and removes files.
+      if (error_number != ENOSPC || operation == Operation::kAppend)
+        throw std::system_error(error_number, std::generic_category());
+    });
+  }
+
+  // Calls function() during each write of a snapshot's chunk.
+  void hook_chunk_writes(const std::function<void()>& function) {
+    replica_->disk.set_fault_hook([function](Operation operation, const std::string& name) {
+      if (operation == Operation::kAppend && !name.ends_with(".log")) function();
+    });
+  }
+
+  TaskRunner runner_;
+  FakeAuditSink audit_sink_;
+  std::unique_ptr<DiskReplica> replica_;
+};
+
+TEST_F(DiskWriterTest, AFetchedStateIsWrittenAtOnceAfterAnEarlierSnapshot) {
+  start_replica(config::Standby::kHot, kHourS);
   for (int round = 0; round < 3; ++round) {
-    replica.fetch_state();
-    check_new_batch_is_durable(replica);
+    replica_->fetch_state();
+    check_new_batch_is_durable();
   }
 }
 
-class DiskErrorTest : public testing::TestWithParam<int> {};
+class DiskErrorTest : public DiskWriterTest, public testing::WithParamInterface<int> {};
 
 TEST_P(DiskErrorTest, TheBacklogIsWrittenOnceTheDiskReturns) {
-  DiskReplica replica(config::Standby::kHot, kHourS);
-  check_new_batch_is_durable(replica);
-  const BatchIndex last_durable_batch = replica.get_durable_batch();
-  fail_disk(replica.disk, GetParam());
+  start_replica(config::Standby::kHot, kHourS);
+  check_new_batch_is_durable();
+  const BatchIndex last_durable_batch = replica_->get_durable_batch();
+  fail_disk(GetParam());
   BatchIndex last_batch = 0;
   for (int step = 0; step < 60; ++step) {
-    last_batch = replica.append_batch();
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    last_batch = replica_->append_batch();
+    runner_.run_for(10);
   }
-  EXPECT_NE(replica.writer.get_error(), "");
-  EXPECT_LE(replica.get_durable_batch(), last_durable_batch);
-  EXPECT_LE(replica.disk.list_files().size(), 3) << "each retry must not leave a file";
-  replica.disk.set_fault_hook({});
-  EXPECT_TRUE(wait_until([&] { return replica.get_durable_batch() == last_batch; }, kPromptTimeoutS));
-  EXPECT_TRUE(wait_until([&] { return replica.writer.get_error().empty(); }));
-  check_new_batch_is_durable(replica);
+  EXPECT_NE(get_error(), "");
+  EXPECT_LE(replica_->get_durable_batch(), last_durable_batch);
+  EXPECT_LE(replica_->disk.list_files().size(), 3) << "each retry must not leave a file";
+  replica_->disk.set_fault_hook({});
+  EXPECT_TRUE(run_until([&] { return replica_->get_durable_batch() == last_batch; }));
+  EXPECT_EQ(get_error(), "");
+  check_new_batch_is_durable();
 }
 
 INSTANTIATE_TEST_SUITE_P(Errors, DiskErrorTest, testing::Values(ENOSPC, EDQUOT, EIO, EROFS));
 
-TEST(DiskWriterTest, AHangingDiskIsReportedAndDoesNotStopTheFollower) {
-  std::atomic<bool> is_hanging = true;
-  DiskReplica replica(config::Standby::kHot, 1);
-  check_new_batch_is_durable(replica);
-  replica.disk.set_fault_hook([&](Operation, const std::string&) { is_hanging.wait(true); });
-  EXPECT_TRUE(wait_until(
-      [&] {
-        replica.append_batch();
-        return !replica.writer.get_error().empty();
-      },
-      15));
-  is_hanging = false;
-  is_hanging.notify_all();
-  check_new_batch_is_durable(replica);
-  EXPECT_TRUE(wait_until([&] { return replica.writer.get_error().empty(); }));
-}
-
-TEST(DiskWriterTest, AColdReplicaAsksForAnIncrementThatCoversTheGapInItsLog) {
-  DiskReplica replica(config::Standby::kCold, kHourS);
-  replica.fetch_state();
-  check_new_batch_is_durable(replica);
-  fail_disk(replica.disk, EIO);
-  const BatchIndex lost_batch = replica.append_batch();
-  ASSERT_TRUE(wait_until([&] { return !replica.writer.get_error().empty(); }));
-  replica.disk.set_fault_hook({});
-  ASSERT_TRUE(wait_until([&] { return replica.writer.get_required_batch() >= lost_batch; }));
-  replica.fetch_increment();
-  check_new_batch_is_durable(replica);
-}
-
-TEST(DiskWriterTest, IncrementsDoNotAbortTheSnapshotOfASlowDisk) {
-  DiskReplica replica(config::Standby::kCold, 1);
-  replica.disk.set_fault_hook([](Operation operation, const std::string& name) {
-    if (operation == Operation::kAppend && !name.ends_with(".log"))
-      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+TEST_F(DiskWriterTest, AHangingDiskIsReportedAndDoesNotStopTheFollower) {
+  start_replica(config::Standby::kHot, 1);
+  check_new_batch_is_durable();
+  std::vector<std::string> errors;  // After each second of one write of the log.
+  replica_->disk.set_fault_hook([&](Operation, const std::string&) {
+    while (errors.size() < 5) {
+      runner_.now_ns += 1'000'000'000;
+      replica_->append_batch();
+      errors.push_back(get_error());
+    }
   });
-  replica.fetch_state();
+  replica_->append_batch();
+  runner_.run_for(1);
+  EXPECT_THAT(errors, testing::ElementsAre("", "", "", "", HasSubstr("has not returned for 5 s")));
+  check_new_batch_is_durable();
+  EXPECT_EQ(get_error(), "");
+}
+
+TEST_F(DiskWriterTest, AColdReplicaAsksForAnIncrementThatCoversTheGapInItsLog) {
+  start_replica(config::Standby::kCold, kHourS);
+  replica_->fetch_state();
+  check_new_batch_is_durable();
+  fail_disk(EIO);
+  const BatchIndex lost_batch = replica_->append_batch();
+  ASSERT_TRUE(run_until([&] { return !get_error().empty(); }));
+  replica_->disk.set_fault_hook({});
+  ASSERT_TRUE(run_until([&] { return replica_->writer.get_required_batch() >= lost_batch; }));
+  replica_->fetch_increment();
+  check_new_batch_is_durable();
+}
+
+TEST_F(DiskWriterTest, IncrementsDoNotAbortTheSnapshotOfASlowDisk) {
+  start_replica(config::Standby::kCold, 1);
+  hook_chunk_writes([&] {
+    runner_.now_ns += 50'000'000;
+    replica_->fetch_increment();
+  });
+  replica_->fetch_state();
   std::string first_log;
   const auto is_first_log_removed = [&] {
-    replica.fetch_increment();
-    const auto names = replica.disk.list_files();
+    const auto names = replica_->disk.list_files();
     if (first_log.empty() && !names.empty() && names[0].ends_with(".log")) first_log = names[0];
     return !first_log.empty() && std::ranges::count(names, first_log) == 0;
   };
-  EXPECT_TRUE(wait_until(is_first_log_removed, 15));
-  check_new_batch_is_durable(replica);
+  EXPECT_TRUE(runner_.run_until(is_first_log_removed, 15'000));
+  replica_->disk.set_fault_hook({});
+  check_new_batch_is_durable();
 }
 
-TEST(DiskWriterTest, ASnapshotCompletesIfTheWritersOutrunTheDisk) {
-  DiskReplica replica(config::Standby::kHot, kHourS);
+TEST_F(DiskWriterTest, ASnapshotCompletesIfTheWritersOutrunTheDisk) {
+  start_replica(config::Standby::kHot, kHourS);
   // During each write of a chunk, writer 1 changes more rows than the capture has pre-images for.
-  replica.disk.set_fault_hook([&](Operation operation, const std::string& name) {
-    if (operation != Operation::kAppend || name.ends_with(".log")) return;
+  hook_chunk_writes([&] {
     for (std::uint32_t slot = 0; slot < 100'000; ++slot) {
-      replica.state.captures[0].preserve_row(1, log::make_row_address(nat::kConnectionTable, slot),
-                                             get_object_bytes(nat::Connection{}), 1, kMaxBatchIndex);
+      replica_->rows.captures[0].preserve_row(1, log::make_row_address(nat::kConnectionTable, slot),
+                                              get_object_bytes(nat::Connection{}), 1, kMaxBatchIndex);
     }
   });
-  check_new_batch_is_durable(replica);
+  check_new_batch_is_durable();
+}
+
+TEST_F(DiskWriterTest, ASnapshotWaitsForTheAuditTrailFor30Seconds) {
+  start_replica(config::Standby::kHot, kHourS);
+  audit_sink_.is_blocked = true;
+  replica_->append_batch();
+  runner_.run_for(29'900);
+  EXPECT_EQ(get_error(), "");
+  runner_.run_for(200);
+  EXPECT_THAT(get_error(), HasSubstr("cannot write the audit trail"));
+  EXPECT_EQ(replica_->get_durable_batch(), 0);
+  audit_sink_.is_blocked = false;
+  EXPECT_TRUE(runner_.run_until([&] { return get_error().empty(); }, 5100));
+  check_new_batch_is_durable();
+}
+
+TEST_F(DiskWriterTest, ASnapshotWaitsUntilItsCutIsCommitted) {
+  start_replica(config::Standby::kHot, kHourS);
+  const BatchIndex committed_batch = replica_->append_batch();
+  replica_->primary.run_batch();
+  replica_->store_batches(replica_->primary);
+  replica_->follower.dispatcher.set_committed_batch(committed_batch);
+  replica_->step_follower();
+  runner_.run_for(1000);
+  EXPECT_EQ(replica_->writer.get_last_snapshot_ns(), 0);
+  check_new_batch_is_durable();
+}
+
+TEST_F(DiskWriterTest, TheFinalSnapshotReplacesARunningOneAndSurvivesAFailingAuditTrail) {
+  start_replica(config::Standby::kHot, kHourS);
+  bool has_chunk = false;
+  hook_chunk_writes([&] { has_chunk = true; });
+  replica_->append_batch();
+  ASSERT_TRUE(run_until([&] { return has_chunk; }));
+  const BatchIndex last_batch = replica_->append_batch();
+  audit_sink_.is_blocked = true;
+  replica_->writer.begin_final_snapshot();
+  for (int step = 0; step < 100; ++step) {
+    replica_->writer.step(runner_.now_ns);
+    audit_sink_.statistics.write_error_count.add();
+  }
+  EXPECT_TRUE(replica_->writer.has_final_snapshot());
+  check_restart(last_batch);
+}
+
+TEST_F(DiskWriterTest, AFinalSnapshotThatFailsThrows) {
+  start_replica(config::Standby::kHot, kHourS);
+  check_new_batch_is_durable();
+  fail_disk(EIO);
+  replica_->writer.begin_final_snapshot();
+  EXPECT_THROW(runner_.run_for(100), std::system_error);
 }
 
 }  // namespace

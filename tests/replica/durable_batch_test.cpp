@@ -1,10 +1,12 @@
 // Takes the image of a power loss before every write of a replica, through snapshots, disk errors and
-// fetches.
+// fetches. The two disk tasks and the real audit trail run on threads, so that their writes interleave.
 #include <sys/resource.h>
 
 #include <csignal>
 #include <set>
 
+#include "audit/audit_trail.h"
+#include "node/task_thread.h"
 #include "tests/replica/disk_replica.h"
 
 namespace ftnat::replica {
@@ -55,6 +57,8 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
   };
 
   DurableBatchTest() {
+    threads_ = {node::start_task_thread(replica_->writer, "disk"),
+                node::start_task_thread(replica_->writer.get_log(), "disk-log")};
     replica_->fetch_state();
     run_until_durable();
   }
@@ -66,6 +70,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
     const log::BatchLog& log = replica_->primary.nat.get_log();
     for (BatchIndex batch = 1; batch <= log.get_last_batch(); ++batch)
       add_records(expected_records, log.get_batch(batch));
+    threads_ = {};
     replica_.reset();
     ASSERT_GT(expected_records.size(), 20);
     ASSERT_GT(power_losses_.size(), 20);
@@ -108,10 +113,18 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
   std::vector<PowerLoss> power_losses_;
   std::mutex recording_mutex_;
   bool is_recording_ = true;
-  std::unique_ptr<DiskReplica> replica_ = std::make_unique<DiskReplica>(GetParam(), 1, [this] {
-    const std::lock_guard guard(recording_mutex_);
-    if (is_recording_) record_power_loss();
-  });
+  SystemClock clock_;
+  TemporaryDirectory audit_directory_;
+  // It writes only when it is flushed.
+  audit::AuditTrail audit_trail_{{.directory = audit_directory_.get_path(),
+                                  .retention_ms = INT64_MAX / 2,
+                                  .flush_interval_ms = 3'600'000}};
+  std::unique_ptr<DiskReplica> replica_ =
+      std::make_unique<DiskReplica>(clock_, audit_trail_, GetParam(), 1, [this] {
+        const std::lock_guard guard(recording_mutex_);
+        if (is_recording_) record_power_loss();
+      });
+  std::array<std::jthread, 2> threads_;
 
  private:
   void stop_recording() {
@@ -124,7 +137,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
     const BatchIndex highest_batch = power_losses_.empty() ? 0 : power_losses_.back().highest_durable_batch;
     RecordSet records;
     for (const audit::AuditFile& file :
-         audit::read_audit_directory(replica_->get_audit_directory(), audit::kAllAddresses)) {
+         audit::read_audit_directory(audit_directory_.get_path(), audit::kAllAddresses)) {
       for (const audit::AuditRecord& record : file.records) add_record(records, record.batch, record.event);
     }
     power_losses_.push_back({replica_->disk.create_crash_image(), std::move(records), durable_batch,

@@ -1,0 +1,23 @@
+#include "audit/backfill_server.h"
+
+#include <spdlog/spdlog.h>
+
+namespace ftnat::audit {
+
+void BackfillServer::start_transfer(std::unique_ptr<group::BulkChannel> channel, Bytes request) {
+  if (trail_ == nullptr || request[0] != kAuditChannelTag) return;
+  std::erase_if(transfers_, [](const std::future<void>& transfer) {
+    return transfer.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  });
+  transfers_.push_back(
+      std::async(std::launch::async, [this, request, channel = std::move(channel)]() mutable {
+        try {
+          peer::BlockingBulkChannel blocking_channel(std::move(channel));
+          trail_->serve_backfill(blocking_channel, request);
+        } catch (const std::runtime_error& error) {
+          spdlog::warn("a transfer to a peer failed: {}", error.what());
+        }
+      }));
+}
+
+}  // namespace ftnat::audit

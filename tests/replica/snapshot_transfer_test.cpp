@@ -1,0 +1,275 @@
+// Drives the fetcher of node 1 and the bulk server of node 0, the primary, step by step.
+#include <gtest/gtest.h>
+
+#include "replica/bulk_server.h"
+#include "replica/snapshot_fetcher.h"
+#include "replica/snapshot_probe.h"
+#include "tests/replica/memory_bulk_network.h"
+#include "tests/replica/stepped_replica.h"
+
+namespace ftnat::replica {
+namespace {
+
+using Message = MemoryBulkNetwork::Message;
+using group::StateStatus;
+
+constexpr std::uint32_t kIncrementIntervalMs = 1000;
+constexpr std::int64_t kTransferMs = 200;  // Enough for one transfer, or for a failure and its back-off.
+
+class SnapshotTransferTest : public testing::Test {
+ protected:
+  SnapshotTransferTest() {
+    config_.standby = config::Standby::kCold;
+    config_.cold_snapshot_interval_ms = kIncrementIntervalMs;
+    network_.on_reply = [this](Message& chunk) {
+      if (const auto info = recovery::parse_snapshot_info(chunk)) base_batches_.push_back(info->base_batch);
+      if (++chunk_count_ == corrupt_chunk_number_) chunk.back() ^= 1;
+    };
+    runner_.add_task(server_);
+    for (SnapshotSender& sender : server_.get_senders()) runner_.add_task(sender);
+    runner_.add_task(fetcher_);
+    runner_.add_task(replica_.follower.replay);
+    runner_.add_task(replica_.follower.dispatcher);
+    fetcher_.set_primary(0);
+    for (int count = 0; count < 5; ++count) run_batch();
+  }
+
+  void run_primary_batch() {
+    history_.run_batch();
+    primary_.follower.state.demote(std::nullopt);
+    primary_.store_batches(history_);
+    primary_.step_follower();
+    primary_.follower.state.request_promotion();
+  }
+  void run_batch() {
+    run_primary_batch();
+    replica_.store_batches(history_);
+  }
+  void request_state() {
+    fetcher_.request_state(0, replica_.follower.installer.try_reset(primary_.log.get_position()).value());
+    run_batch();
+  }
+
+  // Runs until the primary has sent a few chunks of a snapshot, which has many more.
+  void run_into_transfer() {
+    const int end_count = chunk_count_ + 3;
+    ASSERT_TRUE(
+        runner_.run_until([&] { return chunk_count_ == end_count; }, kIncrementIntervalMs + kTransferMs));
+  }
+  bool run_until_status(StateStatus status, std::int64_t timeout_ms = kTransferMs) {
+    return runner_.run_until([&] { return replica_.follower.state.get_status() == status; }, timeout_ms);
+  }
+  void check_replica_catches_up(std::int64_t timeout_ms = kTransferMs) {
+    const auto is_current = [&] {
+      return replica_.follower.state.get_applied_batch() == primary_.log.get_last_batch();
+    };
+    ASSERT_TRUE(runner_.run_until(is_current, timeout_ms));
+    EXPECT_TRUE(run_until_status(StateStatus::kReady));
+    EXPECT_EQ(replica_.rows.compute_digest(), history_.nat.get_state().compute_digest());
+    EXPECT_EQ(replica_.follower.replay.get_replayed_record_count(), 0);
+    EXPECT_TRUE(runner_.run_until([&] { return network_.channel_count == 0; }, 10));
+  }
+  void fetch_state() {
+    request_state();
+    check_replica_catches_up();
+  }
+  bool run_probe() {
+    SnapshotProbe probe(network_, 1);
+    const auto step_probe = [&] {
+      probe.step(runner_.now_ns);
+      return probe.is_finished();
+    };
+    EXPECT_TRUE(runner_.run_until(step_probe, 5100));
+    return probe.can_fetch_snapshot();
+  }
+
+  std::vector<BatchIndex> base_batches_;  // Of each snapshot that the primary has begun to send.
+  int chunk_count_ = 0;
+  int corrupt_chunk_number_ = 0;
+  BatchIndex required_batch_ = 0;
+  std::vector<Message> other_requests_;
+  TaskRunner runner_;
+  MemoryBulkNetwork network_;
+  SampleHistory history_;
+  config::ReplicationConfig config_;
+  SteppedReplica primary_{runner_, {.chunk_entry_count = 4}};
+  SteppedReplica replica_{runner_, {.standby = config::Standby::kCold, .random_seed = 2}};
+  BulkServer server_{network_, primary_.source, 0, [this](auto, Bytes request) {
+                       other_requests_.emplace_back(request.begin(), request.end());
+                     }};
+  SnapshotFetcher fetcher_{
+      config_,
+      replica_.rows,
+      replica_.log,
+      replica_.follower,
+      network_,
+      runner_,
+      {.self = 1, .get_required_batch = [this] { return required_batch_; }, .staging_margin_bytes = 1 << 16}};
+};
+
+TEST_F(SnapshotTransferTest, FetchesTheStateAndThenIncrementsAtTheInterval) {
+  fetch_state();
+  for (int round = 0; round < 3; ++round) {
+    const BatchIndex held_batch = replica_.log.get_last_batch();
+    run_batch();
+    runner_.run_for(kIncrementIntervalMs - 100);
+    EXPECT_EQ(replica_.follower.state.get_applied_batch(), held_batch);
+    check_replica_catches_up();
+    EXPECT_EQ(base_batches_.back(), held_batch);
+  }
+  EXPECT_EQ(base_batches_.size(), 4);
+}
+
+TEST_F(SnapshotTransferTest, FetchesAnIncrementAtOnceIfTheDiskRequiresOne) {
+  fetch_state();
+  run_batch();
+  required_batch_ = replica_.log.get_last_batch();
+  check_replica_catches_up();
+}
+
+TEST_F(SnapshotTransferTest, FetchesNoIncrementWhileItFollowsNoOtherNode) {
+  fetch_state();
+  run_batch();
+  fetcher_.forget_primary();
+  runner_.run_for(std::int64_t{2} * kIncrementIntervalMs);
+  EXPECT_EQ(base_batches_.size(), 1);
+  fetcher_.set_primary(0);
+  check_replica_catches_up();
+}
+
+TEST_F(SnapshotTransferTest, ASnapshotHasTheRowsOfItsCutAlthoughThePrimaryContinues) {
+  request_state();
+  const auto digest = history_.nat.get_state().compute_digest();
+  run_into_transfer();
+  for (int count = 0; count < 5; ++count) run_batch();
+  ASSERT_TRUE(run_until_status(StateStatus::kReady));
+  EXPECT_EQ(replica_.rows.compute_digest(), digest);
+}
+
+TEST_F(SnapshotTransferTest, KeepalivesBridgeTheWaitForARunningInput) {
+  primary_.has_running_input = true;
+  request_state();
+  runner_.run_for(6000);
+  EXPECT_EQ(chunk_count_, 0);
+  primary_.has_running_input = false;
+  check_replica_catches_up();
+}
+
+TEST_F(SnapshotTransferTest, BothEndsTimeOutAfterTwoSecondsWithoutProgress) {
+  request_state();
+  run_into_transfer();
+  network_.is_partitioned = true;
+  runner_.run_for(1990);
+  EXPECT_EQ(network_.channel_count, 2);
+  EXPECT_TRUE(run_until_status(StateStatus::kMissing));
+  EXPECT_EQ(network_.channel_count, 0);
+  network_.is_partitioned = false;
+  fetch_state();
+}
+
+TEST_F(SnapshotTransferTest, ShorterStallsDoNotAddUp) {
+  request_state();
+  for (int stall = 0; stall < 2; ++stall) {
+    run_into_transfer();
+    network_.is_partitioned = true;
+    runner_.run_for(1900);
+    network_.is_partitioned = false;
+  }
+  check_replica_catches_up();
+}
+
+TEST_F(SnapshotTransferTest, AConnectionResetFailsTheFetch) {
+  request_state();
+  run_into_transfer();
+  network_.reset_channels();
+  EXPECT_TRUE(run_until_status(StateStatus::kMissing));
+  fetch_state();
+}
+
+TEST_F(SnapshotTransferTest, ALogResetReplacesTheRunningFetch) {
+  request_state();
+  run_into_transfer();
+  fetch_state();
+  run_batch();
+  run_into_transfer();  // Of an increment.
+  fetch_state();
+}
+
+TEST_F(SnapshotTransferTest, ALogResetOfTheSenderFailsTheFetch) {
+  request_state();
+  run_into_transfer();
+  primary_.follower.state.demote(std::nullopt);
+  ASSERT_TRUE(primary_.follower.installer.try_reset(primary_.log.get_position()));
+  EXPECT_TRUE(run_until_status(StateStatus::kMissing));
+}
+
+TEST_F(SnapshotTransferTest, ACorruptChunkFailsTheFetch) {
+  corrupt_chunk_number_ = 3;
+  request_state();
+  EXPECT_TRUE(run_until_status(StateStatus::kMissing));
+  fetch_state();
+}
+
+TEST_F(SnapshotTransferTest, ACorruptIncrementLeavesTheStateAndIsFetchedAgain) {
+  fetch_state();
+  const auto digest = replica_.rows.compute_digest();
+  corrupt_chunk_number_ = chunk_count_ + 3;
+  run_batch();
+  run_into_transfer();
+  runner_.run_for(40);
+  EXPECT_EQ(replica_.follower.state.get_status(), StateStatus::kReady);
+  EXPECT_EQ(replica_.rows.compute_digest(), digest);
+  check_replica_catches_up();
+  EXPECT_EQ(base_batches_.size(), 3);
+}
+
+TEST_F(SnapshotTransferTest, WaitsTwoSecondsForTheLogToReachTheCut) {
+  request_state();
+  run_primary_batch();
+  EXPECT_FALSE(run_until_status(StateStatus::kReady, 1900));
+  replica_.store_batches(history_);
+  check_replica_catches_up();
+  request_state();
+  run_primary_batch();
+  EXPECT_TRUE(run_until_status(StateStatus::kMissing, 2000 + kTransferMs));
+}
+
+TEST_F(SnapshotTransferTest, ARequestWaitsUntilAnAbandonedTransferTimesOut) {
+  auto abandoned = network_.open_bulk_channel(0);
+  abandoned->try_send(get_object_bytes(SnapshotRequest{.receiver = 1}));
+  runner_.run_for(100);
+  request_state();
+  EXPECT_TRUE(run_until_status(StateStatus::kReady, 2000 + kTransferMs));
+  abandoned.reset();
+  check_replica_catches_up();
+}
+
+TEST_F(SnapshotTransferTest, OnlyAPrimaryAnswersAProbe) {
+  EXPECT_TRUE(run_probe());
+  primary_.follower.state.demote(std::nullopt);
+  EXPECT_FALSE(run_probe());
+}
+
+TEST_F(SnapshotTransferTest, TheServerClosesInvalidRequestsAndForwardsThoseOfAnotherKind) {
+  const auto encode_request = [](const SnapshotRequest& request) {
+    const Bytes bytes = get_object_bytes(request);
+    return Message(bytes.begin(), bytes.end());
+  };
+  const Message other_request{kSnapshotChannelTag + 1, 7};
+  for (const Message& request : {Message(), Message{kSnapshotChannelTag}, encode_request({.receiver = 0}),
+                                 encode_request({.receiver = kGroupSize}),
+                                 encode_request({.version = 0, .receiver = 1}), other_request}) {
+    const auto channel = network_.open_bulk_channel(0);
+    channel->try_send(request);
+    runner_.run_for(20);
+    EXPECT_THROW(channel->try_receive(), std::runtime_error);
+  }
+  EXPECT_EQ(other_requests_, std::vector<Message>{other_request});
+
+  const auto silent_channel = network_.open_bulk_channel(0);
+  runner_.run_for(2020);
+  EXPECT_THROW(silent_channel->try_receive(), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace ftnat::replica
