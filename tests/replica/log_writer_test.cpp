@@ -1,0 +1,88 @@
+#include "tests/replica/log_node.h"
+
+namespace ftnat::replica {
+namespace {
+
+log::BatchHeader get_last_header(const LogNode& node) {
+  return node.log.get_batch(node.log.get_last_batch()).get_header();
+}
+
+TEST(LogWriterTest, EpochOpensWithItsFirstBatch) {
+  LogNode node;
+  node.start_epoch(1);
+  EXPECT_FALSE(node.writer.seal_batch());
+  node.step_follower();
+  EXPECT_FALSE(node.writer.is_epoch_open(1));
+  EXPECT_FALSE(node.writer.arm_cut([](const recovery::StatePosition& /*cut*/) {}));
+  ASSERT_TRUE(node.writer.seal_batch());
+  EXPECT_EQ(node.writer.get_open_epoch(), 1);
+  EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kBarrier);
+  EXPECT_EQ(node.rows.get_policy().get_settings(), LogNode::get_initial_settings());
+}
+
+TEST(LogWriterTest, GroupClockContinuesFromTheLastBatchAtATakeover) {
+  LogNode primary;
+  LogNode replica;
+  primary.open_epoch(1);
+  primary.clock.now_ns += 700'000'000;
+  ASSERT_TRUE(primary.writer.seal_batch());
+  replica.receive_log(primary);
+  replica.clock.now_ns += 60'000'000'000;
+  replica.open_epoch(2);
+  EXPECT_EQ(replica.log.get_position(), (LogPosition{2, 3}));
+  EXPECT_EQ(get_last_header(replica).group_time_ms, get_last_header(primary).group_time_ms + 1);
+}
+
+TEST(LogWriterTest, IdlePrimaryLogsTheClockOnlyWhileItsLogCommits) {
+  LogNode node;
+  node.open_epoch(1);
+  EXPECT_FALSE(node.writer.seal_batch());
+  node.clock.now_ns += 100'000'000;
+  EXPECT_TRUE(node.writer.seal_batch());
+  node.clock.now_ns += 100'000'000;
+  EXPECT_FALSE(node.writer.seal_batch());
+  node.commit_log();
+  EXPECT_TRUE(node.writer.seal_batch());
+}
+
+TEST(LogWriterTest, ACutIsSealedWithoutRecords) {
+  LogNode node;
+  node.open_epoch(1);
+  LogPosition position;
+  ASSERT_TRUE(node.writer.arm_cut([&](const recovery::StatePosition& cut) { position = cut.position; }));
+  EXPECT_FALSE(node.writer.is_flushed());
+  ASSERT_TRUE(node.writer.seal_batch());
+  EXPECT_EQ(node.log.get_position(), position);
+  EXPECT_TRUE(node.writer.is_flushed());
+}
+
+TEST(LogWriterTest, StopLogsTheLastRecordsAndTheNodeFollowsFromThere) {
+  LogNode first;
+  LogNode second;
+  first.open_epoch(1);
+  first.send_packet(1000);
+  ASSERT_TRUE(first.writer.stop());
+  EXPECT_FALSE(first.writer.is_epoch_open(1));
+  second.receive_log(first);
+  second.open_epoch(2);
+  second.send_packet(1001);
+  ASSERT_TRUE(second.writer.seal_batch());
+  first.receive_log(second);
+  first.step_follower();
+  EXPECT_EQ(first.rows.slots.get_used_count(), 2);
+  EXPECT_EQ(first.get_packet_count(), 2);
+  EXPECT_EQ(first.rows.compute_digest(), second.rows.compute_digest());
+}
+
+TEST(LogWriterTest, StopDiscardsAStateWhoseLastRecordsDoNotFitTheLog) {
+  LogNode node(config::Standby::kHot, std::size_t{1} << 20);
+  node.open_epoch(1);
+  do {
+    node.send_packet(1000);
+  } while (node.writer.seal_batch());
+  ASSERT_TRUE(node.writer.stop());
+  EXPECT_EQ(node.follower.state.get_status(), group::StateStatus::kMissing);
+}
+
+}  // namespace
+}  // namespace ftnat::replica

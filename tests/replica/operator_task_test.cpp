@@ -1,0 +1,204 @@
+#include "tests/replica/log_node.h"
+
+namespace ftnat::replica {
+namespace {
+
+constexpr MonotonicNs kStepNs = 1'000'000;
+constexpr const char* kUnconfirmedMessage =
+    "no replica confirmed the change; it may or may not have taken effect";
+
+bool is_ready(const std::future<void>& future) {
+  return future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
+// Their rules take several steps to log.
+nat::NatSettings create_settings_with_rules() {
+  nat::NatSettings settings = LogNode::get_initial_settings();
+  nat::FirewallRule& rule = settings.firewall_rules.emplace_back();
+  for (std::uint32_t index = 0; index < 20'000; ++index)
+    rule.destinations.push_back({{0x0A000000 + 2 * index}, 32});
+  return settings;
+}
+
+// The primary of epoch 1.
+struct Primary : LogNode {
+  Primary() { open_epoch(1); }
+
+  void run_steps(std::size_t step_count) {
+    for (; step_count > 0; --step_count) {
+      step_task(operator_task);
+      if (is_sealing) writer.seal_batch();
+      if (is_committing) commit_log();
+      clock.now_ns += kStepNs;
+    }
+  }
+  // Steps until `future` is ready. Returns its error message, which is empty on success.
+  std::string run_request(std::future<void> future) {
+    for (int index = 0; index < 10'000 && !is_ready(future); ++index) run_steps(1);
+    if (!is_ready(future)) return "the request did not end";
+    try {
+      future.get();
+      return "";
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+  }
+  // The worker has no lease, so its step changes no row.
+  bool is_worker_paused() {
+    workers.set_mode(datapath::WorkerMode::kRun);
+    step_task(workers.get_worker(0));
+    return workers.get_worker(0).get_wait_reason() == datapath::WaitReason::kPause;
+  }
+  [[nodiscard]] const nat::NatSettings& get_settings() const { return rows.get_policy().get_settings(); }
+
+  bool is_sealing = true;
+  bool is_committing = true;
+};
+
+TEST(OperatorTaskTest, ReplicaRefusesChanges) {
+  Primary node;
+  ASSERT_TRUE(node.writer.stop());
+  EXPECT_EQ(node.run_request(node.operator_task.change_settings({})), "this node is not the primary");
+  EXPECT_EQ(node.run_request(node.operator_task.terminate_connections({})), "this node is not the primary");
+}
+
+TEST(OperatorTaskTest, ReloadWithNewRulesReachesAReplicaInSmallBatches) {
+  Primary node;
+  ASSERT_EQ(node.run_request(node.operator_task.change_settings(create_settings_with_rules())), "");
+  for (BatchIndex batch = 1; batch <= node.log.get_last_batch(); ++batch)
+    EXPECT_LT(node.log.get_batch(batch).get_bytes().size(), 36'000);
+  LogNode replica;
+  replica.receive_log(node);
+  replica.step_follower();
+  EXPECT_EQ(replica.rows.get_policy().get_settings(), create_settings_with_rules());
+}
+
+TEST(OperatorTaskTest, UncommittedRulesStopTheReload) {
+  Primary node;
+  node.is_committing = false;
+  EXPECT_EQ(node.run_request(node.operator_task.change_settings(create_settings_with_rules())),
+            "the primary changed, or no replica stored the rules; nothing was applied");
+  EXPECT_EQ(node.log.get_last_batch(), 2);
+  EXPECT_EQ(node.get_settings(), LogNode::get_initial_settings());
+}
+
+TEST(OperatorTaskTest, UncommittedBarrierHasAnUnknownOutcomeAndDoesNotKeepTheWorkersPaused) {
+  Primary node;
+  node.is_committing = false;
+  auto future = node.operator_task.change_settings(LogNode::get_initial_settings());
+  node.run_steps(4900);
+  EXPECT_FALSE(is_ready(future));
+  EXPECT_FALSE(node.is_worker_paused());
+  EXPECT_EQ(node.run_request(std::move(future)), kUnconfirmedMessage);
+}
+
+TEST(OperatorTaskTest, BarrierThatIsNotAppendedInTimeIsWithdrawn) {
+  Primary node;
+  node.is_sealing = false;
+  auto future = node.operator_task.change_settings(LogNode::get_initial_settings());
+  node.run_steps(100);
+  EXPECT_TRUE(node.is_worker_paused());
+  node.run_steps(110);
+  EXPECT_FALSE(node.is_worker_paused());
+  EXPECT_EQ(node.run_request(std::move(future)), "the log does not accept changes now; nothing was applied");
+  node.is_sealing = true;
+  node.run_steps(10);
+  EXPECT_EQ(node.rows.get_policy().get_batch(), 1);
+}
+
+TEST(OperatorTaskTest, ReloadThatConflictsWithAConnectionChangesNothing) {
+  Primary node;
+  nat::NatSettings settings = LogNode::get_initial_settings();
+  settings.static_mappings = {
+      {packet::Protocol::kUdp, {LogNode::kSubscriberAddress, 1000}, {LogNode::kExternalAddress, 500}}};
+  auto future = node.operator_task.change_settings(settings);
+  node.run_steps(1);
+  node.send_packet(1000);  // After the policy is derived, and before the workers pause.
+  node.run_steps(10);
+  ASSERT_TRUE(is_ready(future));
+  EXPECT_THROW(future.get(), InputError);
+  EXPECT_FALSE(node.is_worker_paused());
+  EXPECT_EQ(node.get_settings(), LogNode::get_initial_settings());
+}
+
+TEST(OperatorTaskTest, ResultIsTrueIfTheEpochChangesAfterAnyStepOfAReload) {
+  const nat::NatSettings settings = create_settings_with_rules();
+  std::string error = "no attempt";
+  for (std::size_t step_count = 1; !error.empty(); ++step_count) {
+    ASSERT_LT(step_count, 100) << error;
+    Primary node;
+    auto future = node.operator_task.change_settings(settings);
+    node.run_steps(step_count);
+    ASSERT_TRUE(node.writer.stop());
+    node.open_epoch(4);
+    error = node.run_request(std::move(future));
+    node.run_steps(10);
+    SCOPED_TRACE(testing::Message() << "step_count " << step_count << ": " << error);
+    EXPECT_EQ(node.get_settings() != settings, error.ends_with("nothing was applied"));
+    EXPECT_FALSE(node.is_worker_paused());
+    EXPECT_EQ(node.rows.rule_stage.get_rules().buffer, nullptr);
+    ASSERT_EQ(node.run_request(node.operator_task.change_settings(settings)), "");
+    LogNode replica;
+    replica.receive_log(node);
+    replica.step_follower();
+    EXPECT_EQ(replica.rows.get_policy().get_settings(), settings);
+  }
+}
+
+TEST(OperatorTaskTest, TerminationWaitsForAPendingBarrier) {
+  Primary node;
+  std::vector<packet::FlowKey> keys;
+  for (std::uint16_t source_port = 1000; source_port < 1600; ++source_port) {
+    node.send_packet(source_port);
+    keys.push_back(LogNode::get_key(source_port));
+  }
+  const auto count_live_connections = [&node, keys] {
+    return std::ranges::count_if(keys, [&](const packet::FlowKey& key) {
+      return node.executor.find(key, node.group_clock.get_time(node.clock.now_ns)).drop_reason ==
+             packet::DropReason::kNone;
+    });
+  };
+  keys.back().local_address = LogNode::kExternalAddress;  // Not a subscriber.
+  node.is_sealing = false;
+  auto reload = node.operator_task.change_settings(LogNode::get_initial_settings());
+  auto termination = node.operator_task.terminate_connections(keys);
+  node.run_steps(50);
+  EXPECT_EQ(count_live_connections(), 600);
+  node.is_sealing = true;
+  EXPECT_EQ(node.run_request(std::move(reload)), "");
+  EXPECT_EQ(node.run_request(std::move(termination)), "");
+  EXPECT_EQ(count_live_connections(), 1);
+  LogNode replica;
+  replica.receive_log(node);
+  replica.step_follower();
+  EXPECT_EQ(replica.rows.compute_digest(), node.rows.compute_digest());
+}
+
+TEST(OperatorTaskTest, DemotionInterruptsATermination) {
+  Primary node;
+  auto future = node.operator_task.terminate_connections({1000, LogNode::get_key(1000)});
+  node.run_steps(1);
+  ASSERT_TRUE(node.writer.stop());
+  EXPECT_EQ(node.run_request(std::move(future)), "the primary changed; some connections may have been ended");
+}
+
+TEST(OperatorTaskTest, OnlyTheSameEpochConfirmsACommit) {
+  Primary node;
+  EXPECT_TRUE(is_ready(node.operator_task.confirm_commit({1, 1})));
+  auto future = node.operator_task.confirm_commit({1, 2});
+  ASSERT_TRUE(node.writer.stop());
+  node.open_epoch(4);
+  EXPECT_EQ(node.run_request(std::move(future)), kUnconfirmedMessage);
+}
+
+TEST(OperatorTaskTest, RetiresADrainedAddress) {
+  Primary node;
+  ASSERT_EQ(node.run_request(node.operator_task.change_settings({.external_prefixes = {{{0xC6120002}, 32}}})),
+            "");
+  EXPECT_EQ(node.rows.get_policy().get_address_state(0), nat::AddressState::kDraining);
+  node.run_steps(1100);
+  EXPECT_EQ(node.rows.get_policy().get_address_state(0), nat::AddressState::kRetired);
+}
+
+}  // namespace
+}  // namespace ftnat::replica
