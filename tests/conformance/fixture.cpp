@@ -21,9 +21,34 @@ testing::AssertionResult has_only_frame(const nat::TranslationResult& result, co
   return failure;
 }
 
+nat::TranslationResult translate_each(nat::OfflineTranslator& translator,
+                                      const std::vector<TestFrame>& frames) {
+  nat::TranslationResult total;
+  for (const TestFrame& frame : frames) {
+    nat::TranslationResult result = translator.translate(frame.bytes, frame.side);
+    std::ranges::move(result.frames, std::back_inserter(total.frames));
+    std::ranges::copy(result.drops, std::back_inserter(total.drops));
+  }
+  return total;
+}
+
 }  // namespace
 
+FTNAT_INSTANTIATE_PATHS(Conformance);
 FTNAT_INSTANTIATE_STATEFUL(Stateful);
+
+void PrintTo(TestMode mode, std::ostream* stream) {
+  *stream << (mode.path == PacketPath::kBurst ? "burst_" : "translator_")
+          << std::array{"undisturbed", "replay", "snapshot"}[static_cast<std::size_t>(mode.takeover)];
+}
+
+std::vector<TestMode> list_modes(const std::vector<Takeover>& takeovers) {
+  std::vector<TestMode> modes;
+  for (const PacketPath path : {PacketPath::kTranslator, PacketPath::kBurst}) {
+    for (const Takeover takeover : takeovers) modes.push_back({path, takeover});
+  }
+  return modes;
+}
 
 PacketSpec make_request(packet::Protocol protocol, Endpoint source, Endpoint destination) {
   if (protocol == packet::Protocol::kIcmp) destination.port = 0;
@@ -56,9 +81,14 @@ Conformance::Conformance() { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
 
 void Conformance::start_nat(std::uint64_t seed) {
   nat_ = std::make_unique<nat::StandaloneNat>(layout, settings, seed);
-  translator_ = std::make_unique<nat::OfflineTranslator>(*nat_, seed);
+  create_translators(*nat_, seed, 0);
   batches_.clear();
   folded_batch_count_ = 0;
+}
+
+void Conformance::create_translators(nat::StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms) {
+  translator_ = std::make_unique<nat::OfflineTranslator>(nat, seed, start_ms);
+  if (GetParam().path == PacketPath::kBurst) burst_translator_ = std::make_unique<BurstTranslator>(nat, seed);
 }
 
 void Conformance::reload_settings() { nat_->reload(settings); }
@@ -99,8 +129,7 @@ void Conformance::take_over() {
   }
   EXPECT_EQ(successor->get_state().compute_digest(), nat_->get_state().compute_digest());
   successor->resume(position);
-  translator_ =
-      std::make_unique<nat::OfflineTranslator>(*successor, position.epoch + 1, translator_->get_time());
+  create_translators(*successor, position.epoch + 1, translator_->get_time());
   nat_ = std::move(successor);
 }
 
@@ -132,10 +161,11 @@ Side Conformance::get_ingress(const PacketSpec& spec) const {
   return layout.inside_prefixes[0].contains(spec.source.address) ? Side::kInside : Side::kOutside;
 }
 
-void Conformance::send_frame(const ByteVector& frame, Side side) {
+void Conformance::send_burst(const std::vector<TestFrame>& frames) {
   if (nat_ == nullptr) start_nat();
-  result = translator_->translate(frame, side);
-  collect_batches();  // One batch for each packet makes required_batch exact.
+  result = burst_translator_ ? burst_translator_->translate_burst(frames, get_time())
+                             : translate_each(*translator_, frames);
+  collect_batches();  // One batch for each burst makes required_batch exact.
 }
 
 std::string Conformance::send(const PacketSpec& spec, Side side) {

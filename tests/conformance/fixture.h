@@ -1,12 +1,13 @@
 // Sends built frames through the whole packet path and describes what comes out.
 //
-// A Stateful test runs three times: undisturbed, and with a takeover before every packet, in which a fresh
-// engine gets the state from the replayed log or from a snapshot.
+// Every test runs on both packet paths. A Stateful test runs three times on each: undisturbed, and with a
+// takeover before every packet, in which a fresh engine gets the state from the replayed log or from a
+// snapshot.
 #pragma once
 
 #include <gtest/gtest.h>
 
-#include "nat/translate/offline_translator.h"
+#include "tests/conformance/burst_translator.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat::test {
@@ -36,11 +37,21 @@ PacketSpec make_reply(const PacketSpec& request);
 PacketSpec make_next_segment(PacketSpec syn, std::uint8_t flags, const PacketSpec& acknowledged);
 
 enum class Takeover : std::uint8_t { kNone, kReplay, kSnapshot };
-inline void PrintTo(Takeover takeover, std::ostream* stream) {
-  *stream << std::array{"undisturbed", "replay", "snapshot"}[static_cast<std::size_t>(takeover)];
-}
+enum class PacketPath : std::uint8_t {
+  kTranslator,  // nat::Translator alone, as in `ftnat translate`.
+  kBurst,       // BurstProcessor and OutputQueue, as in a worker.
+};
 
-class Conformance : public testing::Test {
+struct TestMode {
+  PacketPath path;
+  Takeover takeover;
+};
+
+void PrintTo(TestMode mode, std::ostream* stream);
+// Each of `takeovers` on each path.
+std::vector<TestMode> list_modes(const std::vector<Takeover>& takeovers);
+
+class Conformance : public testing::TestWithParam<TestMode> {
  protected:
   Conformance();
 
@@ -58,7 +69,9 @@ class Conformance : public testing::Test {
   nat::CounterRow get_counter(std::uint32_t index);
 
   // Leaves the outputs in `result`. Without a takeover first, since fragments do not survive one.
-  void send_frame(const ByteVector& frame, Side side);
+  void send_frame(const ByteVector& frame, Side side) { send_burst({{frame, side}}); }
+  // The same for frames that arrive together.
+  void send_burst(const std::vector<TestFrame>& frames);
   // "pass" if exactly `spec` came out on the right side, with only its translated endpoints and TTL changed;
   // `received` is then that packet. Otherwise the drop reason, followed by "+icmp" if an error was generated.
   std::string send(const PacketSpec& spec, Side side);
@@ -75,28 +88,29 @@ class Conformance : public testing::Test {
 
   nat::NatLayout layout = {.inside_prefixes = {make_prefix("100.64.0.0/24")}, .max_connections = 1000};
   nat::NatSettings settings = {.external_prefixes = {make_prefix("203.0.113.0/30")}};
-  Takeover takeover = Takeover::kNone;
+  Takeover takeover = GetParam().takeover;
   nat::TranslationResult result;
   PacketSpec received;
 
  private:
+  void create_translators(nat::StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms);
   void collect_batches();
   [[nodiscard]] std::vector<log::BatchView> get_batches() const;
 
   std::unique_ptr<nat::StandaloneNat> nat_;
-  std::unique_ptr<nat::OfflineTranslator> translator_;
-  std::vector<ByteVector> batches_;  // Of all epochs.
+  std::unique_ptr<nat::OfflineTranslator> translator_;  // Also keeps the time on PacketPath::kBurst.
+  std::unique_ptr<BurstTranslator> burst_translator_;   // Only on PacketPath::kBurst.
+  std::vector<ByteVector> batches_;                     // Of all epochs.
   std::size_t folded_batch_count_ = 0;
 };
 
-class Stateful : public Conformance, public testing::WithParamInterface<Takeover> {
- protected:
-  Stateful() { takeover = GetParam(); }
-};
+class Stateful : public Conformance {};
 
-#define FTNAT_INSTANTIATE_STATEFUL(Suite)                                                            \
-  INSTANTIATE_TEST_SUITE_P(Conformance, Suite,                                                       \
-                           testing::Values(Takeover::kNone, Takeover::kReplay, Takeover::kSnapshot), \
+#define FTNAT_INSTANTIATE_MODES(Suite, ...)                                                  \
+  INSTANTIATE_TEST_SUITE_P(Conformance, Suite, testing::ValuesIn(list_modes({__VA_ARGS__})), \
                            testing::PrintToStringParamName())
+#define FTNAT_INSTANTIATE_PATHS(Suite) FTNAT_INSTANTIATE_MODES(Suite, Takeover::kNone)
+#define FTNAT_INSTANTIATE_STATEFUL(Suite) \
+  FTNAT_INSTANTIATE_MODES(Suite, Takeover::kNone, Takeover::kReplay, Takeover::kSnapshot)
 
 }  // namespace ftnat::test

@@ -47,11 +47,12 @@ class Fragments : public Stateful {
       return build_fragment_frame(datagram, index * fragment_bytes, (index + 1) * fragment_bytes);
     };
     std::map<std::uint16_t, std::set<ByteVector>> frames_by_identification;
-    for (const std::size_t index : order) {
-      send_frame(build_part(spec, index), get_ingress(spec));
-      for (const nat::EmittedFrame& frame : result.frames)
-        frames_by_identification[get_identification(frame)].insert(frame.bytes);
-    }
+    std::vector<TestFrame> fragments;
+    fragments.reserve(order.size());
+    for (const std::size_t index : order) fragments.push_back({build_part(spec, index), get_ingress(spec)});
+    send_burst(fragments);
+    for (const nat::EmittedFrame& frame : result.frames)
+      frames_by_identification[get_identification(frame)].insert(frame.bytes);
     return std::ranges::any_of(frames_by_identification, [&](const auto& entry) {
       expected.identification = entry.first;
       std::set<ByteVector> expected_frames;
@@ -146,7 +147,7 @@ TEST_P(Fragments, TakeoverInsideADatagramDropsItsRemainder) {
   EXPECT_EQ(result.frames.size(), takeover == Takeover::kNone ? 1U : 0U);
 }
 
-TEST_F(Conformance, FragmentIdentificationsAreUniqueAmongSubscribersOfOneAddress) {
+TEST_P(Conformance, FragmentIdentificationsAreUniqueAmongSubscribersOfOneAddress) {
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   std::set<std::uint16_t> identifications;
   for (std::uint32_t index = 0; index < 200; ++index) {
@@ -158,7 +159,7 @@ TEST_F(Conformance, FragmentIdentificationsAreUniqueAmongSubscribersOfOneAddress
   EXPECT_EQ(identifications.size(), 200U);
 }
 
-TEST_F(Conformance, FragmentsShareTheVerdictOfTheFirst) {
+TEST_P(Conformance, FragmentsShareTheVerdictOfTheFirst) {
   const PacketSpec unsolicited = enlarge(make_udp(kServer, {kFirstExternal, 2000}));
   for (const auto& [index, drop_count] : {std::pair(1, 0), std::pair(0, 2), std::pair(2, 1)}) {
     send_frame(build_nth_fragment(unsolicited, index), Side::kOutside);
@@ -167,7 +168,7 @@ TEST_F(Conformance, FragmentsShareTheVerdictOfTheFirst) {
   }
 }
 
-TEST_F(Conformance, ReusedIdentificationDoesNotReachThePreviousSubscriber) {
+TEST_P(Conformance, ReusedIdentificationDoesNotReachThePreviousSubscriber) {
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   const PacketSpec to_a = enlarge(make_reply(deliver(make_udp(kSubscriberA, kServer))));
   const PacketSpec to_b =
@@ -185,7 +186,7 @@ TEST_F(Conformance, ReusedIdentificationDoesNotReachThePreviousSubscriber) {
   }
 }
 
-TEST_F(Conformance, FragmentWithoutItsFirstTimesOut) {
+TEST_P(Conformance, FragmentWithoutItsFirstTimesOut) {
   const PacketSpec request = enlarge(make_udp(kSubscriberA, kServer));
   send_frame(build_nth_fragment(request, 1), Side::kInside);
   advance_seconds(5);
@@ -194,7 +195,7 @@ TEST_F(Conformance, FragmentWithoutItsFirstTimesOut) {
   EXPECT_EQ(result.drops, std::vector{packet::DropReason::kFragmentTimeout});
 }
 
-TEST_F(Conformance, FragmentFloodIsBoundedAndStarvesNothing) {
+TEST_P(Conformance, FragmentFloodIsBoundedAndStarvesNothing) {
   constexpr std::size_t kFloodCount = 40'000;
   const PacketSpec reply = enlarge(make_reply(deliver(make_udp(kSubscriberA, kServer))));
   ByteVector orphan = build_nth_fragment(reply.with(&PacketSpec::source, kOtherServer), 2);
@@ -244,7 +245,7 @@ TEST_P(Stateful, VlanTagsIpOptionsAndPaddingPass) {
   }
 }
 
-TEST_F(Conformance, ZeroUdpChecksumStaysZeroAndAComputedZeroIsSentAsAllOnes) {
+TEST_P(Conformance, ZeroUdpChecksumStaysZeroAndAComputedZeroIsSentAsAllOnes) {
   constexpr std::size_t kChecksumOffset = 40;
   PacketSpec request = make_udp(kSubscriberA, kServer).with(&PacketSpec::payload, {0, 0});
   deliver(request.with(&PacketSpec::has_udp_checksum, false));

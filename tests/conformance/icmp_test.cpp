@@ -28,7 +28,7 @@ TEST_P(Stateful, QueryIdentifiersAreMappedLikePorts) {
   }
 }
 
-TEST_F(Conformance, QueriesTowardThePoolAndRepliesFromSubscribersAreDropped) {
+TEST_P(Conformance, QueriesTowardThePoolAndRepliesFromSubscribersAreDropped) {
   const Endpoint external = deliver(make_request(packet::Protocol::kIcmp, kSubscriberA, kServer)).source;
   EXPECT_EQ(send(make_request(packet::Protocol::kIcmp, {kServer.address, external.port}, external)),
             "unsolicited");
@@ -104,7 +104,7 @@ TEST_P(Stateful, ErrorSkipsQuotedOptionsAndKeepsAZeroUdpChecksum) {
                                make_icmp_error(kRouter, 11, 0, restore_source(sent, kSubscriberA))));
 }
 
-TEST_F(Conformance, ErrorNeedsItsOwnAndTheQuotedIpChecksumButNotTheQuotedTransportChecksum) {
+TEST_P(Conformance, ErrorNeedsItsOwnAndTheQuotedIpChecksumButNotTheQuotedTransportChecksum) {
   const PacketSpec sent = deliver(make_udp(kSubscriberA, kServer));
   const auto corrupt_quote = [](const PacketSpec& quoted, std::size_t offset) {
     PacketSpec error = make_icmp_error(kRouter, 3, 3, quoted);
@@ -190,7 +190,7 @@ TEST_P(Stateful, ExpiredTtlGetsTimeExceededAndOpensNothing) {
   EXPECT_TRUE(has_sent_error(reply.destination.address, packet::kTtlExceeded, reply));
 }
 
-TEST_F(Conformance, GeneratedErrorsAreRateLimitedForEachDestinationAndMessage) {
+TEST_P(Conformance, GeneratedErrorsAreRateLimitedForEachDestinationAndMessage) {
   const auto count_errors = [&](const PacketSpec& spec) {
     std::uint64_t error_count = 0;
     for (int index = 0; index < 200; ++index) error_count += send(spec).ends_with("+icmp");
@@ -207,7 +207,7 @@ TEST_F(Conformance, GeneratedErrorsAreRateLimitedForEachDestinationAndMessage) {
   EXPECT_EQ(count_errors(expired), 25U);
 }
 
-TEST_F(Conformance, GeneratedErrorsAreRateLimitedInTotal) {
+TEST_P(Conformance, GeneratedErrorsAreRateLimitedInTotal) {
   std::uint64_t error_count = 0;
   for (std::uint32_t index = 0; index < 8000; ++index) {
     const Endpoint source = {{layout.inside_prefixes[0].address.value + index % 256}, 1};

@@ -60,7 +60,7 @@ TEST_P(Stateful, SubscriberAtALimitGetsHostUnreachableAndNothingIsEvicted) {
   }
 }
 
-TEST_F(Conformance, TwentyShortConnectionsASecondFitTheDefaultQuotas) {
+TEST_P(Conformance, TwentyShortConnectionsASecondFitTheDefaultQuotas) {
   const nat::NatLayout default_layout;
   layout.max_connections = default_layout.max_connections;
   for (std::uint16_t index = 0; index < 20 * 300; ++index) {
@@ -181,7 +181,7 @@ TEST_P(Stateful, AuditEventsCoverBlocksAndNameNoDestination) {
   }
 }
 
-TEST_F(Conformance, PortsDependOnTheSecretKeyAndAreNotSequential) {
+TEST_P(Conformance, PortsDependOnTheSecretKeyAndAreNotSequential) {
   const auto collect_ports = [&](std::uint64_t seed) {
     start_nat(seed);
     std::vector<int> ports(32);

@@ -176,7 +176,7 @@ TEST_P(Stateful, HairpinReachesTheSendersOwnMapping) {
   EXPECT_EQ(std::pair(packet.source, packet.destination), std::pair(external, kSubscriberA));
 }
 
-TEST_F(Conformance, HairpinWaitsForBothLegsAndAReplyForItsConnection) {
+TEST_P(Conformance, HairpinWaitsForBothLegsAndAReplyForItsConnection) {
   layout.filtering = nat::Filtering::kEndpointIndependent;
   const auto get_required_batch = [&](const PacketSpec& spec) {
     deliver(spec);
@@ -223,7 +223,7 @@ TEST_P(Stateful, NoConnectionIsOpenedToAnOwnAddress) {
   EXPECT_EQ(deliver(make_udp(kSubscriberA, kExternal)).destination, kSubscriberB);
 }
 
-TEST_F(Conformance, InsideAddressesNeitherLeaveNorEnter) {
+TEST_P(Conformance, InsideAddressesNeitherLeaveNorEnter) {
   layout.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
   const std::tuple<Endpoint, Endpoint, Side, const char*> cases[] = {

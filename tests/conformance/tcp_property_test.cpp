@@ -162,7 +162,9 @@ class TcpEndpoints : public TcpProperty {
   std::size_t idle_count = 0;
 };
 
-TEST_F(TcpEndpoints, NoSegmentThatTheReceiverWouldAcceptIsDropped) {
+FTNAT_INSTANTIATE_PATHS(TcpEndpoints);
+
+TEST_P(TcpEndpoints, NoSegmentThatTheReceiverWouldAcceptIsDropped) {
   for (std::uint32_t seed = 0; seed < 500 && !HasFatalFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     random.seed(seed);
@@ -212,7 +214,9 @@ class TcpRecords : public TcpProperty {
   std::array<std::uint32_t, 2> sequences{};
 };
 
-TEST_F(TcpRecords, OrdinaryConnectionCostsFiveRecords) {
+FTNAT_INSTANTIATE_PATHS(TcpRecords);
+
+TEST_P(TcpRecords, OrdinaryConnectionCostsFiveRecords) {
   establish(7);
   for (const std::uint8_t flags :
        {packet::kTcpAck, std::uint8_t{packet::kTcpFin | packet::kTcpAck}, packet::kTcpAck}) {
@@ -221,7 +225,7 @@ TEST_F(TcpRecords, OrdinaryConnectionCostsFiveRecords) {
   EXPECT_EQ(get_record_count(), 5U);
 }
 
-TEST_F(TcpRecords, RepeatedSynsAndResetsCostFewRecords) {
+TEST_P(TcpRecords, RepeatedSynsAndResetsCostFewRecords) {
   for (const Side side : {Side::kInside, Side::kOutside}) {
     establish(7);
     const auto original_sequences = sequences;
@@ -241,7 +245,7 @@ TEST_F(TcpRecords, RepeatedSynsAndResetsCostFewRecords) {
   }
 }
 
-TEST_F(TcpRecords, ForgedSynFloodDoesNotKeepTheSubscriberFromReconnecting) {
+TEST_P(TcpRecords, ForgedSynFloodDoesNotKeepTheSubscriberFromReconnecting) {
   establish(7);
   for (std::uint32_t index = 0; index < 1000; ++index)
     send_segment(Side::kOutside, {index << 20, 0, 0, packet::kTcpSyn});
@@ -250,7 +254,7 @@ TEST_F(TcpRecords, ForgedSynFloodDoesNotKeepTheSubscriberFromReconnecting) {
   for (const Side side : {Side::kInside, Side::kOutside}) EXPECT_EQ(send_next(side, packet::kTcpAck), "pass");
 }
 
-TEST_F(TcpRecords, TupleIsReusedThirtyTimesASecond) {
+TEST_P(TcpRecords, TupleIsReusedThirtyTimesASecond) {
   for (const Side client : {Side::kInside, Side::kOutside}) {
     establish(7);
     for (int index = 0; index < 100; ++index) {
@@ -264,7 +268,7 @@ TEST_F(TcpRecords, TupleIsReusedThirtyTimesASecond) {
 }
 
 // One segment stands for 250 kB.
-TEST_F(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
+TEST_P(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
   for (std::uint8_t window_scale = 0; window_scale <= 14; ++window_scale) {
     SCOPED_TRACE(testing::Message() << "window scale " << int{window_scale});
     establish(window_scale);
@@ -278,7 +282,7 @@ TEST_F(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
 }
 
 // Each seed repeats a short random program, since a flood needs a cycle of states.
-TEST_F(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
+TEST_P(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
   constexpr std::array<std::uint8_t, 6> kFlags = {packet::kTcpSyn,
                                                   kTcpSynAck,
                                                   packet::kTcpAck,

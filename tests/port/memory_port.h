@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "port/traffic_port.h"
@@ -28,6 +29,10 @@ class MemoryQueue final : public port::PortQueue {
   std::vector<TestFrame> get_output() {
     const std::lock_guard lock(mutex_);
     return output_;
+  }
+  std::vector<TestFrame> take_output() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(output_, {});
   }
   [[nodiscard]] std::size_t get_owned_count() const { return buffers_.size(); }
 

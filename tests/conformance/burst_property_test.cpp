@@ -1,0 +1,201 @@
+// Random bursts through BurstProcessor give the frames, drops, state and counts that the Translator gives for
+// the same packets, one at a time.
+//
+// Only the packets of one flow and direction keep their order in a burst. So the frames are compared by flow,
+// and a burst has one direction of each connection.
+#include <map>
+#include <random>
+#include <set>
+
+#include "recovery/counter_folder.h"
+#include "tests/conformance/fixture.h"
+
+namespace ftnat::test {
+namespace {
+
+constexpr std::size_t kFlowCount = 120;
+constexpr std::uint32_t kSubscriberCount = 6;
+constexpr std::uint32_t kFirstServerAddress = 0xC6120000;  // 198.18.0.0
+constexpr int kBurstCount = 400;
+// Frames with one tag must keep their order. It is the end of the destination MAC address. A generated ICMP
+// error takes that from the source MAC address of its cause.
+constexpr std::size_t kTagOffset = 4;
+constexpr std::size_t kErrorTagOffset = 10;
+
+struct Flow {
+  PacketSpec request;
+  std::optional<PacketSpec> reply;  // Known once a request has passed.
+  bool has_reply_passed = false;
+  bool is_replying = false;  // In the current burst.
+};
+
+// For each tag, the frames in their order, with their sides and the commit index at which they leave.
+using FramesByTag = std::map<std::uint32_t, std::vector<std::tuple<ByteVector, Side, BatchIndex>>>;
+
+void group_frames(const nat::TranslationResult& result, BatchIndex committed_batch, FramesByTag& groups) {
+  for (const nat::EmittedFrame& frame : result.frames) {
+    groups[read_be(frame.bytes, kTagOffset, 2)].emplace_back(frame.bytes, frame.side,
+                                                             std::max(frame.required_batch, committed_batch));
+  }
+}
+
+// Seals a batch, and returns the packet and byte counts of each subscriber and direction.
+std::vector<std::pair<std::uint64_t, std::uint64_t>> fold_counts(nat::StandaloneNat& nat) {
+  nat.seal_batch();
+  nat::CounterTable& counters = nat.get_state().counters;
+  recovery::fold_counters(counters, std::array{nat.get_log().get_batch(nat.get_log().get_last_batch())});
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> counts;
+  for (std::uint32_t subscriber = 1; subscriber <= kSubscriberCount; ++subscriber) {
+    for (const Side side : {Side::kInside, Side::kOutside}) {
+      const nat::CounterRow row = counters.load(nat::get_traffic_counter(subscriber, side));
+      counts.emplace_back(row.packet_count, row.byte_count);
+    }
+  }
+  return counts;
+}
+
+class BurstProperty : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  BurstProperty() {
+    for (Flow& flow : flows_) flow = draw_flow();
+  }
+
+  void check_burst() {
+    const GroupTimeMs gap_ms = draw_chance(30) ? random_() % 400'000 : random_() % 1500;
+    reference_.advance_time(gap_ms);
+    burst_clock_.advance_time(gap_ms);
+    for (Flow& flow : flows_) {
+      if (draw_chance(40)) flow = draw_flow();
+      flow.is_replying = flow.reply && draw_chance(2);
+    }
+    const BatchIndex last_batch = reference_nat_.get_log().get_last_batch();
+    const BatchIndex committed_batch = last_batch - std::min<BatchIndex>(last_batch, random_() % 8);
+    std::vector<TestFrame> inputs(1 + random_() % datapath::kMaxBurstSize);
+    FramesByTag expected_frames;
+    std::vector<packet::DropReason> expected_drops;
+    for (TestFrame& input : inputs) {
+      const nat::TranslationResult expected = translate_random_packet(input);
+      group_frames(expected, committed_batch, expected_frames);
+      expected_drops.insert(expected_drops.end(), expected.drops.begin(), expected.drops.end());
+    }
+    std::ranges::sort(expected_drops);
+
+    const nat::TranslationResult actual =
+        bursts_.translate_burst(inputs, burst_clock_.get_time(), committed_batch);
+    FramesByTag actual_frames;
+    group_frames(actual, committed_batch, actual_frames);
+    ASSERT_EQ(actual.drops, expected_drops);
+    for (const auto& [tag, frames] : expected_frames) ASSERT_EQ(actual_frames[tag], frames) << "tag " << tag;
+    ASSERT_EQ(actual_frames.size(), expected_frames.size());
+    ASSERT_EQ(fold_counts(burst_nat_), fold_counts(reference_nat_));
+    ASSERT_EQ(burst_nat_.get_state().compute_digest(), reference_nat_.get_state().compute_digest());
+    emitted_count += actual.frames.size();
+    drop_reasons.insert(actual.drops.begin(), actual.drops.end());
+  }
+
+  std::size_t emitted_count = 0;
+  std::set<packet::DropReason> drop_reasons;
+
+ private:
+  bool draw_chance(std::uint64_t denominator) { return random_() % denominator == 0; }
+
+  // One in five is a hairpin to the external endpoint of another flow.
+  Flow draw_flow() {
+    const Endpoint source{
+        {kSubscriberA.address.value + static_cast<std::uint32_t>(random_() % kSubscriberCount)},
+        ++last_port_};
+    const Flow& target = flows_[random_() % kFlowCount];
+    if (target.reply && draw_chance(5))
+      return {make_request(target.request.protocol, source, target.reply->destination)};
+    // A server of its own, or a late reply to a reused port would be the other direction of a newer flow.
+    const Endpoint server{{kFirstServerAddress + last_port_}, kServer.port};
+    return {make_request(kProtocols[random_() % kProtocols.size()], source, server)};
+  }
+
+  PacketSpec draw_packet(const Flow& flow) {
+    PacketSpec spec = flow.is_replying ? *flow.reply : flow.request;
+    if (spec.protocol == packet::Protocol::kTcp && flow.has_reply_passed && !draw_chance(50)) {
+      const std::uint8_t closing_flag = draw_chance(40)   ? packet::kTcpFin
+                                        : draw_chance(40) ? packet::kTcpRst
+                                                          : 0;
+      spec = make_next_segment(spec, packet::kTcpAck | closing_flag,
+                               flow.is_replying ? flow.request : *flow.reply);
+      if (draw_chance(15)) spec.sequence += std::uint32_t{1} << random_() % 32;
+    }
+    spec.identification = random_();
+    if (draw_chance(20)) spec.ttl = random_() % 3;
+    if (draw_chance(10)) spec.payload = make_payload(1340 + random_() % 100);  // Around both MTUs.
+    if (draw_chance(20)) spec.ip_options = {1, 1, 1, 0};
+    if (draw_chance(20)) spec.vlan_ether_types = {0x8100};
+    spec.dont_fragment = draw_chance(2);
+    spec.has_udp_checksum = !draw_chance(10);
+    return spec;
+  }
+
+  // An ICMP error about the other direction, a fragment, or a truncated frame.
+  ByteVector draw_unusual_frame(const PacketSpec& spec) {
+    if (draw_chance(3)) return build_frame(make_icmp_error(spec.source.address, 3, 3, make_reply(spec)));
+    if (draw_chance(3)) {
+      ByteVector frame = build_frame(spec);
+      frame.resize(12 + random_() % (frame.size() - 12));
+      return frame;
+    }
+    const PacketSpec datagram =
+        spec.with(&PacketSpec::payload, make_payload(64))
+            .with(&PacketSpec::identification, spec.source.port ^ spec.destination.port);
+    return draw_chance(2) ? build_fragment_frame(datagram, 0, 40)
+                          : build_fragment_frame(datagram, 40, SIZE_MAX);
+  }
+
+  // Draws `input`, and returns what the reference makes of it.
+  nat::TranslationResult translate_random_packet(TestFrame& input) {
+    const std::size_t flow_index = random_() % kFlowCount;
+    Flow& flow = flows_[flow_index];
+    const PacketSpec spec = draw_packet(flow);
+    const bool is_unusual = draw_chance(8);
+    input = {is_unusual ? draw_unusual_frame(spec) : build_frame(spec),
+             layout_.inside_prefixes[0].contains(spec.source.address) ? Side::kInside : Side::kOutside};
+    const std::size_t unique_tag = kFlowCount + ++packet_count_ % (UINT16_MAX - kFlowCount);
+    write_be16(input.bytes, kTagOffset, is_unusual ? unique_tag : flow_index);
+    write_be16(input.bytes, kErrorTagOffset, unique_tag);
+    nat::TranslationResult result = reference_.translate(input.bytes, input.side);
+    if (is_unusual || !result.drops.empty()) return result;
+    if (flow.is_replying) {
+      flow.has_reply_passed = true;
+    } else {
+      const PacketSpec sent = read_translation(spec, result.frames.at(0).bytes);
+      flow.reply = make_reply(make_request(sent.protocol, sent.source, sent.destination));
+    }
+    return result;
+  }
+
+  const std::uint64_t seed_ = GetParam();
+  const nat::NatLayout layout_ = {.inside_prefixes = {make_prefix("100.64.0.0/24")},
+                                  .max_connections = 1000,
+                                  .filtering = static_cast<nat::Filtering>(seed_ % 3)};
+  const nat::NatSettings settings_ = {.external_prefixes = {make_prefix("203.0.113.0/30")},
+                                      .max_connections_per_subscriber = seed_ % 2 == 0 ? 40U : 400U,
+                                      .inside_mtu = 1440,
+                                      .outside_mtu = 1400};
+  std::mt19937_64 random_{seed_};
+  std::array<Flow, kFlowCount> flows_;
+  std::uint16_t last_port_ = 1024;
+  std::size_t packet_count_ = 0;
+  nat::StandaloneNat reference_nat_{layout_, settings_, seed_};
+  nat::StandaloneNat burst_nat_{layout_, settings_, seed_};
+  nat::OfflineTranslator reference_{reference_nat_, seed_};
+  nat::OfflineTranslator burst_clock_{burst_nat_, seed_};  // Expires state at the same times as reference_.
+  BurstTranslator bursts_{burst_nat_, seed_};
+};
+
+TEST_P(BurstProperty, ABurstEqualsItsPacketsOneAtATime) {
+  for (int burst = 0; burst < kBurstCount; ++burst)
+    ASSERT_NO_FATAL_FAILURE(check_burst()) << "burst " << burst;
+  EXPECT_GT(emitted_count, 10'000U);
+  EXPECT_GE(drop_reasons.size(), 6U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BurstProperty, testing::Range<std::uint64_t>(0, 12));
+
+}  // namespace
+}  // namespace ftnat::test
