@@ -13,6 +13,7 @@
 #include "fleet/shard_gateway.h"
 #include "fleet/status.h"
 #include "gateway/gateway_service.h"
+#include "node/port_factory.h"
 
 namespace ftnat::cli {
 namespace {
@@ -127,7 +128,7 @@ void run_shard_gateway(const fleet::Fleet& fleet, const FleetArguments& argument
   block_stop_signals();
   install_service_logger("gateway");
   gateway::log_counters_until_stopped(
-      fleet::ShardGateway(fleet, arguments.shard, gateway::create_gateway_port).get_gateway());
+      fleet::ShardGateway(fleet, arguments.shard, node::create_gateway_port).get_gateway());
 }
 
 void add_fleet_command(CLI::App& app) {

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "gateway/gateway_options.h"
 #include "gateway/gateway_service.h"
+#include "node/port_factory.h"
 
 namespace ftnat::cli {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 void run_gateway(const config::Config& config) {
   block_stop_signals();
   install_service_logger("gateway");
-  const port::TrafficPort network = gateway::create_gateway_port(config);
+  const port::TrafficPort network = node::create_gateway_port(config);
   const port::GatewayOptions options = gateway::load_gateway_options(config);
   port::Gateway gateway(options, network);
   const std::vector<std::jthread> threads = gateway.start_threads(config.gateway.cpus);

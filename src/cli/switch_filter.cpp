@@ -1,5 +1,5 @@
 // ftnat switch-filter: runs on a Linux switch, not on a node.
-#include "port/xdp/switch_filter.h"
+#include "attach/segment/switch_filter.h"
 
 #include <memory>
 
@@ -9,7 +9,7 @@ namespace ftnat::cli {
 namespace {
 
 void add_action(CLI::App& parent, const std::string& name, const std::string& description,
-                decltype(&port::attach_switch_filter) run_action) {
+                decltype(&attach::attach_switch_filter) run_action) {
   struct Options {
     int group_id = 1;
     std::vector<std::string> interfaces;
@@ -26,8 +26,8 @@ void add_action(CLI::App& parent, const std::string& name, const std::string& de
 const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("switch-filter", "Fence stale primaries on a Linux switch");
   command->require_subcommand(1);
-  add_action(*command, "attach", "Drop frames of old epochs on these ports", port::attach_switch_filter);
-  add_action(*command, "detach", "Remove the filter from these ports", port::detach_switch_filter);
+  add_action(*command, "attach", "Drop frames of old epochs on these ports", attach::attach_switch_filter);
+  add_action(*command, "detach", "Remove the filter from these ports", attach::detach_switch_filter);
 });
 
 }  // namespace

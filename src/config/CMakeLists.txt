@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-add_layer(config ftnat_nat ftnat_port tomlplusplus::tomlplusplus)
+add_layer(config ftnat_attach ftnat_nat tomlplusplus::tomlplusplus)

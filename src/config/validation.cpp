@@ -1,11 +1,11 @@
 #include "config/validation.h"
 
+#include "attach/segment/segment.h"
 #include "base/errors.h"
 #include "base/socket.h"
 #include "config/log_size.h"
 #include "nat/policy/policy.h"
 #include "port/xdp/interface.h"
-#include "port/xdp/segment.h"
 
 namespace ftnat::config {
 namespace {
@@ -42,7 +42,7 @@ void check_xdp_settings(const TomlTable& root, const Config& config) {
                   fmt::format(R"(expected at most {} with port = "xdp", found {})", port::kMaxXdpMtu, mtu));
   }
   try {
-    port::list_on_link_addresses(config.datapath.xdp, Side::kOutside, config.nat.external_prefixes);
+    attach::list_on_link_addresses(config.datapath.xdp, Side::kOutside, config.nat.external_prefixes);
   } catch (const InputError& error) {
     root.reject("nat.external_prefixes", error.what());
   }

@@ -1,11 +1,41 @@
 #include "node/port_factory.h"
 
+#include <fmt/format.h>
+
+#include "attach/segment/segment_attachment.h"
+#include "base/errors.h"
 #include "gateway/gateway_options.h"
+#include "node/task_thread.h"
 #include "port/ring/ring_port.h"
 #include "port/tunnel/tunnel_port.h"
-#include "port/xdp/xdp_port.h"
+#include "port/xdp/xdp_queue_set.h"
 
 namespace ftnat::node {
+namespace {
+
+struct SegmentPort {
+  SegmentPort(const std::array<port::Interface, 2>& interfaces, const port::XdpSettings& settings,
+              std::span<const Ipv4Prefix> pool, std::uint32_t worker_count)
+      : attachment(interfaces, settings, pool, clock),
+        queues(port::open_xdp_queues(
+            interfaces, {&attachment.get_segment(Side::kInside), &attachment.get_segment(Side::kOutside)},
+            settings, worker_count)) {
+    for (const Side side : {Side::kInside, Side::kOutside}) {
+      threads.emplace_back([this, side](const std::stop_token& stop_token) {
+        configure_thread("arp", {});
+        run_task_until(attachment.get_segment(side), [&] { return stop_token.stop_requested(); });
+      });
+    }
+    attachment.wait_for_fence_epoch();
+  }
+
+  SystemClock clock;
+  attach::SegmentAttachment attachment;
+  std::unique_ptr<port::QueueSet> queues;
+  std::vector<std::jthread> threads;
+};
+
+}  // namespace
 
 port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex self) {
   const config::DatapathConfig& datapath = config.datapath;
@@ -18,7 +48,30 @@ port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex se
     const std::string& interface = config.nodes[self].interfaces[side];
     if (!interface.empty()) settings.segments[side].interface = interface;
   }
-  return port::open_xdp_port(settings, config.nat, datapath.worker_count);
+  return open_xdp_port(settings, config.nat, datapath.worker_count);
+}
+
+port::TrafficPort create_gateway_port(const config::Config& config) {
+  const config::DatapathConfig& datapath = config.datapath;
+  if (datapath.port != config::PortKind::kTunnel) {
+    throw InputError(fmt::format(R"({}: a gateway needs datapath.port = "tunnel")", config.path.string()));
+  }
+  if (config.gateway.port != config::PortKind::kXdp)
+    return port::create_ring_port(datapath.ring_file, datapath.worker_count);
+  port::XdpSettings settings = datapath.xdp;
+  settings.requires_switch_filter = false;  // The gateway is the fence.
+  return open_xdp_port(settings, config.nat, datapath.worker_count);
+}
+
+port::TrafficPort open_xdp_port(const port::XdpSettings& settings, const nat::NatSettings& nat,
+                                std::uint32_t worker_count) {
+  const std::array interfaces = {
+      port::inspect_interface(settings.segments[0].interface, settings, worker_count, nat.inside_mtu),
+      port::inspect_interface(settings.segments[1].interface, settings, worker_count, nat.outside_mtu)};
+  const auto parts = std::make_shared<SegmentPort>(interfaces, settings, nat.external_prefixes, worker_count);
+  return {.queues = {parts, parts->queues.get()},
+          .steering = {parts, &parts->attachment},
+          .fence = {parts, &parts->attachment}};
 }
 
 }  // namespace ftnat::node

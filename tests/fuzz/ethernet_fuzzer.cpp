@@ -1,6 +1,6 @@
 // The XDP port's Ethernet and ARP parsers. A packet that parses must survive being built and parsed again.
+#include "attach/segment/control_frame.h"
 #include "base/errors.h"
-#include "port/xdp/ethernet.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace ftnat;
@@ -8,12 +8,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::optional<port::EthernetFrame> frame = port::parse_ethernet({data, size}, stripped_tag);
     if (!frame) continue;
     FTNAT_ASSERT(frame->payload.size() >= 2 && frame->payload.data() + frame->payload.size() == data + size);
-    const std::optional<port::ArpPacket> packet = port::parse_arp(*frame);
+    const std::optional<attach::ArpPacket> packet = attach::parse_arp(*frame);
     if (!packet) continue;
-    const port::ControlFrame built = port::build_arp_frame(frame->header, *packet);
+    const attach::ControlFrame built = attach::build_arp_frame(frame->header, *packet);
     const port::EthernetFrame parsed = port::parse_ethernet(built).value();
     FTNAT_ASSERT(parsed.header.tags == frame->header.tags);
-    FTNAT_ASSERT(port::build_arp_frame(parsed.header, port::parse_arp(parsed).value()) == built);
+    FTNAT_ASSERT(attach::build_arp_frame(parsed.header, attach::parse_arp(parsed).value()) == built);
   }
   return 0;
 }

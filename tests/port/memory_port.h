@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -37,6 +38,7 @@ class MemoryQueue final : public port::PortQueue {
   [[nodiscard]] std::size_t get_owned_count() const { return buffers_.size(); }
 
   std::size_t receive(std::span<Frame> frames) override {
+    if (before_receive) before_receive();
     const std::lock_guard lock(mutex_);
     std::size_t count = 0;
     for (; count < frames.size() && !input_.empty(); input_.pop_front()) {
@@ -60,6 +62,8 @@ class MemoryQueue final : public port::PortQueue {
   void wait_for_frames(std::uint32_t) override {}
   [[nodiscard]] bool is_congested() const override { return false; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 65536; }
+
+  std::function<void()> before_receive;
 
  private:
   Frame create_frame(std::vector<std::uint8_t> bytes, Side side) {

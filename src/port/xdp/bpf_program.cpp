@@ -4,20 +4,10 @@
 
 #include "base/errors.h"
 
-#define FTNAT_EMBED_BPF_OBJECT(name)                                                               \
-  asm(".pushsection .rodata\n.balign 8\n" #name "_start: .incbin \"" FTNAT_BPF_DIRECTORY "/" #name \
-      ".bpf.o\"\n" #name "_end:\n.popsection");                                                    \
-  extern "C" const std::uint8_t name##_start[], name##_end[]
-
-FTNAT_EMBED_BPF_OBJECT(steering);
-FTNAT_EMBED_BPF_OBJECT(switch_filter);
-
 namespace ftnat::port {
 namespace {
 
-bpf_object* open_object(BpfProgram::Kind kind) {
-  const Bytes file = kind == BpfProgram::Kind::kSteering ? Bytes(steering_start, steering_end)
-                                                         : Bytes(switch_filter_start, switch_filter_end);
+bpf_object* open_object(Bytes file) {
   bpf_object* object = bpf_object__open_mem(file.data(), file.size(), nullptr);
   check_system_call(object != nullptr ? 0 : -1, "opening a BPF object");
   return object;
@@ -25,7 +15,7 @@ bpf_object* open_object(BpfProgram::Kind kind) {
 
 }  // namespace
 
-BpfProgram::BpfProgram(Kind kind, Bytes constants) : object_(open_object(kind), bpf_object__close) {
+BpfProgram::BpfProgram(Bytes file, Bytes constants) : object_(open_object(file), bpf_object__close) {
   bpf_map* read_only_data = bpf_object__find_map_by_name(object_.get(), ".rodata");
   check_system_call(bpf_map__set_initial_value(read_only_data, constants.data(), constants.size()),
                     "setting the constants of a BPF program");

@@ -5,6 +5,12 @@
 
 #include "base/types.h"
 
+// Defines <name>_start and <name>_end around the object file that embed_bpf_object() of bpf.cmake compiles.
+#define FTNAT_EMBED_BPF_OBJECT(name)                                                               \
+  asm(".pushsection .rodata\n.balign 8\n" #name "_start: .incbin \"" FTNAT_BPF_DIRECTORY "/" #name \
+      ".bpf.o\"\n" #name "_end:\n.popsection");                                                    \
+  extern "C" const std::uint8_t name##_start[], name##_end[]
+
 struct bpf_object;
 struct bpf_program;
 
@@ -12,10 +18,9 @@ namespace ftnat::port {
 
 class BpfProgram {
  public:
-  enum class Kind : std::uint8_t { kSteering, kSwitchFilter };
-
-  // Loads the program into the kernel with `constants` as the contents of its read-only data.
-  BpfProgram(Kind kind, Bytes constants);
+  // Loads the program of the object `file` into the kernel with `constants` as the contents of its read-only
+  // data.
+  BpfProgram(Bytes file, Bytes constants);
 
   [[nodiscard]] bpf_program* get() const;
   [[nodiscard]] int get_map_descriptor(const char* name) const;

@@ -1,4 +1,4 @@
-// Ethernet headers and ARP packets, as the XDP port reads and writes them.
+// Ethernet headers, as the XDP port reads and writes them.
 #pragma once
 
 #include "port/xdp/xdp_settings.h"
@@ -7,8 +7,6 @@ namespace ftnat::port {
 
 using MacAddress = std::array<std::uint8_t, 6>;
 
-constexpr MacAddress kBroadcastMac = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF};
-constexpr std::size_t kMinFrameBytes = 60;
 constexpr std::size_t kMaxEthernetHeaderBytes = 22;  // With two VLAN tags.
 constexpr Epoch kMaxMacEpoch = UINT32_MAX;
 
@@ -31,22 +29,5 @@ struct EthernetFrame {
 
 // `stripped_tag` is an outermost tag that the kernel has removed from `frame`, or 0.
 std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_tag = 0);
-
-// Zero-padded to the minimum frame size, which `payload` must fit in.
-using ControlFrame = std::array<std::uint8_t, kMinFrameBytes>;
-ControlFrame build_control_frame(const EthernetHeader& header, Bytes payload);
-
-// RFC 826, for IPv4 over Ethernet.
-struct ArpPacket {
-  bool is_request = true;
-  MacAddress sender_mac{};
-  Ipv4Address sender_address;
-  MacAddress target_mac{};
-  Ipv4Address target_address;
-};
-
-std::optional<ArpPacket> parse_arp(const EthernetFrame& frame);
-// Sets the EtherType of `header`.
-ControlFrame build_arp_frame(EthernetHeader header, const ArpPacket& packet);
 
 }  // namespace ftnat::port

@@ -6,7 +6,7 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
-#include "wire_format.h"
+#include "port/xdp/wire_format.h"
 
 const volatile __u8 own_mac[ETH_ALEN] = {};  // Set before the program is loaded.
 

@@ -18,10 +18,11 @@ constexpr std::uint32_t kWaitingPollIntervalUs = 200;
 }  // namespace
 
 XdpQueue::XdpQueue(std::span<const QueueBinding> bindings, const XdpSettings& settings,
-                   const std::array<Segment*, 2>& segments)
+                   const std::array<NextHopResolver*, 2>& resolvers)
     : group_id_(settings.group_id),
+      segments_(settings.segments),
       sockets_(bindings, settings.allows_zero_copy),
-      caches_{{{segments[0]}, {segments[1]}}} {
+      caches_{{{resolvers[0]}, {resolvers[1]}}} {
   waiting_frames_.reserve(kMaxWaitingFrameCount);
 }
 
@@ -62,7 +63,8 @@ std::optional<NextHop> XdpQueue::find_next_hop(const Frame& frame) const {
   const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
   if (!parsed || parsed->payload.size() < sizeof(iphdr)) return std::nullopt;
   const Ipv4Address destination{ntohl(load_unaligned<iphdr>(parsed->payload.data()).daddr)};
-  const auto address = caches_[static_cast<std::size_t>(frame.side)].segment->find_next_hop(destination);
+  const SegmentSettings& segment = segments_[to_index(frame.side)];
+  const auto address = segment.subnet.contains(destination) ? destination : segment.gateway;
   if (!address) return std::nullopt;
   return NextHop{*address, parsed->header.tags};
 }
@@ -72,7 +74,7 @@ bool XdpQueue::send_if_resolved(const Frame& frame, const NextHop& hop) {
   CacheEntry& entry =
       cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
   if (entry.version != cache.version || entry.hop != hop)
-    entry = {hop, cache.segment->resolve(hop), cache.version};
+    entry = {hop, cache.resolver->resolve(hop), cache.version};
   if (!entry.mac) return false;
   std::ranges::copy(*entry.mac, frame.data);
   if (!sockets_.enqueue(frame)) ++unreported_drop_count_;
@@ -87,7 +89,7 @@ void XdpQueue::drop_frame(const Frame& frame) {
 void XdpQueue::retry_waiting_frames() {
   bool has_new_version = false;
   for (NeighbourCache& cache : caches_) {
-    const std::uint64_t version = cache.segment->get_neighbour_version();
+    const std::uint64_t version = cache.resolver->get_neighbour_version();
     has_new_version |= std::exchange(cache.version, version) != version;
   }
   if (waiting_frames_.empty()) return;

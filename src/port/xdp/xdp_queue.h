@@ -3,7 +3,7 @@
 #pragma once
 
 #include "port/port_queue.h"
-#include "port/xdp/segment.h"
+#include "port/xdp/next_hop.h"
 #include "port/xdp/xdp_sockets.h"
 
 namespace ftnat::port {
@@ -12,9 +12,9 @@ namespace ftnat::port {
 // times out, a later transmit() reports one frame less.
 class XdpQueue final : public PortQueue {
  public:
-  // `segments` is indexed by Side.
+  // `resolvers` is indexed by Side.
   XdpQueue(std::span<const QueueBinding> bindings, const XdpSettings& settings,
-           const std::array<Segment*, 2>& segments);
+           const std::array<NextHopResolver*, 2>& resolvers);
 
   std::size_t receive(std::span<Frame> frames) override;
   std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override;
@@ -31,9 +31,9 @@ class XdpQueue final : public PortQueue {
     std::optional<MacAddress> mac;
     std::uint64_t version = 0;
   };
-  // A direct-mapped copy of part of one segment's neighbour table, so that a frame takes no lock.
+  // A direct-mapped copy of part of one resolver's answers, so that a frame takes no lock.
   struct NeighbourCache {
-    Segment* segment = nullptr;
+    NextHopResolver* resolver = nullptr;
     std::uint64_t version = 0;
     std::array<CacheEntry, 4096> entries;
   };
@@ -50,6 +50,7 @@ class XdpQueue final : public PortQueue {
   void retry_waiting_frames();
 
   const std::uint8_t group_id_;
+  const std::array<SegmentSettings, 2> segments_;
   XdpSockets sockets_;
   std::array<NeighbourCache, 2> caches_;
   std::vector<WaitingFrame> waiting_frames_;  // Oldest first.

@@ -1,13 +1,13 @@
-#include "port/xdp/neighbour_table.h"
+#include "attach/segment/neighbour_table.h"
 
 #include <gtest/gtest.h>
 
-namespace ftnat::port {
+namespace ftnat::attach {
 namespace {
 
-constexpr NextHop kHop{{1}};
-constexpr MacAddress kMac = {2, 0, 0, 0, 0, 1};
-constexpr MacAddress kOtherMac = {2, 0, 0, 0, 0, 2};
+constexpr port::NextHop kHop{{1}};
+constexpr port::MacAddress kMac = {2, 0, 0, 0, 0, 1};
+constexpr port::MacAddress kOtherMac = {2, 0, 0, 0, 0, 2};
 
 TEST(NeighbourTable, RetriesARequestUntilItsTimeout) {
   NeighbourTable table;
@@ -30,7 +30,7 @@ TEST(NeighbourTable, UnrequestedPacketUpdatesButDoesNotCreate) {
   table.learn(kHop, kOtherMac, false, 0);
   EXPECT_NE(table.get_version(), version);
   EXPECT_EQ(table.look_up(kHop, 0).mac, kOtherMac);
-  EXPECT_FALSE(table.look_up({kHop.address, {make_vlan_tag(kEtherTypeVlan, 5)}}, 0).mac);
+  EXPECT_FALSE(table.look_up({kHop.address, {port::make_vlan_tag(port::kEtherTypeVlan, 5)}}, 0).mac);
 }
 
 TEST(NeighbourTable, RefreshesAUsedEntryAndExpiresAnIdleOne) {
@@ -54,4 +54,4 @@ TEST(NeighbourTable, BoundsTheRequestsOfAScan) {
 }
 
 }  // namespace
-}  // namespace ftnat::port
+}  // namespace ftnat::attach

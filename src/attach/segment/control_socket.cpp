@@ -1,4 +1,4 @@
-#include "port/xdp/control_socket.h"
+#include "attach/segment/control_socket.h"
 
 #include <arpa/inet.h>
 #include <linux/if_ether.h>
@@ -9,10 +9,11 @@
 #include <sys/socket.h>
 
 #include "base/errors.h"
+#include "base/socket.h"
 
-namespace ftnat::port {
+namespace ftnat::attach {
 
-ControlSocket::ControlSocket(const Interface& interface)
+ControlSocket::ControlSocket(const port::Interface& interface)
     : interface_name_(interface.name),
       descriptor_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                     "opening a packet socket, which needs CAP_NET_RAW")) {
@@ -29,9 +30,12 @@ ControlSocket::ControlSocket(const Interface& interface)
 
 void ControlSocket::send(Bytes frame) const { ::send(descriptor_.get(), frame.data(), frame.size(), 0); }
 
-std::optional<EthernetFrame> ControlSocket::receive(int timeout_ms) {
+void ControlSocket::wait_for_frame(MonotonicNs timeout_ns) const {
   pollfd event{descriptor_.get(), POLLIN, 0};
-  if (poll(&event, 1, timeout_ms) <= 0) return std::nullopt;
+  wait_for_events({&event, 1}, timeout_ns);
+}
+
+std::optional<port::EthernetFrame> ControlSocket::receive() {
   iovec vector{buffer_.data(), buffer_.size()};
   alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(tpacket_auxdata))> control{};
   msghdr message{
@@ -40,8 +44,9 @@ std::optional<EthernetFrame> ControlSocket::receive(int timeout_ms) {
   if (length < 0) return std::nullopt;
   const auto metadata = load_unaligned<tpacket_auxdata>(control.data() + CMSG_LEN(0));
   const bool is_tagged = (metadata.tp_status & TP_STATUS_VLAN_VALID) != 0;
-  return parse_ethernet(Bytes(buffer_).first(length),
-                        is_tagged ? make_vlan_tag(metadata.tp_vlan_tpid, metadata.tp_vlan_tci) : 0);
+  return port::parse_ethernet(
+      Bytes(buffer_).first(length),
+      is_tagged ? port::make_vlan_tag(metadata.tp_vlan_tpid, metadata.tp_vlan_tci) : 0);
 }
 
 // Unlike the ethtool query, this one does not wait for the kernel's network configuration lock.
@@ -51,4 +56,4 @@ bool ControlSocket::has_carrier() const {
   return ioctl(descriptor_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
-}  // namespace ftnat::port
+}  // namespace ftnat::attach

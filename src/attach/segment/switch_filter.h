@@ -6,10 +6,10 @@
 
 #include "base/types.h"
 
-namespace ftnat::port {
+namespace ftnat::attach {
 
 // Attaches one fence, at epoch 0, to all of `interfaces`. It replaces the group's earlier filter on them.
 void attach_switch_filter(std::uint8_t group_id, const std::vector<std::string>& interfaces);
 void detach_switch_filter(std::uint8_t group_id, const std::vector<std::string>& interfaces);
 
-}  // namespace ftnat::port
+}  // namespace ftnat::attach

@@ -1,6 +1,4 @@
 // Two ports and two raw hosts on two bridges, in a network namespace of the test's own.
-#include "port/xdp/xdp_port.h"
-
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -11,13 +9,15 @@
 
 #include <thread>
 
+#include "attach/segment/control_frame.h"
+#include "attach/segment/control_socket.h"
+#include "attach/segment/switch_filter.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
-#include "port/xdp/control_socket.h"
-#include "port/xdp/switch_filter.h"
+#include "node/port_factory.h"
 
-namespace ftnat::port {
+namespace ftnat::attach {
 namespace {
 
 using testing::HasSubstr;
@@ -47,41 +47,42 @@ bool wait_until(Condition is_met, int timeout_ms = kTimeoutMs) {
   return true;
 }
 
-Interface find_interface(const std::string& name) { return inspect_interface(name, {}, 1, 1500); }
+port::Interface find_interface(const std::string& name) { return port::inspect_interface(name, {}, 1, 1500); }
 
 // An endpoint that sends and receives raw frames.
 struct Host {
   explicit Host(const std::string& name) : interface(find_interface(name)), socket(interface) {}
 
-  void send_ip(const MacAddress& destination_mac, Ipv4Address destination, std::uint16_t id,
-               VlanTags tags = {}) {
+  void send_ip(const port::MacAddress& destination_mac, Ipv4Address destination, std::uint16_t id,
+               port::VlanTags tags = {}) {
     const iphdr header{.id = id, .daddr = htonl(destination.value)};
     socket.send(
         build_control_frame({destination_mac, interface.mac, tags, ETHERTYPE_IP}, get_object_bytes(header)));
   }
-  void send_arp(bool is_request, Ipv4Address sender, Ipv4Address target, VlanTags tags = {}) {
+  void send_arp(bool is_request, Ipv4Address sender, Ipv4Address target, port::VlanTags tags = {}) {
     socket.send(build_arp_frame({kBroadcastMac, interface.mac, tags},
                                 {is_request, interface.mac, sender, {}, target}));
   }
   // Discards frames until one matches.
   template <class Predicate>
-  std::optional<EthernetFrame> receive_matching(Predicate is_match, int timeout_ms) {
+  std::optional<port::EthernetFrame> receive_matching(Predicate is_match, int timeout_ms) {
     const MonotonicNs deadline = get_monotonic_ns() + timeout_ms * 1'000'000L;
     while (get_monotonic_ns() < deadline) {
-      const std::optional<EthernetFrame> frame = socket.receive(1);
+      socket.wait_for_frame(1'000'000);
+      const std::optional<port::EthernetFrame> frame = socket.receive();
       if (frame && is_match(*frame)) return frame;
     }
     return std::nullopt;
   }
-  std::optional<EthernetFrame> receive_ip(int timeout_ms = kTimeoutMs) {
+  std::optional<port::EthernetFrame> receive_ip(int timeout_ms = kTimeoutMs) {
     return receive_matching([](const auto& frame) { return frame.header.ether_type == ETHERTYPE_IP; },
                             timeout_ms);
   }
   // The sender's MAC address in the next ARP packet of this kind.
-  std::optional<MacAddress> receive_arp(bool is_request, Ipv4Address sender, Ipv4Address target,
-                                        int timeout_ms = kTimeoutMs, VlanTags tags = {}) {
+  std::optional<port::MacAddress> receive_arp(bool is_request, Ipv4Address sender, Ipv4Address target,
+                                              int timeout_ms = kTimeoutMs, port::VlanTags tags = {}) {
     std::optional<ArpPacket> packet;
-    const auto is_match = [&](const EthernetFrame& frame) {
+    const auto is_match = [&](const port::EthernetFrame& frame) {
       packet = parse_arp(frame);
       return packet && packet->is_request == is_request && packet->sender_address == sender &&
              packet->target_address == target && frame.header.tags == tags;
@@ -90,7 +91,7 @@ struct Host {
     return packet->sender_mac;
   }
 
-  Interface interface;
+  port::Interface interface;
   ControlSocket socket;
 };
 
@@ -123,14 +124,14 @@ class XdpPortTest : public testing::Test {
 
   const FileDescriptor original_namespace = open_file("/proc/thread-self/ns/net", O_RDONLY);
 
-  TrafficPort open_port(const std::string& node, std::uint32_t worker_count = 1) {
+  port::TrafficPort open_port(const std::string& node, std::uint32_t worker_count = 1) {
     settings.segments[0].interface = node + "-in";
     settings.segments[1].interface = node + "-out";
-    return open_xdp_port(settings, nat, worker_count);
+    return node::open_xdp_port(settings, nat, worker_count);
   }
 
-  TrafficPort open_primary(const std::string& node, Epoch epoch, std::uint32_t worker_count = 1) {
-    TrafficPort port = open_port(node, worker_count);
+  port::TrafficPort open_primary(const std::string& node, Epoch epoch, std::uint32_t worker_count = 1) {
+    port::TrafficPort port = open_port(node, worker_count);
     EXPECT_TRUE(wait_until([&] { return port.fence->raise_fence(epoch); }));
     server->send_arp(true, kGateway, kOutsideAddress, settings.vlans[0]);
     EXPECT_EQ(server->receive_arp(false, kOutsideAddress, kGateway, kTimeoutMs, settings.vlans[0]),
@@ -139,9 +140,9 @@ class XdpPortTest : public testing::Test {
   }
 
   // Sends frames from the client to `node`, and returns them from the queue, ready to leave by the outside.
-  std::vector<Frame> inject_frames(PortQueue& queue, const std::string& node, Ipv4Address destination,
-                                   std::size_t count = 1, VlanTags tags = {}) {
-    const MacAddress mac = find_interface(node + "-in").mac;
+  std::vector<Frame> inject_frames(port::PortQueue& queue, const std::string& node, Ipv4Address destination,
+                                   std::size_t count = 1, port::VlanTags tags = {}) {
+    const port::MacAddress mac = find_interface(node + "-in").mac;
     for (std::size_t id = 0; id < count; ++id) client->send_ip(mac, destination, id, tags);
     std::vector<Frame> frames(count);
     std::size_t received_count = 0;
@@ -154,9 +155,9 @@ class XdpPortTest : public testing::Test {
     return frames;
   }
 
-  XdpSettings settings{.segments = {{{"", {0x64400001}, {{0x64400000}, 24}},
-                                     {"", kOutsideAddress, {{0xC6336400}, 24}, kGateway}}},
-                       .group_id = kGroupId};
+  port::XdpSettings settings{.segments = {{{"", {0x64400001}, {{0x64400000}, 24}},
+                                           {"", kOutsideAddress, {{0xC6336400}, 24}, kGateway}}},
+                             .group_id = kGroupId};
   nat::NatSettings nat{.external_prefixes = {{kOnLinkPoolAddress, 31}, {{0xCB007100}, 24}}};
   std::unique_ptr<Host> client;
   std::unique_ptr<Host> server;
@@ -164,14 +165,14 @@ class XdpPortTest : public testing::Test {
 
 TEST_F(XdpPortTest, ForwardsToTheGatewayFromTheEpochMacAndRecyclesBuffers) {
   const auto port = open_primary("a", 4);
-  PortQueue& queue = port.queues->get_queue(0);
+  port::PortQueue& queue = port.queues->get_queue(0);
   constexpr std::size_t kBurstSize = 100;
   for (std::size_t total = 0; total < queue.get_buffer_count() + kBurstSize; total += kBurstSize) {
     ASSERT_EQ(queue.transmit(inject_frames(queue, "a", kRemoteServer, kBurstSize), 4), kBurstSize);
     for (std::size_t id = 0; id < kBurstSize; ++id) {
-      const EthernetFrame frame = server->receive_ip().value();
+      const port::EthernetFrame frame = server->receive_ip().value();
       ASSERT_EQ(frame.header.destination, server->interface.mac);
-      ASSERT_EQ(frame.header.source, (MacAddress{0x0E, kGroupId, 0, 0, 0, 4}));
+      ASSERT_EQ(frame.header.source, (port::MacAddress{0x0E, kGroupId, 0, 0, 0, 4}));
       ASSERT_EQ(load_unaligned<iphdr>(frame.payload.data()).id, id);
     }
   }
@@ -179,7 +180,7 @@ TEST_F(XdpPortTest, ForwardsToTheGatewayFromTheEpochMacAndRecyclesBuffers) {
 
 TEST_F(XdpPortTest, EveryQueueReachesAWorker) {
   const auto port = open_primary("a", 1, 2);
-  const MacAddress mac = find_interface("a-in").mac;
+  const port::MacAddress mac = find_interface("a-in").mac;
   constexpr std::uint32_t kFlowCount = 200;
   for (std::uint32_t flow = 0; flow < kFlowCount; ++flow) {
     const iphdr header{.ihl = 5, .version = 4, .tot_len = htons(20), .ttl = 1, .saddr = flow, .daddr = 1};
@@ -212,7 +213,7 @@ TEST_F(XdpPortTest, AnswersArpOnlyWhilePrimary) {
   };
   EXPECT_FALSE(request_mac(kOutsideAddress, kSilenceMs));
   ASSERT_TRUE(wait_until([&] { return port.fence->raise_fence(1); }));
-  const MacAddress mac = find_interface("a-out").mac;
+  const port::MacAddress mac = find_interface("a-out").mac;
   EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), mac);
   EXPECT_EQ(server->receive_arp(true, kOnLinkPoolAddress, kOnLinkPoolAddress), mac);
   EXPECT_EQ(request_mac(kOutsideAddress, kTimeoutMs), mac);
@@ -224,7 +225,7 @@ TEST_F(XdpPortTest, AnswersArpOnlyWhilePrimary) {
 
 TEST_F(XdpPortTest, FramesWaitInOrderForAnOnLinkNeighbour) {
   const auto port = open_primary("a", 1);
-  PortQueue& queue = port.queues->get_queue(0);
+  port::PortQueue& queue = port.queues->get_queue(0);
   const std::vector<Frame> frames = inject_frames(queue, "a", kOnLinkServer, 3);
   EXPECT_EQ(queue.transmit(std::span(frames).first(2), 1), 2);
   ASSERT_TRUE(server->receive_arp(true, kOutsideAddress, kOnLinkServer));
@@ -238,7 +239,7 @@ TEST_F(XdpPortTest, FramesWaitInOrderForAnOnLinkNeighbour) {
 
 TEST_F(XdpPortTest, FrameForASilentNeighbourIsCountedAsRefused) {
   const auto port = open_primary("a", 1);
-  PortQueue& queue = port.queues->get_queue(0);
+  port::PortQueue& queue = port.queues->get_queue(0);
   queue.transmit(inject_frames(queue, "a", kOnLinkServer), 1);
   EXPECT_FALSE(server->receive_ip(kSilenceMs));
   EXPECT_EQ(queue.transmit(inject_frames(queue, "a", kRemoteServer, 5), 1), 4);
@@ -246,11 +247,12 @@ TEST_F(XdpPortTest, FrameForASilentNeighbourIsCountedAsRefused) {
 
 TEST_F(XdpPortTest, KeepsVlanAndQinqTags) {
   run_shell("ethtool -K a-in rxvlan off; ethtool -K a-out rxvlan off");
-  const VlanTags vlan = {make_vlan_tag(kEtherTypeVlan, 100)};
-  for (const VlanTags& tags : {vlan, VlanTags{make_vlan_tag(kEtherTypeServiceVlan, 10), vlan[0]}}) {
+  const port::VlanTags vlan = {port::make_vlan_tag(port::kEtherTypeVlan, 100)};
+  for (const port::VlanTags& tags :
+       {vlan, port::VlanTags{port::make_vlan_tag(port::kEtherTypeServiceVlan, 10), vlan[0]}}) {
     settings.vlans = {tags};
     const auto port = open_primary("a", 1);
-    PortQueue& queue = port.queues->get_queue(0);
+    port::PortQueue& queue = port.queues->get_queue(0);
     queue.transmit(inject_frames(queue, "a", kRemoteServer, 1, tags), 1);
     EXPECT_EQ(server->receive_ip().value().header.tags, tags);
   }
@@ -258,12 +260,12 @@ TEST_F(XdpPortTest, KeepsVlanAndQinqTags) {
 
 TEST_F(XdpPortTest, FilterDropsTheFramesAndAnnouncementsOfAnOldEpoch) {
   const auto old_port = open_primary("a", 3);
-  PortQueue& queue = old_port.queues->get_queue(0);
+  port::PortQueue& queue = old_port.queues->get_queue(0);
   const std::vector<Frame> frames = inject_frames(queue, "a", kRemoteServer, 2);
   const auto new_port = open_primary("b", 4);
   const ControlSocket old_socket(find_interface("a-out"));
   const ControlFrame old_announcement =
-      build_arp_frame({kBroadcastMac, make_epoch_mac(kGroupId, 3)},
+      build_arp_frame({kBroadcastMac, port::make_epoch_mac(kGroupId, 3)},
                       {true, {2, 0, 0, 0, 0, 1}, kOnLinkServer, {}, kOnLinkServer});
   queue.transmit(std::span(frames).first(1), 3);
   EXPECT_FALSE(server->receive_ip(kSilenceMs));
@@ -307,7 +309,7 @@ TEST_F(XdpPortTest, SwitchoverSteersTrafficWhileThePrimaryStillEmits) {
     server->send_arp(false, kGateway, {});
     return target.steering->advertise_next_hop(3);
   }));
-  PortQueue& queue = primary.queues->get_queue(0);
+  port::PortQueue& queue = primary.queues->get_queue(0);
   queue.transmit(inject_frames(queue, "a", kRemoteServer), 3);
   EXPECT_TRUE(server->receive_ip());
   server->send_arp(true, kGateway, kOutsideAddress);  // An answer would steer the traffic back.
@@ -339,9 +341,9 @@ TEST_F(XdpPortTest, StartUpErrorsSayWhatToChange) {
   }
   const auto port = open_port("a");
   expect_error("a", 1, "stop the process that uses it");
-  settings.vlans = {{make_vlan_tag(kEtherTypeVlan, 5)}};
+  settings.vlans = {{port::make_vlan_tag(port::kEtherTypeVlan, 5)}};
   expect_error("a", 1, "ethtool -K a-in rxvlan off");
 }
 
 }  // namespace
-}  // namespace ftnat::port
+}  // namespace ftnat::attach

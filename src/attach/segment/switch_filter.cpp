@@ -1,4 +1,4 @@
-#include "port/xdp/switch_filter.h"
+#include "attach/segment/switch_filter.h"
 
 #include <bpf/libbpf.h>
 #include <fmt/format.h>
@@ -7,7 +7,9 @@
 #include "port/xdp/bpf_program.h"
 #include "port/xdp/interface.h"
 
-namespace ftnat::port {
+FTNAT_EMBED_BPF_OBJECT(switch_filter);
+
+namespace ftnat::attach {
 namespace {
 
 // These exclude the trailing padding, which libbpf requires to be zero and an initializer leaves undefined.
@@ -20,7 +22,7 @@ std::vector<bpf_tc_hook> find_hooks(const std::vector<std::string>& interfaces) 
   hooks.reserve(interfaces.size());
   for (const std::string& name : interfaces) {
     hooks.push_back(
-        {.sz = kHookBytes, .ifindex = find_interface_index(name), .attach_point = BPF_TC_INGRESS});
+        {.sz = kHookBytes, .ifindex = port::find_interface_index(name), .attach_point = BPF_TC_INGRESS});
   }
   return hooks;
 }
@@ -33,7 +35,7 @@ bpf_tc_opts identify_filter(std::uint8_t group_id) {
 
 void attach_switch_filter(std::uint8_t group_id, const std::vector<std::string>& interfaces) {
   std::vector<bpf_tc_hook> hooks = find_hooks(interfaces);
-  const BpfProgram program(BpfProgram::Kind::kSwitchFilter, get_object_bytes(group_id));
+  const port::BpfProgram program(Bytes(switch_filter_start, switch_filter_end), get_object_bytes(group_id));
   for (std::size_t index = 0; index < hooks.size(); ++index) {
     // libbpf prints the kernel's message even when the hook merely exists already.
     const libbpf_print_fn_t print_function = libbpf_set_print(nullptr);
@@ -56,4 +58,4 @@ void detach_switch_filter(std::uint8_t group_id, const std::vector<std::string>&
   }
 }
 
-}  // namespace ftnat::port
+}  // namespace ftnat::attach

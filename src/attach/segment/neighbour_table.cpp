@@ -1,10 +1,10 @@
-#include "port/xdp/neighbour_table.h"
+#include "attach/segment/neighbour_table.h"
 
 #include <utility>
 
-namespace ftnat::port {
+namespace ftnat::attach {
 
-NeighbourTable::Lookup NeighbourTable::look_up(const NextHop& hop, MonotonicNs now) {
+NeighbourTable::Lookup NeighbourTable::look_up(const port::NextHop& hop, MonotonicNs now) {
   if (const auto entry = entries_.find(hop); entry != entries_.end()) {
     entry->second.use_time = now;
     return {.mac = entry->second.mac};
@@ -12,7 +12,8 @@ NeighbourTable::Lookup NeighbourTable::look_up(const NextHop& hop, MonotonicNs n
   return {.needs_request = unresolved_.size() < kMaxUnresolvedCount && unresolved_.emplace(hop, now).second};
 }
 
-void NeighbourTable::learn(const NextHop& hop, const MacAddress& mac, bool may_create, MonotonicNs now) {
+void NeighbourTable::learn(const port::NextHop& hop, const port::MacAddress& mac, bool may_create,
+                           MonotonicNs now) {
   if (const auto entry = entries_.find(hop); entry != entries_.end()) {
     entry->second.answer_time = now;
     if (std::exchange(entry->second.mac, mac) != mac) ++version_;
@@ -25,12 +26,12 @@ void NeighbourTable::learn(const NextHop& hop, const MacAddress& mac, bool may_c
   ++version_;
 }
 
-bool NeighbourTable::has_answered_since(const NextHop& hop, MonotonicNs time) const {
+bool NeighbourTable::has_answered_since(const port::NextHop& hop, MonotonicNs time) const {
   const auto entry = entries_.find(hop);
   return entry != entries_.end() && entry->second.answer_time >= time;
 }
 
-std::vector<NextHop> NeighbourTable::run_timers(MonotonicNs now) {
+std::vector<port::NextHop> NeighbourTable::run_timers(MonotonicNs now) {
   const std::size_t expired_count =
       std::erase_if(unresolved_, [now](const auto& item) { return now - item.second > kResolveTimeoutNs; }) +
       std::erase_if(entries_,
@@ -39,7 +40,7 @@ std::vector<NextHop> NeighbourTable::run_timers(MonotonicNs now) {
     next_invalidation_time_ = now + kRefreshIntervalNs;
     ++version_;
   }
-  std::vector<NextHop> requests;
+  std::vector<port::NextHop> requests;
   requests.reserve(unresolved_.size());
   for (const auto& [hop, request_time] : unresolved_) requests.push_back(hop);
   for (auto& [hop, entry] : entries_) {
@@ -52,4 +53,4 @@ std::vector<NextHop> NeighbourTable::run_timers(MonotonicNs now) {
   return requests;
 }
 
-}  // namespace ftnat::port
+}  // namespace ftnat::attach

@@ -1,4 +1,4 @@
-#include "port/xdp/segment.h"
+#include "attach/segment/segment.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -6,34 +6,32 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/clock.h"
 #include "base/errors.h"
-#include "base/threads.h"
 #include "port/xdp/wire_format.h"
 
-namespace ftnat::port {
+namespace ftnat::attach {
 namespace {
 
 constexpr MonotonicNs kMillisecondNs = 1'000'000;
 constexpr std::size_t kMaxAnnouncementCount = 1024;  // On-link pool addresses times VLANs.
-constexpr int kReceiveTimeoutMs = 50;
+constexpr MonotonicNs kIdleStepIntervalNs = 50 * kMillisecondNs;
 constexpr MonotonicNs kAnnouncementIntervalNs = 10 * kMillisecondNs;
 // The pool is announced with every announcement for this long after the steering changed, then less often.
 constexpr MonotonicNs kPoolRepeatPeriodNs = 250 * kMillisecondNs;
 constexpr MonotonicNs kPoolAnnouncementIntervalNs = 2000 * kMillisecondNs;
 // How long the neighbours are given to act on an announcement. A gateway must also answer.
 constexpr MonotonicNs kSettleTimeNs = 5 * kMillisecondNs;
-// A call of attract_traffic() this long after the previous one belongs to a new switchover.
-constexpr MonotonicNs kAttractTimeoutNs = 100 * kMillisecondNs;
+// A call of advertise_next_hop() this long after the previous one belongs to a new switchover.
+constexpr MonotonicNs kAdvertisementTimeoutNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kProbeIntervalNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kFilterTimeoutNs = 2000 * kMillisecondNs;
 constexpr MonotonicNs kWarningIntervalNs = 30'000 * kMillisecondNs;
 
 }  // namespace
 
-std::vector<Ipv4Address> list_on_link_addresses(const XdpSettings& settings, Side side,
+std::vector<Ipv4Address> list_on_link_addresses(const port::XdpSettings& settings, Side side,
                                                 std::span<const Ipv4Prefix> pool) {
-  const SegmentSettings& link = settings.segments.at(static_cast<std::size_t>(side));
+  const port::SegmentSettings& link = settings.segments.at(static_cast<std::size_t>(side));
   const Ipv4Prefix& subnet = link.subnet;
   const std::size_t max_count = kMaxAnnouncementCount / settings.vlans.size();
   std::vector<Ipv4Address> addresses;
@@ -56,27 +54,25 @@ std::vector<Ipv4Address> list_on_link_addresses(const XdpSettings& settings, Sid
   return addresses;
 }
 
-Segment::Segment(const Interface& interface, const XdpSettings& settings, Side side,
-                 std::span<const Ipv4Prefix> pool)
-    : interface_(interface),
+Segment::Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side,
+                 std::span<const Ipv4Prefix> pool, const Clock& clock)
+    : clock_(clock),
+      interface_(interface),
       settings_(settings),
       link_(settings_.segments.at(static_cast<std::size_t>(side))),
       pool_addresses_(list_on_link_addresses(settings, side, pool)),
-      socket_(interface),
-      next_warning_time_(get_monotonic_ns() + kFilterTimeoutNs) {
-  thread_ = std::jthread([this](const std::stop_token& stop_token) { serve(stop_token); });
-}
+      socket_(interface) {}
 
-std::optional<MacAddress> Segment::resolve(const NextHop& hop) {
+std::optional<port::MacAddress> Segment::resolve(const port::NextHop& hop) {
   const std::lock_guard lock(mutex_);
-  const NeighbourTable::Lookup result = neighbours_.look_up(hop, get_monotonic_ns());
+  const NeighbourTable::Lookup result = neighbours_.look_up(hop, clock_.get_monotonic_ns());
   if (result.needs_request) send_arp_request(hop);
   return result.mac;
 }
 
 void Segment::claim_addresses(Epoch epoch) {
   const std::lock_guard lock(mutex_);
-  const MonotonicNs now = get_monotonic_ns();
+  const MonotonicNs now = clock_.get_monotonic_ns();
   if (epoch < std::max(announced_epoch_, filter_epoch_.value_or(0))) return;
   if (std::exchange(claimed_epoch_, epoch) != epoch) {
     steering_start_time_ = now;
@@ -92,22 +88,22 @@ bool Segment::wait_for_fence(Epoch epoch, std::chrono::milliseconds timeout) {
   return fence_replied_.wait_for(lock, timeout, [&] { return filter_epoch_ >= epoch; });
 }
 
-bool Segment::attract_traffic(Epoch epoch) {
+bool Segment::advertise_next_hop(Epoch epoch) {
   const std::lock_guard lock(mutex_);
-  const MonotonicNs now = get_monotonic_ns();
+  const MonotonicNs now = clock_.get_monotonic_ns();
   if (epoch < std::max(announced_epoch_, filter_epoch_.value_or(0))) return false;
-  if (now - std::exchange(last_attract_time_, now) > kAttractTimeoutNs) {
+  if (now - std::exchange(last_advertisement_time_, now) > kAdvertisementTimeoutNs) {
     steering_start_time_ = next_announcement_time_ = now;
   }
   // A gateway handles ARP in order, so its answer shows that it has handled the announcement before.
-  const std::vector<NextHop> gateways = list_gateways();
-  const auto has_answered = [&](const NextHop& hop) {
+  const std::vector<port::NextHop> gateways = list_gateways();
+  const auto has_answered = [&](const port::NextHop& hop) {
     return neighbours_.has_answered_since(hop, steering_start_time_);
   };
   if (now - steering_start_time_ >= kSettleTimeNs && std::ranges::all_of(gateways, has_answered)) return true;
   if (now >= next_announcement_time_) {
     send_announcements(epoch, now);
-    for (const NextHop& gateway : gateways) send_arp_request(gateway);
+    for (const port::NextHop& gateway : gateways) send_arp_request(gateway);
   }
   return false;
 }
@@ -132,25 +128,26 @@ bool Segment::check_carrier() {
   return has_carrier;
 }
 
-void Segment::serve(const std::stop_token& stop_token) {
-  configure_thread("arp", {});
-  MonotonicNs next_timer_time = 0;
-  std::optional<EthernetFrame> frame;
-  for (; !stop_token.stop_requested(); frame = socket_.receive(kReceiveTimeoutMs)) {
-    const std::lock_guard lock(mutex_);
-    const MonotonicNs now = get_monotonic_ns();
-    if (frame) handle_frame(*frame, now);
-    if (now < next_timer_time) continue;
-    next_timer_time = now + NeighbourTable::kRetryIntervalNs;
+MonotonicNs Segment::step(MonotonicNs now_ns) {
+  const std::optional<port::EthernetFrame> frame = socket_.receive();
+  const std::lock_guard lock(mutex_);
+  // Read under the lock, so that an answer is never dated before the request that another thread sent.
+  const MonotonicNs now = clock_.get_monotonic_ns();
+  if (next_timer_time_ == 0)
+    next_warning_time_ = now + kFilterTimeoutNs;  // The first step sends the first probe.
+  if (frame) handle_frame(*frame, now);
+  if (now >= next_timer_time_) {
+    next_timer_time_ = now + NeighbourTable::kRetryIntervalNs;
     run_timers(now);
   }
+  return frame ? now_ns : now_ns + kIdleStepIntervalNs;
 }
 
-void Segment::handle_frame(const EthernetFrame& frame, MonotonicNs now) {
+void Segment::handle_frame(const port::EthernetFrame& frame, MonotonicNs now) {
   if (const std::optional<ArpPacket> packet = parse_arp(frame)) return handle_arp(frame.header, *packet, now);
-  const std::optional<Epoch> epoch = parse_epoch_mac(settings_.group_id, frame.header.source);
+  const std::optional<Epoch> epoch = port::parse_epoch_mac(settings_.group_id, frame.header.source);
   if (!epoch || frame.header.ether_type != kEtherTypeFenceProbe) return;
-  // parse_ethernet() guarantees two bytes of payload.
+  // port::parse_ethernet() guarantees two bytes of payload.
   if (frame.payload[0] != kFenceProbeVersion || frame.payload[1] != kFenceReply) return;
   filter_epoch_ = std::max(filter_epoch_, epoch);
   if (*epoch > claimed_epoch_) claimed_epoch_ = 0;
@@ -158,9 +155,9 @@ void Segment::handle_frame(const EthernetFrame& frame, MonotonicNs now) {
   fence_replied_.notify_all();
 }
 
-void Segment::handle_arp(const EthernetHeader& header, const ArpPacket& packet, MonotonicNs now) {
+void Segment::handle_arp(const port::EthernetHeader& header, const ArpPacket& packet, MonotonicNs now) {
   if (packet.sender_mac == interface_.mac || (packet.sender_mac[0] & 1) != 0) return;
-  if (const std::optional<Epoch> epoch = parse_epoch_mac(settings_.group_id, header.source)) {
+  if (const std::optional<Epoch> epoch = port::parse_epoch_mac(settings_.group_id, header.source)) {
     if (packet.sender_address == link_.address) handle_announcement(*epoch, now);
     return;
   }
@@ -173,7 +170,7 @@ void Segment::handle_arp(const EthernetHeader& header, const ArpPacket& packet, 
   }
   if (!packet.is_request || !is_for_group || claimed_epoch_ == 0) return;
   socket_.send(build_arp_frame(
-      {packet.sender_mac, make_epoch_mac(settings_.group_id, claimed_epoch_), header.tags},
+      {packet.sender_mac, port::make_epoch_mac(settings_.group_id, claimed_epoch_), header.tags},
       {false, interface_.mac, packet.target_address, packet.sender_mac, packet.sender_address}));
 }
 
@@ -181,7 +178,7 @@ void Segment::handle_arp(const EthernetHeader& header, const ArpPacket& packet, 
 // without the filter, a stale primary.
 void Segment::handle_announcement(Epoch epoch, MonotonicNs now) {
   announced_epoch_ = std::max(announced_epoch_, epoch);
-  last_attract_time_ = 0;
+  last_advertisement_time_ = 0;
   if (epoch >= claimed_epoch_) {
     claimed_epoch_ = 0;
     return;
@@ -192,12 +189,12 @@ void Segment::handle_announcement(Epoch epoch, MonotonicNs now) {
 
 void Segment::run_timers(MonotonicNs now) {
   // Every role keeps the gateways resolved, so that a takeover does not wait for ARP.
-  for (const NextHop& gateway : list_gateways()) neighbours_.look_up(gateway, now);
-  for (const NextHop& hop : neighbours_.run_timers(now)) send_arp_request(hop);
+  for (const port::NextHop& gateway : list_gateways()) neighbours_.look_up(gateway, now);
+  for (const port::NextHop& hop : neighbours_.run_timers(now)) send_arp_request(hop);
   if (now >= next_probe_time_) {
     next_probe_time_ = now + kProbeIntervalNs;
     // The switch must learn the node's own MAC address, which is the source of no forwarded frame.
-    for (const VlanTags& tags : settings_.vlans) {
+    for (const port::VlanTags& tags : settings_.vlans) {
       socket_.send(build_control_frame({interface_.mac, interface_.mac, tags, kEtherTypeFenceProbe}, {}));
     }
     send_fence_probe(0);
@@ -213,8 +210,8 @@ void Segment::run_timers(MonotonicNs now) {
 
 void Segment::send_announcements(Epoch epoch, MonotonicNs now) {
   const auto announce_address = [&](Ipv4Address address) {
-    for (const VlanTags& tags : settings_.vlans) {
-      socket_.send(build_arp_frame({kBroadcastMac, make_epoch_mac(settings_.group_id, epoch), tags},
+    for (const port::VlanTags& tags : settings_.vlans) {
+      socket_.send(build_arp_frame({kBroadcastMac, port::make_epoch_mac(settings_.group_id, epoch), tags},
                                    {true, interface_.mac, address, {}, address}));
     }
   };
@@ -226,9 +223,10 @@ void Segment::send_announcements(Epoch epoch, MonotonicNs now) {
 }
 
 // A request from the group's address would steer traffic, so any other node sends an RFC 5227 probe.
-void Segment::send_arp_request(const NextHop& hop) const {
+void Segment::send_arp_request(const port::NextHop& hop) const {
   const bool is_claimed = claimed_epoch_ != 0;
-  const MacAddress source = is_claimed ? make_epoch_mac(settings_.group_id, claimed_epoch_) : interface_.mac;
+  const port::MacAddress source =
+      is_claimed ? port::make_epoch_mac(settings_.group_id, claimed_epoch_) : interface_.mac;
   socket_.send(
       build_arp_frame({kBroadcastMac, source, hop.tags},
                       {true, interface_.mac, is_claimed ? link_.address : Ipv4Address{}, {}, hop.address}));
@@ -237,15 +235,15 @@ void Segment::send_arp_request(const NextHop& hop) const {
 void Segment::send_fence_probe(Epoch epoch) const {
   constexpr std::array<std::uint8_t, 2> kRequest = {kFenceProbeVersion, kFenceRequest};
   socket_.send(build_control_frame(
-      {interface_.mac, make_epoch_mac(settings_.group_id, epoch), {}, kEtherTypeFenceProbe}, kRequest));
+      {interface_.mac, port::make_epoch_mac(settings_.group_id, epoch), {}, kEtherTypeFenceProbe}, kRequest));
 }
 
-std::vector<NextHop> Segment::list_gateways() const {
-  std::vector<NextHop> gateways;
-  for (const VlanTags& tags : settings_.vlans) {
+std::vector<port::NextHop> Segment::list_gateways() const {
+  std::vector<port::NextHop> gateways;
+  for (const port::VlanTags& tags : settings_.vlans) {
     if (link_.gateway) gateways.push_back({*link_.gateway, tags});
   }
   return gateways;
 }
 
-}  // namespace ftnat::port
+}  // namespace ftnat::attach

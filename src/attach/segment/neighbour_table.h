@@ -4,15 +4,9 @@
 #include <atomic>
 #include <map>
 
-#include "port/xdp/ethernet.h"
+#include "port/xdp/next_hop.h"
 
-namespace ftnat::port {
-
-struct NextHop {
-  Ipv4Address address;
-  VlanTags tags{};
-  auto operator<=>(const NextHop&) const = default;
-};
+namespace ftnat::attach {
 
 // The caller serializes all calls but get_version(). A neighbour that stops answering keeps its last MAC
 // address for as long as it is in use.
@@ -26,17 +20,17 @@ class NeighbourTable {
   static constexpr MonotonicNs kIdleTimeoutNs = 300'000'000'000;
 
   struct Lookup {
-    std::optional<MacAddress> mac;
+    std::optional<port::MacAddress> mac;
     bool needs_request = false;
   };
 
   // Marks the entry as used, and creates it if there is room.
-  Lookup look_up(const NextHop& hop, MonotonicNs now);
+  Lookup look_up(const port::NextHop& hop, MonotonicNs now);
   // Records the sender of an ARP packet. Without `may_create`, only updates an entry that exists (RFC 826).
-  void learn(const NextHop& hop, const MacAddress& mac, bool may_create, MonotonicNs now);
-  [[nodiscard]] bool has_answered_since(const NextHop& hop, MonotonicNs time) const;
+  void learn(const port::NextHop& hop, const port::MacAddress& mac, bool may_create, MonotonicNs now);
+  [[nodiscard]] bool has_answered_since(const port::NextHop& hop, MonotonicNs time) const;
   // Expires entries, and returns those to request again. Call it every kRetryIntervalNs.
-  std::vector<NextHop> run_timers(MonotonicNs now);
+  std::vector<port::NextHop> run_timers(MonotonicNs now);
 
   // A result of look_up() may be cached while this is unchanged. It is never 0, and it changes at least every
   // kRefreshIntervalNs, so that cached entries are marked as used. Relaxed: look_up() takes the caller's
@@ -45,16 +39,16 @@ class NeighbourTable {
 
  private:
   struct Entry {
-    MacAddress mac;
+    port::MacAddress mac;
     MonotonicNs answer_time;
     MonotonicNs use_time;
     MonotonicNs request_time;
   };
 
-  std::map<NextHop, Entry> entries_;
-  std::map<NextHop, MonotonicNs> unresolved_;  // The time of the first request.
+  std::map<port::NextHop, Entry> entries_;
+  std::map<port::NextHop, MonotonicNs> unresolved_;  // The time of the first request.
   MonotonicNs next_invalidation_time_ = 0;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> version_{1};
 };
 
-}  // namespace ftnat::port
+}  // namespace ftnat::attach
