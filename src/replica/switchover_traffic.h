@@ -9,6 +9,7 @@
 #pragma once
 
 #include "attach/port_controller.h"
+#include "datapath/worker_pool.h"
 #include "replica/log_writer.h"
 
 namespace ftnat::replica {
