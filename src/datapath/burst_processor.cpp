@@ -68,7 +68,7 @@ void BurstProcessor::defer_item(std::uint32_t index, Frame frame) {
   }
   deferred_flows_.set(item.hash % deferred_flows_.size());
   deferred_indexes_.push_back(index);
-  prefetcher_.add_input(nat::RecordType::kPacket, key, subscriber);
+  prefetcher_.add_input(key, subscriber);
 }
 
 void BurstProcessor::translate_deferred_items(std::span<const Frame> frames, GroupTimeMs now,

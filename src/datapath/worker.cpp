@@ -14,9 +14,9 @@ constexpr MonotonicNs kDrainQuietNs = 3'000'000;
 constexpr GroupTimeMs kMaxHoldWaitMs = 20;
 constexpr double kBacklogBurstSize = 48;
 constexpr double kBurstSizeWindow = 64;  // Bursts.
-// A burst of hairpins that each take two blocks, with their counts.
+// A burst of hairpins that each open two connections, with their counts.
 constexpr std::size_t kMaxBurstLogBytes =
-    kMaxBurstSize * 2 * (sizeof(nat::StateRecord) + 2 * nat::kTrafficEntryBytes) + log::kMaxRecordBytes;
+    kMaxBurstSize * 2 * (nat::kTypicalStateRecordBytes + 2 * nat::kTrafficEntryBytes) + log::kMaxRecordBytes;
 static_assert(kMaxBurstLogBytes < config::kMinStreamBytes);
 
 }  // namespace

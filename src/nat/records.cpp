@@ -5,6 +5,45 @@
 namespace ftnat::nat {
 namespace {
 
+// The last word of a state record.
+struct InputTrailer {
+  GroupTimeMs time_ms : 54;
+  std::uint64_t is_address_crowded : 1;
+  std::uint64_t waits_for_disk : 1;
+  std::uint64_t row_record_bytes : 8;  // Without padding.
+};
+static_assert(sizeof(InputTrailer) == log::kLogWordBytes && kMaxRowRecordBytes <= UINT8_MAX);
+
+InputTrailer get_trailer(Bytes record) {
+  return load_unaligned<InputTrailer>(record.last(sizeof(InputTrailer)).data());
+}
+
+bool has_tcp_segment(const StateRecord& record) {
+  return (record.type == RecordType::kPacket) & (record.input.key.protocol == packet::Protocol::kTcp);
+}
+
+// Appends zeros to the size_bytes at `data`, which has room for another word. Returns the number of words.
+std::size_t pad_to_word(std::uint8_t* data, std::size_t size_bytes) {
+  std::memset(data + size_bytes, 0, log::kLogWordBytes);
+  return (size_bytes + log::kLogWordBytes - 1) / log::kLogWordBytes;
+}
+
+// Copies the row record of a state record to `output`, and returns its size. readable_bytes counts the
+// record and whatever follows it in its batch.
+std::size_t copy_row_record(Bytes record, std::size_t readable_bytes, std::uint8_t* output) {
+  const std::size_t size_bytes =
+      std::clamp<std::size_t>(get_trailer(record).row_record_bytes, log::kLogWordBytes, record.size());
+  if (size_bytes <= kTypicalStateRecordBytes && readable_bytes >= kTypicalStateRecordBytes) {
+    std::memcpy(output, record.data(),
+                kTypicalStateRecordBytes);  // A fixed size needs no call and no branch.
+  } else {
+    std::memcpy(output, record.data(), size_bytes);
+  }
+  const std::size_t word_count = pad_to_word(output, size_bytes);
+  output[offsetof(log::RecordHeader, word_count)] = word_count;
+  return word_count * log::kLogWordBytes;
+}
+
 void extract_static_mapping_events(log::BatchView batch, std::vector<NatEvent>& events) {
   const auto policy = decode_policy_differences(batch.get_body());
   if (!policy) return;
@@ -20,31 +59,54 @@ void extract_static_mapping_events(log::BatchView batch, std::vector<NatEvent>& 
 
 }  // namespace
 
-bool StateRecord::decode(Bytes bytes) {
-  if (bytes.size() == sizeof *this) {
-    *this = load_unaligned<StateRecord>(bytes.data());
-  } else if (bytes.size() == offsetof(StateRecord, pool)) {
-    std::memcpy(static_cast<void*>(this), bytes.data(), offsetof(StateRecord, pool));
-    pool = {};
-  } else {
-    return false;
-  }
-  return true;
+Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, std::uint32_t port_block_size,
+                          StateRecordBuffer& buffer) {
+  const std::size_t row_record_bytes =
+      encode_row_record(changes, record.input.key.side, record.has_pool_access ? &record.pool : nullptr,
+                        port_block_size, buffer.data());
+  std::memcpy(&buffer[row_record_bytes], &record.input.tcp, sizeof record.input.tcp);
+  const std::size_t word_count = pad_to_word(
+      buffer.data(), row_record_bytes + std::size_t{has_tcp_segment(record)} * sizeof record.input.tcp);
+  const InputTrailer trailer{record.time_ms, record.is_address_crowded, record.waits_for_disk,
+                             row_record_bytes};
+  std::memcpy(&buffer[word_count * log::kLogWordBytes], &trailer, sizeof trailer);
+  const log::RecordHeader header{static_cast<std::uint8_t>(record.type),
+                                 static_cast<std::uint8_t>(word_count + 1)};
+  std::memcpy(buffer.data(), &header, sizeof header);
+  return Bytes(buffer).first(header.word_count * log::kLogWordBytes);
 }
 
-bool StateRecord::read_waits_for_disk(Bytes bytes) {
-  // The flag is the top bit of the last word before the pool access.
-  return bytes.size() >= offsetof(StateRecord, pool) && bytes[offsetof(StateRecord, pool) - 1] >> 7 != 0;
+std::optional<StateRecord> decode_state_record(RowRecordView view, const AddressNumbering& numbering) {
+  const RowRecordHeader header = view.get_header();
+  const Bytes bytes = view.get_bytes();
+  const InputTrailer trailer = get_trailer(bytes);
+  StateRecord record{.type = static_cast<RecordType>(header.type),
+                     .is_address_crowded = trailer.is_address_crowded != 0,
+                     .waits_for_disk = trailer.waits_for_disk != 0,
+                     .has_pool_access = header.parts.has_pool_access != 0,
+                     .subscriber = header.subscriber,
+                     .time_ms = trailer.time_ms};
+  if (record.has_pool_access) record.pool = view.get_pool_access();
+  if (!has_flow(record.type)) return record;
+  if (header.parts.connection_change == ConnectionChange::kNone) return std::nullopt;
+  record.input.key = view.get_key(numbering);
+  if (!packet::is_translated_protocol(record.input.key.protocol)) return std::nullopt;
+  if (has_tcp_segment(record)) {
+    if (trailer.row_record_bytes + sizeof record.input.tcp > bytes.size()) return std::nullopt;
+    record.input.tcp = load_unaligned<packet::TcpSegment>(&bytes[trailer.row_record_bytes]);
+  }
+  return record;
 }
 
 void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
-  std::vector<StateRecord> pool_records;
+  std::vector<RowRecordView> pool_records;
   batch.visit_segments([&](Bytes segment) {
     log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
-      if (is_state_record(type) && bytes.size() == sizeof(StateRecord)) {
-        pool_records.push_back(load_unaligned<StateRecord>(bytes.data()));
+      if (is_state_record(type)) {
+        if (!load_unaligned<RowRecordParts>(&bytes[offsetof(RowRecordHeader, parts)]).has_pool_access) return;
+        if (const auto view = RowRecordView::parse(bytes)) pool_records.push_back(*view);
       } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
         const auto notice = load_unaligned<NoticeRecord>(bytes.data());
         events.push_back({.wall_time_ms = header.wall_time_ms,
@@ -54,45 +116,54 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
     });
   });
   // Streams are not ordered inside a batch, and a spare block can change hands several times in one.
-  std::ranges::sort(pool_records, [](const StateRecord& left, const StateRecord& right) {
-    if (left.pool.external_address != right.pool.external_address)
-      return left.pool.external_address < right.pool.external_address;
-    return static_cast<std::int32_t>(left.pool.address_sequence - right.pool.address_sequence) < 0;
-  });
-  for (const StateRecord& record : pool_records) {
-    const auto kind = record.type == RecordType::kBlockRelease ? NatEventKind::kPortsReleased
-                                                               : NatEventKind::kPortsAllocated;
-    events.push_back({header.wall_time_ms, record.pool.inside_address, record.pool.external_address,
-                      record.pool.first_port, record.pool.last_port, kind});
+  const auto is_earlier = [](const PoolAccess& left, const PoolAccess& right) {
+    if (left.external_address != right.external_address)
+      return left.external_address < right.external_address;
+    return static_cast<std::int32_t>(left.address_sequence - right.address_sequence) < 0;
+  };
+  std::ranges::sort(pool_records, is_earlier, &RowRecordView::get_pool_access);
+  for (const RowRecordView view : pool_records) {
+    const PoolAccess pool = view.get_pool_access();
+    const bool is_release = view.get_header().type == static_cast<std::uint8_t>(RecordType::kBlockRelease);
+    events.push_back({header.wall_time_ms, pool.inside_address, pool.external_address, pool.first_port,
+                      pool.last_port,
+                      is_release ? NatEventKind::kPortsReleased : NatEventKind::kPortsAllocated});
   }
 }
 
+// The streams become one segment. Records collect in a small buffer, so that `output` grows in large steps.
 bool append_state_records(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts) {
-  const auto append = [&output](Bytes bytes) { output.insert(output.end(), bytes.begin(), bytes.end()); };
+  const Bytes bytes = batch.get_bytes();
   if (batch.get_header().kind == log::BatchKind::kBarrier) {
-    append(batch.get_bytes());
+    output.insert(output.end(), bytes.begin(), bytes.end());
     return false;
   }
-  bool is_awaited = false;
   const std::size_t batch_offset = output.size();
-  output.resize(batch_offset + sizeof(log::BatchHeader));
+  const std::size_t records_offset = batch_offset + sizeof(log::BatchHeader) + sizeof(log::SegmentHeader);
+  output.resize(records_offset);
+  std::array<std::uint8_t, 4 * log::kMaxRecordBytes> buffer;
+  std::size_t buffered_bytes = 0;
+  const auto flush_buffer = [&] {
+    output.insert(output.end(), buffer.begin(), buffer.begin() + std::exchange(buffered_bytes, 0));
+  };
+  bool is_awaited = false;
   batch.visit_segments([&](Bytes segment) {
-    const std::size_t segment_offset = output.size();
-    auto header = load_unaligned<log::SegmentHeader>(segment.data() - sizeof(log::SegmentHeader));
-    append(get_object_bytes(header));
-    const std::uint8_t* run_start = segment.data();  // Adjacent records are copied together.
     log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
       if (is_state_record(type)) {
-        is_awaited |= StateRecord::read_waits_for_disk(record);
-      } else if (!keeps_counts && type != static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
-        append({std::exchange(run_start, record.data() + record.size()), record.data()});
+        is_awaited |= get_trailer(record).waits_for_disk != 0;
+        buffered_bytes +=
+            copy_row_record(record, bytes.data() + bytes.size() - record.data(), &buffer[buffered_bytes]);
+      } else if (keeps_counts || type == static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
+        std::ranges::copy(record, &buffer[buffered_bytes]);
+        buffered_bytes += record.size();
       }
+      if (buffered_bytes > buffer.size() / 2) flush_buffer();
     });
-    append({run_start, segment.data() + segment.size()});
-    header.size_bytes = output.size() - segment_offset - sizeof header;
-    std::memcpy(&output[segment_offset], &header, sizeof header);
-    if (header.size_bytes == 0) output.resize(segment_offset);
   });
+  flush_buffer();
+  const log::SegmentHeader header{.size_bytes = static_cast<std::uint32_t>(output.size() - records_offset)};
+  std::memcpy(&output[records_offset - sizeof header], &header, sizeof header);
+  if (header.size_bytes == 0) output.resize(records_offset - sizeof header);
   log::finish_batch(batch.get_header(), MutableBytes(output).subspan(batch_offset));
   return is_awaited;
 }

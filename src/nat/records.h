@@ -1,4 +1,11 @@
-// The log records of the NAT: inputs with their order, never table rows and never payloads.
+// The log records of the NAT. None has a payload.
+//
+// A state record is an input, its order and its result. The result is a row record (row_record.h), which
+// already has the order and the input's key, so only the rest of the input follows it:
+//
+//   row record | TcpSegment, for a TCP packet | zeros to a whole word | the time and two flags
+//
+// Replay runs the input and compares the result. The log on disk keeps only the row record.
 #pragma once
 
 #include <vector>
@@ -6,6 +13,7 @@
 #include "log/batch.h"
 #include "nat/events.h"
 #include "nat/policy/settings.h"
+#include "nat/state/row_record.h"
 
 namespace ftnat::nat {
 
@@ -32,40 +40,30 @@ constexpr bool has_flow(RecordType type) {
   return type != RecordType::kBlockRelease && type != RecordType::kReservation;
 }
 
-// The second lock of a record that takes or returns a port block.
-struct PoolAccess {
-  Ipv4Address external_address;
-  std::uint32_t address_sequence = 0;  // The address's sequence number before the record.
-  // For the audit trail, which reads the log without executing it.
-  Ipv4Address inside_address;
-  std::uint16_t first_port = 0;
-  std::uint16_t last_port = 0;
-};
-
+// The input of a state record.
 struct StateRecord {
   RecordType type = RecordType::kPacket;
-  std::uint8_t word_count = 0;
-  std::uint16_t decision_hash = 0;  // Of the change that the primary made. Replay compares it.
-  std::uint32_t subscriber = 0;
-  std::uint32_t subscriber_sequence = 0;  // The subscriber's sequence number before the record.
-  packet::FlowInput input;
-  GroupTimeMs time_ms : 62 = 0;
   // An input of a reservation: the subscriber has several blocks, and over half of its address was in use.
-  std::uint64_t is_address_crowded : 1 = 0;
+  bool is_address_crowded = false;
   // An input: the disks did not yet have the record that set the new connection's port aside.
-  std::uint64_t waits_for_disk : 1 = 0;
-  PoolAccess pool;  // Stored only if word_count covers it.
-
-  static constexpr std::uint8_t kShortWordCount = 6;
-  static constexpr std::uint8_t kLongWordCount = 8;
-  [[nodiscard]] bool has_pool_access() const { return word_count == kLongWordCount; }
-  // False if `bytes`, a record of one of the five types, has the wrong size.
-  bool decode(Bytes bytes);
-  // That field of such a record, without decoding the rest.
-  static bool read_waits_for_disk(Bytes bytes);
+  bool waits_for_disk = false;
+  bool has_pool_access = false;
+  std::uint32_t subscriber = 0;
+  packet::FlowInput input;
+  GroupTimeMs time_ms = 0;
+  PoolAccess pool;
 };
-static_assert(sizeof(StateRecord) == StateRecord::kLongWordCount * log::kLogWordBytes);
-static_assert(offsetof(StateRecord, pool) == StateRecord::kShortWordCount * log::kLogWordBytes);
+
+constexpr std::size_t kMaxStateRecordBytes = kMaxRowRecordBytes + 3 * log::kLogWordBytes;
+// The size of a record that opens a TCP connection from a reserved port. Few records are larger.
+constexpr std::size_t kTypicalStateRecordBytes = 64;
+using StateRecordBuffer = std::array<std::uint8_t, kMaxStateRecordBytes>;
+
+// Returns the front of `buffer`, with the record of an input and of the changes that it causes.
+Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, std::uint32_t port_block_size,
+                          StateRecordBuffer& buffer);
+// Empty if `view`, whose subscriber is in range, has no valid input.
+std::optional<StateRecord> decode_state_record(RowRecordView view, const AddressNumbering& numbering);
 
 // Followed by entry_count entries: a 32-bit counter index and a 16-bit IP length. Additions commute and no
 // verdict reads the counters, so these records need no order.
@@ -93,12 +91,12 @@ struct NoticeRecord {
 };
 static_assert(sizeof(NoticeRecord) == log::kLogWordBytes);
 
-// Appends the audit events of `batch` to `events`.
+// Appends the audit events of `batch` to `events`. A batch on disk has them all, except the notices.
 void extract_events(log::BatchView batch, std::vector<NatEvent>& events);
 
-// Appends to `output` a batch at the same position with only the records that change state. Returns whether
-// a packet waits for one of them to reach the disks.
-// With keeps_counts it omits no record.
+// Appends `batch` to `output` as the disk stores it: state records without their inputs, and unless
+// keeps_counts, no traffic counts or notices. Returns whether a packet waits for the batch to reach the
+// disks.
 bool append_state_records(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts = false);
 
 }  // namespace ftnat::nat

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "recovery/counter_folder.h"
+#include "recovery/row_loader.h"
 #include "recovery/snapshot_loader.h"
 #include "recovery/state_copy.h"
 
@@ -141,7 +142,7 @@ std::uint64_t DiskStore::choose_log_id() const {
 
 bool DiskStore::replay_log(nat::NatState& state, std::uint64_t log_id, const ReplayOptions& options,
                            const BatchVisitor& visit_batch, StatePosition& end) {
-  Replayer replayer(state);
+  LogApplier applier(state, load_row_record);
   bool is_consistent = true;
   const auto replay_file = [&](Bytes bytes) {
     LogPosition predecessor = end.position;
@@ -155,7 +156,7 @@ bool DiskStore::replay_log(nat::NatState& state, std::uint64_t log_id, const Rep
       batches.push_back(*batch);
       end = {header.position, header.group_time_ms};
     }
-    is_consistent = replayer.replay(batches, options);
+    is_consistent = applier.apply_batches(batches, options);
     if (!is_consistent) return;
     fold_counters(state.counters, batches);
     if (!visit_batch) return;

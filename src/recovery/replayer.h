@@ -1,70 +1,24 @@
 // Replay: runs logged inputs through the same Transaction as live traffic, in the recorded order, on any
 // number of threads. It has no access to a traffic port, so it emits nothing.
-//
-// Subscribers are divided among the threads. A record runs when its subscriber, and its address if it has a
-// pool access, have reached the recorded sequence numbers; so threads wait for each other only at the port
-// pool.
 #pragma once
 
-#include <future>
-
-#include "nat/translate/prefetch.h"
+#include "recovery/log_applier.h"
 
 namespace ftnat::recovery {
 
-struct ReplayOptions {
-  std::size_t thread_count = 1;  // At most; a short log uses fewer. They take the writer indexes from 0.
-  std::vector<int> cpus;         // For the threads other than the caller's. Empty: not pinned.
-};
-
 class Replayer {
  public:
-  explicit Replayer(nat::NatState& state) : state_(state), lanes_(state.get_writer_count()) {}
+  explicit Replayer(nat::NatState& state);
 
-  // `batches` are consecutive and follow the state. Returns false if replay diverged from a logged decision
-  // or a record is invalid; the state is then unusable. Traffic counters are left to fold_counters().
+  // `batches` are consecutive and follow the state. Returns false if a record is invalid, or if its input
+  // gives another result than the logged one, which is then not applied; the state is unusable after that.
+  // Traffic counters are left to fold_counters().
   bool replay(std::span<const log::BatchView> batches, const ReplayOptions& options = {});
   // The state records executed since construction.
-  [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
+  [[nodiscard]] std::uint64_t get_record_count() const { return applier_.get_record_count(); }
 
  private:
-  struct RecordReference {
-    const std::uint8_t* data;
-    BatchIndex batch;
-  };
-  // One thread's share of a round. It first divides a range of the batches among all lanes, then runs its
-  // own records of all ranges.
-  struct alignas(kCacheLineBytes) Lane {
-    struct alignas(kCacheLineBytes) Output : std::vector<RecordReference> {};
-    std::size_t index = 0;
-    std::vector<Output> outputs;      // By the lane that runs them.
-    std::vector<Bytes> rule_records;  // Of its range of the batches.
-    std::vector<nat::StateRecord> waiting;
-    BatchIndex batch = 0;  // Of the waiting records.
-  };
-  enum class Readiness : std::uint8_t { kReady, kWaitsForSubscriber, kWaitsForAddress };
-
-  bool replay_barrier(log::BatchView batch);
-  // Starts to compile the staged rules, once they are complete, on another thread. So replay, and the disk
-  // log behind it, goes on until their barrier, and a takeover before that does not wait for them.
-  void compile_staged_rules();
-  bool replay_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
-                    const ReplayOptions& options);
-  void divide_records(Lane& lane, std::span<const log::BatchView> batches) const;
-  bool execute_lane(Lane& lane);
-  bool execute_group(Lane& lane, std::span<const RecordReference> group,
-                     nat::TransactionPrefetcher& prefetcher);
-  bool execute_waiting_records(Lane& lane);
-  [[nodiscard]] Readiness get_readiness(const nat::StateRecord& record) const;
-  bool execute_record(const Lane& lane, const nat::StateRecord& logged);
-
-  nat::NatState& state_;
-  std::vector<Lane> lanes_;
-  nat::StagedRules compiled_rules_;
-  std::future<std::unique_ptr<nat::Policy>> staged_policy_;  // Of compiled_rules_. Null if they are invalid.
-  std::atomic<bool> has_diverged_{false};
-  std::size_t round_thread_count_ = 1;
-  std::uint64_t record_count_ = 0;
+  LogApplier applier_;
 };
 
 }  // namespace ftnat::recovery

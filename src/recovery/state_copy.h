@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/errors.h"
-#include "recovery/replayer.h"
+#include "recovery/log_applier.h"
 
 namespace ftnat::recovery {
 

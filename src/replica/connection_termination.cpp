@@ -11,7 +11,7 @@ constexpr std::size_t kKeysPerStep = 256;
 std::optional<MonotonicNs> ConnectionTermination::step(MonotonicNs now_ns) {
   const std::size_t end_index = std::min(keys_.size(), next_index_ + kKeysPerStep);
   const bool is_open = writer_.run_operator_inputs(epoch_, [&](nat::Executor& executor, GroupTimeMs now) {
-    for (; next_index_ < end_index && executor.get_stream().has_space(sizeof(nat::StateRecord));
+    for (; next_index_ < end_index && executor.get_stream().has_space(nat::kMaxStateRecordBytes);
          ++next_index_) {
       const packet::FlowKey& key = keys_[next_index_];
       const auto subscriber = executor.get_state().numbering.find_index(key.local_address);

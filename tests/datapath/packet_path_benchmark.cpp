@@ -186,6 +186,38 @@ BENCHMARK(replay_record)
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
 
+// What every node does for each committed record, on batches that have the records of one burst.
+void dispatch_record(benchmark::State& benchmark_state) {
+  const auto batches = get_fixture().get_batches(0, get_fixture().last_opening_batch);
+  std::vector<std::uint8_t> output;
+  std::vector<nat::NatEvent> events;
+  double disk_bytes = 0;
+  while (benchmark_state.KeepRunning()) {
+    for (const log::BatchView batch : batches) {
+      nat::extract_events(batch, events);
+      nat::append_state_records(batch, output);
+      disk_bytes += output.size();
+      events.clear();
+      output.clear();
+    }
+  }
+  double log_bytes = 0;
+  std::int64_t record_count = 0;
+  for (const log::BatchView batch : batches) {
+    batch.visit_segments([&](Bytes segment) {
+      log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
+        if (!nat::is_state_record(type)) return;
+        ++record_count;
+        log_bytes += record.size();
+      });
+    });
+  }
+  benchmark_state.SetItemsProcessed(record_count);
+  benchmark_state.counters["log_bytes"] = log_bytes / record_count;
+  benchmark_state.counters["disk_bytes"] = disk_bytes / record_count;
+}
+BENCHMARK(dispatch_record)->Iterations(1)->Unit(benchmark::kMillisecond);
+
 // Arguments: whether the port is congested, and the percentage of the packets that are of one flow. It
 // discards the log, so it runs last.
 void shed_load(benchmark::State& benchmark_state) {

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "nat/state/row_changes.h"
 #include "packet/wire.h"
 #include "tests/base/manual_clock.h"
 #include "tests/base/test_support.h"
@@ -119,11 +120,12 @@ TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
   DiskLogWriter writer(store_, clock_, {kIntervalNs, [] {}, [](const auto&) {}});
   BatchIndex last_batch = history_.nat.get_log().get_last_batch();
   const auto queue_record = [&](bool waits_for_disk) {
-    const nat::StateRecord record{.word_count = nat::StateRecord::kLongWordCount,
-                                  .waits_for_disk = waits_for_disk};
-    std::vector<std::uint8_t> body(sizeof(log::SegmentHeader) + sizeof record);
-    packet::store_unaligned(body.data(), log::SegmentHeader{.size_bytes = sizeof record});
-    packet::store_unaligned(&body[sizeof(log::SegmentHeader)], record);
+    nat::StateRecordBuffer buffer;
+    const Bytes record = nat::encode_state_record({.waits_for_disk = waits_for_disk}, {}, 1, buffer);
+    std::vector<std::uint8_t> body(sizeof(log::SegmentHeader) + record.size());
+    packet::store_unaligned(body.data(),
+                            log::SegmentHeader{.size_bytes = static_cast<std::uint32_t>(record.size())});
+    std::ranges::copy(record, &body[sizeof(log::SegmentHeader)]);
     const auto batch = log::build_batch({.position = {1, ++last_batch}}, body);
     writer.queue_batches(std::array{log::BatchView(batch.data())}, kHistory);
   };

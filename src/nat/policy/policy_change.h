@@ -2,7 +2,7 @@
 #pragma once
 
 #include "log/sequencer.h"
-#include "nat/state/state.h"
+#include "nat/policy/policy_conflicts.h"
 
 namespace ftnat::nat {
 
@@ -18,10 +18,6 @@ std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeM
 
 // Whether a draining address has no port block left, so that deriving the policy again would retire it.
 bool has_drained_address(const NatState& state, const Policy& policy);
-
-// Throws InputError if `policy` changes a static mapping that connections or port blocks conflict with. No
-// writer may be running.
-void check_policy_conflicts(const NatState& state, const Policy& policy);
 
 // Appends the barrier with `body`, the encoding of `policy`, and installs it. No writer may be running and
 // the sequencer has no records. Returns false if the log is full.

@@ -211,14 +211,6 @@ std::uint64_t PortPool::get_unbound_ports(std::uint32_t group) const {
   return ~get_bound_ports(group) & (port_count >= kWordBits ? UINT64_MAX : get_bit(port_count) - 1);
 }
 
-void PortPool::delay_release(std::uint32_t block, Tick end_tick, BatchIndex batch, std::size_t writer) {
-  BlockRow row = blocks.load(block).row;
-  if (is_spare(block)) set_spare_bit(block, false);
-  row.quarantine_end_tick = std::max(row.quarantine_end_tick, end_tick);
-  blocks.store(block, row, batch, writer);
-  quarantines.schedule(block, row.quarantine_end_tick);
-}
-
 bool PortPool::is_port_used(std::uint32_t block, std::uint16_t port) const {
   const std::uint32_t offset = port - get_first_port(block);
   return (get_bitmap(block)[offset / kWordBits].get() & get_bit(offset)) != 0;

@@ -111,8 +111,6 @@ class PortPool {
   }
   [[nodiscard]] std::uint64_t get_unbound_ports(std::uint32_t group) const;
   [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
-  // Keeps `block` with its owner, whose lock the caller holds, until end_tick at least.
-  void delay_release(std::uint32_t block, Tick end_tick, BatchIndex batch, std::size_t writer);
 
   // These five keep the derived state in step with the rows.
   void update_spare_bit(std::uint32_t block) { set_spare_bit(block, is_spare(block)); }

@@ -38,24 +38,26 @@ std::uint32_t choose_bit(std::uint64_t bits, std::uint64_t hash) {
 // Leaves out the ports that a new mapping may not take.
 void PortTransaction::load_reservations() {
   const Policy& policy = get_policy();
-  if (subscriber_.paired_address > policy.get_address_count() ||
-      (subscriber_.paired_address != 0 &&
-       policy.get_address_state(subscriber_.paired_address - 1) != AddressState::kActive)) {
-    subscriber_.paired_address = 0;  // Its address is draining.
+  if (changes_.subscriber.paired_address > policy.get_address_count() ||
+      (changes_.subscriber.paired_address != 0 &&
+       policy.get_address_state(changes_.subscriber.paired_address - 1) != AddressState::kActive)) {
+    changes_.subscriber.paired_address = 0;  // Its address is draining.
   }
   const auto [row, batch] = state_.reservations.load(record_.subscriber);
-  reservations_ = row;
-  for (ReservedPorts& set : reservations_.sets) {
+  changes_.old_reservations = changes_.reservations = row;
+  for (ReservedPorts& set : changes_.reservations.sets) {
     if (set.bits == 0) continue;
     const std::uint32_t block = pool_.get_block(set.group);
-    const bool is_usable = pool_.get_address_index(block) == subscriber_.paired_address - 1 &&
+    const bool is_usable = pool_.get_address_index(block) == changes_.subscriber.paired_address - 1 &&
                            pool_.get_owner(block) == record_.subscriber;
     set.bits &= is_usable ? get_free_ports(set.group) : 0;
   }
-  reservations_.remove_empty_sets();
-  old_set_count_ = reservations_.sets[0].bits == 0 ? 0 : reservations_.has_empty_set() ? 1 : 2;
-  if (old_set_count_ > 0) reservation_batch_ = reservations_.sets[0].get_batch(batch);
-  has_loaded_reservations_ = true;
+  changes_.reservations.remove_empty_sets();
+  changes_.first_new_set = changes_.reservations.sets[0].bits == 0 ? 0
+                           : changes_.reservations.has_empty_set() ? 1
+                                                                   : 2;
+  if (changes_.first_new_set > 0) reservation_batch_ = changes_.reservations.sets[0].get_batch(batch);
+  changes_.changes_reservations = true;
 }
 
 std::uint64_t PortTransaction::get_free_ports(std::uint32_t group) const {
@@ -73,14 +75,14 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
     const std::size_t start = reduce_hash(std::rotl(hash, 48), group_count);
     for (std::uint32_t step = 0; step < group_count && std::popcount(best.bits) < expected_count; ++step) {
       const std::uint32_t group = pool_.get_first_group(block) + (start + step) % group_count;
-      const std::uint64_t bits = get_free_ports(group) & ~reservations_.get_ports(group);
+      const std::uint64_t bits = get_free_ports(group) & ~changes_.reservations.get_ports(group);
       if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
     }
   };
   for (std::uint32_t block = get_usage().first_open_block.get();
        block != kNoIndex && max_block_count > 0 && std::popcount(best.bits) < expected_count;
        block = pool_.get_next_open_block(block)) {
-    if (pool_.get_address_index(block) != subscriber_.paired_address - 1) continue;
+    if (pool_.get_address_index(block) != changes_.subscriber.paired_address - 1) continue;
     search_block(block);
     --max_block_count;
   }
@@ -94,7 +96,7 @@ std::uint32_t PortTransaction::count_needed_open_blocks() const {
   std::uint32_t port_count = 0;
   for (std::uint32_t block = get_usage().first_open_block.get(); block != kNoIndex;
        block = pool_.get_next_open_block(block)) {
-    if (pool_.get_address_index(block) == subscriber_.paired_address - 1)
+    if (pool_.get_address_index(block) == changes_.subscriber.paired_address - 1)
       port_count += pool_.blocks.get_derived(block).port_count.get();
   }
   return port_count / pool_.get_block_size() + 1 + get_usage().block_count.get() / 8;
@@ -104,8 +106,8 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   const packet::FlowKey& key = record_.input.key;
   load_reservations();
   const std::uint64_t hash =
-      compute_port_hash(get_policy(), {key.local_address, key.local_port}, subscriber_.sequence);
-  ReservedPorts& set = reservations_.sets[0];
+      compute_port_hash(get_policy(), {key.local_address, key.local_port}, changes_.subscriber.sequence);
+  ReservedPorts& set = changes_.reservations.sets[0];
   GroupPorts ports = set.bits != 0 ? GroupPorts{set.group, set.bits} : find_free_ports(hash, 1);
   if (ports.bits == 0) {
     if (const packet::DropReason reason = plan_block(hash, is_replay); reason != packet::DropReason::kNone)
@@ -114,8 +116,9 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   }
   const std::uint32_t bit = choose_bit(ports.bits, hash);
   set.bits &= ~(std::uint64_t{1} << bit);
-  reservations_.remove_empty_sets();
-  external_ = {get_policy().get_address(subscriber_.paired_address - 1), pool_.get_port(ports.group, bit)};
+  changes_.reservations.remove_empty_sets();
+  external_ = {get_policy().get_address(changes_.subscriber.paired_address - 1),
+               pool_.get_port(ports.group, bit)};
   bound_block_ = pool_.get_block(ports.group);
   return packet::DropReason::kNone;
 }
@@ -125,22 +128,23 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
 // those drain. A recovery quarantine suspends that, since it leaves fewer ports in each block.
 bool PortTransaction::plan_reservation(bool is_replay) {
   load_reservations();
-  reservations_.adapt_set_size(record_.time_ms);
+  changes_.reservations.adapt_set_size(record_.time_ms);
   const std::int64_t quota = get_policy().get_settings().max_ports_per_subscriber;
   std::uint64_t hash = compute_port_hash(get_policy(), {state_.numbering.get_address(record_.subscriber), 0},
-                                         subscriber_.sequence);
+                                         changes_.subscriber.sequence);
   bool may_take_block = std::int64_t{get_usage().block_count.get()} * pool_.get_block_size() < quota;
   if (!is_replay) {
-    record_.is_address_crowded = get_usage().block_count.get() > 1 && subscriber_.paired_address != 0 &&
+    record_.is_address_crowded = get_usage().block_count.get() > 1 &&
+                                 changes_.subscriber.paired_address != 0 &&
                                  !get_policy().get_recovery().is_active(record_.time_ms) &&
-                                 pool_.is_above_half(subscriber_.paired_address - 1);
+                                 pool_.is_above_half(changes_.subscriber.paired_address - 1);
   }
   const std::uint32_t max_block_count = record_.is_address_crowded ? count_needed_open_blocks() : UINT32_MAX;
   bool has_reserved = false;
-  for (ReservedPorts& set : std::span(reservations_.sets).subspan(old_set_count_)) {
+  for (ReservedPorts& set : std::span(changes_.reservations.sets).subspan(changes_.first_new_set)) {
     const auto count = static_cast<int>(
-        std::min<std::int64_t>({reservations_.set_size, pool_.get_block_size(),
-                                quota - get_usage().port_count.get() - reservations_.count_ports()}));
+        std::min<std::int64_t>({changes_.reservations.set_size, pool_.get_block_size(),
+                                quota - get_usage().port_count.get() - changes_.reservations.count_ports()}));
     if (count <= 0) break;
     const int expected_count = (count + 1) / 2;
     GroupPorts ports = find_free_ports(hash, expected_count, max_block_count);
@@ -157,7 +161,7 @@ bool PortTransaction::plan_reservation(bool is_replay) {
 }
 
 std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay) const {
-  if (subscriber_.paired_address != 0) return subscriber_.paired_address - 1;
+  if (changes_.subscriber.paired_address != 0) return changes_.subscriber.paired_address - 1;
   if (is_replay) return get_policy().find_address_index(record_.pool.external_address).value_or(kNoIndex);
   const auto static_index =
       get_policy().find_static_address_index(state_.numbering.get_address(record_.subscriber));
@@ -167,8 +171,8 @@ std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay
 
 packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_replay) {
   // RFC 7857 section 4: a full paired address does not spill.
-  if (subscriber_.paired_address != 0) {
-    return try_take_block(subscriber_.paired_address - 1, hash, false)
+  if (changes_.subscriber.paired_address != 0) {
+    return try_take_block(changes_.subscriber.paired_address - 1, hash, false)
                ? packet::DropReason::kNone
                : packet::DropReason::kAddressExhausted;
   }
@@ -184,8 +188,7 @@ packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_repla
 bool PortTransaction::plan_spare_block(std::uint64_t hash, bool is_replay) {
   const std::uint32_t address_index = choose_address(hash, is_replay);
   // The unlocked test for room is an input, which the record's size logs.
-  return address_index != kNoIndex &&
-         (is_replay ? record_.has_pool_access() : pool_.has_room(address_index)) &&
+  return address_index != kNoIndex && (is_replay ? record_.has_pool_access : pool_.has_room(address_index)) &&
          try_take_block(address_index, hash, true);
 }
 
@@ -196,7 +199,7 @@ bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t 
     address_guard_.unlock();
     return false;
   }
-  subscriber_.paired_address = address_index + 1;
+  changes_.subscriber.paired_address = address_index + 1;
   return true;
 }
 
@@ -217,64 +220,61 @@ bool PortTransaction::plan_release() {
     return false;
   }
   load_reservations();
-  for (ReservedPorts& set : reservations_.sets) {
+  for (ReservedPorts& set : changes_.reservations.sets) {
     if (pool_.get_block(set.group) == block) set.bits = 0;
   }
-  reservations_.remove_empty_sets();
+  changes_.reservations.remove_empty_sets();
   block_ = block;
   lock_address(pool_.get_address_index(block));
-  if (get_usage().block_count.get() == 1) subscriber_.paired_address = 0;
+  if (get_usage().block_count.get() == 1) changes_.subscriber.paired_address = 0;
   return true;
 }
 
-std::uint64_t PortTransaction::complete_record() {
-  record_.word_count = block_ == kNoIndex ? StateRecord::kShortWordCount : StateRecord::kLongWordCount;
-  if (block_ != kNoIndex) {
-    const std::uint16_t first_port = pool_.get_first_port(block_);
-    record_.pool = {get_policy().get_address(pool_.get_address_index(block_)),
-                    static_cast<std::uint32_t>(address_.sequence++),
-                    state_.numbering.get_address(record_.subscriber), first_port,
-                    static_cast<std::uint16_t>(first_port + pool_.get_block_size() - 1)};
+// A block whose last port is freed stays with its subscriber for the quarantine (RFC 6888 REQ-8).
+void PortTransaction::plan_unbinding() {
+  const Connection& connection = changes_.old_connection;
+  const std::uint32_t block = pool_.find_block(get_policy(), connection.get_local_endpoint(Side::kOutside));
+  if (pool_.get_quarantined_group_count() != 0)
+    plan_quarantined_ports(state_, block, record_.time_ms, changes_);
+  if (pool_.blocks.get_derived(block).port_count.get() != 1 ||
+      state_.mappings.count_references(get_mapping_key(connection)) != 1) {
+    return;
   }
-  if (!has_loaded_reservations_) return 0;
-  const ReservationRow row = reservations_.copy_without_batches();
-  return XXH3_64bits_withSeed(&row, sizeof row, block_);
+  const GroupTimeMs quarantine_ms = get_policy().get_settings().timeouts.port_block_quarantine_ms;
+  Tick& end_tick = changes_.edit_block(pool_, block).row.quarantine_end_tick;
+  end_tick = std::max(end_tick, get_tick_after(record_.time_ms + quarantine_ms));
 }
 
-void PortTransaction::apply(BatchIndex batch, std::size_t writer) {
-  if (!has_loaded_reservations_) return;
-  if (pool_.get_quarantined_group_count() != 0) {
-    const auto record_block = [&](std::uint32_t block) {
-      if (block < pool_.get_block_count() && pool_.get_owner(block) == record_.subscriber)
-        record_quarantined_ports(state_, block, record_.time_ms, batch, writer);
-    };
-    for (const ReservationRow& row : {state_.reservations.load(record_.subscriber).row, reservations_}) {
-      for (const ReservedPorts& set : row.sets)
-        record_block(set.bits != 0 ? pool_.get_block(set.group) : kNoIndex);
-    }
-    record_block(bound_block_);
+// The blocks whose bound or reserved ports may change.
+void PortTransaction::plan_stale_blocks() {
+  const auto plan_if_owned = [&](std::uint32_t block) {
+    if (block < pool_.get_block_count() && pool_.get_owner(block) == record_.subscriber)
+      plan_quarantined_ports(state_, block, record_.time_ms, changes_);
+  };
+  for (const ReservationRow& row : {changes_.old_reservations, changes_.reservations}) {
+    for (const ReservedPorts& set : row.sets)
+      plan_if_owned(set.bits != 0 ? pool_.get_block(set.group) : kNoIndex);
   }
-  if (block_ != kNoIndex) apply_block_change(batch, writer);
-  for (ReservedPorts& set : std::span(reservations_.sets).subspan(old_set_count_)) {
-    if (set.bits != 0) set.batch_low_bits = static_cast<std::uint32_t>(batch);
-  }
-  if (record_.waits_for_disk) reservations_.unsynced_batch = batch;
-  state_.reservations.store(record_.subscriber, reservations_, batch, writer);
+  plan_if_owned(bound_block_);
 }
 
-void PortTransaction::apply_block_change(BatchIndex batch, std::size_t writer) {
+void PortTransaction::complete_plan() {
+  const bool has_quarantine_rows = pool_.get_quarantined_group_count() != 0;
+  if (has_quarantine_rows) plan_stale_blocks();
+  changes_.has_unsynced_port = record_.waits_for_disk;
+  record_.has_pool_access = block_ != kNoIndex;
+  if (block_ == kNoIndex) return;
+  const std::uint16_t first_port = pool_.get_first_port(block_);
+  record_.pool = {get_policy().get_address(pool_.get_address_index(block_)),
+                  static_cast<std::uint32_t>(address_.sequence),
+                  state_.numbering.get_address(record_.subscriber), first_port,
+                  static_cast<std::uint16_t>(first_port + pool_.get_block_size() - 1)};
+  BlockChange& change = changes_.edit_block(pool_, block_);
   if (record_.type == RecordType::kBlockRelease) {
-    clear_quarantined_ports(state_, block_, batch, writer);
-    pool_.unlink_block(get_usage(), block_);
-    pool_.blocks.store(block_, {}, batch, writer);
+    change = {.block = block_, .clears_quarantine = has_quarantine_rows};
   } else {
-    pool_.blocks.store(
-        block_, {.owner = record_.subscriber + 1, .generation = get_policy().get_recovery().generation},
-        batch, writer);
-    pool_.link_block(get_usage(), block_);
+    change.row = {.owner = record_.subscriber + 1, .generation = get_policy().get_recovery().generation};
   }
-  pool_.addresses.store(pool_.get_address_index(block_), address_, batch, writer);
-  address_guard_.unlock();
 }
 
 }  // namespace ftnat::nat

@@ -1,22 +1,24 @@
 // The part of a Transaction that binds and reserves ports, and takes and returns port blocks. It runs under
 // the subscriber's lock, and takes an address's lock for a block. At most one plan function is called, and it
-// only reads.
+// writes only the RowChanges.
 #pragma once
 
 #include "nat/records.h"
-#include "nat/state/state.h"
+#include "nat/state/row_changes.h"
 
 namespace ftnat::nat {
 
 class PortTransaction {
  public:
-  // `subscriber` and `dependency` are the Transaction's, which stores the row and logs after the batch. In
+  // `changes` and `dependency` are the Transaction's, which applies the first and logs after the second. In
   // replay, `record` shows whether and where a block was taken.
-  PortTransaction(NatState& state, StateRecord& record, SubscriberRow& subscriber, BatchIndex& dependency)
-      : state_(state), pool_(state.pool), record_(record), subscriber_(subscriber), dependency_(dependency) {}
+  PortTransaction(NatState& state, StateRecord& record, RowChanges& changes, BatchIndex& dependency)
+      : state_(state), pool_(state.pool), record_(record), changes_(changes), dependency_(dependency) {}
 
   // Chooses the external endpoint of a new mapping: a reserved port, or else any free one.
   packet::DropReason plan_binding(bool is_replay);
+  // For the removal of a connection with a dynamic mapping.
+  void plan_unbinding();
   // These two return whether they change the state.
   bool plan_reservation(bool is_replay);
   bool plan_release();
@@ -26,13 +28,15 @@ class PortTransaction {
   [[nodiscard]] Endpoint get_external_endpoint() const { return external_; }
   // The batch that reserved its port, or kMaxBatchIndex if none did.
   [[nodiscard]] BatchIndex get_reservation_batch() const { return reservation_batch_; }
-  [[nodiscard]] bool needs_reservation() const { return has_bound_port() && reservations_.has_empty_set(); }
+  [[nodiscard]] bool needs_reservation() const {
+    return has_bound_port() && changes_.reservations.has_empty_set();
+  }
 
-  // The block that is taken or returned, or kNoIndex.
-  [[nodiscard]] std::uint32_t get_block() const { return block_; }
-  // Fills in the record's size and pool access. Returns a hash of the plan.
-  std::uint64_t complete_record();
-  void apply(BatchIndex batch, std::size_t writer);
+  // Once a plan that changes the reservations is final: adds its block changes, and the record's pool access.
+  void complete_plan();
+  void unlock_address() {
+    if (address_guard_) address_guard_.unlock();
+  }
 
  private:
   struct GroupPorts {
@@ -54,23 +58,20 @@ class PortTransaction {
   bool plan_spare_block(std::uint64_t hash, bool is_replay);
   bool try_take_block(std::uint32_t address_index, std::uint64_t hash, bool needs_room);
   void lock_address(std::uint32_t address_index);
-  void apply_block_change(BatchIndex batch, std::size_t writer);
+  void plan_stale_blocks();
 
   NatState& state_;
   PortPool& pool_;
   StateRecord& record_;
-  SubscriberRow& subscriber_;
+  RowChanges& changes_;
   BatchIndex& dependency_;
   std::unique_lock<SpinLock> address_guard_;
   AddressRow address_{};
-  std::uint32_t block_ = kNoIndex;
+  std::uint32_t block_ = kNoIndex;  // The one that is taken or returned.
 
-  bool has_loaded_reservations_ = false;
-  std::uint8_t old_set_count_ = 0;  // The sets of reservations_ that an earlier record reserved.
   Endpoint external_;
   std::uint32_t bound_block_ = kNoIndex;
   BatchIndex reservation_batch_ = kMaxBatchIndex;
-  ReservationRow reservations_{};
 };
 
 // The hash that chooses the block and the port of a new mapping. It covers the subscriber's sequence number,

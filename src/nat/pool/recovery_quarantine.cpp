@@ -19,6 +19,11 @@ std::uint32_t choose_generation(const PortPool& pool, std::uint32_t previous) {
   return (previous + step) % kGenerationCount;
 }
 
+// Whether the recorded ports of a stale block still count.
+bool has_earlier_quarantine(const BlockRow& row, GroupTimeMs now) {
+  return row.quarantine_end_tick > get_current_tick(now);
+}
+
 }  // namespace
 
 RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now) {
@@ -38,8 +43,7 @@ std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, 
   if (row.owner == 0) return 0;
   const std::uint64_t recorded_ports = pool.quarantined_ports.load(group).row.bits;
   if (row.generation == recovery.generation) return recorded_ports;
-  const bool has_earlier_quarantine = row.quarantine_end_tick > get_current_tick(now);
-  return (has_earlier_quarantine ? recorded_ports : 0) | pool.get_bound_ports(group) |
+  return (has_earlier_quarantine(row, now) ? recorded_ports : 0) | pool.get_bound_ports(group) |
          state.reservations.load(row.owner - 1).row.get_ports(group);
 }
 
@@ -51,31 +55,18 @@ bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTime
   return false;
 }
 
-void record_quarantined_ports(NatState& state, std::uint32_t block, GroupTimeMs now, BatchIndex batch,
-                              std::size_t writer) {
+// The block's quarantine rows become what get_quarantined_ports() returns now.
+void plan_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now,
+                            RowChanges& changes) {
   const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
-  PortPool& pool = state.pool;
-  BlockRow row = pool.blocks.load(block).row;
+  const BlockRow row = state.pool.blocks.load(block).row;
   if (row.generation == recovery.generation) return;
-  row.generation = recovery.generation;
-  bool has_ports = false;
-  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
-    const std::uint64_t bits = get_quarantined_ports(state, group, now);
-    if (bits != pool.quarantined_ports.load(group).row.bits)
-      pool.quarantined_ports.store(group, {bits}, batch, writer);
-    has_ports |= bits != 0;
-  }
-  pool.blocks.store(block, row, batch, writer);
-  if (has_ports) pool.delay_release(block, recovery.end_tick, batch, writer);
-}
-
-void clear_quarantined_ports(NatState& state, std::uint32_t block, BatchIndex batch, std::size_t writer) {
-  PortPool& pool = state.pool;
-  if (pool.get_quarantined_group_count() == 0) return;
-  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
-    if (pool.quarantined_ports.load(group).row.bits != 0)
-      pool.quarantined_ports.store(group, {}, batch, writer);
-  }
+  BlockChange& change = changes.edit_block(state.pool, block);
+  change.row.generation = recovery.generation;
+  change.clears_quarantine = !recovery.is_active(now) || !has_earlier_quarantine(row, now);
+  change.quarantines_used_ports = recovery.is_active(now);
+  if (has_quarantined_ports(state, block, now))
+    change.row.quarantine_end_tick = std::max(change.row.quarantine_end_tick, recovery.end_tick);
 }
 
 }  // namespace ftnat::nat

@@ -7,7 +7,7 @@
 // changes.
 #pragma once
 
-#include "nat/state/state.h"
+#include "nat/state/row_changes.h"
 
 namespace ftnat::nat {
 
@@ -19,10 +19,8 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
 // The ports of `group` that no new mapping may take at `now`.
 std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, GroupTimeMs now);
 bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now);
-// Call it before the bound or the reserved ports of `block` change.
-void record_quarantined_ports(NatState& state, std::uint32_t block, GroupTimeMs now, BatchIndex batch,
-                              std::size_t writer);
-// Call it when `block` returns to the pool.
-void clear_quarantined_ports(NatState& state, std::uint32_t block, BatchIndex batch, std::size_t writer);
+// Adds the recording of a stale block's ports to `changes`. Call it if its bound or reserved ports may
+// change.
+void plan_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now, RowChanges& changes);
 
 }  // namespace ftnat::nat

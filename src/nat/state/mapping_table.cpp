@@ -28,6 +28,12 @@ std::optional<Endpoint> MappingTable::find(const MappingKey& key) const {
   return Endpoint{bucket.addresses[element->index], bucket.ports[element->index]};
 }
 
+std::uint32_t MappingTable::count_references(const MappingKey& key) const {
+  const auto element = find_element(key);
+  if (!element) return 0;
+  return buckets_[element->bucket].words[element->index].load(std::memory_order_relaxed) / kOneReference;
+}
+
 bool MappingTable::add_reference(const MappingKey& key, Endpoint value) {
   if (const auto element = find_element(key)) {
     auto& word = buckets_[element->bucket].words[element->index];

@@ -53,6 +53,7 @@ class MappingTable {
   explicit MappingTable(std::size_t key_count) : buckets_(key_count * 3 / (2 * kBucketSize) + 1) {}
 
   [[nodiscard]] std::optional<Endpoint> find(const MappingKey& key) const;
+  [[nodiscard]] std::uint32_t count_references(const MappingKey& key) const;
   // Returns whether this was the key's first reference, which sets its value.
   bool add_reference(const MappingKey& key, Endpoint value);
   // Returns whether this was the key's last reference. The key must be present.

@@ -4,7 +4,7 @@ namespace ftnat::nat {
 namespace {
 
 // Whether the connection's external endpoint is its inside endpoint's, and no other's (P3).
-bool has_valid_mapping(const NatState& state, const Connection& connection) {
+bool has_valid_mapping(const NatState& state, const Connection& connection, std::uint32_t taken_block) {
   const Endpoint inside = connection.get_local_endpoint(Side::kInside);
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   if (connection.has_flag(Connection::kExempt)) return external == inside;
@@ -15,15 +15,9 @@ bool has_valid_mapping(const NatState& state, const Connection& connection) {
   }
   if (const auto existing = state.mappings.find(get_mapping_key(connection))) return *existing == external;
   const std::uint32_t block = state.pool.find_block(state.get_policy(), external);
-  return block != kNoIndex && state.pool.get_owner(block) == connection.subscriber &&
+  return block != kNoIndex &&
+         (block == taken_block || state.pool.get_owner(block) == connection.subscriber) &&
          !state.pool.is_port_used(block, external.port);
-}
-
-// Whether the two rows have the same entries in the flow index, the mappings and the pool.
-bool is_same_flow(const Connection& left, const Connection& right) {
-  constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
-  return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
-         left.subscriber == right.subscriber && ((left.flags ^ right.flags) & kMappingFlags) == 0;
 }
 
 void call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t subscriber,
@@ -36,6 +30,19 @@ void call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t s
 }
 
 }  // namespace
+
+bool is_same_flow(const Connection& left, const Connection& right) {
+  constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
+  return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
+         left.subscriber == right.subscriber && ((left.flags ^ right.flags) & kMappingFlags) == 0;
+}
+
+bool can_link_connection(const NatState& state, const Connection& connection, std::uint32_t taken_block) {
+  return packet::is_translated_protocol(connection.protocol) &&
+         state.subscribers.get_derived(connection.subscriber).connection_count.get() <
+             kMaxConnectionsPerSubscriber &&
+         has_valid_mapping(state, connection, taken_block);
+}
 
 bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
   if (before.owner == 0 || before.owner == after.owner) return true;
@@ -79,14 +86,12 @@ bool link_row(NatState& state, std::uint32_t slot, const Connection& before, con
     state.update_flag_state(before, after);
     return true;
   }
-  if (slot == kNoSlot || !packet::is_translated_protocol(after.protocol) ||
+  if (slot == kNoSlot ||
       state.numbering.find_index(after.get_local_endpoint(Side::kInside).address) != after.subscriber) {
     return false;
   }
-  SubscriberUsage& usage = state.subscribers.get_derived(after.subscriber);
-  const std::lock_guard guard(usage.lock);
-  if (usage.connection_count.get() >= kMaxConnectionsPerSubscriber || !has_valid_mapping(state, after))
-    return false;
+  const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);
+  if (!can_link_connection(state, after)) return false;
   state.link_connection(slot, after);
   return true;
 }

@@ -20,6 +20,12 @@ bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const
 void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockRow& other,
                         PrefetchList& list);
 
+// Whether the two rows have the same entries in the flow index, the mappings and the pool.
+bool is_same_flow(const Connection& left, const Connection& right);
+// Whether a new connection agrees with the other rows of its subscriber, whose lock the caller holds. The
+// subscriber is about to own taken_block too.
+bool can_link_connection(const NatState& state, const Connection& connection,
+                         std::uint32_t taken_block = kNoIndex);
 bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after);
 bool link_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after);
 void add_row_prefetches(const NatState& state, const Connection& row, const Connection& other,

@@ -129,7 +129,7 @@ void NatState::link_connection(std::uint32_t slot, const Connection& connection)
   }
 }
 
-std::uint32_t NatState::unlink_connection(std::uint32_t slot, const Connection& connection) {
+void NatState::unlink_connection(std::uint32_t slot, const Connection& connection) {
   for (const Side side : {Side::kInside, Side::kOutside}) {
     flow_index.erase(flow_index.compute_hash(connection.get_key(side)), slot);
   }
@@ -138,12 +138,10 @@ std::uint32_t NatState::unlink_connection(std::uint32_t slot, const Connection& 
   usage.connection_count.subtract();
   if (connection.has_flag(Connection::kExempt) || !mappings.remove_reference(get_mapping_key(connection)) ||
       connection.has_flag(Connection::kStatic)) {
-    return kNoIndex;
+    return;
   }
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
-  const std::uint32_t block = pool.find_block(*policy_, external);
-  pool.unlink_port(usage, block, external.port);
-  return pool.blocks.get_derived(block).port_count.get() == 0 ? block : kNoIndex;
+  pool.unlink_port(usage, pool.find_block(*policy_, external), external.port);
 }
 
 void NatState::add_link_prefetches(const Connection& connection, PrefetchList& list) const {
@@ -154,6 +152,16 @@ void NatState::add_link_prefetches(const Connection& connection, PrefetchList& l
   mappings.add_prefetches(get_mapping_key(connection), list);
   const std::uint32_t block = pool.find_block(*policy_, connection.get_local_endpoint(Side::kOutside));
   if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
+}
+
+void NatState::add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const {
+  const std::uint32_t open_block = subscribers.get_derived(subscriber).first_open_block.get();
+  if (open_block != kNoIndex) list.add_write(pool.blocks.locate(open_block));
+  for (const ReservedPorts& set : reservations.load(subscriber).row.sets) {
+    const std::uint32_t block = pool.get_block(set.group);
+    if (set.bits != 0 && block != open_block && block < pool.get_block_count())
+      list.add_write(pool.blocks.locate(block));
+  }
 }
 
 void NatState::clear() {

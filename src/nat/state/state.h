@@ -40,10 +40,11 @@ class NatState {
   // Takes no lock. A miss is final only under the lock of the key's subscriber.
   [[nodiscard]] FoundConnection find_connection(const packet::FlowKey& key) const;
   // These keep the derived state in step with the connection rows, under the subscriber's lock.
-  // unlink_connection() returns the block whose last port it freed, or kNoIndex.
   void link_connection(std::uint32_t slot, const Connection& connection);
-  std::uint32_t unlink_connection(std::uint32_t slot, const Connection& connection);
+  void unlink_connection(std::uint32_t slot, const Connection& connection);
   void add_link_prefetches(const Connection& connection, PrefetchList& list) const;
+  // The blocks in which the subscriber binds and reserves ports next. Reads its two rows.
+  void add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const;
   // Updates what is derived from a connection's flags: its filter permission and the unverified count.
   void update_flag_state(const Connection& before, const Connection& after);
   // The local address of inbound_key is in the pool.

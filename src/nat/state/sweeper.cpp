@@ -155,7 +155,7 @@ void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now
       record_credit_ -= 1;
       if (!executor_.release_block(due.slot, now)) {
         const RecoveryQuarantine& recovery = state_.get_policy().get_recovery();
-        const bool is_stream_full = !executor_.get_stream().has_space(sizeof(StateRecord));
+        const bool is_stream_full = !executor_.get_stream().has_space(kMaxStateRecordBytes);
         tick = std::max(due.tick, row.quarantine_end_tick);
         // The block has reserved ports from before the recovery.
         if (!is_stream_full && tick <= get_current_tick(now) && row.generation != recovery.generation)

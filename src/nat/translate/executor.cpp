@@ -69,7 +69,7 @@ Decision Executor::locate_subscriber(const packet::FlowKey& key) const {
 }
 
 Decision Executor::process_locked(StateRecord record, bool may_create) {
-  if (!stream_.has_space(sizeof record)) return {.drop_reason = packet::DropReason::kLogFull};
+  if (!stream_.has_space(kMaxStateRecordBytes)) return {.drop_reason = packet::DropReason::kLogFull};
   Decision decision;
   bool needs_reservation = false;
   {
@@ -77,7 +77,7 @@ Decision Executor::process_locked(StateRecord record, bool may_create) {
     decision = decide(transaction, record, may_create && has_space_for_creation());
     needs_reservation = transaction.is_insertion() && transaction.get_ports().needs_reservation();
   }
-  if (record.has_pool_access()) {
+  if (record.has_pool_access) {
     const std::uint32_t address_index = *get_policy().find_address_index(record.pool.external_address);
     if (!state_.pool.has_room(address_index)) release_spare_block(address_index, record.time_ms);
   }
@@ -87,7 +87,7 @@ Decision Executor::process_locked(StateRecord record, bool may_create) {
 
 Decision Executor::decide(Transaction& transaction, const StateRecord& record, bool may_create) {
   const bool is_change = transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused);
-  const BatchIndex batch = is_change ? commit(transaction, record) : transaction.get_dependency();
+  const BatchIndex batch = is_change ? commit(transaction) : transaction.get_dependency();
   if (transaction.is_insertion()) created_count_.add();
   if (transaction.get_rule() != kNoIndex) add_traffic_entry(transaction.get_rule(), 0);
   Decision decision = get_passing_decision(transaction.get_connection(), record.input.key.side, batch);
@@ -101,9 +101,9 @@ Decision Executor::decide(Transaction& transaction, const StateRecord& record, b
 }
 
 BatchIndex Executor::execute(StateRecord record) {
-  if (!stream_.has_space(sizeof record)) return 0;
+  if (!stream_.has_space(kMaxStateRecordBytes)) return 0;
   Transaction transaction(state_, writer_, record);
-  return transaction.plan(CreationMode::kRefused) ? commit(transaction, record) : 0;
+  return transaction.plan(CreationMode::kRefused) ? commit(transaction) : 0;
 }
 
 bool Executor::reserve_ports(std::uint32_t subscriber, GroupTimeMs now) {
@@ -127,9 +127,9 @@ bool Executor::release_spare_block(std::uint32_t address_index, GroupTimeMs now)
   return block != kNoIndex && release_block(block, now);
 }
 
-BatchIndex Executor::commit(Transaction& transaction, const StateRecord& record) {
-  const BatchIndex batch = stream_.append(
-      get_object_bytes(record).first(record.word_count * log::kLogWordBytes), transaction.get_dependency());
+BatchIndex Executor::commit(Transaction& transaction) {
+  StateRecordBuffer buffer;
+  const BatchIndex batch = stream_.append(transaction.encode_record(buffer), transaction.get_dependency());
   transaction.apply(batch);
   return batch;
 }

@@ -55,7 +55,7 @@ class Executor {
   [[nodiscard]] Decision locate_subscriber(const packet::FlowKey& key) const;
   Decision process_locked(StateRecord record, bool may_create);
   Decision decide(Transaction& transaction, const StateRecord& record, bool may_create);
-  BatchIndex commit(Transaction& transaction, const StateRecord& record);
+  BatchIndex commit(Transaction& transaction);
   void report_refusal(packet::DropReason reason, const StateRecord& record);
 
   NatState& state_;

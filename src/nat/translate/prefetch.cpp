@@ -4,31 +4,15 @@
 
 namespace ftnat::nat {
 
-void TransactionPrefetcher::add_input(RecordType type, const packet::FlowKey& key, std::uint32_t subscriber) {
+void TransactionPrefetcher::add_input(const packet::FlowKey& key, std::uint32_t subscriber) {
   if (subscriber != kNoIndex) list_.add_write(state_.subscribers.locate(subscriber));
-  if (!has_flow(type)) {
-    inputs_.push_back({key, 0, subscriber, kNoSlot, type});
-    return list_.add_write(state_.reservations.locate(subscriber));
-  }
-  inputs_.push_back({key, state_.flow_index.compute_hash(key), subscriber, kNoSlot, type});
+  inputs_.push_back({key, state_.flow_index.compute_hash(key), subscriber, kNoSlot});
   list_.add_read(state_.flow_index.locate(inputs_.back().hash));
-}
-
-void TransactionPrefetcher::add_record(const StateRecord& record) {
-  add_input(record.type, record.input.key, record.subscriber);
-  if (!record.has_pool_access()) return;
-  const PortPool& pool = state_.pool;
-  const std::uint32_t block =
-      pool.find_block(state_.get_policy(), {record.pool.external_address, record.pool.first_port});
-  if (block == kNoIndex) return;
-  list_.add_write(pool.blocks.locate(block));
-  list_.add_write(pool.addresses.locate(pool.get_address_index(block)));
 }
 
 void TransactionPrefetcher::prefetch_inputs() {
   list_.issue();
   for (const Input& input : inputs_) {
-    if (!has_flow(input.type)) continue;
     if (const void* bucket = state_.flow_index.locate_spill(input.hash)) list_.add_read(bucket);
   }
   list_.issue();
@@ -40,7 +24,6 @@ void TransactionPrefetcher::prefetch_inputs() {
 }
 
 void TransactionPrefetcher::add_second_level(Input& input) {
-  if (!has_flow(input.type)) return add_reserved_blocks(input.subscriber);
   input.slot = state_.flow_index.find(input.hash, [](std::uint32_t /*slot*/) { return true; });
   if (input.slot != kNoSlot) {
     list_.add_write(state_.connections.locate(input.slot));
@@ -55,26 +38,9 @@ void TransactionPrefetcher::add_second_level(Input& input) {
   list_.add_write(state_.reservations.locate(input.subscriber));
 }
 
-void TransactionPrefetcher::add_reserved_blocks(std::uint32_t subscriber) {
-  const PortPool& pool = state_.pool;
-  const std::uint32_t open_block = state_.subscribers.get_derived(subscriber).first_open_block.get();
-  if (open_block != kNoIndex) list_.add_write(pool.blocks.locate(open_block));
-  for (const ReservedPorts& set : state_.reservations.load(subscriber).row.sets) {
-    const std::uint32_t block = pool.get_block(set.group);
-    if (set.bits != 0 && block != open_block && block < pool.get_block_count())
-      list_.add_write(pool.blocks.locate(block));
-  }
-}
-
 void TransactionPrefetcher::add_third_level(const Input& input) {
-  if (input.subscriber == kNoIndex || !has_flow(input.type)) return;
-  if (input.slot != kNoSlot) {
-    if (input.type == RecordType::kExpiry)
-      state_.add_link_prefetches(state_.connections.load(input.slot).row, list_);
-    return;
-  }
-  if (input.key.side != Side::kInside) return;
-  add_reserved_blocks(input.subscriber);
+  if (input.subscriber == kNoIndex || input.slot != kNoSlot || input.key.side != Side::kInside) return;
+  state_.add_open_block_prefetches(input.subscriber, list_);
   const ReservedPorts set = state_.reservations.load(input.subscriber).row.sets[0];
   const std::uint32_t block = state_.pool.get_block(set.group);
   if (set.bits == 0 || block >= state_.pool.get_block_count()) return;

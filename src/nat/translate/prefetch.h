@@ -1,9 +1,8 @@
-// Prefetches what a group of transactions will touch. A dependent cache miss costs about 300 ns and a
+// Prefetches what the transactions of a burst will touch. A dependent cache miss costs about 300 ns and a
 // transaction has up to eight, in three levels, so each level runs over the whole group. It reads without
 // locks and changes nothing.
 #pragma once
 
-#include "nat/records.h"
 #include "nat/state/state.h"
 
 namespace ftnat::nat {
@@ -13,8 +12,7 @@ class TransactionPrefetcher {
   explicit TransactionPrefetcher(const NatState& state) : state_(state) {}
 
   // `subscriber` is in range, or kNoIndex if it is not known.
-  void add_input(RecordType type, const packet::FlowKey& key, std::uint32_t subscriber);
-  void add_record(const StateRecord& record);
+  void add_input(const packet::FlowKey& key, std::uint32_t subscriber);
   // Prefetches for the inputs that were added since the last call.
   void prefetch_inputs();
 
@@ -24,11 +22,9 @@ class TransactionPrefetcher {
     std::uint64_t hash;
     std::uint32_t subscriber;
     std::uint32_t slot;
-    RecordType type;
   };
 
   void add_second_level(Input& input);
-  void add_reserved_blocks(std::uint32_t subscriber);
   void add_third_level(const Input& input);
 
   const NatState& state_;

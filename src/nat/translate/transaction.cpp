@@ -1,10 +1,5 @@
 #include "nat/translate/transaction.h"
 
-#define XXH_INLINE_ALL  // For keys of a fixed size.
-#include <xxhash.h>
-
-#include "nat/pool/recovery_quarantine.h"
-
 namespace ftnat::nat {
 namespace {
 
@@ -23,81 +18,88 @@ Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& recor
       subscriber_guard_(usage_.lock),
       durable_batch_(durable_batch) {
   const auto version = state.subscribers.load(record.subscriber);
-  subscriber_ = version.row;
+  changes_.subscriber_index = record.subscriber;
+  changes_.old_subscriber = changes_.subscriber = version.row;
   dependency_ = std::max(version.batch, policy_.get_batch());
 }
 
 bool Transaction::plan(CreationMode mode) {
   mode_ = mode;
+  bool changes_only_ports = false;
   switch (record_.type) {
     case RecordType::kPacket:
-      change_ = plan_packet();
+      changes_.connection_change = plan_packet();
       break;
     case RecordType::kExpiry:
-      change_ = plan_expiry();
+      changes_.connection_change = plan_expiry();
       break;
     case RecordType::kTermination:
-      change_ = plan_termination();
+      changes_.connection_change = plan_termination();
       break;
     case RecordType::kBlockRelease:
-      change_ = ports_.plan_release() ? Change::kPortsOnly : Change::kNone;
+      changes_only_ports = ports_.plan_release();
       break;
     case RecordType::kReservation:
-      change_ = ports_.plan_reservation(mode == CreationMode::kReplay) ? Change::kPortsOnly : Change::kNone;
+      changes_only_ports = ports_.plan_reservation(mode == CreationMode::kReplay);
       break;
     default:
       break;
   }
-  if (change_ != Change::kNone) complete_record();
-  return change_ != Change::kNone;
+  if (changes_.connection_change == ConnectionChange::kNone && !changes_only_ports) return false;
+  ++changes_.subscriber.sequence;
+  if (changes_.changes_reservations) ports_.complete_plan();
+  return true;
 }
 
 bool Transaction::find_own_connection() {
   const FoundConnection found = state_.find_connection(record_.input.key);
   if (found.slot == kNoSlot || found.version.row.subscriber != record_.subscriber) return false;
-  slot_ = found.slot;
-  before_ = after_ = found.version.row;
+  changes_.slot = found.slot;
+  changes_.old_connection = changes_.connection = found.version.row;
   return true;
 }
 
-Transaction::Change Transaction::plan_packet() {
+ConnectionChange Transaction::plan_packet() {
+  const Connection& before = changes_.old_connection;
+  Connection& after = changes_.connection;
   const bool exists = find_own_connection();
-  if (before_.has_flag(Connection::kWaitsForDisk)) {
-    if (const BatchIndex batch = state_.connections.get_batch(slot_); batch > durable_batch_) {
+  if (before.has_flag(Connection::kWaitsForDisk)) {
+    if (const BatchIndex batch = state_.connections.get_batch(changes_.slot); batch > durable_batch_) {
       drop_reason_ = packet::DropReason::kDiskWait;
       dependency_ = batch;
-      return Change::kNone;
+      return ConnectionChange::kNone;
     }
-    after_.flags &= ~Connection::kWaitsForDisk;
+    after.flags &= ~Connection::kWaitsForDisk;
   }
-  if (exists && before_.is_live(record_.time_ms)) {
-    drop_reason_ = after_.advance(record_.input, record_.time_ms, policy_.get_timeouts());
-    if (drop_reason_ == packet::DropReason::kNone && before_.is_reopened_by(record_.input)) {
+  if (exists && before.is_live(record_.time_ms)) {
+    drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts());
+    if (drop_reason_ == packet::DropReason::kNone && before.is_reopened_by(record_.input)) {
       drop_reason_ = judge_first_packet();
-      if (drop_reason_ != packet::DropReason::kNone) return Change::kNone;
+      if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
     }
-    return after_ == before_ ? Change::kNone : Change::kUpdate;
+    return after == before ? ConnectionChange::kNone : ConnectionChange::kUpdate;
   }
   // A connection that is past its deadline but not yet removed is judged as a new one, and keeps its mapping.
   drop_reason_ = plan_opening();
   if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
-  if (drop_reason_ != packet::DropReason::kNone) return Change::kNone;
-  return exists ? Change::kUpdate : Change::kInsert;
+  if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
+  return exists ? ConnectionChange::kUpdate : ConnectionChange::kInsert;
 }
 
 packet::DropReason Transaction::plan_opening() {
+  Connection& after = changes_.connection;
   const packet::FlowInput& input = record_.input;
-  after_.remote_address = input.key.remote_address;
-  after_.remote_port = input.key.remote_port;
-  after_.protocol = input.key.protocol;
-  after_.subscriber = record_.subscriber;
-  after_.set_local_endpoint(input.key.side, get_local_endpoint(input.key));
-  if (policy_.is_external(after_.remote_address)) after_.flags |= Connection::kHairpin;
+  after.remote_address = input.key.remote_address;
+  after.remote_port = input.key.remote_port;
+  after.protocol = input.key.protocol;
+  after.subscriber = record_.subscriber;
+  after.set_local_endpoint(input.key.side, get_local_endpoint(input.key));
+  if (policy_.is_external(after.remote_address)) after.flags |= Connection::kHairpin;
   const packet::DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
   if (reason != packet::DropReason::kNone) return reason;
-  if (after_.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
+  if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
     return packet::DropReason::kTcpNoState;
-  after_.open(input, record_.time_ms, policy_.get_timeouts());
+  after.open(input, record_.time_ms, policy_.get_timeouts());
   return judge_first_packet();
 }
 
@@ -108,28 +110,30 @@ packet::DropReason Transaction::judge_first_packet() {
 }
 
 packet::DropReason Transaction::admit_outbound() {
-  const bool is_exempt = policy_.is_exempt(after_.remote_address);  // RFC 6888 REQ-6.
-  if (!is_exempt && (!is_unicast(after_.remote_address) || policy_.is_inside(after_.remote_address))) {
+  Connection& after = changes_.connection;
+  const bool is_exempt = policy_.is_exempt(after.remote_address);  // RFC 6888 REQ-6.
+  if (!is_exempt && (!is_unicast(after.remote_address) || policy_.is_inside(after.remote_address))) {
     return packet::DropReason::kInvalidDestination;
   }
   // A reload changed the exemption: the old translation must not be revived.
-  if (slot_ != kNoSlot && is_exempt != after_.has_flag(Connection::kExempt))
+  if (changes_.slot != kNoSlot && is_exempt != after.has_flag(Connection::kExempt))
     return packet::DropReason::kInvalidDestination;
   if (is_exempt) {
-    after_.flags |= Connection::kExempt;
-    after_.set_local_endpoint(Side::kOutside, after_.get_local_endpoint(Side::kInside));
+    after.flags |= Connection::kExempt;
+    after.set_local_endpoint(Side::kOutside, after.get_local_endpoint(Side::kInside));
   }
   return packet::DropReason::kNone;
 }
 
 packet::DropReason Transaction::admit_inbound() {
+  Connection& after = changes_.connection;
   const packet::FlowKey& key = record_.input.key;
   const Ipv4Address inside_address = state_.numbering.get_address(record_.subscriber);
   if (const auto* mapping =
           policy_.find_static_mapping(Side::kOutside, key.protocol, get_local_endpoint(key))) {
     if (mapping->inside.address != inside_address) return packet::DropReason::kUnsolicited;
-    after_.flags |= Connection::kStatic;
-    after_.set_local_endpoint(Side::kInside, mapping->inside);
+    after.flags |= Connection::kStatic;
+    after.set_local_endpoint(Side::kInside, mapping->inside);
   } else {
     // The subscriber was found without its lock, so the block may have changed hands since.
     const std::uint32_t block = state_.pool.find_block(policy_, get_local_endpoint(key));
@@ -137,20 +141,21 @@ packet::DropReason Transaction::admit_inbound() {
       return packet::DropReason::kUnsolicited;
     const auto permission = state_.mappings.find(state_.get_permission_key(key));  // RFC 4787 REQ-8.
     if (!permission) return packet::DropReason::kUnsolicited;
-    after_.set_local_endpoint(Side::kInside, {inside_address, permission->port});
+    after.set_local_endpoint(Side::kInside, {inside_address, permission->port});
   }
   // An untranslated connection to an exempt destination may already have the outbound key.
-  const bool has_conflict = state_.find_connection(after_.get_key(Side::kInside)).slot != slot_;
+  const bool has_conflict = state_.find_connection(after.get_key(Side::kInside)).slot != changes_.slot;
   return has_conflict || !is_unicast(key.remote_address) ? packet::DropReason::kUnsolicited
                                                          : packet::DropReason::kNone;
 }
 
 packet::DropReason Transaction::check_firewall() {
+  const Connection& after = changes_.connection;
   const Side side = record_.input.key.side;
-  Endpoint source = after_.get_local_endpoint(Side::kInside);
-  Endpoint destination{after_.remote_address, after_.remote_port};
+  Endpoint source = after.get_local_endpoint(Side::kInside);
+  Endpoint destination{after.remote_address, after.remote_port};
   if (side == Side::kOutside) std::swap(source, destination);
-  rule_ = policy_.get_firewall().find_rule(side, after_.protocol, source, destination).value_or(kNoIndex);
+  rule_ = policy_.get_firewall().find_rule(side, after.protocol, source, destination).value_or(kNoIndex);
   const bool is_allowed = rule_ == kNoIndex || policy_.get_settings().firewall_rules[rule_].is_allowed;
   return is_allowed ? packet::DropReason::kNone : packet::DropReason::kFirewallDenied;
 }
@@ -161,7 +166,7 @@ packet::DropReason Transaction::charge_connection_rate() {
   const std::uint64_t rate = policy_.get_settings().max_connection_rate_per_subscriber;
   if (rate == 0) return packet::DropReason::kNone;
   const std::uint64_t now_us = record_.time_ms * 1000;
-  std::uint64_t& last_arrival_us = subscriber_.rate_arrivals_us[to_index(record_.input.key.side)];
+  std::uint64_t& last_arrival_us = changes_.subscriber.rate_arrivals_us[to_index(record_.input.key.side)];
   const std::uint64_t arrival_us = std::max(last_arrival_us, now_us) + kMicrosecondsPerSecond / rate;
   if (arrival_us > now_us + kMicrosecondsPerSecond) return packet::DropReason::kConnectionRate;
   last_arrival_us = arrival_us;
@@ -181,17 +186,17 @@ bool Transaction::is_within_connection_quota() const {
 // RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
 packet::DropReason Transaction::plan_insertion() {
   if (!is_within_connection_quota()) return packet::DropReason::kConnectionQuota;
-  if (record_.input.key.side == Side::kInside && !after_.has_flag(Connection::kExempt)) {
+  if (record_.input.key.side == Side::kInside && !changes_.connection.has_flag(Connection::kExempt)) {
     if (const packet::DropReason reason = plan_mapping(); reason != packet::DropReason::kNone) return reason;
   }
   const bool is_replay = mode_ == CreationMode::kReplay;
   if (!is_replay) record_.waits_for_disk = get_port_batch() > durable_batch_;
-  if (record_.waits_for_disk) after_.flags |= Connection::kWaitsForDisk;
-  slot_ = state_.slots.allocate(writer_,
-                                is_replay ? state_.get_replay_slot_limit() : state_.layout.max_connections);
-  if (slot_ == kNoSlot) return packet::DropReason::kTableFull;
+  if (record_.waits_for_disk) changes_.connection.flags |= Connection::kWaitsForDisk;
+  changes_.slot = state_.slots.allocate(
+      writer_, is_replay ? state_.get_replay_slot_limit() : state_.layout.max_connections);
+  if (changes_.slot == kNoSlot) return packet::DropReason::kTableFull;
   // No cut may contain this record without the one that freed the slot.
-  dependency_ = std::max(dependency_, state_.connections.get_batch(slot_));
+  dependency_ = std::max(dependency_, state_.connections.get_batch(changes_.slot));
   const std::uint32_t later_slot = state_.slots.peek(writer_, 2);
   prefetch_for_write(state_.connections.locate(later_slot));
   prefetch_for_write(state_.expiries.locate(later_slot));
@@ -199,80 +204,53 @@ packet::DropReason Transaction::plan_insertion() {
 }
 
 packet::DropReason Transaction::plan_mapping() {
+  Connection& after = changes_.connection;
   const packet::FlowKey& key = record_.input.key;
   if (const auto* mapping =
           policy_.find_static_mapping(Side::kInside, key.protocol, get_local_endpoint(key))) {
-    after_.flags |= Connection::kStatic;
-    after_.set_local_endpoint(Side::kOutside, mapping->external);
+    after.flags |= Connection::kStatic;
+    after.set_local_endpoint(Side::kOutside, mapping->external);
     return packet::DropReason::kNone;
   }
-  if (const auto external = state_.mappings.find(get_mapping_key(after_))) {  // RFC 4787 REQ-1.
-    after_.set_local_endpoint(Side::kOutside, *external);
+  if (const auto external = state_.mappings.find(get_mapping_key(after))) {  // RFC 4787 REQ-1.
+    after.set_local_endpoint(Side::kOutside, *external);
     return packet::DropReason::kNone;
   }
   if (usage_.port_count.get() >= policy_.get_settings().max_ports_per_subscriber)
     return packet::DropReason::kPortQuota;
   const packet::DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay);
-  after_.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
+  after.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
   return reason;
 }
 
 // A batch that is not before the one that set the new connection's external port aside for its subscriber.
 BatchIndex Transaction::get_port_batch() const {
-  if (after_.has_flag(Connection::kStatic)) return policy_.get_batch();
+  if (changes_.connection.has_flag(Connection::kStatic)) return policy_.get_batch();
   if (ports_.has_bound_port()) return ports_.get_reservation_batch();
   // An inbound connection needs a permission, which a connection that waits does not give.
-  if (record_.input.key.side == Side::kOutside || after_.has_flag(Connection::kExempt)) return 0;
+  if (record_.input.key.side == Side::kOutside || changes_.connection.has_flag(Connection::kExempt)) return 0;
   return state_.reservations.load(record_.subscriber).row.unsynced_batch;
 }
 
-Transaction::Change Transaction::plan_expiry() {
-  return find_own_connection() && before_.deadline_ms <= record_.time_ms ? Change::kRemove : Change::kNone;
+ConnectionChange Transaction::plan_expiry() {
+  if (!find_own_connection() || changes_.old_connection.deadline_ms > record_.time_ms)
+    return ConnectionChange::kNone;
+  if (!changes_.old_connection.has_flag(Connection::kStatic | Connection::kExempt)) ports_.plan_unbinding();
+  return ConnectionChange::kRemove;
 }
 
 // The connection stops at once, but keeps its port until it expires, as its last packets may still be held.
-Transaction::Change Transaction::plan_termination() {
-  if (!find_own_connection() || !before_.is_live(record_.time_ms)) return Change::kNone;
-  after_.flags |= Connection::kTerminated;
-  after_.deadline_ms = record_.time_ms;
-  return Change::kUpdate;
-}
-
-void Transaction::complete_record() {
-  record_.subscriber_sequence = subscriber_.sequence++;
-  record_.decision_hash = XXH3_64bits_withSeed(&after_, sizeof after_,
-                                               ports_.complete_record() + static_cast<std::uint8_t>(change_));
+ConnectionChange Transaction::plan_termination() {
+  if (!find_own_connection() || !changes_.old_connection.is_live(record_.time_ms))
+    return ConnectionChange::kNone;
+  changes_.connection.flags |= Connection::kTerminated;
+  changes_.connection.deadline_ms = record_.time_ms;
+  return ConnectionChange::kUpdate;
 }
 
 void Transaction::apply(BatchIndex batch) {
-  ports_.apply(batch, writer_);
-  if (change_ == Change::kRemove) {
-    apply_removal(batch);
-  } else if (change_ == Change::kInsert) {
-    state_.connections.store(slot_, after_, batch, writer_);
-    state_.link_connection(slot_, after_);
-  } else if (change_ == Change::kUpdate) {
-    state_.connections.store(slot_, after_, batch, writer_);
-    state_.update_flag_state(before_, after_);
-    if (after_.deadline_ms < before_.deadline_ms)
-      state_.expiries.schedule(slot_, get_tick_after(after_.deadline_ms));
-  }
-  state_.subscribers.store(record_.subscriber, subscriber_, batch, writer_);
-}
-
-void Transaction::apply_removal(BatchIndex batch) {
-  PortPool& pool = state_.pool;
-  if (pool.get_quarantined_group_count() != 0 &&
-      !before_.has_flag(Connection::kStatic | Connection::kExempt)) {
-    record_quarantined_ports(state_, pool.find_block(policy_, before_.get_local_endpoint(Side::kOutside)),
-                             record_.time_ms, batch, writer_);
-  }
-  const std::uint32_t idle_block = state_.unlink_connection(slot_, before_);
-  state_.connections.store(slot_, {}, batch, writer_);
-  state_.slots.release(writer_, slot_);
-  if (idle_block == kNoIndex) return;
-  const GroupTimeMs quarantine_ms = policy_.get_settings().timeouts.port_block_quarantine_ms;
-  pool.delay_release(idle_block, get_tick_after(record_.time_ms + quarantine_ms), batch, writer_);
+  apply_row_changes(state_, changes_, batch, writer_);
+  ports_.unlock_address();
 }
 
 }  // namespace ftnat::nat

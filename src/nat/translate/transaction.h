@@ -2,7 +2,8 @@
 // does no I/O and reads no clock.
 //
 // A transaction holds one subscriber's lock, and one address's lock if it takes or returns a port block.
-// plan() only reads. The caller then logs the record, which gives it a batch, and apply() writes.
+// plan() only reads, and describes its result as RowChanges. The caller then logs the record, which gives it
+// a batch, and apply() writes.
 #pragma once
 
 #include "nat/pool/port_transaction.h"
@@ -24,25 +25,26 @@ class Transaction {
               BatchIndex durable_batch = kMaxBatchIndex);
 
   // Returns whether the input changes the state. If so, it fills in the rest of the record, and the caller
-  // must call apply().
+  // must call apply() or discard the state.
   bool plan(CreationMode mode);
+  Bytes encode_record(StateRecordBuffer& buffer) const {
+    return encode_state_record(record_, changes_, state_.layout.port_block_size, buffer);
+  }
   void apply(BatchIndex batch);
 
   // The last batch that changed anything that plan() read.
   [[nodiscard]] BatchIndex get_dependency() const { return dependency_; }
-  [[nodiscard]] bool is_insertion() const { return change_ == Change::kInsert; }
+  [[nodiscard]] bool is_insertion() const { return changes_.connection_change == ConnectionChange::kInsert; }
   [[nodiscard]] packet::DropReason get_drop_reason() const { return drop_reason_; }
-  [[nodiscard]] const Connection& get_connection() const { return after_; }
+  [[nodiscard]] const Connection& get_connection() const { return changes_.connection; }
   // The firewall rule that judged the packet, or kNoIndex.
   [[nodiscard]] std::uint32_t get_rule() const { return rule_; }
   [[nodiscard]] const PortTransaction& get_ports() const { return ports_; }
 
  private:
-  enum class Change : std::uint8_t { kNone, kUpdate, kInsert, kRemove, kPortsOnly };
-
-  Change plan_packet();
-  Change plan_expiry();
-  Change plan_termination();
+  ConnectionChange plan_packet();
+  ConnectionChange plan_expiry();
+  ConnectionChange plan_termination();
   bool find_own_connection();
   packet::DropReason plan_opening();
   packet::DropReason admit_outbound();
@@ -55,8 +57,6 @@ class Transaction {
   packet::DropReason plan_insertion();
   packet::DropReason plan_mapping();
   [[nodiscard]] BatchIndex get_port_batch() const;
-  void complete_record();
-  void apply_removal(BatchIndex batch);
 
   NatState& state_;
   const Policy& policy_;
@@ -67,15 +67,11 @@ class Transaction {
   BatchIndex durable_batch_;
 
   CreationMode mode_ = CreationMode::kAllowed;
-  Change change_ = Change::kNone;
   packet::DropReason drop_reason_ = packet::DropReason::kNone;
   std::uint32_t rule_ = kNoIndex;
   BatchIndex dependency_;
-  SubscriberRow subscriber_;
-  PortTransaction ports_{state_, record_, subscriber_, dependency_};
-  std::uint32_t slot_ = kNoSlot;
-  Connection before_{};
-  Connection after_{};
+  RowChanges changes_;
+  PortTransaction ports_{state_, record_, changes_, dependency_};
 };
 
 }  // namespace ftnat::nat

@@ -1,0 +1,86 @@
+#include "nat/state/row_changes.h"
+
+#include "base/errors.h"
+
+namespace ftnat::nat {
+namespace {
+
+void apply_quarantine_change(NatState& state, std::uint32_t subscriber, const BlockChange& change,
+                             BatchIndex batch, std::size_t writer) {
+  PortPool& pool = state.pool;
+  const ReservationRow reservations = state.reservations.load(subscriber).row;
+  const std::uint32_t end_group = pool.get_first_group(change.block + 1);
+  FTNAT_ASSERT(end_group <= pool.get_quarantined_group_count());
+  for (std::uint32_t group = pool.get_first_group(change.block); group < end_group; ++group) {
+    const std::uint64_t old_bits = pool.quarantined_ports.load(group).row.bits;
+    std::uint64_t bits = change.clears_quarantine ? 0 : old_bits;
+    if (change.quarantines_used_ports) bits |= pool.get_bound_ports(group) | reservations.get_ports(group);
+    if (bits != old_bits) pool.quarantined_ports.store(group, {bits}, batch, writer);
+  }
+}
+
+void apply_block_change(NatState& state, std::uint32_t subscriber, const BlockChange& change,
+                        BatchIndex batch, std::size_t writer) {
+  PortPool& pool = state.pool;
+  SubscriberUsage& usage = state.subscribers.get_derived(subscriber);
+  const bool is_taken = pool.get_owner(change.block) == kNoIndex;
+  const bool is_returned = change.row.owner == 0;
+  if (is_returned) pool.unlink_block(usage, change.block);
+  pool.blocks.store(change.block, change.row, batch, writer);
+  if (is_taken) pool.link_block(usage, change.block);
+  pool.update_spare_bit(change.block);
+  if (change.row.quarantine_end_tick != kNoTick)
+    pool.quarantines.schedule(change.block, change.row.quarantine_end_tick);
+  if (!is_taken && !is_returned) return;
+  const std::uint32_t address_index = pool.get_address_index(change.block);
+  pool.addresses.store(address_index, {pool.addresses.load(address_index).row.sequence + 1}, batch, writer);
+}
+
+void apply_reservation_change(NatState& state, const RowChanges& changes, BatchIndex batch,
+                              std::size_t writer) {
+  ReservationRow row = changes.reservations;
+  for (ReservedPorts& set : std::span(row.sets).subspan(changes.first_new_set)) {
+    if (set.bits != 0) set.batch_low_bits = static_cast<std::uint32_t>(batch);
+  }
+  if (changes.has_unsynced_port) row.unsynced_batch = batch;
+  state.reservations.store(changes.subscriber_index, row, batch, writer);
+}
+
+}  // namespace
+
+// A quarantine takes the ports as they were before the change. A block is taken before its port is bound, and
+// scheduled for release only after its last port is freed, since the sweeper forgets a block that is in use.
+void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer) {
+  for (const BlockChange& change : changes.get_blocks()) {
+    if (change.clears_quarantine || change.quarantines_used_ports)
+      apply_quarantine_change(state, changes.subscriber_index, change, batch, writer);
+  }
+  if (changes.connection_change == ConnectionChange::kRemove) {
+    state.unlink_connection(changes.slot, changes.old_connection);
+    state.connections.store(changes.slot, {}, batch, writer);
+    state.slots.release(writer, changes.slot);
+  }
+  for (const BlockChange& change : changes.get_blocks())
+    apply_block_change(state, changes.subscriber_index, change, batch, writer);
+  if (changes.changes_reservations) apply_reservation_change(state, changes, batch, writer);
+  if (changes.connection_change == ConnectionChange::kInsert) {
+    state.connections.store(changes.slot, changes.connection, batch, writer);
+    state.link_connection(changes.slot, changes.connection);
+  } else if (changes.connection_change == ConnectionChange::kUpdate) {
+    state.connections.store(changes.slot, changes.connection, batch, writer);
+    state.update_flag_state(changes.old_connection, changes.connection);
+    if (changes.connection.deadline_ms < changes.old_connection.deadline_ms)
+      state.expiries.schedule(changes.slot, get_tick_after(changes.connection.deadline_ms));
+  }
+  state.subscribers.store(changes.subscriber_index, changes.subscriber, batch, writer);
+}
+
+BlockChange& RowChanges::edit_block(const PortPool& pool, std::uint32_t block) {
+  for (BlockChange& change : std::span(blocks).first(block_count)) {
+    if (change.block == block) return change;
+  }
+  FTNAT_ASSERT(block_count < blocks.size());
+  return blocks[block_count++] = {.block = block, .row = pool.blocks.load(block).row};
+}
+
+}  // namespace ftnat::nat

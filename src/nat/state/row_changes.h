@@ -1,0 +1,56 @@
+// What one input does to the rows, and the one function that writes rows while the NAT runs.
+//
+// The rules (Transaction) only read, and describe their result as RowChanges. Live traffic and replay then
+// apply it, and so does a restart, which reads it from the log on disk (row_record.h) and runs no rule.
+#pragma once
+
+#include "nat/state/row_record.h"
+#include "nat/state/state.h"
+
+namespace ftnat::nat {
+
+struct BlockChange {
+  std::uint32_t block;
+  BlockRow row;
+  // A block has up to 1,008 quarantine rows, so their change is two set operations, in this order: remove
+  // every port, and add the ports that are bound or reserved.
+  bool clears_quarantine;
+  bool quarantines_used_ports;
+};
+
+struct RowChanges {
+  // The blocks of the old and the new reserved ports, and one that is bound, taken or returned.
+  static constexpr std::size_t kMaxBlockCount = 5;
+
+  // The element of `blocks` for `block`. A new one starts with the block's present row.
+  BlockChange& edit_block(const PortPool& pool, std::uint32_t block);
+  [[nodiscard]] std::span<const BlockChange> get_blocks() const { return {blocks.data(), block_count}; }
+
+  // Every row below is this subscriber's, before or after the change.
+  std::uint32_t subscriber_index;
+  SubscriberRow old_subscriber;
+  SubscriberRow subscriber;
+
+  ConnectionChange connection_change = ConnectionChange::kNone;
+  std::uint32_t slot = kNoSlot;  // For an insertion it is already allocated.
+  Connection old_connection{};   // Zero for an insertion.
+  Connection connection{};       // Equal to old_connection for a removal.
+
+  bool changes_reservations = false;
+  // The batch is not known until the record is logged, so apply_row_changes() writes it: to the sets from
+  // first_new_set on, and with has_unsynced_port to ReservationRow::unsynced_batch.
+  std::uint8_t first_new_set = 0;
+  bool has_unsynced_port = false;
+  ReservationRow old_reservations;
+  ReservationRow reservations;
+
+  // At most one block changes its owner, which also advances the sequence number of its address.
+  std::size_t block_count = 0;
+  std::array<BlockChange, kMaxBlockCount> blocks;
+};
+
+// Stores the rows as of `batch`, and keeps the derived state in step. The caller holds the subscriber's lock,
+// and the address's lock if a block changes its owner.
+void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer);
+
+}  // namespace ftnat::nat

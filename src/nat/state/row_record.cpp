@@ -1,0 +1,245 @@
+#include "nat/state/row_record.h"
+
+#include "nat/state/row_changes.h"
+
+namespace ftnat::nat {
+namespace {
+
+// The inside address is the subscriber's. The external address follows for an insertion or an outside key.
+struct StoredKey {
+  Ipv4Address remote_address;
+  std::uint16_t remote_port;
+  packet::Protocol protocol;
+  std::uint8_t flags;
+  std::array<std::uint16_t, 2> local_ports;  // By Side.
+};
+
+// Without the batches, which a reader replaces with the record's.
+struct StoredReservations {
+  std::array<std::uint64_t, 2> bits;
+  std::array<std::uint32_t, 2> groups;
+  Tick refill_tick;
+  std::uint32_t set_size;
+};
+
+struct StoredBlock {
+  std::uint32_t block;
+  BlockRow row;
+  std::uint8_t clears_quarantine;
+  std::uint8_t quarantines_used_ports;
+  std::uint16_t has_next;
+};
+
+// The deadline, the change budget, the timeout class and the TCP state.
+using ConnectionWords = std::array<std::uint32_t, 6>;
+constexpr std::size_t kConnectionWordsOffset = sizeof(Connection) - sizeof(ConnectionWords);
+
+static_assert(kConnectionWordsOffset == offsetof(Connection, subscriber) + sizeof(Connection::subscriber));
+static_assert(sizeof(StoredKey) == RowRecordHeader::kKeyBytes && sizeof(StoredReservations) == 32 &&
+              sizeof(StoredBlock) == 16);
+static_assert(kMaxRowRecordBytes ==
+              sizeof(RowRecordHeader) + sizeof(PoolAccess) + sizeof(StoredKey) + sizeof(Ipv4Address) +
+                  sizeof(ConnectionWords) + sizeof(SubscriberRow) - sizeof(SubscriberRow::sequence) +
+                  sizeof(StoredReservations) + RowChanges::kMaxBlockCount * sizeof(StoredBlock));
+
+ConnectionWords get_words(const Connection& connection) {
+  return load_unaligned<ConnectionWords>(&get_object_bytes(connection)[kConnectionWordsOffset]);
+}
+
+ReservationRow remove_reserved_port(ReservationRow row, std::uint16_t port, std::uint32_t port_block_size) {
+  row.sets[0].bits &= ~(std::uint64_t{1} << (port - kFirstDynamicPort) % port_block_size % 64);
+  row.remove_empty_sets();
+  return row;
+}
+
+StoredReservations get_stored_form(const ReservationRow& row) {
+  return {{row.sets[0].bits, row.sets[1].bits},
+          {row.sets[0].group, row.sets[1].group},
+          row.refill_tick,
+          row.set_size};
+}
+
+ReservationRow get_row(const StoredReservations& stored) {
+  return {.sets = {{{stored.bits[0], stored.groups[0]}, {stored.bits[1], stored.groups[1]}}},
+          .refill_tick = stored.refill_tick,
+          .set_size = stored.set_size};
+}
+
+bool has_same_stored_form(const ReservationRow& left, const ReservationRow& right) {
+  return (left.sets[0].bits == right.sets[0].bits) & (left.sets[1].bits == right.sets[1].bits) &
+         (left.sets[0].group == right.sets[0].group) & (left.sets[1].group == right.sets[1].group) &
+         (left.refill_tick == right.refill_tick) & (left.set_size == right.set_size);
+}
+
+class PartWriter {
+ public:
+  explicit PartWriter(std::uint8_t* output) : output_(output) {}
+
+  // Always writes, and keeps the bytes only if is_present: the packets' mix would mispredict a branch.
+  template <class Value>
+  bool write_part(const Value& value, bool is_present = true) {
+    std::memcpy(output_, &value, sizeof value);
+    output_ += std::size_t{is_present} * sizeof value;
+    return is_present;
+  }
+  // For a struct that is built here: copying it whole would wait for the narrow stores that had just built
+  // it.
+  template <class... Fields>
+  void write_fields(Fields... fields) {
+    (write_part(fields), ...);
+  }
+  // Writes the elements that differ, and returns their mask.
+  template <class Value, std::size_t Count>
+  unsigned write_differences(const std::array<Value, Count>& old_values,
+                             const std::array<Value, Count>& values) {
+    unsigned mask = 0;
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < Count; ++index)
+      mask |= unsigned{write_part(values[index], values[index] != old_values[index])} << index;
+    return mask;
+  }
+  [[nodiscard]] const std::uint8_t* get_end() const { return output_; }
+
+ private:
+  std::uint8_t* output_;
+};
+
+class PartReader {
+ public:
+  explicit PartReader(Bytes bytes) : rest_(bytes) {}
+
+  // Returns zeros beyond the end.
+  template <class Value>
+  Value read_part() {
+    has_overrun_ |= rest_.size() < sizeof(Value);
+    if (has_overrun_) return {};
+    return load_unaligned<Value>(std::exchange(rest_, rest_.subspan(sizeof(Value))).data());
+  }
+  template <class Value, std::size_t Count>
+  void read_differences(unsigned mask, std::array<Value, Count>& values) {
+    for (; mask != 0; mask &= mask - 1) values[std::countr_zero(mask)] = read_part<Value>();
+  }
+  [[nodiscard]] bool has_overrun() const { return has_overrun_; }
+
+ private:
+  Bytes rest_;
+  bool has_overrun_ = false;
+};
+
+}  // namespace
+
+std::size_t encode_row_record(const RowChanges& changes, Side key_side, const PoolAccess* pool_access,
+                              std::uint32_t port_block_size, std::uint8_t* output) {
+  PartWriter writer(output + sizeof(RowRecordHeader));
+  if (pool_access != nullptr) writer.write_part(*pool_access);
+  const Connection& connection = changes.connection;
+  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
+  const bool is_insertion = changes.connection_change == ConnectionChange::kInsert;
+  unsigned connection_word_mask = 0;
+  if (changes.connection_change != ConnectionChange::kNone) {
+    writer.write_fields(connection.remote_address, connection.remote_port, connection.protocol,
+                        connection.flags, connection.local_ports[0],
+                        connection.local_ports[1]);  // A StoredKey.
+    writer.write_part(external.address, is_insertion | (key_side == Side::kOutside));
+    connection_word_mask = writer.write_differences(get_words(changes.old_connection), get_words(connection));
+  }
+  const SubscriberRow& subscriber = changes.subscriber;
+  const bool has_paired_address = writer.write_part(
+      subscriber.paired_address, subscriber.paired_address != changes.old_subscriber.paired_address);
+  const unsigned rate_arrival_mask =
+      writer.write_differences(changes.old_subscriber.rate_arrivals_us, subscriber.rate_arrivals_us);
+  const bool takes_reserved_port =
+      changes.changes_reservations && is_insertion &&
+      has_same_stored_form(remove_reserved_port(changes.old_reservations, external.port, port_block_size),
+                           changes.reservations);
+  const bool has_reservations = changes.changes_reservations && !takes_reserved_port;
+  if (has_reservations) writer.write_part(get_stored_form(changes.reservations));
+  for (const BlockChange& change : changes.get_blocks()) {
+    writer.write_part(StoredBlock{change.block, change.row, change.clears_quarantine,
+                                  change.quarantines_used_ports, &change != &changes.get_blocks().back()});
+  }
+  const RowRecordParts parts{.has_pool_access = pool_access != nullptr,
+                             .connection_change = changes.connection_change,
+                             .has_outside_key = key_side == Side::kOutside,
+                             .connection_word_mask = static_cast<std::uint16_t>(connection_word_mask),
+                             .has_paired_address = has_paired_address,
+                             .rate_arrival_mask = static_cast<std::uint16_t>(rate_arrival_mask),
+                             .takes_reserved_port = takes_reserved_port,
+                             .has_reservations = has_reservations,
+                             .has_blocks = changes.block_count != 0};
+  PartWriter(output + offsetof(RowRecordHeader, parts))
+      .write_fields(parts, changes.subscriber_index, changes.old_subscriber.sequence);
+  return writer.get_end() - output;
+}
+
+packet::FlowKey RowRecordView::get_key(const AddressNumbering& numbering) const {
+  const RowRecordHeader header = get_header();
+  const std::uint8_t* data = data_ + header.get_key_offset();
+  const auto key = load_unaligned<StoredKey>(data);
+  const bool is_outside = header.parts.has_outside_key;
+  return {
+      is_outside ? load_unaligned<Ipv4Address>(data + sizeof key) : numbering.get_address(header.subscriber),
+      key.remote_address,
+      is_outside ? key.local_ports[1] : key.local_ports[0],
+      key.remote_port,
+      key.protocol,
+      is_outside ? Side::kOutside : Side::kInside};
+}
+
+Connection RowRecordView::get_inserted_keys(const AddressNumbering& numbering) const {
+  const RowRecordHeader header = get_header();
+  const std::uint8_t* data = data_ + header.get_key_offset();
+  const auto key = load_unaligned<StoredKey>(data);
+  return {{numbering.get_address(header.subscriber), load_unaligned<Ipv4Address>(data + sizeof key)},
+          key.local_ports,
+          key.remote_address,
+          key.remote_port,
+          key.protocol,
+          key.flags,
+          header.subscriber};
+}
+
+bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) const {
+  const RowRecordHeader header = get_header();
+  PartReader reader(get_bytes().subspan(header.get_key_end_offset()));
+  Connection& connection = changes.connection;
+  changes.connection_change = header.parts.connection_change;
+  if (header.parts.connection_change == ConnectionChange::kInsert) {
+    connection = get_inserted_keys(state.numbering);
+  } else if (header.parts.connection_change != ConnectionChange::kNone) {
+    const FoundConnection found = state.find_connection(get_key(state.numbering));
+    if (found.slot == kNoSlot) return false;
+    changes.slot = found.slot;
+    connection = changes.old_connection = found.version.row;
+    connection.flags = load_unaligned<StoredKey>(data_ + header.get_key_offset()).flags;
+  }
+  ConnectionWords words = get_words(connection);
+  reader.read_differences(header.parts.connection_word_mask, words);
+  std::memcpy(reinterpret_cast<std::uint8_t*>(&connection) + kConnectionWordsOffset, &words, sizeof words);
+
+  changes.subscriber_index = header.subscriber;
+  changes.subscriber = changes.old_subscriber = state.subscribers.load(header.subscriber).row;
+  changes.subscriber.sequence = header.subscriber_sequence + 1;
+  if (header.parts.has_paired_address) changes.subscriber.paired_address = reader.read_part<std::uint32_t>();
+  reader.read_differences(header.parts.rate_arrival_mask, changes.subscriber.rate_arrivals_us);
+
+  if (header.parts.takes_reserved_port || header.parts.has_reservations) {
+    changes.changes_reservations = changes.has_unsynced_port = true;
+    changes.old_reservations = state.reservations.load(header.subscriber).row;
+    changes.reservations = header.parts.has_reservations
+                               ? get_row(reader.read_part<StoredReservations>())
+                               : remove_reserved_port(changes.old_reservations,
+                                                      connection.get_local_endpoint(Side::kOutside).port,
+                                                      state.layout.port_block_size);
+  }
+  for (bool has_next = header.parts.has_blocks; has_next;) {
+    if (changes.block_count == changes.blocks.size()) return false;
+    const auto stored = reader.read_part<StoredBlock>();
+    changes.blocks[changes.block_count++] = {stored.block, stored.row, stored.clears_quarantine != 0,
+                                             stored.quarantines_used_ports != 0};
+    has_next = stored.has_next != 0;
+  }
+  return !reader.has_overrun();
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,111 @@
+// The stored form of RowChanges: what the log on disk keeps of a state record. docs/disk-format.md defines
+// it. It has values and no inputs, so a reader needs none of the rules that chose them.
+//
+//   RowRecordHeader | the parts that the header names, in the order of its bits | zeros to a whole word
+//
+// Example: a packet extends a UDP deadline. The record has the header (12 bytes), the connection's key and
+// flags (12) and the one 32-bit word of the row that changed.
+#pragma once
+
+#include "log/batch.h"
+#include "packet/flow.h"
+
+namespace ftnat::nat {
+
+class AddressNumbering;
+class NatState;
+struct Connection;
+struct RowChanges;
+
+enum class ConnectionChange : std::uint16_t { kNone = 0, kUpdate = 1, kInsert = 2, kRemove = 3 };
+
+// The second lock of a record that takes or returns a port block.
+struct PoolAccess {
+  Ipv4Address external_address;
+  std::uint32_t address_sequence = 0;  // The address's sequence number before the record.
+  // For the audit trail, which reads the log without applying it.
+  Ipv4Address inside_address;
+  std::uint16_t first_port = 0;
+  std::uint16_t last_port = 0;
+};
+static_assert(sizeof(PoolAccess) == 16);
+
+struct RowRecordParts {
+  std::uint16_t has_pool_access : 1;
+  ConnectionChange connection_change : 2;
+  std::uint16_t has_outside_key : 1;  // The connection is found by its external endpoint, not its inside one.
+  std::uint16_t connection_word_mask : 6;  // Which of the row's last six 32-bit words are stored.
+  std::uint16_t has_paired_address : 1;
+  std::uint16_t rate_arrival_mask : 2;  // By Side.
+  // The new connection's external port leaves the first set of reserved ports. This part has no bytes.
+  std::uint16_t takes_reserved_port : 1;
+  std::uint16_t has_reservations : 1;
+  std::uint16_t has_blocks : 1;
+};
+
+struct RowRecordHeader {
+  static constexpr std::size_t kKeyBytes = 12;
+
+  std::uint8_t type;
+  std::uint8_t word_count;
+  RowRecordParts parts;
+  std::uint32_t subscriber;
+  std::uint32_t subscriber_sequence;  // The subscriber's sequence number before the record.
+
+  [[nodiscard]] std::size_t get_key_offset() const {
+    return sizeof *this + parts.has_pool_access * sizeof(PoolAccess);
+  }
+  [[nodiscard]] std::size_t get_key_end_offset() const {
+    const bool has_key = parts.connection_change != ConnectionChange::kNone;
+    const bool has_external_address =
+        (parts.connection_change == ConnectionChange::kInsert) | (parts.has_outside_key != 0);
+    return get_key_offset() + has_key * kKeyBytes + has_external_address * sizeof(Ipv4Address);
+  }
+};
+static_assert(sizeof(RowRecordHeader) == 12);
+
+constexpr std::size_t kMinInsertionRecordBytes = 32;
+constexpr std::size_t kMaxRowRecordBytes = 200;
+
+// Writes the record of `changes` to `output`, which has room for kMaxRowRecordBytes, and returns its size
+// without padding. The caller fills in the type and word_count. pool_access is null unless a block changes
+// its owner. key_side chooses the key by which a reader finds the connection; it is kInside if there is none.
+std::size_t encode_row_record(const RowChanges& changes, Side key_side, const PoolAccess* pool_access,
+                              std::uint32_t port_block_size, std::uint8_t* output);
+
+// A view of a record that is long enough for its header, its pool access and its connection's key. Bytes
+// after its last part are ignored.
+class RowRecordView {
+ public:
+  RowRecordView() = default;
+  // `record` is one whole record of a batch.
+  static std::optional<RowRecordView> parse(Bytes record) {
+    const RowRecordView view(record.data());
+    if (record.size() < sizeof(RowRecordHeader) || record.size() < view.get_header().get_key_end_offset())
+      return std::nullopt;
+    return view;
+  }
+
+  [[nodiscard]] RowRecordHeader get_header() const { return load_unaligned<RowRecordHeader>(data_); }
+  [[nodiscard]] Bytes get_bytes() const { return {data_, get_header().word_count * log::kLogWordBytes}; }
+  // Only with has_pool_access.
+  [[nodiscard]] PoolAccess get_pool_access() const {
+    return load_unaligned<PoolAccess>(data_ + sizeof(RowRecordHeader));
+  }
+
+  // The rest need a subscriber that is in range, and the first two a connection change.
+  // The key that finds the connection.
+  [[nodiscard]] packet::FlowKey get_key(const AddressNumbering& numbering) const;
+  // For an insertion: the connection with both keys and its flags, and zero in its other words.
+  [[nodiscard]] Connection get_inserted_keys(const AddressNumbering& numbering) const;
+  // Fills a new `changes` from the record and the rows of `state` that it follows, but allocates no slot.
+  // Returns false if the record is too short or its connection is missing. It does not check the values.
+  bool decode_changes(const NatState& state, RowChanges& changes) const;
+
+ private:
+  explicit RowRecordView(const std::uint8_t* data) : data_(data) {}
+
+  const std::uint8_t* data_ = nullptr;
+};
+
+}  // namespace ftnat::nat

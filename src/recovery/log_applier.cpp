@@ -1,0 +1,208 @@
+#include "recovery/log_applier.h"
+
+#include <latch>
+
+#include "base/errors.h"
+#include "nat/policy/policy_conflicts.h"
+#include "recovery/record_prefetcher.h"
+
+namespace ftnat::recovery {
+namespace {
+
+constexpr std::size_t kMaxRoundBytes = std::size_t{32} << 20;
+constexpr std::size_t kMinBytesPerThread = std::size_t{64} << 10;
+// Waits for another thread before replay concludes that the recorded order has a cycle: many seconds.
+constexpr std::uint64_t kMaxWaitCount = 30'000'000;
+
+}  // namespace
+
+bool LogApplier::apply_batches(std::span<const log::BatchView> batches, const ReplayOptions& options) {
+  FTNAT_ASSERT(options.thread_count > 0);
+  // Threads run apart within a round, so its creations must fit the slots beyond the table's limit.
+  const std::size_t spare_slot_count = state_.get_replay_slot_limit() - state_.layout.max_connections;
+  const std::size_t max_round_bytes =
+      std::min(kMaxRoundBytes, spare_slot_count / 2 * nat::kMinInsertionRecordBytes);
+  while (!batches.empty()) {
+    std::size_t count = 1;
+    if (batches[0].get_header().kind == log::BatchKind::kBarrier) {
+      if (!apply_barrier(batches[0])) return false;
+    } else {
+      std::size_t size_bytes = batches[0].get_bytes().size();
+      for (; count < batches.size(); ++count) {
+        const log::BatchHeader header = batches[count].get_header();
+        if (header.kind == log::BatchKind::kBarrier || size_bytes + header.size_bytes > max_round_bytes)
+          break;
+        size_bytes += header.size_bytes;
+      }
+      if (!apply_round(batches.first(count), size_bytes, options)) return false;
+    }
+    batches = batches.subspan(count);
+    compile_staged_rules();
+  }
+  return true;
+}
+
+bool LogApplier::apply_barrier(log::BatchView batch) {
+  const auto previous = state_.share_policy();
+  compile_staged_rules();
+  const auto staged_policy = staged_policy_.valid() ? staged_policy_.get() : nullptr;
+  auto data = nat::decode_policy(batch.get_body(), previous.get(),
+                                 std::exchange(compiled_rules_, {}).get_bytes(), staged_policy.get());
+  state_.rule_stage.set_rules({});
+  if (!data) return false;
+  const nat::Policy* const compiled_policy =
+      data->resets_rule_counters && staged_policy ? staged_policy.get() : previous.get();
+  try {
+    const auto policy = std::make_shared<nat::Policy>(state_.layout, std::move(*data), compiled_policy);
+    nat::check_policy_conflicts(state_, *policy);
+    policy->set_batch(batch.get_header().position.batch);
+    state_.install_policy(policy);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+void LogApplier::compile_staged_rules() {
+  const nat::StagedRules rules = state_.rule_stage.get_rules();
+  if (!rules.buffer || rules.size_bytes < rules.buffer->size() || rules.buffer == compiled_rules_.buffer)
+    return;
+  compiled_rules_ = rules;
+  staged_policy_ =
+      std::async(std::launch::async, [rules, layout = state_.layout]() -> std::unique_ptr<nat::Policy> {
+        auto decoded = nat::decode_rules(rules.get_bytes());
+        if (!decoded) return nullptr;
+        return std::make_unique<nat::Policy>(
+            layout, nat::PolicyData{.settings = {.firewall_rules = std::move(*decoded)}});
+      });
+}
+
+bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
+                             const ReplayOptions& options) {
+  if (state_.share_policy() == nullptr) return false;
+  const std::size_t thread_count =
+      std::min({options.thread_count, lanes_.size(), size_bytes / kMinBytesPerThread + 1});
+  has_failed_ = false;
+  round_thread_count_ = thread_count;
+  std::latch division_latch(static_cast<std::ptrdiff_t>(thread_count));
+  run_on_threads(thread_count, options.cpus, [&](std::size_t index) {
+    Lane& lane = lanes_[index];
+    lane.index = index;
+    const std::size_t first = batches.size() * index / thread_count;
+    divide_records(lane, batches.subspan(first, batches.size() * (index + 1) / thread_count - first));
+    division_latch.arrive_and_wait();
+    if (!execute_lane(lane)) has_failed_ = true;
+  });
+  for (const Lane& lane : std::span(lanes_).first(thread_count)) {
+    for (const auto& output : lane.outputs) record_count_ += output.size();
+    for (const Bytes record : lane.rule_records) state_.rule_stage.apply_record(record);
+  }
+  return !has_failed_;
+}
+
+void LogApplier::divide_records(Lane& lane, std::span<const log::BatchView> batches) const {
+  lane.outputs.resize(lanes_.size());
+  for (auto& output : lane.outputs) output.clear();
+  lane.rule_records.clear();
+  for (const log::BatchView batch : batches) {
+    const BatchIndex batch_index = batch.get_header().position.batch;
+    batch.visit_segments([&](Bytes segment) {
+      log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
+        if (type == static_cast<std::uint8_t>(nat::RecordType::kRuleBytes))
+          lane.rule_records.push_back(bytes);
+        if (!nat::is_state_record(type)) return;
+        const auto subscriber =
+            load_unaligned<std::uint32_t>(&bytes[offsetof(nat::RowRecordHeader, subscriber)]);
+        lane.outputs[reduce_hash(subscriber * 0x9E3779B97F4A7C15ULL, round_thread_count_)].push_back(
+            {bytes.data(), batch_index});
+      });
+    });
+  }
+}
+
+bool LogApplier::execute_lane(Lane& lane) {
+  lane.waiting.clear();
+  for (const Lane& source : std::span(lanes_).first(round_thread_count_)) {
+    for (std::span<const RecordReference> rest = source.outputs[lane.index]; !rest.empty();) {
+      const auto group = rest.first(std::min(rest.size(), kPrefetchGroupSize));
+      rest = rest.subspan(group.size());
+      for (const RecordReference& next : rest.first(std::min(rest.size(), kPrefetchGroupSize))) {
+        prefetch_for_read(next.data);
+        prefetch_for_read(next.data + nat::kTypicalStateRecordBytes - 1);
+      }
+      if (!execute_group(lane, group)) return false;
+    }
+  }
+  return execute_waiting_records(lane);
+}
+
+bool LogApplier::execute_group(Lane& lane, std::span<const RecordReference> group) {
+  std::array<nat::RowRecordView, kPrefetchGroupSize> records;
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    const std::uint8_t* data = group[index].data;
+    const auto record = nat::RowRecordView::parse(
+        {data, load_unaligned<log::RecordHeader>(data).word_count * log::kLogWordBytes});
+    if (!record || record->get_header().subscriber >= state_.numbering.get_count()) return false;
+    records[index] = *record;
+  }
+  prefetch_records(state_, std::span(records).first(group.size()), lane.index);
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    if (group[index].batch != lane.batch && !execute_waiting_records(lane)) return false;
+    lane.batch = group[index].batch;
+    if (get_readiness(records[index]) != Readiness::kReady) {
+      lane.waiting.push_back(records[index]);
+    } else if (!apply_record_(state_, records[index], lane.batch, lane.index)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Everything that these records depend on is in their batch or an earlier one.
+bool LogApplier::execute_waiting_records(Lane& lane) {
+  if (lane.waiting.empty()) return true;
+  std::ranges::sort(lane.waiting, {}, [this](nat::RowRecordView record) {
+    const nat::RowRecordHeader header = record.get_header();
+    return std::pair(header.subscriber,
+                     header.subscriber_sequence - state_.subscribers.load(header.subscriber).row.sequence);
+  });
+  std::vector<std::span<const nat::RowRecordView>> queues;  // One for each subscriber.
+  for (auto begin = lane.waiting.begin(), end = begin; begin != lane.waiting.end(); begin = end) {
+    while (end != lane.waiting.end() && end->get_header().subscriber == begin->get_header().subscriber) ++end;
+    queues.emplace_back(begin, end);
+  }
+  SpinWait wait;
+  for (std::uint64_t wait_count = 0; !queues.empty();) {
+    bool has_progressed = false;
+    for (auto& queue : queues) {
+      for (; !queue.empty(); queue = queue.subspan(1), has_progressed = true) {
+        const Readiness readiness = get_readiness(queue.front());
+        if (readiness == Readiness::kWaitsForAddress) break;
+        if (readiness != Readiness::kReady || !apply_record_(state_, queue.front(), lane.batch, lane.index))
+          return false;
+      }
+    }
+    std::erase_if(queues, [](auto queue) { return queue.empty(); });
+    if (has_progressed) continue;
+    if (has_failed_ || round_thread_count_ == 1 || ++wait_count > kMaxWaitCount) return false;
+    wait.pause();
+  }
+  lane.waiting.clear();
+  return true;
+}
+
+LogApplier::Readiness LogApplier::get_readiness(nat::RowRecordView record) const {
+  const nat::RowRecordHeader header = record.get_header();
+  if (state_.subscribers.load(header.subscriber).row.sequence != header.subscriber_sequence)
+    return Readiness::kWaitsForSubscriber;
+  if (!header.parts.has_pool_access) return Readiness::kReady;
+  const nat::PoolAccess access = record.get_pool_access();
+  // An unknown address, or a sequence number that has passed, fails when the record runs.
+  const auto address_index = state_.get_policy().find_address_index(access.external_address);
+  const bool is_early =
+      address_index && static_cast<std::int32_t>(access.address_sequence -
+                                                 state_.pool.addresses.load(*address_index).row.sequence) > 0;
+  return is_early ? Readiness::kWaitsForAddress : Readiness::kReady;
+}
+
+}  // namespace ftnat::recovery

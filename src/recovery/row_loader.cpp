@@ -1,0 +1,75 @@
+#include "recovery/row_loader.h"
+
+#include "nat/state/row_changes.h"
+#include "nat/state/row_links.h"
+
+namespace ftnat::recovery {
+namespace {
+
+// Exactly pool_block, if it is not kNoIndex, changes its owner, since only that one is ordered by its
+// address.
+bool has_valid_blocks(const nat::PortPool& pool, const nat::RowChanges& changes, std::uint32_t pool_block) {
+  const std::uint32_t own_number = changes.subscriber_index + 1;
+  const auto blocks = changes.get_blocks();
+  const auto is_valid = [&](const nat::BlockChange& change) {
+    if (change.block >= pool.get_block_count() ||
+        std::ranges::count(blocks, change.block, &nat::BlockChange::block) != 1)
+      return false;
+    if ((change.clears_quarantine || change.quarantines_used_ports) &&
+        pool.get_first_group(change.block + 1) > pool.get_quarantined_group_count()) {
+      return false;
+    }
+    const std::uint32_t old_number = pool.get_owner(change.block) + 1;
+    const nat::BlockUsage& usage = pool.blocks.get_derived(change.block);
+    if (change.block != pool_block) return old_number == own_number && change.row.owner == own_number;
+    if (old_number == 0) return change.row.owner == own_number && !usage.is_reserved;
+    return old_number == own_number && log::is_unused_row(change.row) && usage.port_count.get() == 0 &&
+           changes.connection_change == nat::ConnectionChange::kNone;
+  };
+  return std::ranges::all_of(blocks, is_valid) &&
+         (pool_block == nat::kNoIndex ||
+          std::ranges::count(blocks, pool_block, &nat::BlockChange::block) == 1);
+}
+
+bool has_valid_connection(const nat::NatState& state, const nat::RowChanges& changes,
+                          std::uint32_t taken_block) {
+  const nat::Connection& connection = changes.connection;
+  if (changes.connection_change == nat::ConnectionChange::kNone) return true;
+  if (changes.connection_change != nat::ConnectionChange::kInsert)
+    return connection.subscriber == changes.subscriber_index &&
+           nat::is_same_flow(changes.old_connection, connection);
+  return nat::can_link_connection(state, connection, taken_block) &&
+         state.find_connection(connection.get_key(Side::kInside)).slot == nat::kNoSlot;
+}
+
+}  // namespace
+
+bool load_row_record(nat::NatState& state, nat::RowRecordView record, BatchIndex batch, std::size_t writer) {
+  const nat::PortPool& pool = state.pool;
+  const std::lock_guard subscriber_guard(state.subscribers.get_derived(record.get_header().subscriber).lock);
+  std::unique_lock<SpinLock> address_guard;
+  std::uint32_t pool_block = nat::kNoIndex;
+  if (record.get_header().parts.has_pool_access) {
+    const nat::PoolAccess access = record.get_pool_access();
+    pool_block = pool.find_block(state.get_policy(), {access.external_address, access.first_port});
+    if (pool_block == nat::kNoIndex) return false;
+    const std::uint32_t address_index = pool.get_address_index(pool_block);
+    address_guard = std::unique_lock(pool.addresses.get_derived(address_index).lock);
+    if (static_cast<std::uint32_t>(pool.addresses.load(address_index).row.sequence) !=
+        access.address_sequence)
+      return false;
+  }
+  nat::RowChanges changes;
+  if (!record.decode_changes(state, changes) || !has_valid_blocks(pool, changes, pool_block) ||
+      !has_valid_connection(state, changes, pool_block)) {
+    return false;
+  }
+  if (changes.connection_change == nat::ConnectionChange::kInsert) {
+    changes.slot = state.slots.allocate(writer, state.get_replay_slot_limit());
+    if (changes.slot == nat::kNoSlot) return false;
+  }
+  nat::apply_row_changes(state, changes, batch, writer);
+  return true;
+}
+
+}  // namespace ftnat::recovery
