@@ -169,7 +169,7 @@ void PortHistory::check_gaps(LookupResult& result) const {
 void PortHistory::check_recoveries(LookupResult& result) const {
   const std::vector<AuditSpan>& spans = coverage_.get_spans();
   for (std::size_t index = 1; index < spans.size(); ++index) {
-    if (!is_recovery(spans[index].predecessor, spans[index].last.epoch)) continue;
+    if (!spans[index].has_flag(AuditSpan::kFollowsRecovery)) continue;
     const std::int64_t start_ms = timeline_.get_last_bounds(spans[index - 1]).first_ms;
     const std::int64_t end_ms = timeline_.get_first_bounds(spans[index]).last_ms;
     if (query_.time.last_ms < start_ms || query_.time.first_ms >= end_ms) continue;

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxFoldedFileCount = 4;
 bool is_folding_lossy(const AuditCoverage& coverage, const AuditTimeline& timeline,
                       const std::vector<PositionedEvent>& events) {
   const auto is_doubtful = [](const AuditSpan& span) {
-    return get_max_error_ms(span.clock_error) != 0 || is_recovery(span.predecessor, span.last.epoch);
+    return get_max_error_ms(span.clock_error) != 0 || span.has_flag(AuditSpan::kFollowsRecovery);
   };
   const auto is_static_release = [](const PositionedEvent& entry) {
     return entry.event.kind == nat::NatEventKind::kPortsReleased &&

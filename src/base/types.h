@@ -13,7 +13,7 @@ namespace ftnat {
 using Bytes = std::span<const std::uint8_t>;
 using MutableBytes = std::span<std::uint8_t>;
 
-// The term of one primary. Node i owns the epochs e > 0 with e % kGroupSize == i.
+// The term of one primary. Epochs rise, but not always by one. 0 precedes the first.
 using Epoch = std::uint64_t;
 // The number of a log batch. The first batch is 1.
 using BatchIndex = std::uint64_t;
@@ -35,14 +35,6 @@ struct LogPosition {
   BatchIndex batch = 0;
   auto operator<=>(const LogPosition&) const = default;
 };
-
-// A recovery skips this many epochs, since its nodes may have forgotten some that were used.
-constexpr Epoch kRecoveryEpochGap = 1000;
-
-// Whether a log that continues in `epoch` after `predecessor` may have lost committed batches there.
-constexpr bool is_recovery(LogPosition predecessor, Epoch epoch) {
-  return predecessor.batch != 0 && epoch >= predecessor.epoch + kRecoveryEpochGap;
-}
 
 // The interface that a frame arrived on or leaves by. A frame from the inside is outbound.
 enum class Side : std::uint8_t { kInside = 0, kOutside = 1 };

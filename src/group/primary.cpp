@@ -20,7 +20,7 @@ Primary::Primary(GroupContext& context, const Membership& membership, Epoch epoc
   FTNAT_ASSERT(get_epoch_owner(epoch_) == context_.self);
   FTNAT_ASSERT(epoch_ > context_.log.get_position().epoch && epoch_ <= membership_.get_adopted_epoch());
   if (!context_.options.is_replicated) lease_end_ns_ = kNeverNs;
-  context_.host.start_primary(epoch_);
+  context_.host.start_primary(epoch_, is_recovery(context_.log.get_position(), epoch_));
 }
 
 void Primary::advance_term(bool is_recovering) {

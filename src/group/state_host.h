@@ -46,7 +46,8 @@ class StateHost {
 
   // This node won `epoch` with a ready state. The host replays to the end of the log; only after that does
   // seal_batch() append the epoch's first batch. The caller appends nothing until stop_primary() is true.
-  virtual void start_primary(Epoch epoch) = 0;
+  // is_recovery: the log may lack batches that were committed, so ports that it shows as free may be in use.
+  virtual void start_primary(Epoch epoch, bool is_recovery) = 0;
   // A value that keeps changing unless the thread that replays is blocked.
   [[nodiscard]] virtual std::uint64_t get_replay_progress() const = 0;
   // Appends one batch to the log if there is anything to append, and returns whether it did. While the

@@ -49,12 +49,12 @@ void Host::report_synced_batch() {
       std::max(disk_log_.get_durable_batch(log_id), disk_log_.is_current(log_id) ? 0 : newest_synced_batch_));
 }
 
-void Host::start_primary(Epoch epoch) {
+void Host::start_primary(Epoch epoch, bool is_recovery) {
   fetcher_.forget_primary();
   FTNAT_ASSERT(epoch_ == 0 && !has_started_workers_);
   epoch_ = epoch;
   emit_controller_.begin_epoch(epoch);
-  writer_.start(epoch);
+  writer_.start(epoch, is_recovery);
   workers_.set_mode(datapath::WorkerMode::kBuffer);
   workers_.clear_fragments();
 }

@@ -38,7 +38,7 @@ class Host final : public group::StateHost {
     emit_controller_.set_durable_batch(batch);
     newest_synced_batch_ = newest_synced_batch;
   }
-  void start_primary(Epoch epoch) override;
+  void start_primary(Epoch epoch, bool is_recovery) override;
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return follower_.replay.get_progress(); }
   bool seal_batch() override { return writer_.seal_batch(); }
   void set_emit_deadline(MonotonicNs deadline) override;

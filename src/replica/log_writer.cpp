@@ -28,17 +28,17 @@ LogWriter::LogWriter(const datapath::WorkerEnvironment& environment, log::BatchL
       operator_executor_(rows_, sequencer_.get_stream(environment.config.datapath.worker_count),
                          environment.config.datapath.worker_count) {}
 
-void LogWriter::start(Epoch epoch) {
+void LogWriter::start(Epoch epoch, bool is_recovery) {
   FTNAT_ASSERT(epoch != 0 && epoch_ == 0);
   epoch_ = epoch;
+  is_recovery_ = is_recovery;
   follower_.replay.request_promotion();
 }
 
 void LogWriter::prepare_epoch(recovery::StatePosition end) {
   const auto previous = rows_.share_policy();
   std::shared_ptr<nat::Policy> policy = previous ? nullptr : initial_policy_;
-  if (previous && is_recovery(end.position, epoch_))
-    policy = nat::derive_recovery_policy(rows_, end.group_time_ms);
+  if (previous && is_recovery_) policy = nat::derive_recovery_policy(rows_, end.group_time_ms);
   std::optional<Barrier> barrier;
   if (previous && policy) rows_.pool.prefault(*policy);
   if (policy)
@@ -77,10 +77,12 @@ bool LogWriter::append_batch(MonotonicNs now_ns) {
                         follower_.dispatcher.get_committed_batch() >= log_.get_last_batch());
   if (!has_batch && !barrier_) return false;
   const peer::VotedTime time = wall_clock_.get_time(now_ns);
+  const bool follows_recovery = is_recovery_ && end_.position.epoch != epoch_;
   const log::BatchHeader header{.clock_error = time.error,
                                 .position = {epoch_, 0},
                                 .group_time_ms = group_clock_.get_time(now_ns),
-                                .wall_time_ms = time.wall_ms};
+                                .wall_time_ms = time.wall_ms,
+                                .flags = follows_recovery ? log::BatchHeader::kFollowsRecovery : 0};
   if (has_batch) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;

@@ -26,7 +26,7 @@ class LogWriter {
             std::shared_ptr<nat::Policy> initial_policy);
 
   // For the link task; see StateHost. None of them blocks.
-  void start(Epoch epoch);
+  void start(Epoch epoch, bool is_recovery);
   bool seal_batch();
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
@@ -78,8 +78,9 @@ class LogWriter {
   const peer::ClockExchange& wall_clock_;
   const std::shared_ptr<nat::Policy> initial_policy_;
 
-  std::atomic<Epoch> epoch_{0};       // From start() until stop() succeeds, and 0 otherwise.
-  std::atomic<Epoch> open_epoch_{0};  // epoch_ while it is open, and 0 otherwise.
+  std::atomic<Epoch> epoch_{0};           // From start() until stop() succeeds, and 0 otherwise.
+  std::atomic<Epoch> open_epoch_{0};      // epoch_ while it is open, and 0 otherwise.
+  std::atomic<bool> is_recovery_{false};  // Of epoch_.
 
   // The link task only tries to lock these two, so whoever unlocks one wakes it. operator_mutex_ comes first.
   std::mutex operator_mutex_;

@@ -16,7 +16,7 @@ class SimulatedGroup {
       : random_(seed), has_wrong_clock_(has_wrong_clock) {
     for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
     change_wrong_clock();
-    begin_epoch(1);
+    begin_epoch(false);
     for (int step = 0; step < 200; ++step) {
       add_batch();
       if (draw(10) == 0) change_wrong_clock();
@@ -128,11 +128,12 @@ class SimulatedGroup {
     }
   }
 
-  void begin_epoch(Epoch epoch_step) {
+  void begin_epoch(bool is_recovery) {
     do {
       primary_ = draw(kGroupSize);
     } while (!nodes_[primary_].vote);
-    epoch_ += epoch_step;
+    ++epoch_;
+    follows_recovery_ |= is_recovery;
     exchange_clocks();
     group_offset_ms_ = group_time_ms_ + 1 - read_monotonic_clock(primary_) / 1'000'000;
     files_.emplace_back();
@@ -147,14 +148,14 @@ class SimulatedGroup {
       for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
       if (draw(2) == 0) nodes_[draw(kGroupSize)].vote.reset();
       now_ms_ += outage_ms;
-      begin_epoch(draw(2) == 0 ? 1 : kRecoveryEpochGap);
+      begin_epoch(draw(2) != 0);
     } else if (stopped != nodes_.end()) {
       start_node(stopped - nodes_.begin());
     } else {  // A crash, or an outage in which the primary stays.
       const NodeIndex crashed = draw(kGroupSize);
       nodes_[crashed].vote.reset();
       now_ms_ += outage_ms;
-      if (crashed == primary_ || kind == 1) begin_epoch(1);
+      if (crashed == primary_ || kind == 1) begin_epoch(false);
     }
   }
 
@@ -170,7 +171,8 @@ class SimulatedGroup {
     group_time_ms_ = group_offset_ms_ + now_ns / 1'000'000;
     const AuditTime time{voted.wall_ms, group_time_ms_};
     const LogPosition predecessor = std::exchange(position_, {epoch_, position_.batch + 1});
-    files_.back().spans.push_back({predecessor, position_, time, time, 0, voted.error});
+    files_.back().spans.push_back({predecessor, position_, time, time,
+                                   follows_recovery_ ? AuditSpan::kFollowsRecovery : 0, voted.error});
     const std::uint32_t block = draw(kSimulatedBlockCount);
     const Endpoint endpoint = get_block_endpoint(block);
     const auto add_event = [&](nat::NatEventKind kind) {
@@ -184,7 +186,7 @@ class SimulatedGroup {
       holders_[block] = draw(3) == 0 ? kNoSubscriber : ++last_subscriber_;
       add_event(nat::NatEventKind::kPortsAllocated);
     }
-    truth_.push_back({kStartMs + now_ms_, holders_, is_recovery(predecessor, epoch_)});
+    truth_.push_back({kStartMs + now_ms_, holders_, std::exchange(follows_recovery_, false)});
   }
 
   std::mt19937_64 random_;
@@ -193,6 +195,7 @@ class SimulatedGroup {
   std::int64_t wrong_offset_ms_ = 0;
   std::int64_t wrong_drift_ms_ = 0;  // For each batch.
   std::int64_t now_ms_ = 0;
+  bool follows_recovery_ = false;  // Of the next batch.
   std::array<Node, kGroupSize> nodes_;
   NodeIndex primary_ = 0;
   Epoch epoch_ = 0;

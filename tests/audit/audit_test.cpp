@@ -327,12 +327,22 @@ TEST_F(AuditTest, AllocationThatADeposedPrimaryNeverCommittedHasNoHolder) {
 TEST_F(AuditTest, TimeBeforeARecoveryIsUncertainAndNamesTheHolder) {
   add_batch({{0, 1}});
   add_batch();
-  epoch_ += kRecoveryEpochGap;
+  ++epoch_;
   add_batch({{0, 2}});
+  log_.back().header.flags = log::BatchHeader::kFollowsRecovery;
   record_batches("a", 1, 3);
   const LookupResult result = look_up("a", 0, kStartMs + 2500);
   EXPECT_EQ(get_holder(result), 1U);
   EXPECT_THAT(result.warnings, testing::ElementsAre(HasSubstr("until the recovery")));
+}
+
+TEST_F(AuditTest, SkippedEpochsWithoutTheFlagAreNoRecovery) {
+  add_batch({{0, 1}});
+  add_batch();
+  epoch_ += 5000;
+  add_batch({{0, 2}});
+  record_batches("a", 1, 3);
+  EXPECT_THAT(look_up("a", 0, kStartMs + 2500).warnings, testing::IsEmpty());
 }
 
 TEST_F(AuditTest, StaticMappingInAGapOrBeyondRetentionLeavesItsBlockUncertain) {

@@ -58,7 +58,7 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
   void set_durable_batch(BatchIndex batch, BatchIndex) override {
     FTNAT_ASSERT(batch <= log.get_last_batch());
   }
-  void start_primary(Epoch epoch) override { epoch_ = epoch; }
+  void start_primary(Epoch epoch, bool) override { epoch_ = epoch; }
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return 0; }
   bool seal_batch() override {
     return log.append(

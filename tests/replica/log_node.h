@@ -77,7 +77,7 @@ struct LogNode {
   }
   void commit_log() { follower.dispatcher.set_committed_batch(log.get_last_batch()); }
 
-  void start_epoch(Epoch epoch) { writer.start(epoch); }
+  void start_epoch(Epoch epoch) { writer.start(epoch, false); }
   // Makes the node the primary, with the first batch of `epoch` committed.
   void open_epoch(Epoch epoch) {
     start_epoch(epoch);

@@ -33,6 +33,24 @@ TEST(LogWriterTest, GroupClockContinuesFromTheLastBatchAtATakeover) {
   EXPECT_EQ(get_last_header(replica).group_time_ms, get_last_header(primary).group_time_ms + 1);
 }
 
+TEST(LogWriterTest, OnlyTheFirstBatchOfARecoveryHasTheFlag) {
+  LogNode node;
+  node.open_epoch(1);
+  ASSERT_TRUE(node.writer.stop());
+  node.open_epoch(5000);
+  EXPECT_EQ(get_last_header(node).flags, 0);
+  ASSERT_TRUE(node.writer.stop());
+  node.writer.start(5001, true);
+  node.step_follower();
+  ASSERT_TRUE(node.writer.seal_batch());
+  EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kBarrier);
+  EXPECT_EQ(get_last_header(node).flags, log::BatchHeader::kFollowsRecovery);
+  node.commit_log();
+  node.clock.now_ns += 100'000'000;
+  ASSERT_TRUE(node.writer.seal_batch());
+  EXPECT_EQ(get_last_header(node).flags, 0);
+}
+
 TEST(LogWriterTest, IdlePrimaryLogsTheClockOnlyWhileItsLogCommits) {
   LogNode node;
   node.open_epoch(1);

@@ -61,7 +61,7 @@ class SimulatedHost final : public group::StateHost {
     return status_ == group::StateStatus::kReady ? store_.get_durable_batch(log_id_) : 0;
   }
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override;
-  void start_primary(Epoch epoch) override;
+  void start_primary(Epoch epoch, bool is_recovery) override;
   [[nodiscard]] std::uint64_t get_replay_progress() const override {
     return world_.scheduler.get_time_ns() < replay_resume_ns_ ? 0 : world_.scheduler.get_time_ns();
   }
@@ -133,6 +133,7 @@ class SimulatedHost final : public group::StateHost {
   std::shared_ptr<Transfer> fetch_;
 
   Epoch known_fence_epoch_ = world_.fence_epoch;
+  bool is_recovery_ = false;
   Epoch epoch_ = 0;  // 0 unless this node is the primary.
   MonotonicNs replayed_ns_ = 0;
   BatchIndex first_batch_ = 0;  // Of the epoch. A worker takes all earlier ones for committed.

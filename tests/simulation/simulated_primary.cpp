@@ -17,11 +17,12 @@ nat::NatSettings create_settings() {
 
 }  // namespace
 
-void SimulatedHost::start_primary(Epoch epoch) {
+void SimulatedHost::start_primary(Epoch epoch, bool is_recovery) {
   if (epoch_ != 0 || status_ != group::StateStatus::kReady)
     throw Violation("P5: start_primary() without a ready state");
   if (durable_batch_ > committed_batch_) throw Violation("the durable batch is of a replaced log");
   epoch_ = epoch;
+  is_recovery_ = is_recovery;
   const bool has_debt = applied_batch_ != log_.get_last_batch();
   replayed_ns_ = world_.scheduler.get_time_ns() +
                  (has_debt ? world_.scheduler.draw_between(0, world_.settings.max_replay_ns) : 0);
@@ -53,7 +54,7 @@ bool SimulatedHost::append_first_batch() {
   sequencer_.open_batch(parent.batch + 1);
   const log::BatchHeader header{.position = {epoch_, 0}, .group_time_ms = get_group_time_ms()};
   const bool has_policy = state_.share_policy() != nullptr;
-  if (has_policy && !is_recovery(parent, epoch_)) {
+  if (has_policy && !is_recovery_) {
     if (!sequencer_.seal_batch(header, log_)) return false;
   } else {
     const auto policy =
