@@ -13,7 +13,7 @@ class Task {
 
   // Does a bounded amount of work, and returns the time of the next step; now_ns means at once. A step may
   // come earlier or later than that. It never sleeps, never waits for another task's step, and holds no lock
-  // when it returns. Only a call of an injected file system or traffic port may block it.
+  // when it returns. Only a call of an injected file system, traffic port or peer network may block it.
   virtual MonotonicNs step(MonotonicNs now_ns) = 0;
 
   // The thread of a task sleeps here between two steps, for at most timeout_ns. The simulator never calls it.

@@ -1,22 +1,12 @@
-// One node of a group: owns the state, the log and every thread, and wires them together.
-//
-//   workers --records--> LogWriter --batches--> BatchLog <--> LinkThread (Member) <--> peers
-//                                                  |
-//                                             LogFollower --> replay, counters, audit trail, DiskWriter
+// One running node of a group: its NodeComponents, with threads, sockets, files and the system clock.
 #pragma once
 
 #include "audit/audit_trail.h"
 #include "audit/backfill_server.h"
 #include "audit/ipfix_exporter.h"
 #include "base/file_descriptor.h"
-#include "base/thread_cpu_clock.h"
-#include "node/link_thread.h"
+#include "node/node_threads.h"
 #include "node/run_node.h"
-#include "node/task_thread.h"
-#include "replica/bulk_server.h"
-#include "replica/disk_writer.h"
-#include "replica/operator_task.h"
-#include "replica/writer_cuts.h"
 
 namespace ftnat::node {
 
@@ -39,25 +29,27 @@ class Node final {
   // Hands over if this node is the primary, leaves the group and saves the state for a clean restart.
   void stop();
 
-  [[nodiscard]] const config::Config& get_config() const { return config_; }
-  [[nodiscard]] NodeIndex get_index() const { return self_; }
+  [[nodiscard]] const config::Config& get_config() const { return components_.config; }
+  [[nodiscard]] NodeIndex get_index() const { return components_.self; }
   [[nodiscard]] peer::ClockExchange& get_network() const { return *network_; }
   // Only for what any thread may call. read_state() gives the rows.
-  [[nodiscard]] const nat::NatState& get_state() const { return state_; }
-  [[nodiscard]] const replica::LogWriter& get_log_writer() const { return writer_; }
-  [[nodiscard]] replica::OperatorTask& get_operator_task() { return operator_task_; }
-  [[nodiscard]] const replica::LogFollower& get_log_follower() const { return follower_; }
+  [[nodiscard]] const nat::NatState& get_state() const { return components_.state; }
+  [[nodiscard]] const replica::LogWriter& get_log_writer() const { return components_.writer; }
+  [[nodiscard]] replica::OperatorTask& get_operator_task() { return components_.operator_task; }
+  [[nodiscard]] const replica::LogFollower& get_log_follower() const { return components_.follower; }
   // These two are null if disabled.
   [[nodiscard]] const audit::AuditTrail* get_audit_trail() const { return audit_trail_.get(); }
   [[nodiscard]] const audit::IpfixExporter* get_ipfix_exporter() const { return ipfix_exporter_.get(); }
   [[nodiscard]] group::MemberStatus get_member_status();
   [[nodiscard]] NodeStatistics get_statistics() const;
-  MonotonicNs take_longest_link_iteration_ns() { return link_.take_longest_iteration_ns(); }
+  MonotonicNs take_longest_link_iteration_ns() { return components_.link_task->take_longest_iteration_ns(); }
   // The group clock. Meaningful on the primary.
   [[nodiscard]] GroupTimeMs get_group_time() const;
 
   // When the last committed batch that this node has seen was sealed, or 0.
-  [[nodiscard]] std::int64_t get_last_wall_time_ms() const { return recorder_.get_last_wall_time_ms(); }
+  [[nodiscard]] std::int64_t get_last_wall_time_ms() const {
+    return components_.recorder.get_last_wall_time_ms();
+  }
 
   // These two return once the operation has ended. They throw std::runtime_error with the reason if it
   // failed.
@@ -72,63 +64,19 @@ class Node final {
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const;
 
  private:
-  std::shared_ptr<nat::Policy> prepare_memory();
-  std::unique_ptr<audit::AuditTrail> create_audit_trail(const Clock& clock);
-  recovery::StatePosition load_state();
-  group::MemberOptions create_member_options(bool bootstrap);
+  NodeEnvironment prepare_environment(const config::Config& config, NodeIndex self);
   void run_operation(const std::function<std::optional<std::string>(group::Member&)>& request);
 
-  const config::Config config_;
-  const NodeIndex self_;
-  const config::NodeConfig& node_config_;
-  FileDescriptor directory_lock_;
-  std::unique_ptr<peer::ClockExchange> network_;
-  port::TrafficPort port_;
-  nat::NatState state_;
-  log::BatchLog log_;
-  log::Sequencer sequencer_;
-  const SystemClock clock_;
-  datapath::EmitController emit_controller_{config_.replication};
-  datapath::GroupClock group_clock_;
-  const datapath::WorkerEnvironment environment_{
-      config_,     state_, sequencer_,           *port_.queues,
-      *network_,   clock_, generate_random_word, emit_controller_.get_permission(),
-      group_clock_};
-  std::unique_ptr<audit::AuditTrail> audit_trail_;  // Null if disabled.
-  std::unique_ptr<audit::IpfixExporter> ipfix_exporter_ = audit::create_ipfix_exporter(config_.telemetry);
-  std::unique_ptr<recovery::FileSystem> files_;
-  replica::EventRecorder recorder_;
-  std::shared_ptr<nat::Policy> initial_policy_;
-  recovery::DiskStore disk_store_;
-  datapath::WorkerPool workers_{environment_};
-  std::vector<std::jthread> worker_threads_ = start_worker_threads(workers_, node_config_.worker_cpus);
-  const recovery::StatePosition loaded_position_ = load_state();
-  ThreadCpuClock replay_cpu_clock_;
-  replica::LogFollower follower_;
-  replica::LogWriter writer_;
-  replica::OperatorTask operator_task_{state_, follower_.state, writer_, workers_};
-  replica::WriterCuts cuts_{writer_, workers_};
-  replica::SnapshotSource snapshot_source_{state_, follower_, cuts_};
-  replica::DiskWriter disk_writer_;
-  replica::SnapshotFetcher fetcher_;
-  attach::PortController port_controller_{*port_.steering, *port_.fence, emit_controller_};
-  std::jthread port_thread_ = start_task_thread(port_controller_, "port-control");
-  replica::Host host_;
+  const FileDescriptor directory_lock_;
+  const std::unique_ptr<peer::ClockExchange> network_;
+  const port::TrafficPort port_;
+  const std::unique_ptr<audit::AuditTrail> audit_trail_;
+  const std::unique_ptr<audit::IpfixExporter> ipfix_exporter_;
   audit::BackfillServer backfill_server_{audit_trail_.get()};
-  replica::BulkServer bulk_server_;
-  // Taken last, so that a start that is refused or interrupted leaves the stop a clean one.
-  const std::vector<std::uint8_t> saved_clean_stop_ = disk_store_.take_clean_stop();
-  LinkThread link_;
-  std::jthread replay_thread_ = start_task_thread(follower_.replay, "follower", {},
-                                                  [this] { replay_cpu_clock_.bind_calling_thread(); });
-  std::jthread dispatch_thread_ = start_task_thread(follower_.dispatcher, "dispatch");
-  std::jthread operator_thread_ = start_task_thread(operator_task_, "operator");
-  std::jthread disk_log_thread_ = start_task_thread(disk_writer_.get_log(), "disk-log");
-  std::jthread disk_thread_ = start_task_thread(disk_writer_, "disk", {}, lower_thread_priority);
-  std::array<std::jthread, 4> transfer_threads_{start_task_thread(fetcher_, "fetch"),
-                                                start_task_thread(bulk_server_, "bulk"),
-                                                start_task_thread(bulk_server_.get_senders()[0], "bulk"),
-                                                start_task_thread(bulk_server_.get_senders()[1], "bulk")};
+  const std::unique_ptr<recovery::FileSystem> files_;
+  ThreadCpuClock replay_cpu_clock_;
+  NodeComponents components_;
+  std::optional<NodeThreads> threads_;
 };
 
 }  // namespace ftnat::node

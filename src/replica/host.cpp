@@ -7,7 +7,7 @@ namespace ftnat::replica {
 Host::Host(const config::ReplicationConfig& config, const Clock& clock, LogFollower& follower,
            datapath::WorkerPool& workers, datapath::EmitController& emit_controller, LogWriter& writer,
            attach::PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log,
-           const audit::AuditTrail* audit_trail)
+           const audit::AuditSink* audit_sink)
     : clock_(clock),
       follower_(follower),
       workers_(workers),
@@ -16,7 +16,7 @@ Host::Host(const config::ReplicationConfig& config, const Clock& clock, LogFollo
       port_(port),
       fetcher_(fetcher),
       disk_log_(disk_log),
-      audit_trail_(audit_trail),
+      audit_sink_(audit_sink),
       waits_for_disk_(config.wait_for_disk) {}
 
 void Host::maintain(MonotonicNs now_ns, Epoch adopted_epoch) {

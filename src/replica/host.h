@@ -3,7 +3,7 @@
 // decision.
 #pragma once
 
-#include "audit/audit_trail.h"
+#include "audit/audit_sink.h"
 #include "datapath/emit_controller.h"
 #include "replica/disk_log_writer.h"
 #include "replica/log_writer.h"
@@ -14,11 +14,11 @@ namespace ftnat::replica {
 
 class Host final : public group::StateHost {
  public:
-  // audit_trail is null if it is disabled.
+  // audit_sink is null if it is disabled.
   Host(const config::ReplicationConfig& config, const Clock& clock, LogFollower& follower,
        datapath::WorkerPool& workers, datapath::EmitController& emit_controller, LogWriter& writer,
        attach::PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log,
-       const audit::AuditTrail* audit_trail);
+       const audit::AuditSink* audit_sink);
 
   // The link task calls it between steps of the protocol.
   void maintain(MonotonicNs now_ns, Epoch adopted_epoch);
@@ -28,7 +28,7 @@ class Host final : public group::StateHost {
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   [[nodiscard]] bool is_healthy() const override { return is_healthy_; }
   [[nodiscard]] group::HostBacklog get_backlog() const override {
-    return {follower_.replay.has_excessive_lag(), audit_trail_ != nullptr && audit_trail_->lacks_records()};
+    return {follower_.replay.has_excessive_lag(), audit_sink_ != nullptr && audit_sink_->lacks_records()};
   }
   void set_committed_batch(BatchIndex batch) override;
   [[nodiscard]] BatchIndex get_synced_batch() const override {
@@ -64,7 +64,7 @@ class Host final : public group::StateHost {
   attach::PortController& port_;
   SnapshotFetcher& fetcher_;
   const DiskLogWriter& disk_log_;
-  const audit::AuditTrail* audit_trail_;
+  const audit::AuditSink* audit_sink_;
   SwitchoverDrain drain_{clock_, workers_, writer_, port_};
   SwitchoverBuffer buffer_{workers_, port_};
   bool waits_for_disk_;

@@ -1,0 +1,66 @@
+#include "node/link_task.h"
+
+namespace ftnat::node {
+namespace {
+
+constexpr std::uint32_t kIdleWaitUs = 5000;
+constexpr MonotonicNs kBacklogBatchIntervalNs = 150'000;
+constexpr int kRepeaterChecksPerLease = 6;
+
+}  // namespace
+
+LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, replica::Host& host,
+                   datapath::LinkFeedback& feedback)
+    : member_(member),
+      network_(environment.network),
+      clock_(environment.clock),
+      host_(host),
+      feedback_(feedback),
+      busy_poll_ns_(MonotonicNs{environment.config.datapath.busy_poll_us} * 1000) {}
+
+MonotonicNs LinkTask::step(MonotonicNs now_ns) {
+  measure_iteration(now_ns);
+  host_.maintain(now_ns, member_.get_adopted_epoch());
+  if (has_posted_functions_) run_posted_functions();
+  // A worker wakes this task only if the flag is set, so one step after setting it must not wait.
+  const bool is_idle = now_ns - last_work_ns_ >= busy_poll_ns_;
+  const bool was_asleep = feedback_.set_link_asleep(is_idle);
+  if (member_.step(is_idle && was_asleep ? kIdleWaitUs : 0)) last_work_ns_ = clock_.get_monotonic_ns();
+  if (member_.has_stopped()) return now_ns + MonotonicNs{kIdleWaitUs} * 1000;
+  return feedback_.has_backlog(now_ns) ? clock_.get_monotonic_ns() + kBacklogBatchIntervalNs : now_ns;
+}
+
+void LinkTask::measure_iteration(MonotonicNs now_ns) {
+  const MonotonicNs previous_ns = std::exchange(last_step_ns_, now_ns);
+  if (previous_ns != 0 && now_ns - previous_ns > longest_iteration_ns_)
+    longest_iteration_ns_ = now_ns - previous_ns;
+}
+
+void LinkTask::post(std::function<void(group::Member&)> function) {
+  {
+    const std::lock_guard guard(mutex_);
+    posted_functions_.push_back(std::move(function));
+    has_posted_functions_ = true;
+  }
+  network_.wake();
+}
+
+// It does not wait for the mutex: its holder wakes this task again.
+void LinkTask::run_posted_functions() {
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return;
+  const auto functions = std::exchange(posted_functions_, {});
+  has_posted_functions_ = false;
+  lock.unlock();
+  for (const auto& function : functions) function(member_);
+}
+
+LeaseTask::LeaseTask(group::Member& member, std::uint32_t lease_ms)
+    : member_(member), interval_ns_(MonotonicNs{lease_ms} * 1'000'000 / kRepeaterChecksPerLease) {}
+
+MonotonicNs LeaseTask::step(MonotonicNs now_ns) {
+  member_.repeat_lease_requests();
+  return now_ns + interval_ns_;
+}
+
+}  // namespace ftnat::node

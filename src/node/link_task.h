@@ -1,0 +1,54 @@
+// The tasks that run the group protocol.
+#pragma once
+
+#include "group/member.h"
+#include "replica/host.h"
+
+namespace ftnat::node {
+
+// Seals and ships batches, and keeps the lease. An idle step blocks in PeerNetwork::poll().
+class LinkTask final : public Task {
+ public:
+  LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, replica::Host& host,
+           datapath::LinkFeedback& feedback);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+
+  // Any thread calls the rest.
+  // Has a later step call `function`.
+  void post(std::function<void(group::Member&)> function);
+  // The longest time between two steps since the last call. One that exceeds the lease interrupts service.
+  MonotonicNs take_longest_iteration_ns() { return longest_iteration_ns_.exchange(0); }
+
+ private:
+  void measure_iteration(MonotonicNs now_ns);
+  void run_posted_functions();
+
+  group::Member& member_;
+  group::PeerNetwork& network_;
+  const Clock& clock_;
+  replica::Host& host_;
+  datapath::LinkFeedback& feedback_;
+  const MonotonicNs busy_poll_ns_;
+  MonotonicNs last_work_ns_ = 0;
+  MonotonicNs last_step_ns_ = 0;
+  std::atomic<MonotonicNs> longest_iteration_ns_{0};
+  std::mutex mutex_;
+  std::vector<std::function<void(group::Member&)>> posted_functions_ GUARDED_BY(mutex_);
+  // Written under mutex_. Sequentially consistent: a step that PeerNetwork::wake() causes sees it.
+  std::atomic<bool> has_posted_functions_{false};
+};
+
+// Repeats the last lease request while the link task is late. See group/lease_repeater.h.
+class LeaseTask final : public Task {
+ public:
+  LeaseTask(group::Member& member, std::uint32_t lease_ms);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+
+ private:
+  group::Member& member_;
+  const MonotonicNs interval_ns_;
+};
+
+}  // namespace ftnat::node

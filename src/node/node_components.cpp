@@ -1,0 +1,126 @@
+#include "node/node_components.h"
+
+#include <spdlog/spdlog.h>
+
+#include "nat/policy/policy_change.h"
+#include "replica/saved_state.h"
+#include "replica/snapshot_probe.h"
+
+namespace ftnat::node {
+
+// Writer indexes: the workers or the replay threads, then the operator.
+NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
+                               NodeEnvironment node_environment)
+    : config(std::move(node_config)),
+      self(node_index),
+      environment(std::move(node_environment)),
+      state(config.layout, config.datapath.worker_count + 1),
+      log(environment.sizes.log_bytes),
+      sequencer(config.datapath.worker_count + 1, environment.sizes.stream_bytes),
+      recorder(state, environment.audit_sink, environment.ipfix_exporter, environment.migrated_wall_time_ms),
+      worker_environment{config,
+                         state,
+                         sequencer,
+                         *environment.port.queues,
+                         environment.network,
+                         environment.clock,
+                         environment.random,
+                         emit_controller.get_permission(),
+                         group_clock},
+      follower(state, log, recorder, environment.clock, load_state()),
+      disk_writer(config.replication, disk_store, snapshot_source, follower, environment.clock,
+                  {.self = self,
+                   .audit_sink = environment.audit_sink,
+                   .wake_link = [this] { environment.network.wake(); },
+                   .max_queued_log_bytes = environment.sizes.disk_queue_bytes}),
+      fetcher(config.replication, state, log, follower, environment.network, environment.clock,
+              {.self = self,
+               .rebuild_thread_count = environment.background_replay.thread_count,
+               .get_required_batch = [this] { return disk_writer.get_required_batch(); },
+               .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
+      host(config.replication, environment.clock, follower, workers, emit_controller, writer, port_controller,
+           fetcher, disk_writer.get_log(), environment.audit_sink) {}
+
+std::shared_ptr<nat::Policy> NodeComponents::commit_memory() {
+  auto policy = nat::derive_policy(state, config.nat, environment.hash_key);
+  state.prefault();
+  state.pool.prefault(*policy);
+  log.prefault();
+  sequencer.prefault();
+  return policy;
+}
+
+replica::LogFollower::Options NodeComponents::load_state() {
+  const recovery::StatePosition start = replica::load_saved_state(
+      disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); });
+  if (const auto policy = state.share_policy(); policy && policy->get_settings() != config.nat)
+    spdlog::warn("the file's settings differ from the group's; `ftnat reload` applies them");
+  return {.start = start,
+          .log_id = disk_store.choose_log_id(),
+          .random = environment.random,
+          .replay = {.standby = config.replication.standby,
+                     .takeover_replay = environment.takeover_replay,
+                     .background_replay = environment.background_replay,
+                     .read_cpu_time_ns = environment.read_replay_cpu_ns,
+                     .prepare_promotion = [this](recovery::StatePosition end) { writer.prepare_epoch(end); },
+                     .on_promotion = [this] { environment.network.wake(); }},
+          .store_batches = [this](std::span<const log::BatchView> batches, std::uint64_t log_id) {
+            disk_writer.get_log().queue_batches(batches, log_id);
+          }};
+}
+
+bool NodeComponents::can_fetch_state() {
+  if (!config.replication.enabled) return false;
+  replica::SnapshotProbe probe(environment.network, self);
+  environment.run_task_until(probe, [&] { return probe.is_finished(); });
+  return probe.can_fetch_snapshot();
+}
+
+void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
+  group::MemberOptions options{
+      .self = self,
+      .lease_ms = config.replication.lease_ms,
+      .disk_sync_interval_ms = config.replication.disk_sync_interval_ms,
+      .waits_for_disk = config.replication.wait_for_disk,
+      .is_replicated = config.replication.enabled,
+      .bootstrap = bootstrap,
+      .nonce = environment.random(),
+      .read_clock = [&clock = environment.clock] { return clock.get_monotonic_ns(); }};
+  for (NodeIndex index = 0; index < std::min<std::size_t>(config.nodes.size(), kGroupSize); ++index)
+    options.node_names[index] = config.nodes[index].name;
+  if (const auto saved = disk_store.take_clean_stop(); saved.size() == sizeof(group::CleanStopState))
+    options.clean_stop = load_unaligned<group::CleanStopState>(saved.data());
+  member.emplace(std::move(options), environment.network, log, member_host);
+  link_task.emplace(*member, worker_environment, host, workers.get_link_feedback());
+  lease_task.emplace(*member, config.replication.lease_ms);
+}
+
+std::vector<NamedTask> NodeComponents::list_tasks() {
+  using Kind = NamedTask::Kind;
+  std::vector<NamedTask> tasks;
+  for (std::size_t index = 0; index < workers.get_worker_count(); ++index)
+    tasks.push_back({"worker-" + std::to_string(index), workers.get_worker(index), Kind::kWorker});
+  tasks.push_back({"port-control", port_controller});
+  tasks.push_back({"follower", follower.replay, Kind::kReplay});
+  tasks.push_back({"dispatch", follower.dispatcher});
+  tasks.push_back({"operator", operator_task});
+  tasks.push_back({"disk-log", disk_writer.get_log(), Kind::kDiskLog});
+  tasks.push_back({"disk", disk_writer, Kind::kDiskSnapshot});
+  tasks.push_back({"fetch", fetcher});
+  tasks.push_back({"bulk", bulk_server});
+  for (replica::SnapshotSender& sender : bulk_server.get_senders()) tasks.push_back({"bulk", sender});
+  tasks.push_back({"link", link_task.value(), Kind::kLink});
+  tasks.push_back({"lease", lease_task.value()});
+  return tasks;
+}
+
+void NodeComponents::save_clean_stop(const group::CleanStopState& stop_state) {
+  if (stop_state.position.batch == 0) return;
+  follower.finish();
+  disk_writer.begin_final_snapshot();
+  environment.run_task_until(disk_writer, [this] { return disk_writer.has_final_snapshot(); });
+  disk_store.save_clean_stop(get_object_bytes(stop_state));
+  spdlog::info("saved the state at batch {}", stop_state.position.batch);
+}
+
+}  // namespace ftnat::node

@@ -1,0 +1,110 @@
+// Every object of one node, wired together. They own no thread, and reach the clock, the network, the traffic
+// port and the disk only through a NodeEnvironment. Node runs their tasks on threads, and the simulator in
+// simulated time.
+//
+//   workers --records--> LogWriter --batches--> BatchLog <--> LinkTask (Member) <--> peers
+//                                                  |
+//                                             LogFollower --> replay, counters, audit trail, DiskWriter
+#pragma once
+
+#include "node/link_task.h"
+#include "replica/bulk_server.h"
+#include "replica/disk_writer.h"
+#include "replica/operator_task.h"
+#include "replica/writer_cuts.h"
+
+namespace ftnat::node {
+
+struct BufferSizes {
+  std::size_t log_bytes = 0;
+  std::size_t stream_bytes = 0;
+  std::size_t disk_queue_bytes = replica::DiskLogWriter::kDefaultMaxQueuedBytes;
+  std::size_t staging_margin_bytes = replica::SnapshotFetcher::kDefaultStagingMarginBytes;
+  std::size_t snapshot_chunk_entry_count = recovery::SnapshotScanner::kDefaultChunkEntryCount;
+  std::size_t fragment_shard_count = nat::FragmentCache::kShardCount;
+};
+
+// What its references and pointers name must outlive the components.
+struct NodeEnvironment {
+  const Clock& clock;
+  RandomSource random;
+  peer::ClockExchange& network;
+  port::TrafficPort port;
+  recovery::FileSystem& files;
+  nat::HashKey hash_key{};                         // Of the port hash, if this node starts a new group.
+  audit::AuditSink* audit_sink = nullptr;          // Null if disabled.
+  audit::IpfixExporter* ipfix_exporter = nullptr;  // Null if disabled.
+  replica::BulkServer::Handler serve_audit_request;
+  std::int64_t migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
+  // See ReplayDriver::Options.
+  recovery::ReplayOptions takeover_replay;
+  recovery::ReplayOptions background_replay;
+  std::function<MonotonicNs()> read_replay_cpu_ns;
+  // Steps a task on the calling thread until the predicate is true.
+  std::function<void(Task&, const std::function<bool()>&)> run_task_until;
+  BufferSizes sizes;
+};
+
+struct NamedTask {
+  // Decides a thread's CPUs and priority.
+  enum class Kind : std::uint8_t { kWorker, kLink, kReplay, kDiskSnapshot, kDiskLog, kService };
+
+  std::string name;
+  Task& task;
+  Kind kind = Kind::kService;
+};
+
+class NodeComponents {
+ public:
+  // Commits all memory and loads the state from disk.
+  NodeComponents(config::Config node_config, NodeIndex node_index, NodeEnvironment node_environment);
+
+  // Creates the member and its tasks. member_host is `host`, or forwards to it. Until this call, a start that
+  // is refused or interrupted leaves the last stop a clean one.
+  void join_group(group::StateHost& member_host, bool bootstrap);
+  // After join_group(). The workers are first, in order.
+  std::vector<NamedTask> list_tasks();
+  // Saves the state for a clean restart. The member has stopped with stop_state, and the tasks of the kinds
+  // kDiskSnapshot and kDiskLog no longer run.
+  void save_clean_stop(const group::CleanStopState& stop_state);
+
+  const config::Config config;
+  const NodeIndex self;
+  const NodeEnvironment environment;
+  nat::NatState state;
+  log::BatchLog log;
+  log::Sequencer sequencer;
+  const std::shared_ptr<nat::Policy> initial_policy = commit_memory();
+  replica::EventRecorder recorder;
+  recovery::DiskStore disk_store{environment.files};
+  datapath::EmitController emit_controller{config.replication};
+  datapath::GroupClock group_clock;
+  const datapath::WorkerEnvironment worker_environment;
+  datapath::WorkerPool workers{worker_environment, environment.sizes.fragment_shard_count};
+  replica::LogFollower follower;
+  replica::LogWriter writer{worker_environment,  log,           follower, group_clock,
+                            environment.network, initial_policy};
+  replica::OperatorTask operator_task{state, follower.state, writer, workers};
+  replica::WriterCuts cuts{writer, workers};
+  replica::SnapshotSource snapshot_source{state, follower, cuts,
+                                          environment.sizes.snapshot_chunk_entry_count};
+  replica::DiskWriter disk_writer;
+  replica::SnapshotFetcher fetcher;
+  replica::BulkServer bulk_server{environment.network, snapshot_source, self,
+                                  environment.serve_audit_request};
+  attach::PortController port_controller{*environment.port.steering, *environment.port.fence,
+                                         emit_controller};
+  replica::Host host;
+  // Empty until join_group().
+  std::optional<group::Member> member;
+  std::optional<LinkTask> link_task;
+  std::optional<LeaseTask> lease_task;
+
+ private:
+  // Returns the policy of a new group.
+  std::shared_ptr<nat::Policy> commit_memory();
+  replica::LogFollower::Options load_state();
+  bool can_fetch_state();
+};
+
+}  // namespace ftnat::node

@@ -1,0 +1,23 @@
+// Runs a node's tasks, each on a thread of its own.
+#pragma once
+
+#include "base/thread_cpu_clock.h"
+#include "node/node_components.h"
+#include "node/task_thread.h"
+
+namespace ftnat::node {
+
+class NodeThreads {
+ public:
+  // replay_cpu_clock is bound to the thread that replays.
+  NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_clock);
+  ~NodeThreads();
+
+  // Returns once the threads of `kind` have ended.
+  void stop(NamedTask::Kind kind) { threads_.erase(kind); }
+
+ private:
+  std::multimap<NamedTask::Kind, std::jthread> threads_;
+};
+
+}  // namespace ftnat::node
