@@ -27,8 +27,6 @@ MonotonicNs CommitDispatcher::step(MonotonicNs /*now_ns*/) {
   const BatchIndex last_batch = log_.get_last_batch();
   std::size_t size_bytes = deliver_batches(std::min(last_batch, get_committed_batch()));
   size_bytes += fold_batches();
-  if (last_batch > log_.get_released_batch())
-    log_epoch_.set(log_.get_batch(last_batch).get_header().position.epoch);
   // The rows contain every folded batch, so replay has finished with these too.
   log_.release_batches(std::min(get_folded_batch(), get_delivered_batch()));
   lock.unlock();

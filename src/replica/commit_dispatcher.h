@@ -42,8 +42,6 @@ class CommitDispatcher final : public Task {
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
   [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }
-  // The epoch of the log's last batch, as of the last step.
-  [[nodiscard]] Epoch get_log_epoch() const { return log_epoch_.get(); }
 
  private:
   // Each takes one step's share of the batches, and returns their size in bytes.
@@ -61,7 +59,6 @@ class CommitDispatcher final : public Task {
   // Written under mutex_. Sequentially consistent: a reader also sees the effects of the batches.
   std::atomic<BatchIndex> folded_batch_;
   std::atomic<BatchIndex> delivered_batch_;
-  Relaxed<Epoch> log_epoch_;
   alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch_{0};
 };
 
