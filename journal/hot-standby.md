@@ -39,8 +39,8 @@ A short failover run before the second change had an outage of 97.5 ms, with no 
 One rate search of the baseline hung after its warm-up. A cold replica's log had filled up, so it could never reach the
 cut of a later snapshot, and with no load the primary's log did not move on to force a fresh fetch.
 `kenmare.toml --scale 0.5 --workers 4 --set replication.standby=cold --set replication.log_buffer_mb=48` reproduces it.
-Such a replica now replays, and that command passes. `ColdFollowerTest.ReplaysWhenItsLogFills` drives the follower alone with a
-1 MiB log. With the replay switched off, its append times out.
+Such a replica now replays, and that command passes. `ColdReplayTest.ReplaysWhenItsLogFills` drives the follower alone with a
+1 MiB log. With the replay switched off, its append timed out.
 
 ## A cold replica's fetch from a silent primary
 
