@@ -37,15 +37,9 @@ std::string compute_text_digest(std::string_view text) {
 
 }  // namespace ftnat::fleet
 
-namespace ftnat {
-
-void to_json(nlohmann::json& value, const AddressSet& addresses) { value = to_string(addresses); }
-
-void from_json(const nlohmann::json& value, AddressSet& addresses) {
-  const std::optional<AddressSet> parsed = parse_address_set(value.get<std::string>());
+void nlohmann::adl_serializer<ftnat::AddressSet>::from_json(const json& value, ftnat::AddressSet& addresses) {
+  const auto parsed = ftnat::parse_address_set(value.get<std::string>());
   if (!parsed)
     throw std::runtime_error(fmt::format("expected a list of prefixes, found {:.200}", value.dump()));
   addresses = *parsed;
 }
-
-}  // namespace ftnat

@@ -18,11 +18,13 @@
 
 #include "base/address_set.h"
 
-// The library finds these in the namespace of their argument.
-namespace ftnat {
-void to_json(nlohmann::json& value, const AddressSet& addresses);
-void from_json(const nlohmann::json& value, AddressSet& addresses);
-}  // namespace ftnat
+template <>
+struct nlohmann::adl_serializer<ftnat::AddressSet> {
+  static void to_json(json& value, const ftnat::AddressSet& addresses) {
+    value = ftnat::to_string(addresses);
+  }
+  static void from_json(const json& value, ftnat::AddressSet& addresses);
+};
 
 namespace ftnat::fleet {
 

@@ -81,16 +81,16 @@ Bytes get_contents(Bytes bytes) {
 }  // namespace
 }  // namespace ftnat::nat
 
-// cereal finds each serialize() in the namespace of its argument.
-namespace ftnat {
+// cereal finds each serialize() in the namespace of its argument, or in its own.
+namespace cereal {
 
 template <class Archive>
-void serialize(Archive& archive, Ipv4Prefix& prefix) {
+void serialize(Archive& archive, ftnat::Ipv4Prefix& prefix) {
   archive(prefix.address.value, prefix.length);
-  nat::require(prefix.length <= 32 && (prefix.address.value & (prefix.get_address_count() - 1)) == 0);
+  ftnat::nat::require(prefix.length <= 32 && (prefix.address.value & (prefix.get_address_count() - 1)) == 0);
 }
 
-}  // namespace ftnat
+}  // namespace cereal
 
 namespace ftnat::nat {
 
