@@ -175,7 +175,7 @@ FaultInjector::Nodes FaultInjector::choose_nodes(FaultTarget target, std::mt1993
       if (target == FaultTarget::kAll || (target == FaultTarget::kPrimary && node == primary)) {
         nodes.push_back(node);
       } else if (target == FaultTarget::kReplica && status && node != primary) {
-        (status->at("role") == "replica" ? nodes : other_nodes).push_back(node);
+        (status->role == group::Role::kReplica ? nodes : other_nodes).push_back(node);
       }
     }
     if (nodes.empty()) nodes = other_nodes;

@@ -17,10 +17,6 @@ constexpr MonotonicNs kMaxUnobservedNs = 1'000'000'000;
 constexpr std::array kRefusalReasons = {"port_quota", "connection_quota", "connection_rate",
                                         "address_exhausted", "pool_exhausted"};
 
-std::uint64_t get_count(const nlohmann::json& object, const std::string& key) {
-  return object.value(key, std::uint64_t{0});
-}
-
 }  // namespace
 
 GroupMonitor::GroupMonitor(NodeIndex node_count, const StatusSource& source) : nodes_(node_count) {
@@ -40,51 +36,50 @@ GroupMonitor::GroupMonitor(NodeIndex node_count, const StatusSource& source) : n
   }
 }
 
-void GroupMonitor::record_status(Node& node, const nlohmann::json& status, MonotonicNs requested_at) {
-  const bool is_same_process = node.status && node.status->at("pid") == status.at("pid");
-  const nlohmann::json previous = is_same_process ? *node.status : nlohmann::json::object();
-  const auto get_increase = [&](const std::string& key) {
-    return std::max(0.0, status.value(key, 0.0) - previous.value(key, 0.0));
+void GroupMonitor::record_status(Node& node, const ProcessStatus& status, MonotonicNs requested_at) {
+  const bool is_same_process = node.status && node.status->pid == status.pid;
+  const ProcessStatus previous = is_same_process ? *node.status : ProcessStatus();
+  const auto get_increase = [&](auto counter) {
+    return std::max(status.*counter, previous.*counter) - previous.*counter;
   };
-  epoch_start_times_.insert(epoch_start_times_.end(), std::llround(get_increase("takeover_count")),
+  epoch_start_times_.insert(epoch_start_times_.end(), get_increase(&ProcessStatus::takeover_count),
                             get_monotonic_ns());
   if (is_same_process && node.is_valid()) {
     const double interval_s = convert_to_s(requested_at - node.requested_at);
-    Rate& cpu_s = status.at("role") == "primary" ? primary_cpu_s_ : replica_cpu_s_;
-    cpu_s = {cpu_s.amount + get_increase("cpu_time_s"), cpu_s.duration_s + interval_s};
-    node.log_bytes = {node.log_bytes.amount + get_increase("log_bytes"),
+    Rate& cpu_s = status.is_primary() ? primary_cpu_s_ : replica_cpu_s_;
+    cpu_s = {cpu_s.amount + get_increase(&ProcessStatus::cpu_time_s), cpu_s.duration_s + interval_s};
+    node.log_bytes = {node.log_bytes.amount + get_increase(&ProcessStatus::log_bytes),
                       node.log_bytes.duration_s + interval_s};
   }
   record_drops(previous, status, node.requested_at);
-  const std::uint64_t fetch_count = std::llround(get_increase("snapshot_fetches"));
+  const std::uint64_t fetch_count = get_increase(&ProcessStatus::snapshot_fetches);
   usage_.snapshot_fetches += fetch_count;
   history_.snapshot_fetch_times.insert(history_.snapshot_fetch_times.end(), fetch_count, get_monotonic_ns());
-  usage_.created_connections += std::llround(get_increase("created_connections"));
-  usage_.disk_waits += std::llround(get_increase("disk_waits"));
-  history_.divergence_count += std::llround(get_increase("state_divergences"));
-  usage_.table_entries = std::max(usage_.table_entries, get_count(status, "table_entries"));
-  usage_.resident_bytes = std::max(usage_.resident_bytes, get_count(status, "resident_bytes"));
+  usage_.created_connections += get_increase(&ProcessStatus::created_connections);
+  usage_.disk_waits += get_increase(&ProcessStatus::disk_waits);
+  history_.divergence_count += get_increase(&ProcessStatus::state_divergences);
+  usage_.table_entries = std::max(usage_.table_entries, status.table_entries);
+  usage_.resident_bytes = std::max(usage_.resident_bytes, status.resident_bytes);
   usage_.max_snapshot_stall_us =
-      std::max(usage_.max_snapshot_stall_us, get_count(status, "max_snapshot_stall_us"));
+      std::max<std::uint64_t>(usage_.max_snapshot_stall_us, status.max_snapshot_stall_us);
   node.status = status;
   node.requested_at = requested_at;
 }
 
-void GroupMonitor::record_drops(const nlohmann::json& previous, const nlohmann::json& status,
+void GroupMonitor::record_drops(const ProcessStatus& previous, const ProcessStatus& status,
                                 MonotonicNs since) {
-  const nlohmann::json previous_drops = previous.value("drops", nlohmann::json::object());
   std::uint64_t refusal_count = 0;
-  for (const auto& [reason, count] : status.at("drops").items()) {
-    const std::uint64_t previous_count = get_count(previous_drops, reason);
+  for (const auto& [reason, count] : status.drops) {
+    const std::uint64_t previous_count = previous.drops.contains(reason) ? previous.drops.at(reason) : 0;
     if (count <= previous_count) continue;
-    const std::uint64_t increase = count.get<std::uint64_t>() - previous_count;
+    const std::uint64_t increase = count - previous_count;
     usage_.drops[reason] += increase;
     if (std::ranges::count(kRefusalReasons, reason) != 0) refusal_count += increase;
   }
   if (refusal_count > 0) history_.refusals.push_back({since, get_monotonic_ns(), refusal_count});
 }
 
-std::optional<nlohmann::json> GroupMonitor::get_status(NodeIndex node) const {
+std::optional<ProcessStatus> GroupMonitor::get_status(NodeIndex node) const {
   const std::scoped_lock lock(mutex_);
   return nodes_[node].is_valid() ? nodes_[node].status : std::nullopt;
 }
@@ -92,7 +87,7 @@ std::optional<nlohmann::json> GroupMonitor::get_status(NodeIndex node) const {
 void GroupMonitor::invalidate_status(NodeIndex node) {
   const std::scoped_lock lock(mutex_);
   const MonotonicNs requested_at = nodes_[node].requested_at;
-  if (nodes_[node].is_valid() && nodes_[node].status.value().at("role") == "primary")
+  if (nodes_[node].is_valid() && nodes_[node].status.value().is_primary())
     history_.refusals.push_back({requested_at, requested_at + kMaxUnobservedNs});
   nodes_[node].invalidated_at = get_monotonic_ns();
 }
@@ -102,8 +97,8 @@ std::optional<NodeIndex> GroupMonitor::find_primary() const {
   Epoch highest_epoch = 0;
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     const auto status = get_status(index);
-    if (!status || status->at("is_serving") != true || get_count(*status, "epoch") < highest_epoch) continue;
-    highest_epoch = get_count(*status, "epoch");
+    if (!status || !status->is_serving || status->epoch < highest_epoch) continue;
+    highest_epoch = status->epoch;
     primary = index;
   }
   return primary;
@@ -115,7 +110,7 @@ bool GroupMonitor::is_protected(MonotonicNs since) const {
   return std::ranges::all_of(nodes_, [&](const Node& node) {
     // A node that runs alone never reports protection.
     return node.is_valid() && node.requested_at > since &&
-           (nodes_.size() == 1 || node.status.value().at("is_protected") == true);
+           (nodes_.size() == 1 || node.status.value().is_protected);
   });
 }
 
@@ -123,8 +118,8 @@ std::string GroupMonitor::describe_nodes() const {
   std::string text;
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     const auto status = get_status(index);
-    text += status ? fmt::format("\n  node {}: {} {}", status->value("node", ""), status->value("role", ""),
-                                 status->value("reason", ""))
+    text += status ? fmt::format("\n  node {}: {} {}", status->node, group::get_role_name(status->role),
+                                 status->reason)
                    : fmt::format("\n  node {} of {}: no answer", index + 1, nodes_.size());
   }
   return text;

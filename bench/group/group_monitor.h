@@ -3,19 +3,22 @@
 
 #include <functional>
 #include <mutex>
-#include <nlohmann/json.hpp>
 #include <optional>
 #include <thread>
 #include <vector>
 
 #include "base/types.h"
 #include "bench/traffic/results.h"
+#include "metrics/node_status.h"
 
 namespace ftnat::bench {
 
-// The reply to the admin command `status` with "cpu_time_s" added, or nothing if the node does not answer.
-// Called on one thread for each node.
-using StatusSource = std::function<std::optional<nlohmann::json>(NodeIndex)>;
+struct ProcessStatus : metrics::NodeStatus {
+  double cpu_time_s = 0;
+};
+
+// Gives nothing if the node does not answer. Called on one thread for each node.
+using StatusSource = std::function<std::optional<ProcessStatus>(NodeIndex)>;
 
 // Since GroupMonitor::reset_usage(). A figure other than the cores is the largest of the nodes'.
 struct GroupUsage {
@@ -43,7 +46,7 @@ class GroupMonitor {
  public:
   GroupMonitor(NodeIndex node_count, const StatusSource& source);
 
-  [[nodiscard]] std::optional<nlohmann::json> get_status(NodeIndex node) const;
+  [[nodiscard]] std::optional<ProcessStatus> get_status(NodeIndex node) const;
   // Ignores each status of `node` that was requested before now. For a node that has just been stopped.
   void invalidate_status(NodeIndex node);
   // The serving node with the highest epoch.
@@ -67,15 +70,15 @@ class GroupMonitor {
     [[nodiscard]] double get_per_second() const { return duration_s > 0 ? amount / duration_s : 0; }
   };
   struct Node {
-    std::optional<nlohmann::json> status;  // The latest that the node gave.
+    std::optional<ProcessStatus> status;  // The latest that the node gave.
     MonotonicNs requested_at = 0;
     MonotonicNs invalidated_at = 0;
     Rate log_bytes;
     [[nodiscard]] bool is_valid() const { return status && requested_at > invalidated_at; }
   };
 
-  void record_status(Node& node, const nlohmann::json& status, MonotonicNs requested_at);
-  void record_drops(const nlohmann::json& previous, const nlohmann::json& status, MonotonicNs since);
+  void record_status(Node& node, const ProcessStatus& status, MonotonicNs requested_at);
+  void record_drops(const ProcessStatus& previous, const ProcessStatus& status, MonotonicNs since);
 
   mutable std::mutex mutex_;
   std::vector<Node> nodes_;

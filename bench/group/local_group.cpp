@@ -64,7 +64,7 @@ void LocalGroup::wait_until_protected() {
     for (NodeIndex node = 0; config_.replication.standby == config::Standby::kHot && node < get_node_count();
          ++node) {
       const auto status = monitor_.get_status(node);
-      if (status && status->at("replay_debt_bytes") > kMaxSettledDebtBytes) return false;
+      if (status && status->replay_debt_bytes > kMaxSettledDebtBytes) return false;
     }
     return true;
   };
@@ -134,7 +134,7 @@ pid_t LocalGroup::get_pid(NodeIndex node) const {
   return processes_[node] ? processes_[node]->get_pid() : 0;
 }
 
-std::optional<nlohmann::json> LocalGroup::read_status(NodeIndex node) const {
+std::optional<ProcessStatus> LocalGroup::read_status(NodeIndex node) const {
   const pid_t pid = get_pid(node);
   clockid_t cpu_clock = 0;
   timespec cpu_time{};
@@ -142,10 +142,9 @@ std::optional<nlohmann::json> LocalGroup::read_status(NodeIndex node) const {
     return std::nullopt;
   }
   auto status = admin::try_get_node_status(config_.nodes[node].admin_socket, kStatusTimeoutMs);
-  if (!status || status->at("pid") != pid) return std::nullopt;
-  (*status)["cpu_time_s"] =
-      static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9;
-  return status;
+  if (!status || status->pid != pid) return std::nullopt;
+  return ProcessStatus{std::move(*status),
+                       static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9};
 }
 
 void LocalGroup::signal_node(NodeIndex node, int signal_number) {

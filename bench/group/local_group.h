@@ -47,7 +47,7 @@ class LocalGroup {
   GroupMonitor& get_monitor() { return monitor_; }
 
  private:
-  [[nodiscard]] std::optional<nlohmann::json> read_status(NodeIndex node) const;
+  [[nodiscard]] std::optional<ProcessStatus> read_status(NodeIndex node) const;
   void signal_node(NodeIndex node, int signal_number);
   std::unique_ptr<ChildProcess> take_process(NodeIndex node);
   [[nodiscard]] std::runtime_error make_exit_error(NodeIndex node, int exit_code) const;

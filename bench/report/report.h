@@ -2,6 +2,8 @@
 // docs/bench.md describes each key.
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include "bench/faults/fault_record.h"
 #include "bench/group/group_monitor.h"
 #include "bench/traffic/results.h"

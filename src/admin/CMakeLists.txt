@@ -1,1 +1,1 @@
-add_layer(admin ftnat_nat)
+add_layer(admin ftnat_metrics ftnat_replica)

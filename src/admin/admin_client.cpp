@@ -27,10 +27,14 @@ nlohmann::json send_admin_request(const std::filesystem::path& socket_path, cons
   }
 }
 
-std::optional<nlohmann::json> try_get_node_status(const std::filesystem::path& socket_path,
-                                                  std::uint32_t timeout_ms) {
+metrics::NodeStatus get_node_status(const std::filesystem::path& socket_path, std::uint32_t timeout_ms) {
+  return send_admin_request(socket_path, {{"command", "status"}}, timeout_ms).get<metrics::NodeStatus>();
+}
+
+std::optional<metrics::NodeStatus> try_get_node_status(const std::filesystem::path& socket_path,
+                                                       std::uint32_t timeout_ms) {
   try {
-    return send_admin_request(socket_path, {{"command", "status"}}, timeout_ms);
+    return get_node_status(socket_path, timeout_ms);
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/admin_socket.h"
+#include "metrics/node_status.h"
 
 namespace ftnat::admin {
 
@@ -13,8 +14,11 @@ nlohmann::json send_admin_request(const std::filesystem::path& socket_path, cons
                                   std::uint32_t timeout_ms = kDefaultAdminTimeoutMs,
                                   const AdminLineSink& handle_line = {});
 
-// The reply to `status`, or nothing if the node does not answer.
-std::optional<nlohmann::json> try_get_node_status(const std::filesystem::path& socket_path,
-                                                  std::uint32_t timeout_ms = kDefaultAdminTimeoutMs);
+// The reply to `status`. Throws like send_admin_request().
+metrics::NodeStatus get_node_status(const std::filesystem::path& socket_path,
+                                    std::uint32_t timeout_ms = kDefaultAdminTimeoutMs);
+// The same, or nothing if the node does not answer.
+std::optional<metrics::NodeStatus> try_get_node_status(const std::filesystem::path& socket_path,
+                                                       std::uint32_t timeout_ms = kDefaultAdminTimeoutMs);
 
 }  // namespace ftnat::admin

@@ -115,7 +115,7 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
   return result;
 }
 
-nlohmann::json describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now) {
+metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now) {
   std::uint64_t active_count = 0;
   std::uint64_t draining_count = 0;
   std::uint64_t used_block_count = 0;
@@ -130,17 +130,17 @@ nlohmann::json describe_pool(const nat::NatState& state, const nat::Policy& poli
     active_count += is_active ? 1 : 0;
     draining_count += !is_active && owned_count != spare_count ? 1 : 0;
   }
-  return {{"addresses", active_count},
-          {"total_blocks", active_count * state.pool.get_blocks_per_address()},
-          {"used_blocks", used_block_count},
-          {"spare_blocks", spare_block_count},
-          {"draining_addresses", draining_count},
-          {"draining_blocks", draining_block_count},
-          {"recovery_quarantine_s", get_seconds_until(policy.get_recovery().end_tick * nat::kTickMs, now)}};
+  return {.addresses = active_count,
+          .total_blocks = active_count * state.pool.get_blocks_per_address(),
+          .used_blocks = used_block_count,
+          .spare_blocks = spare_block_count,
+          .draining_addresses = draining_count,
+          .draining_blocks = draining_block_count,
+          .recovery_quarantine_s = get_seconds_until(policy.get_recovery().end_tick * nat::kTickMs, now)};
 }
 
-nlohmann::json get_firewall_hits(const nat::NatState& state, const nat::Policy& policy) {
-  nlohmann::json hits = nlohmann::json::object();
+metrics::NamedCounts get_firewall_hits(const nat::NatState& state, const nat::Policy& policy) {
+  metrics::NamedCounts hits;
   for (std::uint32_t rule = 0; rule < policy.get_settings().firewall_rules.size(); ++rule) {
     if (const std::uint64_t count = state.counters.load(rule).packet_count)
       hits[std::to_string(rule)] = count;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "metrics/node_status.h"
 #include "nat/state/state.h"
 
 namespace ftnat::admin {
@@ -48,8 +49,8 @@ std::string format_connection(const nat::Connection& connection, GroupTimeMs now
 // Throws InputError if `address` is not a subscriber's.
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
                                                 Ipv4Address address, GroupTimeMs now);
-nlohmann::json describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now);
+metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now);
 // By rule index, for the rules that have matched.
-nlohmann::json get_firewall_hits(const nat::NatState& state, const nat::Policy& policy);
+metrics::NamedCounts get_firewall_hits(const nat::NatState& state, const nat::Policy& policy);
 
 }  // namespace ftnat::admin

@@ -2,7 +2,7 @@
 
 #include "base/errors.h"
 #include "cli/command.h"
-#include "node/host_check.h"
+#include "config/host_check.h"
 
 namespace ftnat::cli {
 namespace {
@@ -20,7 +20,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->callback([options] {
     const config::Config config = config::load_config(options->config_path);
     try {
-      node::check_memory(config);
+      config::check_memory(config);
     } catch (const InputError& error) {
       // The file may be meant for another machine.
       fmt::print(stderr, "ftnat: warning: no node can start on this machine: {}\n", error.what());

@@ -41,52 +41,51 @@ std::vector<config::NodeConfig> select_nodes(const OperatorOptions& options) {
                                    : std::vector{config.nodes[config::find_node(config, options.node_name)]};
 }
 
-std::vector<NodeStatus> query_nodes(const OperatorOptions& options) {
-  std::vector<NodeStatus> nodes;
+std::vector<NodeReply> query_nodes(const OperatorOptions& options) {
+  std::vector<NodeReply> nodes;
   for (const config::NodeConfig& node : select_nodes(options)) nodes.push_back({node});
   run_on_threads(nodes.size(), [&](std::size_t index) {
-    NodeStatus& entry = nodes[index];
+    NodeReply& entry = nodes[index];
     try {
-      entry.status = admin::send_admin_request(entry.node.admin_socket, {{"command", "status"}});
+      entry.status = admin::get_node_status(entry.node.admin_socket);
     } catch (const std::exception& error) {
       entry.error = error.what();
     }
     // Nodes on different hosts may have the same socket path.
-    if (entry.status.is_null() || !options.socket_path.empty() || entry.status["node"] == entry.node.name)
-      return;
-    entry.error = fmt::format("{} belongs to node {}", entry.node.admin_socket.string(),
-                              format_cell(entry.status["node"]));
-    entry.status = nullptr;
+    if (!entry.status || !options.socket_path.empty() || entry.status->node == entry.node.name) return;
+    entry.error = fmt::format("{} belongs to node {}", entry.node.admin_socket.string(), entry.status->node);
+    entry.status.reset();
   });
   std::string errors;
-  for (const NodeStatus& entry : nodes) {
-    if (!entry.status.is_null()) return nodes;
+  for (const NodeReply& entry : nodes) {
+    if (entry.status) return nodes;
     errors += fmt::format("\n  {}: {}", entry.node.name, entry.error);
   }
   throw std::runtime_error("no node answers on this host:" + errors);
 }
 
-const NodeStatus& find_newest_node(const std::vector<NodeStatus>& nodes) {
-  const NodeStatus* newest = nullptr;
-  const auto get_rank = [](const NodeStatus& entry) {
-    return std::pair(entry.status.at("epoch").get<Epoch>(), entry.status.at("role") == "primary");
+const NodeReply& find_newest_node(const std::vector<NodeReply>& nodes) {
+  const NodeReply* newest = nullptr;
+  const auto get_rank = [](const NodeReply& entry) {
+    return std::pair(entry.status.value().epoch, entry.status.value().is_primary());
   };
-  for (const NodeStatus& entry : nodes) {
-    if (!entry.status.is_null() && (!newest || get_rank(entry) > get_rank(*newest))) newest = &entry;
+  for (const NodeReply& entry : nodes) {
+    if (entry.status && (!newest || get_rank(entry) > get_rank(*newest))) newest = &entry;
   }
   if (!newest) throw std::runtime_error("no node answers on this host");
   return *newest;
 }
 
-std::string describe_primary_location(const nlohmann::json& status) {
-  if (!status.contains("primary")) return "no primary is known: " + status.value("reason", "");
-  return fmt::format("the primary is node {} at {}; run this command there",
-                     format_cell(status["primary"]["name"]), format_cell(status["primary"]["address"]));
+std::string describe_primary_location(const metrics::NodeStatus& status) {
+  if (!status.primary) return "no primary is known: " + status.reason;
+  return fmt::format("the primary is node {} at {}; run this command there", status.primary->name,
+                     status.primary->address);
 }
 
-std::filesystem::path find_primary_socket(const std::vector<NodeStatus>& nodes) {
-  const NodeStatus& newest = find_newest_node(nodes);
-  if (newest.status["role"] != "primary") throw std::runtime_error(describe_primary_location(newest.status));
+std::filesystem::path find_primary_socket(const std::vector<NodeReply>& nodes) {
+  const NodeReply& newest = find_newest_node(nodes);
+  const metrics::NodeStatus& status = newest.status.value();
+  if (!status.is_primary()) throw std::runtime_error(describe_primary_location(status));
   return newest.node.admin_socket;
 }
 

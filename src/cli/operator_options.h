@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "config/config.h"
+#include "metrics/node_status.h"
 
 namespace ftnat::cli {
 
@@ -27,21 +28,21 @@ void add_protocol_option(CLI::App& command, packet::Protocol& protocol);
 // The node of --socket or --node, or else every node of the file.
 std::vector<config::NodeConfig> select_nodes(const OperatorOptions& options);
 
-struct NodeStatus {
+struct NodeReply {
   config::NodeConfig node;
-  nlohmann::json status;  // Null if the node did not answer.
-  std::string error;      // Why it did not.
+  std::optional<metrics::NodeStatus> status;  // Empty if the node did not answer.
+  std::string error;                          // Why it did not.
 };
 
 // Asks the selected nodes at once. Throws std::runtime_error if none answers.
-std::vector<NodeStatus> query_nodes(const OperatorOptions& options);
-// The primary, or else a node with the highest epoch.
-const NodeStatus& find_newest_node(const std::vector<NodeStatus>& nodes);
+std::vector<NodeReply> query_nodes(const OperatorOptions& options);
+// The primary, or else a node with the highest epoch. It has a status.
+const NodeReply& find_newest_node(const std::vector<NodeReply>& nodes);
 // For an error message, from the status of a node that is not the primary.
-std::string describe_primary_location(const nlohmann::json& status);
+std::string describe_primary_location(const metrics::NodeStatus& status);
 // The admin socket of the primary. Throws std::runtime_error, which names the primary if it is on another
 // host.
-std::filesystem::path find_primary_socket(const std::vector<NodeStatus>& nodes);
+std::filesystem::path find_primary_socket(const std::vector<NodeReply>& nodes);
 
 void print_json(const nlohmann::json& value);
 std::string format_cell(const nlohmann::json& value);

@@ -13,8 +13,7 @@ void recover_group(const OperatorOptions& options) {
   if (options.is_json) return print_json(reply);
   fmt::print("Recovered: node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));
-  if (!reply.contains("resumed_from")) return;  // A node of release 0.1.0.
-  const nlohmann::json& position = reply["resumed_from"];
+  const nlohmann::json& position = reply.at("resumed_from");
   if (position["batch"] == 0) return fmt::print("No node had a state, so every connection is lost.\n");
   fmt::print(
       "Resumed from batch {} of epoch {}{}.\n"

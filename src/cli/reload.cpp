@@ -19,7 +19,7 @@ void print_reply(const nlohmann::json& reply) {
 
 // The command succeeds only if the settings of every file involved are the group's.
 void check_outcome(const OperatorOptions& options, const std::optional<std::string>& digest,
-                   const nlohmann::json& replies, const nlohmann::json& newest_status) {
+                   const nlohmann::json& replies, const metrics::NodeStatus& newest_status) {
   const auto is_pending = [](const nlohmann::json& reply) { return reply["is_pending"] == true; };
   const nlohmann::json& first = replies[0];
   if (first["is_applied"] == false && std::ranges::any_of(replies, is_pending))
@@ -42,19 +42,19 @@ void reload_nodes(const OperatorOptions& options) {
   std::optional<std::string> digest;
   if (options.socket_path.empty())
     digest = config::compute_settings_digest(config::load_config(options.config_path).nat);
-  std::vector<NodeStatus> nodes = query_nodes(options);
-  std::erase_if(nodes, [](const NodeStatus& entry) { return entry.status.is_null(); });
+  std::vector<NodeReply> nodes = query_nodes(options);
+  std::erase_if(nodes, [](const NodeReply& entry) { return !entry.status; });
   // The primary goes first, so that no other node changes if it refuses.
   std::stable_partition(nodes.begin(), nodes.end(),
-                        [](const NodeStatus& entry) { return entry.status["role"] == "primary"; });
+                        [](const NodeReply& entry) { return entry.status.value().is_primary(); });
   nlohmann::json replies;
-  for (const NodeStatus& entry : nodes) {
+  for (const NodeReply& entry : nodes) {
     replies.push_back(
         admin::send_admin_request(entry.node.admin_socket, {{"command", "reload"}}, kOperationTimeoutMs));
     if (!options.is_json) print_reply(replies.back());
   }
   if (options.is_json) print_json(replies);
-  check_outcome(options, digest, replies, find_newest_node(nodes).status);
+  check_outcome(options, digest, replies, find_newest_node(nodes).status.value());
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

@@ -76,8 +76,7 @@ class LocalGroup {
   [[nodiscard]] bool is_ready() const {
     return std::ranges::any_of(config_.nodes, [&](const config::NodeConfig& node) {
       const auto status = admin::try_get_node_status(node.admin_socket, kPollIntervalMs);
-      return status && status->at("is_serving") == true &&
-             (status->at("is_protected") == true || !config_.replication.enabled);
+      return status && status->is_serving && (status->is_protected || !config_.replication.enabled);
     });
   }
 

@@ -136,20 +136,17 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
 }
 
 void MemberRunner::read_status() {
-  const json status =
-      process_ ? admin::try_get_node_status(config_.nodes[index_].admin_socket).value_or(json::object())
-               : json::object();
-  report_.role = status.value("role", process_ ? "unresponsive" : "stopped");
-  report_.epoch = status.value("epoch", Epoch{0});
-  report_.is_serving = status.value("is_serving", false);
-  report_.is_protected = status.value("is_protected", false);
+  const auto reply = process_ ? admin::try_get_node_status(config_.nodes[index_].admin_socket) : std::nullopt;
+  const metrics::NodeStatus status = reply.value_or(metrics::NodeStatus());
+  report_.role = reply ? group::get_role_name(status.role) : process_ ? "unresponsive" : "stopped";
+  report_.epoch = status.epoch;
+  report_.is_serving = status.is_serving;
+  report_.is_protected = status.is_protected;
   report_.is_peer_caught_up = {};
-  for (const json& peer : status.value("peers", json::array())) {
-    report_.is_peer_caught_up[config::find_node(config_, peer.value("name", ""))] =
-        peer.value("is_caught_up", false);
-  }
-  report_.reason = report_.role == "primary" ? status.value("reason", "") : "";
-  if (report_.role != "primary") served_epoch_ = 0;
+  for (const metrics::PeerStatus& peer : status.peers)
+    report_.is_peer_caught_up[config::find_node(config_, peer.name)] = peer.is_caught_up;
+  report_.reason = status.is_primary() ? status.reason : "";
+  if (!status.is_primary()) served_epoch_ = 0;
   if (report_.is_serving) served_epoch_ = report_.epoch;
 }
 

@@ -24,10 +24,15 @@ std::string explain_unready_replica(std::string_view name, bool is_healthy, bool
 
 }  // namespace
 
-std::string_view get_role_name(Role role) {
-  constexpr std::array kNames = {"waiting", "joining", "replica",   "candidate",
-                                 "primary", "stopped", "superseded"};
-  return kNames.at(static_cast<std::size_t>(role));
+constexpr std::array kRoleNames = {"waiting", "joining", "replica",   "candidate",
+                                   "primary", "stopped", "superseded"};
+
+std::string_view get_role_name(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
+
+Role parse_role(std::string_view name) {
+  const auto* const found = std::find(kRoleNames.begin(), kRoleNames.end(), name);
+  if (found == kRoleNames.end()) throw std::runtime_error(fmt::format("unknown role \"{}\"", name));
+  return static_cast<Role>(found - kRoleNames.begin());
 }
 
 std::optional<std::string> Member::Protocol::request_switchover(std::optional<NodeIndex> target) {

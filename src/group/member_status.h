@@ -21,6 +21,8 @@ enum class Role : std::uint8_t {
 
 // "waiting", "joining", "replica", "candidate", "primary", "stopped" or "superseded".
 std::string_view get_role_name(Role role);
+// The inverse. Throws std::runtime_error for any other name.
+Role parse_role(std::string_view name);
 
 // The latest request_switchover() or request_recover() that this node accepted.
 struct OperationStatus {

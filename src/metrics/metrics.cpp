@@ -6,88 +6,119 @@
 namespace ftnat::metrics {
 namespace {
 
-using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
 
-struct MetricDefinition {
-  const char* pointer;  // Into the status.
-  const char* name;     // After "ftnat_".
-  const char* help;
-  double scale = 1;
-  const char* label = nullptr;  // The value is an object or an array, and this labels its members.
+// Each name gets the prefix "ftnat_". One that ends in "_total" is a counter, and any other a gauge.
+class MetricList {
+ public:
+  void add_value(const std::string& name, double value, const char* help, Labels labels = {}) {
+    add_family(name, help);
+    add_sample(value, std::move(labels));
+  }
+
+  // One sample for each of `counts`, with its name as the value of `label`.
+  void add_counts(const std::string& name, const char* label, const NamedCounts& counts, const char* help) {
+    if (!counts.empty()) add_family(name, help);
+    for (const auto& [count_name, count] : counts) add_sample(count, {{label, count_name}});
+  }
+
+  [[nodiscard]] std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  void add_family(const std::string& name, const char* help) {
+    using prometheus::MetricType;
+    families_.push_back(
+        {"ftnat_" + name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
+  }
+
+  void add_sample(double value, Labels labels) {
+    prometheus::ClientMetric& sample = families_.back().metric.emplace_back();
+    sample.label = std::move(labels);
+    sample.gauge.value = sample.counter.value = value;
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
 };
 
-// A name that ends in "_total" is a counter.
-const std::vector<MetricDefinition> kMetrics = {
-    {"/epoch", "epoch", "The newest epoch that the node knows."},
-    {"/is_serving", "serving", "1 if the node emits packets."},
-    {"/is_protected", "protected",
-     "1 if any one node may fail (primary), or this one could take over (replica)."},
-    {"/takeover_count", "takeovers_total", "Epochs that this process started as primary."},
-    {"/table_entries", "table_entries", "Connections in the table, closed ones included."},
-    {"/table_capacity", "table_capacity", "The value of nat.max_connections."},
-    {"/pool/used_blocks", "pool_used_blocks", "Port blocks that are held or in quarantine."},
-    {"/pool/spare_blocks", "pool_spare_blocks", "Port blocks that are reserved and have had no mapping."},
-    {"/pool/total_blocks", "pool_blocks", "Port blocks in the pool."},
-    {"/resident_bytes", "resident_bytes", "Resident memory of the process."},
-    {"/log_bytes", "log_bytes_total", "Bytes appended to the log."},
-    {"/replay_debt_bytes", "replay_debt_bytes", "Log that a takeover would have to replay."},
-    {"/snapshot_age_s", "snapshot_age_seconds", "Time since the last snapshot."},
-    {"/max_snapshot_stall_us", "max_snapshot_stall_seconds", "Longest worker stall by a snapshot.", 1e-6},
-    {"/is_disk_failing", "disk_failing", "1 if the last write of a snapshot or the log failed."},
-    {"/dropped_log_messages", "dropped_log_messages_total", "Messages that standard error did not accept."},
-    {"/received_packets", "received_packets_total", "Packets received."},
-    {"/emitted_packets", "emitted_packets_total", "Packets emitted."},
-    {"/created_connections", "created_connections_total", "Connections created."},
-    {"/disk_waits", "disk_waits_total", "Connections whose first packet waited for a disk."},
-    {"/drops", "dropped_packets_total", "Packets dropped.", 1, "reason"},
-    {"/firewall_hits", "firewall_hits_total", "First packets that a rule matched.", 1, "rule"},
-    {"/wall_clock_offset_ms", "wall_clock_offset_seconds", "Own wall clock minus the group's time.", 1e-3},
-    {"/audit/written_records", "audit_records_total", "Audit records written."},
-    {"/audit/dropped_records", "audit_dropped_records_total", "Audit records that a full queue refused."},
-    {"/audit/write_errors", "audit_write_errors_total", "Failed writes of the audit trail."},
-    {"/audit/gaps", "audit_gaps", "Gaps in the audit trail that no peer has filled yet."},
-    {"/ipfix/sent_events", "ipfix_events_total", "Events sent to the collector."},
-    {"/ipfix/dropped_events", "ipfix_dropped_events_total", "Events that were never sent."},
-    {"/ipfix/errors", "ipfix_errors_total", "Failed connections to the collector."},
-};
+void add_role_metrics(MetricList& list, const NodeStatus& status) {
+  list.add_value("node_info", 1, "The node's name, role and version.",
+                 {{"node", status.node},
+                  {"role", std::string(group::get_role_name(status.role))},
+                  {"version", status.version}});
+  list.add_value("epoch", status.epoch, "The newest epoch that the node knows.");
+  list.add_value("serving", status.is_serving, "1 if the node emits packets.");
+  list.add_value("protected", status.is_protected,
+                 "1 if any one node may fail (primary), or this one could take over (replica).");
+  list.add_value("takeovers_total", status.takeover_count, "Epochs that this process started as primary.");
+}
 
-void add_sample(prometheus::MetricFamily& family, const nlohmann::json& value, double scale,
-                std::vector<prometheus::ClientMetric::Label> labels) {
-  prometheus::ClientMetric& sample = family.metric.emplace_back();
-  sample.label = std::move(labels);
-  sample.gauge.value = sample.counter.value =
-      scale * (value.is_boolean() ? value.get<bool>() : value.get<double>());
+void add_state_metrics(MetricList& list, const NodeStatus& status) {
+  list.add_value("table_entries", status.table_entries, "Connections in the table, closed ones included.");
+  list.add_value("table_capacity", status.table_capacity, "The value of nat.max_connections.");
+  if (const auto& pool = status.pool) {
+    list.add_value("pool_used_blocks", pool->used_blocks, "Port blocks that are held or in quarantine.");
+    list.add_value("pool_spare_blocks", pool->spare_blocks,
+                   "Port blocks that are reserved and have had no mapping.");
+    list.add_value("pool_blocks", pool->total_blocks, "Port blocks in the pool.");
+  }
+  list.add_value("resident_bytes", status.resident_bytes, "Resident memory of the process.");
+  list.add_value("log_bytes_total", status.log_bytes, "Bytes appended to the log.");
+  list.add_value("replay_debt_bytes", status.replay_debt_bytes, "Log that a takeover would have to replay.");
+  if (status.snapshot_age_s)
+    list.add_value("snapshot_age_seconds", *status.snapshot_age_s, "Time since the last snapshot.");
+  list.add_value("max_snapshot_stall_seconds", status.max_snapshot_stall_us * 1e-6,
+                 "Longest worker stall by a snapshot.");
+  list.add_value("disk_failing", status.is_disk_failing(),
+                 "1 if the last write of a snapshot or the log failed.");
+  list.add_value("dropped_log_messages_total", status.dropped_log_messages,
+                 "Messages that standard error did not accept.");
+}
+
+void add_packet_metrics(MetricList& list, const NodeStatus& status) {
+  list.add_value("received_packets_total", status.received_packets, "Packets received.");
+  list.add_value("emitted_packets_total", status.emitted_packets, "Packets emitted.");
+  list.add_value("created_connections_total", status.created_connections, "Connections created.");
+  list.add_value("disk_waits_total", status.disk_waits, "Connections whose first packet waited for a disk.");
+  list.add_counts("dropped_packets_total", "reason", status.drops, "Packets dropped.");
+  if (status.firewall_hits)
+    list.add_counts("firewall_hits_total", "rule", *status.firewall_hits,
+                    "First packets that a rule matched.");
+}
+
+void add_audit_metrics(MetricList& list, const NodeStatus& status) {
+  list.add_value("wall_clock_offset_seconds", status.wall_clock_offset_ms * 1e-3,
+                 "Own wall clock minus the group's time.");
+  if (const auto& audit = status.audit) {
+    list.add_value("audit_records_total", audit->written_records, "Audit records written.");
+    list.add_value("audit_dropped_records_total", audit->dropped_records,
+                   "Audit records that a full queue refused.");
+    list.add_value("audit_write_errors_total", audit->write_errors, "Failed writes of the audit trail.");
+    list.add_value("audit_gaps", audit->gaps, "Gaps in the audit trail that no peer has filled yet.");
+  }
+  if (const auto& ipfix = status.ipfix) {
+    list.add_value("ipfix_events_total", ipfix->sent_events, "Events sent to the collector.");
+    list.add_value("ipfix_dropped_events_total", ipfix->dropped_events, "Events that were never sent.");
+    list.add_value("ipfix_errors_total", ipfix->errors, "Failed connections to the collector.");
+  }
+}
+
+void add_replica_metrics(MetricList& list, const NodeStatus& status) {
+  if (!status.is_primary()) return;
+  NamedCounts lag_batches;
+  for (const PeerStatus& peer : status.peers) lag_batches[peer.name] = peer.lag_batches;
+  list.add_counts("replica_lag_batches", "peer", lag_batches, "Batches that a replica lacks.");
 }
 
 }  // namespace
 
-std::string format_metrics(const nlohmann::json& status) {
-  std::vector<prometheus::MetricFamily> families;
-  const auto add_family = [&](const std::string& name, const char* help) -> prometheus::MetricFamily& {
-    families.push_back(
-        {"ftnat_" + name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
-    return families.back();
-  };
-  add_sample(add_family("node_info", "The node's name, role and version."), 1, 1,
-             {{"node", status.at("node")}, {"role", status.at("role")}, {"version", FTNAT_VERSION}});
-  for (const MetricDefinition& metric : kMetrics) {
-    const nlohmann::json::json_pointer pointer(metric.pointer);
-    if (!status.contains(pointer) || status[pointer].empty()) continue;
-    prometheus::MetricFamily& family = add_family(metric.name, metric.help);
-    if (!metric.label) {
-      add_sample(family, status[pointer], metric.scale, {});
-      continue;
-    }
-    for (const auto& item : status[pointer].items()) {
-      add_sample(family, item.value(), metric.scale, {{metric.label, item.key()}});
-    }
-  }
-  if (status.at("role") == "primary" && !status.at("peers").empty()) {
-    prometheus::MetricFamily& family = add_family("replica_lag_batches", "Batches that a replica lacks.");
-    for (const auto& peer : status["peers"])
-      add_sample(family, peer.at("lag_batches"), 1, {{"peer", peer.at("name")}});
-  }
-  return prometheus::TextSerializer().Serialize(families);
+std::string format_metrics(const NodeStatus& status) {
+  MetricList list;
+  add_role_metrics(list, status);
+  add_state_metrics(list, status);
+  add_packet_metrics(list, status);
+  add_audit_metrics(list, status);
+  add_replica_metrics(list, status);
+  return list.format_text();
 }
 
 }  // namespace ftnat::metrics

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <nlohmann/json.hpp>
 
 #include "base/address.h"
 #include "base/threads.h"
@@ -16,14 +17,13 @@ constexpr int kMethodNotAllowed = 405;
 constexpr int kServiceUnavailable = 503;
 constexpr std::chrono::milliseconds kRetryInterval(100);
 
-// A primary is healthy if it serves, and another node if it could take over.
-void write_health(const nlohmann::json& status, httplib::Response& response) {
-  const bool is_healthy = status.at(status.at("role") == "primary" ? "is_serving" : "is_protected") == true;
-  response.status = is_healthy ? kOk : kServiceUnavailable;
-  nlohmann::json body;
-  for (const char* key : {"node", "role", "is_serving", "is_protected", "reason"}) {
-    if (status.contains(key)) body[key] = status[key];
-  }
+void write_health(const NodeStatus& status, httplib::Response& response) {
+  response.status = status.is_healthy() ? kOk : kServiceUnavailable;
+  const nlohmann::json body = {{"node", status.node},
+                               {"role", group::get_role_name(status.role)},
+                               {"is_serving", status.is_serving},
+                               {"is_protected", status.is_protected},
+                               {"reason", status.reason}};
   response.set_content(body.dump() + "\n", "application/json");
 }
 
@@ -44,7 +44,7 @@ struct MetricsServer::Listener {
   }
 };
 
-MetricsServer::MetricsServer(const std::string& address, std::function<nlohmann::json()> get_status)
+MetricsServer::MetricsServer(const std::string& address, std::function<NodeStatus()> get_status)
     : listener_(std::make_unique<Listener>()) {
   httplib::Server& server = listener_->server;
   server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };

@@ -8,8 +8,8 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "config/host_check.h"
 #include "config/log_size.h"
-#include "node/host_check.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "peer/shared_key.h"
@@ -109,7 +109,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .run_task_until = run_task_until,
       .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
   peer::fill_random_bytes(environment.hash_key);
-  spdlog::info("committing {} MiB of tables and log", check_memory(config) >> 20);
+  spdlog::info("committing {} MiB of tables and log", config::check_memory(config) >> 20);
   return environment;
 }
 
@@ -138,14 +138,20 @@ group::MemberStatus Node::get_member_status() {
   return call_member(*components_.link_task, [](group::Member& member) { return member.get_status(); });
 }
 
-NodeStatistics Node::get_statistics() const {
-  NodeStatistics statistics{.packets = components_.workers.get_statistics(),
-                            .is_fenced = components_.emit_controller.get_permission().is_fenced(),
-                            .table_entry_count = components_.state.slots.get_used_count(),
-                            .log_bytes = components_.log.get_appended_bytes(),
-                            .replay_debt_bytes = components_.follower.replay.get_lag_bytes(),
-                            .replayed_record_count = components_.follower.replay.get_replayed_record_count(),
-                            .disk_error = components_.disk_writer.get_error()};
+admin::NodeStatistics Node::get_statistics() const {
+  admin::NodeStatistics statistics{
+      .packets = components_.workers.get_statistics(),
+      .is_fenced = components_.emit_controller.get_permission().is_fenced(),
+      .table_entry_count = components_.state.slots.get_used_count(),
+      .log_bytes = components_.log.get_appended_bytes(),
+      .replay_lag_bytes = components_.follower.replay.get_lag_bytes(),
+      .replayed_record_count = components_.follower.replay.get_replayed_record_count(),
+      .divergence_count = components_.follower.state.get_divergence_count(),
+      .snapshot_fetch_count = components_.follower.state.get_reset_count(),
+      .disk_error = components_.disk_writer.get_error(),
+      .wall_clock_offset_ms = network_->get_own_offset_ms(),
+      .audit = audit_trail_ ? &audit_trail_->get_statistics() : nullptr,
+      .ipfix = ipfix_exporter_ ? &ipfix_exporter_->get_statistics() : nullptr};
   if (const MonotonicNs time_ns = components_.disk_writer.get_last_snapshot_ns())
     statistics.snapshot_age_s = (get_monotonic_ns() - time_ns) / 1e9;
   return statistics;

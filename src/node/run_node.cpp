@@ -2,12 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/admin_commands.h"
 #include "admin/admin_server.h"
 #include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
+#include "config/host_check.h"
 #include "metrics/metrics.h"
-#include "node/admin_commands.h"
-#include "node/host_check.h"
+#include "node/node.h"
 
 namespace ftnat::node {
 namespace {
@@ -48,16 +49,16 @@ void supervise_node(Node& node) {
 }  // namespace
 
 void run_node(const config::Config& config, NodeIndex self, const NodeOptions& options) {
-  check_node_may_run(config, self);
+  config::check_node_may_run(config, self);
   block_stop_signals();
   install_service_logger(config.nodes[self].name);
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);
   Node node(config, self, options);
   try {
-    AdminCommands commands(node);
+    admin::AdminCommands commands(node);
     const admin::AdminServer admin(config.nodes[self].admin_socket,
-                                   std::bind_front(&AdminCommands::handle_request, &commands));
+                                   std::bind_front(&admin::AdminCommands::handle_request, &commands));
     std::optional<metrics::MetricsServer> metrics;
     if (const std::string& address = config.nodes[self].metrics_address; !address.empty()) {
       metrics.emplace(address, [&commands] { return commands.get_status(); });

@@ -8,8 +8,8 @@ namespace {
 
 class OperationsDiskTakeover : public RunningGroup {
  protected:
-  [[nodiscard]] nlohmann::json get_status(NodeIndex index) const {
-    return admin::try_get_node_status(config_.nodes[index].admin_socket).value_or(nlohmann::json::object());
+  [[nodiscard]] metrics::NodeStatus get_status(NodeIndex index) const {
+    return admin::get_node_status(config_.nodes[index].admin_socket);
   }
 
   // Restarts a replica with an empty disk, on which a snapshot hangs: nobody reads the pipe that it opens.
@@ -21,9 +21,10 @@ class OperationsDiskTakeover : public RunningGroup {
     ASSERT_EQ(mkfifo((directory / "snapshot.tmp").c_str(), 0600), 0);
     start_node(replica);
     ASSERT_TRUE(wait_until([&] {
-      const nlohmann::json peers = get_status(primary).at("peers");
-      return get_status(replica).value("role", "") == "replica" && peers[0]["is_caught_up"] == true &&
-             peers[1]["is_caught_up"] == true;
+      const std::vector<metrics::PeerStatus> peers = get_status(primary).peers;
+      const auto status = admin::try_get_node_status(config_.nodes[replica].admin_socket);
+      return status && status->role == group::Role::kReplica && peers[0].is_caught_up &&
+             peers[1].is_caught_up;
     }));
   }
 
@@ -41,17 +42,14 @@ TEST_F(OperationsDiskTakeover, WithWaitForDiskANodeServesBeforeItsFirstSnapshot)
   restart_with_hanging_snapshots(replica, primary);
   for (const NodeIndex index : {primary, replica}) {
     EXPECT_TRUE(wait_until(
-        [&] {
-          return get_status(index).value("reason", "").find("no snapshot on disk") != std::string::npos;
-        },
-        10));
-    EXPECT_EQ(get_status(index).at("is_protected"), false);
+        [&] { return get_status(index).reason.find("no snapshot on disk") != std::string::npos; }, 10));
+    EXPECT_FALSE(get_status(index).is_protected);
   }
   switch_over(replica);
   EXPECT_TRUE(wait_until(
       [&] { return send_datagrams(make_requests(0, 100), Side::kInside, 500).size() == 100; }, 10));
-  EXPECT_EQ(get_status(replica).at("is_serving"), true);
-  EXPECT_EQ(get_status(replica).at("is_protected"), false);
+  EXPECT_TRUE(get_status(replica).is_serving);
+  EXPECT_FALSE(get_status(replica).is_protected);
 }
 
 TEST_F(OperationsDiskTakeover, ByDefaultAHangingSnapshotCostsNoPacket) {
@@ -73,8 +71,7 @@ TEST_F(OperationsDiskTakeover, ColdReplicasKeepEveryConnectionThroughSwitchovers
       switch_over((wait_until_protected() + 1) % kGroupSize);
     }
   });
-  for (NodeIndex index = 0; index < kGroupSize; ++index)
-    EXPECT_EQ(get_status(index).at("state_divergences"), 0);
+  for (NodeIndex index = 0; index < kGroupSize; ++index) EXPECT_EQ(get_status(index).state_divergences, 0U);
 }
 
 }  // namespace

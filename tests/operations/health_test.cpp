@@ -17,18 +17,16 @@ TEST_F(OperationsHealth, APrimaryThatEmitsNothingIsUnhealthyAndSaysWhy) {
   write_config();
   peer::create_shared_key_file(config_.replication.key_file);
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-  nlohmann::json status;
+  metrics::NodeStatus status;
   ASSERT_TRUE(wait_until([&] {
     return std::ranges::any_of(config_.nodes, [&](const config::NodeConfig& node) {
-      status = admin::try_get_node_status(node.admin_socket).value_or(nlohmann::json::object());
-      return status["role"] == "primary" && status["peers"][0]["is_caught_up"] == true &&
-             status["peers"][1]["is_caught_up"] == true;
+      status = admin::try_get_node_status(node.admin_socket).value_or(metrics::NodeStatus());
+      return status.is_primary() && status.peers[0].is_caught_up && status.peers[1].is_caught_up;
     });
   }));
-  const config::NodeConfig& primary =
-      config_.nodes[config::find_node(config_, status["node"].get<std::string>())];
-  EXPECT_EQ(status["is_serving"], false);
-  EXPECT_EQ(status["is_protected"], false);
+  const config::NodeConfig& primary = config_.nodes[config::find_node(config_, status.node)];
+  EXPECT_FALSE(status.is_serving);
+  EXPECT_FALSE(status.is_protected);
   EXPECT_THAT(
       run_program({"curl", "--silent", "--include", "--noproxy", "*", primary.metrics_address + "/health"})
           .output,

@@ -31,13 +31,13 @@ TEST_P(OperationsLargePolicy, AReloadLosesNoPacketAndSurvivesACrash) {
   start_group();
   const NodeIndex primary = wait_until_protected();
   const std::filesystem::path socket = config_.nodes[primary].admin_socket;
-  const Epoch epoch = admin::try_get_node_status(socket).value()["epoch"];
+  const Epoch epoch = admin::get_node_status(socket).epoch;
   config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 80);
   write_config();
   run_under_load([&] {
     EXPECT_EQ(admin::send_admin_request(socket, {{"command", "reload"}}, 120'000)["is_applied"], true);
   });
-  EXPECT_EQ(admin::try_get_node_status(socket).value()["epoch"], epoch);
+  EXPECT_EQ(admin::get_node_status(socket).epoch, epoch);
   nodes_[primary].reset();
   expect_last_rule_in_force();
 }
@@ -51,15 +51,14 @@ TEST_P(OperationsLargePolicy, ACrashWhileTheRulesTravelAppliesNothingAndTheReloa
   auto reload = std::async(std::launch::async, [&] {
     admin::send_admin_request(socket, {{"command", "reload"}}, 120'000);
   });
-  ASSERT_TRUE(
-      wait_until([&] { return admin::try_get_node_status(socket).value()["log_bytes"] > 2'000'000; }, 120));
+  ASSERT_TRUE(wait_until([&] { return admin::get_node_status(socket).log_bytes > 2'000'000; }, 120));
   nodes_[primary].reset();
   EXPECT_THROW(reload.get(), std::runtime_error);
   EXPECT_TRUE(
       wait_until([&] { return send_datagrams({get_denied_request(1)}, Side::kInside, 100).size() == 1; }));
   for (const NodeIndex offset : {1, 2}) {
     const std::filesystem::path survivor = config_.nodes[(primary + offset) % kGroupSize].admin_socket;
-    if (admin::try_get_node_status(survivor).value()["role"] == "primary")
+    if (admin::get_node_status(survivor).is_primary())
       admin::send_admin_request(survivor, {{"command", "reload"}}, 120'000);
   }
   expect_last_rule_in_force();

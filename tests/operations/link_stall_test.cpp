@@ -29,9 +29,7 @@ class OperationsLinkStall : public RunningGroup {
     ASSERT_EQ(ptrace(PTRACE_DETACH, thread_id, 0, 0), 0);
   }
 
-  Epoch get_epoch(NodeIndex node) {
-    return admin::try_get_node_status(config_.nodes[node].admin_socket).value()["epoch"];
-  }
+  Epoch get_epoch(NodeIndex node) { return admin::get_node_status(config_.nodes[node].admin_socket).epoch; }
 };
 
 TEST_F(OperationsLinkStall, AShortOneCausesNoTakeoverAndALongOneDoes) {

@@ -14,9 +14,8 @@ class OperationsPowerLoss : public RunningGroup {
   void start_group_and_wait_for_snapshots() {
     start_group();
     for (const config::NodeConfig& node : config_.nodes) {
-      ASSERT_TRUE(wait_until([&] {
-        return !admin::try_get_node_status(node.admin_socket).value()["snapshot_age_s"].is_null();
-      }));
+      ASSERT_TRUE(
+          wait_until([&] { return admin::get_node_status(node.admin_socket).snapshot_age_s.has_value(); }));
     }
   }
 
@@ -48,8 +47,7 @@ class OperationsPowerLoss : public RunningGroup {
     for (const config::NodeConfig& node : config_.nodes) {
       EXPECT_TRUE(wait_until([&] {
         const auto status = admin::try_get_node_status(node.admin_socket);
-        return status && status->at("peers")[0]["is_reachable"] == true &&
-               status->at("peers")[1]["is_reachable"] == true;
+        return status && status->peers[0].is_reachable && status->peers[1].is_reachable;
       }));
     }
     EXPECT_THAT(run_command({"status"}).output, HasSubstr("ftnat recover"));

@@ -63,7 +63,7 @@ TEST_P(ReloadBenchmark, Measure) {
   write_config();
   const NodeIndex primary = wait_until_protected();
   const std::filesystem::path socket = config_.nodes[primary].admin_socket;
-  const Epoch epoch = admin::try_get_node_status(socket).value()["epoch"];
+  const Epoch epoch = admin::get_node_status(socket).epoch;
   const MonotonicNs start_ns = get_monotonic_ns();
   auto reload = std::async(std::launch::async, [&] {
     admin::send_admin_request(socket, {{"command", "reload"}}, 120'000);
@@ -83,7 +83,7 @@ TEST_P(ReloadBenchmark, Measure) {
   fmt::print(
       "{} MB file: in force after {:.1f} s, longest wait {:.0f} ms, outage {:.0f} ms, epoch {} to {}\n",
       std::filesystem::file_size(config_.path) / 1'000'000, reload_s, longest_wait_ms, outage_ms, epoch,
-      status.value().at("epoch").get<Epoch>());
+      status.value().epoch);
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -77,7 +77,7 @@ TEST_F(OperationsReload, WithoutReplicationOnlyTheFirstNodeRuns) {
   EXPECT_EQ(nodes_[2]->wait_for_exit(10'000), 2);
   EXPECT_TRUE(wait_until([&] {
     const auto status = admin::try_get_node_status(config_.nodes[0].admin_socket);
-    return status && status->at("is_serving") == true;
+    return status && status->is_serving;
   }));
 }
 

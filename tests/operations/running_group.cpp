@@ -88,8 +88,8 @@ NodeIndex RunningGroup::wait_until_protected() {
     primary = kGroupSize;
     for (NodeIndex index = 0; index < kGroupSize; ++index) {
       const auto status = admin::try_get_node_status(config_.nodes[index].admin_socket);
-      if (!status || status->at("is_protected") == false) return false;
-      if (status->at("is_serving") == true) primary = index;
+      if (!status || !status->is_protected) return false;
+      if (status->is_serving) primary = index;
     }
     return primary != kGroupSize;
   };

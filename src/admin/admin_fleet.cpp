@@ -1,9 +1,9 @@
 // The requests that a fleet's agent needs beyond the operator's.
+#include "admin/admin_commands.h"
 #include "base/address_set.h"
 #include "base/errors.h"
-#include "node/admin_commands.h"
 
-namespace ftnat::node {
+namespace ftnat::admin {
 
 void AdminCommands::set_peer_addresses(const std::vector<config::NodeConfig>& nodes) {
   for (NodeIndex index = 0; node_.get_config().replication.enabled && index < kGroupSize; ++index) {
@@ -29,7 +29,7 @@ nlohmann::json AdminCommands::reload_peers() {
 nlohmann::json AdminCommands::list_addresses() {
   // A reload whose client has timed out may still add addresses.
   const std::scoped_lock reload_lock(reload_mutex_);
-  const Epoch epoch = node_.get_log_writer().get_open_epoch();
+  const Epoch epoch = node_.get_open_epoch();
   std::vector<nat::PoolRange> ranges;
   BatchIndex policy_batch = 0;
   node_.read_state([&](const nat::NatState& /*state*/, const nat::Policy& policy) {
@@ -50,4 +50,4 @@ nlohmann::json AdminCommands::list_addresses() {
           {"draining", format_addresses(nat::AddressState::kDraining)}};
 }
 
-}  // namespace ftnat::node
+}  // namespace ftnat::admin

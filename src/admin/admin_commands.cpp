@@ -1,15 +1,15 @@
-#include "node/admin_commands.h"
+#include "admin/admin_commands.h"
 
 #include <spdlog/spdlog.h>
 
 #include "admin/admin_queries.h"
 #include "audit/wall_time.h"
 #include "base/errors.h"
+#include "config/host_check.h"
 #include "config/nat_config.h"
-#include "node/host_check.h"
 #include "peer/shared_key.h"
 
-namespace ftnat::node {
+namespace ftnat::admin {
 namespace {
 
 // The slots that one read of the state scans.
@@ -37,7 +37,7 @@ std::vector<std::string> find_restart_keys(const config::Config& running, config
   return keys;
 }
 
-void apply_settings(Node& node, Epoch epoch, const nat::NatSettings& settings) {
+void apply_settings(NodeControl& node, Epoch epoch, const nat::NatSettings& settings) {
   std::shared_ptr<const nat::Policy> policy;
   node.read_state(
       [&](const nat::NatState& state, const nat::Policy& /*policy*/) { policy = state.share_policy(); });
@@ -48,8 +48,7 @@ void apply_settings(Node& node, Epoch epoch, const nat::NatSettings& settings) {
 
 }  // namespace
 
-nlohmann::json AdminCommands::handle_request(const nlohmann::json& request,
-                                             const admin::AdminLineSink& write_line) {
+nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
   const std::string command = request.at("command");
   if (command == "status") return get_status();
   if (command == "connections") return list_connections(request, write_line);
@@ -96,19 +95,18 @@ nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
 
 // Not a snapshot: a connection that opens or ends during the scan may or may not be listed.
 nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
-                                               const admin::AdminLineSink& write_line) {
-  const admin::ConnectionFilter filter = admin::ConnectionFilter::parse(request);
+                                               const AdminLineSink& write_line) {
+  const ConnectionFilter filter = ConnectionFilter::parse(request);
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   const bool should_end = request.value("end", false);
-  const replica::LogWriter& writer = node_.get_log_writer();
-  const Epoch epoch = writer.get_open_epoch();
+  const Epoch epoch = node_.get_open_epoch();
   std::uint64_t count = 0;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit; slot += kScanSlotCount) {
-    if (writer.get_open_epoch() != epoch) throw std::runtime_error("the primary changed during the listing");
+    if (node_.get_open_epoch() != epoch) throw std::runtime_error("the primary changed during the listing");
     const GroupTimeMs now = node_.get_group_time();
-    admin::QueryResult<std::vector<nat::Connection>> found;
+    QueryResult<std::vector<nat::Connection>> found;
     node_.read_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
-      found = admin::find_connections(state, filter, now, slot, kScanSlotCount);
+      found = find_connections(state, filter, now, slot, kScanSlotCount);
       end_slot = state.get_connection_end_slot();
     });
     found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
@@ -119,8 +117,7 @@ nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
       for (const nat::Connection& connection : found.value) keys.push_back(connection.get_key(Side::kInside));
       node_.get_operator_task().terminate_connections(std::move(keys)).get();
     }
-    for (const nat::Connection& connection : found.value)
-      write_line(admin::format_connection(connection, now));
+    for (const nat::Connection& connection : found.value) write_line(format_connection(connection, now));
   }
   if (should_end) spdlog::info("the operator ended {} connections", count);
   return {{"count", count}};
@@ -129,10 +126,10 @@ nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
 nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   const std::optional<Ipv4Address> address = parse_address(request.value("address", ""));
   if (!address) throw InputError(R"("address" is not an IPv4 address)");
-  const Epoch epoch = node_.get_log_writer().get_open_epoch();
-  admin::QueryResult<nlohmann::json> result;
+  const Epoch epoch = node_.get_open_epoch();
+  QueryResult<nlohmann::json> result;
   node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
-    result = admin::describe_subscriber(state, policy, *address, node_.get_group_time());
+    result = describe_subscriber(state, policy, *address, node_.get_group_time());
   });
   node_.get_operator_task().confirm_commit({epoch, result.batch}).get();
   return result.value;
@@ -143,7 +140,7 @@ nlohmann::json AdminCommands::reload_config() {
   const config::Config& running = node_.get_config();
   const config::Config next = config::load_config(running.path);
   const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
-  check_memory(next);
+  config::check_memory(next);
   if (next.replication.key_file != running.replication.key_file)
     peer::load_shared_key(next.replication.key_file);
   const group::MemberStatus member = node_.get_member_status();
@@ -164,4 +161,4 @@ nlohmann::json AdminCommands::reload_config() {
           {"restart_keys", restart_keys}};
 }
 
-}  // namespace ftnat::node
+}  // namespace ftnat::admin

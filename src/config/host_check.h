@@ -3,11 +3,11 @@
 
 #include "config/config.h"
 
-namespace ftnat::node {
+namespace ftnat::config {
 
 // Returns the bytes of the tables and the log.
-std::size_t check_memory(const config::Config& config);
+std::size_t check_memory(const Config& config);
 // Without replication there is nothing to keep a second node from being a primary too.
-void check_node_may_run(const config::Config& config, NodeIndex self);
+void check_node_may_run(const Config& config, NodeIndex self);
 
-}  // namespace ftnat::node
+}  // namespace ftnat::config

@@ -1,4 +1,4 @@
-#include "node/host_check.h"
+#include "config/host_check.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -7,12 +7,12 @@
 #include "config/log_size.h"
 #include "nat/state/state.h"
 
-namespace ftnat::node {
+namespace ftnat::config {
 
-std::size_t check_memory(const config::Config& config) {
+std::size_t check_memory(const Config& config) {
   const std::size_t address_count = nat::AddressNumbering(config.nat.external_prefixes).get_count();
   const std::size_t required_bytes =
-      nat::NatState(config.layout, 1).estimate_size_bytes(address_count) + config::get_log_bytes(config);
+      nat::NatState(config.layout, 1).estimate_size_bytes(address_count) + get_log_bytes(config);
   const std::size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   if (required_bytes <= physical_bytes) return required_bytes;
   throw InputError(fmt::format(
@@ -21,11 +21,11 @@ std::size_t check_memory(const config::Config& config) {
       required_bytes >> 20, physical_bytes >> 20));
 }
 
-void check_node_may_run(const config::Config& config, NodeIndex self) {
+void check_node_may_run(const Config& config, NodeIndex self) {
   if (config.replication.enabled || self == 0) return;
   throw InputError(
       fmt::format("{}: replication.enabled is false, so only the first node, {}, may run; not {}",
                   config.path.string(), config.nodes[0].name, config.nodes[self].name));
 }
 
-}  // namespace ftnat::node
+}  // namespace ftnat::config

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
+#include "admin/admin_commands.h"
 #include "nat/records.h"
-#include "node/admin_commands.h"
 
-namespace ftnat::node {
+namespace ftnat::admin {
 namespace {
 
 // The subscribers that one read of the state scans.
@@ -31,7 +31,7 @@ std::vector<SubscriberCounters> read_counters(const nat::NatState& state, std::u
 }  // namespace
 
 // Not a snapshot: each subscriber's counters are read at a different time.
-nlohmann::json AdminCommands::list_counters(const admin::AdminLineSink& write_line) {
+nlohmann::json AdminCommands::list_counters(const AdminLineSink& write_line) {
   std::uint64_t count = 0;
   for (std::uint32_t index = 0, end_index = 1; index < end_index; index += kScanSubscriberCount) {
     std::vector<SubscriberCounters> rows;
@@ -50,4 +50,4 @@ nlohmann::json AdminCommands::list_counters(const admin::AdminLineSink& write_li
   return {{"count", count}};
 }
 
-}  // namespace ftnat::node
+}  // namespace ftnat::admin

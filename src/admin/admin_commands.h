@@ -2,22 +2,23 @@
 #pragma once
 
 #include "admin/admin_socket.h"
-#include "node/node.h"
+#include "admin/node_control.h"
+#include "metrics/node_status.h"
 
-namespace ftnat::node {
+namespace ftnat::admin {
 
 // Any thread may call its functions.
 class AdminCommands {
  public:
-  explicit AdminCommands(Node& node) : node_(node), nodes_(node.get_config().nodes) {}
+  explicit AdminCommands(NodeControl& node) : node_(node), nodes_(node.get_config().nodes) {}
 
   // An AdminHandler.
-  nlohmann::json handle_request(const nlohmann::json& request, const admin::AdminLineSink& write_line);
-  nlohmann::json get_status();
+  nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
+  metrics::NodeStatus get_status();
 
  private:
-  nlohmann::json list_connections(const nlohmann::json& request, const admin::AdminLineSink& write_line);
-  nlohmann::json list_counters(const admin::AdminLineSink& write_line);
+  nlohmann::json list_connections(const nlohmann::json& request, const AdminLineSink& write_line);
+  nlohmann::json list_counters(const AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
   nlohmann::json reload_config();
   // Applies only the peer addresses of the file, whatever else it holds.
@@ -29,10 +30,11 @@ class AdminCommands {
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
 
-  Node& node_;
+  NodeControl& node_;
   std::mutex reload_mutex_;  // One reload at a time.
   std::mutex nodes_mutex_;
-  std::vector<config::NodeConfig> nodes_;  // With the peer addresses of the last reload.
+  std::vector<config::NodeConfig> nodes_
+      GUARDED_BY(nodes_mutex_);  // With the peer addresses of the last reload.
 };
 
-}  // namespace ftnat::node
+}  // namespace ftnat::admin

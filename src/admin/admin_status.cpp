@@ -1,0 +1,123 @@
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "admin/admin_commands.h"
+#include "admin/admin_queries.h"
+#include "base/logging/service_logger.h"
+
+namespace ftnat::admin {
+namespace {
+
+std::uint64_t read_resident_bytes() {
+  std::uint64_t virtual_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+// Why the node is not protected. A primary that emits nothing never is, though it may have a lease.
+std::string explain_status(const group::MemberStatus& member, bool is_fenced) {
+  if (member.role != group::Role::kPrimary) return member.reason;
+  if (!member.is_serving)
+    return member.reason.empty() ? "the primary is taking or handing over" : member.reason;
+  if (is_fenced) return member.reason;
+  return fmt::format("the gateway, the switch filter or the ring has not accepted epoch {}{}{}", member.epoch,
+                     member.reason.empty() ? "" : "; ", member.reason);
+}
+
+std::vector<metrics::PeerStatus> describe_peers(const NodeControl& node, const group::MemberStatus& member) {
+  const config::Config& config = node.get_config();
+  std::vector<metrics::PeerStatus> peers;
+  for (NodeIndex index = 0; config.replication.enabled && index < kGroupSize; ++index) {
+    if (index == node.get_index()) continue;
+    peers.push_back({.name = config.nodes[index].name,
+                     .is_reachable = member.peers[index].is_reachable,
+                     .is_caught_up = member.peers[index].is_caught_up,
+                     .lag_batches = member.peers[index].lag_batches,
+                     .refusal = node.get_network().get_refusal(index).value_or("")});
+  }
+  return peers;
+}
+
+metrics::NamedCounts describe_drops(const datapath::PacketStatistics& packets) {
+  metrics::NamedCounts drops;
+  for (std::size_t reason = 1; reason < packet::kDropReasonCount; ++reason)
+    drops.emplace(packet::kDropReasonNames[reason], packets.drop_counts[reason]);
+  return drops;
+}
+
+metrics::CommonStatus describe_node(const NodeControl& node, const group::MemberStatus& member,
+                                    const NodeStatistics& statistics) {
+  const config::Config& config = node.get_config();
+  const std::string explanation = explain_status(member, statistics.is_fenced);
+  return {.node = config.nodes[node.get_index()].name,
+          .pid = getpid(),
+          .version = FTNAT_VERSION,
+          .role = member.role,
+          .epoch = member.epoch,
+          .is_serving = member.is_serving && statistics.is_fenced,
+          .is_protected = member.is_protected && explanation.empty(),
+          .reason = explanation,
+          .peers = describe_peers(node, member),
+          .takeover_count = member.takeover_count,
+          .last_batch = member.position.batch,
+          .table_entries = statistics.table_entry_count,
+          .table_capacity = config.layout.max_connections,
+          .resident_bytes = read_resident_bytes(),
+          .log_bytes = statistics.log_bytes,
+          .replay_debt_bytes = statistics.replay_lag_bytes,
+          .replayed_records = statistics.replayed_record_count,
+          .state_divergences = statistics.divergence_count,
+          .snapshot_fetches = statistics.snapshot_fetch_count,
+          .max_snapshot_stall_us = statistics.packets.max_snapshot_stall_ns / 1e3,
+          .disk_error = statistics.disk_error,
+          .dropped_log_messages = get_dropped_log_message_count(),
+          .received_packets = statistics.packets.received_count,
+          .emitted_packets = statistics.packets.emitted_count,
+          .created_connections = statistics.packets.created_connection_count,
+          .disk_waits = statistics.packets.disk_wait_count,
+          .drops = describe_drops(statistics.packets),
+          .wall_clock_offset_ms = statistics.wall_clock_offset_ms};
+}
+
+void add_telemetry_status(const NodeStatistics& statistics, metrics::NodeStatus& status) {
+  if (const audit::AuditStatistics* audit = statistics.audit) {
+    status.audit = {.written_records = audit->written_record_count.get(),
+                    .dropped_records = audit->dropped_record_count.get(),
+                    .write_errors = audit->write_error_count.get(),
+                    .gaps = audit->gap_count.get()};
+  }
+  if (const audit::IpfixStatistics* ipfix = statistics.ipfix) {
+    status.ipfix = {.sent_events = ipfix->sent_event_count.get(),
+                    .dropped_events = ipfix->dropped_event_count.get(),
+                    .errors = ipfix->error_count.get()};
+  }
+}
+
+}  // namespace
+
+metrics::NodeStatus AdminCommands::get_status() {
+  const group::MemberStatus member = node_.get_member_status();
+  const NodeStatistics statistics = node_.get_statistics();
+  metrics::NodeStatus status{describe_node(node_, member, statistics), statistics.snapshot_age_s};
+  add_telemetry_status(statistics, status);
+  if (member.role == group::Role::kPrimary || member.role == group::Role::kReplica ||
+      member.role == group::Role::kJoining) {
+    const std::scoped_lock lock(nodes_mutex_);
+    const config::NodeConfig& primary = nodes_[member.primary];
+    status.primary = {.name = primary.name, .address = fmt::format("{}:{}", primary.host, primary.port)};
+  }
+  if (member.role != group::Role::kPrimary) return status;
+  try {
+    node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
+      status.pool = describe_pool(state, policy, node_.get_group_time());
+      status.firewall_hits = get_firewall_hits(state, policy);
+    });
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("the status has no pool: {}", error.what());
+  }
+  return status;
+}
+
+}  // namespace ftnat::admin

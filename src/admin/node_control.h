@@ -1,0 +1,62 @@
+// What the admin commands need from a running node.
+#pragma once
+
+#include "audit/audit_trail.h"
+#include "audit/ipfix_exporter.h"
+#include "config/config.h"
+#include "datapath/worker_pool.h"
+#include "group/member_status.h"
+#include "replica/operator_task.h"
+
+namespace ftnat::admin {
+
+struct NodeStatistics {
+  datapath::PacketStatistics packets;
+  bool is_fenced = false;  // The port's far end has accepted this node's last epoch.
+  std::uint64_t table_entry_count = 0;
+  std::uint64_t log_bytes = 0;
+  std::uint64_t replay_lag_bytes = 0;
+  std::uint64_t replayed_record_count = 0;
+  std::uint64_t divergence_count = 0;
+  std::uint64_t snapshot_fetch_count = 0;
+  std::optional<double> snapshot_age_s;  // Of the last snapshot written to disk.
+  std::string disk_error;
+  std::int64_t wall_clock_offset_ms = 0;
+  const audit::AuditStatistics* audit = nullptr;  // Null if the audit trail is disabled.
+  const audit::IpfixStatistics* ipfix = nullptr;  // Null without a collector.
+};
+
+// Any thread may call its functions.
+class NodeControl {
+ public:
+  virtual ~NodeControl() = default;
+
+  [[nodiscard]] virtual const config::Config& get_config() const = 0;
+  [[nodiscard]] virtual NodeIndex get_index() const = 0;
+  [[nodiscard]] virtual group::MemberStatus get_member_status() = 0;
+  [[nodiscard]] virtual NodeStatistics get_statistics() const = 0;
+  // The group clock. Meaningful on the primary.
+  [[nodiscard]] virtual GroupTimeMs get_group_time() const = 0;
+  // When the last committed batch that this node has seen was sealed, or 0.
+  [[nodiscard]] virtual std::int64_t get_last_wall_time_ms() const = 0;
+  // Only for get_refusal() and set_peer_address().
+  [[nodiscard]] virtual group::PeerNetwork& get_network() const = 0;
+
+  // Calls function(state, policy), which may read rows and counts but takes no lock, and must be brief: a
+  // snapshot load waits for it. Throws std::runtime_error if the node has no state.
+  virtual void read_state(
+      const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const = 0;
+  // On a replica: the policy of the last barrier in its log, which a cold one installs only with its next
+  // snapshot. Null if that takes too long.
+  [[nodiscard]] virtual std::shared_ptr<const nat::Policy> wait_for_current_policy() const = 0;
+
+  // These two return once the operation has ended, and throw std::runtime_error if it failed.
+  virtual void switch_over(std::optional<NodeIndex> target) = 0;
+  virtual void recover() = 0;
+
+  // The epoch in which this node accepts the operator's changes. Throws std::runtime_error if there is none.
+  [[nodiscard]] virtual Epoch get_open_epoch() const = 0;
+  [[nodiscard]] virtual replica::OperatorTask& get_operator_task() = 0;
+};
+
+}  // namespace ftnat::admin

@@ -1,0 +1,103 @@
+// What a node reports about itself. The admin command `status` replies with it, and the metrics, the health
+// check, the operator's commands, the fleet's agent and the bench read it. Each member has the name of its
+// JSON key, which users' scripts depend on.
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+
+#include "group/member_status.h"
+
+namespace ftnat::metrics {
+
+using NamedCounts = std::map<std::string, std::uint64_t>;
+
+struct PeerStatus {
+  std::string name;
+  bool is_reachable = false;
+  bool is_caught_up = false;
+  std::uint64_t lag_batches = 0;
+  std::string refusal;  // Why this node and the peer refuse each other. Empty if they do not.
+};
+
+struct PrimaryLocation {
+  std::string name;
+  std::string address;  // "host:port".
+};
+
+struct PoolStatus {
+  std::uint64_t addresses = 0;  // Active ones, as are those of total_blocks and used_blocks.
+  std::uint64_t total_blocks = 0;
+  std::uint64_t used_blocks = 0;
+  std::uint64_t spare_blocks = 0;
+  std::uint64_t draining_addresses = 0;
+  std::uint64_t draining_blocks = 0;
+  double recovery_quarantine_s = 0;  // The time that remains.
+};
+
+struct AuditStatus {
+  std::uint64_t written_records = 0;
+  std::uint64_t dropped_records = 0;
+  std::uint64_t write_errors = 0;
+  std::uint64_t gaps = 0;
+};
+
+struct IpfixStatus {
+  std::uint64_t sent_events = 0;
+  std::uint64_t dropped_events = 0;
+  std::uint64_t errors = 0;
+};
+
+// The members that a node has in every role and configuration. Counters start with the process.
+struct CommonStatus {
+  std::string node;
+  int pid = 0;
+  std::string version;
+  group::Role role = group::Role::kWaiting;
+  Epoch epoch = 0;
+  bool is_serving = false;    // The node may emit, and the fence has accepted its epoch.
+  bool is_protected = false;  // On the primary: any one node may fail. On a replica: it could take over.
+  std::string reason;         // Why is_protected is false.
+  std::vector<PeerStatus> peers;
+  std::uint64_t takeover_count = 0;
+  BatchIndex last_batch = 0;
+  std::uint64_t table_entries = 0;
+  std::uint64_t table_capacity = 0;
+  std::uint64_t resident_bytes = 0;
+  std::uint64_t log_bytes = 0;
+  std::uint64_t replay_debt_bytes = 0;  // The replay lag: the log that a takeover would have to replay.
+  std::uint64_t replayed_records = 0;
+  std::uint64_t state_divergences = 0;
+  std::uint64_t snapshot_fetches = 0;
+  double max_snapshot_stall_us = 0;
+  std::string disk_error;  // Empty while the disk works.
+  std::uint64_t dropped_log_messages = 0;
+  std::uint64_t received_packets = 0;
+  std::uint64_t emitted_packets = 0;
+  std::uint64_t created_connections = 0;
+  std::uint64_t disk_waits = 0;
+  NamedCounts drops;  // By reason.
+  std::int64_t wall_clock_offset_ms = 0;
+
+  [[nodiscard]] bool is_primary() const { return role == group::Role::kPrimary; }
+  [[nodiscard]] bool is_disk_failing() const { return !disk_error.empty(); }
+  // A primary is healthy if it serves, and another node if it could take over.
+  [[nodiscard]] bool is_healthy() const { return is_primary() ? is_serving : is_protected; }
+};
+
+// In JSON, an empty snapshot_age_s is null, and any other empty member has no key.
+struct NodeStatus : CommonStatus {
+  std::optional<double> snapshot_age_s;      // Of the last snapshot on disk.
+  std::optional<PrimaryLocation> primary;    // If the node is the primary or follows one.
+  std::optional<PoolStatus> pool;            // On the primary.
+  std::optional<NamedCounts> firewall_hits;  // On the primary. By index, for the rules that have matched.
+  std::optional<AuditStatus> audit;          // If enabled.
+  std::optional<IpfixStatus> ipfix;          // If enabled.
+};
+
+void to_json(nlohmann::json& json, const NodeStatus& status);
+// Throws std::runtime_error if a key is missing or its value is invalid.
+void from_json(const nlohmann::json& json, NodeStatus& status);
+
+}  // namespace ftnat::metrics
