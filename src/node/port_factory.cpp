@@ -20,12 +20,8 @@ struct SegmentPort {
         queues(port::open_xdp_queues(
             interfaces, {&attachment.get_segment(Side::kInside), &attachment.get_segment(Side::kOutside)},
             settings, worker_count)) {
-    for (const Side side : {Side::kInside, Side::kOutside}) {
-      threads.emplace_back([this, side](const std::stop_token& stop_token) {
-        configure_thread("arp", {});
-        run_task_until(attachment.get_segment(side), [&] { return stop_token.stop_requested(); });
-      });
-    }
+    for (const Side side : {Side::kInside, Side::kOutside})
+      threads.push_back(start_task_thread(attachment.get_segment(side), "arp"));
     attachment.wait_for_fence_epoch();
   }
 
