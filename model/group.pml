@@ -200,8 +200,9 @@ inline receive_witness_answer(peer) {
        grant_lease() } \
   :: d_step { admission_state[self] != QUERYING_PEERS && !is_primary[self] && is_primary[peer] && \
               adopted[peer] > adopted[self] -> ADOPT_EPOCH(adopted[peer]) } \
-  :: d_step { admission_state[self] == QUERYING_PEERS && !HAS_CLEAN_DISK(self) && admission_state[peer] != QUERYING_PEERS && \
-              !(answers[self] & (1 << peer)) -> receive_answer(peer) } \
+  :: d_step { admission_state[self] == QUERYING_PEERS && !HAS_CLEAN_DISK(self) && \
+              admission_state[peer] != QUERYING_PEERS && !(answers[self] & (1 << peer)) -> \
+       receive_answer(peer) } \
   :: d_step { restart_count < MAX_RESTART_COUNT && admission_state[self] == VOTER && \
               (restarted_node == 3 || restarted_node == self) -> restart_cleanly(peer) } \
   :: d_step { HAS_CLEAN_DISK(self) && admission_state[peer] != QUERYING_PEERS && \

@@ -30,7 +30,7 @@ constexpr bool is_admitted(AdmissionState admission_state) {
 enum class ElectionState : std::uint8_t {
   kIdle,       // May not vote.
   kGranting,   // Has granted a lease that has not ended.
-  kPreVoting,  // Would vote now. This is the pre-vote.
+  kPreVoting,  // Would vote for a candidate now.
   kCandidate,  // Asks for a vote for claimed_epoch. The vote is also its first lease.
   kPrimary,    // Owns claimed_epoch.
 };
@@ -40,8 +40,8 @@ enum class SessionState : std::uint8_t { kNone, kStreaming, kNeedsSnapshot, kCau
 
 // The part of a heartbeat whose change is sent at once.
 struct Announcement {
-  Incarnations
-      incarnations;  // The newest known. The sender's own is its identity; number 0 while kQueryingPeers.
+  // The newest that the sender knows. Its own identifies it, and has the number 0 while kQueryingPeers.
+  Incarnations incarnations;
   Epoch adopted_epoch = 0;
   Epoch claimed_epoch = 0;       // 0 unless the sender is a candidate or the primary.
   std::uint64_t echo_nonce = 0;  // Of the last heartbeat from the receiver.

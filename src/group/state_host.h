@@ -26,7 +26,7 @@ class StateHost {
 
   [[nodiscard]] virtual StateStatus get_state_status() const = 0;
   // This node now follows `primary`. Called before any batch from it is appended, and before fetch_state().
-  virtual void follow_primary(NodeIndex /*primary*/) {}
+  virtual void follow_primary(NodeIndex primary) = 0;
   // Discards the state, resets the log to end at `position`, and starts to fetch a snapshot at or after
   // `position` from `primary`. The caller then appends the batches after `position` as they arrive.
   // Returns false, and must be repeated, while earlier work still uses the state or the log.

@@ -44,6 +44,7 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex) const override { return std::nullopt; }
 
   [[nodiscard]] group::StateStatus get_state_status() const override { return group::StateStatus::kReady; }
+  void follow_primary(NodeIndex) override {}
   bool fetch_state(NodeIndex, LogPosition position) override {
     log.reset(position);
     return true;

@@ -51,6 +51,7 @@ class SimulatedHost final : public group::StateHost {
   }
 
   [[nodiscard]] group::StateStatus get_state_status() const override { return status_; }
+  void follow_primary(NodeIndex) override {}
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   [[nodiscard]] bool is_healthy() const override {
     return world_.scheduler.get_time_ns() >= worker_resume_ns_;
