@@ -1,0 +1,43 @@
+"""Crashes of the primary under traffic, with the lease, the timeouts and the polling that a user gets.
+
+The other tests lengthen the lease. With the default one, a busy machine also causes takeovers that no fault
+explains. Those cost time, packets, traffic counts and snapshot fetches, so none of these is limited here.
+"""
+
+import subprocess
+import tomllib
+
+from bench_process import FTNAT, BenchRun
+
+CRASH_COUNT = 3
+CRASHES = f"""
+duration_s = 2
+fault_sequence = [{{ target = "primary", action = "kill", duration_s = 0.5, count = {CRASH_COUNT} }}]
+"""
+MINIMAL_CONFIG = 'nat = { inside_prefixes = "100.64.0.0/24", external_prefixes = "203.0.113.1" }'
+KEYS_CHANGED_BY_NO_PIN = [
+    "replication.lease_ms", "replication.worker_stall_timeout_ms", "datapath.busy_poll_us"]
+
+
+def read_settings(config_path):
+    """The effective value of every key that is neither a path nor part of the workload."""
+    text = subprocess.check_output([FTNAT, "check-config", "--print", config_path], text=True)
+    tables = tomllib.loads(text)
+    return {f"{table}.{key}": value for table in ("replication", "datapath", "telemetry")
+            for key, value in tables[table].items() if not key.endswith("_file")}
+
+
+def test_crashes_of_the_primary_break_nothing(tmp_path):
+    (tmp_path / "minimal.toml").write_text(MINIMAL_CONFIG)
+    defaults = read_settings(tmp_path / "minimal.toml")
+    with BenchRun(CRASHES, *(f"--set={key}={defaults[key]}" for key in KEYS_CHANGED_BY_NO_PIN)) as run:
+        report = run.wait_for_report(expected_exit_codes=(0, 1))
+        assert read_settings(run.config_path) == defaults
+    assert not any(report["violations"].values())
+    assert not {"violations", "replay", "faults"} & set(report["failed_checks"])
+    assert report["nodes"]["takeovers"] >= CRASH_COUNT
+    assert len(report["faults"]) == CRASH_COUNT
+    # Service resumes: each crash ends with a protected primary that serves, and at the end every connection
+    # passes packets. has_service_resumed also needs low latency, which a busy machine may never reach.
+    assert all(fault["redundancy_restored_s"] is not None for fault in report["faults"])
+    assert report["is_probe_complete"] and report["probed_connections"] > 7000
