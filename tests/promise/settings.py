@@ -24,7 +24,6 @@ def get_block_index(port, block_size):
 def format_config(options, node_addresses, policy_version=0):
     nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{address}"\nmetrics_address = ""\n'
                     for name, address in zip(NODE_NAMES, node_addresses))
-    wait_for_disk = "wait_for_disk = true" if options.wait_for_disk else ""  # Release 0.1.0 rejects the key.
     return f"""
 [nat]
 inside_prefixes = "100.64.0.0/24"
@@ -53,7 +52,7 @@ lease_ms = {round(LEASE_S * 1000)}
 log_buffer_mb = 16
 cold_snapshot_interval_ms = 150
 disk_snapshot_interval_s = 1
-{wait_for_disk}
+wait_for_disk = {str(options.wait_for_disk).lower()}
 [datapath]
 worker_count = {WORKER_COUNT}
 busy_poll_us = 0

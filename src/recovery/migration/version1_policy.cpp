@@ -36,7 +36,7 @@ PolicyData decode_policy(Bytes bytes) try {
   bytes = bytes.subspan(sizeof length);
   check_data(length <= bytes.size(), "truncated");
   auto json = nlohmann::json::parse(bytes.data(), bytes.data() + length);
-  json.emplace("recovery", RecoveryQuarantine{});  // Release 0.1.0 stores none.
+  json.emplace("recovery", RecoveryQuarantine{});  // The key is optional.
   return json.get<PolicyData>();
 } catch (const std::exception& error) {
   throw DataError(std::string("invalid policy: ") + error.what());
