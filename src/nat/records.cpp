@@ -1,18 +1,28 @@
 #include "nat/records.h"
 
 #include "nat/policy/policy.h"
+#include "packet/wire.h"
 
 namespace ftnat::nat {
 namespace {
 
 // The last word of a state record.
 struct InputTrailer {
-  GroupTimeMs time_ms : 54;
+  GroupTimeMs time_ms : 53;
+  std::uint64_t has_acknowledgment : 1;
   std::uint64_t is_address_crowded : 1;
   std::uint64_t waits_for_disk : 1;
   std::uint64_t row_record_bytes : 8;  // Without padding.
 };
 static_assert(sizeof(InputTrailer) == log::kLogWordBytes && kMaxRowRecordBytes <= UINT8_MAX);
+
+// A TcpSegment is stored as its first and its last word, and then its acknowledgment number unless that is 0.
+using SegmentWords = std::array<std::uint32_t, 3>;
+static_assert(offsetof(packet::TcpSegment, acknowledgment) == sizeof(std::uint32_t));
+
+std::size_t get_segment_bytes(const InputTrailer& trailer) {
+  return (2 + trailer.has_acknowledgment) * sizeof(std::uint32_t);
+}
 
 InputTrailer get_trailer(Bytes record) {
   return load_unaligned<InputTrailer>(record.last(sizeof(InputTrailer)).data());
@@ -64,11 +74,15 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
   const std::size_t row_record_bytes =
       encode_row_record(changes, record.input.key.side, record.has_pool_access ? &record.pool : nullptr,
                         port_block_size, buffer.data());
-  std::memcpy(&buffer[row_record_bytes], &record.input.tcp, sizeof record.input.tcp);
+  const auto [sequence, acknowledgment, last_word] = std::bit_cast<SegmentWords>(record.input.tcp);
+  const bool has_acknowledgment = has_tcp_segment(record) & (acknowledgment != 0);
+  const InputTrailer trailer{record.time_ms, has_acknowledgment, record.is_address_crowded,
+                             record.waits_for_disk, row_record_bytes};
+  packet::store_unaligned(&buffer[row_record_bytes], sequence);
+  packet::store_unaligned(&buffer[row_record_bytes + sizeof sequence], last_word);
+  packet::store_unaligned(&buffer[row_record_bytes + 2 * sizeof sequence], acknowledgment);
   const std::size_t word_count = pad_to_word(
-      buffer.data(), row_record_bytes + std::size_t{has_tcp_segment(record)} * sizeof record.input.tcp);
-  const InputTrailer trailer{record.time_ms, record.is_address_crowded, record.waits_for_disk,
-                             row_record_bytes};
+      buffer.data(), row_record_bytes + std::size_t{has_tcp_segment(record)} * get_segment_bytes(trailer));
   std::memcpy(&buffer[word_count * log::kLogWordBytes], &trailer, sizeof trailer);
   const log::RecordHeader header{static_cast<std::uint8_t>(record.type),
                                  static_cast<std::uint8_t>(word_count + 1)};
@@ -76,37 +90,44 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
   return Bytes(buffer).first(header.word_count * log::kLogWordBytes);
 }
 
-std::optional<StateRecord> decode_state_record(RowRecordView view, const AddressNumbering& numbering) {
+bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, StateRecord& record) {
   const RowRecordHeader header = view.get_header();
   const Bytes bytes = view.get_bytes();
   const InputTrailer trailer = get_trailer(bytes);
-  StateRecord record{.type = static_cast<RecordType>(header.type),
-                     .is_address_crowded = trailer.is_address_crowded != 0,
-                     .waits_for_disk = trailer.waits_for_disk != 0,
-                     .has_pool_access = header.parts.has_pool_access != 0,
-                     .subscriber = header.subscriber,
-                     .time_ms = trailer.time_ms};
+  record.type = static_cast<RecordType>(header.type);
+  record.is_address_crowded = trailer.is_address_crowded;
+  record.waits_for_disk = trailer.waits_for_disk;
+  record.has_pool_access = header.parts.has_pool_access;
+  record.subscriber = header.subscriber;
+  record.time_ms = trailer.time_ms;
   if (record.has_pool_access) record.pool = view.get_pool_access();
-  if (!has_flow(record.type)) return record;
-  if (header.parts.connection_change == ConnectionChange::kNone) return std::nullopt;
+  if (!has_flow(record.type)) return true;
+  if (header.parts.connection_change == ConnectionChange::kNone) return false;
   record.input.key = view.get_key(numbering);
-  if (!packet::is_translated_protocol(record.input.key.protocol)) return std::nullopt;
-  if (has_tcp_segment(record)) {
-    if (trailer.row_record_bytes + sizeof record.input.tcp > bytes.size()) return std::nullopt;
-    record.input.tcp = load_unaligned<packet::TcpSegment>(&bytes[trailer.row_record_bytes]);
-  }
-  return record;
+  if (!has_tcp_segment(record)) return packet::is_translated_protocol(record.input.key.protocol);
+  if (trailer.row_record_bytes + get_segment_bytes(trailer) + sizeof trailer > bytes.size()) return false;
+  const auto [sequence, last_word, acknowledgment] =
+      load_unaligned<SegmentWords>(&bytes[trailer.row_record_bytes]);
+  record.input.tcp = std::bit_cast<packet::TcpSegment>(
+      SegmentWords{sequence, trailer.has_acknowledgment ? acknowledgment : 0, last_word});
+  return true;
 }
 
 void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
-  std::vector<RowRecordView> pool_records;
+  struct PoolRecord {
+    PoolAccess access;
+    bool is_release;
+  };
+  std::vector<PoolRecord> pool_records;
   batch.visit_segments([&](Bytes segment) {
     log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
       if (is_state_record(type)) {
         if (!load_unaligned<RowRecordParts>(&bytes[offsetof(RowRecordHeader, parts)]).has_pool_access) return;
-        if (const auto view = RowRecordView::parse(bytes)) pool_records.push_back(*view);
+        if (const auto view = RowRecordView::parse(bytes))
+          pool_records.push_back(
+              {view->get_pool_access(), type == static_cast<std::uint8_t>(RecordType::kBlockRelease)});
       } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
         const auto notice = load_unaligned<NoticeRecord>(bytes.data());
         events.push_back({.wall_time_ms = header.wall_time_ms,
@@ -121,10 +142,8 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
       return left.external_address < right.external_address;
     return static_cast<std::int32_t>(left.address_sequence - right.address_sequence) < 0;
   };
-  std::ranges::sort(pool_records, is_earlier, &RowRecordView::get_pool_access);
-  for (const RowRecordView view : pool_records) {
-    const PoolAccess pool = view.get_pool_access();
-    const bool is_release = view.get_header().type == static_cast<std::uint8_t>(RecordType::kBlockRelease);
+  std::ranges::sort(pool_records, is_earlier, &PoolRecord::access);
+  for (const auto& [pool, is_release] : pool_records) {
     events.push_back({header.wall_time_ms, pool.inside_address, pool.external_address, pool.first_port,
                       pool.last_port,
                       is_release ? NatEventKind::kPortsReleased : NatEventKind::kPortsAllocated});
@@ -132,7 +151,7 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
 }
 
 // The streams become one segment. Records collect in a small buffer, so that `output` grows in large steps.
-bool append_state_records(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts) {
+bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts) {
   const Bytes bytes = batch.get_bytes();
   if (batch.get_header().kind == log::BatchKind::kBarrier) {
     output.insert(output.end(), bytes.begin(), bytes.end());

@@ -3,7 +3,7 @@
 // A state record is an input, its order and its result. The result is a row record (row_record.h), which
 // already has the order and the input's key, so only the rest of the input follows it:
 //
-//   row record | TcpSegment, for a TCP packet | zeros to a whole word | the time and two flags
+//   row record | TcpSegment, for a TCP packet | zeros to a whole word | the time and some flags
 //
 // Replay runs the input and compares the result. The log on disk keeps only the row record.
 #pragma once
@@ -55,15 +55,15 @@ struct StateRecord {
 };
 
 constexpr std::size_t kMaxStateRecordBytes = kMaxRowRecordBytes + 3 * log::kLogWordBytes;
-// The size of a record that opens a TCP connection from a reserved port. Few records are larger.
+// The size of a SYN-ACK's record. Few records are larger.
 constexpr std::size_t kTypicalStateRecordBytes = 64;
 using StateRecordBuffer = std::array<std::uint8_t, kMaxStateRecordBytes>;
 
 // Returns the front of `buffer`, with the record of an input and of the changes that it causes.
 Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, std::uint32_t port_block_size,
                           StateRecordBuffer& buffer);
-// Empty if `view`, whose subscriber is in range, has no valid input.
-std::optional<StateRecord> decode_state_record(RowRecordView view, const AddressNumbering& numbering);
+// Fills a new `record`. Returns false if `view`, whose subscriber is in range, has no valid input.
+bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, StateRecord& record);
 
 // Followed by entry_count entries: a 32-bit counter index and a 16-bit IP length. Additions commute and no
 // verdict reads the counters, so these records need no order.
@@ -97,6 +97,6 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events);
 // Appends `batch` to `output` as the disk stores it: state records without their inputs, and unless
 // keeps_counts, no traffic counts or notices. Returns whether a packet waits for the batch to reach the
 // disks.
-bool append_state_records(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts = false);
+bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts = false);
 
 }  // namespace ftnat::nat

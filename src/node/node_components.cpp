@@ -56,7 +56,7 @@ replica::LogFollower::Options NodeComponents::load_state() {
   if (const auto policy = state.share_policy(); policy && policy->get_settings() != config.nat)
     spdlog::warn("the file's settings differ from the group's; `ftnat reload` applies them");
   return {.start = start,
-          .log_id = disk_store.choose_log_id(),
+          .log_id = disk_store.choose_log_id(environment.random),
           .random = environment.random,
           .replay = {.standby = config.replication.standby,
                      .takeover_replay = environment.takeover_replay,

@@ -1,15 +1,6 @@
 #include "recovery/disk_store.h"
 
-#include <fmt/format.h>
-#include <spdlog/spdlog.h>
-
-#include <regex>
-
 #include "base/errors.h"
-#include "recovery/counter_folder.h"
-#include "recovery/row_loader.h"
-#include "recovery/snapshot_loader.h"
-#include "recovery/state_copy.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -18,20 +9,12 @@ constexpr std::uint64_t kMaxLogFileBytes = std::uint64_t{128} << 20;
 constexpr std::size_t kMaxIncrementCount = 16;
 constexpr std::size_t kProbeBytes = 4096;
 constexpr const char* kUnfinishedSnapshotName = "snapshot.tmp";
-constexpr const char* kCleanStopName = "clean-stop";
 
 }  // namespace
 
 DiskStore::DiskStore(FileSystem& files) : files_(files) {
-  static const std::regex name_pattern(R"((\d{1,18})-([0-9a-f]{16})\.(log|snapshot))");
-  for (const std::string& name : files_.list_files()) {
-    std::smatch match;
-    if (!std::regex_match(name, match, name_pattern)) continue;
-    stored_files_.push_back(
-        {name, std::stoull(match[1]), std::stoull(match[2], nullptr, 16), match[3] == "log"});
-    next_sequence_ = std::max(next_sequence_, stored_files_.back().sequence + 1);
-  }
-  std::ranges::sort(stored_files_, {}, &StoredFile::sequence);
+  for (StateFile& file : list_state_files(files_)) stored_files_.push_back({std::move(file)});
+  if (!stored_files_.empty()) next_sequence_ = stored_files_.back().sequence + 1;
 }
 
 // Fair, so that a log that is synced back to back cannot starve a snapshot.
@@ -41,136 +24,21 @@ std::unique_lock<std::mutex> DiskStore::acquire_lock() const {
 }
 
 DiskStore::StoredFile DiskStore::create_name(std::uint64_t log_id, bool is_log) {
-  const std::uint64_t sequence = next_sequence_++;
-  return {fmt::format("{:010}-{:016x}.{}", sequence, log_id, is_log ? "log" : "snapshot"), sequence, log_id,
-          is_log};
-}
-
-std::vector<std::pair<DiskStore::StoredFile, SnapshotInfo>> DiskStore::find_snapshot_chain() {
-  std::vector<std::pair<StoredFile, SnapshotInfo>> chain;
-  for (const StoredFile& file : stored_files_) {
-    if (file.is_log) continue;
-    std::optional<SnapshotInfo> info;
-    try {
-      files_.read_file(file.name, [&](Bytes bytes) { info = parse_snapshot_info(bytes); });
-    } catch (const std::system_error& error) {
-      report_damage(error.what());
-    }
-    if (!info) {
-      report_damage(fmt::format("ignoring {}: it is corrupt or of another format version", file.name));
-      continue;
-    }
-    if (info->base_batch == 0) chain.clear();
-    if (info->base_batch == 0 || (!chain.empty() && chain.back().first.log_id == file.log_id &&
-                                  chain.back().second.slot_layout_id == info->slot_layout_id &&
-                                  chain.back().second.position.batch == info->base_batch)) {
-      chain.emplace_back(file, *info);
-    }
-  }
-  return chain;
+  return {StateFile::create(next_sequence_++, log_id, is_log)};
 }
 
 StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options,
                               const BatchVisitor& visit_batch) {
-  auto chain = find_snapshot_chain();
-  if (!chain.empty() && chain[0].second.layout_hash != compute_layout_hash(state.layout)) {
-    throw InputError(fmt::format(
-        "the saved state {} has other nat.inside_prefixes or nat.port_block_size; restore those keys, "
-        "or remove the directory \"state\" in the data directory to start without its connections",
-        chain[0].first.name));
-  }
-  if (!chain.empty() && chain[0].second.max_connections > state.layout.max_connections)
-    return load_from_larger_table(chain[0].second.max_connections, state, options, visit_batch);
-  // After a failure the state is unusable, so each attempt starts again, with less.
-  for (bool uses_log = true; !chain.empty();) {
-    std::size_t index = 0;
-    try {
-      for (; index < chain.size(); ++index) {
-        files_.read_file(chain[index].first.name, [&](Bytes bytes) {
-          SnapshotLoader(state).load_snapshot(bytes, options.thread_count, options.cpus);
-        });
-      }
-      --index;
-      if (!state.rebuild_derived_state(options.thread_count, options.cpus))
-        throw SnapshotError("its rows contradict each other");
-    } catch (const std::runtime_error& error) {
-      report_damage(fmt::format("ignoring {}: {}", chain[index].first.name, error.what()));
-      chain.resize(index);
-      continue;
-    }
-    StatePosition end{chain.back().second.position, chain.back().second.group_time_ms};
-    if (!uses_log || replay_log(state, chain.back().first.log_id, options, visit_batch, end)) {
-      // Another load might get further in damaged files, and would then join two different logs.
-      if (!has_damage_) chain_log_id_ = chain.back().first.log_id;
-      chain_end_ = chain.back().second;
-      durable_batch_ = end.position.batch;
-      return end;
-    }
-    report_damage(
-        fmt::format("ignoring the log on disk: it does not replay after {}", chain.back().first.name));
-    uses_log = false;
-  }
-  state.clear();
-  return {};
+  const LoadResult result = load_state(files_, state, options, visit_batch);
+  const auto lock = acquire_lock();
+  chain_log_id_ = result.log_id;
+  chain_end_ = result.last_snapshot;
+  durable_batch_ = result.end.position.batch;
+  return result.end;
 }
 
-// Increments refer to slots, and the log may need the room, so both are applied at the saved size.
-StatePosition DiskStore::load_from_larger_table(std::uint32_t max_connections, nat::NatState& state,
-                                                const ReplayOptions& options,
-                                                const BatchVisitor& visit_batch) {
-  nat::NatLayout layout = state.layout;
-  layout.max_connections = max_connections;
-  nat::NatState saved(layout, state.get_writer_count());
-  const StatePosition end = load(saved, options, visit_batch);
-  try {
-    copy_state(saved, state, options);
-  } catch (const TableTooSmallError&) {
-    chain_log_id_ = 0;  // What this process logs does not follow the saved state.
-    throw;
-  }
-  return end;
-}
-
-void DiskStore::report_damage(const std::string& message) {
-  spdlog::warn("{}", message);
-  has_damage_ = true;
-}
-
-std::uint64_t DiskStore::choose_log_id() const {
-  return chain_log_id_ != 0 ? chain_log_id_.load() : generate_random_word();
-}
-
-bool DiskStore::replay_log(nat::NatState& state, std::uint64_t log_id, const ReplayOptions& options,
-                           const BatchVisitor& visit_batch, StatePosition& end) {
-  LogApplier applier(state, load_row_record);
-  bool is_consistent = true;
-  const auto replay_file = [&](Bytes bytes) {
-    LogPosition predecessor = end.position;
-    std::vector<log::BatchView> batches;
-    // A file ends at its first torn or corrupt batch. Batches after a gap never follow `end`.
-    for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
-      const log::BatchHeader header = batch->get_header();
-      bytes = bytes.subspan(header.size_bytes);
-      if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
-        continue;
-      batches.push_back(*batch);
-      end = {header.position, header.group_time_ms};
-    }
-    is_consistent = applier.apply_batches(batches, options);
-    if (!is_consistent) return;
-    fold_counters(state.counters, batches);
-    if (!visit_batch) return;
-    for (const log::BatchView batch : batches)
-      visit_batch(std::exchange(predecessor, batch.get_header().position), batch);
-  };
-  for (const StoredFile& file : stored_files_) {
-    try {
-      if (is_consistent && file.is_log && file.log_id == log_id) files_.read_file(file.name, replay_file);
-    } catch (const std::system_error& error) {
-      report_damage(error.what());
-    }
-  }
-  return is_consistent;
+std::uint64_t DiskStore::choose_log_id(const RandomSource& random) const {
+  return chain_log_id_ != 0 ? chain_log_id_.load() : random();
 }
 
 void DiskStore::append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_batch) {
@@ -182,6 +50,7 @@ void DiskStore::append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_
   std::unique_ptr<OutputFile> file = std::move(log_file_);
   LogRange range = std::exchange(log_range_, {});
   const BatchIndex base_batch = log::BatchView(batches.data()).get_header().position.batch - 1;
+  FTNAT_ASSERT(base_batch < last_batch);
   if (range.log_id != log_id || range.last_batch != base_batch) range = {log_id, base_batch};
   if (!file || log_bytes_ >= kMaxLogFileBytes || find_last_log()->log_id != log_id) {
     if (file) file->sync();
@@ -220,6 +89,7 @@ void DiskStore::sync_log_file() {
 
 // The caller holds mutex_.
 void DiskStore::update_durable_batch() {
+  FTNAT_ASSERT(log_range_.synced_batch <= log_range_.last_batch);
   const bool extends_chain = log_range_.log_id == chain_log_id_ && log_range_.base_batch <= durable_batch_;
   if (extends_chain) durable_batch_ = std::max(durable_batch_.load(), log_range_.synced_batch);
   gap_end_batch_ =
@@ -281,6 +151,7 @@ void DiskStore::begin_snapshot() {
 }
 
 void DiskStore::append_snapshot_chunk(Bytes chunk) {
+  FTNAT_ASSERT(snapshot_file_ != nullptr);
   snapshot_file_->append(chunk);
   snapshot_bytes_ += chunk.size();
 }
@@ -291,6 +162,7 @@ void DiskStore::abandon_snapshot() {
 }
 
 void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) {
+  FTNAT_ASSERT(snapshot_file_ != nullptr && info.base_batch <= info.position.batch);
   std::exchange(snapshot_file_, nullptr)->sync();
   auto lock = acquire_lock();
   const StoredFile snapshot = create_name(log_id, false);

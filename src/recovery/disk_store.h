@@ -1,46 +1,34 @@
-// A node's state on disk: a full snapshot, its increments, and the committed log since the last of them. It
-// serves a clean restart and `ftnat recover`; a takeover never reads it.
-//
-// Files are named <sequence>-<log ID>.snapshot and <sequence>-<log ID>.log. A log ID identifies one
-// unbroken log: it changes when the node discards its state, or starts from damaged files. A log file is a
-// concatenation of batches.
+// Writes a node's state to its disk: a full snapshot, its increments, and the rows of the committed log since
+// the last of them (docs/disk-format.md). It knows which batch a restart would reach. The files serve a
+// restart and `ftnat recover`; a takeover never reads them.
 #pragma once
 
 #include <mutex>
 
-#include "recovery/file_system.h"
-#include "recovery/replayer.h"
-#include "recovery/snapshot_format.h"
+#include "recovery/state_files.h"
+#include "recovery/state_loader.h"
 
 namespace ftnat::recovery {
-
-struct StatePosition {
-  LogPosition position;
-  GroupTimeMs group_time_ms = 0;
-};
 
 // One thread may write the log while another writes a snapshot, and the log waits for none of the snapshot's
 // I/O. Every function that writes throws std::system_error on a disk error, after which the store remains
 // usable and what was on disk remains loadable.
 class DiskStore {
  public:
-  using BatchVisitor = std::function<void(LogPosition predecessor, log::BatchView batch)>;
-
   explicit DiskStore(FileSystem& files);
 
-  // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch
-  // replayed, with the position before it. Stops at corrupt data; position (0, 0) means that nothing was
-  // usable. Throws InputError if the state is of another layout, or TableTooSmallError.
+  // Calls load_state(), and continues the files that it used.
   StatePosition load(nat::NatState& state, const ReplayOptions& options = {},
                      const BatchVisitor& visit_batch = {});
 
   // After load(): a log ID for the batches that follow. If it is the loaded one, they need no new snapshot.
-  [[nodiscard]] std::uint64_t choose_log_id() const;
+  [[nodiscard]] std::uint64_t choose_log_id(const RandomSource& random = generate_random_word) const;
 
   // `batches` are consecutive and end with last_batch.
   void append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_batch);
   void sync_log();
-  // The next three take no lock, so they do not wait for the disk.
+
+  // These queries take no lock, so they do not wait for the disk.
   // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only with remove_log(),
   // or when a snapshot finds that files have disappeared.
   [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t log_id) const;
@@ -70,11 +58,7 @@ class DiskStore {
   std::vector<std::uint8_t> take_clean_stop();
 
  private:
-  struct StoredFile {
-    std::string name;
-    std::uint64_t sequence = 0;
-    std::uint64_t log_id = 0;
-    bool is_log = false;
+  struct StoredFile : StateFile {
     BatchIndex last_batch = 0;  // Of a log that this process wrote.
   };
 
@@ -90,34 +74,31 @@ class DiskStore {
   void update_durable_batch();
   void forget_missing_files();
   void sync_log_file();
-  StatePosition load_from_larger_table(std::uint32_t max_connections, nat::NatState& state,
-                                       const ReplayOptions& options, const BatchVisitor& visit_batch);
-  void report_damage(const std::string& message);
   StoredFile create_name(std::uint64_t log_id, bool is_log);
-  // The newest full snapshot and its consecutive increments.
-  std::vector<std::pair<StoredFile, SnapshotInfo>> find_snapshot_chain();
-  bool replay_log(nat::NatState& state, std::uint64_t log_id, const ReplayOptions& options,
-                  const BatchVisitor& visit_batch, StatePosition& end);
   // Releases `lock` during the I/O.
   void remove_files_if(std::unique_lock<std::mutex>& lock,
                        const std::function<bool(const StoredFile&)>& is_obsolete);
 
   FileSystem& files_;
   mutable std::mutex fairness_mutex_;
-  mutable std::mutex mutex_;  // Covers the next five, and the writes to chain_end_ and the atomics.
-  std::vector<StoredFile> stored_files_;  // The logs are in sequence, and so are the snapshots.
-  std::uint64_t next_sequence_ = 1;
-  std::unique_ptr<OutputFile> log_file_;  // The last log in stored_files_.
-  std::uint64_t log_bytes_ = 0;
-  LogRange log_range_;
+  mutable std::mutex mutex_;
+  // The logs are in sequence, and so are the snapshots.
+  std::vector<StoredFile> stored_files_ GUARDED_BY(mutex_);
+  std::uint64_t next_sequence_ GUARDED_BY(mutex_) = 1;
+  std::unique_ptr<OutputFile> log_file_ GUARDED_BY(mutex_);  // The last log in stored_files_.
+  std::uint64_t log_bytes_ GUARDED_BY(mutex_) = 0;
+  LogRange log_range_ GUARDED_BY(mutex_);
+
+  // Written under mutex_, and read without it. Sequentially consistent: get_durable_batch() reads the batch
+  // between two reads of the log ID.
+  std::atomic<std::uint64_t> chain_log_id_{0};  // Of the snapshots that load() would use; 0 while it changes.
+  std::atomic<BatchIndex> durable_batch_{0};
+  std::atomic<BatchIndex> gap_end_batch_{0};
+
+  // Owned by the thread that writes snapshots.
   std::unique_ptr<OutputFile> snapshot_file_;
   std::uint64_t snapshot_start_sequence_ = 0;
   std::uint64_t snapshot_bytes_ = 0;
-  bool has_damage_ = false;
-  // The log ID of the snapshots that load() would use; 0 while it changes. Sequentially consistent.
-  std::atomic<std::uint64_t> chain_log_id_{0};
-  std::atomic<BatchIndex> durable_batch_{0};
-  std::atomic<BatchIndex> gap_end_batch_{0};
   SnapshotInfo chain_end_;
   bool can_extend_chain_ = false;  // This process wrote the chain, and knows its last file.
   std::uint64_t full_bytes_ = 0;

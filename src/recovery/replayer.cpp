@@ -6,9 +6,9 @@ namespace ftnat::recovery {
 namespace {
 
 bool replay_record(nat::NatState& state, nat::RowRecordView logged, BatchIndex batch, std::size_t writer) {
-  auto record = nat::decode_state_record(logged, state.numbering);
-  if (!record) return false;
-  nat::Transaction transaction(state, writer, *record);
+  nat::StateRecord record;
+  if (!nat::decode_state_record(logged, state.numbering, record)) return false;
+  nat::Transaction transaction(state, writer, record);
   if (!transaction.plan(nat::CreationMode::kReplay)) return false;
   nat::StateRecordBuffer buffer;
   const Bytes result = transaction.encode_record(buffer);

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "nat/state/row_links.h"
-#include "recovery/replayer.h"
+#include "recovery/log_applier.h"
 #include "recovery/snapshot_reader.h"
 
 namespace ftnat::recovery {
@@ -55,9 +55,9 @@ class SnapshotDiff {
   SnapshotInfo info_;
   std::shared_ptr<const nat::Policy> policy_;  // Null if the state has it already.
   nat::StagedRules staged_rules_;
-  std::mutex mutex_;     // Covers the next two during compute().
-  ChangeLists changes_;  // By table index.
-  std::vector<Bytes> counter_payloads_;
+  std::mutex mutex_;                        // Needed only while the threads of compute() run.
+  ChangeLists changes_ GUARDED_BY(mutex_);  // By table index.
+  std::vector<Bytes> counter_payloads_ GUARDED_BY(mutex_);
 };
 
 }  // namespace ftnat::recovery

@@ -1,5 +1,7 @@
 #include "recovery/snapshot_scanner.h"
 
+#include "base/errors.h"
+
 namespace ftnat::recovery {
 namespace {
 
@@ -18,6 +20,7 @@ SnapshotScanner::SnapshotScanner(nat::NatState& state, std::size_t capture_index
       info_(info),
       policy_(state.share_policy()),
       staged_rules_(state.rule_stage.get_rules()) {
+  FTNAT_ASSERT(policy_ != nullptr && info_.base_batch <= info_.position.batch);
   capture_.arm(info_.base_batch, info_.position.batch);
   state_.counters.request_copy(capture_index_, info_.position.batch);
 }

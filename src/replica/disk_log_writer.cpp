@@ -22,7 +22,7 @@ void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::
   if (std::exchange(queued_log_id_, log_id) != log_id) queued_bytes_.clear();
   for (const log::BatchView batch : batches) {
     if (queued_bytes_.size() + batch.get_bytes().size() > options_.max_queued_bytes) queued_bytes_.clear();
-    is_awaited_ |= nat::append_state_records(batch, queued_bytes_, options_.keeps_counts);
+    is_awaited_ |= nat::append_disk_batch(batch, queued_bytes_, options_.keeps_counts);
     queued_last_batch_ = batch.get_header().position.batch;
   }
   const bool needs_step = was_empty || is_awaited_;

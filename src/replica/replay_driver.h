@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/task.h"
 #include "config/config.h"
+#include "recovery/replayer.h"
 #include "replica/replica_state.h"
 
 namespace ftnat::replica {

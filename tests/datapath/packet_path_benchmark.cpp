@@ -195,7 +195,7 @@ void dispatch_record(benchmark::State& benchmark_state) {
   while (benchmark_state.KeepRunning()) {
     for (const log::BatchView batch : batches) {
       nat::extract_events(batch, events);
-      nat::append_state_records(batch, output);
+      nat::append_disk_batch(batch, output);
       disk_bytes += output.size();
       events.clear();
       output.clear();

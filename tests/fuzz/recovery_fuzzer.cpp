@@ -86,7 +86,7 @@ void recover_from(const Sample& sample, bool uses_diff) {
     std::vector<nat::NatEvent> events;
     nat::extract_events(*batch, events);
     Buffer stripped;
-    nat::append_state_records(*batch, stripped);
+    nat::append_disk_batch(*batch, stripped);
     FTNAT_ASSERT(log::BatchView::parse(stripped));
     recovery::fold_counters(state.counters, {&*batch, 1});
     if (!recovery::Replayer(state).replay({&*batch, 1})) return;

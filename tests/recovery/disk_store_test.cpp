@@ -8,28 +8,22 @@
 #include "base/errors.h"
 #include "tests/base/test_support.h"
 #include "tests/recovery/sample_history.h"
+#include "tests/recovery/store_writer.h"
 
 namespace ftnat::recovery {
 namespace {
 
 class DiskStoreTest : public testing::Test {
  protected:
-  static constexpr std::uint64_t kLogId = 7;
-
   void write_batches(int count) {
     for (; count > 0; --count) {
-      std::vector<std::uint8_t> bytes;
-      nat::append_state_records(history_.run_batch(), bytes);
-      store_.append_log(kLogId, bytes, get_last_batch());
+      store_batch(store_, history_.run_batch());
       digests_[get_last_batch()] = history_.nat.get_state().compute_digest();
     }
     store_.sync_log();
   }
   void write_snapshot() {
-    const auto snapshot = history_.take_snapshot(store_.get_snapshot_base(kLogId, 0));
-    store_.begin_snapshot();
-    store_.append_snapshot_chunk(snapshot);
-    store_.finish_snapshot(kLogId, parse_snapshot_info(snapshot).value());
+    store_snapshot(store_, history_.nat.get_state(), history_.nat.get_log().get_batch(get_last_batch()));
   }
   // Loads the directory as a restart would, checks the state against the history, and returns its batch.
   BatchIndex load_and_check() {
@@ -98,18 +92,17 @@ TEST_F(DiskStoreTest, ARestartExtendsTheLogOnlyIfNoFileIsDamaged) {
   nat::NatState state(SampleHistory::get_layout(), 1);
   DiskStore restarted(*files_);
   restarted.load(state);
-  ASSERT_EQ(restarted.choose_log_id(), kLogId);
-  const log::BatchView batch = history_.run_batch();
-  restarted.append_log(kLogId, batch.get_bytes(), get_last_batch());
+  ASSERT_EQ(restarted.choose_log_id(), kTestLogId);
+  store_batch(restarted, history_.run_batch());
   restarted.sync_log();
   digests_[get_last_batch()] = history_.nat.get_state().compute_digest();
-  EXPECT_EQ(restarted.get_durable_batch(kLogId), get_last_batch());
+  EXPECT_EQ(restarted.get_durable_batch(kTestLogId), get_last_batch());
   EXPECT_EQ(load_and_check(), get_last_batch());
 
   files_->create_file("0000000009-0000000000000007.snapshot");
   DiskStore damaged(*files_);
   EXPECT_EQ(damaged.load(state).position.batch, get_last_batch());
-  EXPECT_NE(damaged.choose_log_id(), kLogId);
+  EXPECT_NE(damaged.choose_log_id(), kTestLogId);
 }
 
 TEST_F(DiskStoreTest, RemovingALoadedLogLowersTheDurableBatch) {
@@ -119,9 +112,9 @@ TEST_F(DiskStoreTest, RemovingALoadedLogLowersTheDurableBatch) {
   nat::NatState state(SampleHistory::get_layout(), 1);
   DiskStore restarted(*files_);
   restarted.load(state);
-  EXPECT_EQ(restarted.get_durable_batch(kLogId), get_last_batch());
+  EXPECT_EQ(restarted.get_durable_batch(kTestLogId), get_last_batch());
   restarted.remove_log();
-  EXPECT_EQ(restarted.get_durable_batch(kLogId), load_and_check());
+  EXPECT_EQ(restarted.get_durable_batch(kTestLogId), load_and_check());
 }
 
 TEST_F(DiskStoreTest, StartsAgainOnADiskThatComesBackEmpty) {
@@ -130,10 +123,10 @@ TEST_F(DiskStoreTest, StartsAgainOnADiskThatComesBackEmpty) {
   write_batches(2);
   std::filesystem::remove_all(directory_.get_path());
   store_.begin_snapshot();
-  EXPECT_EQ(store_.get_durable_batch(kLogId), 0);
+  EXPECT_EQ(store_.get_durable_batch(kTestLogId), 0);
   write_snapshot();
   write_batches(2);
-  EXPECT_EQ(store_.get_durable_batch(kLogId), get_last_batch());
+  EXPECT_EQ(store_.get_durable_batch(kTestLogId), get_last_batch());
   EXPECT_EQ(load_and_check(), get_last_batch());
 }
 

@@ -9,6 +9,7 @@
 #include "recovery/replayer.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/sample_history.h"
+#include "tests/recovery/store_writer.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -146,11 +147,12 @@ class PowerLossRun {
     }
   }
 
-  [[nodiscard]] std::unique_ptr<nat::StandaloneNat> replay_log() const {
+  [[nodiscard]] std::unique_ptr<nat::StandaloneNat> restore_state(bool is_from_disk) const {
     auto nat = std::make_unique<nat::StandaloneNat>(layout_);
     std::vector<log::BatchView> views;
     for (const auto& batch : batches_) views.emplace_back(batch.data());
-    EXPECT_TRUE(Replayer(nat->get_state()).replay(views));
+    EXPECT_TRUE(is_from_disk ? load_disk_batches(nat->get_state(), views)
+                             : Replayer(nat->get_state()).replay(views));
     nat->resume(views.back().get_header().position);
     return nat;
   }
@@ -165,7 +167,7 @@ class PowerLossRun {
           binding.expiry_ms > real_time_ms_ && binding.batch > batches_.size() ? 1 : 0;
     waiting_keys_.clear();
     now_ = log::BatchView(batches_.back().data()).get_header().group_time_ms;
-    adopt(replay_log());
+    adopt(restore_state(/*is_from_disk=*/true));
     nat_->advance_time(now_);
     if (scenario_.starts_quarantine) nat_->start_recovery_quarantine();
     collect_batches();
@@ -200,7 +202,8 @@ class PowerLossRun {
 
   void check_replicas() {
     const std::uint64_t digest = nat_->get_state().compute_digest();
-    EXPECT_EQ(replay_log()->get_state().compute_digest(), digest);
+    for (const bool is_from_disk : {false, true})
+      EXPECT_EQ(restore_state(is_from_disk)->get_state().compute_digest(), digest);
     SnapshotScanner scanner(nat_->get_state(), 0, {.position = nat_->get_log().get_position()});
     nat::NatState loaded(layout_, 1);
     SnapshotLoader(loaded).load_snapshot(scan_snapshot(scanner));

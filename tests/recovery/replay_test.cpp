@@ -4,6 +4,7 @@
 #include "recovery/replayer.h"
 #include "tests/mutants/mutant_switch.h"
 #include "tests/recovery/concurrent_nat.h"
+#include "tests/recovery/store_writer.h"
 
 namespace ftnat::recovery {
 
@@ -44,6 +45,10 @@ TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
       EXPECT_EQ(replica.compute_digest(), primary_.state.compute_digest()) << thread_count << " threads";
       fold_counters(replica.counters, log);
       EXPECT_EQ(count_packets(replica), primary_.passed_count);
+
+      nat::NatState restarted(primary_.state.layout, ConcurrentNat::kWorkerCount);
+      ASSERT_TRUE(load_disk_batches(restarted, log, {.thread_count = thread_count}));
+      EXPECT_EQ(restarted.compute_digest(), primary_.state.compute_digest()) << thread_count << " threads";
     }
   }
 }

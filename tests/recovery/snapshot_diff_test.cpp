@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "recovery/counter_folder.h"
+#include "recovery/replayer.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/sample_history.h"
 

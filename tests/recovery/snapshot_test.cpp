@@ -5,6 +5,7 @@
 #include "recovery/replayer.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/concurrent_nat.h"
+#include "tests/recovery/store_writer.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -43,18 +44,21 @@ TEST(ConcurrentSnapshotTest, FullAndIncrementalSnapshotsEqualTheStateAtTheirCut)
   BatchIndex cut = 0;
   for (std::uint64_t round = 0; round < 4; ++round) {
     chain.push_back(take_snapshot_under_load(primary, 100 * round, cut));
-    nat::NatState replica(primary.state.layout, 4);
-    for (const auto& snapshot : chain) {
-      SnapshotLoader loader(replica);
-      loader.load_snapshot(snapshot, 4);
-      cut = loader.get_info().position.batch;
+    for (const bool is_restart : {false, true}) {
+      nat::NatState replica(primary.state.layout, 4);
+      for (const auto& snapshot : chain) {
+        SnapshotLoader loader(replica);
+        loader.load_snapshot(snapshot, 4);
+        cut = loader.get_info().position.batch;
+      }
+      ASSERT_TRUE(replica.rebuild_derived_state(4));
+      EXPECT_EQ(replica.compute_digest(), compute_digest_at(primary, cut));
+      const auto batches = primary.get_batches(cut, primary.log.get_last_batch());
+      ASSERT_TRUE(is_restart ? load_disk_batches(replica, batches, {.thread_count = 4})
+                             : Replayer(replica).replay(batches, {.thread_count = 4}));
+      EXPECT_EQ(replica.compute_digest(), primary.state.compute_digest());
+      EXPECT_EQ(replica.slots.get_used_count(), primary.state.slots.get_used_count());
     }
-    ASSERT_TRUE(replica.rebuild_derived_state(4));
-    EXPECT_EQ(replica.compute_digest(), compute_digest_at(primary, cut));
-    ASSERT_TRUE(Replayer(replica).replay(primary.get_batches(cut, primary.log.get_last_batch()),
-                                         {.thread_count = 4}));
-    EXPECT_EQ(replica.compute_digest(), primary.state.compute_digest());
-    EXPECT_EQ(replica.slots.get_used_count(), primary.state.slots.get_used_count());
   }
 }
 

@@ -38,7 +38,7 @@ class StagedRulesTest : public testing::Test {
   }
 
   // As the disk stores it.
-  void add_batch(log::BatchView batch) { nat::append_state_records(batch, batches_.emplace_back()); }
+  void add_batch(log::BatchView batch) { nat::append_disk_batch(batch, batches_.emplace_back()); }
 
   bool replay_batches(nat::NatState& state, std::size_t begin, std::size_t end) const {
     std::vector<log::BatchView> views;

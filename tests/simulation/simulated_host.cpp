@@ -1,5 +1,6 @@
 #include "tests/simulation/simulated_host.h"
 
+#include "recovery/replayer.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/simulation/process.h"
 

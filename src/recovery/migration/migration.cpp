@@ -3,8 +3,6 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
-#include <regex>
-
 #include "base/errors.h"
 #include "recovery/disk_store.h"
 #include "recovery/migration/conversion.h"
@@ -13,14 +11,9 @@
 namespace ftnat::recovery {
 namespace {
 
-constexpr const char* kCleanStopName = "clean-stop";
 constexpr const char* kUnfinishedCleanStopName = "clean-stop.tmp";
 
-struct StateFile {
-  std::string name;
-  std::uint64_t sequence = 0;
-  std::string log_id;
-  bool is_log = false;
+struct VersionedFile : StateFile {
   std::uint16_t version = 0;  // 0: unreadable or corrupt.
 };
 
@@ -51,23 +44,16 @@ std::uint16_t read_version(FileSystem& files, const std::string& name) {
   return version;
 }
 
-// The snapshots and logs, in the order of their creation.
-std::vector<StateFile> list_state_files(FileSystem& files) {
-  static const std::regex name_pattern(R"((\d{1,18})-([0-9a-f]{16})\.(log|snapshot))");
-  std::vector<StateFile> state_files;
-  for (const std::string& name : files.list_files()) {
-    std::smatch match;
-    if (!std::regex_match(name, match, name_pattern)) continue;
-    state_files.push_back(
-        {name, std::stoull(match[1]), match[2], match[3] == "log", read_version(files, name)});
-  }
-  std::ranges::sort(state_files, {}, &StateFile::sequence);
+std::vector<VersionedFile> list_versioned_files(FileSystem& files) {
+  std::vector<VersionedFile> state_files;
+  for (const StateFile& file : list_state_files(files))
+    state_files.push_back({file, read_version(files, file.name)});
   return state_files;
 }
 
 class Migration {
  public:
-  Migration(FileSystem& files, std::vector<StateFile> state_files, const nat::NatLayout& layout,
+  Migration(FileSystem& files, std::vector<VersionedFile> state_files, const nat::NatLayout& layout,
             const MigrationOptions& options)
       : files_(files), state_files_(std::move(state_files)), layout_(layout), options_(options) {}
 
@@ -100,7 +86,7 @@ class Migration {
   // The newest full snapshot and its consecutive increments.
   void find_snapshot_chain() {
     version1::SnapshotInfo last{};
-    for (const StateFile& file : state_files_) {
+    for (const VersionedFile& file : state_files_) {
       if (file.is_log) continue;
       std::optional<version1::SnapshotInfo> info;
       if (file.version == version1::kVersion)
@@ -166,7 +152,7 @@ class Migration {
       options_.append_events({batch.predecessor_epoch, batch.header.batch - 1}, convert_batch_header(batch),
                              convert_batch_events(batch), state.get_hash_key());
     };
-    for (const StateFile& file : state_files_) {
+    for (const VersionedFile& file : state_files_) {
       if (!file.is_log || file.log_id != chain_.back().log_id || file.version != version1::kVersion) continue;
       files_.read_file(file.name, [&](Bytes bytes) { state.replay_log(bytes, append_events); });
       options_.flush_events();  // After each file, which bounds the events in memory.
@@ -192,10 +178,10 @@ class Migration {
   }
 
   FileSystem& files_;
-  std::vector<StateFile> state_files_;
+  std::vector<VersionedFile> state_files_;
   const nat::NatLayout& layout_;
   const MigrationOptions& options_;
-  std::vector<StateFile> chain_;
+  std::vector<VersionedFile> chain_;
   bool uses_log_ = true;
 };
 
@@ -223,10 +209,10 @@ void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
                              const MigrationOptions& options) {
   const bool has_old_clean_stop = std::ranges::count(files.list_files(), kCleanStopName) != 0 &&
                                   read_version(files, kCleanStopName) == version1::kVersion;
-  std::vector<StateFile> state_files = list_state_files(files);
+  std::vector<VersionedFile> state_files = list_versioned_files(files);
   std::vector<std::string> old_names;
   bool is_superseded = false;
-  for (const StateFile& file : state_files) {
+  for (const VersionedFile& file : state_files) {
     if (file.version == version1::kVersion) old_names.push_back(file.name);
     if (!file.is_log && file.version != 0) is_superseded = file.version != version1::kVersion;
   }

@@ -1,0 +1,160 @@
+#include "recovery/state_loader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+#include "recovery/counter_folder.h"
+#include "recovery/row_loader.h"
+#include "recovery/snapshot_loader.h"
+#include "recovery/state_copy.h"
+#include "recovery/state_files.h"
+
+namespace ftnat::recovery {
+namespace {
+
+class StateLoader {
+ public:
+  StateLoader(FileSystem& files, const ReplayOptions& options, const BatchVisitor& visit_batch)
+      : files_(files), state_files_(list_state_files(files)), options_(options), visit_batch_(visit_batch) {}
+
+  LoadResult load(nat::NatState& state) {
+    find_snapshot_chain();
+    if (!chain_.empty() && chain_[0].info.layout_hash != compute_layout_hash(state.layout)) {
+      throw InputError(fmt::format(
+          "the saved state {} has other nat.inside_prefixes or nat.port_block_size; restore those keys, "
+          "or remove the directory \"state\" in the data directory to start without its connections",
+          chain_[0].file.name));
+    }
+    if (chain_.empty() || chain_[0].info.max_connections <= state.layout.max_connections)
+      return load_files(state);
+    // Increments refer to slots, and the log may need the room, so both are applied at the saved size.
+    nat::NatLayout layout = state.layout;
+    layout.max_connections = chain_[0].info.max_connections;
+    nat::NatState saved(layout, state.get_writer_count());
+    const LoadResult result = load_files(saved);
+    copy_state(saved, state, options_);
+    return result;
+  }
+
+ private:
+  struct Snapshot {
+    StateFile file;
+    SnapshotInfo info;
+  };
+
+  void find_snapshot_chain() {
+    for (const StateFile& file : state_files_) {
+      if (file.is_log) continue;
+      std::optional<SnapshotInfo> info;
+      try {
+        files_.read_file(file.name, [&](Bytes bytes) { info = parse_snapshot_info(bytes); });
+      } catch (const std::system_error& error) {
+        report_damage(error.what());
+      }
+      if (!info) {
+        report_damage(fmt::format("ignoring {}: it is corrupt or of another format version", file.name));
+        continue;
+      }
+      if (info->base_batch == 0) chain_.clear();
+      if (info->base_batch == 0 || (!chain_.empty() && chain_.back().file.log_id == file.log_id &&
+                                    chain_.back().info.slot_layout_id == info->slot_layout_id &&
+                                    chain_.back().info.position.batch == info->base_batch)) {
+        chain_.push_back({file, *info});
+      }
+    }
+  }
+
+  // After a failure the state is unusable, so each attempt starts again, with less.
+  LoadResult load_files(nat::NatState& state) {
+    for (bool uses_log = true; !chain_.empty();) {
+      if (!load_snapshots(state)) continue;
+      const auto& [file, info] = chain_.back();
+      StatePosition end{info.position, info.group_time_ms};
+      // Another load might get further in damaged files, and would then join two different logs.
+      if (!uses_log || load_log(state, end)) return {end, has_damage_ ? 0 : file.log_id, info};
+      report_damage(fmt::format("ignoring the log on disk: it does not replay after {}", file.name));
+      uses_log = false;
+    }
+    state.clear();
+    return {};
+  }
+
+  // Returns false if a snapshot is corrupt, and ends the chain before it.
+  bool load_snapshots(nat::NatState& state) {
+    for (std::size_t index = 0; index < chain_.size(); ++index) {
+      try {
+        files_.read_file(chain_[index].file.name, [&](Bytes bytes) {
+          SnapshotLoader(state).load_snapshot(bytes, options_.thread_count, options_.cpus);
+        });
+        if (index + 1 == chain_.size() && !state.rebuild_derived_state(options_.thread_count, options_.cpus))
+          throw SnapshotError("its rows contradict each other");
+      } catch (const std::runtime_error& error) {
+        report_damage(fmt::format("ignoring {}: {}", chain_[index].file.name, error.what()));
+        chain_.resize(index);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  // Advances `end`. Returns false if a batch does not fit the rows before it.
+  bool load_log(nat::NatState& state, StatePosition& end) {
+    LogApplier applier(state, load_row_record);
+    bool is_consistent = true;
+    const auto load_file = [&](Bytes bytes) {
+      LogPosition predecessor = end.position;
+      const std::vector<log::BatchView> batches = parse_next_batches(bytes, end);
+      is_consistent = applier.apply_batches(batches, options_);
+      if (!is_consistent) return;
+      fold_counters(state.counters, batches);
+      if (!visit_batch_) return;
+      for (const log::BatchView batch : batches)
+        visit_batch_(std::exchange(predecessor, batch.get_header().position), batch);
+    };
+    for (const StateFile& file : state_files_) {
+      try {
+        if (is_consistent && file.is_log && file.log_id == chain_.back().file.log_id)
+          files_.read_file(file.name, load_file);
+      } catch (const std::system_error& error) {
+        report_damage(error.what());
+      }
+    }
+    return is_consistent;
+  }
+
+  // The batches of a log file that follow `end`, which it advances. A file ends at its first torn or corrupt
+  // batch. Batches after a gap never follow `end`.
+  static std::vector<log::BatchView> parse_next_batches(Bytes bytes, StatePosition& end) {
+    std::vector<log::BatchView> batches;
+    for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
+      const log::BatchHeader header = batch->get_header();
+      bytes = bytes.subspan(header.size_bytes);
+      if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
+        continue;
+      batches.push_back(*batch);
+      end = {header.position, header.group_time_ms};
+    }
+    return batches;
+  }
+
+  void report_damage(const std::string& message) {
+    spdlog::warn("{}", message);
+    has_damage_ = true;
+  }
+
+  FileSystem& files_;
+  const std::vector<StateFile> state_files_;
+  const ReplayOptions& options_;
+  const BatchVisitor& visit_batch_;
+  std::vector<Snapshot> chain_;  // The newest full snapshot and its consecutive increments.
+  bool has_damage_ = false;
+};
+
+}  // namespace
+
+LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options,
+                      const BatchVisitor& visit_batch) {
+  return StateLoader(files, options, visit_batch).load(state);
+}
+
+}  // namespace ftnat::recovery

@@ -1,0 +1,30 @@
+// Loads a state directory: the newest full snapshot, its increments, and the rows of the log after them. It
+// runs no rule of the NAT, so a release with other rules opens the same files to the same state.
+#pragma once
+
+#include "recovery/file_system.h"
+#include "recovery/log_applier.h"
+#include "recovery/snapshot_format.h"
+
+namespace ftnat::recovery {
+
+struct StatePosition {
+  LogPosition position;
+  GroupTimeMs group_time_ms = 0;
+};
+
+struct LoadResult {
+  StatePosition end;         // Position (0, 0) if nothing was usable.
+  std::uint64_t log_id = 0;  // Of the files that later batches may extend, or 0.
+  SnapshotInfo last_snapshot;
+};
+
+using BatchVisitor = std::function<void(LogPosition predecessor, log::BatchView batch)>;
+
+// Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch applied,
+// with the position before it. Stops at corrupt data. Throws InputError if the state is of another layout, or
+// TableTooSmallError.
+LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options = {},
+                      const BatchVisitor& visit_batch = {});
+
+}  // namespace ftnat::recovery

@@ -1,0 +1,190 @@
+// A snapshot and the log on disk give the state that the inputs gave, at every batch.
+#include <gtest/gtest.h>
+
+#include "recovery/counter_folder.h"
+#include "recovery/replayer.h"
+#include "recovery/row_loader.h"
+#include "recovery/snapshot_diff.h"
+#include "tests/base/test_support.h"
+#include "tests/recovery/random_primary.h"
+#include "tests/recovery/record_parts.h"
+#include "tests/recovery/store_writer.h"
+
+namespace ftnat::recovery {
+namespace {
+
+// Each role has its connections in other slots.
+enum class Role : std::uint8_t { kPrimary, kHot, kCold };
+
+// One node's disk, which follows a primary.
+class DiskLogRun {
+ public:
+  DiskLogRun(Role role, std::uint32_t port_block_size, std::uint64_t seed)
+      : primary(RandomPrimary::create_layout(port_block_size, static_cast<nat::Filtering>(seed % 3)), seed),
+        role_(role) {
+    const log::BatchView barrier = primary.log.get_batch(1);
+    EXPECT_TRUE(Replayer(replica_).replay({&barrier, 1}));
+    store_snapshot(store_, replica_, barrier);
+  }
+
+  void write_batch(log::BatchView batch) {
+    store_batch(store_, batch, /*keeps_counts=*/true);
+    fold_counters(primary.state.counters, {&batch, 1});
+    if (role_ != Role::kHot) return;
+    EXPECT_TRUE(Replayer(replica_).replay({&batch, 1}));
+    fold_counters(replica_.counters, {&batch, 1});
+  }
+
+  void write_snapshot(log::BatchView last_batch) {
+    if (role_ == Role::kCold) {
+      SnapshotScanner scanner(primary.state, 1, {.position = primary.log.get_position()});
+      const auto snapshot = scan_snapshot(scanner);
+      SnapshotDiff diff(replica_);
+      diff.compute(snapshot, 1);
+      const ReplayOptions options;
+      EXPECT_TRUE(diff.apply([&]() -> const ReplayOptions& { return options; }));
+    }
+    store_snapshot(store_, role_ == Role::kPrimary ? primary.state : replica_, last_batch);
+  }
+
+  RandomPrimary primary;
+  TemporaryDirectory directory;
+  std::unique_ptr<FileSystem> files = open_directory(directory.get_path());
+
+ private:
+  Role role_;
+  nat::NatState replica_{primary.state.layout, 1};
+  DiskStore store_{*files};
+};
+
+std::vector<std::uint8_t> get_event_bytes(log::BatchView batch) {
+  std::vector<nat::NatEvent> events;
+  nat::extract_events(batch, events);
+  std::vector<std::uint8_t> bytes;
+  for (const nat::NatEvent& event : events)
+    std::ranges::copy(get_object_bytes(event), std::back_inserter(bytes));
+  return bytes;
+}
+
+// The digest leaves these batches out. An earlier one would let a packet leave before its port is on the
+// disks.
+void expect_no_earlier_reservation_batch(const nat::NatState& loaded, const nat::NatState& primary) {
+  for (std::uint32_t subscriber = 0; subscriber < primary.numbering.get_count(); ++subscriber) {
+    const auto [row, batch] = loaded.reservations.load(subscriber);
+    const auto [expected_row, expected_batch] = primary.reservations.load(subscriber);
+    EXPECT_GE(row.unsynced_batch, expected_row.unsynced_batch);
+    for (std::size_t index = 0; index < row.sets.size() && row.sets[index].bits != 0; ++index)
+      EXPECT_GE(row.sets[index].get_batch(batch), expected_row.sets[index].get_batch(expected_batch));
+  }
+}
+
+class DiskLogTest : public testing::TestWithParam<std::tuple<Role, std::uint32_t>> {};
+
+TEST_P(DiskLogTest, LoadsThePrimarysStateAndEventsAtEveryBatch) {
+  const auto [role, port_block_size] = GetParam();
+  DiskLogRun run(role, port_block_size, port_block_size + static_cast<std::uint64_t>(role));
+  std::uint16_t parts = 0;
+  const auto check_batch = [&](log::BatchView batch) {
+    const LogPosition position = batch.get_header().position;
+    SCOPED_TRACE(position.batch);
+    run.write_batch(batch);
+    nat::NatState loaded(run.primary.state.layout, 1);
+    std::vector<std::uint8_t> event_bytes;
+    const LoadResult result = load_state(*run.files, loaded, {}, [&](LogPosition, log::BatchView stored) {
+      event_bytes = get_event_bytes(stored);
+      parts |= collect_record_parts(stored);
+    });
+    ASSERT_EQ(result.end.position, position);
+    EXPECT_EQ(loaded.compute_digest(), run.primary.state.compute_digest());
+    EXPECT_EQ(count_packets(loaded), count_packets(run.primary.state));
+    EXPECT_EQ(event_bytes, get_event_bytes(batch));
+    expect_no_earlier_reservation_batch(loaded, run.primary.state);
+    if (position.batch % 40 == 0) run.write_snapshot(batch);
+  };
+  for (int step = 0; step < 200 && !HasFailure(); ++step) run.primary.run_step(check_batch);
+  EXPECT_EQ(parts, kAllRecordParts);
+}
+
+INSTANTIATE_TEST_SUITE_P(RoleAndBlockSize, DiskLogTest,
+                         testing::Combine(testing::Values(Role::kPrimary, Role::kHot, Role::kCold),
+                                          testing::Values(2, 16, 64, 200, 4032, 16'128)));
+
+TEST(DiskLog, ALogThatIsTornAtAnyOffsetLoadsItsWholeBatches) {
+  DiskLogRun run(Role::kPrimary, 64, 1);
+  const auto path = run.directory.get_path() / StateFile::create(2, kTestLogId, true).name;
+  std::map<std::size_t, std::uint64_t> digests{
+      {0, run.primary.state.compute_digest()}};  // By the file's size.
+  for (int step = 0; step < 5; ++step) {
+    run.primary.run_step([&](log::BatchView batch) {
+      run.write_batch(batch);
+      digests[file_size(path)] = run.primary.state.compute_digest();
+    });
+  }
+  for (std::size_t size_bytes = file_size(path); size_bytes >= 23; size_bytes -= 23) {
+    resize_file(path, size_bytes);
+    nat::NatState loaded(run.primary.state.layout, 1);
+    load_state(*run.files, loaded);
+    ASSERT_EQ(loaded.compute_digest(), std::prev(digests.upper_bound(size_bytes))->second) << size_bytes;
+  }
+}
+
+// The new filtering mode would refuse some of the logged inbound connections.
+TEST(DiskLog, LoadsUnderAnotherFilteringMode) {
+  DiskLogRun run(Role::kPrimary, 64, static_cast<std::uint64_t>(nat::Filtering::kEndpointIndependent));
+  for (int step = 0; step < 50; ++step)
+    run.primary.run_step([&](log::BatchView batch) { run.write_batch(batch); });
+  nat::NatState loaded(RandomPrimary::create_layout(64, nat::Filtering::kAddressAndPortDependent), 1);
+  EXPECT_EQ(load_state(*run.files, loaded).end.position, run.primary.log.get_position());
+  EXPECT_EQ(loaded.compute_digest(), run.primary.state.compute_digest());
+}
+
+// Records with valid checksums, which no primary would write.
+class RowLoaderTest : public testing::Test {
+ protected:
+  // A connection of `subscriber` from the first port of block 0.
+  nat::RowChanges create_insertion(std::uint32_t subscriber, std::uint16_t inside_port) {
+    return {.subscriber_index = subscriber,
+            .connection_change = nat::ConnectionChange::kInsert,
+            .connection = {.local_addresses = {Ipv4Address{}, state_.get_policy().get_address(0)},
+                           .local_ports = {inside_port, nat::kFirstDynamicPort},
+                           .protocol = packet::Protocol::kUdp}};
+  }
+  // With `owner`, the record also gives block 0 that owner: 1 + a subscriber, or 0.
+  bool load_changes(nat::RowChanges changes, std::optional<std::uint32_t> owner = {}) {
+    const nat::PoolAccess access{
+        .external_address = state_.get_policy().get_address(0),
+        .address_sequence = static_cast<std::uint32_t>(state_.pool.addresses.load(0).row.sequence),
+        .first_port = nat::kFirstDynamicPort};
+    if (owner) changes.edit_block(state_.pool, 0).row = {.owner = *owner};
+    nat::StateRecordBuffer buffer;
+    const Bytes record =
+        nat::encode_state_record({.has_pool_access = owner.has_value(), .pool = access}, changes, 64, buffer);
+    return load_row_record(state_, nat::RowRecordView::parse(record).value(), 2, 0);
+  }
+  void SetUp() override { ASSERT_TRUE(load_changes(create_insertion(0, 1), 1)); }
+
+  RandomPrimary primary_{RandomPrimary::create_layout(64, nat::Filtering::kAddressDependent), 1};
+  nat::NatState& state_ = primary_.state;
+};
+
+TEST_F(RowLoaderTest, RefusesASecondInsideEndpointForAPort) {
+  EXPECT_FALSE(load_changes(create_insertion(0, 2)));
+  EXPECT_FALSE(load_changes(create_insertion(1, 1)));
+}
+
+TEST_F(RowLoaderTest, RefusesToTakeOrReturnABlockThatIsInUse) {
+  EXPECT_FALSE(load_changes({.subscriber_index = 1}, 2));
+  EXPECT_FALSE(load_changes({.subscriber_index = 0}, 0));
+}
+
+TEST_F(RowLoaderTest, InsertsAndRemovesAConnectionOnlyOnce) {
+  nat::RowChanges changes = create_insertion(0, 1);
+  EXPECT_FALSE(load_changes(changes));
+  changes.connection_change = nat::ConnectionChange::kRemove;
+  EXPECT_TRUE(load_changes(changes));
+  EXPECT_FALSE(load_changes(changes));
+  EXPECT_TRUE(load_changes({.subscriber_index = 0}, 0));
+}
+
+}  // namespace
+}  // namespace ftnat::recovery

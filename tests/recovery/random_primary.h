@@ -1,0 +1,161 @@
+// A primary that runs seeded random inputs of every kind on one thread. Each input goes to a random one of
+// several streams, so a batch has the interleavings of concurrent workers, and the state after it is known.
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "base/errors.h"
+#include "tests/recovery/concurrent_nat.h"
+
+namespace ftnat {
+
+class RandomPrimary {
+ public:
+  static constexpr std::size_t kStreamCount = 4;
+
+  static nat::NatLayout create_layout(std::uint32_t port_block_size, nat::Filtering filtering) {
+    return {{{Ipv4Address{kFirstInside}, 27}}, port_block_size, /*max_connections=*/2000, filtering};
+  }
+
+  // The log starts with the barrier of the first policy.
+  RandomPrimary(const nat::NatLayout& layout, std::uint64_t seed)
+      : state(layout, kStreamCount), random_(seed) {
+    for (std::size_t index = 0; index < kStreamCount; ++index)
+      executors_.emplace_back(state, sequencer_.get_stream(index), index);
+    sequencer_.open_batch(1);
+    append_policy(nat::derive_policy(state, draw_settings(), {1, 2, 3}));
+  }
+
+  // Appends a batch of records, and sometimes a reload or a recovery. Calls visit_batch after each batch.
+  void run_step(const std::function<void(log::BatchView)>& visit_batch) {
+    now_ += draw(20) == 0 ? 1500 : draw(100);
+    for (std::uint32_t count = draw(60); count > 0; --count) run_input();
+    std::shared_ptr<nat::Policy> policy;
+    if (log.get_last_batch() > 10 && draw(10) == 0) {
+      policy = nat::derive_policy(state, draw_settings(), {});
+      FTNAT_ASSERT(nat::release_conflicting_spare_blocks(executors_[0], *policy, now_));
+    }
+    for (nat::Executor& executor : executors_) executor.flush_traffic();
+    FTNAT_ASSERT(sequencer_.seal_batch(get_header(), log));
+    visit_batch(log.get_batch(log.get_last_batch()));
+    if (!policy && draw(15) == 0) policy = nat::derive_recovery_policy(state, now_);
+    if (policy && append_policy(policy)) visit_batch(log.get_batch(log.get_last_batch()));
+    if (draw(3) != 0) {
+      for (nat::Executor& executor : executors_) executor.set_durable_batch(log.get_last_batch());
+    }
+  }
+
+  nat::NatState state;
+  log::BatchLog log{std::size_t{16} << 20};
+
+ private:
+  static constexpr std::uint32_t kFirstInside = 0x64400000;
+  static constexpr std::uint32_t kFirstExternal = 0xC6120001;
+  static constexpr std::uint32_t kFirstRemote = 0xC6130000;
+
+  std::uint32_t draw(std::size_t count) { return random_() % count; }
+  [[nodiscard]] log::BatchHeader get_header() const {
+    return {.position = {1, 0}, .group_time_ms = now_, .wall_time_ms = static_cast<std::int64_t>(now_)};
+  }
+
+  // The first policy has a rate limit and a static mapping, so that every run uses them.
+  nat::NatSettings draw_settings() {
+    const bool is_first = state.share_policy() == nullptr;
+    nat::NatSettings settings{.external_prefixes = {{{kFirstExternal + draw(2)}, 32}},
+                              .exempt_destinations = {{{kFirstRemote + draw(8)}, 32}},
+                              .max_ports_per_subscriber = 10 + draw(200),
+                              .max_connection_rate_per_subscriber = is_first ? 100 : draw(4) * 100,
+                              .timeouts = {1200, 600, 200, 900, 100, 300, 200}};
+    if (is_first || draw(2) == 0) {
+      settings.static_mappings = {{packet::Protocol::kUdp,
+                                   {draw_inside_address(), 0},
+                                   {settings.external_prefixes[0].address, 5000}}};
+    }
+    if (draw(4) == 0) settings.firewall_rules = {{.protocol = packet::Protocol::kIcmp}};
+    return settings;
+  }
+
+  bool append_policy(const std::shared_ptr<nat::Policy>& policy) try {
+    nat::check_policy_conflicts(state, *policy);
+    return nat::append_policy(state, sequencer_, log, get_header(), policy,
+                              nat::encode_policy(policy->get_data()));
+  } catch (const InputError&) {
+    return false;
+  }
+
+  // The active subscribers change over time, so that blocks fall idle and change hands.
+  Ipv4Address draw_inside_address() {
+    return {kFirstInside + static_cast<std::uint32_t>(now_ / 1000 + draw(6)) % 32};
+  }
+
+  packet::FlowKey draw_new_key() {
+    constexpr std::array kProtocols = {packet::Protocol::kTcp, packet::Protocol::kTcp, packet::Protocol::kUdp,
+                                       packet::Protocol::kIcmp};
+    return {draw_inside_address(),
+            {draw(10) == 0 ? kFirstExternal : kFirstRemote + draw(8)},
+            static_cast<std::uint16_t>(draw(12)),
+            80,
+            kProtocols[draw(kProtocols.size())]};
+  }
+
+  // Of a connection whose initial sequence numbers are 1000 on both sides.
+  packet::TcpSegment draw_segment() {
+    constexpr std::array<std::uint8_t, 5> kFlags = {packet::kTcpSyn, 0, 0, packet::kTcpFin, packet::kTcpRst};
+    const std::uint8_t flags = kFlags[draw(kFlags.size())];
+    return {.sequence = flags == packet::kTcpSyn ? 1000 : 1001 + draw(3) * 600'000,
+            .acknowledgment = 1001,
+            .flags = static_cast<std::uint8_t>(flags | packet::kTcpAck)};
+  }
+
+  void run_input() {
+    nat::Executor& executor = executors_[draw(kStreamCount)];
+    const std::uint32_t choice = draw(100);
+    const nat::Connection connection = state.connections.load(draw(state.get_connection_end_slot())).row;
+    if (choice < 5) {
+      nat::Sweeper(executor, 0, 1, 0, true).sweep_all(now_);
+    } else if (choice < 8) {
+      executor.reserve_ports(draw(32), now_);
+    } else if (choice < 10) {
+      for (const nat::StaticMapping& mapping : state.get_policy().get_settings().static_mappings) {
+        send_packet(executor,
+                    {mapping.external.address,
+                     {kFirstRemote},
+                     mapping.external.port,
+                     80,
+                     mapping.protocol,
+                     Side::kOutside},
+                    {});
+      }
+    } else if (connection.protocol == packet::Protocol::kNone || choice < 20) {
+      send_packet(executor, draw_new_key(), {.sequence = 1000, .flags = packet::kTcpSyn});
+    } else if (choice < 23) {
+      executor.execute({.type = nat::RecordType::kTermination,
+                        .subscriber = connection.subscriber,
+                        .input = {connection.get_key(Side::kInside)},
+                        .time_ms = now_});
+    } else {
+      for (int count = 0; count < 4; ++count) {
+        packet::FlowKey key = connection.get_key(static_cast<Side>(draw(2)));
+        key.remote_port += draw(8) == 0 ? 1 : 0;
+        send_packet(executor, key, draw_segment());
+      }
+    }
+  }
+
+  void send_packet(nat::Executor& executor, const packet::FlowKey& key,
+                   const packet::TcpSegment& segment) const {
+    const bool is_tcp = key.protocol == packet::Protocol::kTcp;
+    const nat::Decision decision =
+        executor.process({key, is_tcp ? segment : packet::TcpSegment{}}, now_, true);
+    if (decision.drop_reason == packet::DropReason::kNone)
+      executor.count_traffic(decision.subscriber, key.side, 100);
+  }
+
+  std::mt19937_64 random_;
+  GroupTimeMs now_ = 0;
+  log::Sequencer sequencer_{kStreamCount, log::Stream::kMaxCapacityBytes};
+  std::deque<nat::Executor> executors_;
+};
+
+}  // namespace ftnat
