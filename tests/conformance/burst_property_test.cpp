@@ -195,7 +195,7 @@ TEST_P(BurstProperty, ABurstEqualsItsPacketsOneAtATime) {
   EXPECT_GE(drop_reasons.size(), 6U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, BurstProperty, testing::Range<std::uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Conformance, BurstProperty, testing::Range<std::uint64_t>(0, 12));
 
 }  // namespace
 }  // namespace ftnat::test
