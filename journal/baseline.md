@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`, commit `a9baa8131305982f135118adf82dc5064426dfb3`: `output_commit = "all"` and `standby = "cold"` as the
+The baseline is commit a9baa81, with `output_commit = "all"` and `standby = "cold"` as the
 defaults. It is the first commit on which the whole of `kenmare-failover.toml` was run on a machine without other work.
 An earlier one (7f5f535) had outages of 1,046, 679 and 663 ms in a shortened run; the first of those had 163 s of vCPU
 wait in 53 s.
@@ -25,3 +25,16 @@ as fast as live traffic.
 
 The highest rate, `uniform.toml --workers 4 --find-max-rate --hold-connection-rate`, was 16.6, 17.6 and 16.6 Mpps on
 5.6-5.8 cores.
+
+## A second comparison, at 69fe05d
+
+Three alternated runs on a 32-vCPU Zen 3 VM; the first
+failover run of the baseline did not finish within 150 s and has no figures.
+
+| | Baseline | 69fe05d |
+| --- | --- | --- |
+| Outages of `kenmare-failover.toml` (ms) | 578 and 584; 498 and 666 | 35 and 26; 31 and 38; 33 and 38 |
+| Its median and p99 latency (us) | 43-50, 141-152 | 1.9-2.5, 55-110 |
+| Its memory for each entry (B) | 361, 363 | 238 |
+| `uniform.toml --workers 4`, highest rate, Mpps for each core | 2.7, 4.1, 4.5 | 4.0, 5.4, 4.8 |
+| `kenmare.toml --workers 6`, highest rate, Mpps | 26.2, 28.0, 37.1 | 29.5, 38.3, 35.5 |

@@ -1,6 +1,6 @@
 # The fleet on separate machines
 
-docs/fleet-sizing.md has the final runs. The one-host test had passed from its second attempt; everything below showed
+The last section has the final runs. The one-host test had passed from its second attempt; everything below showed
 only between machines.
 
 ## Choosing the load
@@ -62,3 +62,58 @@ handshakes needed 746 attempts beyond the fourth. None stayed unanswered, and no
   The emptiest is now found once.
 - The checker missed a 290 ms outage on a busy host, because slow milliseconds around it diluted its share of lost packets.
   It now finds an unmarked outage by the losses alone.
+
+## The final runs
+
+The machines are 8-core AMD EPYC VMs with 32 GiB, in 8 failure domains, with 4 slots each. There are as many shards as
+machines, so each runs one primary, two replicas, and the generator and gateway of a shard whose primary is elsewhere.
+etcd has three 4-core VMs. The network is a tunnel on the VMs' own cores, with an MTU of 60,000 and a round trip of 2 to
+3 ms. A plain UDP probe beside the load saw single links add up to 250 ms. Speeds vary between VMs and runs. Each row or
+column is one run.
+
+```sh
+workload="workloads/kenmare.toml --scale $scale --workers 2"
+ftnat bench $workload --duration 200 --print-shards "$count" --gateway-hosts "$hosts" >> fleet.toml
+ftnat bench $workload --duration "$seconds" --headers-only --fleet fleet.toml --shards "$shard" --start-at "$start" --report part.json
+```
+
+The file sets `gateway.batch_us = 1000` and `replication.lease_ms`. All else has its default.
+Benchmarking a fleet explains the commands.
+
+### Throughput
+
+`--scale 0.05` for 20 s with a 200 ms lease: on each machine 100,000 subscribers, 400,000 live connections, 250,000
+packets/s and 10,000 new connections/s. The NAT must drop 0.5% of the offered packets.
+
+| Machines | Delivered | Against 4 machines, for each | Live connections | New connections/s | Lost | Latency, median and p99 | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 0.993 Mpps | 100% | 1.6M | 39,886 | 0.21%, on 2 shards | 5.6 ms, 40 ms | 0 |
+| 16 | 3.979 Mpps | 100.2% | 6.4M | 159,690 | 0.006%, on 3 shards | 5.4 ms, 35 ms | 0 |
+| 64 | 15.801 Mpps | 99.5% | 25.6M | 638,288 | 0.69%, on 22 shards | 5.8 ms, 145 ms | 0 |
+| 64 | 15.865 Mpps | 99.9% | 25.6M | 638,740 | 0.32%, on 20 shards | 6.0 ms, 108 ms | 0 |
+| 64 | 15.891 Mpps | 100.0% | 25.6M | 638,728 | 0.16%, on 19 shards | 5.2 ms, 94 ms | 0 |
+
+The load is offered, not searched for: the table shows that 64 machines each carry what 4 do, not their maximum. At
+`--scale 0.1` and the default `batch_us`, 4 machines lost 2%.
+
+In the 64-machine runs the worst link lost 3 to 19% of its shard's packets, in partial outages of up to 3 s. The first and
+the third report fail with "did not resume", because one such outage reached the end of the period. Every connection
+passed the final probe.
+
+### Destroying machines
+
+64 machines at `--scale 0.02`, which every link carried: 6.4 Mpps, 10.2M live connections and 255,000 new connections/s,
+8% of the target. Two machines were destroyed about 30 s apart. In the first run, the first of them held the controller. The
+generators that those two would have run were on etcd's VMs.
+
+| 75 s with | `lease_ms = 200` | `lease_ms = 25` |
+| --- | --- | --- |
+| Violations | 0 in 549M packets | 0 in 545M packets |
+| Outages of the shards that lost their primary | 272 and 257 ms | 71 and 61 ms |
+| Packets lost by the other shards | 0 | 108,000 on 13 shards, which had 16 takeovers without a fault |
+| Every shard protected again after | 12.3 and 11.2 s | 12.7 and 13.0 s |
+
+Of the time to full redundancy, up to 10 s is `machine_timeout_s`.
+
+On 16 machines at the same load and a 200 ms lease, three drains in a row took 2.1 to 2.4 s each. They moved nine members
+and three primaries, and lost no packet.

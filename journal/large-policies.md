@@ -47,3 +47,18 @@ thread from the last staged record, and the primary compiles after staging, so b
 precedes its next increment.
 
 Replay also committed the memory of added addresses, at seconds for each gigabyte. The main thread does that now.
+
+## Every size, at 5cc7d7e
+
+One run of `cmake --build build/release --target reload_benchmark && build/release/tests/operations/reload_benchmark`: a group
+with the default lease and under 1,000 new connections a second, not pinned, on a 32-vCPU virtual machine with a load average
+of 46. The primary crashes as soon as the rules are in force. No reload caused a takeover.
+
+| Rules | File | In force after | Longest wait of a new connection | Outage, hot | Outage, cold |
+| --- | --- | --- | --- | --- | --- |
+| 32,000 of 20 hosts | 15 MB | 1.1-1.3 s | 1 ms | 52 ms | 128 ms |
+| 32,768 of 80 ports | 21 MB | 2.8-2.9 s | 3 ms | 36 ms | 307 ms |
+| 32,768 of 96 hosts | 64 MB | 4.2 s | 3 ms | 123 ms | 406 ms |
+| 32,768 of 112 wide ranges in all four fields | 65 MB | 4.9-5.9 s | 2 ms | 149 ms | 314 ms |
+| 32,768 of 128 ports, the limit | 31 MB | 3.6-3.8 s | 2 ms | 129 ms | 390 ms |
+| The same, with 65,536 static mappings and exempt destinations, and 4096 more addresses | 39 MB | 4.5-4.8 s | 186 ms | 42 ms | 496 ms |

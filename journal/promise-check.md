@@ -191,7 +191,7 @@ A remote run could not judge a power loss, and three checks would have passed wi
 | `outages` saw only a stop of all packets, and established flows hide a stalled log | It also judges the first packets of connections. With 63 blocks, refusals alone make such gaps of 100 to 930 ms, so this needs `--block-size 256` or less |
 | 200 sampled lookups | `--all-lookups` asks for the first and last packet of every use of a block: 2,400 to 7,200 lookups on each node |
 
-These are all the runs on separate machines. docs/promise-check.md and docs/tunnel.md have the setups. A pair is a full pool and one with a tenth in use.
+These are all the runs on separate machines. The next section and power-loss.md have the setups. A pair is a full pool and one with a tenth in use.
 
 | Code | Runs | Result |
 | --- | --- | --- |
@@ -222,3 +222,48 @@ Seen, and left as they are:
 
 A second reader found that the exemption for a stop of all three nodes covered every such stop. It now applies only if a node
 logs that it stopped without its switchover.
+
+## The runs at 076d519
+
+On AMD EPYC VMs. No run had a changed translation outside a lost tail, a port that was bound twice or a wrong lookup.
+
+### One host
+
+`scripts/check-promises local DIRECTORY --output-commit MODE --standby MODE --seed SEED --duration 60`, once for each row, on 4 or
+8 cores. A run sends 1.3 to 1.4 million packets, and has 77 to 86 events, 43 to 50 epochs and 450 to 750 lookups. All pass every
+check. The lease is 200 ms, so a stalled link thread can take 500 ms to be replaced.
+
+| `output_commit`, `standby` | Other options | Seed | Emitted | Longest outage |
+| --- | --- | --- | --- | --- |
+| dependency, hot | `--block-size 256` | 100 | 581,266 | 291 ms; 500 ms for new connections |
+| dependency, cold | `--wait-for-disk` | 101 | 300,583 | 339 ms |
+| all, cold | | 102 | 363,607 | 527 ms |
+| all, hot | `--wait-for-disk` | 103 | 267,155 | 323 ms |
+
+### Four machines
+
+The commands of docs/promise-check.md, with `--rate 10000` and `--all-lookups`. The nodes have 4 cores each, and two groups
+run on them side by side: one with all of its pool in use, and one with a tenth. `lease_ms`, `log_buffer_mb` and
+`cold_snapshot_interval_ms` have their defaults, so the lease is 25 ms, and `disk_snapshot_interval_s` is 4. The virtual network has a
+round trip of about 2 ms and an MTU of 60,000, and its speed varies between runs. chrony keeps the clocks within 0.1 ms.
+
+| Faults | Pool in use | Seed | Sent | Emitted | Lookups on each node | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11 power losses | All | 7 | 805,050 | 245,500 | 2,407 | None |
+| 11 power losses | A tenth | 8 | 809,218 | 365,520 | 3,276 | None |
+| Those in the next table | All | 5 | 1,503,905 | 629,346 | 3,740 | None |
+| Those in the next table | A tenth | 6 | 1,525,896 | 919,035 | 5,378 | `live_connections`: five flows lost three packets while the tunnel lost 20% |
+
+Each power loss hits all three nodes and drops their unsynced writes. Five are on disks that sync in 1 to 5 ms, and six on disks
+that are capped at 400 IOPS, where a sync takes up to 100 ms. Three follow a recovery within 2 s, and four recoveries have only two nodes.
+
+| Fault | Longest time without a new connection, with a tenth of the pool in use |
+| --- | --- |
+| The primary loses power and restarts with a kept or an empty disk, pauses for 2 s, or is cut off from its peers in both directions or inbound | Under 100 ms |
+| Its links to the peers lose 20% of their packets, drop those above 600 bytes, or pass 50 kB/s of TCP | 135-140 ms |
+| All that it sends has 20% loss | Three gaps of 103-159 ms; the takeover comes after 0.6 s |
+| It is limited to 10 Mbit/s | Under 100 ms |
+| It is cut off from the gateway | 267 ms |
+| Its disk is full for 5 s, or all three are for 8 s | Under 100 ms |
+| All three disks are capped at 10 IOPS and 1 MiB/s for 12 s | 131 ms |
+| With one node down, the replica and then the primary stop cleanly and start at once | 383 ms, 339 ms |

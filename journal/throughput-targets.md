@@ -51,3 +51,17 @@ needless scans for each thread, and a first touch of the copies' memory. The thr
 lists of pointers, then run their own, and a round is 32 MiB instead of 8. Cold takeovers went from 13.6-16.6 times live traffic to
 50-64, or 24-30M records a second. The replayed seconds were early in a run and had only 0.5M records each; at the 1M of the busiest
 seconds that is still over 20 times. The expiry pacing came in between, so the two were not measured apart.
+
+## The first comparison with VPP
+
+FD.io VPP 26.06 `nat44-ed`, unprotected, with its own packet generator, 8M UDP sessions in uniform random order and 64-byte
+frames. Three runs on A, each of three windows, alternated with ftnat:
+
+| | VPP, 4 workers | ftnat, `uniform.toml --workers 4` |
+| --- | --- | --- |
+| Mpps | 6.2, 5.0, 6.4 | 27.1, 23.5, 27.1 |
+| Mpps for each core | 1.5, 1.3, 1.6 | 5.6, 4.9, 5.6, with the link, follower and disk threads counted |
+| Bytes for each entry | 468 | 238 |
+
+This overstated the gap, as does the "three to four" above. On a quiet host, and with each worker given only the flows that it owns,
+VPP does 2.2-3.1 Mpps for each core. The table also leaves out the replicas' cores. docs/performance.md has the corrected comparison.
