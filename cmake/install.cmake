@@ -17,7 +17,7 @@ install(FILES packaging/ftnat@.service DESTINATION lib/systemd/system)
 install(FILES packaging/ftnat.sysusers DESTINATION lib/sysusers.d RENAME ftnat.conf)
 install(FILES packaging/ftnat.toml packaging/alerts.yml DESTINATION ${data_directory})
 install(DIRECTORY workloads DESTINATION ${data_directory})
-install(FILES README.md CHANGELOG.md TYPE DOC)
+install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
 install(FILES packaging/debian/copyright TYPE DOC)
 
