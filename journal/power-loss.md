@@ -95,3 +95,17 @@ The workers release at the lesser of the committed batch and the primary's durab
 the sync follows the round trip instead of overlapping it. Counting a replica's sync would hide a slow disk, but needs a new field
 in the acknowledgment. It is off by default because of the latency above: on separate machines with a 20 ms sync, the median
 first packet took 48 ms against 5 to 7 ms. Those runs also refused about 110,000 more connections, for a reason that was not found.
+
+## Cost and effect on one machine, at 6ee76cd
+
+`ftnat bench WORKLOAD --scale 0.02 --workers 2 --no-pin` (100,000 packets and 4,000 new connections a second), three
+runs each, on 8 shared CPUs of an AMD EPYC VM with all three nodes on one virtual disk. The threads sleep when idle,
+so the latencies compare only with each other. The last column is from a workload with
+`fault = [{ at_s = 2, target = "all", action = "kill", duration_s = 0.2 }]` and `ftnat recover`; that keeps the page
+cache.
+
+| `--set replication.` | First packet: median, p99 in ms | Syncs/s | Disk threads' cores | Broken, changed, double-bound |
+| --- | --- | --- | --- | --- |
+| Defaults | 0.46-0.61, 1.3-2.4 | 188-194 | 0.04-0.08 | 0-7, 0-8, 0 |
+| `disk_sync_interval_ms=0` | 0.54-0.57, 1.5-2.3 | 797-852 | 0.17-0.19 | Not measured |
+| `wait_for_disk=true` | 1.3-2.2, 2.8-8.8 | 1,461-2,901 | 0.19-0.31 | 0, 0, 0 |
