@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "cli/command.h"
 #include "config/host_check.h"
+#include "peer/shared_key.h"
 
 namespace ftnat::cli {
 namespace {
@@ -19,6 +20,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->add_flag("--print", options->should_print, "Print every key with its effective value");
   command->callback([options] {
     const config::Config config = config::load_config(options->config_path);
+    peer::check_key_file_mode(config.replication.key_file);
     try {
       config::check_memory(config);
     } catch (const InputError& error) {

@@ -14,6 +14,7 @@
 #include "fleet/status.h"
 #include "gateway/gateway_service.h"
 #include "node/port_factory.h"
+#include "peer/shared_key.h"
 
 namespace ftnat::cli {
 namespace {
@@ -74,6 +75,7 @@ void show_status(const fleet::Fleet& fleet, const FleetArguments& arguments) {
 }
 
 void check_fleet(const fleet::Fleet& fleet, const FleetArguments& /*arguments*/) {
+  peer::check_key_file_mode(fleet.local.key_file);
   std::size_t slot_count = 0;
   for (const auto& [name, machine] : fleet.machines) slot_count += machine.slot_count;
   fmt::print("{}: {} machines, {} shards, {} spare slots\n", fleet.path.string(), fleet.machines.size(),

@@ -13,11 +13,11 @@ namespace {
 void run_gateway(const config::Config& config) {
   block_stop_signals();
   install_service_logger("gateway");
-  const port::TrafficPort network = node::create_gateway_port(config);
   const port::GatewayOptions options = gateway::load_gateway_options(config);
+  const port::TrafficPort network = node::create_gateway_port(config);
   port::Gateway gateway(options, network);
   const std::vector<std::jthread> threads = gateway.start_threads(config.gateway.cpus);
-  spdlog::info("listening on UDP {}", to_string(get_listen_endpoint(options.tunnel.gateway)));
+  spdlog::info("listening on UDP and TCP {}", to_string(get_listen_endpoint(options.tunnel.gateway)));
   gateway::log_counters_until_stopped(gateway);
 }
 

@@ -40,6 +40,7 @@ void bind_datapath(TomlTable& table, DatapathConfig& datapath, PortKind gateway_
 void bind_tunnel(TomlTable& table, TunnelConfig& tunnel) {
   table.bind("gateway", tunnel.gateway, make_host_port_type(false));
   table.bind_integer("max_mtu", tunnel.max_mtu, 576, UINT16_MAX);
+  table.bind_bool("encrypt_frames", tunnel.encrypt_frames);
 }
 
 void bind_gateway(TomlTable& table, GatewayConfig& gateway) {

@@ -230,7 +230,7 @@ void check_shard_change(const std::string& name, const config::Config& current, 
   changed.nat = current.nat;
   for (const std::string& key : config::find_changed_keys(current, changed)) {
     for (const char* fixed_key : {"nat.", "replication.lease_ms", "datapath.worker_count", "datapath.port",
-                                  "datapath.xdp", "tunnel.gateway"}) {
+                                  "datapath.xdp", "tunnel.gateway", "tunnel.encrypt_frames"}) {
       if (!key.starts_with(fixed_key)) continue;
       throw InputError(
           fmt::format("{}: shard {} is running, so its {} cannot change", next.path.string(), name, key));

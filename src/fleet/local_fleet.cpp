@@ -87,6 +87,7 @@ void run_local_fleet(const Fleet& fleet) {
   const LocalSettings& local = fleet.local;
   std::filesystem::create_directories(local.data_directory);
   if (!std::filesystem::exists(local.key_file)) peer::create_shared_key_file(local.key_file);
+  peer::check_key_file_mode(local.key_file);
   ProcessSet etcd_members(local.data_directory);
   start_etcd(etcd_members, local);
   ProcessSet agents(local.data_directory);

@@ -7,7 +7,8 @@ port::GatewayOptions make_gateway_options(const config::Config& config, const pe
   port::TunnelOptions options{.gateway = {host, port},
                               .key = key,
                               .queue_count = config.datapath.worker_count,
-                              .max_mtu = config.tunnel.max_mtu};
+                              .max_mtu = config.tunnel.max_mtu,
+                              .encrypt_frames = config.tunnel.encrypt_frames};
   options.silence_timeout_ms = std::max(options.silence_timeout_ms, 4 * config.replication.lease_ms);
   for (const config::NodeConfig& node : config.nodes) options.nodes.push_back({node.host, node.port});
   if (!config.replication.enabled) options.nodes.resize(1);

@@ -1,2 +1,3 @@
+pkg_check_modules(GNUTLS REQUIRED IMPORTED_TARGET gnutls>=3.7)
 pkg_check_modules(SODIUM REQUIRED IMPORTED_TARGET libsodium)
-add_layer(peer ftnat_group PkgConfig::SODIUM)
+add_layer(peer ftnat_group PkgConfig::GNUTLS PkgConfig::SODIUM)

@@ -3,14 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
-#include "base/errors.h"
 #include "base/threads.h"
 
 namespace ftnat::peer {
 namespace {
 
-// A new attempt starts at this interval while older ones continue, so that neither TCP's SYN back-off nor a
-// long round trip delays a reconnection.
 constexpr MonotonicNs kDialIntervalNs = 50'000'000;
 constexpr std::chrono::nanoseconds kResolveInterval(kHandshakeTimeoutNs);
 constexpr std::chrono::milliseconds kResolveRetryInterval(200);
@@ -26,15 +23,19 @@ std::vector<CompatibilityItem> add_address_item(std::vector<CompatibilityItem> i
 }  // namespace
 
 Connector::Connector(const PeerNetworkOptions& options, std::function<void()> notify_link)
-    : identity_{options.self, options.key,
-                add_address_item(options.compatibility_items, options.self, options.addresses[options.self])},
+    : tls_options_{options.key, "peer", options.self},
       group_items_(options.compatibility_items),
+      own_items_(add_address_item(group_items_, options.self, options.addresses[options.self])),
       listen_endpoint_(get_listen_endpoint(options.addresses[options.self])),
-      listener_(create_bound_socket(SOCK_STREAM, listen_endpoint_)),
       notify_link_(std::move(notify_link)) {
-  check_system_call(listen(listener_.get(), SOMAXCONN), "listen on " + to_string(listen_endpoint_));
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) peers_[peer].address = options.addresses[peer];
-  threads_.emplace_back([this] { run_acceptor(); });
+  acceptor_.emplace(
+      listen_endpoint_, tls_options_,
+      [this](NodeIndex, const Endpoint&) { return Hello{.items = own_items_}; },
+      [this](PendingConnection& connection) {
+        const std::lock_guard lock(mutex_);
+        deliver_connection(connection);
+      });
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
     if (peer == options.self) continue;
     threads_.emplace_back([this, peer] { run_resolver(peer); });
@@ -48,7 +49,10 @@ Connector::~Connector() {
     is_stopping_ = true;
   }
   changed_.notify_all();
-  shutdown(listener_.get(), SHUT_RDWR);  // Wakes the acceptor.
+}
+
+Handshake Connector::create_dialing_handshake(NodeIndex peer, Purpose purpose) const {
+  return {tls_options_, [this, purpose](NodeIndex) { return Hello{purpose, own_items_}; }, peer};
 }
 
 PeerUpdate Connector::take_update(NodeIndex peer) {
@@ -64,7 +68,7 @@ void Connector::report_lost_link(NodeIndex peer) {
 
 void Connector::set_peer_address(NodeIndex peer, const HostPort& address) {
   const std::lock_guard lock(mutex_);
-  if (peer == identity_.index || peers_[peer].address == address) return;
+  if (peer == tls_options_.self || peers_[peer].address == address) return;
   peers_[peer] = {.address = address, .update = {.has_new_address = true}};
   changed_.notify_all();
   notify_link_();
@@ -75,21 +79,20 @@ std::optional<std::string> Connector::get_refusal(NodeIndex peer) const {
   return peers_[peer].refusal;
 }
 
-Session Connector::dial_bulk_session(NodeIndex peer) {
+std::optional<Session> Connector::advance_bulk_dial(NodeIndex peer, HandshakeSet& handshakes) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, kResolveRetryInterval, [&] { return peers_[peer].endpoint.has_value(); });
-  const HostPort address = peers_[peer].address;
   const std::optional<Endpoint> endpoint = peers_[peer].endpoint;
+  if (!endpoint && !peers_[peer].refusal) return std::nullopt;  // The resolver has no result yet.
   lock.unlock();
-  HandshakeSet handshakes;
-  if (endpoint) {
-    handshakes.dial_peer(listen_endpoint_.address, *endpoint, Handshake(identity_, peer, Purpose::kBulk));
+  if (endpoint && handshakes.is_empty()) {
+    handshakes.dial_peer(listen_endpoint_.address, *endpoint, create_dialing_handshake(peer, Purpose::kBulk));
   }
-  std::optional<PendingConnection> connection;
-  while (!connection && !handshakes.is_empty()) connection = handshakes.advance_handshakes(kDialIntervalNs);
+  std::optional<PendingConnection> connection = handshakes.advance_handshakes(0);
+  if (!handshakes.is_empty()) return std::nullopt;
   lock.lock();
-  if (auto session = connection ? admit_connection(*connection) : std::nullopt) return std::move(*session);
-  throw std::runtime_error(fmt::format("cannot connect to node {} at {}: {}", peer, to_string(address),
+  if (auto session = connection ? admit_connection(*connection) : std::nullopt) return session;
+  throw std::runtime_error(fmt::format("cannot connect to node {} at {}: {}", peer,
+                                       to_string(peers_[peer].address),
                                        peers_[peer].refusal.value_or("no answer")));
 }
 
@@ -102,25 +105,6 @@ std::optional<Session> Connector::accept_bulk_session(std::uint32_t timeout_ms) 
   Session session = std::move(bulk_sessions_.front());
   bulk_sessions_.pop_front();
   return session;
-}
-
-void Connector::run_acceptor() {
-  configure_thread("peer-accept", {});
-  HandshakeSet handshakes;
-  while (true) {
-    auto connection = handshakes.advance_handshakes(kHandshakeTimeoutNs / 4, listener_.get());
-    {
-      const std::lock_guard lock(mutex_);
-      if (is_stopping_) return;
-      if (connection) deliver_connection(*connection);
-    }
-    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (socket.is_open()) {
-      handshakes.add_connection(std::move(socket), Handshake(identity_));
-    } else if (errno == EMFILE || errno == ENFILE) {
-      wait_for_events({}, kDialIntervalNs);  // The listener stays readable.
-    }
-  }
 }
 
 void Connector::run_resolver(NodeIndex peer) {
@@ -162,22 +146,18 @@ bool Connector::needs_link(NodeIndex peer) const {
 }
 
 void Connector::dial_link(NodeIndex peer, const Endpoint& endpoint) {
-  HandshakeSet handshakes;
-  for (MonotonicNs next_dial_ns = 0;;) {
-    const MonotonicNs now_ns = get_monotonic_ns();
-    if (now_ns >= next_dial_ns) {
-      next_dial_ns = now_ns + kDialIntervalNs;
-      handshakes.dial_peer(listen_endpoint_.address, endpoint, Handshake(identity_, peer, Purpose::kLink));
-    }
-    auto connection = handshakes.advance_handshakes(next_dial_ns - now_ns);
-    const std::lock_guard lock(mutex_);
-    if (connection) deliver_connection(*connection);
-    if (!needs_link(peer) || peers_[peer].endpoint != endpoint) return;
-  }
+  dial_until(
+      listen_endpoint_.address, endpoint, kDialIntervalNs,
+      [&] { return create_dialing_handshake(peer, Purpose::kLink); },
+      [&](std::optional<PendingConnection> connection) {
+        const std::lock_guard lock(mutex_);
+        if (connection) deliver_connection(*connection);
+        return !needs_link(peer) || peers_[peer].endpoint != endpoint;
+      });
 }
 
 std::optional<Session> Connector::admit_connection(PendingConnection& connection) {
-  const Handshake& handshake = connection.handshake;
+  Handshake& handshake = connection.handshake;
   if (handshake.get_state() == Handshake::State::kMalformed) return std::nullopt;
   const NodeIndex index = handshake.get_peer();
   Peer& peer = peers_[index];
@@ -185,12 +165,11 @@ std::optional<Session> Connector::admit_connection(PendingConnection& connection
       handshake.get_state() == Handshake::State::kRefused
           ? handshake.get_refusal()
           : find_incompatibility(add_address_item(group_items_, index, peer.address),
-                                 handshake.get_peer_items());
+                                 handshake.get_peer_hello().items);
   const MonotonicNs now_ns = get_monotonic_ns();
   if (!refusal) {
     peer.refusal.reset();
-    return Session{std::move(connection.socket), handshake.derive_session_keys(),
-                   now_ns - connection.start_ns};
+    return Session{std::move(connection.socket), handshake.take_tls_session(), now_ns - connection.start_ns};
   }
   if (!peer.has_link) peer.refusal = refusal;
   if (now_ns >= peer.next_log_ns) {
@@ -203,13 +182,14 @@ std::optional<Session> Connector::admit_connection(PendingConnection& connection
 void Connector::deliver_connection(PendingConnection& connection) {
   std::optional<Session> session = admit_connection(connection);
   if (!session) return;
-  if (connection.handshake.get_purpose() == Purpose::kBulk) {
+  if (connection.handshake.get_peer_hello().purpose == Purpose::kBulk) {
     if (bulk_sessions_.size() == kMaxQueuedBulkCount) bulk_sessions_.pop_front();
     bulk_sessions_.push_back(std::move(*session));
     changed_.notify_all();
     return;
   }
   Peer& peer = peers_[connection.handshake.get_peer()];
+  peer.update.codec.emplace(session->tls.export_keys("datagram"));
   peer.update.session = std::move(session);
   peer.has_link = true;
   notify_link_();

@@ -1,4 +1,4 @@
-// Establishes authenticated connections on background threads, so that the link thread never waits for DNS,
+// Establishes TLS connections on background threads, so that the link thread never waits for DNS,
 // connect() or a handshake. Of each pair of nodes, the one with the lower index dials the link.
 #pragma once
 
@@ -7,16 +7,20 @@
 #include <mutex>
 #include <thread>
 
-#include "peer/handshake_set.h"
+#include "base/threads.h"
+#include "peer/acceptor.h"
+#include "peer/datagram_codec.h"
+#include "peer/message_stream.h"
 #include "peer/socket_network.h"
 
 namespace ftnat::peer {
 
 // What the link thread must apply for one peer, in this order.
 struct PeerUpdate {
-  bool has_new_address = false;      // Forget the connection and the keys.
-  std::optional<Endpoint> endpoint;  // Where datagrams go.
-  std::optional<Session> session;    // Replaces the connection.
+  bool has_new_address = false;        // Forget the connection and the keys.
+  std::optional<Endpoint> endpoint;    // Where datagrams go.
+  std::optional<Session> session;      // Replaces the connection.
+  std::optional<DatagramCodec> codec;  // Comes with `session`.
 };
 
 // Any thread calls any method.
@@ -31,8 +35,9 @@ class Connector {
   void set_peer_address(NodeIndex peer, const HostPort& address);
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex peer) const;
 
-  // Throws std::runtime_error.
-  Session dial_bulk_session(NodeIndex peer);
+  // One step of opening a bulk connection, without waiting. `handshakes` starts empty, and holds the state
+  // between calls. Throws std::runtime_error once the attempt has failed.
+  std::optional<Session> advance_bulk_dial(NodeIndex peer, HandshakeSet& handshakes);
   std::optional<Session> accept_bulk_session(std::uint32_t timeout_ms);
 
  private:
@@ -45,7 +50,7 @@ class Connector {
     MonotonicNs next_log_ns = 0;
   };
 
-  void run_acceptor();
+  [[nodiscard]] Handshake create_dialing_handshake(NodeIndex peer, Purpose purpose) const;
   // Resolves the peer's name while it has no link. Nothing else waits for DNS, so while that is slow or down,
   // links and bulk channels go to the last known endpoint.
   void run_resolver(NodeIndex peer);
@@ -57,17 +62,19 @@ class Connector {
   std::optional<Session> admit_connection(PendingConnection& connection);
   void deliver_connection(PendingConnection& connection);
 
-  Identity identity_;
+  const TlsOptions tls_options_;
   const std::vector<CompatibilityItem> group_items_;
+  const std::vector<CompatibilityItem> own_items_;  // The group's, and this node's address.
   const Endpoint listen_endpoint_;
-  const FileDescriptor listener_;
   const std::function<void()> notify_link_;
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
-  bool is_stopping_ = false;
-  std::array<Peer, kGroupSize> peers_;
-  std::deque<Session> bulk_sessions_;
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
+  std::array<Peer, kGroupSize> peers_ GUARDED_BY(mutex_);
+  std::deque<Session> bulk_sessions_ GUARDED_BY(mutex_);
+  // Last: these threads use the members above.
+  std::optional<Acceptor> acceptor_;
   std::vector<std::jthread> threads_;
 };
 

@@ -3,33 +3,43 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "base/errors.h"
 
 namespace ftnat::peer {
 namespace {
 
-constexpr std::array<char, 8> kMagic = {'F', 'T', 'N', 'A', 'T', 'P', 'E', 'R'};
-constexpr std::uint8_t kProtocolVersion = 1;
-constexpr std::size_t kMaxItemsBytes = std::size_t{32} << 10;
-constexpr std::size_t kMaxValueBytes = 400;
+constexpr std::uint8_t kProtocolVersion = 2;
+constexpr std::size_t kMaxHelloBytes = std::size_t{256} << 10;
 
-// Replaces the end of a long value by a digest, so that any configuration fits in a hello.
-std::string abbreviate_value(const std::string& value) {
-  if (value.size() <= kMaxValueBytes) return value;
-  const SharedKey digest =
-      derive_key({}, "value", {Bytes(reinterpret_cast<const std::uint8_t*>(value.data()), value.size())});
-  return fmt::format("{}... (digest {:02x})", value.substr(0, kMaxValueBytes / 2),
-                     fmt::join(Bytes(digest.bytes).first(16), ""));
-}
+// The parameters follow, and then the items' names and values, each ended by a zero byte.
+struct HelloHeader {
+  std::uint8_t version;
+  std::uint8_t source;
+  std::uint8_t destination;
+  Purpose purpose;
+  std::uint32_t parameters_size;
+  std::uint32_t items_size;
+};
+static_assert(sizeof(HelloHeader) == 12);
 
 std::string describe_value(const std::vector<CompatibilityItem>& items, const std::string& name) {
   const auto item = std::ranges::find(items, name, &CompatibilityItem::name);
-  return item == items.end() ? "not set" : '"' + abbreviate_value(item->value) + '"';
+  return item == items.end() ? "not set" : '"' + item->value + '"';
 }
 
-void append_bytes(std::vector<std::uint8_t>& buffer, Bytes bytes) {
+std::vector<CompatibilityItem> parse_items(Bytes bytes) {
+  const auto read_string = [&bytes] {
+    std::string text(bytes.begin(), std::ranges::find(bytes, 0));
+    bytes = bytes.subspan(std::min(text.size() + 1, bytes.size()));
+    return text;
+  };
+  std::vector<CompatibilityItem> items;
+  while (!bytes.empty()) items.push_back({read_string(), read_string()});
+  return items;
+}
+
+void append_bytes(std::vector<std::uint8_t>& buffer, const auto& bytes) {
   std::ranges::copy(bytes, std::back_inserter(buffer));
 }
 
@@ -49,100 +59,100 @@ std::optional<std::string> find_incompatibility(const std::vector<CompatibilityI
   return std::nullopt;
 }
 
-Handshake::Handshake(const Identity& identity, NodeIndex peer, Purpose purpose)
-    : identity_(&identity), is_dialer_(true), peer_(peer), purpose_(purpose) {
-  send_hello();
+Handshake::Handshake(const TlsOptions& tls_options, HelloFactory create_hello, std::optional<NodeIndex> peer)
+    : self_(tls_options.self),
+      is_dialer_(peer.has_value()),
+      peer_(peer.value_or(0)),
+      tls_(tls_options, is_dialer_ ? TlsSession::Role::kClient : TlsSession::Role::kServer),
+      create_hello_(std::move(create_hello)) {
+  if (is_dialer_) consume_input({});
+}
+
+std::size_t Handshake::consume_input(Bytes input) {
+  Bytes rest = input;
+  if (state_ < State::kAwaitingHello) state_ = negotiate_tls(rest);
+  if (state_ == State::kAwaitingHello) state_ = receive_hello(rest);
+  if (tls_.get_state() == TlsSession::State::kFailed) state_ = State::kMalformed;
+  return input.size() - rest.size();
+}
+
+Handshake::State Handshake::negotiate_tls(Bytes& input) {
+  std::array<std::uint8_t, TlsSession::kMaxFlightBytes> flight;
+  RecordBuffers buffers{input, flight};
+  tls_.negotiate(buffers);
+  input = buffers.input;
+  append_bytes(output_, Bytes(flight.data(), buffers.output.data()));
+  if (!is_dialer_) {
+    const std::optional<NodeIndex> client = tls_.get_client_index();
+    if (!client) {
+      return tls_.get_state() == TlsSession::State::kNegotiating ? State::kAwaitingIdentity
+                                                                 : State::kMalformed;
+    }
+    peer_ = *client;
+  }
+  if (tls_.get_state() == TlsSession::State::kWrongKey) {
+    return refuse_peer("authentication failed: key_file differs between this node and the peer");
+  }
+  if (tls_.get_state() != TlsSession::State::kEstablished) return State::kNegotiating;
+  if (!is_dialer_) send_hello();
+  return State::kAwaitingHello;
 }
 
 void Handshake::send_hello() {
+  local_hello_ = create_hello_(peer_);
   std::string items;
-  for (const auto& [name, value] : identity_->items) items += name + '\0' + abbreviate_value(value) + '\0';
-  FTNAT_ASSERT(items.size() <= kMaxItemsBytes);
-  Header header{.magic = kMagic,
-                .version = kProtocolVersion,
-                .source = static_cast<std::uint8_t>(identity_->index),
-                .destination = static_cast<std::uint8_t>(peer_),
-                .purpose = purpose_,
-                .items_size = static_cast<std::uint32_t>(items.size())};
-  fill_random_bytes(header.nonce);
-  append_bytes(local_hello_, get_object_bytes(header));
-  local_hello_.insert(local_hello_.end(), items.begin(), items.end());
-  output_ = local_hello_;
+  for (const auto& [name, value] : local_hello_.items)
+    items += fmt::format("{0}{2}{1}{2}", name, value, '\0');
+  const HelloHeader header{.version = kProtocolVersion,
+                           .source = static_cast<std::uint8_t>(self_),
+                           .destination = static_cast<std::uint8_t>(peer_),
+                           .purpose = local_hello_.purpose,
+                           .parameters_size = static_cast<std::uint32_t>(local_hello_.parameters.size()),
+                           .items_size = static_cast<std::uint32_t>(items.size())};
+  std::vector<std::uint8_t> hello;
+  append_bytes(hello, get_object_bytes(header));
+  append_bytes(hello, local_hello_.parameters);
+  append_bytes(hello, items);
+  FTNAT_ASSERT(hello.size() <= kMaxHelloBytes);
+  std::array<std::uint8_t, TlsSession::get_encrypted_limit(kMaxRecordBytes)> record;
+  for (std::size_t offset = 0; offset < hello.size(); offset += kMaxRecordBytes) {
+    const Bytes part = Bytes(hello).subspan(offset, std::min(kMaxRecordBytes, hello.size() - offset));
+    append_bytes(output_, Bytes(record.data(), tls_.encrypt_record(part, record.data())));
+  }
 }
 
-void Handshake::send_proof() { append_bytes(output_, derive_secret("proof", is_dialer_).bytes); }
-
-void Handshake::consume_input(Bytes input) {
-  FTNAT_ASSERT(input.size() <= get_expected_size());
-  append_bytes(input_, input);
-  if (state_ == State::kAwaitingHeader && get_expected_size() == 0) state_ = handle_header();
-  if (state_ == State::kAwaitingItems && get_expected_size() == 0) {
-    if (!is_dialer_) send_proof();
-    expected_size_ += sizeof(SharedKey);
-    state_ = State::kAwaitingProof;
-  }
-  if (state_ == State::kAwaitingProof && get_expected_size() == 0) state_ = handle_proof();
-}
-
-Handshake::State Handshake::handle_header() {
-  const auto header = load_unaligned<Header>(input_.data());
-  if (header.magic != kMagic || header.source >= kGroupSize) return State::kMalformed;
-  if (!is_dialer_) {
-    peer_ = header.source;
-    purpose_ = header.purpose == Purpose::kBulk ? Purpose::kBulk : Purpose::kLink;
-    send_hello();  // Also to a peer that is refused below, so that both ends can report the reason.
-  }
+Handshake::State Handshake::receive_hello(Bytes& input) {
+  if (!read_plaintext(input, sizeof(HelloHeader))) return State::kAwaitingHello;
+  const auto header = load_unaligned<HelloHeader>(plaintext_.data());
+  const std::size_t size = sizeof header + header.parameters_size + header.items_size;
+  if (size > kMaxHelloBytes) return State::kMalformed;
+  if (!read_plaintext(input, size)) return State::kAwaitingHello;
+  if (is_dialer_) send_hello();  // Also to a peer that is refused below, so that both ends report the reason.
   if (header.version != kProtocolVersion) {
     return refuse_peer(fmt::format("the peer protocol version is {} on this node and {} on the peer",
                                    kProtocolVersion, header.version));
   }
-  if (header.source != peer_ || header.destination != identity_->index || peer_ == identity_->index) {
+  // Every end has the same key, so this check is what refuses a connection that was reflected or redirected.
+  if (header.source != peer_ || header.destination != self_ || peer_ == self_) {
     return refuse_peer("the order of the [[node]] tables differs between this node and the peer");
   }
-  if (header.purpose != purpose_ || header.items_size > kMaxItemsBytes) return State::kMalformed;
-  expected_size_ = peer_hello_size_ = sizeof header + header.items_size;
-  return State::kAwaitingItems;
+  const Bytes body = Bytes(plaintext_).subspan(sizeof header);
+  peer_hello_ = {header.purpose, parse_items(body.subspan(header.parameters_size))};
+  append_bytes(peer_hello_.parameters, body.first(header.parameters_size));
+  return State::kAuthenticated;
 }
 
-Handshake::State Handshake::handle_proof() {
-  if (is_dialer_) send_proof();  // Also with a wrong key, so that both ends can report the reason.
-  if (!are_secrets_equal(Bytes(input_).subspan(peer_hello_size_),
-                         derive_secret("proof", !is_dialer_).bytes)) {
-    return refuse_peer("authentication failed: key_file differs between this node and the peer");
+bool Handshake::read_plaintext(Bytes& input, std::size_t size_bytes) {
+  if (const std::size_t offset = plaintext_.size(); offset < size_bytes) {
+    plaintext_.resize(size_bytes);
+    plaintext_.resize(offset + tls_.decrypt_records(input, MutableBytes(plaintext_).subspan(offset)));
   }
-  return State::kAuthenticated;
+  return plaintext_.size() >= size_bytes;
 }
 
 Handshake::State Handshake::refuse_peer(std::string reason) {
   refusal_ = std::move(reason);
   return State::kRefused;
-}
-
-SharedKey Handshake::derive_secret(std::string_view label, bool is_from_dialer) const {
-  const Bytes peer_hello = Bytes(input_).first(peer_hello_size_);
-  const Bytes local_hello = local_hello_;
-  return derive_key(identity_->key, fmt::format("peer {} {}", is_from_dialer ? "dialer" : "acceptor", label),
-                    {is_dialer_ ? local_hello : peer_hello, is_dialer_ ? peer_hello : local_hello});
-}
-
-std::vector<CompatibilityItem> Handshake::get_peer_items() const {
-  auto position = input_.begin() + sizeof(Header);
-  const auto end = input_.begin() + static_cast<std::ptrdiff_t>(peer_hello_size_);
-  const auto read_string = [&] {
-    const auto terminator = std::find(position, end, 0);
-    return std::string(std::exchange(position, terminator == end ? end : terminator + 1), terminator);
-  };
-  std::vector<CompatibilityItem> items;
-  while (position != end) items.push_back({read_string(), read_string()});
-  return items;
-}
-
-SessionKeys Handshake::derive_session_keys() const {
-  const auto derive_direction = [this](bool is_from_dialer) {
-    return DirectionKeys{derive_secret("message", is_from_dialer), derive_secret("length", is_from_dialer),
-                         derive_secret("datagram", is_from_dialer)};
-  };
-  return {derive_direction(is_dialer_), derive_direction(!is_dialer_)};
 }
 
 }  // namespace ftnat::peer

@@ -1,22 +1,22 @@
-// Mutual authentication of a new TCP connection, as a state machine with no I/O.
+// The start of every connection, between peers and from a node to the gateway, as a state machine with no
+// I/O. TLS authenticates both ends. Inside it, each then sends a hello with its settings:
 //
-//   dialer -> acceptor   hello (indexes, purpose, nonce, compatibility items)
-//   acceptor -> dialer   hello, proof
-//   dialer -> acceptor   proof
+//   dialer <-> acceptor   the TLS 1.3 handshake
+//   acceptor -> dialer    hello
+//   dialer -> acceptor    hello
 //
-// A proof and every session key are keyed hashes of both hellos under a label that names the direction. So
-// nothing recorded on one connection is valid on another, or in the other direction.
+// The dialer sends last. So of its parallel attempts, the acceptor completes only the one that it has chosen.
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <string>
 #include <vector>
 
-#include "peer/authenticator.h"
+#include "peer/tls_session.h"
 
 namespace ftnat::peer {
 
-// A setting on which two nodes must agree.
+// A setting on which two ends must agree.
 struct CompatibilityItem {
   std::string name;
   std::string value;
@@ -28,82 +28,60 @@ std::optional<std::string> find_incompatibility(const std::vector<CompatibilityI
 
 enum class Purpose : std::uint8_t { kLink, kBulk };
 
-// The keys of one direction of one connection.
-struct DirectionKeys {
-  SharedKey message;
-  SharedKey length;
-  SharedKey datagram;
-};
-
-struct SessionKeys {
-  DirectionKeys send;
-  DirectionKeys receive;
-};
-
-struct Identity {
-  NodeIndex index = 0;
-  SharedKey key;
+struct Hello {
+  Purpose purpose = Purpose::kLink;  // Only the dialer's counts.
   std::vector<CompatibilityItem> items;
+  std::vector<std::uint8_t> parameters;  // Opaque to the handshake.
 };
 
 class Handshake {
  public:
   enum class State : std::uint8_t {
-    kAwaitingHeader,
-    kAwaitingItems,
-    kAwaitingProof,
+    kAwaitingIdentity,  // Only the acceptor starts here.
+    kNegotiating,
+    kAwaitingHello,
     kAuthenticated,  // The caller still compares the items.
     kRefused,        // The other end claims to be get_peer(); see get_refusal().
     kMalformed,
   };
+  // Called once, when the hello is due. `peer` has proved the key by then.
+  using HelloFactory = std::function<Hello(NodeIndex peer)>;
 
-  // The accepting end. `identity` must outlive the handshake.
-  explicit Handshake(const Identity& identity) : identity_(&identity) {}
-  // The dialing end.
-  Handshake(const Identity& identity, NodeIndex peer, Purpose purpose);
+  // The dialing end if `peer` is given, otherwise the accepting end.
+  Handshake(const TlsOptions& tls_options, HelloFactory create_hello, std::optional<NodeIndex> peer = {});
 
-  // How many bytes to read next, at most; 0 once the state is final.
-  [[nodiscard]] std::size_t get_expected_size() const { return expected_size_ - input_.size(); }
-  void consume_input(Bytes input);
+  // Returns the count of bytes consumed. Those that follow the other end's hello are left.
+  std::size_t consume_input(Bytes input);
   // The bytes to send next. The caller erases those that it has sent.
   std::vector<std::uint8_t>& get_output() { return output_; }
 
   [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_finished() const { return state_ >= State::kAuthenticated; }
   [[nodiscard]] NodeIndex get_peer() const { return peer_; }
-  [[nodiscard]] Purpose get_purpose() const { return purpose_; }
   [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
-  // These two need State::kAuthenticated.
-  [[nodiscard]] std::vector<CompatibilityItem> get_peer_items() const;
-  [[nodiscard]] SessionKeys derive_session_keys() const;
+  // The rest need State::kAuthenticated.
+  [[nodiscard]] const Hello& get_local_hello() const { return local_hello_; }
+  [[nodiscard]] const Hello& get_peer_hello() const { return peer_hello_; }
+  [[nodiscard]] const TlsSession& get_tls_session() const { return tls_; }
+  TlsSession take_tls_session() { return std::move(tls_); }
 
  private:
-  struct Header {
-    std::array<char, 8> magic;
-    std::uint8_t version;
-    std::uint8_t source;
-    std::uint8_t destination;
-    Purpose purpose;
-    std::uint32_t items_size;  // Of the names and values that follow, each ended by a zero byte.
-    std::array<std::uint8_t, 32> nonce;
-  };
-  static_assert(sizeof(Header) == 48);
-
+  State negotiate_tls(Bytes& input);
   void send_hello();
-  void send_proof();
-  State handle_header();
-  State handle_proof();
+  State receive_hello(Bytes& input);
+  // Decrypts until plaintext_ has size_bytes, and returns whether it has.
+  bool read_plaintext(Bytes& input, std::size_t size_bytes);
   State refuse_peer(std::string reason);
-  [[nodiscard]] SharedKey derive_secret(std::string_view label, bool is_from_dialer) const;
 
-  const Identity* identity_;
-  bool is_dialer_ = false;
-  NodeIndex peer_ = 0;
-  Purpose purpose_ = Purpose::kLink;
-  State state_ = State::kAwaitingHeader;
-  std::size_t expected_size_ = sizeof(Header);
-  std::size_t peer_hello_size_ = 0;
-  std::vector<std::uint8_t> local_hello_;
-  std::vector<std::uint8_t> input_;  // The peer's hello, then its proof.
+  NodeIndex self_;
+  bool is_dialer_;
+  NodeIndex peer_;
+  State state_ = State::kAwaitingIdentity;
+  TlsSession tls_;
+  HelloFactory create_hello_;
+  Hello local_hello_;
+  Hello peer_hello_;
+  std::vector<std::uint8_t> plaintext_;  // What has arrived of the other end's hello.
   std::vector<std::uint8_t> output_;
   std::string refusal_;
 };

@@ -20,21 +20,22 @@ bool write_output(PendingConnection& connection) {
   return true;
 }
 
-// Reads no byte beyond the handshake. Returns false if the connection has failed.
+// One bounded read, of no byte beyond the handshake. Returns false if the connection has failed.
 bool transfer_bytes(PendingConnection& connection) {
   std::array<std::uint8_t, 4096> buffer;
-  while (const std::size_t limit = std::min(buffer.size(), connection.handshake.get_expected_size())) {
-    const ssize_t size = recv(connection.socket.get(), buffer.data(), limit, 0);
-    if (size < 0 && is_transient_error()) break;
+  if (!connection.handshake.is_finished()) {
+    const ssize_t size = recv(connection.socket.get(), buffer.data(), buffer.size(), MSG_PEEK);
+    if (size < 0 && is_transient_error()) return write_output(connection);
     if (size <= 0) return false;
-    connection.handshake.consume_input(Bytes(buffer).first(size));
+    const std::size_t consumed_bytes = connection.handshake.consume_input(Bytes(buffer).first(size));
+    recv(connection.socket.get(), buffer.data(), consumed_bytes, 0);
   }
   return write_output(connection);
 }
 
 }  // namespace
 
-void HandshakeSet::add_connection(FileDescriptor socket, Handshake handshake) {
+void HandshakeSet::add_connection(FileDescriptor socket, const Endpoint& remote, Handshake handshake) {
   if (connections_.size() == kMaxPendingCount) {
     connections_.erase(std::ranges::min_element(
         connections_, {}, [](const PendingConnection& other) { return other.handshake.get_state(); }));
@@ -44,7 +45,7 @@ void HandshakeSet::add_connection(FileDescriptor socket, Handshake handshake) {
   // and cuts the window to four segments for 200 ms every 10 s. Linux always allows Reno.
   constexpr std::string_view kCongestionControl = "reno";
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
-  connections_.push_back({std::move(socket), std::move(handshake), get_monotonic_ns()});
+  connections_.push_back({std::move(socket), remote, std::move(handshake), get_monotonic_ns()});
 }
 
 void HandshakeSet::dial_peer(Ipv4Address source, const Endpoint& destination, Handshake handshake) {
@@ -57,12 +58,11 @@ void HandshakeSet::dial_peer(Ipv4Address source, const Endpoint& destination, Ha
   if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) return;
   if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote) == 0 ||
       errno == EINPROGRESS) {
-    add_connection(std::move(socket), std::move(handshake));
+    add_connection(std::move(socket), destination, std::move(handshake));
   }
 }
 
-std::optional<PendingConnection> HandshakeSet::advance_handshakes(MonotonicNs timeout_ns,
-                                                                  int other_descriptor) {
+std::vector<pollfd> HandshakeSet::wait_for_sockets(MonotonicNs timeout_ns, int other_descriptor) {
   std::vector<pollfd> descriptors;
   for (PendingConnection& connection : connections_) {
     const short events = connection.handshake.get_output().empty() ? POLLIN : POLLIN | POLLOUT;
@@ -70,14 +70,19 @@ std::optional<PendingConnection> HandshakeSet::advance_handshakes(MonotonicNs ti
   }
   descriptors.push_back({other_descriptor, POLLIN});
   wait_for_events(descriptors, timeout_ns);
+  return descriptors;
+}
 
+std::optional<PendingConnection> HandshakeSet::advance_handshakes(MonotonicNs timeout_ns,
+                                                                  int other_descriptor) {
+  const std::vector<pollfd> descriptors = wait_for_sockets(timeout_ns, other_descriptor);
   const MonotonicNs now_ns = get_monotonic_ns();
   auto descriptor = descriptors.begin();
   for (auto connection = connections_.begin(); connection != connections_.end(); ++descriptor) {
     if (now_ns - connection->start_ns > kHandshakeTimeoutNs ||
         (descriptor->revents != 0 && !transfer_bytes(*connection))) {
       connection = connections_.erase(connection);
-    } else if (connection->handshake.get_expected_size() == 0 && connection->handshake.get_output().empty()) {
+    } else if (connection->handshake.is_finished() && connection->handshake.get_output().empty()) {
       PendingConnection finished = std::move(*connection);
       connections_.erase(connection);
       return finished;
@@ -86,6 +91,20 @@ std::optional<PendingConnection> HandshakeSet::advance_handshakes(MonotonicNs ti
     }
   }
   return std::nullopt;
+}
+
+void dial_until(Ipv4Address source, const Endpoint& destination, MonotonicNs interval_ns,
+                const std::function<Handshake()>& create_handshake,
+                const std::function<bool(std::optional<PendingConnection>)>& is_done) {
+  HandshakeSet handshakes;
+  for (MonotonicNs next_dial_ns = 0;;) {
+    const MonotonicNs now_ns = get_monotonic_ns();
+    if (now_ns >= next_dial_ns) {
+      next_dial_ns = now_ns + interval_ns;
+      handshakes.dial_peer(source, destination, create_handshake());
+    }
+    if (is_done(handshakes.advance_handshakes(next_dial_ns - now_ns))) return;
+  }
 }
 
 }  // namespace ftnat::peer

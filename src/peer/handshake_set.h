@@ -4,7 +4,7 @@
 #include <list>
 
 #include "base/socket.h"
-#include "peer/message_stream.h"
+#include "peer/handshake.h"
 
 namespace ftnat::peer {
 
@@ -12,23 +12,33 @@ constexpr MonotonicNs kHandshakeTimeoutNs = 2'000'000'000;
 
 struct PendingConnection {
   FileDescriptor socket;
+  Endpoint remote;
   Handshake handshake;
   MonotonicNs start_ns;
 };
 
 class HandshakeSet {
  public:
-  // A full set drops its oldest connection that has not sent a hello, or else its oldest.
-  void add_connection(FileDescriptor socket, Handshake handshake);
+  // A full set drops its oldest connection that has not sent a PSK identity, or else its oldest.
+  void add_connection(FileDescriptor socket, const Endpoint& remote, Handshake handshake);
   // Starts a connection from `source` to `destination`. A failure just leaves the set unchanged.
   void dial_peer(Ipv4Address source, const Endpoint& destination, Handshake handshake);
   // Waits up to timeout_ns for progress or for `other_descriptor` to be readable. Returns at most one
   // connection whose handshake has reached a final state. Drops those that failed or timed out.
   std::optional<PendingConnection> advance_handshakes(MonotonicNs timeout_ns, int other_descriptor = -1);
+  // Only waits. Returns the events of each connection, and then those of `other_descriptor`.
+  std::vector<pollfd> wait_for_sockets(MonotonicNs timeout_ns, int other_descriptor = -1);
   [[nodiscard]] bool is_empty() const { return connections_.empty(); }
 
  private:
   std::list<PendingConnection> connections_;  // Oldest first.
 };
+
+// Starts an attempt every interval_ns while older ones continue, so that neither TCP's SYN back-off nor a
+// long round trip delays a connection. Returns once `is_done` says so, which is called with each finished
+// handshake, and without one at least every interval_ns.
+void dial_until(Ipv4Address source, const Endpoint& destination, MonotonicNs interval_ns,
+                const std::function<Handshake()>& create_handshake,
+                const std::function<bool(std::optional<PendingConnection>)>& is_done);
 
 }  // namespace ftnat::peer

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "base/socket.h"
 #include "group/peer_network.h"
@@ -13,19 +15,6 @@ namespace {
 constexpr std::size_t kMaxReadBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxQueuedBytes = ByteQueue::kResidentBytes / 2;
 constexpr std::uint32_t kKeepaliveLength = UINT32_MAX;
-
-// The sequence number is implicit: it counts the frames of one direction.
-struct FrameHeader {
-  std::uint32_t length;
-  std::uint32_t length_tag;  // Without it, a damaged length would stall the stream instead of closing it.
-  Tag tag;
-};
-static_assert(sizeof(FrameHeader) == 24);
-
-std::uint32_t compute_length_tag(const DirectionKeys& keys, std::uint64_t sequence, std::uint32_t length) {
-  const std::array<std::uint64_t, 2> input = {sequence, length};
-  return compute_short_tag(keys.length, get_object_bytes(input));
-}
 
 }  // namespace
 
@@ -51,8 +40,8 @@ void MessageStream::prefault() const {
 }
 
 void MessageStream::open(Session session) {
-  session_ = std::move(session);
-  send_sequence_ = receive_sequence_ = 0;
+  socket_ = std::move(session.socket);
+  tls_ = std::make_unique<TlsSession>(std::move(session.tls));
   input_.consume(input_.get_bytes().size());
   output_.consume(output_.get_bytes().size());
 }
@@ -71,65 +60,70 @@ void MessageStream::send_keepalive() {
 }
 
 void MessageStream::send_frame(std::uint32_t length, Bytes header, Bytes body) {
-  const DirectionKeys& keys = session_.keys.send;
-  const FrameHeader frame{
-      length, compute_length_tag(keys, send_sequence_, length),
-      compute_tag(keys.message, send_sequence_, {header, body, get_object_bytes(length)})};
-  ++send_sequence_;
-  const std::array<Bytes, 3> parts = {get_object_bytes(frame), header, body};
-  std::size_t sent_bytes = 0;
-  if (!has_queued_output()) {
-    std::array<iovec, parts.size()> vectors;
-    for (std::size_t index = 0; index < parts.size(); ++index) {
-      vectors[index] = {const_cast<std::uint8_t*>(parts[index].data()), parts[index].size()};
-    }
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    sent_bytes = check_transfer(sendmsg(get_descriptor(), &message, MSG_NOSIGNAL));
+  const bool is_socket_full = has_queued_output();
+  // The parts are gathered so that they share a record. Only the end of the body is encrypted where it lies.
+  std::array<std::uint8_t, kMaxRecordBytes> record;
+  std::size_t record_size = 0;
+  const auto gather_prefix = [&](Bytes part) {
+    const std::size_t size = std::min(part.size(), record.size() - record_size);
+    std::ranges::copy(part.first(size), record.begin() + record_size);
+    record_size += size;
+    return part.subspan(size);
+  };
+  gather_prefix(get_object_bytes(length));
+  do {
+    header = gather_prefix(header);
+    body = gather_prefix(body);
+    queue_record({record.data(), std::exchange(record_size, 0)});
+  } while (!header.empty());
+  for (std::size_t offset = 0; offset < body.size(); offset += kMaxRecordBytes) {
+    queue_record(body.subspan(offset, std::min(kMaxRecordBytes, body.size() - offset)));
   }
-  for (const Bytes part : parts) {
-    const Bytes rest = part.subspan(std::min(sent_bytes, part.size()));
-    sent_bytes -= part.size() - rest.size();
-    if (rest.empty()) continue;
-    std::memcpy(output_.reserve(rest.size()), rest.data(), rest.size());
-    output_.commit(rest.size());
-  }
+  if (tls_->get_state() != TlsSession::State::kEstablished) close();
+  if (!is_socket_full) flush_output();
+}
+
+void MessageStream::queue_record(Bytes plaintext) {
+  std::uint8_t* const space = output_.reserve(TlsSession::get_encrypted_limit(plaintext.size()));
+  output_.commit(tls_->encrypt_record(plaintext, space));
 }
 
 void MessageStream::flush_output() {
-  if (!is_open()) return;
+  if (!is_open() || !has_queued_output()) return;
   const Bytes bytes = output_.get_bytes().first(std::min(output_.get_bytes().size(), kMaxQueuedBytes / 4));
   output_.consume(check_transfer(send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL)));
 }
 
 bool MessageStream::read_input() {
   if (!is_open()) return false;
-  const ssize_t result = recv(get_descriptor(), input_.reserve(kMaxReadBytes), kMaxReadBytes, 0);
-  if (result == 0) close();
-  input_.commit(check_transfer(result));
-  return result > 0;
+  // The records are decrypted toward the front of the same space. They start one record further on, because
+  // the TLS session may hold the beginning of one from the previous read.
+  const MutableBytes space(input_.reserve(kMaxRecordBytes + kMaxReadBytes), kMaxRecordBytes + kMaxReadBytes);
+  const ssize_t result = recv(get_descriptor(), &space[kMaxRecordBytes], kMaxReadBytes, 0);
+  Bytes records = space.subspan(kMaxRecordBytes, check_transfer(result));
+  const std::size_t size = tls_->decrypt_records(records, space);
+  input_.commit(size);
+  if (result == 0 || tls_->get_state() != TlsSession::State::kEstablished) close();
+  return size > 0;
 }
 
 std::size_t MessageStream::check_transfer(ssize_t result) {
   if (result < 0 && !is_transient_error()) close();
-  return std::max<ssize_t>(result, 0);
+  const std::size_t size = std::max<ssize_t>(result, 0);
+  transferred_bytes_ += size;
+  return size;
 }
 
 std::optional<Bytes> MessageStream::take_message() {
-  const DirectionKeys& keys = session_.keys.receive;
   while (is_open()) {
     const Bytes bytes = input_.get_bytes();
-    if (bytes.size() < sizeof(FrameHeader)) return std::nullopt;
-    const auto frame = load_unaligned<FrameHeader>(bytes.data());
-    const std::size_t size = frame.length == kKeepaliveLength ? 0 : frame.length;
-    if (size > group::kMaxMessageBytes ||
-        frame.length_tag != compute_length_tag(keys, receive_sequence_, frame.length))
-      break;
-    if (bytes.size() < sizeof frame + size) return std::nullopt;
-    const Bytes payload = bytes.subspan(sizeof frame, size);
-    const Tag tag = compute_tag(keys.message, receive_sequence_++, {payload, get_object_bytes(frame.length)});
-    if (!are_secrets_equal(tag, frame.tag)) break;
-    input_.consume(sizeof frame + size);
-    if (frame.length != kKeepaliveLength) return payload;
+    if (bytes.size() < sizeof(std::uint32_t)) return std::nullopt;
+    const auto length = load_unaligned<std::uint32_t>(bytes.data());
+    const std::size_t size = length == kKeepaliveLength ? 0 : length;
+    if (size > group::kMaxMessageBytes) break;
+    if (bytes.size() < sizeof length + size) return std::nullopt;
+    input_.consume(sizeof length + size);
+    if (length != kKeepaliveLength) return bytes.subspan(sizeof length, size);
   }
   close();
   return std::nullopt;

@@ -1,16 +1,16 @@
-// Authenticated, length-prefixed messages on a non-blocking TCP connection. One thread uses a stream.
+// Length-prefixed messages on a non-blocking TLS connection. One thread uses a stream.
 #pragma once
 
 #include "base/file_descriptor.h"
 #include "base/memory.h"
-#include "peer/handshake.h"
+#include "peer/tls_session.h"
 
 namespace ftnat::peer {
 
 // A connection whose handshake has succeeded.
 struct Session {
   FileDescriptor socket;
-  SessionKeys keys;
+  TlsSession tls;
   MonotonicNs handshake_ns = 0;  // How long the handshake took: at least one round trip.
 };
 
@@ -33,14 +33,14 @@ class ByteQueue {
   std::size_t end_ = 0;
 };
 
-// A socket error or a wrong tag closes the stream. Its buffers serve one session after another.
+// A socket error or an invalid record closes the stream. Its buffers serve one session after another.
 class MessageStream {
  public:
   void prefault() const;
   void open(Session session);
-  void close() { session_.socket = {}; }
-  [[nodiscard]] bool is_open() const { return session_.socket.is_open(); }
-  [[nodiscard]] int get_descriptor() const { return session_.socket.get(); }
+  void close() { socket_ = {}; }
+  [[nodiscard]] bool is_open() const { return socket_.is_open(); }
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
   // Writes what the socket takes and queues the rest. False, with nothing sent, if closed or full.
   bool send_message(Bytes header, Bytes body);
@@ -49,21 +49,25 @@ class MessageStream {
   [[nodiscard]] bool has_queued_output() const { return !output_.get_bytes().empty(); }
   void flush_output();
 
-  // One bounded read. Returns whether bytes arrived. The caller first takes every complete message.
+  // One bounded read. The caller first takes every complete message. Returns whether an authentic record
+  // arrived: a connection that waits for the rest of a record with a damaged length counts as silent.
   bool read_input();
   // The next complete message, valid until read_input() or open().
   std::optional<Bytes> take_message();
+  // What has been written to sockets and read from them.
+  [[nodiscard]] std::uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
  private:
   void send_frame(std::uint32_t length, Bytes header, Bytes body);
+  void queue_record(Bytes plaintext);
   // The byte count of a socket call's result; closes the stream on an error.
   std::size_t check_transfer(ssize_t result);
 
-  Session session_;
-  std::uint64_t send_sequence_ = 0;
-  std::uint64_t receive_sequence_ = 0;
-  ByteQueue input_;
-  ByteQueue output_;
+  FileDescriptor socket_;
+  std::unique_ptr<TlsSession> tls_;
+  std::uint64_t transferred_bytes_ = 0;
+  ByteQueue input_;   // Plaintext.
+  ByteQueue output_;  // Records.
 };
 
 }  // namespace ftnat::peer

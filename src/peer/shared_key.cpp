@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
+#include <sys/stat.h>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
@@ -12,7 +13,7 @@ namespace {
 
 constexpr std::size_t kMaxKeyFileBytes = 1024;
 
-// Selects the vectorized implementations before any thread computes a tag.
+// Selects the vectorized implementations before any thread derives a key.
 const int kSodiumStatus = sodium_init();
 
 }  // namespace
@@ -28,7 +29,18 @@ SharedKey generate_shared_key() {
   return key;
 }
 
+void check_key_file_mode(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) ||
+      (status.st_mode & (S_IROTH | S_IWOTH)) == 0)
+    return;
+  throw InputError(fmt::format(
+      "the key file {0} has mode {1:04o}, so every user can {2} it; run `chmod o= {0}`", path.string(),
+      status.st_mode & ALLPERMS, (status.st_mode & S_IROTH) != 0 ? "read" : "write"));
+}
+
 SharedKey load_shared_key(const std::filesystem::path& path) {
+  check_key_file_mode(path);
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string text(kMaxKeyFileBytes, '\0');
   const ssize_t size = file.is_open() ? read(file.get(), text.data(), text.size()) : -1;

@@ -16,7 +16,11 @@ struct SharedKey {
 void fill_random_bytes(MutableBytes bytes);
 SharedKey generate_shared_key();
 
-// The file holds 64 hexadecimal digits; white space and a byte order mark are ignored. Throws InputError.
+// Throws InputError if `path` exists and users other than its owner and its group may read or write it. The
+// group may, so that root:ftnat with mode 0640 works, and so do systemd's credentials.
+void check_key_file_mode(const std::filesystem::path& path);
+// Checks the mode first. The file holds 64 hexadecimal digits; white space and a byte order mark are ignored.
+// Throws InputError.
 SharedKey load_shared_key(const std::filesystem::path& path);
 // The contents of a key file.
 std::string format_shared_key(const SharedKey& key);

@@ -5,13 +5,11 @@
 #include <sys/eventfd.h>
 
 #include <atomic>
-#include <future>
 #include <mutex>
 
 #include "base/clock.h"
 #include "base/errors.h"
-#include "peer/connector.h"
-#include "peer/datagram_codec.h"
+#include "peer/socket_bulk_channel.h"
 
 namespace ftnat::peer {
 namespace {
@@ -20,81 +18,7 @@ constexpr MonotonicNs kKeepaliveIntervalNs = 25'000'000;
 // A connection that is silent for this long, plus twice its handshake time, is replaced. That is sooner than
 // TCP's first retransmission, so a healed partition never waits for TCP's back-off.
 constexpr MonotonicNs kSilenceTimeoutNs = 150'000'000;
-// Linux doubles it. Bounds what a snapshot can queue ahead of a lease datagram, to 4 ms at 1 Gbit/s.
-constexpr int kBulkSendBufferBytes = 256 << 10;
 constexpr std::size_t kDatagramBurstCount = 32;
-
-class SocketBulkChannel final : public group::BulkChannel {
- public:
-  explicit SocketBulkChannel(Session session) { open_stream(std::move(session)); }
-  explicit SocketBulkChannel(std::future<Session> dial) : dial_(std::move(dial)) {}
-
-  bool try_send(Bytes message) override {
-    if (!try_flush()) return false;
-    ++progress_count_;
-    return stream_.send_message({}, message);
-  }
-
-  bool try_flush() override {
-    if (!try_connect()) return false;
-    awaited_events_ = POLLOUT;
-    if (stream_.has_queued_output() && wait_for_socket(0)) {
-      stream_.flush_output();
-      ++progress_count_;
-    }
-    check_open();
-    return !stream_.has_queued_output();
-  }
-
-  std::optional<Bytes> try_receive() override {
-    if (!try_connect()) return std::nullopt;
-    awaited_events_ = POLLIN;
-    while (true) {
-      if (const auto message = stream_.take_message()) return message;
-      if (!stream_.read_input()) break;
-      ++progress_count_;
-    }
-    check_open();
-    return std::nullopt;
-  }
-
-  [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
-
-  void wait_until_ready(MonotonicNs timeout_ns) override {
-    if (dial_.valid()) {
-      dial_.wait_for(std::chrono::nanoseconds(timeout_ns));
-    } else {
-      wait_for_socket(timeout_ns);
-    }
-  }
-
- private:
-  void open_stream(Session session) {
-    set_socket_option(session.socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes);
-    stream_.open(std::move(session));
-    ++progress_count_;
-  }
-
-  bool try_connect() {
-    if (dial_.valid() && dial_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
-      open_stream(dial_.get());
-    return !dial_.valid();
-  }
-
-  void check_open() const {
-    if (!stream_.is_open()) throw std::runtime_error("the bulk connection with the peer was closed");
-  }
-
-  bool wait_for_socket(MonotonicNs timeout_ns) {
-    pollfd descriptor{stream_.get_descriptor(), awaited_events_};
-    return wait_for_events({&descriptor, 1}, timeout_ns);
-  }
-
-  std::future<Session> dial_;  // Valid until the channel is connected.
-  MessageStream stream_;
-  short awaited_events_ = POLLIN;
-  std::uint64_t progress_count_ = 0;
-};
 
 // The link thread's state for one peer.
 struct Link {
@@ -108,10 +32,7 @@ struct Link {
   std::optional<Endpoint> address;
 };
 
-struct Datagram {
-  DatagramHeader header;
-  std::array<std::uint8_t, group::kMaxDatagramBytes> payload;
-};
+using DatagramBuffer = std::array<std::uint8_t, sizeof(DatagramHeader) + group::kMaxDatagramBytes>;
 
 class SocketNetwork final : public group::PeerNetwork {
  public:
@@ -130,7 +51,7 @@ class SocketNetwork final : public group::PeerNetwork {
     set_socket_option(datagram_socket_, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
     for (const NodeIndex peer : peers_) links_[peer].stream.prefault();
     for (std::size_t index = 0; index < kDatagramBurstCount; ++index) {
-      datagram_vectors_[index] = {&datagrams_[index], sizeof(Datagram)};
+      datagram_vectors_[index] = {&datagrams_[index], sizeof(DatagramBuffer)};
       datagram_headers_[index] = {{.msg_iov = &datagram_vectors_[index], .msg_iovlen = 1}};
     }
   }
@@ -140,13 +61,11 @@ class SocketNetwork final : public group::PeerNetwork {
     Link& link = links_[peer];
     std::unique_lock lock(datagram_mutex_);
     if (!link.codec || !link.address) return;
-    Datagram datagram;
-    datagram.header = link.codec->create_header(self_, payload);
+    DatagramBuffer buffer;
+    const Bytes datagram = link.codec->seal_datagram(self_, payload, buffer);
     const Endpoint address = *link.address;
     lock.unlock();
-    std::ranges::copy(payload, datagram.payload.begin());
-    send_datagram_to(datagram_socket_,
-                     get_object_bytes(datagram).first(sizeof datagram.header + payload.size()), address);
+    send_datagram_to(datagram_socket_, datagram, address);
   }
 
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
@@ -178,8 +97,7 @@ class SocketNetwork final : public group::PeerNetwork {
   }
 
   std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override {
-    return std::make_unique<SocketBulkChannel>(
-        std::async(std::launch::async, [this, peer] { return connector_.dial_bulk_session(peer); }));
+    return std::make_unique<SocketBulkChannel>(connector_, peer);
   }
 
   std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
@@ -243,7 +161,7 @@ class SocketNetwork final : public group::PeerNetwork {
     }
     if (update.endpoint) link.address = update.endpoint;
     if (!update.session) return false;
-    link.codec.emplace(update.session->keys);
+    link.codec = std::move(update.codec);
     link.silence_timeout_ns = kSilenceTimeoutNs + 2 * update.session->handshake_ns;
     link.last_receive_ns = get_monotonic_ns();
     link.stream.open(std::move(*update.session));
@@ -255,13 +173,13 @@ class SocketNetwork final : public group::PeerNetwork {
         recvmmsg(datagram_socket_.get(), datagram_headers_.data(), kDatagramBurstCount, 0, nullptr);
     bool has_delivered = false;
     for (int index = 0; index < count; ++index) {
-      const auto& [header, buffer] = datagrams_[index];
-      const std::size_t size = datagram_headers_[index].msg_len;
-      if (size < sizeof header || header.source >= kGroupSize) continue;
-      const Bytes payload = Bytes(buffer).first(size - sizeof header);
-      std::optional<DatagramCodec>& codec = links_[header.source].codec;
-      if (!codec || !codec->accept_datagram(header, payload)) continue;
-      listener.handle_datagram(header.source, payload);
+      const MutableBytes datagram = MutableBytes(datagrams_[index]).first(datagram_headers_[index].msg_len);
+      const std::optional<NodeIndex> peer = find_datagram_source(datagram);
+      if (!peer) continue;
+      std::optional<DatagramCodec>& codec = links_[*peer].codec;
+      const std::optional<Bytes> payload = codec ? codec->open_datagram(datagram) : std::nullopt;
+      if (!payload) continue;
+      listener.handle_datagram(*peer, *payload);
       has_delivered = true;
     }
     return has_delivered;
@@ -293,8 +211,9 @@ class SocketNetwork final : public group::PeerNetwork {
   const FileDescriptor wake_event_;
   MonotonicNs now_ns_ = 0;  // At the start of the latest poll.
   std::array<Link, kGroupSize> links_;
-  std::mutex datagram_mutex_;  // Held to send with, or to replace, a link's codec and address.
-  std::array<Datagram, kDatagramBurstCount> datagrams_;
+  // Held to seal with, or to replace, a link's codec and address. So no two threads use the same nonce.
+  std::mutex datagram_mutex_;
+  std::array<DatagramBuffer, kDatagramBurstCount> datagrams_;
   std::array<iovec, kDatagramBurstCount> datagram_vectors_;
   std::array<mmsghdr, kDatagramBurstCount> datagram_headers_;
   // Sequentially consistent: see wake().

@@ -1,42 +1,49 @@
-// Feeds the input to both ends of a handshake and to a message stream. Nothing may authenticate.
-#include <sys/socket.h>
+// Feeds the input to both ends of a handshake, to a message stream and to a datagram codec, where nothing may
+// authenticate. Also sends it inside TLS, to the parsers of hellos and of message lengths.
+#include "peer/datagram_codec.h"
+#include "tests/peer/handshake_pair.h"
 
-#include "base/errors.h"
-#include "peer/message_stream.h"
-
-namespace ftnat {
+namespace ftnat::peer {
 namespace {
 
-void feed_handshake(peer::Handshake& handshake, Bytes input) {
-  while (const std::size_t size = std::min(handshake.get_expected_size(), input.size())) {
-    handshake.consume_input(input.first(size));
-    input = input.subspan(size);
+const TlsOptions kDialerOptions{{}, "peer", 0};
+const TlsOptions kAcceptorOptions{{}, "peer", 1};
+
+void feed_handshakes(Bytes input) {
+  HandshakePair pair(kDialerOptions, kAcceptorOptions);
+  for (Handshake* handshake : {&pair.dialer, &pair.acceptor}) {
+    const std::size_t consumed_bytes = handshake->consume_input(input);
+    FTNAT_ASSERT(consumed_bytes == input.size() || handshake->is_finished());
+    FTNAT_ASSERT(handshake->get_state() != Handshake::State::kAuthenticated);
   }
-  FTNAT_ASSERT(handshake.get_state() != peer::Handshake::State::kAuthenticated);
-  if (handshake.get_state() == peer::Handshake::State::kAwaitingProof)
-    peer::find_incompatibility({}, handshake.get_peer_items());
+  Handshake acceptor(kAcceptorOptions, [](NodeIndex) { return Hello(); });
+  send_raw_hello(kDialerOptions, acceptor, input);
+  find_incompatibility({}, acceptor.get_peer_hello().items);
 }
 
 void feed_stream(Bytes input) {
-  static peer::MessageStream stream;
-  std::array<int, 2> sockets{};
-  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), "socketpair");
-  const FileDescriptor wire(sockets[1]);
-  stream.open({FileDescriptor(sockets[0])});
-  check_system_call(write(wire.get(), input.data(), input.size()), "write");
-  while (stream.read_input()) FTNAT_ASSERT(!stream.take_message());
+  static MessageStream stream;
+  HandshakePair pair(kDialerOptions, kAcceptorOptions);
+  pair.exchange_bytes();
+  const FileDescriptor wire = open_stream(stream, pair.acceptor);
+  Buffer record(TlsSession::get_encrypted_limit(input.size()));
+  send(wire.get(), record.data(), pair.dialer.take_tls_session().encrypt_record(input, record.data()), 0);
+  FTNAT_ASSERT(stream.read_input());
+  while (const auto message = stream.take_message()) FTNAT_ASSERT(message->size() < input.size());
+  send(wire.get(), input.data(), input.size(), MSG_NOSIGNAL);
+  FTNAT_ASSERT(!stream.read_input() && !stream.take_message());
 }
 
 }  // namespace
-}  // namespace ftnat
+}  // namespace ftnat::peer
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  using namespace ftnat;
-  const peer::Identity identity{1, {}, {{"format", "1"}}};
-  for (peer::Handshake handshake :
-       {peer::Handshake(identity), peer::Handshake(identity, 0, peer::Purpose::kLink)}) {
-    feed_handshake(handshake, {data, size});
-  }
-  feed_stream({data, size});
+  using namespace ftnat::peer;
+  if (size == 0) return 0;
+  Buffer input(data, data + std::min(size, kMaxRecordBytes));
+  feed_handshakes(input);
+  feed_stream(input);
+  FTNAT_ASSERT(find_datagram_source(input).value_or(0) < ftnat::kGroupSize);
+  FTNAT_ASSERT(!DatagramCodec(DatagramKeys()).open_datagram(input));
   return 0;
 }

@@ -28,25 +28,19 @@ void feed_decoder(Bytes input) {
 
 // Each report is five bytes of the input. The forwarded epoch must never decrease.
 void feed_control(Bytes input) {
-  const port::TunnelOptions options{.nodes = {{"a", 1}, {"a", 1}, {"a", 1}}};
-  port::GatewayControl control(options);
-  std::array<std::uint64_t, 4> tickets{};
+  port::GatewayControl control(kGroupSize);
   Epoch forwarded_epoch = 0;
   for (; input.size() >= 5; input = input.subspan(5)) {
-    const std::uint16_t node = input[0] % tickets.size();
-    const port::NodeReport report{
-        .header = {.session = input[0] / 64U, .ticket = tickets[node], .counter = input[1]},
-        .address_digest = port::compute_address_digest(options.nodes[0]),
-        .promised_epoch = input[2],
-        .epoch = input[3],
-        .queue_count = 1,
-        .node = node,
-        .request = port::Request(input[4] % 5)};
-    tickets[node] = control.handle_report(report, {}).ticket;
+    const NodeIndex node = input[0] % kGroupSize;
+    if (input[0] < 32) control.end_session(node);
+    control.handle_report(node, {.counter = input[1],
+                                 .promised_epoch = input[2],
+                                 .epoch = input[3],
+                                 .request = port::Request(input[4] % 5)});
     const port::SteeringState steering = control.get_steering();
     FTNAT_ASSERT(steering.forwarded_epoch >= std::exchange(forwarded_epoch, steering.forwarded_epoch));
     FTNAT_ASSERT(steering.steered_node == port::kNoNode ||
-                 control.get_session(steering.steered_node).header.session != 0);
+                 control.get_report_counter(steering.steered_node) != 0);
   }
 }
 
@@ -55,8 +49,12 @@ void feed_control(Bytes input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace ftnat;
-  FTNAT_ASSERT(!port::decode_control_message<port::NodeReport>({}, {data, size}));
-  FTNAT_ASSERT(!port::decode_control_message<port::GatewayStatus>({}, {data, size}));
+  for (const bool encrypt_frames : {false, true}) {
+    std::vector<std::uint8_t> datagram(data, data + size);
+    const peer::SharedKey key = peer::generate_shared_key();
+    FTNAT_ASSERT(size < sizeof(port::DataHeader) ||
+                 !port::DataCipher({key, key}, encrypt_frames).open_datagram(datagram));
+  }
   feed_decoder({data, size});
   feed_control({data, size});
   return 0;

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "peer/blocking_channel.h"
 #include "tests/base/free_port.h"
+#include "tests/peer/recording_relay.h"
 
 namespace ftnat::peer {
 namespace {
@@ -142,6 +143,37 @@ TEST_F(SocketNetworkTest, RefusesMessagesWhenTheQueueIsFullAndDeliversDatagramsF
   while (acceptor_.datagrams.empty()) ASSERT_TRUE(acceptor_.network->poll(acceptor_, 20'000));
   EXPECT_LT(acceptor_.messages.size(), sent_count / 2);
   EXPECT_TRUE(poll_until([&] { return acceptor_.messages.size() == sent_count; }));
+}
+
+TEST_F(SocketNetworkTest, ARelaySeesNoPlaintextOfMessagesBulkChannelsOrDatagrams) {
+  const auto addresses = options_.addresses;
+  std::array<RecordingRelay, 2> relays = {RecordingRelay(addresses[0]), RecordingRelay(addresses[1])};
+  // Each node knows the other by a relay's address. Of two items with one name, only the first is compared.
+  options_.compatibility_items = {{"the address of node 0", "relayed"}, {"the address of node 1", "relayed"}};
+  options_.addresses = {relays[0].get_address(), addresses[1], addresses[2]};
+  start_node(acceptor_, 1);
+  options_.addresses = {addresses[0], relays[1].get_address(), addresses[2]};
+  start_node(dialer_, 0);
+
+  const Message secret(group::kMaxDatagramBytes, 's');
+  ASSERT_TRUE(poll_until([&] {
+    for (const auto& [node, peer] : {std::pair{&dialer_, 1}, {&acceptor_, 0}}) {
+      node->network->send_message(peer, {}, secret);
+      node->network->send_datagram(peer, secret);
+    }
+    return !dialer_.messages.empty() && !dialer_.datagrams.empty() && !acceptor_.messages.empty() &&
+           !acceptor_.datagrams.empty();
+  }));
+  BlockingBulkChannel sender(dialer_.network->open_bulk_channel(1));
+  sender.send(secret);
+  BlockingBulkChannel receiver(acceptor_.network->accept_bulk_channel(20'000));
+  EXPECT_TRUE(std::ranges::equal(receiver.receive(), secret));
+  EXPECT_TRUE(acceptor_.messages[0] == secret && dialer_.datagrams[0] == secret);
+
+  const std::string recording = relays[0].finish_recording() + relays[1].finish_recording();
+  EXPECT_GT(recording.size(), 5 * secret.size());
+  for (const char* plaintext : {"ssssssss", "the address of"})
+    EXPECT_EQ(recording.find(plaintext), std::string::npos);
 }
 
 TEST_F(SocketNetworkTest, NamesTheItemThatDiffers) {

@@ -29,11 +29,12 @@ TEST(FrameCodecTest, DeliversOnlyIntactFramesInOrderAtAnyMtuAndLossRate) {
     std::mt19937 random(seed);
     const unsigned loss_percent = seed % 2 == 0 ? 0 : 30;
     FrameEncoder encoder;
+    DataCipher cipher({}, false);
     encoder.set_mtu(576 + random() % (seed % 4 < 2 ? 1000 : 64960));
     MemoryQueue queue;
     FrameDecoder decoder(queue);
     const auto send_train = [&] {
-      decode_train(encoder.finish_train({}, {}), encoder.get_datagram_bytes(), decoder, queue,
+      decode_train(encoder.finish_train(cipher, {}), encoder.get_datagram_bytes(), decoder, queue,
                    [&] { return random() % 100 < loss_percent; });
     };
     std::vector<TestFrame> sent(300);
@@ -56,36 +57,52 @@ TEST(FrameCodecTest, DeliversOnlyIntactFramesInOrderAtAnyMtuAndLossRate) {
   }
 }
 
+class DataCipherTest : public testing::TestWithParam<bool> {};
+
+TEST_P(DataCipherTest, RefusesDamagedReplayedAndReflectedDatagrams) {
+  const bool encrypt_frames = GetParam();
+  const peer::DatagramKeys keys{peer::generate_shared_key(), peer::generate_shared_key()};
+  DataCipher sender(keys, encrypt_frames);
+  DataCipher receiver({keys.receive, keys.send}, encrypt_frames);
+  const auto is_accepted = [](DataCipher& cipher, std::vector<std::uint8_t> copy) {
+    return cipher.open_datagram(copy);
+  };
+  std::vector<std::uint8_t> datagram(100);
+  sender.seal_datagram(datagram);
+  for (std::uint8_t& byte :
+       std::span(datagram).first(encrypt_frames ? datagram.size() : sizeof(DataHeader))) {
+    byte ^= 1;
+    EXPECT_FALSE(is_accepted(receiver, datagram));
+    byte ^= 1;
+  }
+  EXPECT_FALSE(is_accepted(sender, datagram));
+  EXPECT_TRUE(is_accepted(receiver, datagram));
+  EXPECT_FALSE(is_accepted(receiver, datagram));
+}
+
+INSTANTIATE_TEST_SUITE_P(EncryptFrames, DataCipherTest, testing::Bool());
+
 class GatewayControlTest : public testing::Test {
  protected:
   // Returns the report that started the session.
   NodeReport start_session(std::uint16_t node, Epoch promised_epoch, Request request = Request::kNone) {
-    NodeReport report{.header = {.session = generate_nonce(), .counter = 1},
-                      .address_digest = compute_address_digest(options_.nodes[node]),
-                      .promised_epoch = promised_epoch,
-                      .epoch = request == Request::kNone ? 0 : promised_epoch,
-                      .queue_count = 1,
-                      .node = node,
-                      .request = request};
-    const GatewayControl::Verdict offer = control_.handle_report(report, {});
-    EXPECT_FALSE(offer.is_accepted);
-    report.header.ticket = offer.ticket;
-    EXPECT_TRUE(control_.handle_report(report, {}).is_new_session);
+    const NodeReport report{.counter = 1,
+                            .promised_epoch = promised_epoch,
+                            .epoch = request == Request::kNone ? 0 : promised_epoch,
+                            .request = request};
+    control_.end_session(node);
+    control_.handle_report(node, report);
     return report;
   }
 
-  TunnelOptions options_{.nodes = {{"a", 1}, {"b", 1}, {"c", 1}}};
-  GatewayControl control_{options_};
+  GatewayControl control_{kGroupSize};
 };
 
-TEST_F(GatewayControlTest, IgnoresReplaysWithinASessionAndAcrossRestarts) {
+TEST_F(GatewayControlTest, IgnoresAReportThatIsNotTheLatest) {
   const NodeReport report = start_session(0, 3, Request::kRaise);
   start_session(1, 3, Request::kAttract);
-  EXPECT_FALSE(control_.handle_report(report, {}).is_accepted);
-  start_session(0, 3);
-  EXPECT_FALSE(control_.handle_report(report, {}).is_accepted);
+  control_.handle_report(0, report);
   EXPECT_EQ(control_.get_steering(), (SteeringState{3, 3, 1}));
-  EXPECT_FALSE(GatewayControl(options_).handle_report(report, {}).is_accepted);
 }
 
 TEST_F(GatewayControlTest, ACutOffCandidateDoesNotFenceThePrimaryForGood) {
@@ -97,8 +114,7 @@ TEST_F(GatewayControlTest, ACutOffCandidateDoesNotFenceThePrimaryForGood) {
 }
 
 TEST_F(GatewayControlTest, AnUnreplicatedNodeIsItsOwnWitness) {
-  options_.nodes.resize(1);
-  control_ = GatewayControl(options_);
+  control_ = GatewayControl(1);
   start_session(0, 3, Request::kRaise);
   EXPECT_EQ(control_.get_steering(), (SteeringState{3, 3, 0}));
 }

@@ -33,6 +33,9 @@ class TunnelTest : public testing::Test {
     start_gateway();
     for (NodeIndex node = 0; node < kGroupSize; ++node) ports_[node] = create_tunnel_port(options_, node);
     take_over(0, 3);
+    // The nodes obtain their sessions independently of each other.
+    for (const TrafficPort& port : ports_)
+      ASSERT_TRUE(maintain_until([&] { return port.fence->get_fence_epoch() == 3; }));
   }
 
   bool maintain_until(const std::function<bool()>& condition, int timeout_ms = 20'000) {
@@ -97,10 +100,10 @@ class TunnelTest : public testing::Test {
   std::array<bool, kGroupSize> is_paused_{};
 };
 
-class TunnelMtuTest : public TunnelTest, public testing::WithParamInterface<int> {};
+class TunnelMtuTest : public TunnelTest, public testing::WithParamInterface<std::tuple<int, bool>> {};
 
 TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {
-  options_.max_mtu = GetParam();
+  std::tie(options_.max_mtu, options_.encrypt_frames) = GetParam();
   start_group();
   std::vector<TestFrame> expected;
   for (std::size_t size = 1514; size > 14; size -= 15) expected.push_back(create_frame(size, 3));
@@ -111,7 +114,8 @@ TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {
   EXPECT_TRUE(network_->queues[0].get_output().empty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Mtus, TunnelMtuTest, testing::Values(576, 1500, 9000, 65535));
+INSTANTIATE_TEST_SUITE_P(Mtus, TunnelMtuTest,
+                         testing::Combine(testing::Values(576, 1500, 9000, 65535), testing::Bool()));
 
 TEST_F(TunnelTest, FencesAPrimaryThatPausedBetweenLeaseCheckAndTransmit) {
   start_group();

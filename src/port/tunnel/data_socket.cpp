@@ -15,7 +15,7 @@ constexpr int kSocketBufferBytes = 16 << 20;
 
 }  // namespace
 
-DataSocket::DataSocket(const TunnelOptions& options, PortQueue& buffers, HeaderFilter filter)
+DataSocket::DataSocket(const TunnelOptions& options, PortQueue& buffers, DatagramFilter filter)
     : socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(options.gateway).address, 0})),
       filter_(std::move(filter)),
       decoder_(buffers),
@@ -36,23 +36,23 @@ DataSocket::DataSocket(const TunnelOptions& options, PortQueue& buffers, HeaderF
   }
 }
 
-void DataSocket::send_frames(std::span<const Frame> frames, const DataPath& path, const DataHeader& header) {
-  if (encoder_.is_empty()) encoder_.set_mtu(path.mtu);
+void DataSocket::send_frames(std::span<const Frame> frames, DataChannel& channel, const DataHeader& header) {
+  if (encoder_.is_empty()) encoder_.set_mtu(channel.path.mtu);
   for (const Frame& frame : frames) prefetch_for_read(frame.data);
   for (const Frame& frame : frames) {
-    while (!encoder_.append_frame(frame)) send_train(path, header);
+    while (!encoder_.append_frame(frame)) send_train(channel, header);
     ++pending_frame_count_;
   }
 }
 
-std::size_t DataSocket::flush_frames(const DataPath& path, const DataHeader& header) {
-  if (has_pending_frames()) send_train(path, header);
+std::size_t DataSocket::flush_frames(DataChannel& channel, const DataHeader& header) {
+  if (has_pending_frames()) send_train(channel, header);
   return std::exchange(refused_frame_count_, 0);
 }
 
-void DataSocket::send_train(const DataPath& path, const DataHeader& header) {
-  const Bytes train = encoder_.finish_train(path.send_key, header);
-  sockaddr_in address = to_socket_address(path.destination);
+void DataSocket::send_train(DataChannel& channel, const DataHeader& header) {
+  const Bytes train = encoder_.finish_train(channel.cipher, header);
+  sockaddr_in address = to_socket_address(channel.path.destination);
   iovec vector{const_cast<std::uint8_t*>(train.data()), train.size()};
   msghdr message{.msg_name = &address, .msg_namelen = sizeof address, .msg_iov = &vector, .msg_iovlen = 1};
   alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> control{};
@@ -68,8 +68,8 @@ void DataSocket::send_train(const DataPath& path, const DataHeader& header) {
   refused_frame_count_ += frame_count;
   if (const int error = errno; get_monotonic_ns() >= next_log_ns_) {
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
-    spdlog::warn("tunnel: cannot send to {} with tunnel MTU {}: {}", to_string(path.destination), path.mtu,
-                 std::generic_category().message(error));
+    spdlog::warn("tunnel: cannot send to {} with tunnel MTU {}: {}", to_string(channel.path.destination),
+                 channel.path.mtu, std::generic_category().message(error));
   }
 }
 
@@ -99,8 +99,8 @@ void DataSocket::fill_slots() {
 void DataSocket::start_next_datagram() {
   const mmsghdr& message = messages_[slot_index_];
   const Slot& slot = slots_[slot_index_];
-  Bytes datagram =
-      Bytes(static_cast<const std::uint8_t*>(slot.vector.iov_base), message.msg_len).subspan(slot_offset_);
+  MutableBytes datagram =
+      MutableBytes(static_cast<std::uint8_t*>(slot.vector.iov_base), message.msg_len).subspan(slot_offset_);
   if (message.msg_hdr.msg_controllen != 0) {  // UDP_GRO, the only control message enabled: the segment size.
     datagram = datagram.first(
         std::min<std::size_t>(datagram.size(), load_unaligned<int>(&slot.control[CMSG_LEN(0)])));
@@ -112,7 +112,7 @@ void DataSocket::start_next_datagram() {
   }
   if (datagram.size() < sizeof(DataHeader)) return;
   const auto header = load_unaligned<DataHeader>(datagram.data());
-  if (filter_(header)) decoder_.start_datagram(header, datagram.subspan(sizeof header));
+  if (filter_(header, datagram)) decoder_.start_datagram(header, datagram.subspan(sizeof header));
 }
 
 std::uint16_t find_route_mtu(const Endpoint& destination, std::uint16_t max_mtu) {

@@ -10,19 +10,19 @@ namespace ftnat::port {
 
 class DataSocket {
  public:
-  // Decides on each datagram before its frames are decoded.
-  using HeaderFilter = std::function<bool(const DataHeader&)>;
+  // Opens each datagram in place, and decides whether its frames are decoded.
+  using DatagramFilter = std::function<bool(const DataHeader& header, MutableBytes datagram)>;
 
   // Received frames are copied into buffers of `buffers`.
-  DataSocket(const TunnelOptions& options, PortQueue& buffers, HeaderFilter filter);
+  DataSocket(const TunnelOptions& options, PortQueue& buffers, DatagramFilter filter);
 
   [[nodiscard]] std::uint16_t get_port() const { return get_local_endpoint(socket_).port; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
-  // Adds frames to the pending train, and sends the train whenever it is full. `path` and `header` must not
-  // change until flush_frames(), which returns how many frames the kernel refused since its last call.
-  void send_frames(std::span<const Frame> frames, const DataPath& path, const DataHeader& header);
-  std::size_t flush_frames(const DataPath& path, const DataHeader& header);
+  // Adds frames to the pending train, and sends the train whenever it is full. `channel` and `header` must
+  // not change until flush_frames(), which returns how many frames the kernel refused since its last call.
+  void send_frames(std::span<const Frame> frames, DataChannel& channel, const DataHeader& header);
+  std::size_t flush_frames(DataChannel& channel, const DataHeader& header);
   [[nodiscard]] bool has_pending_frames() const { return !encoder_.is_empty(); }
 
   // Makes at most one system call.
@@ -44,12 +44,12 @@ class DataSocket {
     alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> control;
   };
 
-  void send_train(const DataPath& path, const DataHeader& header);
+  void send_train(DataChannel& channel, const DataHeader& header);
   void fill_slots();
   void start_next_datagram();
 
   FileDescriptor socket_;
-  HeaderFilter filter_;
+  DatagramFilter filter_;
   FrameEncoder encoder_;
   std::size_t pending_frame_count_ = 0;
   std::size_t refused_frame_count_ = 0;

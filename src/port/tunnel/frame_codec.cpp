@@ -52,11 +52,10 @@ bool FrameEncoder::append_frame(const Frame& frame) {
   return true;
 }
 
-Bytes FrameEncoder::finish_train(const peer::SharedKey& key, DataHeader header) {
+Bytes FrameEncoder::finish_train(DataCipher& cipher, const DataHeader& header) {
   for (std::size_t offset = 0; offset < size_; offset += datagram_bytes_) {
-    header.sequence = ++sequence_;
-    header.tag = compute_message_tag(key, header);
     std::memcpy(&buffer_[offset], &header, sizeof header);
+    cipher.seal_datagram({&buffer_[offset], std::min(datagram_bytes_, size_ - offset)});
   }
   datagram_end_ = 0;
   return Bytes(buffer_).first(std::exchange(size_, 0));

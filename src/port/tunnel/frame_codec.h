@@ -6,7 +6,7 @@
 #pragma once
 
 #include "port/traffic_port.h"
-#include "port/tunnel/protocol.h"
+#include "port/tunnel/data_cipher.h"
 
 namespace ftnat::port {
 
@@ -19,8 +19,8 @@ class FrameEncoder {
   void set_mtu(std::uint16_t mtu);
   // False if the train is full. A frame longer than 16 KiB is a bug.
   bool append_frame(const Frame& frame);
-  // Stamps each datagram with `header`, a sequence number and a tag, and starts a new train.
-  Bytes finish_train(const peer::SharedKey& key, DataHeader header);
+  // Stamps each datagram with `header`, seals it, and starts a new train.
+  Bytes finish_train(DataCipher& cipher, const DataHeader& header);
   [[nodiscard]] bool is_empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t get_datagram_bytes() const { return datagram_bytes_; }
 
@@ -29,7 +29,6 @@ class FrameEncoder {
   std::size_t capacity_ = 0;
   std::size_t size_ = 0;
   std::size_t datagram_end_ = 0;
-  std::uint64_t sequence_ = 0;
   std::array<std::uint8_t, kMaxTrainBytes> buffer_{};
 };
 

@@ -14,33 +14,38 @@ constexpr MonotonicNs kMaintenanceIntervalNs = 10'000'000;
 constexpr MonotonicNs kAnnouncementIntervalNs = 100'000'000;
 
 // The sleep of a thread without traffic, which is also the delay of the network port's next frame.
-std::uint32_t get_sleep_us(MonotonicNs idle_ns, const GatewayOptions& options) {
-  if (idle_ns < MonotonicNs{options.busy_poll_us} * 1000) return 0;
+std::uint32_t get_sleep_us(MonotonicNs idle_ns, std::uint32_t busy_poll_us) {
+  if (idle_ns < MonotonicNs{busy_poll_us} * 1000) return 0;
   return idle_ns < kAnnouncementIntervalNs ? 50 : 1000;
 }
 
 }  // namespace
 
 Gateway::Gateway(const GatewayOptions& options, const TrafficPort& network)
-    : options_(options),
+    : busy_poll_us_(options.busy_poll_us),
       network_(network),
-      report_key_(derive_control_key(options.tunnel.key, Direction::kToGateway)),
-      status_key_(derive_control_key(options.tunnel.key, Direction::kToNode)),
+      tls_options_{options.tunnel.key, kTunnelService, kGatewayIndex},
       control_socket_(create_bound_socket(SOCK_DGRAM, get_listen_endpoint(options.tunnel.gateway))),
       threads_(std::min(options.thread_count, options.tunnel.queue_count)),
-      control_(options.tunnel),
+      options_(options.tunnel),
+      control_(options.tunnel.nodes.size()),
       routings_(options.tunnel.queue_count) {
   for (std::size_t index = 0; index < options.tunnel.queue_count; ++index) {
     const DataSocket& socket = queues_
                                    .emplace_back(options.tunnel, network.queues->get_queue(index),
                                                  MonotonicNs{options.batch_us} * 1000)
                                    .get_socket();
-    ports_.at(index) = socket.get_port();
+    parameters_.data_ports.at(index) = socket.get_port();
     Thread& thread = threads_[index % threads_.size()];
     thread.queue_indexes.push_back(index);
     thread.descriptors.push_back({socket.get_descriptor(), POLLIN});
   }
   threads_[0].descriptors.push_back({control_socket_.get(), POLLIN});
+  parameters_.mtu = options_.max_mtu;
+  parameters_.control_port = options_.gateway.port;
+  acceptor_.emplace(get_listen_endpoint(options_.gateway), tls_options_,
+                    std::bind_front(&Gateway::create_hello, this),
+                    std::bind_front(&Gateway::handle_connection, this));
 }
 
 bool Gateway::poll(std::size_t thread_index, std::uint32_t timeout_us) {
@@ -85,7 +90,7 @@ std::vector<std::jthread> Gateway::start_threads(const std::vector<int>& cpus) {
       MonotonicNs idle_ns = 0;
       MonotonicNs last_traffic_ns = 0;
       while (!stop.stop_requested()) {
-        const bool has_traffic = poll(index, idle_ns == 0 ? 0 : get_sleep_us(idle_ns, options_));
+        const bool has_traffic = poll(index, idle_ns == 0 ? 0 : get_sleep_us(idle_ns, busy_poll_us_));
         const MonotonicNs now_ns = get_monotonic_ns();
         if (has_traffic) last_traffic_ns = now_ns;
         idle_ns = now_ns - last_traffic_ns;
@@ -97,8 +102,8 @@ std::vector<std::jthread> Gateway::start_threads(const std::vector<int>& cpus) {
 
 void Gateway::set_node_address(NodeIndex node, const HostPort& address) {
   const std::lock_guard lock(mutex_);
-  control_.set_node_address(node, address);
-  publish_routing();
+  if (node >= options_.nodes.size()) return;  // An unreplicated group has only its first node.
+  if (std::exchange(options_.nodes[node], address) != address) replace_session(node, std::nullopt);
 }
 
 SteeringState Gateway::get_steering() const {
@@ -131,47 +136,68 @@ void Gateway::apply_routing(Thread& thread) {
   thread.applied_version = version;
 }
 
-void Gateway::receive_reports() {
-  constexpr int kMaxReportCount = 32;
-  std::array<std::uint8_t, sizeof(NodeReport) + 1> buffer;
-  for (int index = 0; index < kMaxReportCount; ++index) {
-    const auto datagram = receive_datagram(control_socket_, buffer);
-    if (!datagram) return;
-    if (const auto report = decode_control_message<NodeReport>(report_key_, datagram->bytes)) {
-      handle_report(*report, datagram->source);
-    } else {
-      log_refusal(datagram->source, "it has another key_file or tunnel version, or is no node");
+peer::Hello Gateway::create_hello(NodeIndex node, const Endpoint& remote) const {
+  TunnelParameters parameters = parameters_;
+  parameters.mtu = find_route_mtu(remote, parameters.mtu);
+  const std::lock_guard lock(mutex_);
+  parameters.current_session_id = get_session_id(node);
+  return create_tunnel_hello(options_, node, parameters);
+}
+
+void Gateway::handle_connection(const peer::PendingConnection& connection) {
+  const NodeIndex node = connection.handshake.get_peer();
+  if (const std::optional<std::string> refusal = find_tunnel_refusal(connection.handshake)) {
+    if (get_monotonic_ns() < next_log_ns_) return;
+    next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
+    spdlog::warn("refused node {} at {}: {}", node, to_string(connection.remote.address), *refusal);
+  } else if (std::optional<TunnelSession> session = create_tunnel_session(connection)) {
+    const std::lock_guard lock(mutex_);
+    // A delayed handshake must not undo a newer session or address. Its node dials again if it still runs.
+    if (session->replaced_id == get_session_id(node) &&
+        !peer::find_incompatibility(get_tunnel_items(options_, node),
+                                    connection.handshake.get_peer_hello().items)) {
+      replace_session(node, std::move(session));
     }
   }
 }
 
-void Gateway::handle_report(const NodeReport& report, const Endpoint& source) {
-  const bool is_known =
-      report.node < kGroupSize && control_.get_session(report.node).header.session == report.header.session;
-  NodeReport limited_report = report;
-  limited_report.mtu = is_known ? control_.get_session(report.node).mtu
-                                : find_route_mtu(source, std::min(report.mtu, options_.tunnel.max_mtu));
-  const GatewayControl::Verdict verdict = control_.handle_report(limited_report, source);
-  if (verdict.refusal != Refusal::kNone) {
-    log_refusal(source, fmt::format("its {} differs from the gateway's", verdict.refusal == Refusal::kAddress
-                                                                             ? "[[node]] address"
-                                                                             : "datapath.worker_count"));
+SessionId Gateway::get_session_id(NodeIndex node) const {
+  const std::optional<TunnelSession>& session = sessions_[node];
+  return session ? session->id : kNoSession;
+}
+
+void Gateway::replace_session(NodeIndex node, std::optional<TunnelSession> session) {
+  sessions_[node] = std::move(session);
+  control_.end_session(node);
+  publish_routing();
+}
+
+void Gateway::receive_reports() {
+  constexpr int kMaxReportCount = 32;
+  std::array<std::uint8_t, kControlDatagramBytes + 1> buffer;
+  for (int index = 0; index < kMaxReportCount; ++index) {
+    const auto datagram = receive_datagram(control_socket_, buffer);
+    if (!datagram) return;
+    handle_report(MutableBytes(buffer).first(datagram->bytes.size()));
   }
-  if (verdict.is_new_session || control_.get_steering() != routings_[0].steering) publish_routing();
-  if (verdict.is_accepted && confirmed_version_ != version_) return;  // confirm_routing() replies.
-  ControlHeader header = report.header;
-  header.ticket = verdict.ticket;
-  send_status(header, source, limited_report.mtu, verdict.refusal);
+}
+
+void Gateway::handle_report(MutableBytes datagram) {
+  const std::optional<NodeIndex> node = peer::find_datagram_source(datagram);
+  if (!node) return;
+  std::optional<TunnelSession>& session = sessions_[*node];
+  const auto report = session ? session->open_message<NodeReport>(datagram) : std::nullopt;
+  if (!report) return;
+  control_.handle_report(*node, *report);
+  if (control_.get_steering() != routings_[0].steering) publish_routing();
+  if (confirmed_version_ == version_) send_status(*node);  // Otherwise confirm_routing() replies.
 }
 
 void Gateway::publish_routing() {
   for (std::size_t index = 0; index < routings_.size(); ++index) {
     routings_[index] = {control_.get_steering()};
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
-      const NodeSession& session = control_.get_session(node);
-      if (session.header.session == 0) continue;
-      routings_[index].paths[node] = create_data_path(options_.tunnel.key, Direction::kToNode, session.header,
-                                                      session.source.address, index, session.mtu);
+      if (const auto& session = sessions_[node]) routings_[index].paths[node] = session->paths[index];
     }
   }
   ++version_;
@@ -197,36 +223,21 @@ void Gateway::confirm_routing(MonotonicNs now_ns) {
   if (std::exchange(confirmed_steering_, steering) != steering && steering.steered_node != kNoNode) {
     spdlog::info("forwarding epoch {}, steering to node {}", steering.forwarded_epoch, steering.steered_node);
   }
-  for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    const NodeSession& session = control_.get_session(node);
-    if (session.header.session != 0) send_status(session.header, session.source, session.mtu, Refusal::kNone);
-  }
+  for (NodeIndex node = 0; node < kGroupSize; ++node) send_status(node);
 }
 
-void Gateway::send_status(ControlHeader header, const Endpoint& destination, std::uint16_t mtu,
-                          Refusal refusal) {
-  header.ports = ports_;
+void Gateway::send_status(NodeIndex node) {
+  std::optional<TunnelSession>& session = sessions_[node];
+  if (!session) return;
   GatewayStatus status{
-      .header = header,
+      .counter = control_.get_report_counter(node),
       .fence_epoch = std::max(confirmed_steering_.fence_epoch, network_.fence->get_fence_epoch()),
-      .time_ms = get_tunnel_time_ms(),
-      .mtu = mtu,
-      .refusal = refusal};
-  const auto is_session = [&](NodeIndex node) {
-    return control_.get_session(node).header.session == header.session;
-  };
-  if (confirmed_steering_.steered_node != kNoNode && is_session(confirmed_steering_.steered_node)) {
+      .time_ms = static_cast<std::uint32_t>(get_monotonic_ns() / 1'000'000)};
+  if (confirmed_steering_.steered_node == node) {
     status.forwarded_epoch = confirmed_steering_.forwarded_epoch;
-    status.steered_node = confirmed_steering_.steered_node;
+    status.steered_node = node;
   }
-  status.header.tag = compute_message_tag(status_key_, status);
-  send_datagram_to(control_socket_, get_object_bytes(status), destination);
-}
-
-void Gateway::log_refusal(const Endpoint& source, std::string_view reason) {
-  if (get_monotonic_ns() < next_log_ns_) return;
-  next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
-  spdlog::warn("refused {}: {}", to_string(source), reason);
+  session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
 }
 
 }  // namespace ftnat::port

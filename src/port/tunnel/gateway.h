@@ -6,7 +6,9 @@
 #include <map>
 #include <mutex>
 
+#include "peer/acceptor.h"
 #include "port/tunnel/gateway_queue.h"
+#include "port/tunnel/session.h"
 
 namespace ftnat::port {
 
@@ -45,33 +47,42 @@ class Gateway {
   };
 
   void apply_routing(Thread& thread);
+  // The acceptor's thread calls these.
+  [[nodiscard]] peer::Hello create_hello(NodeIndex node, const Endpoint& remote) const;
+  void handle_connection(const peer::PendingConnection& connection);
   // These need mutex_.
+  [[nodiscard]] SessionId get_session_id(NodeIndex node) const;
+  void replace_session(NodeIndex node, std::optional<TunnelSession> session);
   void receive_reports();
-  void handle_report(const NodeReport& report, const Endpoint& source);
+  void handle_report(MutableBytes datagram);
   void publish_routing();
   void confirm_routing(MonotonicNs now_ns);
-  void send_status(ControlHeader header, const Endpoint& destination, std::uint16_t mtu, Refusal refusal);
-  void log_refusal(const Endpoint& source, std::string_view reason);
+  void send_status(NodeIndex node);
 
-  const GatewayOptions options_;
+  const std::uint32_t busy_poll_us_;
   const TrafficPort network_;
-  const peer::SharedKey report_key_;
-  const peer::SharedKey status_key_;
+  const peer::TlsOptions tls_options_;
   const FileDescriptor control_socket_;
   std::deque<GatewayQueue> queues_;
-  std::array<std::uint16_t, kMaxTunnelQueueCount> ports_{};
+  TunnelParameters parameters_;  // create_hello() adapts a copy to each node.
   std::deque<Thread> threads_;
-  std::atomic<std::uint64_t> version_{0};  // Of routings_; changes under mutex_.
+  // Of routings_; changes under mutex_. Sequentially consistent, like applied_version: a thread's last frame
+  // of the old epoch happens before the confirmation of the new one.
+  std::atomic<std::uint64_t> version_{0};
   // Thread 0 only.
   std::uint64_t confirmed_version_ = 0;
   MonotonicNs next_maintenance_ns_ = 0;
   MonotonicNs next_announcement_ns_ = 0;
+  // The acceptor's thread only.
+  MonotonicNs next_log_ns_ = 0;
 
   mutable std::mutex mutex_;
-  GatewayControl control_;
-  std::vector<QueueRouting> routings_;
-  SteeringState confirmed_steering_;
-  MonotonicNs next_log_ns_ = 0;
+  TunnelOptions options_ GUARDED_BY(mutex_);  // With the nodes' current addresses.
+  std::array<std::optional<TunnelSession>, kGroupSize> sessions_ GUARDED_BY(mutex_);
+  GatewayControl control_ GUARDED_BY(mutex_);
+  std::vector<QueueRouting> routings_ GUARDED_BY(mutex_);
+  SteeringState confirmed_steering_ GUARDED_BY(mutex_);
+  std::optional<peer::Acceptor> acceptor_;  // Last: its thread uses the members above.
 };
 
 }  // namespace ftnat::port

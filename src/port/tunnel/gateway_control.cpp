@@ -4,51 +4,26 @@
 
 namespace ftnat::port {
 
-GatewayControl::GatewayControl(const TunnelOptions& options)
-    : node_count_(options.nodes.size()), queue_count_(options.queue_count) {
-  for (NodeIndex node = 0; node < node_count_; ++node) set_node_address(node, options.nodes[node]);
-}
-
-void GatewayControl::set_node_address(NodeIndex node, const HostPort& address) {
-  const std::uint64_t digest = compute_address_digest(address);
-  if (std::exchange(nodes_.at(node).address_digest, digest) != digest) end_session(node);
-}
-
 void GatewayControl::end_session(NodeIndex node) {
-  nodes_[node].session = {};
-  nodes_[node].offered_ticket = generate_nonce();
+  nodes_[node].report_counter = 0;
   if (steered_node_ == node) steered_node_ = kNoNode;
 }
 
-GatewayControl::Verdict GatewayControl::handle_report(const NodeReport& report, const Endpoint& source) {
-  if (report.node >= node_count_ || report.address_digest != nodes_[report.node].address_digest) {
-    return {.refusal = Refusal::kAddress};
-  }
-  if (report.queue_count != queue_count_) return {.refusal = Refusal::kQueueCount};
-  if (report.header.session == 0) return {};
-  Node& node = nodes_[report.node];
-  NodeSession& session = node.session;
-  const bool is_new_session = report.header.session != session.header.session;
-  if (is_new_session) {
-    if (report.header.ticket != node.offered_ticket) return {.ticket = node.offered_ticket};
-    end_session(report.node);
-    session = {report.header, source, report.mtu};
-  } else if (report.header.counter <= session.header.counter) {
-    return {.ticket = session.header.ticket};
-  }
-  session.header.counter = report.header.counter;
+void GatewayControl::handle_report(NodeIndex node, const NodeReport& report) {
+  Node& state = nodes_[node];
+  if (report.counter <= state.report_counter) return;
+  state.report_counter = report.counter;
   // A node that reports 0 may have forgotten its promises in a restart, so it is no witness yet.
-  if (node.first_promised_epoch == 0)
-    node.first_promised_epoch = std::max(report.promised_epoch, report.epoch);
-  apply_request(report);
-  return {.is_accepted = true, .is_new_session = is_new_session, .ticket = session.header.ticket};
+  if (state.first_promised_epoch == 0)
+    state.first_promised_epoch = std::max(report.promised_epoch, report.epoch);
+  apply_request(node, report);
 }
 
-void GatewayControl::apply_request(const NodeReport& report) {
+void GatewayControl::apply_request(NodeIndex node, const NodeReport& report) {
   if (report.request == Request::kNone || report.epoch < raised_epoch_) return;
   if (report.request == Request::kHold && report.epoch == raised_epoch_) return;
   if (report.request != Request::kAttract) raised_epoch_ = report.epoch;
-  steered_node_ = report.node;
+  steered_node_ = node;
 }
 
 // Two nodes promised each epoch that has emitted, so the higher promise of any pair is at least that epoch.

@@ -7,30 +7,36 @@ namespace ftnat::port {
 GatewayQueue::GatewayQueue(const TunnelOptions& options, PortQueue& network, MonotonicNs batch_ns)
     : network_(network),
       batch_ns_(batch_ns),
-      socket_(options, network, [this](const DataHeader& header) { return accept_header(header); }) {}
+      encrypt_frames_(options.encrypt_frames),
+      socket_(options, network, std::bind_front(&GatewayQueue::accept_datagram, this)) {}
 
 void GatewayQueue::set_routing(const QueueRouting& routing) {
   constexpr MonotonicNs kMaxDrainNs = 5'000'000;
   flush_frames();
-  if (routing.steering.forwarded_epoch != routing_.steering.forwarded_epoch) {
+  if (routing.steering.forwarded_epoch != steering_.forwarded_epoch) {
     const MonotonicNs deadline_ns = get_monotonic_ns() + kMaxDrainNs;
     while (forward_to_network() && get_monotonic_ns() < deadline_ns) continue;
     socket_.discard_accepted_input();
   }
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    if (routing.paths[node] != routing_.paths[node]) windows_[node] = {};
+    const std::optional<DataPath>& path = routing.paths[node];
+    if (!path) {
+      channels_[node].reset();
+    } else if (!channels_[node] || channels_[node]->path.keys != path->keys) {
+      channels_[node] = std::make_unique<DataChannel>(*path, encrypt_frames_);
+    }
   }
-  routing_ = routing;
+  steering_ = routing.steering;
   header_.node = routing.steering.steered_node;
 }
 
 bool GatewayQueue::forward_to_node(MonotonicNs now_ns) {
   const std::span<const Frame> frames(frames_.data(), network_.receive(frames_));
-  if (!frames.empty() && routing_.steering.steered_node == kNoNode) {
+  if (!frames.empty() && steering_.steered_node == kNoNode) {
     counters_.frames_without_primary.add(frames.size());
   } else if (!frames.empty()) {
     header_.time_ms = now_ns / 1'000'000;
-    socket_.send_frames(frames, *routing_.paths[header_.node], header_);
+    socket_.send_frames(frames, *channels_[header_.node], header_);
     counters_.frames_to_nodes.add(frames.size());
   }
   if (!frames.empty()) network_.release(frames);
@@ -43,28 +49,27 @@ bool GatewayQueue::forward_to_node(MonotonicNs now_ns) {
 
 void GatewayQueue::flush_frames() {
   if (!socket_.has_pending_frames()) return;
-  counters_.frames_refused_by_socket.add(socket_.flush_frames(*routing_.paths[header_.node], header_));
+  counters_.frames_refused_by_socket.add(socket_.flush_frames(*channels_[header_.node], header_));
 }
 
 bool GatewayQueue::forward_to_network() {
   const std::span<const Frame> frames(frames_.data(), socket_.receive_frames(frames_));
   counters_.incomplete_frames.set(socket_.get_incomplete_frame_count());
   if (frames.empty()) return socket_.has_buffered_input();
-  const std::size_t emitted_count = network_.transmit(frames, routing_.steering.forwarded_epoch);
+  const std::size_t emitted_count = network_.transmit(frames, steering_.forwarded_epoch);
   counters_.frames_from_nodes.add(emitted_count);
   counters_.frames_refused_by_network.add(frames.size() - emitted_count);
   return true;
 }
 
-bool GatewayQueue::accept_header(const DataHeader& header) {
-  if (header.node >= kGroupSize || !routing_.paths[header.node] ||
-      header.tag != compute_message_tag(routing_.paths[header.node]->receive_key, header) ||
-      !windows_[header.node].accept_sequence(header.sequence)) {
+bool GatewayQueue::accept_datagram(const DataHeader& header, MutableBytes datagram) {
+  if (header.node >= kGroupSize || !channels_[header.node] ||
+      !channels_[header.node]->cipher.open_datagram(datagram)) {
     counters_.unauthenticated_datagrams.add();
     return false;
   }
   // The egress fence (P6).
-  if (header.epoch == 0 || header.epoch != routing_.steering.forwarded_epoch) {
+  if (header.epoch == 0 || header.epoch != steering_.forwarded_epoch) {
     counters_.fenced_datagrams.add();
     return false;
   }

@@ -40,15 +40,16 @@ class GatewayQueue {
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
 
  private:
-  bool accept_header(const DataHeader& header);
+  bool accept_datagram(const DataHeader& header, MutableBytes datagram);
   void flush_frames();
 
   PortQueue& network_;
   const MonotonicNs batch_ns_;
+  const bool encrypt_frames_;
   DataSocket socket_;
-  QueueRouting routing_;
-  std::array<peer::ReplayWindow, kGroupSize> windows_;
-  DataHeader header_;  // For the pending train.
+  SteeringState steering_;
+  std::array<std::unique_ptr<DataChannel>, kGroupSize> channels_;  // Null for a node without a session.
+  DataHeader header_;                                              // For the pending train.
   MonotonicNs next_flush_ns_ = 0;
   std::array<Frame, 128> frames_;
   GatewayCounters counters_;

@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "port/tunnel/data_socket.h"
+#include "port/tunnel/gateway_dialer.h"
 
 namespace ftnat::port {
 namespace {
@@ -18,20 +19,23 @@ constexpr std::size_t kBufferCount = 8192;
 // Frames that waited longer in the socket, as a deposed primary's do, are dropped.
 constexpr std::int32_t kMaxFrameAgeMs = 1000;
 constexpr MonotonicNs kReplyWaitNs = 500'000;
+// A gateway that leaves a report unanswered for this long may have restarted, and is asked for a session.
+constexpr MonotonicNs kRedialSilenceNs = 5'000'000;
 constexpr MonotonicNs kSilenceWarningNs = 1'000'000'000;
 
 class TunnelQueue final : public PortQueue {
  public:
   TunnelQueue(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes,
-              const std::atomic<std::uint32_t>& gateway_time_ms)
+              const Relaxed<std::uint32_t>& gateway_time_ms)
       : self_(self),
+        encrypt_frames_(options.encrypt_frames),
         max_frame_bytes_(max_frame_bytes),
         // An odd number of lines spreads the frames' headers over all cache sets.
         buffer_bytes_(((max_frame_bytes / kCacheLineBytes + 1) | 1) * kCacheLineBytes),
         gateway_time_ms_(gateway_time_ms),
         memory_(kBufferCount * buffer_bytes_),
         free_handles_(kBufferCount),
-        socket_(options, *this, [this](const DataHeader& header) { return accept_header(header); }) {
+        socket_(options, *this, std::bind_front(&TunnelQueue::accept_datagram, this)) {
     memory_.prefault(memory_.size());
     std::iota(free_handles_.begin(), free_handles_.end(), 0);
   }
@@ -39,20 +43,21 @@ class TunnelQueue final : public PortQueue {
   // The control thread calls these two.
   [[nodiscard]] std::uint16_t get_port() const { return socket_.get_port(); }
   void set_path(const DataPath& path) {
+    auto channel = std::make_unique<DataChannel>(path, encrypt_frames_);
     const std::lock_guard lock(mutex_);
-    next_path_ = path;
-    has_next_path_ = true;
+    next_channel_ = std::move(channel);
+    has_next_channel_ = true;
   }
 
   std::size_t receive(std::span<Frame> frames) override { return socket_.receive_frames(frames); }
 
   std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
-    update_path();
+    update_channel();
     std::size_t sent_count = 0;
-    if (path_) {
+    if (channel_) {
       const DataHeader header{.epoch = epoch, .node = self_};
-      socket_.send_frames(frames, *path_, header);
-      sent_count = frames.size() - socket_.flush_frames(*path_, header);
+      socket_.send_frames(frames, *channel_, header);
+      sent_count = frames.size() - socket_.flush_frames(*channel_, header);
     }
     release(frames);
     return sent_count;
@@ -78,33 +83,32 @@ class TunnelQueue final : public PortQueue {
   [[nodiscard]] std::size_t get_buffer_count() const override { return kBufferCount; }
 
  private:
-  void update_path() {
-    if (!has_next_path_) return;
+  void update_channel() {
+    if (!has_next_channel_) return;
     const std::lock_guard lock(mutex_);
-    has_next_path_ = false;
-    if (!path_ || path_->receive_key != next_path_.receive_key) window_ = {};
-    path_ = next_path_;
+    has_next_channel_ = false;
+    channel_ = std::move(next_channel_);
   }
 
-  bool accept_header(const DataHeader& header) {
-    update_path();
-    return path_ && header.tag == compute_message_tag(path_->receive_key, header) &&
-           window_.accept_sequence(header.sequence) &&
-           static_cast<std::int32_t>(gateway_time_ms_ - header.time_ms) <= kMaxFrameAgeMs;
+  bool accept_datagram(const DataHeader& header, MutableBytes datagram) {
+    update_channel();
+    return channel_ && channel_->cipher.open_datagram(datagram) &&
+           static_cast<std::int32_t>(gateway_time_ms_.get() - header.time_ms) <= kMaxFrameAgeMs;
   }
 
   const NodeIndex self_;
+  const bool encrypt_frames_;
   const std::uint16_t max_frame_bytes_;
   const std::size_t buffer_bytes_;
-  const std::atomic<std::uint32_t>& gateway_time_ms_;
+  const Relaxed<std::uint32_t>& gateway_time_ms_;
   MemoryRegion memory_;
   std::vector<std::uint32_t> free_handles_;
   DataSocket socket_;
-  std::optional<DataPath> path_;
-  peer::ReplayWindow window_;
-  std::mutex mutex_;  // Guards next_path_.
-  DataPath next_path_;
-  std::atomic<bool> has_next_path_{false};
+  std::unique_ptr<DataChannel> channel_;
+  std::mutex mutex_;
+  std::unique_ptr<DataChannel> next_channel_ GUARDED_BY(mutex_);
+  // Sequentially consistent: a worker that may emit under a new session's fence also sees its channel.
+  std::atomic<bool> has_next_channel_{false};
 };
 
 Endpoint resolve_gateway(const HostPort& address) {
@@ -116,20 +120,10 @@ class TunnelPort final : public QueueSet, public Steering, public Fence {
  public:
   TunnelPort(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes)
       : options_(options),
+        self_(self),
         gateway_(resolve_gateway(options.gateway)),
-        report_key_(derive_control_key(options.key, Direction::kToGateway)),
-        status_key_(derive_control_key(options.key, Direction::kToNode)),
         socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(options.gateway).address, 0})),
-        report_{.header = {.session = generate_nonce()},
-                .address_digest = compute_address_digest(options.nodes.at(self)),
-                .mtu = find_route_mtu(gateway_, options.max_mtu),
-                .queue_count = static_cast<std::uint16_t>(options.queue_count),
-                .node = static_cast<std::uint16_t>(self)} {
-    for (std::size_t index = 0; index < options.queue_count; ++index) {
-      report_.header.ports.at(index) =
-          queues_.emplace_back(options, self, max_frame_bytes, gateway_time_ms_).get_port();
-    }
-  }
+        dialer_(options, self, gateway_, create_queues(max_frame_bytes)) {}
 
   PortQueue& get_queue(std::size_t worker_index) override { return queues_.at(worker_index); }
 
@@ -150,8 +144,13 @@ class TunnelPort final : public QueueSet, public Steering, public Fence {
     send_report(held_epoch_ == 0 ? Request::kNone : Request::kHold, held_epoch_);
     const MonotonicNs now_ns = get_monotonic_ns();
     if (unanswered_since_ns_ == 0) unanswered_since_ns_ = now_ns;
-    if (now_ns - unanswered_since_ns_ > kSilenceWarningNs) {
-      log_problem("does not answer: it is not running, is unreachable, or has another key_file or version");
+    dialer_.set_gateway_silent(!session_ ||
+                               now_ns - std::max(unanswered_since_ns_, session_start_ns_) > kRedialSilenceNs);
+    if (now_ns - unanswered_since_ns_ > kSilenceWarningNs && now_ns >= next_log_ns_) {
+      next_log_ns_ = now_ns + kSocketLogIntervalNs;
+      spdlog::warn("tunnel: the gateway at {} does not answer: {}", to_string(options_.gateway),
+                   session_ ? "it has stopped, is unreachable, or no longer accepts this node"
+                            : "it is not running, its TCP port is unreachable, or the handshake fails");
     }
   }
 
@@ -164,21 +163,31 @@ class TunnelPort final : public QueueSet, public Steering, public Fence {
   // steering to steps down: its successor stays, and a group without a gateway still has a primary.
   bool has_carrier() override {
     receive_statuses();
-    return unanswered_since_ns_ == 0 || status_.steered_node != report_.node || options_.nodes.size() == 1 ||
+    return unanswered_since_ns_ == 0 || status_.steered_node != self_ || options_.nodes.size() == 1 ||
            get_monotonic_ns() - unanswered_since_ns_ < MonotonicNs{options_.silence_timeout_ms} * 1'000'000;
   }
 
   MonotonicNs get_diversion_time() override {
-    const std::uint64_t counter = status_.header.counter;
-    const bool is_known =
-        status_.steered_node != report_.node && report_.header.counter - counter < send_times_ns_.size();
+    const std::uint64_t counter = status_.counter;
+    const bool is_known = status_.steered_node != self_ && report_.counter - counter < send_times_ns_.size();
     return is_known ? send_times_ns_[counter % send_times_ns_.size()] : 0;
   }
 
  private:
+  // Returns what the gateway needs to know to reach the queues.
+  TunnelParameters create_queues(std::size_t max_frame_bytes) {
+    TunnelParameters parameters{.control_port = get_local_endpoint(socket_).port,
+                                .mtu = find_route_mtu(gateway_, options_.max_mtu)};
+    for (std::size_t index = 0; index < options_.queue_count; ++index) {
+      parameters.data_ports.at(index) =
+          queues_.emplace_back(options_, self_, max_frame_bytes, gateway_time_ms_).get_port();
+    }
+    return parameters;
+  }
+
   template <class Condition>
   bool request_steering(Request request, Epoch epoch, Condition is_epoch_confirmed) {
-    const auto is_confirmed = [&] { return status_.steered_node == report_.node && is_epoch_confirmed(); };
+    const auto is_confirmed = [&] { return status_.steered_node == self_ && is_epoch_confirmed(); };
     receive_statuses();
     send_report(request, epoch);
     if (!is_confirmed()) {
@@ -192,61 +201,51 @@ class TunnelPort final : public QueueSet, public Steering, public Fence {
   void send_report(Request request, Epoch epoch) {
     report_.request = request;
     report_.epoch = epoch;
-    send_times_ns_[++report_.header.counter % send_times_ns_.size()] = get_monotonic_ns();
-    report_.header.tag = compute_message_tag(report_key_, report_);
-    send_datagram_to(socket_, get_object_bytes(report_), gateway_);
+    send_times_ns_[++report_.counter % send_times_ns_.size()] = get_monotonic_ns();
+    if (session_) session_->send_message(socket_, self_, get_object_bytes(report_));
+  }
+
+  void update_session() {
+    std::optional<TunnelSession> session = dialer_.take_session();
+    if (!session) return;
+    for (std::size_t index = 0; index < queues_.size(); ++index)
+      queues_[index].set_path(session->paths[index]);
+    session_ = std::move(session);
+    session_start_ns_ = get_monotonic_ns();
   }
 
   void receive_statuses() {
+    update_session();
     constexpr int kMaxStatusCount = 64;
-    std::array<std::uint8_t, sizeof(GatewayStatus) + 1> buffer;
-    for (int index = 0; index < kMaxStatusCount; ++index) {
+    std::array<std::uint8_t, kControlDatagramBytes + 1> buffer;
+    for (int index = 0; index < kMaxStatusCount && session_; ++index) {
       const auto datagram = receive_datagram(socket_, buffer);
       if (!datagram) return;
-      const auto status = decode_control_message<GatewayStatus>(status_key_, datagram->bytes);
-      if (status && status->header.session == report_.header.session &&
-          status->header.counter >= status_.header.counter) {
-        handle_status(*status);
-      }
+      const auto status =
+          session_->open_message<GatewayStatus>(MutableBytes(buffer).first(datagram->bytes.size()));
+      if (!status) continue;
+      gateway_time_ms_.set(status->time_ms);
+      if (status->counter < status_.counter) continue;
+      unanswered_since_ns_ = 0;
+      status_ = *status;
     }
-  }
-
-  void handle_status(const GatewayStatus& status) {
-    unanswered_since_ns_ = 0;
-    if (status.refusal != Refusal::kNone) {
-      log_problem(status.refusal == Refusal::kAddress
-                      ? "refuses this node: it has another address for it"
-                      : "refuses this node: its datapath.worker_count differs");
-    } else if (status.header.ticket != report_.header.ticket) {
-      report_.header.ticket = status.header.ticket;
-      for (std::size_t index = 0; index < queues_.size(); ++index) {
-        queues_[index].set_path(create_data_path(options_.key, Direction::kToGateway, status.header,
-                                                 gateway_.address, index, status.mtu));
-      }
-    }
-    gateway_time_ms_ = status.time_ms;
-    status_ = status;
-  }
-
-  void log_problem(std::string_view problem) {
-    if (get_monotonic_ns() < next_log_ns_) return;
-    next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
-    spdlog::warn("tunnel: the gateway at {} {}", to_string(options_.gateway), problem);
   }
 
   const TunnelOptions options_;
+  const NodeIndex self_;
   const Endpoint gateway_;
-  const peer::SharedKey report_key_;
-  const peer::SharedKey status_key_;
   const FileDescriptor socket_;
+  std::optional<TunnelSession> session_;
+  MonotonicNs session_start_ns_ = 0;
   NodeReport report_;
   GatewayStatus status_;                           // The latest.
   std::array<MonotonicNs, 1024> send_times_ns_{};  // Of the last reports, by counter.
   Epoch held_epoch_ = 0;
   MonotonicNs unanswered_since_ns_ = 0;
   MonotonicNs next_log_ns_ = 0;
-  std::atomic<std::uint32_t> gateway_time_ms_{0};
+  Relaxed<std::uint32_t> gateway_time_ms_;
   std::deque<TunnelQueue> queues_;
+  GatewayDialer dialer_;  // After queues_, whose ports it announces.
 };
 
 }  // namespace

@@ -1,0 +1,57 @@
+#include "peer/socket_bulk_channel.h"
+
+namespace ftnat::peer {
+
+void SocketBulkChannel::open_stream(Session session) {
+  // Linux doubles it. Bounds what a snapshot can queue ahead of a lease datagram, to 4 ms at 1 Gbit/s.
+  constexpr int kSendBufferBytes = 256 << 10;
+  set_socket_option(session.socket, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
+  stream_.open(std::move(session));
+  connector_ = nullptr;
+}
+
+bool SocketBulkChannel::try_connect() {
+  if (connector_ == nullptr) return true;
+  std::optional<Session> session = connector_->advance_bulk_dial(peer_, handshakes_);
+  if (session) open_stream(std::move(*session));
+  return session.has_value();
+}
+
+void SocketBulkChannel::check_open() const {
+  if (!stream_.is_open()) throw std::runtime_error("the bulk connection with the peer was closed");
+}
+
+bool SocketBulkChannel::try_send(Bytes message) { return try_flush() && stream_.send_message({}, message); }
+
+bool SocketBulkChannel::try_flush() {
+  is_awaiting_input_ = false;
+  if (!try_connect()) return false;
+  stream_.flush_output();
+  check_open();
+  return !stream_.has_queued_output();
+}
+
+std::optional<Bytes> SocketBulkChannel::try_receive() {
+  is_awaiting_input_ = true;
+  if (!try_connect()) return std::nullopt;
+  do {
+    if (const auto message = stream_.take_message()) return message;
+  } while (stream_.read_input());
+  stream_.flush_output();
+  check_open();
+  return std::nullopt;
+}
+
+void SocketBulkChannel::wait_until_ready(MonotonicNs timeout_ns) {
+  constexpr MonotonicNs kResolvePollIntervalNs = 1'000'000;
+  if (connector_ != nullptr) {
+    handshakes_.wait_for_sockets(handshakes_.is_empty() ? std::min(timeout_ns, kResolvePollIntervalNs)
+                                                        : timeout_ns);
+  } else if (stream_.is_open()) {
+    const short events = (is_awaiting_input_ ? POLLIN : 0) | (stream_.has_queued_output() ? POLLOUT : 0);
+    pollfd descriptor{stream_.get_descriptor(), events};
+    wait_for_events({&descriptor, 1}, timeout_ns);
+  }
+}
+
+}  // namespace ftnat::peer

@@ -1,0 +1,134 @@
+// The test is the gateway's only node, on sockets of its own, so it sees and controls what is on the wire.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "port/tunnel/gateway.h"
+#include "tests/base/free_port.h"
+#include "tests/port/memory_port.h"
+
+namespace ftnat::port {
+namespace {
+
+using Buffer = std::vector<std::uint8_t>;
+
+constexpr MonotonicNs kTimeoutNs = 20'000'000'000;
+
+class TunnelSessionTest : public testing::Test {
+ protected:
+  // Returns once the gateway has acted on the handshake. Calls `before_hello` between the gateway's hello and
+  // the node's.
+  peer::PendingConnection run_handshake(
+      SessionId current_id, const std::function<void()>& before_hello = [] {}) {
+    const auto create_hello = [&](NodeIndex) {
+      before_hello();
+      return create_tunnel_hello(options_, 0,
+                                 {current_id,
+                                  {get_local_endpoint(data_socket_).port},
+                                  get_local_endpoint(control_socket_).port,
+                                  1500});
+    };
+    peer::HandshakeSet handshakes;
+    handshakes.dial_peer(endpoint_.address, endpoint_, {tls_options_, create_hello, kGatewayIndex});
+    std::optional<peer::PendingConnection> connection;
+    while (!connection && !handshakes.is_empty()) connection = handshakes.advance_handshakes(kTimeoutNs);
+    if (!connection) throw std::runtime_error("the handshake with the gateway failed");
+    pollfd end_of_file{connection->socket.get(), POLLIN};
+    EXPECT_TRUE(wait_for_events({&end_of_file, 1}, kTimeoutNs));
+    return std::move(*connection);
+  }
+
+  TunnelSession start_session() { return create_tunnel_session(run_handshake(kNoSession)).value(); }
+
+  Buffer wait_for_datagram(const FileDescriptor& socket) {
+    Buffer buffer(2000);
+    for (const MonotonicNs end_ns = get_monotonic_ns() + kTimeoutNs; get_monotonic_ns() < end_ns;) {
+      gateway_.poll(0, 100);
+      if (const auto datagram = receive_datagram(socket, buffer))
+        return {datagram->bytes.begin(), datagram->bytes.end()};
+    }
+    throw std::runtime_error("the gateway sent no datagram");
+  }
+
+  // Returns the gateway's answer to `report`.
+  GatewayStatus exchange_report(TunnelSession& session, NodeReport report) {
+    report.counter = ++report_counter_;
+    session.send_message(control_socket_, 0, get_object_bytes(report));
+    while (true) {
+      Buffer datagram = wait_for_datagram(control_socket_);
+      EXPECT_TRUE(std::ranges::search(datagram, get_object_bytes(kEpoch)).empty());
+      const auto status = session.open_message<GatewayStatus>(datagram);
+      if (status && status->counter == report.counter) return *status;
+    }
+  }
+
+  static constexpr Epoch kEpoch = 0x0123456789ABCDEF;
+  static constexpr NodeReport kRaise{.epoch = kEpoch, .request = Request::kRaise};
+
+  TunnelOptions options_{.gateway = find_free_address(),
+                         .key = peer::generate_shared_key(),
+                         .nodes = {{"a", 1}},
+                         .encrypt_frames = true};
+  const Endpoint endpoint_ = get_listen_endpoint(options_.gateway);
+  const std::shared_ptr<MemoryPort> network_ = std::make_shared<MemoryPort>();
+  Gateway gateway_{{options_}, {network_, network_, network_}};
+  const peer::TlsOptions tls_options_{options_.key, kTunnelService, 0};
+  const FileDescriptor control_socket_ = create_bound_socket(SOCK_DGRAM, {endpoint_.address, 0});
+  const FileDescriptor data_socket_ = create_bound_socket(SOCK_DGRAM, {endpoint_.address, 0});
+  std::uint64_t report_counter_ = 0;
+};
+
+TEST_F(TunnelSessionTest, EncryptsFramesOnRequest) {
+  TunnelSession session = start_session();
+  exchange_report(session, kRaise);
+  const Buffer frame(16, 'x');
+  network_->queues[0].add_input({frame});
+  Buffer datagram = wait_for_datagram(data_socket_);
+  EXPECT_TRUE(std::ranges::search(datagram, frame).empty());
+  EXPECT_TRUE(DataCipher(session.paths[0].keys, true).open_datagram(datagram));
+  EXPECT_FALSE(std::ranges::search(datagram, frame).empty());
+}
+
+TEST_F(TunnelSessionTest, ASecondHandshakeOfTheSameProcessesKeepsTheSessionAndTheSteering) {
+  TunnelSession session = start_session();
+  exchange_report(session, kRaise);
+  EXPECT_FALSE(create_tunnel_session(run_handshake(session.id)));
+  EXPECT_EQ(exchange_report(session, {}).steered_node, 0);
+}
+
+TEST_F(TunnelSessionTest, ANewSessionEndsTheSteeringAndInvalidatesTheOldReports) {
+  TunnelSession old_session = start_session();
+  exchange_report(old_session, kRaise);
+  TunnelSession session = start_session();
+  NodeReport stale_report = kRaise;
+  stale_report.counter = ++report_counter_;
+  old_session.send_message(control_socket_, 0, get_object_bytes(stale_report));
+  EXPECT_EQ(exchange_report(session, {}).steered_node, kNoNode);
+}
+
+TEST_F(TunnelSessionTest, ADelayedHandshakeDoesNotReplaceANewerSession) {
+  std::vector<TunnelSession> sessions;
+  run_handshake(kNoSession, [&] { sessions.push_back(start_session()); });
+  EXPECT_EQ(exchange_report(sessions.at(0), kRaise).steered_node, 0);
+}
+
+TEST_F(TunnelSessionTest, AMachineThatIsReplacedDuringItsHandshakeGetsNoSession) {
+  run_handshake(kNoSession, [&] { gateway_.set_node_address(0, {"b", 1}); });
+  const peer::PendingConnection connection = run_handshake(kNoSession);
+  const peer::Hello& hello = connection.handshake.get_peer_hello();
+  EXPECT_EQ(load_unaligned<TunnelParameters>(hello.parameters.data()).current_session_id, kNoSession);
+  EXPECT_EQ(find_tunnel_refusal(connection.handshake),
+            R"(the address of node 0 is "a:1" on this node and "b:1" on the peer)");
+}
+
+TEST_F(TunnelSessionTest, RefusesANodeThatWouldNotEncrypt) {
+  options_.encrypt_frames = false;
+  const peer::PendingConnection connection = run_handshake(kNoSession);
+  EXPECT_FALSE(create_tunnel_session(connection));
+  EXPECT_EQ(find_tunnel_refusal(connection.handshake),
+            R"(tunnel.encrypt_frames is "false" on this node and "true" on the peer)");
+}
+
+}  // namespace
+}  // namespace ftnat::port
