@@ -31,7 +31,7 @@ half a millisecond in this setup and would hide a small effect. The first run of
 connections (362 and 509), which was not investigated.
 
 With real power loss on separate machines, at 16,000 connections a second, the default gave 0/0/0 in four of six runs, and
-19/98/0 and 35/72/0. `wait_for_disk` gave 0/0/0 in all six. docs/tunnel.md has the setup.
+19/98/0 and 35/72/0. `wait_for_disk` gave 0/0/0 in all six. The last section has the setup.
 
 ## The ports of the tail, first design: a recovery reserve
 
@@ -109,3 +109,20 @@ cache.
 | Defaults | 0.46-0.61, 1.3-2.4 | 188-194 | 0.04-0.08 | 0-7, 0-8, 0 |
 | `disk_sync_interval_ms=0` | 0.54-0.57, 1.5-2.3 | 797-852 | 0.17-0.19 | Not measured |
 | `wait_for_disk=true` | 1.3-2.2, 2.8-8.8 | 1,461-2,901 | 0.19-0.31 | 0, 0, 0 |
+
+## Real power losses under the bench
+
+Three nodes of 4 cores with `--workers 2`, at `--scale 0.05 --headers-only` (10,000 new connections/s and 400,000 live ones).
+Twice in each run, 8 to 9 s apart, all three nodes lost power, their disks dropped what was not synced, and `ftnat recover`
+resumed the group, 2.5 to 4.8 s later. So the second loss fell in the first one's quarantine.
+`--set workload.nat.external_address_count=2400` gives the fuller pool. A cell has one figure for each run. No port was bound twice in any run.
+
+| `wait_for_disk` | Time of a sync | Pool in use | Broken connections | Packets with a changed translation | First packet's median latency in ms |
+| --- | --- | --- | --- | --- | --- |
+| `false` | 1-3 ms | 12% | 22 | 35 | 4.0 |
+| `false` | 1-3 ms | 84% | 32, 33 | 77, 82 | 5.0, 3.9 |
+| `false` | Up to 100 ms, at 400 IOPS | 12% | 0 | 0 | 4.3 |
+| `false` | Up to 100 ms, at 400 IOPS | 84% | 30, 37 | 65, 67 | 3.9, 4.3 |
+| `true` | 1-3 ms | 84% | 0 | 0 | 6.9 |
+
+The first packet's p99, which includes the seconds after each recovery, is 170-230 ms with the fast disks and 470-480 ms with the capped ones.

@@ -73,7 +73,7 @@ Left as they are:
 
 ## Repeat on idle machines
 
-The check was repeated on four 8-core AMD EPYC VMs. docs/promise-check.md has the last runs' figures. These are all the runs:
+The check was repeated on four 8-core AMD EPYC VMs. docs/promise-check.md of f00ffe8 has the last runs' figures. These are all the runs:
 
 | Code | Runs | Result |
 | --- | --- | --- |
@@ -93,7 +93,7 @@ A switchover there paused emission for 17 to 22 ms at 4b0ea18, and for 21 to 35 
 ## After the work on power loss
 
 The check gained `--wait-for-disk`, `--upgrade-from`, a crash of all three nodes and a stalled link thread. The runs before
-those in docs/promise-check.md:
+those in docs/promise-check.md of f00ffe8:
 
 | Code | Runs | Result |
 | --- | --- | --- |
@@ -111,7 +111,7 @@ those in docs/promise-check.md:
 | `counters` | The checker: the log on disk has no traffic counts, by design | docs/guarantees.md says so, and the lower bound starts at that recovery |
 | `live_connections` | The checker: after a pause of 324 ms one worker began 1.5 ms before the first commit, and dropped the tail of its backlog, but only packets that had to be held. That fits a full hold queue of 1,365 frames; the drop counter was not recorded | A packet sent behind a backlog is not judged |
 
-The runs in docs/promise-check.md are from 9974f22. The three upgrades on four machines also passed at 8979bff, where two had a
+The runs on that page are from 9974f22. The three upgrades on four machines also passed at 8979bff, where two had a
 takeover without a fault, on a primary that still ran 0.1.0.
 
 The simulator's seeds 1 to 100,000 passed at cd031af. At 3109059, seed 87889 failed: a recovery chose an epoch below a fence

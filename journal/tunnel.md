@@ -45,7 +45,7 @@ byte and invent the payload. The generator's own `--headers-only` sends 60-110 B
 
 ## On separate machines
 
-Four 8-core VMs, hot standby, headers only. docs/tunnel.md has the final run.
+Four 8-core VMs, hot standby, headers only. The last section has the final runs.
 
 **The batch interval.** It was 50 us, a guess that favoured latency. The network between the VMs is limited by
 packets, not bytes, and the longer interval is better even at the median (15 s, one run each):
@@ -98,7 +98,7 @@ warm-up has no data packets, so its losses excuse nothing: dropping 25% on purpo
 ## Every fault on separate machines
 
 A script on each machine applied the faults by role at fixed times, and used the bench's node wrapper for the stalled worker
-and the exact points. The disk was really full and the clock really set. Runs before those in docs/tunnel.md:
+and the exact points. The disk was really full and the clock really set. Runs before those of the last section:
 
 | Code | Run | Result |
 | --- | --- | --- |
@@ -111,7 +111,7 @@ The tables there are from 8979bff. Those 20 faults were run once more at 9974f22
 149 ms, and 258 ms without the gateway.
 
 The first twelve power losses of all three nodes gave a violation in only two runs. The VMs' clocks were up to 48 ms apart,
-so the last node to die had time to sync. The table in docs/tunnel.md is from clocks that were set to within 0.2 ms before each run.
+so the last node to die had time to sync. The table in power-loss.md is from clocks that were set to within 0.2 ms before each run.
 
 ## The soak on eight cores
 
@@ -119,3 +119,68 @@ One 8-core VM does not carry `soak.toml`. Pinned, its one generator CPU offers 4
 `--workers 2 --generator-threads 2 --no-pin` and the default lease and stall timeout, three runs averaged 4.95 to 4.97 Mpps
 without a violation, but the generator fell 0.7, 2.4 and 49 s behind, and there were 0, 1 and 2 takeovers. A node's memory
 stayed between 5.3 and 5.6 GB, `state/` between 1.6 and 4.7 GB with each snapshot cycle, and `audit/` grew from 64 to 66 MB.
+
+## The final runs
+
+### One hop
+
+`build/release/tests/peer/network_benchmark`: one thread sends and receives a burst on loopback, on a 32-core AMD
+EPYC VM that had other work. The range of three runs.
+
+| Burst | MTU 1500 | MTU 65535 |
+| --- | --- | --- |
+| 1 frame | 6.0-6.9 us | 6.5-6.7 us |
+| 32 frames of 80 B | 8.0 us | 7.7-7.9 us |
+| 32 frames of 1000 B | 9.6-11.7 us | 8.4-9.8 us |
+
+### On four machines
+
+Four 8-core AMD EPYC VMs: three nodes with `--workers 3`, and the generator and the gateway with two threads each.
+The workload is `workloads/kenmare.toml`, with the commands of docs/tunnel.md and the default modes and lease. The peers and the
+tunnel share one virtual network with an MTU of 60,000 and a round trip of 2 to 3 ms. It runs on the VMs' own cores, and it
+is the limit in every row. A plain UDP probe beside the load saw it stall for up to 180 ms and lose packets.
+
+The rate, for 15 s on three sets of VMs. The hosts of two VMs in the third set took their CPUs away for much of the time.
+
+| Load | Offered | Lost, by set | Median latency in ms, by set |
+| --- | --- | --- | --- |
+| `--scale 0.05 --headers-only` | 0.25 Mpps | 0, 0, not kept | 2.4, 2.2, 2.3 |
+| `--scale 0.1 --headers-only` | 0.5 Mpps | 0, 1.0%, 30% with 2,025 broken handshakes | 3.0, 2.9, 60 |
+| `--scale 0.2 --headers-only` | 1 Mpps | 0, 21%, no report | 5.4, 35, no report |
+| `--scale 0.01`, full frames | 0.41 Gbit/s | 0.9%, 17%, 45% | 4.4, 40, 67 |
+| `--scale 0.02`, full frames | 0.83 Gbit/s | 1.7%, 35%, 57% | 1.9, 34, 78 |
+| `--scale 0.01` with `tunnel.max_mtu = 1500` | 0.41 Gbit/s | 0.4%, 0, 66% | 1.6, 5.0, 174 |
+
+### Faults
+
+The same machines at `--scale 0.05 --headers-only`, the most that nearly every set carried: 250,000 packets/s, 10,000 new
+connections/s and 400,000 live ones, with `disk_snapshot_interval_s = 4`. Each fault hit the primary and then a replica,
+in three runs on different VMs. **No run had a violation, in 460 million checked packets.** Three of the 159 faults were
+left out because the group was not protected at their time.
+
+| Fault | Outage in ms if it hit the primary |
+| --- | --- |
+| `SIGKILL`, and a restart with a kept, empty, stale or corrupt disk | 40-64; once 112 |
+| Power loss, and a restart with a kept, empty or corrupt disk | 35-48; once 79 |
+| `SIGKILL` during a snapshot, during its own catch-up, or on a full disk | 33-59 |
+| `SIGTERM` and a restart; a switchover; a pause of 10 ms | No packet lost |
+| A pause of 2 s; a pause between the lease check and the transmit | 35-48 |
+| One stalled worker | That worker's queue, for 340-350 |
+| A full disk; a disk at 10 IOPS and 1 MiB/s; a wall clock that jumps by a day in either direction | No packet lost |
+| Cut off from its peers, or its peers do not hear it | 11-26, counted from the lost packets |
+| It does not hear its peers | 51-57 |
+| 40 ms added to all that it sends | 42-47 |
+| Cut off from its peers and the gateway | 33-68 |
+| Cut off from the gateway | 244-252 |
+| Paused, and its successor fails just after raising the fence (two failures) | 895-1,765 |
+| `SIGKILL` of the gateway, which restarts at once | 45-52 |
+
+No fault on a replica caused a takeover or an outage at its start. The network lost packets in between, with or without a
+fault: under 0.05% in five of the six runs, and 2% in a run whose primary lost its CPUs to the host, with partial outages of
+up to 10 s. A rejoining node was protected 0.3 to 1.8 s after its start, and after up to 4.9 s in that run.
+
+| Other run | Result |
+| --- | --- |
+| `standby = "cold"` and `output_commit = "all"`, one run of the faults that need no partition or power loss | No violation. A crash or pause cost 146-189 ms, a stalled worker 463 ms and the double failure 1,146 ms. A switchover and a clean stop lost about 3,000 packets each |
+| An exhausted pool (`--set workload.nat.external_address_count=1700`), 8 faults, three runs | No violation. Outages of 35-48 ms |
+| 1 Mpps, 16 faults, three runs in which the network lost 12%, 12% and 30% | 1, 6 and 144 broken connections and no other violation. Each one quoted is an ICMP flow that lost all its keepalives, about eight |

@@ -1,4 +1,4 @@
-// The figures of docs/peer-network.md and docs/tunnel.md, on loopback.
+// Times the peer network and the tunnel, on loopback.
 #include <benchmark/benchmark.h>
 
 #include <thread>
