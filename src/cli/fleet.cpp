@@ -19,6 +19,7 @@
 namespace ftnat::cli {
 namespace {
 
+using fleet::FleetStatus;
 using nlohmann::json;
 
 struct FleetArguments {
@@ -30,48 +31,48 @@ struct FleetArguments {
   std::uint32_t wait_s = 0;
 };
 
-json read_fleet_status(fleet::FleetStore& store) {
+FleetStatus read_fleet_status(fleet::FleetStore& store) {
   store.refresh();
   return fleet::make_fleet_status(store.get_fleet(), store.read_state(), store.read_controller().machine);
 }
 
 // Returns the first status that satisfies is_done, or the last one after wait_s.
-json wait_for_status(fleet::FleetStore& store, std::uint32_t wait_s,
-                     const std::function<bool(const json&)>& is_done) {
+FleetStatus wait_for_status(fleet::FleetStore& store, std::uint32_t wait_s,
+                            const std::function<bool(const FleetStatus&)>& is_done) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + wait_s * MonotonicNs{1'000'000'000};
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
     const bool is_last_attempt = get_monotonic_ns() >= deadline_ns;
     try {
-      if (json status = read_fleet_status(store); is_last_attempt || is_done(status)) return status;
+      if (FleetStatus status = read_fleet_status(store); is_last_attempt || is_done(status)) return status;
     } catch (const std::runtime_error&) {
       if (is_last_attempt) throw;
     }
   }
 }
 
-void print_fleet_status(json status) {
-  fmt::print("Fleet {}: {}, controller {}\n\n", format_cell(status["name"]),
-             status["is_protected"] ? "protected" : "NOT PROTECTED",
-             status["controller"] == "" ? "none" : format_cell(status["controller"]));
-  for (const auto& [name, machine] : status["machines"].items()) machine["machine"] = name;
-  print_table(status["machines"],
+void print_fleet_status(const FleetStatus& status) {
+  fmt::print("Fleet {}: {}, controller {}\n\n", status.name,
+             status.is_protected ? "protected" : "NOT PROTECTED",
+             status.controller.empty() ? "none" : status.controller);
+  json machine_rows = status.machines;
+  for (const auto& [name, machine] : status.machines) machine_rows[name]["machine"] = name;
+  print_table(machine_rows,
               {"machine", "state", "host", "failure_domain", "slot_count", "member_count", "primary_count"});
-  for (const auto& [name, shard] : status["shards"].items()) {
-    std::vector<std::string> machines;
-    for (const json& member : shard["members"]) machines.push_back(member["machine"]);
-    shard["shard"] = name;
-    shard["members"] = fmt::format("{}", fmt::join(machines, " "));
+  json shard_rows = status.shards;
+  for (const auto& [name, shard] : status.shards) {
+    std::vector<std::string> machines(shard.members.size());
+    std::ranges::transform(shard.members, machines.begin(), &fleet::PlacedMemberStatus::machine);
+    shard_rows[name].update({{"shard", name}, {"members", fmt::format("{}", fmt::join(machines, " "))}});
   }
   fmt::print("\n");
-  print_table(status["shards"], {"shard", "state", "epoch", "primary", "members", "reason"});
+  print_table(shard_rows, {"shard", "state", "epoch", "primary", "members", "reason"});
 }
 
 void show_status(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   fleet::FleetStore store(fleet);
-  const auto is_protected = [](const json& status) -> bool { return status.at("is_protected"); };
-  const json status = wait_for_status(store, arguments.wait_s, is_protected);
+  const FleetStatus status = wait_for_status(store, arguments.wait_s, &FleetStatus::is_protected);
   arguments.is_json ? print_json(status) : print_fleet_status(status);
-  if (arguments.wait_s != 0 && !is_protected(status)) throw CLI::RuntimeError(1);
+  if (arguments.wait_s != 0 && !status.is_protected) throw CLI::RuntimeError(1);
 }
 
 void check_fleet(const fleet::Fleet& fleet, const FleetArguments& /*arguments*/) {
@@ -108,11 +109,12 @@ void write_drain(fleet::FleetStore& store, const std::string& machine, std::opti
 void drain_machine(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   fleet::FleetStore store(fleet);
   write_drain(store, arguments.machine, arguments.is_forced ? fleet::Drain::kForced : fleet::Drain::kSafe);
-  const auto get_state = [&](const json& status) -> std::string {
-    return status.at("machines").value(arguments.machine, json{{"state", "drained"}}).at("state");
+  const auto get_state = [&](const FleetStatus& status) -> std::string {
+    const auto machine = status.machines.find(arguments.machine);
+    return machine == status.machines.end() ? "drained" : machine->second.state;
   };
   const std::string state = get_state(wait_for_status(
-      store, arguments.wait_s, [&](const json& status) { return get_state(status) == "drained"; }));
+      store, arguments.wait_s, [&](const FleetStatus& status) { return get_state(status) == "drained"; }));
   fmt::print("Machine {} is {}.\n", arguments.machine, state);
   if (arguments.wait_s != 0 && state != "drained") {
     throw std::runtime_error(

@@ -7,8 +7,6 @@
 namespace ftnat::fleet {
 namespace {
 
-using nlohmann::json;
-
 std::string describe_member_problem(const FleetState& state, const std::string& machine,
                                     const MemberReport* report, bool is_confirmed) {
   if (!state.reports.contains(machine)) return fmt::format("machine {} is lost", machine);
@@ -22,27 +20,25 @@ std::string describe_member_problem(const FleetState& state, const std::string& 
 }
 
 // address_reason is empty if the shard has all of its external addresses.
-json make_shard_status(const FleetState& state, const std::string& name, const std::string& address_reason) {
+ShardStatus make_shard_status(const FleetState& state, const std::string& name,
+                              const std::string& address_reason) {
   if (!state.placement.shards.contains(name)) {
     return {
-        {"state", "unplaced"},
-        {"epoch", 0},
-        {"primary", ""},
-        {"members", json::array()},
-        {"reason", address_reason.empty() ? "waiting for free slots in 3 failure domains" : address_reason}};
+        .state = "unplaced",
+        .reason = address_reason.empty() ? "waiting for free slots in 3 failure domains" : address_reason};
   }
   const ShardPlacement& placement = state.placement.shards.at(name);
   const ShardHealth health = get_shard_health(state, name);
-  json members = json::array();
+  std::vector<PlacedMemberStatus> members;
   std::vector<std::string> problems;
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
     const MemberPlacement& member = placement.members[index];
     const MemberReport* report = health.reports[index];
-    members.push_back({{"id", member.id},
-                       {"machine", member.machine},
-                       {"slot", member.slot},
-                       {"role", report ? report->role : "unknown"},
-                       {"is_caught_up", health.is_caught_up[index]}});
+    members.push_back({.id = member.id,
+                       .machine = member.machine,
+                       .slot = member.slot,
+                       .role = report ? report->role : "unknown",
+                       .is_caught_up = health.is_caught_up[index]});
     problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index]));
   }
   if (health.primary) problems.push_back(health.reports[*health.primary]->reason);
@@ -54,13 +50,13 @@ json make_shard_status(const FleetState& state, const std::string& name, const s
     problems.push_back("switching over to " + placement.members[placement.switchover_target].machine);
   }
   std::erase(problems, "");
-  return {{"state", !health.is_serving      ? "not_serving"
-                    : health.is_protected() ? "protected"
-                                            : "degraded"},
-          {"epoch", health.epoch},
-          {"primary", health.primary ? placement.members[*health.primary].machine : ""},
-          {"members", members},
-          {"reason", fmt::format("{}", fmt::join(problems, "; "))}};
+  return {.state = !health.is_serving      ? "not_serving"
+                   : health.is_protected() ? "protected"
+                                           : "degraded",
+          .epoch = health.epoch,
+          .primary = health.primary ? placement.members[*health.primary].machine : "",
+          .members = std::move(members),
+          .reason = fmt::format("{}", fmt::join(problems, "; "))};
 }
 
 std::string get_machine_state(const FleetState& state, const std::string& name, std::size_t member_count) {
@@ -72,33 +68,27 @@ std::string get_machine_state(const FleetState& state, const std::string& name, 
 
 }  // namespace
 
-json make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller) {
-  json shards = json::object();
+FleetStatus make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller) {
+  FleetStatus result{.name = fleet.local.name, .controller = controller, .is_protected = true};
   std::map<std::string, std::size_t> member_counts;
   std::map<std::string, std::size_t> primary_counts;
   std::map<std::string, std::string> address_reasons = explain_missing_addresses(fleet, state);
-  bool is_protected = true;
   for (const auto& [name, shard] : fleet.shards) {
-    json& status = shards[name] = make_shard_status(state, name, address_reasons[name]);
-    status["vlan"] = shard.vlan;
-    for (const json& member : status["members"]) ++member_counts[member["machine"]];
-    ++primary_counts[status["primary"]];
-    is_protected = is_protected && status["state"] == "protected";
+    ShardStatus& status = result.shards[name] = make_shard_status(state, name, address_reasons[name]);
+    status.vlan = shard.vlan;
+    for (const PlacedMemberStatus& member : status.members) ++member_counts[member.machine];
+    ++primary_counts[status.primary];
+    result.is_protected &= status.state == "protected";
   }
-  json machines = json::object();
   for (const auto& [name, machine] : fleet.machines) {
-    machines[name] = {{"state", get_machine_state(state, name, member_counts[name])},
-                      {"host", machine.host},
-                      {"failure_domain", machine.failure_domain},
-                      {"slot_count", machine.slot_count},
-                      {"member_count", member_counts[name]},
-                      {"primary_count", primary_counts[name]}};
+    result.machines[name] = {.state = get_machine_state(state, name, member_counts[name]),
+                             .host = machine.host,
+                             .failure_domain = machine.failure_domain,
+                             .slot_count = machine.slot_count,
+                             .member_count = member_counts[name],
+                             .primary_count = primary_counts[name]};
   }
-  return {{"name", fleet.local.name},
-          {"controller", controller},
-          {"is_protected", is_protected},
-          {"machines", machines},
-          {"shards", shards}};
+  return result;
 }
 
 }  // namespace ftnat::fleet

@@ -350,9 +350,9 @@ TEST(FleetHealth, FollowsThePrimaryWhenItIsNotProtected) {
   ASSERT_EQ(primary.role, "primary");
   primary.is_protected = false;
   primary.reason = "part of the audit trail is not yet copied to a second node";
-  const nlohmann::json status = make_fleet_status(model.fleet, model.state, "")["shards"]["s0"];
-  EXPECT_EQ(status["state"], "degraded");
-  EXPECT_EQ(status["reason"], primary.reason);
+  const ShardStatus status = make_fleet_status(model.fleet, model.state, "").shards.at("s0");
+  EXPECT_EQ(status.state, "degraded");
+  EXPECT_EQ(status.reason, primary.reason);
   // That member may have the only copy.
   model.state.drains["m0000"] = Drain::kSafe;
   EXPECT_EQ(plan_placement(model.fleet, model.state, model.timers), model.state.placement);
