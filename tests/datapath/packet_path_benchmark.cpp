@@ -7,6 +7,7 @@
 #include "nat/policy/policy_change.h"
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
+#include "recovery/row_loader.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat::datapath {
@@ -100,7 +101,7 @@ Header build_header(const packet::FlowKey& key, std::uint8_t tcp_flags) {
                         .source = {key.local_address, key.local_port},
                         .destination = {key.remote_address, key.remote_port},
                         .tcp_flags = tcp_flags,
-                        .acknowledgment = 1001};
+                        .acknowledgment = tcp_flags == packet::kTcpSyn ? 0U : 1001U};
   if (key.side == Side::kOutside) std::swap(spec.source, spec.destination);
   Header header{};
   std::ranges::copy(test::build_frame(spec), header.begin());
@@ -217,6 +218,20 @@ void dispatch_record(benchmark::State& benchmark_state) {
   benchmark_state.counters["disk_bytes"] = disk_bytes / record_count;
 }
 BENCHMARK(dispatch_record)->Iterations(1)->Unit(benchmark::kMillisecond);
+
+// A restart, on one thread.
+void load_record(benchmark::State& benchmark_state) {
+  const Fixture& fixture = get_fixture();
+  nat::NatState state(fixture.state.layout, 1);
+  prefault_state(state, fixture.state.get_policy());
+  recovery::LogApplier applier(state, recovery::load_row_record);
+  const auto batches = fixture.get_batches(0, fixture.last_opening_batch);
+  while (benchmark_state.KeepRunning()) {
+    if (!applier.apply_batches(batches)) benchmark_state.SkipWithError("a record was refused");
+  }
+  benchmark_state.SetItemsProcessed(applier.get_record_count());
+}
+BENCHMARK(load_record)->Iterations(1)->Unit(benchmark::kMillisecond);
 
 // Arguments: whether the port is congested, and the percentage of the packets that are of one flow. It
 // discards the log, so it runs last.

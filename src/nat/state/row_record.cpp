@@ -42,8 +42,8 @@ static_assert(kMaxRowRecordBytes ==
                   sizeof(ConnectionWords) + sizeof(SubscriberRow) - sizeof(SubscriberRow::sequence) +
                   sizeof(StoredReservations) + RowChanges::kMaxBlockCount * sizeof(StoredBlock));
 
-ConnectionWords get_words(const Connection& connection) {
-  return load_unaligned<ConnectionWords>(&get_object_bytes(connection)[kConnectionWordsOffset]);
+const std::uint8_t* locate_words(const Connection& connection) {
+  return &get_object_bytes(connection)[kConnectionWordsOffset];
 }
 
 ReservationRow remove_reserved_port(ReservationRow row, std::uint16_t port, std::uint32_t port_block_size) {
@@ -88,14 +88,19 @@ class PartWriter {
   void write_fields(Fields... fields) {
     (write_part(fields), ...);
   }
-  // Writes the elements that differ, and returns their mask.
-  template <class Value, std::size_t Count>
-  unsigned write_differences(const std::array<Value, Count>& old_values,
-                             const std::array<Value, Count>& values) {
+  // Writes the elements in which two Arrays differ, and returns their mask. It reads them in place.
+  template <class Array>
+  unsigned write_differences(const void* old_array, const void* array) {
+    using Value = typename Array::value_type;
     unsigned mask = 0;
 #pragma GCC unroll 8
-    for (std::size_t index = 0; index < Count; ++index)
-      mask |= unsigned{write_part(values[index], values[index] != old_values[index])} << index;
+    for (std::size_t index = 0; index < std::tuple_size_v<Array>; ++index) {
+      const auto load_element = [index](const void* data) {
+        return load_unaligned<Value>(static_cast<const std::uint8_t*>(data) + index * sizeof(Value));
+      };
+      mask |= unsigned{write_part(load_element(array), load_element(array) != load_element(old_array))}
+              << index;
+    }
     return mask;
   }
   [[nodiscard]] const std::uint8_t* get_end() const { return output_; }
@@ -141,13 +146,15 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
                         connection.flags, connection.local_ports[0],
                         connection.local_ports[1]);  // A StoredKey.
     writer.write_part(external.address, is_insertion | (key_side == Side::kOutside));
-    connection_word_mask = writer.write_differences(get_words(changes.old_connection), get_words(connection));
+    connection_word_mask = writer.write_differences<ConnectionWords>(locate_words(changes.old_connection),
+                                                                     locate_words(connection));
   }
   const SubscriberRow& subscriber = changes.subscriber;
-  const bool has_paired_address = writer.write_part(
-      subscriber.paired_address, subscriber.paired_address != changes.old_subscriber.paired_address);
-  const unsigned rate_arrival_mask =
-      writer.write_differences(changes.old_subscriber.rate_arrivals_us, subscriber.rate_arrivals_us);
+  const SubscriberRow& old_subscriber = changes.old_subscriber;
+  const bool has_paired_address = subscriber.paired_address != old_subscriber.paired_address;
+  if (has_paired_address) writer.write_part(subscriber.paired_address);
+  const unsigned rate_arrival_mask = writer.write_differences<decltype(subscriber.rate_arrivals_us)>(
+      &old_subscriber.rate_arrivals_us, &subscriber.rate_arrivals_us);
   const bool takes_reserved_port =
       changes.changes_reservations && is_insertion &&
       has_same_stored_form(remove_reserved_port(changes.old_reservations, external.port, port_block_size),
@@ -214,7 +221,7 @@ bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) c
     connection = changes.old_connection = found.version.row;
     connection.flags = load_unaligned<StoredKey>(data_ + header.get_key_offset()).flags;
   }
-  ConnectionWords words = get_words(connection);
+  auto words = load_unaligned<ConnectionWords>(locate_words(connection));
   reader.read_differences(header.parts.connection_word_mask, words);
   std::memcpy(reinterpret_cast<std::uint8_t*>(&connection) + kConnectionWordsOffset, &words, sizeof words);
 
