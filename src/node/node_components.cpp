@@ -38,8 +38,8 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
                .rebuild_thread_count = environment.background_replay.thread_count,
                .get_required_batch = [this] { return disk_writer.get_required_batch(); },
                .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
-      host(config.replication, environment.clock, follower, workers, emit_controller, writer, port_controller,
-           fetcher, disk_writer.get_log(), environment.audit_sink) {}
+      host(config.replication, environment.clock, log, follower, workers, emit_controller, writer,
+           port_controller, fetcher, disk_writer.get_log(), environment.audit_sink) {}
 
 std::shared_ptr<nat::Policy> NodeComponents::commit_memory() {
   auto policy = nat::derive_policy(state, config.nat, environment.hash_key);

@@ -3,12 +3,20 @@
 #include "base/errors.h"
 
 namespace ftnat::replica {
+namespace {
 
-Host::Host(const config::ReplicationConfig& config, const Clock& clock, LogFollower& follower,
-           datapath::WorkerPool& workers, datapath::EmitController& emit_controller, LogWriter& writer,
-           attach::PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log,
-           const audit::AuditSink* audit_sink)
+MonotonicNs get_stall_timeout_ns(const config::ReplicationConfig& config) {
+  return MonotonicNs{config.worker_stall_timeout_ms} * 1'000'000;
+}
+
+}  // namespace
+
+Host::Host(const config::ReplicationConfig& config, const Clock& clock, const log::BatchLog& log,
+           LogFollower& follower, datapath::WorkerPool& workers, datapath::EmitController& emit_controller,
+           LogWriter& writer, attach::PortController& port, SnapshotFetcher& fetcher,
+           const DiskLogWriter& disk_log, const audit::AuditSink* audit_sink)
     : clock_(clock),
+      log_(log),
       follower_(follower),
       workers_(workers),
       emit_controller_(emit_controller),
@@ -17,14 +25,21 @@ Host::Host(const config::ReplicationConfig& config, const Clock& clock, LogFollo
       fetcher_(fetcher),
       disk_log_(disk_log),
       audit_sink_(audit_sink),
+      dispatch_lag_(get_stall_timeout_ns(config), get_stall_timeout_ns(config)),
       waits_for_disk_(config.wait_for_disk) {}
 
 void Host::maintain(MonotonicNs now_ns, Epoch adopted_epoch) {
-  is_healthy_ =
-      workers_.check_progress(now_ns) && port_.has_carrier() && !(waits_for_disk_ && disk_log_.is_paused());
+  is_healthy_ = check_dispatcher(now_ns) && workers_.check_progress(now_ns) && port_.has_carrier() &&
+                !(waits_for_disk_ && disk_log_.is_paused());
   report_synced_batch();
   port_.set_adopted_epoch(adopted_epoch);
   if (epoch_ == 0) buffer_.check_timeout(now_ns);
+}
+
+bool Host::check_dispatcher(MonotonicNs now_ns) {
+  const CommitDispatcher& dispatcher = follower_.dispatcher;
+  dispatch_lag_.update(dispatcher.get_delivered_batch(), dispatcher.get_committed_batch(), now_ns);
+  return !dispatch_lag_.is_lagging() || !(waits_for_disk_ || log_.is_full());
 }
 
 bool Host::fetch_state(NodeIndex primary, LogPosition position) {

@@ -5,6 +5,7 @@
 
 #include "audit/audit_sink.h"
 #include "datapath/emit_controller.h"
+#include "group/lag_detector.h"
 #include "replica/disk_log_writer.h"
 #include "replica/log_writer.h"
 #include "replica/snapshot_fetcher.h"
@@ -15,10 +16,10 @@ namespace ftnat::replica {
 class Host final : public group::StateHost {
  public:
   // audit_sink is null if it is disabled.
-  Host(const config::ReplicationConfig& config, const Clock& clock, LogFollower& follower,
-       datapath::WorkerPool& workers, datapath::EmitController& emit_controller, LogWriter& writer,
-       attach::PortController& port, SnapshotFetcher& fetcher, const DiskLogWriter& disk_log,
-       const audit::AuditSink* audit_sink);
+  Host(const config::ReplicationConfig& config, const Clock& clock, const log::BatchLog& log,
+       LogFollower& follower, datapath::WorkerPool& workers, datapath::EmitController& emit_controller,
+       LogWriter& writer, attach::PortController& port, SnapshotFetcher& fetcher,
+       const DiskLogWriter& disk_log, const audit::AuditSink* audit_sink);
 
   // The link task calls it between steps of the protocol.
   void maintain(MonotonicNs now_ns, Epoch adopted_epoch);
@@ -53,10 +54,14 @@ class Host final : public group::StateHost {
   [[nodiscard]] Epoch get_fence_epoch() const override { return port_.get_fence_epoch(); }
 
  private:
+  // Returns false if the CommitDispatcher is stalled and packets wait for it. It frees the log's space, and
+  // feeds the disk that wait_for_disk waits for.
+  bool check_dispatcher(MonotonicNs now_ns);
   // With wait_for_disk, tells the EmitController how much of the log is on a disk.
   void report_synced_batch();
 
   const Clock& clock_;
+  const log::BatchLog& log_;
   LogFollower& follower_;
   datapath::WorkerPool& workers_;
   datapath::EmitController& emit_controller_;
@@ -67,6 +72,7 @@ class Host final : public group::StateHost {
   const audit::AuditSink* audit_sink_;
   SwitchoverDrain drain_{clock_, workers_, writer_, port_};
   SwitchoverBuffer buffer_{workers_, port_};
+  group::LagDetector dispatch_lag_;
   bool waits_for_disk_;
   bool is_healthy_ = true;
   Epoch epoch_ = 0;                     // 0 unless this node is the primary.
