@@ -68,13 +68,14 @@ void LogApplier::compile_staged_rules() {
   if (!rules.buffer || rules.size_bytes < rules.buffer->size() || rules.buffer == compiled_rules_.buffer)
     return;
   compiled_rules_ = rules;
-  staged_policy_ =
-      std::async(std::launch::async, [rules, layout = state_.layout]() -> std::unique_ptr<nat::Policy> {
-        auto decoded = nat::decode_rules(rules.get_bytes());
-        if (!decoded) return nullptr;
-        return std::make_unique<nat::Policy>(
-            layout, nat::PolicyData{.settings = {.firewall_rules = std::move(*decoded)}});
-      });
+  // A few rules compile in less time than a thread takes to start.
+  const auto launch = rules.size_bytes > log::kMaxRecordBytes ? std::launch::async : std::launch::deferred;
+  staged_policy_ = std::async(launch, [rules, layout = state_.layout]() -> std::unique_ptr<nat::Policy> {
+    auto decoded = nat::decode_rules(rules.get_bytes());
+    if (!decoded) return nullptr;
+    return std::make_unique<nat::Policy>(
+        layout, nat::PolicyData{.settings = {.firewall_rules = std::move(*decoded)}});
+  });
 }
 
 bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,

@@ -23,7 +23,8 @@ constexpr std::uint32_t kNoSlot = 0;  // Slot 0 is never used.
 class FlowIndex {
  public:
   // Sized for a load of 55% at key_count. The caller never fills it.
-  explicit FlowIndex(std::size_t key_count) : buckets_(key_count * 100 / (55 * kBucketSize) + 1) {}
+  explicit FlowIndex(std::size_t key_count, const RandomSource& random = generate_random_word)
+      : hash_(random), buckets_(key_count * 100 / (55 * kBucketSize) + 1) {}
 
   [[nodiscard]] std::uint64_t compute_hash(const packet::FlowKey& key) const {
     const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(key);

@@ -50,7 +50,8 @@ class MappingKey {
 class MappingTable {
  public:
   // Sized for a load of two thirds at key_count. The caller never fills it.
-  explicit MappingTable(std::size_t key_count) : buckets_(key_count * 3 / (2 * kBucketSize) + 1) {}
+  explicit MappingTable(std::size_t key_count, const RandomSource& random = generate_random_word)
+      : hash_(random), buckets_(key_count * 3 / (2 * kBucketSize) + 1) {}
 
   [[nodiscard]] std::optional<Endpoint> find(const MappingKey& key) const;
   [[nodiscard]] std::uint32_t count_references(const MappingKey& key) const;

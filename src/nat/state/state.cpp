@@ -28,7 +28,7 @@ std::uint64_t hash_values(const Values&... values) {
 
 }  // namespace
 
-NatState::NatState(NatLayout nat_layout, std::size_t writer_count)
+NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomSource& random)
     : layout(std::move(nat_layout)),
       numbering(layout.inside_prefixes),
       captures{create_capture(layout, writer_count), create_capture(layout, writer_count),
@@ -38,8 +38,9 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count)
       reservations(kReservationTable, numbering.get_count(), captures),
       connections(kConnectionTable, get_slot_count(layout), captures),
       pool(layout, captures),
-      flow_index(2 * get_nominal_size(layout)),
-      mappings((layout.filtering == Filtering::kAddressAndPortDependent ? 1 : 2) * get_nominal_size(layout)),
+      flow_index(2 * get_nominal_size(layout), random),
+      mappings((layout.filtering == Filtering::kAddressAndPortDependent ? 1 : 2) * get_nominal_size(layout),
+               random),
       slots(get_slot_count(layout), writer_count),
       expiries(get_slot_count(layout)),
       writer_count_(writer_count) {}

@@ -23,7 +23,8 @@ struct FoundConnection {
 class NatState {
  public:
   // Each thread that changes the state has its own writer index below writer_count. Touches no memory.
-  NatState(NatLayout nat_layout, std::size_t writer_count);
+  // `random` keys the hashes of the indexes.
+  NatState(NatLayout nat_layout, std::size_t writer_count, const RandomSource& random = generate_random_word);
   void prefault() const;
   [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
   [[nodiscard]] std::size_t get_writer_count() const { return writer_count_; }
