@@ -8,8 +8,8 @@ using testing::HasSubstr;
 
 class DurabilityTest : public MemberTest {
  protected:
-  SimulatedHost& get_host(NodeIndex node) { return get_process(node).get_host(); }
-  void run_ms(MonotonicNs duration_ms) { world_.scheduler.run_for(duration_ms * group::kMillisecondNs); }
+  ObservedHost& get_host(NodeIndex node) { return get_process(node).get_host(); }
+  void run_ms(MonotonicNs duration_ms) { world_.scheduler.run_for(duration_ms * kMillisecondNs); }
   [[nodiscard]] std::size_t count_disks_with(BatchIndex batch) const {
     return std::ranges::count_if(world_.machines, [&](const Machine& machine) {
       return machine.process && machine.process->get_host().get_synced_batch() >= batch;
@@ -28,14 +28,14 @@ class DurabilityTest : public MemberTest {
 
 TEST_F(DurabilityTest, OneStalledDiskChangesNothing) {
   start_group();
-  get_host(0).stall_disk(2000 * group::kMillisecondNs);
+  get_process(0).stall_disk(2000 * kMillisecondNs);
   for (NodeIndex node = 0; node < kGroupSize; ++node) expect_progress(node, 400, 2);
   EXPECT_TRUE(world_.is_protected());
 }
 
 TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
   start_group();
-  for (const NodeIndex node : {0, 2}) get_host(node).stall_disk(2000 * group::kMillisecondNs);
+  for (const NodeIndex node : {0, 2}) get_process(node).stall_disk(2000 * kMillisecondNs);
   const BatchIndex durable_batch = std::max(get_host(0).get_synced_batch(), get_host(2).get_synced_batch());
   run_ms(360);
   EXPECT_EQ(get_host(0).get_durable_batch(), durable_batch);
@@ -43,7 +43,7 @@ TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
   EXPECT_THAT(get_status(0).reason, HasSubstr("disks: those of node 0 and node 2 are behind"));
   expect_progress(0, 300, 1);
 
-  get_host(1).stall_disk(1200 * group::kMillisecondNs);
+  get_process(1).stall_disk(1200 * kMillisecondNs);
   run_ms(510);
   EXPECT_THAT(get_status(0).reason, HasSubstr("node 0 and node 1 and node 2"));
   expect_progress(0, 20, 0);
@@ -55,7 +55,7 @@ TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
 
 TEST_F(DurabilityTest, APauseOfAllNodesIsNotADiskFailure) {
   start_group();
-  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).pause(800 * group::kMillisecondNs);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).pause(800 * kMillisecondNs);
   expect_progress(0, 1200, 2);
 }
 
@@ -74,7 +74,7 @@ TEST_F(DurabilityTest, SurvivesATakeover) {
 // The recovered log is shorter than that of node 0, whose reports must not count.
 TEST_F(DurabilityTest, IgnoresTheDiskOfAnAbandonedLog) {
   start_group();
-  for (const NodeIndex node : {1, 2}) get_host(node).stall_disk(400 * group::kMillisecondNs);
+  for (const NodeIndex node : {1, 2}) get_process(node).stall_disk(400 * kMillisecondNs);
   run_ms(390);
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
   for (const NodeIndex node : {1, 2}) restart_node(node);
@@ -84,8 +84,8 @@ TEST_F(DurabilityTest, IgnoresTheDiskOfAnAbandonedLog) {
   ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kLeaseNs));
   const NodeIndex primary = world_.find_primary()->get_node();
   const NodeIndex replica = kGroupSize - primary;
-  get_host(replica).stall_disk(400 * group::kMillisecondNs);
-  get_host(0).stall_disk(400 * group::kMillisecondNs);
+  get_process(replica).stall_disk(400 * kMillisecondNs);
+  get_process(0).stall_disk(400 * kMillisecondNs);
   ASSERT_GT(get_host(0).get_synced_batch(), get_status(primary).committed_batch);
   world_.links = {};
   run_ms(300);

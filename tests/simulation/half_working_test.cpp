@@ -5,8 +5,6 @@
 namespace ftnat::simulation {
 namespace {
 
-constexpr MonotonicNs kSecondNs = 1000 * group::kMillisecondNs;
-
 // The fault, and whether it is on the links from the node and on those to it.
 using Impairment = std::tuple<LinkFault, std::pair<bool, bool>>;
 
@@ -22,8 +20,8 @@ class HalfWorkingLinkTest : public MemberTest, public testing::WithParamInterfac
 TEST_P(HalfWorkingLinkTest, OnThePrimaryCostsOneTakeoverAtMost) {
   start_group();
   impair_links(0);
-  EXPECT_LT(measure_commit_delay(world_, 5 * kSecondNs), 250 * group::kMillisecondNs);
-  EXPECT_LE(world_.checker.get_epoch_count(), 2);
+  EXPECT_LT(measure_commit_delay(world_, 5 * kSecondNs), 250 * kMillisecondNs);
+  EXPECT_LE(world_.log_checker.get_epoch_count(), 2);
   world_.links = {};
   wait_for_protection(world_);
 }
@@ -31,16 +29,16 @@ TEST_P(HalfWorkingLinkTest, OnThePrimaryCostsOneTakeoverAtMost) {
 TEST_P(HalfWorkingLinkTest, OnAReplicaCostsNothingAndIsReported) {
   start_group();
   impair_links(1);
-  EXPECT_LE(measure_commit_delay(world_, kSecondNs), group::kMillisecondNs);
+  EXPECT_LE(measure_commit_delay(world_, kSecondNs), kMillisecondNs);
   // An Ack is shorter than the MTU.
   const bool is_log_affected =
       std::get<0>(GetParam()) != LinkFault::kSmallMtu || std::get<1>(GetParam()).second;
   for (int sample = 0; sample < 100; ++sample) {
-    ASSERT_LE(measure_commit_delay(world_, 20 * group::kMillisecondNs), group::kMillisecondNs);
+    ASSERT_LE(measure_commit_delay(world_, 20 * kMillisecondNs), kMillisecondNs);
     ASSERT_EQ(get_status(0).is_protected, !is_log_affected) << sample;
     ASSERT_EQ(get_status(1).is_protected, !is_log_affected) << sample;
   }
-  EXPECT_EQ(world_.checker.get_epoch_count(), 1);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
   world_.links = {};
   wait_for_protection(world_);
 }
@@ -60,23 +58,23 @@ class CommitWatchdogTest : public MemberTest {
 TEST_F(CommitWatchdogTest, SwitchoverToANodeThatCannotSendItsLogIsUndone) {
   start_group();
   set_outgoing_links(1, {.max_message_bytes = sizeof(group::Ack)});
-  ASSERT_EQ(get_member(0).request_switchover(1), std::nullopt);
-  EXPECT_LT(measure_commit_delay(world_, 3 * kSecondNs), 250 * group::kMillisecondNs);
-  EXPECT_EQ(world_.checker.get_epoch_count(), 3);
+  ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
+  EXPECT_LT(measure_commit_delay(world_, 3 * kSecondNs), 250 * kMillisecondNs);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 3);
 }
 
 TEST_F(CommitWatchdogTest, SmallMtuIsFoundBeforeABatchExceedsIt) {
   start_group();
   set_outgoing_links(0, {.max_message_bytes = 1400});
   EXPECT_TRUE(world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; },
-                               250 * group::kMillisecondNs));
+                               250 * kMillisecondNs));
 }
 
 TEST_F(CommitWatchdogTest, EachNewFaultIsHandled) {
   start_group();
   for (int count = 0; count < 5; ++count) {
     set_outgoing_links(world_.find_primary()->get_node(), {.is_stream_stalled = true});
-    EXPECT_LT(measure_commit_delay(world_, 300 * group::kMillisecondNs), 150 * group::kMillisecondNs);
+    EXPECT_LT(measure_commit_delay(world_, 300 * kMillisecondNs), 150 * kMillisecondNs);
     world_.links = {};
     wait_for_protection(world_);
   }
@@ -85,9 +83,9 @@ TEST_F(CommitWatchdogTest, EachNewFaultIsHandled) {
 TEST_F(CommitWatchdogTest, NetworkThatIsTooSlowEverywhereCausesOneTakeover) {
   start_group({.log_bytes = 4 << 20});
   for (NodeIndex node = 0; node < kGroupSize; ++node)
-    set_outgoing_links(node, {.byte_ns = 50 * group::kMicrosecondNs});
+    set_outgoing_links(node, {.byte_ns = 50 * kMicrosecondNs});
   world_.scheduler.run_for(5 * kSecondNs);
-  EXPECT_EQ(world_.checker.get_epoch_count(), 2);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 2);
   EXPECT_NE(world_.find_primary(), nullptr);
 }
 
@@ -95,8 +93,7 @@ TEST_F(CommitWatchdogTest, PrimaryKeepsItsLeaseIfTheReplicasCannotFormAGroup) {
   start_group({.log_bytes = 4 << 20});
   get_process(2).crash();
   set_outgoing_links(0, {.is_stream_stalled = true});
-  EXPECT_FALSE(
-      world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * group::kMillisecondNs));
+  EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
 }
 
 TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
@@ -105,30 +102,33 @@ TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
   run_leases(1);
   EXPECT_THAT(get_status(0).reason, testing::HasSubstr("do not reach each other"));
   set_outgoing_links(0, {.is_stream_stalled = true});
-  EXPECT_FALSE(
-      world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * group::kMillisecondNs));
+  EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
 }
 
 // The links carry the load, but the backlog takes longer than the timeout to pass them.
 TEST_F(CommitWatchdogTest, ReplicasWhoseLogsAreFullCauseNoTakeover) {
-  start_group({.packet_interval_ns = 500 * group::kMicrosecondNs, .log_bytes = 256 << 10});
-  set_outgoing_links(0, {.byte_ns = 2 * group::kMicrosecondNs});
-  for (const NodeIndex node : {1, 2}) get_process(node).get_host().stall_replay(2 * kSecondNs);
-  EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * group::kMillisecondNs);
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 256 << 10});
+  set_outgoing_links(0, {.byte_ns = 2 * kMicrosecondNs});
+  for (const NodeIndex node : {1, 2}) get_process(node).stall_tasks("follower", 2 * kSecondNs);
+  EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * kMillisecondNs);
   wait_for_protection(world_);
-  EXPECT_EQ(world_.checker.get_epoch_count(), 1);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
 }
 
 TEST_F(CommitWatchdogTest, LargeBarrierGetsTheTimeThatItNeeds) {
-  start_group({.log_bytes = 128 << 20});
+  start_group({.log_bytes = 128 << 20, .compares_digests = false});
   set_outgoing_links(0, {.byte_ns = 30});
   for (NodeIndex node = 0; node < kGroupSize; ++node)
-    get_process(node).get_host().stall_replay(9 * kSecondNs);
-  get_process(0).get_host().request_reload(30 << 20);
+    get_process(node).stall_tasks("follower", 9 * kSecondNs);
+  constexpr std::size_t kEncodedPrefixBytes = 5;
+  nat::NatSettings settings = create_nat_settings(0);
+  settings.exempt_destinations.assign((30 << 20) / kEncodedPrefixBytes, {Ipv4Address{0xC0000200}, 24});
+  get_process(0).change_settings(std::move(settings),
+                                 [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
   EXPECT_THAT(measure_commit_delay(world_, 2 * kSecondNs),
-              testing::AllOf(testing::Gt(900 * group::kMillisecondNs), testing::Lt(kSecondNs)));
+              testing::AllOf(testing::Gt(900 * kMillisecondNs), testing::Lt(kSecondNs)));
   EXPECT_EQ(get_status(0).role, group::Role::kPrimary);
-  EXPECT_EQ(world_.checker.get_epoch_count(), 1);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
 }
 
 TEST_F(CommitWatchdogTest, LongPromotionIsNotInterrupted) {

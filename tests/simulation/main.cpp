@@ -8,29 +8,35 @@ int main(int argc, char** argv) {
   CLI::App app("Runs the seeded simulation of a group");
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
+  std::uint64_t seed_step = 1;
   std::string mutation;
   bool is_traced = false;
   app.add_option("--seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of seeds");
+  app.add_option("--step", seed_step, "The distance between seeds; 5 keeps to one schedule");
   app.add_option("--mutation", mutation, "A safety rule to switch off");
   app.add_flag("--trace", is_traced, "Print each fault and each change of status");
   CLI11_PARSE(app, argc, argv);
 
   RunResult total;
   std::uint64_t failure_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (std::uint64_t index = 0; index < seed_count; ++index) {
+    const std::uint64_t seed = first_seed + index * seed_step;
     const RunResult result = ftnat::simulation::run_seed(seed, mutation, is_traced);
     total.emitted_count += result.emitted_count;
     total.epoch_count += result.epoch_count;
     total.fault_count += result.fault_count;
     total.recovery_count += result.recovery_count;
+    total.reload_count += result.reload_count;
     total.simulated_ns += result.simulated_ns;
     if (result.violation.empty()) continue;
     ++failure_count;
     fmt::print("seed {}: {}\n", seed, result.violation);
   }
-  fmt::print("{} seeds, {} failed, {} faults, {} epochs, {} recoveries, {} packets, {} simulated seconds\n",
-             seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count,
-             total.emitted_count, total.simulated_ns / 1'000'000'000);
+  fmt::print(
+      "{} seeds, {} failed, {} faults, {} epochs, {} recoveries, {} reloads, {} packets, {} simulated "
+      "seconds\n",
+      seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count,
+      total.reload_count, total.emitted_count, total.simulated_ns / 1'000'000'000);
   return failure_count == 0 ? 0 : 1;
 }

@@ -12,8 +12,7 @@ namespace ftnat::simulation {
 class MemberTest : public testing::Test {
  protected:
   Process& get_process(NodeIndex node) { return *world_.machines[node].process; }
-  group::Member& get_member(NodeIndex node) { return get_process(node).get_member(); }
-  group::MemberStatus get_status(NodeIndex node) { return get_member(node).get_status(); }
+  group::MemberStatus get_status(NodeIndex node) { return get_process(node).get_status(); }
   void run_leases(MonotonicNs count) { world_.scheduler.run_for(count * kLeaseNs); }
 
   // Node 0 is then the primary, since it wins ties.

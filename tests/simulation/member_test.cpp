@@ -13,16 +13,16 @@ TEST_F(MemberTest, EmptyNodesWaitForABootstrap) {
   world_.start_process(1, true);
   run_leases(20);
   EXPECT_EQ(get_status(0).role, group::Role::kWaiting);
-  EXPECT_THAT(get_member(0).request_recover(), Optional(HasSubstr("all three nodes")));
+  EXPECT_THAT(get_process(0).request_recover(), Optional(HasSubstr("all three nodes")));
 
   restart_node(0);
   restart_node(1);
   world_.start_process(2);
   run_leases(20);
   EXPECT_THAT(get_status(1).reason, HasSubstr("--bootstrap"));
-  EXPECT_EQ(world_.checker.get_epoch_count(), 0);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 0);
 
-  EXPECT_EQ(get_member(1).request_recover(), std::nullopt);
+  EXPECT_EQ(get_process(1).request_recover(), std::nullopt);
   wait_for_protection(world_);
   EXPECT_EQ(get_status(1).operation.state, group::OperationStatus::State::kSucceeded);
 }
@@ -33,36 +33,37 @@ TEST_F(MemberTest, BootstrappingNodesDoNotAskForABootstrap) {
   while (world_.find_primary() == nullptr) {
     ASSERT_THAT(world_.describe_nodes(), testing::Not(HasSubstr("--bootstrap")));
     ASSERT_LT(world_.scheduler.get_time_ns(), 100 * kLeaseNs);
-    world_.scheduler.run_for(group::kMillisecondNs);
+    world_.scheduler.run_for(kMillisecondNs);
   }
 }
 
 TEST_F(MemberTest, ReplicaThatCannotTakeOverInTimeIsNoProtection) {
   start_group();
-  SimulatedHost& host = get_process(1).get_host();
-  host.stall_worker(2 * kLeaseNs);
+  ObservedHost& host = get_process(1).get_host();
+  get_process(1).stall_tasks("worker-0", kWorkerStallTimeoutNs + 2 * kLeaseNs);
+  world_.scheduler.run_for(kWorkerStallTimeoutNs);
   run_leases(1);
   for (const NodeIndex node : {0, 1}) EXPECT_THAT(get_status(node).reason, HasSubstr("has a stalled worker"));
-  host.set_backlog({.has_replay_lag = true});
+  host.set_replay_lag(true);
   run_leases(2);
   EXPECT_EQ(get_status(0).reason, "node 1 has too much log to replay at a takeover");
   EXPECT_FALSE(get_status(1).is_protected);
   EXPECT_TRUE(get_status(2).is_protected);
-  host.set_backlog({});
+  host.set_replay_lag(false);
   run_leases(1);
   EXPECT_TRUE(world_.is_protected());
 }
 
 TEST_F(MemberTest, AuditRecordsOnOneNodeAloneAreNotProtected) {
   start_group();
-  get_process(1).get_host().set_backlog({.lacks_audit_records = true});
+  get_process(1).get_audit().set_lacks_records(true);
   run_leases(1);
   EXPECT_TRUE(world_.is_protected());
   for (const NodeIndex node : {0, 2}) {
-    get_process(node).get_host().set_backlog({.lacks_audit_records = true});
+    get_process(node).get_audit().set_lacks_records(true);
     run_leases(1);
     EXPECT_THAT(get_status(0).reason, HasSubstr("audit trail"));
-    get_process(node).get_host().set_backlog({});
+    get_process(node).get_audit().set_lacks_records(false);
   }
 }
 
@@ -74,20 +75,20 @@ TEST_F(MemberTest, BootstrapFlagDoesNotReplaceAGroupThatHasState) {
     world_.start_process(node, true);
   }
   run_leases(20);
-  EXPECT_EQ(world_.checker.get_epoch_count(), 1);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
   EXPECT_FALSE(get_status(0).is_serving);
 }
 
 // The checker is not told of the recovery, so it would report any lost record.
 TEST_F(MemberTest, RecoveryFromTheSurvivingPrimaryLosesNothing) {
   start_group();
-  EXPECT_THAT(get_member(1).request_recover(), Optional(HasSubstr("nothing to recover")));
+  EXPECT_THAT(get_process(1).request_recover(), Optional(HasSubstr("nothing to recover")));
   restart_node(1);
   restart_node(2);
   run_leases(4);
   for (NodeIndex node = 0; node < kGroupSize; ++node)
     EXPECT_THAT(get_status(node).reason, HasSubstr("ftnat recover"));
-  EXPECT_EQ(get_member(2).request_recover(), std::nullopt);
+  EXPECT_EQ(get_process(2).request_recover(), std::nullopt);
   wait_for_protection(world_);
   EXPECT_TRUE(get_status(0).is_serving);
 }
@@ -98,7 +99,7 @@ TEST_F(MemberTest, RecoveryAfterAPowerLossResumesFromDiskAboveTheFence) {
   world_.fence_epoch = 5000;
   world_.start_process(1);
   run_leases(4);
-  EXPECT_THAT(get_member(1).request_recover(), Optional(HasSubstr("two running nodes")));
+  EXPECT_THAT(get_process(1).request_recover(), Optional(HasSubstr("two running nodes")));
 
   world_.start_process(2);
   run_leases(4);
@@ -107,7 +108,7 @@ TEST_F(MemberTest, RecoveryAfterAPowerLossResumesFromDiskAboveTheFence) {
   RunResult result;
   request_recovery(world_, get_process(1), result);
   ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kLeaseNs));
-  const group::MemberStatus status = world_.find_primary()->get_member().get_status();
+  const group::MemberStatus status = world_.find_primary()->get_status();
   EXPECT_GT(status.epoch, 5000);
   EXPECT_GT(status.position.batch, newest.batch);
   world_.start_process(0);
@@ -177,13 +178,12 @@ TEST_F(MemberTest, NodeThatMissedARecoveryRejoinsAsAReplica) {
 
 TEST_F(MemberTest, SwitchoverReachesItsTargetAndTheOldPrimaryKeepsItsState) {
   start_group();
-  EXPECT_THAT(get_member(1).request_switchover(2), Optional(HasSubstr("not the primary")));
-  EXPECT_THAT(get_member(0).request_switchover(0), Optional(HasSubstr("primary already")));
+  EXPECT_THAT(get_process(1).request_switchover(2), Optional(HasSubstr("not the primary")));
+  EXPECT_THAT(get_process(0).request_switchover(0), Optional(HasSubstr("primary already")));
   std::vector<NodeIndex> transitions;  // Elections and fetches.
   world_.handle_transition = [&](NodeIndex node) { transitions.push_back(node); };
-  ASSERT_EQ(get_member(0).request_switchover(2), std::nullopt);
-  get_process(0).wake();
-  world_.scheduler.run_for(2 * group::kMillisecondNs);
+  ASSERT_EQ(get_process(0).request_switchover(2), std::nullopt);
+  world_.scheduler.run_for(kDrainNs + 2 * kMillisecondNs);
   EXPECT_TRUE(get_status(2).is_serving);
   run_leases(4);
   EXPECT_EQ(get_status(0).operation.state, group::OperationStatus::State::kSucceeded);
@@ -193,20 +193,20 @@ TEST_F(MemberTest, SwitchoverReachesItsTargetAndTheOldPrimaryKeepsItsState) {
 
 TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {
   start_group();
-  ASSERT_EQ(get_member(0).request_switchover(1), std::nullopt);
+  ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
   get_process(1).crash();
   run_leases(2);
   EXPECT_EQ(get_status(0).operation.state, group::OperationStatus::State::kFailed);
   EXPECT_TRUE(get_status(0).is_serving);
   EXPECT_EQ(get_status(0).takeover_count, 1);
   EXPECT_THAT(get_status(0).reason, HasSubstr("node 1 does not answer"));
-  EXPECT_THAT(get_member(0).request_switchover(1), Optional(HasSubstr("not a caught-up replica")));
+  EXPECT_THAT(get_process(0).request_switchover(1), Optional(HasSubstr("not a caught-up replica")));
 }
 
 TEST_F(MemberTest, TakeoverFollowsTheLeaseWithinOneMillisecond) {
   start_group();
   get_process(0).crash();
-  world_.scheduler.run_for(kLeaseNs + group::kMillisecondNs);
+  world_.scheduler.run_for(kLeaseNs + kMillisecondNs);
   EXPECT_NE(world_.find_primary(), nullptr);
 }
 
@@ -215,9 +215,9 @@ TEST_F(MemberTest, PrimaryOnALinkThatBarelyCarriesTheLeaseHandsOver) {
   world_.change_links(0, true, true, [](Link& link) { link.loss_percent = 65; });
   EXPECT_TRUE(
       world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; }, 200 * kLeaseNs));
-  const std::size_t epoch_count = world_.checker.get_epoch_count();
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
   run_leases(40);
-  EXPECT_EQ(world_.checker.get_epoch_count(), epoch_count);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count);
 }
 
 // A snapshot and a new epoch each need one more batch, and only a commit frees space in the log.

@@ -7,8 +7,8 @@
 namespace ftnat::simulation {
 namespace {
 
-constexpr MonotonicNs kFaultPeriodNs = 1200 * group::kMillisecondNs;
-constexpr MonotonicNs kMaxFaultNs = 300 * group::kMillisecondNs;
+constexpr MonotonicNs kFaultPeriodNs = 1200 * kMillisecondNs;
+constexpr MonotonicNs kMaxFaultNs = 300 * kMillisecondNs;
 
 class OverlappingFaults {
  public:
@@ -17,9 +17,10 @@ class OverlappingFaults {
     // Each run uses a random subset of the faults, which reaches deeper states than using all at once.
     for (const Fault fault :
          {&OverlappingFaults::cut_node, &OverlappingFaults::cut_link, &OverlappingFaults::degrade_link,
-          &OverlappingFaults::stall_stream, &OverlappingFaults::pause_node, &OverlappingFaults::stall_host,
-          &OverlappingFaults::reset_connection, &OverlappingFaults::switch_over,
-          &OverlappingFaults::crash_node, &OverlappingFaults::restart_node,
+          &OverlappingFaults::stall_stream, &OverlappingFaults::pause_node, &OverlappingFaults::stall_task,
+          &OverlappingFaults::drop_carrier, &OverlappingFaults::impair_disk,
+          &OverlappingFaults::reload_settings, &OverlappingFaults::reset_connection,
+          &OverlappingFaults::switch_over, &OverlappingFaults::crash_node, &OverlappingFaults::restart_node,
           &OverlappingFaults::replace_machine, &OverlappingFaults::impair_links}) {
       if (scheduler_.draw_percent(55)) faults_.push_back(fault);
     }
@@ -27,16 +28,19 @@ class OverlappingFaults {
     if (scheduler_.draw_percent(15)) faults_.push_back(&OverlappingFaults::recover_group);
   }
 
+  ~OverlappingFaults() {
+    world_.handle_transition = [](NodeIndex) {};
+  }
+
   void run() {
     if (scheduler_.draw_percent(90)) bootstrap_group(world_);
     world_.handle_transition = [this](NodeIndex node) {
       if (!scheduler_.draw_percent(30)) return;
-      scheduler_.schedule(scheduler_.draw_scale(group::kMicrosecondNs, 4 * group::kMillisecondNs),
+      scheduler_.schedule(scheduler_.draw_scale(kMicrosecondNs, 4 * kMillisecondNs),
                           [this, node] { inject_fault(node); });
     };
     end_ns_ = scheduler_.get_time_ns() + kFaultPeriodNs;
-    const MonotonicNs mean_gap_ns =
-        scheduler_.draw_scale(15 * group::kMillisecondNs, 120 * group::kMillisecondNs);
+    const MonotonicNs mean_gap_ns = scheduler_.draw_scale(15 * kMillisecondNs, 120 * kMillisecondNs);
     start_processes();
     while (scheduler_.get_time_ns() < end_ns_) {
       const Process* primary = world_.find_primary();
@@ -59,7 +63,7 @@ class OverlappingFaults {
     if (!process || scheduler_.get_time_ns() >= end_ns_) return;
     ++result_.fault_count;
     (this->*faults_[scheduler_.draw_below(faults_.size())])(
-        node, *process, scheduler_.draw_scale(4 * group::kMillisecondNs, kMaxFaultNs));
+        node, *process, scheduler_.draw_scale(4 * kMillisecondNs, kMaxFaultNs));
   }
 
   // As a service manager would.
@@ -71,15 +75,15 @@ class OverlappingFaults {
       if (std::exchange(is_disk_damaged_[node], false))
         change_disk(world_, node, node == 0 ? backup_ : DiskImage());
       if (node == 0 && scheduler_.draw_percent(50)) backup_ = disk;
-      world_.start_process(node, world_.checker.get_epoch_count() == 0);
+      world_.start_process(node, world_.log_checker.get_epoch_count() == 0);
     }
-    scheduler_.schedule(scheduler_.draw_between(0, 4 * group::kMillisecondNs), [this] { start_processes(); });
+    scheduler_.schedule(scheduler_.draw_between(0, 4 * kMillisecondNs), [this] { start_processes(); });
   }
 
   void change_link(NodeIndex sender, NodeIndex receiver, MonotonicNs duration_ns, const Link& link) {
     world_.trace("link {} to {} for {} us: cut {}, stalled {}, loss {}%, delay {} us", sender, receiver,
-                 duration_ns / group::kMicrosecondNs, link.is_cut, link.is_stream_stalled, link.loss_percent,
-                 (link.extra_delay_ns + link.jitter_ns) / group::kMicrosecondNs);
+                 duration_ns / kMicrosecondNs, link.is_cut, link.is_stream_stalled, link.loss_percent,
+                 (link.extra_delay_ns + link.jitter_ns) / kMicrosecondNs);
     world_.links[sender][receiver] = link;
     scheduler_.schedule(duration_ns, [this, sender, receiver] { world_.links[sender][receiver] = {}; });
   }
@@ -106,8 +110,8 @@ class OverlappingFaults {
     change_link(node, draw_peer(node), duration_ns,
                 {.loss_percent = static_cast<std::uint32_t>(scheduler_.draw_below(60)),
                  .duplicate_percent = static_cast<std::uint32_t>(scheduler_.draw_below(100)),
-                 .extra_delay_ns = scheduler_.draw_scale(10 * group::kMicrosecondNs, 2 * kLeaseNs),
-                 .jitter_ns = scheduler_.draw_scale(10 * group::kMicrosecondNs, 2 * kLeaseNs)});
+                 .extra_delay_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs),
+                 .jitter_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs)});
   }
 
   void impair_links(NodeIndex node, Process&, MonotonicNs duration_ns) {
@@ -125,16 +129,28 @@ class OverlappingFaults {
   }
 
   void pause_node(NodeIndex node, Process& process, MonotonicNs duration_ns) {
-    world_.trace("node {} pauses for {} us", node, duration_ns / group::kMicrosecondNs);
+    world_.trace("node {} pauses for {} us", node, duration_ns / kMicrosecondNs);
     process.pause_at_any_step(duration_ns);
   }
 
-  void stall_host(NodeIndex node, Process& process, MonotonicNs duration_ns) {
-    const bool is_worker = scheduler_.draw_percent(50);
-    world_.trace("node {} stalls {} for {} us", node, is_worker ? "a worker" : "replay",
-                 duration_ns / group::kMicrosecondNs);
-    if (is_worker) return process.get_host().stall_worker(duration_ns);
-    process.get_host().stall_replay(duration_ns);
+  void stall_task(NodeIndex node, Process& process, MonotonicNs duration_ns) {
+    const std::string name = draw_task_name(scheduler_, process);
+    world_.trace("node {} stalls {} for {} us", node, name, duration_ns / kMicrosecondNs);
+    process.stall_tasks_at_any_step(name, duration_ns);
+  }
+
+  void drop_carrier(NodeIndex node, Process& process, MonotonicNs duration_ns) {
+    world_.trace("node {} has no carrier for {} us", node, duration_ns / kMicrosecondNs);
+    process.get_port().drop_carrier(duration_ns);
+  }
+
+  void impair_disk(NodeIndex, Process& process, MonotonicNs duration_ns) {
+    inject_disk_fault(world_, process, duration_ns);
+  }
+
+  void reload_settings(NodeIndex node, Process&, MonotonicNs) {
+    if (Process* primary = world_.find_primary()) start_reload(world_, *primary, result_);
+    world_.handle_transition(node);
   }
 
   void reset_connection(NodeIndex node, Process& process, MonotonicNs) {
@@ -142,16 +158,17 @@ class OverlappingFaults {
   }
 
   void switch_over(NodeIndex node, Process& process, MonotonicNs) {
-    if (process.is_paused() || process.get_member().request_switchover(draw_peer(node))) return;
-    world_.trace("node {} starts a switchover", node);
-    process.wake();
-    world_.handle_transition(scheduler_.draw_below(kGroupSize));
+    process.post_to_member([&world = world_, node, target = draw_peer(node)](group::Member& member) {
+      if (member.request_switchover(target)) return;
+      world.trace("node {} starts a switchover", node);
+      world.handle_transition(world.scheduler.draw_below(kGroupSize));
+    });
   }
 
   void schedule_restart(NodeIndex node, bool is_disk_damaged) {
     has_lost_memory_ = true;
-    restart_ns_[node] = scheduler_.get_time_ns() +
-                        scheduler_.draw_scale(100 * group::kMicrosecondNs, 100 * group::kMillisecondNs);
+    restart_ns_[node] =
+        scheduler_.get_time_ns() + scheduler_.draw_scale(100 * kMicrosecondNs, 100 * kMillisecondNs);
     is_disk_damaged_[node] = is_disk_damaged;
   }
 
@@ -190,7 +207,11 @@ class OverlappingFaults {
     schedule_restart(node, false);
   }
 
-  void recover_group(NodeIndex, Process& process, MonotonicNs) { request_recovery(world_, process, result_); }
+  void recover_group(NodeIndex, Process& process, MonotonicNs) {
+    process.post_to_member([&world = world_, &result = result_](group::Member& member) {
+      start_recovery(world, member, result, Loss::kEverything);
+    });
+  }
 
   World& world_;
   Scheduler& scheduler_;

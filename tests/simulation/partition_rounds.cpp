@@ -24,7 +24,8 @@ class PartitionRounds {
       if (scheduler_.draw_percent(65)) change_link(first, (first + 1) % kGroupSize);
     }
     if (primary = world_.find_primary(); primary != nullptr && scheduler_.draw_percent(15)) {
-      world_.machines[primary->get_node()].process->get_host().stall_worker(2 * kLeaseNs);
+      world_.machines[primary->get_node()].process->stall_tasks("worker",
+                                                                kWorkerStallTimeoutNs + 2 * kLeaseNs);
     }
     start_processes();
     scheduler_.run_for(scheduler_.draw_between(kLeaseNs, 3 * kLeaseNs));

@@ -1,144 +1,225 @@
 #include "tests/simulation/process.h"
 
+#include "config/log_size.h"
+
 namespace ftnat::simulation {
 namespace {
 
-constexpr std::uint32_t kMaxWaitUs = 10'000;
-constexpr int kMaxStepsWithoutWait = 1000;
-constexpr std::uint64_t kMaxFaultPointsSkipped = 24;
+constexpr std::uint64_t kMaxFaultPointsSkipped = 60;
+constexpr std::uint64_t kPreemptionPercent = 2;
+constexpr MonotonicNs kMaxPreemptionNs = 16 * kMicrosecondNs;
+
+config::Config create_config(const WorldSettings& settings) {
+  return {
+      .layout = {{kInsidePrefix}, kPortBlockSize, 128},
+      .nat = create_nat_settings(0),
+      .replication = {.enabled = settings.is_replicated,
+                      .output_commit = settings.holds_all_packets ? config::OutputCommit::kAll
+                                                                  : config::OutputCommit::kDependency,
+                      .standby = settings.max_replay_ns == 0 ? config::Standby::kHot : config::Standby::kCold,
+                      .lease_ms = kLeaseMs,
+                      .worker_stall_timeout_ms = kWorkerStallTimeoutNs / kMillisecondNs,
+                      .cold_snapshot_interval_ms = 200,
+                      .disk_snapshot_interval_s = 1,
+                      .wait_for_disk = settings.waits_for_disk},
+      .datapath = {.worker_count = kWorkerCount, .busy_poll_us = 0},
+      .nodes = {{"node 0"}, {"node 1"}, {"node 2"}}};
+}
 
 }  // namespace
 
-Process::Process(World& world, NodeIndex self)
+Process::Process(World& world, NodeIndex self, bool bootstrap)
     : world_(world),
       self_(self),
-      clock_offset_ns_(world.scheduler.draw_between(1, 1'000'000 * group::kMillisecondNs)),
-      clock_percent_(world.settings.has_drift ? world.scheduler.draw_between(99, 101) : 100),
-      network_(world, *this, self),
-      host_(world, *this, self) {}
-
-void Process::start(bool bootstrap) {
-  group::MemberOptions options{.self = self_,
-                               .lease_ms = kLeaseMs,
-                               .is_replicated = world_.settings.is_replicated,
-                               .bootstrap = bootstrap,
-                               .nonce = world_.scheduler.draw_word(),
-                               .clean_stop = host_.load_disk(),
-                               .read_clock = [this] {
-                                 reach_fault_point();
-                                 const MonotonicNs clock_ns = read_clock();
-                                 reach_fault_point();
-                                 return clock_ns;
-                               }};
-  member_ = std::make_unique<group::Member>(std::move(options), network_, host_.get_log(), host_);
-  run_background_work();
+      clock_(
+          world.scheduler, world.settings.has_drift, [this] { reach_fault_point(); },
+          [this] {
+            if (runner_.is_on_thread()) runner_.note_clock_reading();
+            reach_fault_point();
+          }),
+      runner_(world.scheduler, clock_, [this] { handle_thread_switch(); }),
+      disk_(world.machines[self].disk, [this] { begin_disk_write(); }),
+      audit_([this](LogPosition position) {
+        if (!has_exited()) world_.log_checker.check_saved(self_, position);
+      }),
+      port_(std::make_shared<SimulatedPort>(world, *this)) {
+  create_components();
+  world_.log_checker.check_saved(self, components_->log.get_position());
+  host_ = std::make_unique<ObservedHost>(world, *this, components_->host);
+  host_->check_replayed_state();
+  components_->join_group(*host_, bootstrap);
+  for (const node::NamedTask& task : components_->list_tasks()) runner_.start_task(task.name, task.task);
+  runner_.start_thread("connector", [this] { run_periodic_work(); });
 }
 
-MonotonicNs Process::read_clock() const {
-  return clock_offset_ns_ + world_.scheduler.get_time_ns() * clock_percent_ / 100;
+void Process::create_components() {
+  auto network = std::make_unique<SimulatedNetwork>(world_, *this, self_);
+  network_ = network.get();
+  Scheduler& scheduler = world_.scheduler;
+  clock_exchange_.emplace(std::move(network), self_, clock_, scheduler.draw_word());
+  components_ = std::make_unique<node::NodeComponents>(
+      create_config(world_.settings), self_,
+      node::NodeEnvironment{
+          .clock = clock_,
+          .random = [&scheduler] { return scheduler.draw_word(); },
+          .network = *clock_exchange_,
+          .port = {port_, port_, port_},
+          .files = disk_,
+          .hash_key = {static_cast<std::uint8_t>(scheduler.draw_word())},
+          .audit_sink = &audit_,
+          .read_replay_cpu_ns = [this,
+                                 &scheduler] { return std::max(scheduler.get_time_ns(), replay_resume_ns_); },
+          .run_task_until = std::bind_front(&TaskRunner::run_task_until, &runner_),
+          .sizes = {.log_bytes = world_.settings.log_bytes,
+                    .stream_bytes = config::kMinStreamBytes,
+                    .disk_queue_bytes = world_.settings.log_bytes,
+                    .staging_margin_bytes = std::size_t{1} << 20,
+                    .snapshot_chunk_entry_count = 16,
+                    .fragment_shard_count = 1}});
 }
 
-MonotonicNs Process::convert_to_world_time(MonotonicNs clock_ns) const {
-  return clock_ns == group::kNeverNs ? group::kNeverNs : (clock_ns - clock_offset_ns_) * 100 / clock_percent_;
+void Process::receive_frame(test::ByteVector frame) {
+  const std::size_t worker_index = world_.scheduler.draw_below(kWorkerCount);
+  port_->get_queue(worker_index).add_frame(std::move(frame));
+  components_->workers.get_worker(worker_index).wake();
+  runner_.deliver_wakeups();
 }
 
-void Process::receive_packet(const Packet& packet) {
-  host_.queue_packet(packet);
-  wake();
+void Process::post_to_member(std::function<void(group::Member&)> function) {
+  components_->link_task->post(std::move(function));
 }
 
-void Process::schedule_step(MonotonicNs delay_ns) {
-  const MonotonicNs now_ns = world_.scheduler.get_time_ns();
-  const MonotonicNs step_ns = std::max(now_ns + delay_ns, resume_ns_);
-  if (step_ns >= step_ns_) return;
-  step_ns_ = step_ns;
-  world_.scheduler.schedule(step_ns - now_ns, [weak = weak_from_this(), step_ns] {
-    const auto process = weak.lock();
-    if (process && process->step_ns_ == step_ns) process->run_steps();
+Process::Refusal Process::call_member(const std::function<Refusal(group::Member&)>& request) {
+  const auto answer = std::make_shared<std::optional<Refusal>>();
+  post_to_member([answer, request](group::Member& member) { answer->emplace(request(member)); });
+  if (!world_.run_until([&] { return answer->has_value(); }, kLeaseNs, kMicrosecondNs))
+    throw Violation("the link task does not answer: " + describe());
+  return **answer;
+}
+
+Process::Refusal Process::request_switchover(std::optional<NodeIndex> target) {
+  return call_member([target](group::Member& member) { return member.request_switchover(target); });
+}
+
+Process::Refusal Process::request_recover() { return call_member(&group::Member::request_recover); }
+
+void Process::stop_cleanly() { post_to_member(&group::Member::request_stop); }
+
+void Process::change_settings(nat::NatSettings settings, std::function<void(Refusal)> on_end) {
+  runner_.start_thread("admin", [this, settings = std::move(settings), on_end = std::move(on_end)] {
+    Refusal refusal;
+    try {
+      std::future<void> result = components_->operator_task.change_settings(settings);
+      while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready && !has_exited())
+        runner_.sleep_for(kMillisecondNs);
+      if (!has_exited()) result.get();
+    } catch (const std::runtime_error& error) {
+      refusal = error.what();
+    }
+    if (!has_exited()) on_end(refusal);
   });
 }
 
-void Process::run_steps() {
-  step_ns_ = group::kNeverNs;
-  if (is_suspended_ || has_exited_) return;
-  for (int count = 0; !has_exited_; ++count) {
-    if (is_paused()) return wake();
-    if (count == kMaxStepsWithoutWait) throw Violation("the link thread spins: " + describe());
-    const MonotonicNs start_ns = world_.scheduler.get_time_ns();
-    host_.run_workers();
-    const bool has_worked = member_->step(kMaxWaitUs);
-    if (world_.settings.is_traced && std::exchange(traced_state_, describe()) != traced_state_) {
-      world_.trace("{} at ({}, {})", traced_state_, host_.get_log().get_position().epoch,
-                   host_.get_log().get_position().batch);
-    }
-    if (member_->has_stopped()) {
-      host_.save_clean_stop(member_->get_clean_stop_state());
-      return crash();
-    }
-    if (!has_worked && network_.get_idle_us() > 0 && start_ns == world_.scheduler.get_time_ns()) {
-      return schedule_step(network_.get_idle_us() * group::kMicrosecondNs * 100 / clock_percent_ + 1);
-    }
-  }
-}
-
-void Process::run_background_work() {
-  if (has_exited_) return;
-  if (world_.settings.repeats_leases) member_->repeat_lease_requests();
-  if (!is_paused() && !has_exited_) {
-    network_.connect_peers();
-    if (host_.run_background_work()) wake();
-  }
-  if (step_ns_ == group::kNeverNs) wake();
-  world_.scheduler.schedule(world_.scheduler.draw_between(group::kMillisecondNs, 5 * group::kMillisecondNs),
-                            [weak = weak_from_this()] {
-                              if (const auto process = weak.lock()) process->run_background_work();
-                            });
-}
-
 void Process::crash() {
-  if (has_exited_) return;
+  if (has_exited()) return;
   world_.trace("node {} exits", self_);
-  const auto self = shared_from_this();
-  host_.end_lease();
-  has_exited_ = true;
+  host_->end_lease();
+  runner_.exit();
+  has_lost_power_ = !is_stopping_ && world_.scheduler.draw_percent(50);
   Machine& machine = world_.machines[self_];
-  if (machine.replaced == self) machine.replaced.reset();
-  if (machine.process != self) return;
-  machine.disk = host_.get_disk().create_crash_image(world_.scheduler);
-  machine.process.reset();
+  if (machine.process.get() == this) machine.disk = disk_.create_crash_image(world_.scheduler);
+  world_.remove_process(*this);
+}
+
+void Process::add_pending_fault(std::string thread_prefix, std::function<void()> inject) {
+  const std::uint64_t limit = thread_prefix.empty() ? kMaxFaultPointsSkipped : kMaxFaultPointsSkipped / 6;
+  pending_faults_.push_back(
+      {std::move(thread_prefix), world_.scheduler.draw_below(limit), std::move(inject)});
 }
 
 void Process::crash_at_any_step() {
-  fault_countdown_ = 1 + world_.scheduler.draw_below(kMaxFaultPointsSkipped);
-  pending_fault_ = [this] { crash(); };
-}
-
-void Process::pause(MonotonicNs duration_ns) {
-  resume_ns_ = std::max(resume_ns_, world_.scheduler.get_time_ns() + duration_ns);
+  add_pending_fault("", [this] { crash(); });
 }
 
 void Process::pause_at_any_step(MonotonicNs duration_ns) {
-  fault_countdown_ = 1 + world_.scheduler.draw_below(kMaxFaultPointsSkipped);
-  pending_fault_ = [this, duration_ns] {
-    // The pause runs the other events on this stack, so a second one could not end before it.
-    if (std::exchange(world_.has_nested_pause, true)) return pause(duration_ns);
-    is_suspended_ = true;
-    world_.scheduler.run_for(duration_ns);
-    is_suspended_ = world_.has_nested_pause = false;
-  };
+  add_pending_fault("", [this, duration_ns] { pause(duration_ns); });
 }
 
-void Process::stop_cleanly() {
-  member_->request_stop();
-  wake();
+void Process::stall_tasks(std::string_view prefix, MonotonicNs duration_ns) {
+  runner_.stall_threads(prefix, duration_ns);
+  if (prefix == "follower")
+    replay_resume_ns_ = std::max(replay_resume_ns_, world_.scheduler.get_time_ns() + duration_ns);
+}
+
+void Process::stall_tasks_at_any_step(std::string prefix, MonotonicNs duration_ns) {
+  auto stall = [this, prefix, end_ns = world_.scheduler.get_time_ns() + duration_ns] {
+    stall_tasks(prefix, end_ns - world_.scheduler.get_time_ns());
+  };
+  add_pending_fault(std::move(prefix), std::move(stall));
+}
+
+void Process::fail_disk(int error_number, std::uint32_t failure_percent, MonotonicNs duration_ns) {
+  disk_failure_ = {error_number, failure_percent, world_.scheduler.get_time_ns() + duration_ns};
 }
 
 void Process::reach_fault_point() {
-  if (fault_countdown_ != 0 && --fault_countdown_ == 0) std::exchange(pending_fault_, nullptr)();
+  if (!runner_.is_on_thread() || has_exited()) return;
+  bool is_preempted = world_.scheduler.draw_percent(kPreemptionPercent);
+  std::erase_if(pending_faults_, [&](PendingFault& fault) {
+    if (!runner_.get_thread_name().starts_with(fault.thread_prefix) || fault.skipped_point_count-- > 0)
+      return false;
+    fault.inject();
+    return is_preempted = true;
+  });
+  if (is_preempted) runner_.sleep_for(world_.scheduler.draw_between(0, kMaxPreemptionNs));
 }
 
-std::string Process::describe() {
-  const group::MemberStatus status = member_->get_status();
+void Process::begin_disk_write() {
+  if (!runner_.is_on_thread()) return;
+  Scheduler& scheduler = world_.scheduler;
+  runner_.sleep_for(scheduler.draw_scale(10 * kMicrosecondNs, kMaxDiskWriteNs));
+  while (scheduler.get_time_ns() < disk_resume_ns_ && !has_exited())
+    runner_.sleep_for(disk_resume_ns_ - scheduler.get_time_ns());
+  reach_fault_point();
+  if (scheduler.get_time_ns() < disk_failure_.end_ns && scheduler.draw_percent(disk_failure_.percent))
+    throw std::system_error(disk_failure_.error_number, std::generic_category(), "write");
+}
+
+void Process::handle_thread_switch() {
+  port_->observe_verdicts();
+  host_->check_log_coverage();
+  if (world_.settings.is_traced && std::exchange(traced_state_, describe()) != traced_state_) {
+    const LogPosition position = components_->log.get_position();
+    world_.trace("{} at ({}, {})", traced_state_, position.epoch, position.batch);
+  }
+  if (get_member().has_stopped() && !std::exchange(is_stopping_, true))
+    runner_.start_thread("main", [this] { save_and_exit(); });
+}
+
+void Process::run_periodic_work() {
+  while (!has_exited()) {
+    network_->connect_peers();
+    if (world_.scheduler.draw_percent(5)) host_->check_replayed_state();
+    runner_.sleep_for(world_.scheduler.draw_between(kMillisecondNs, 5 * kMillisecondNs));
+  }
+}
+
+// As Node::stop() does once the member has left the group.
+void Process::save_and_exit() {
+  try {
+    if (const auto stop_state = get_member().get_clean_stop_state()) {
+      world_.log_checker.record_clean_stop(stop_state->position);
+      runner_.stop_tasks("disk");
+      components_->save_clean_stop(*stop_state);
+    }
+  } catch (const std::system_error& error) {
+    world_.trace("node {} cannot save its state: {}", self_, error.what());
+  }
+  crash();
+}
+
+std::string Process::describe() const {
+  const group::MemberStatus status = get_status();
   return fmt::format("node {}.{}: {}{}, adopted epoch {}: {}", self_, status.incarnation,
                      group::get_role_name(status.role), status.is_serving ? ", serving" : "",
                      status.adopted_epoch, status.reason);

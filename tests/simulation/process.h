@@ -1,62 +1,105 @@
-// One simulated `ftnat run`: the real Member over a simulated network, host and clock.
+// One simulated `ftnat run`: real NodeComponents over a simulated clock, network, port and disk.
 #pragma once
 
-#include "group/member.h"
-#include "tests/simulation/simulated_host.h"
+#include "node/node_components.h"
+#include "tests/simulation/observed_host.h"
+#include "tests/simulation/simulated_audit.h"
 #include "tests/simulation/simulated_network.h"
+#include "tests/simulation/simulated_port.h"
+#include "tests/simulation/task_runner.h"
 
 namespace ftnat::simulation {
 
 class Process : public std::enable_shared_from_this<Process> {
  public:
-  Process(World& world, NodeIndex self);
-  void start(bool bootstrap);
+  using Refusal = std::optional<std::string>;
 
-  void receive_packet(const Packet& packet);
-  // Makes the link thread run as soon as it can.
-  void wake() { schedule_step(0); }
+  // Loads the machine's disk and joins the group.
+  Process(World& world, NodeIndex self, bool bootstrap);
+  ~Process() { runner_.finish_threads(); }
+
+  void receive_frame(test::ByteVector frame);
+
+  // The operator's commands.
+  // Has the link task call `function`.
+  void post_to_member(std::function<void(group::Member&)> function);
+  // These three run the world until the link task has answered, so no event may call them.
+  Refusal call_member(const std::function<Refusal(group::Member&)>& request);
+  Refusal request_switchover(std::optional<NodeIndex> target);
+  Refusal request_recover();
+  void stop_cleanly();
+  // Starts a reload. on_end() gets the error, or nothing once the settings are in effect.
+  void change_settings(nat::NatSettings settings, std::function<void(Refusal)> on_end);
 
   // Faults. A fault "at any step" takes effect at one of the next calls of reach_fault_point().
   void crash();
   void crash_at_any_step();
-  void pause(MonotonicNs duration_ns);
+  void pause(MonotonicNs duration_ns) { runner_.stall_threads("", duration_ns); }
   void pause_at_any_step(MonotonicNs duration_ns);
-  void stop_cleanly();
-  // Called before each clock reading, send, transmit and disk write.
+  // Blocks the tasks whose names start with `prefix`, wherever they are.
+  void stall_tasks(std::string_view prefix, MonotonicNs duration_ns);
+  // The same, from one of the next fault points of such a task until duration_ns from now.
+  void stall_tasks_at_any_step(std::string prefix, MonotonicNs duration_ns);
+  // For duration_ns, no write returns.
+  void stall_disk(MonotonicNs duration_ns) { disk_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns; }
+  // For duration_ns, failure_percent of the writes fail with error_number.
+  void fail_disk(int error_number, std::uint32_t failure_percent, MonotonicNs duration_ns);
+  // Called at each clock reading, send, receive, transmit and disk write. The thread may be preempted here.
   void reach_fault_point();
 
-  [[nodiscard]] MonotonicNs read_clock() const;
-  // The simulated time at which this process's clock shows clock_ns.
-  [[nodiscard]] MonotonicNs convert_to_world_time(MonotonicNs clock_ns) const;
-  [[nodiscard]] bool is_paused() const {
-    return is_suspended_ || world_.scheduler.get_time_ns() < resume_ns_;
-  }
-  [[nodiscard]] bool has_exited() const { return has_exited_; }
+  [[nodiscard]] bool is_paused() const { return runner_.is_paused(); }
+  [[nodiscard]] bool has_exited() const { return runner_.has_exited(); }
+  // Then its peers see none of its connections close.
+  [[nodiscard]] bool has_lost_power() const { return has_lost_power_; }
   [[nodiscard]] NodeIndex get_node() const { return self_; }
-  [[nodiscard]] group::Member& get_member() { return *member_; }
-  [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
-  [[nodiscard]] SimulatedHost& get_host() { return host_; }
-  [[nodiscard]] std::string describe();
+  [[nodiscard]] const SimulatedClock& get_clock() const { return clock_; }
+  [[nodiscard]] TaskRunner& get_runner() { return runner_; }
+  [[nodiscard]] SimulatedNetwork& get_network() { return *network_; }
+  [[nodiscard]] SimulatedPort& get_port() { return *port_; }
+  [[nodiscard]] SimulatedAudit& get_audit() { return audit_; }
+  [[nodiscard]] ObservedHost& get_host() { return *host_; }
+  [[nodiscard]] node::NodeComponents& get_components() { return *components_; }
+  [[nodiscard]] const group::Member& get_member() const { return *components_->member; }
+  [[nodiscard]] group::MemberStatus get_status() const { return get_member().get_status(); }
+  [[nodiscard]] std::string describe() const;
 
  private:
-  void schedule_step(MonotonicNs delay_ns);
-  void run_steps();
-  void run_background_work();
+  struct PendingFault {
+    std::string thread_prefix;
+    std::uint64_t skipped_point_count = 0;
+    std::function<void()> inject;
+  };
+  struct DiskFailure {
+    int error_number = 0;
+    std::uint32_t percent = 0;
+    MonotonicNs end_ns = 0;
+  };
+
+  void create_components();
+  void add_pending_fault(std::string thread_prefix, std::function<void()> inject);
+  void begin_disk_write();
+  void handle_thread_switch();
+  void run_periodic_work();
+  void save_and_exit();
 
   World& world_;
   NodeIndex self_;
-  MonotonicNs clock_offset_ns_;
-  std::int64_t clock_percent_;  // The clock's speed.
-  SimulatedNetwork network_;
-  SimulatedHost host_;
-  std::unique_ptr<group::Member> member_;
-  MonotonicNs step_ns_ = group::kNeverNs;  // Of the next scheduled step.
-  MonotonicNs resume_ns_ = 0;
-  bool is_suspended_ = false;  // In the middle of a function.
-  bool has_exited_ = false;
-  std::uint64_t fault_countdown_ = 0;
-  std::function<void()> pending_fault_;
+  SimulatedClock clock_;
+  TaskRunner runner_;
+  std::vector<PendingFault> pending_faults_;
+  DiskFailure disk_failure_;
+  MonotonicNs disk_resume_ns_ = 0;
+  MonotonicNs replay_resume_ns_ = 0;
+  bool has_lost_power_ = false;
+  bool is_stopping_ = false;
   std::string traced_state_;
+  MemoryDisk disk_;
+  SimulatedAudit audit_;
+  std::shared_ptr<SimulatedPort> port_;
+  SimulatedNetwork* network_ = nullptr;  // clock_exchange_ owns it.
+  std::optional<peer::ClockExchange> clock_exchange_;
+  std::unique_ptr<ObservedHost> host_;
+  std::unique_ptr<node::NodeComponents> components_;
 };
 
 }  // namespace ftnat::simulation

@@ -12,10 +12,10 @@ class RestartTest : public MemberTest {
   }
   bool wait_for_new_commit() {
     run_leases(2);
-    const LogPosition position = world_.checker.get_committed_position();
+    const LogPosition position = world_.log_checker.get_committed_position();
     return world_.run_until(
         [&] {
-          return world_.find_primary() != nullptr && world_.checker.get_committed_position() > position;
+          return world_.find_primary() != nullptr && world_.log_checker.get_committed_position() > position;
         },
         12 * kLeaseNs);
   }
@@ -133,7 +133,7 @@ TEST_F(RestartTest, WinnerOfAForgottenRecoveryRejoins) {
     ASSERT_EQ(request_recovery(world_, get_process(1), result), std::nullopt);
     run_leases(2);
   };
-  get_process(0).get_host().stall_replay(12 * kLeaseNs);
+  get_process(0).stall_tasks("follower", 12 * kLeaseNs);
   for (int count = 0; count < 3; ++count) recover_replicas();
   const Epoch forgotten_epoch = get_status(0).adopted_epoch;
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });

@@ -9,14 +9,15 @@ namespace ftnat::simulation {
 namespace {
 
 WorldSettings draw_settings(Scheduler& scheduler) {
-  return {.delay_ns = scheduler.draw_scale(8 * group::kMicrosecondNs, 700 * group::kMicrosecondNs),
-          .packet_interval_ns = scheduler.draw_scale(500 * group::kMicrosecondNs, 3 * group::kMillisecondNs),
-          .max_replay_ns = scheduler.draw_percent(70)
-                               ? 0
-                               : scheduler.draw_scale(group::kMillisecondNs, 600 * group::kMillisecondNs),
+  return {.delay_ns = scheduler.draw_scale(8 * kMicrosecondNs, 700 * kMicrosecondNs),
+          .packet_interval_ns = scheduler.draw_scale(500 * kMicrosecondNs, 3 * kMillisecondNs),
+          .max_replay_ns =
+              scheduler.draw_percent(70) ? 0 : scheduler.draw_scale(kMillisecondNs, 600 * kMillisecondNs),
           .log_bytes = static_cast<std::size_t>(scheduler.draw_scale(32 << 10, 256 << 10)),
           .has_drift = scheduler.draw_percent(70),
-          .is_fence_visible = scheduler.draw_percent(20)};
+          .is_fence_visible = scheduler.draw_percent(20),
+          .waits_for_disk = scheduler.draw_percent(20),
+          .holds_all_packets = scheduler.draw_percent(20)};
 }
 
 }  // namespace
@@ -26,18 +27,18 @@ void bootstrap_group(World& world) {
   const NodeIndex bootstrapper = world.scheduler.draw_below(kGroupSize);
   for (NodeIndex offset = 0; offset < kGroupSize; ++offset) {
     const NodeIndex node = (first + offset) % kGroupSize;
-    world.scheduler.run_for(world.scheduler.draw_scale(10 * group::kMicrosecondNs, 2 * kLeaseNs));
+    world.scheduler.run_for(world.scheduler.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs));
     world.start_process(node, node == bootstrapper || world.scheduler.draw_percent(50));
   }
   wait_for_protection(world);
 }
 
 void wait_for_protection(World& world) {
-  const std::uint64_t emitted_count = world.checker.get_emitted_count();
+  const std::uint64_t emitted_count = world.packet_checker.get_emitted_count();
   const auto is_serving = [&] {
-    return world.checker.get_emitted_count() > emitted_count && world.is_protected();
+    return world.packet_checker.get_emitted_count() > emitted_count && world.is_protected();
   };
-  if (!world.run_until(is_serving, 3000 * group::kMillisecondNs)) {
+  if (!world.run_until(is_serving, 3000 * kMillisecondNs)) {
     throw Violation("P5: the group does not become protected:" + world.describe_nodes());
   }
 }
@@ -46,7 +47,7 @@ void wait_for_protection(World& world) {
 Link create_half_working_link(LinkFault fault) {
   if (fault == LinkFault::kLoss) return {.loss_percent = 20};
   if (fault == LinkFault::kSmallMtu) return {.max_message_bytes = 100};
-  return {.byte_ns = 200 * group::kMicrosecondNs};
+  return {.byte_ns = 200 * kMicrosecondNs};
 }
 
 MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns) {
@@ -55,41 +56,76 @@ MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns) {
   MonotonicNs served_ns = scheduler.get_time_ns();
   MonotonicNs longest_ns = 0;
   for (const MonotonicNs end_ns = served_ns + duration_ns; scheduler.get_time_ns() < end_ns;
-       scheduler.run_for(group::kMillisecondNs)) {
+       scheduler.run_for(kMillisecondNs)) {
     const MonotonicNs now_ns = scheduler.get_time_ns();
     if (Process* primary = world.find_primary()) {
       served_ns = now_ns;
-      seal_times_ns.try_emplace(primary->get_host().get_log().get_position(), now_ns);
+      seal_times_ns.try_emplace(primary->get_components().log.get_position(), now_ns);
     }
     seal_times_ns.erase(seal_times_ns.begin(),
-                        seal_times_ns.upper_bound(world.checker.get_committed_position()));
+                        seal_times_ns.upper_bound(world.log_checker.get_committed_position()));
     longest_ns =
         std::max(longest_ns, now_ns - (seal_times_ns.empty() ? served_ns : seal_times_ns.begin()->second));
   }
   return longest_ns;
 }
 
+std::string draw_task_name(Scheduler& scheduler, Process& process) {
+  const std::vector<std::string> names = scheduler.draw_percent(40)
+                                             ? std::vector<std::string>{"worker", "worker-0", "follower"}
+                                             : process.get_runner().get_task_names();
+  return names[scheduler.draw_below(names.size())];
+}
+
+void inject_disk_fault(World& world, Process& process, MonotonicNs duration_ns) {
+  const std::uint64_t choice = world.scheduler.draw_below(3);
+  world.trace("the disk of node {} {} for {} us", process.get_node(),
+              std::array{"hangs", "is full", "fails"}[choice], duration_ns / kMicrosecondNs);
+  if (choice == 0) process.stall_disk(duration_ns);
+  if (choice == 1) process.fail_disk(ENOSPC, 100, duration_ns);
+  if (choice == 2) process.fail_disk(EIO, 20, duration_ns);
+}
+
 void wait_for_exit(World& world, NodeIndex node) {
-  if (!world.run_until([&] { return !world.machines[node].process; }, 1000 * group::kMillisecondNs)) {
+  if (!world.run_until([&] { return !world.machines[node].process; }, 1000 * kMillisecondNs)) {
     throw Violation("a node does not stop:" + world.describe_nodes());
   }
 }
 
-std::optional<std::string> request_recovery(World& world, Process& process, RunResult& result) {
-  if (process.is_paused()) return "paused";
-  auto refusal = process.get_member().request_recover();
-  world.trace("recover on node {}: {}", process.get_node(), refusal.value_or("accepted"));
+void start_reload(World& world, Process& process, RunResult& result) {
+  if (!world.reloading_process.expired()) return;
+  world.reloading_process = process.weak_from_this();
+  const std::uint16_t denied_port_count = world.packet_checker.begin_reload();
+  world.trace("node {} starts reload {}", process.get_node(), denied_port_count);
+  process.change_settings(create_nat_settings(denied_port_count),
+                          [&, denied_port_count](const Process::Refusal& refusal) {
+                            world.trace("reload {}: {}", denied_port_count, refusal.value_or("in effect"));
+                            world.reloading_process.reset();
+                            if (refusal) return;
+                            ++result.reload_count;
+                            world.packet_checker.confirm_reload(denied_port_count);
+                          });
+}
+
+std::optional<std::string> start_recovery(World& world, group::Member& member, RunResult& result, Loss loss) {
+  auto refusal = member.request_recover();
+  world.trace("recover: {}", refusal.value_or("accepted"));
   if (refusal) return refusal;
   ++result.recovery_count;
-  world.checker.allow_loss(world.scheduler.get_time_ns() + 2000 * group::kMillisecondNs);
-  process.wake();
+  world.log_checker.allow_loss(loss, world.scheduler.get_time_ns() + 2 * kSecondNs);
   return std::nullopt;
+}
+
+std::optional<std::string> request_recovery(World& world, Process& process, RunResult& result, Loss loss) {
+  if (process.is_paused()) return "paused";
+  return process.call_member(
+      [&, loss](group::Member& member) { return start_recovery(world, member, result, loss); });
 }
 
 void restore_service(World& world, RunResult& result, bool may_need_recovery) {
   const auto wait_for_primary = [&] {
     return world.run_until([&] { return world.find_primary() != nullptr; },
-                           world.settings.max_replay_ns + 800 * group::kMillisecondNs);
+                           world.settings.max_replay_ns + 800 * kMillisecondNs);
   };
   world.scheduler.run_for(4 * kLeaseNs);
   if (may_need_recovery && !wait_for_primary()) {
@@ -110,6 +146,31 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery) {
   wait_for_protection(world);
 }
 
+void check_traffic_counts(World& world) {
+  if (!world.settings.holds_all_packets) return;
+  const std::uint64_t emitted_count = world.packet_checker.get_emitted_count();
+  const BatchIndex batch = world.log_checker.get_committed_position().batch;
+  for (const Machine& machine : world.machines) {
+    const std::shared_ptr<Process> process = machine.process;
+    const node::NodeComponents& components = process->get_components();
+    world.run_until(
+        [&] {
+          return components.follower.state.has_valid_rows() &&
+                 components.follower.dispatcher.get_folded_batch() >= batch;
+        },
+        kSecondNs);
+    std::uint64_t count = 0;
+    for (std::uint32_t subscriber = 0; subscriber < kInsidePrefix.get_address_count(); ++subscriber) {
+      for (const Side side : {Side::kInside, Side::kOutside})
+        count += components.state.counters.load(nat::get_traffic_counter(subscriber, side)).packet_count;
+    }
+    if (count < emitted_count || count > world.packet_checker.get_next_packet_id()) {
+      throw Violation(fmt::format("P2: node {} counts {} packets, although {} were emitted",
+                                  process->get_node(), count, emitted_count));
+    }
+  }
+}
+
 void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
   Scheduler& scheduler = world.scheduler;
   DiskImage& disk = world.machines[node].disk;
@@ -125,7 +186,8 @@ void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
 }
 
 RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced) {
-  spdlog::set_level(spdlog::level::err);  // The disk store warns of each corrupt file.
+  spdlog::set_level(is_traced ? spdlog::level::debug : spdlog::level::off);
+  if (is_traced) spdlog::set_pattern("                 log: %v");
   const mutants::ScopedMutant mutant(mutation);
   RunResult result;
   World world(seed);
@@ -134,16 +196,15 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced
     settings.is_traced = is_traced;
     world.start(settings);
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
-        run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults};
-    const auto run_schedule = kSchedules.at(seed % kScheduleCount);
-    // The other schedules check when a paused machine is replaced.
-    world.settings.repeats_leases = run_schedule == run_overlapping_faults && seed / kScheduleCount % 2 == 0;
-    run_schedule(world, result);
+        run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults,
+        run_power_losses};
+    kSchedules.at(seed % kScheduleCount)(world, result);
+    if (result.recovery_count == 0) check_traffic_counts(world);
   } catch (const Violation& violation) {
     result.violation = violation.what();
   }
-  result.emitted_count = world.checker.get_emitted_count();
-  result.epoch_count = world.checker.get_epoch_count();
+  result.emitted_count = world.packet_checker.get_emitted_count();
+  result.epoch_count = world.log_checker.get_epoch_count();
   result.simulated_ns = world.scheduler.get_time_ns();
   result.last_random_word = world.scheduler.draw_word();
   return result;

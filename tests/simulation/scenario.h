@@ -1,13 +1,33 @@
 // The fault schedules. A seed chooses the schedule, the settings and every random event of a run.
 #pragma once
 
+#include "group/member.h"
 #include "tests/simulation/world.h"
 
 namespace ftnat::simulation {
 
 // A seed's remainder modulo kScheduleCount chooses its schedule.
-enum class Schedule : std::uint8_t { kSingleFaults, kOverlappingFaults, kPartitionRounds, kScriptedFaults };
-constexpr std::uint64_t kScheduleCount = 4;
+enum class Schedule : std::uint8_t {
+  kSingleFaults,
+  kOverlappingFaults,
+  kPartitionRounds,
+  kScriptedFaults,
+  kPowerLosses
+};
+constexpr std::uint64_t kScheduleCount = 5;
+
+struct SeedSequence {
+  std::uint64_t first_seed = 0;
+  std::uint64_t step = 1;
+
+  [[nodiscard]] std::uint64_t get_seed(std::uint64_t index) const { return first_seed + index * step; }
+};
+
+inline SeedSequence get_schedule_seeds(Schedule schedule) {
+  return {static_cast<std::uint64_t>(schedule), kScheduleCount};
+}
+// `name` is that of a function in scripted_faults.cpp.
+SeedSequence get_script_seeds(std::string_view name);
 
 struct RunResult {
   std::string violation;  // Empty if every promise held.
@@ -15,6 +35,7 @@ struct RunResult {
   std::uint64_t epoch_count = 0;
   std::uint64_t fault_count = 0;
   std::uint64_t recovery_count = 0;
+  std::uint64_t reload_count = 0;  // That succeeded.
   MonotonicNs simulated_ns = 0;
   std::uint64_t last_random_word = 0;  // Differs if two runs differ in any event.
   bool operator==(const RunResult&) const = default;
@@ -39,6 +60,9 @@ void run_partition_rounds(World& world, RunResult& result);
 // One scripted sequence of faults. The same checks.
 void run_scripted_faults(World& world, RunResult& result);
 
+// All three machines lose power. Checks what the recovery must keep.
+void run_power_losses(World& world, RunResult& result);
+
 // The faults of a link whose heartbeats still pass.
 enum class LinkFault : std::uint8_t { kLoss, kSmallMtu, kThrottle };
 constexpr std::uint64_t kLinkFaultCount = 3;
@@ -47,11 +71,23 @@ Link create_half_working_link(LinkFault fault);
 // uncommitted and no later epoch committed, or for which nobody served.
 MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns);
 
+// Any task of `process`. Workers and replay are the most likely.
+std::string draw_task_name(Scheduler& scheduler, Process& process);
+// The disk of `process` hangs, is full or fails now and then, for duration_ns.
+void inject_disk_fault(World& world, Process& process, MonotonicNs duration_ns);
+
 void wait_for_exit(World& world, NodeIndex node);
+// Starts `ftnat reload` on `process`, unless another one is running. It denies one more port.
+void start_reload(World& world, Process& process, RunResult& result);
+// What a link task does for `ftnat recover`. Returns why it refuses.
+std::optional<std::string> start_recovery(World& world, group::Member& member, RunResult& result, Loss loss);
 // Runs `ftnat recover` on `process`, and returns why it refuses.
-std::optional<std::string> request_recovery(World& world, Process& process, RunResult& result);
+std::optional<std::string> request_recovery(World& world, Process& process, RunResult& result,
+                                            Loss loss = Loss::kEverything);
 // After the last fault. If may_need_recovery and no primary appears, a status must ask for a recovery.
 void restore_service(World& world, RunResult& result, bool may_need_recovery);
+// With output_commit = "all", every node must have counted every emitted packet.
+void check_traffic_counts(World& world);
 // Leaves the disk of a node that is down as it is, empties it, corrupts it, or restores `backup`.
 void change_disk(World& world, NodeIndex node, const DiskImage& backup);
 

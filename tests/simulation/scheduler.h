@@ -4,11 +4,17 @@
 #include <cmath>
 #include <functional>
 #include <map>
-#include <random>
+#include <stdexcept>
 
+#include "base/hash.h"
 #include "group/context.h"
 
 namespace ftnat::simulation {
+
+using group::kMicrosecondNs;
+using group::kMillisecondNs;
+using group::kNeverNs;
+constexpr MonotonicNs kSecondNs = 1000 * kMillisecondNs;
 
 // A promise was broken. Ends the run.
 class Violation : public std::logic_error {
@@ -18,13 +24,16 @@ class Violation : public std::logic_error {
 
 class Scheduler {
  public:
-  explicit Scheduler(std::uint64_t seed) : random_(seed) {}
+  using EventId = std::multimap<MonotonicNs, std::function<void()>>::iterator;
+
+  explicit Scheduler(std::uint64_t seed) : random_state_(seed) {}
 
   [[nodiscard]] MonotonicNs get_time_ns() const { return time_ns_; }
-  void schedule(MonotonicNs delay_ns, std::function<void()> event) {
-    events_.emplace(time_ns_ + delay_ns, std::move(event));
+  EventId schedule(MonotonicNs delay_ns, std::function<void()> event) {
+    return events_.emplace(time_ns_ + std::max<MonotonicNs>(delay_ns, 0), std::move(event));
   }
-  // An event may call this too: that is how a process is paused in the middle of a function.
+  // The event has not begun.
+  void cancel(EventId id) { events_.erase(id); }
   void run_for(MonotonicNs duration_ns) {
     const MonotonicNs end_ns = time_ns_ + duration_ns;
     while (!events_.empty() && events_.begin()->first <= end_ns) {
@@ -37,8 +46,13 @@ class Scheduler {
   }
 
   // The standard distributions are not used, since they differ between libraries.
-  std::uint64_t draw_word() { return random_(); }
-  std::uint64_t draw_below(std::uint64_t count) { return random_() % count; }
+  std::uint64_t draw_word() {  // SplitMix64.
+    std::uint64_t word = random_state_ += 0x9E3779B97F4A7C15;
+    word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9;
+    word = (word ^ word >> 27) * 0x94D049BB133111EB;
+    return word ^ word >> 31;
+  }
+  std::uint64_t draw_below(std::uint64_t count) { return reduce_hash(draw_word(), count); }
   bool draw_percent(std::uint64_t percent) { return draw_below(100) < percent; }
   MonotonicNs draw_between(MonotonicNs low, MonotonicNs high) { return low + draw_below(high - low + 1); }
   // Each power of two between `low` and `high` is about equally likely.
@@ -48,9 +62,9 @@ class Scheduler {
   }
 
  private:
-  static constexpr std::uint64_t kMaxEventCount = 1'000'000;
+  static constexpr std::uint64_t kMaxEventCount = 3'000'000;
 
-  std::mt19937_64 random_;
+  std::uint64_t random_state_;
   std::uint64_t event_count_ = 0;
   MonotonicNs time_ns_ = 0;
   std::multimap<MonotonicNs, std::function<void()>> events_;

@@ -8,7 +8,10 @@ namespace {
 
 class ScriptedFaults {
  public:
-  explicit ScriptedFaults(World& world) : world_(world), scheduler_(world.scheduler) { assign_roles(); }
+  ScriptedFaults(World& world, RunResult& result)
+      : world_(world), scheduler_(world.scheduler), result_(result) {
+    assign_roles();
+  }
 
   // The primary is cut off and never hears of its successor. Then a node of the new epoch restarts and meets
   // it.
@@ -44,6 +47,7 @@ class ScriptedFaults {
     }
     run_leases(1);
     isolate_node(primary_);
+    run_leases(3);  // A fetch that is no longer needed backs off before the next one.
   }
 
   // A lagging replica hears of the new epoch but gets none of its log. Then it meets the old primary.
@@ -65,11 +69,32 @@ class ScriptedFaults {
     restart_cleanly(primary_);
   }
 
+  // Figure 8 of the Raft paper. The primary is elected again, and sends its old batches to one replica. The
+  // other has the first batch of an epoch in between, and so replaces them.
+  void replace_resent_batches() {
+    world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
+    run_leases(1);
+    set_links(first_, second_, {.is_stream_stalled = true});
+    isolate_node(primary_);
+    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+    world_.run_until([&] { return world_.log_checker.get_epoch_count() > epoch_count; }, kSecondNs);
+    if (get_process(second_).get_status().role == group::Role::kPrimary) std::swap(first_, second_);
+    isolate_node(first_);
+    world_.handle_transition = [&primary = get_process(primary_)](NodeIndex) {
+      for (const char* name : {"follower", "worker"}) primary.stall_tasks(name, 16 * kLeaseNs);
+    };
+    set_links(primary_, second_, {});
+    run_leases(5);
+    world_.handle_transition = [](NodeIndex) {};
+    isolate_node(primary_);
+    set_links(first_, second_, {});
+  }
+
   // Batches of the old epoch reach a replica just after its vote.
   void deliver_batches_after_vote() {
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
     run_leases(1);
-    get_process(primary_).get_host().stall_worker(4 * kLeaseNs);
+    make_primary_unhealthy(4 * kLeaseNs);
     world_.handle_transition = [&world = world_, old_primary = primary_](NodeIndex winner) {
       if (winner == old_primary) return;
       const NodeIndex voter = kGroupSize - winner - old_primary;
@@ -95,7 +120,7 @@ class ScriptedFaults {
   void restart_within_lease() {
     set_links(primary_, second_, {.is_cut = true});
     run_leases(2);
-    get_process(primary_).get_host().stall_worker(3 * kLeaseNs);
+    make_primary_unhealthy(3 * kLeaseNs);
     restart_cleanly(first_);
     world_.handle_transition = [this](NodeIndex) { isolate_node(primary_); };
     run_leases(2);
@@ -122,7 +147,7 @@ class ScriptedFaults {
   // The replica that wins the election cannot replay, and the other one needs its vote.
   void stall_promotion() {
     world_.handle_transition = [&world = world_](NodeIndex winner) {
-      world.machines[winner].process->get_host().stall_replay(60 * kLeaseNs);
+      world.machines[winner].process->stall_tasks("follower", 60 * kLeaseNs);
       world.scheduler.schedule(0, [&world] { world.handle_transition = [](NodeIndex) {}; });
     };
     isolate_node(primary_);
@@ -137,10 +162,10 @@ class ScriptedFaults {
     run_leases(1);
     restart_cleanly(first_);
     const DiskImage backup = world_.machines[first_].disk;
-    const std::uint64_t emitted_count = world_.checker.get_emitted_count();
+    const std::uint64_t emitted_count = world_.packet_checker.get_emitted_count();
     run_leases(10);
     scheduler_.run_for(world_.settings.max_replay_ns);
-    if (world_.checker.get_emitted_count() == emitted_count)
+    if (world_.packet_checker.get_emitted_count() == emitted_count)
       throw Violation("P5: two nodes do not resume after a clean restart:" + world_.describe_nodes());
     restart_cleanly(first_, &backup);
     world_.links = {};
@@ -153,14 +178,40 @@ class ScriptedFaults {
     }
     run_leases(8);
     world_.links = {};
-    RunResult result;
-    restore_service(world_, result, loses_memory);
+    restore_service(world_, result_, loses_memory);
+  }
+
+  // Nothing frees the primary's log, or writes it to its disk.
+  void stall_primary_dispatcher() {
+    Process& primary = get_process(primary_);
+    primary.stall_tasks("dispatch", 3 * kSecondNs);
+    const auto do_packets_wait = [&] {
+      return world_.settings.waits_for_disk || primary.get_components().log.is_full();
+    };
+    if (!world_.run_until(do_packets_wait, 2 * kSecondNs)) return;
+    scheduler_.run_for(2 * kWorkerStallTimeoutNs);
+    wait_for_takeover();
+    scheduler_.run_for(2 * kSecondNs);
+  }
+
+  // Nothing commits, and nobody can take over. The primary is asked for a reload and takes a snapshot, and
+  // then it crashes.
+  void crash_with_uncommitted_changes() {
+    set_links(first_, second_, {.is_cut = true});
+    scheduler_.run_for(kSecondNs - 4 * kLeaseNs);  // Until shortly before the next snapshot.
+    Process& primary = get_process(primary_);
+    start_reload(world_, primary, result_);
+    scheduler_.run_for(scheduler_.draw_between(0, 4 * world_.settings.delay_ns));
+    world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
+    run_leases(8);
+    primary.crash();
+    world_.start_process(primary_);
   }
 
   void fill_replica_log() {
     Process& replica = get_process(first_);
-    const MonotonicNs stall_ns = 1500 * group::kMillisecondNs;
-    replica.get_host().stall_replay(stall_ns);
+    const MonotonicNs stall_ns = 1500 * kMillisecondNs;
+    replica.stall_tasks("follower", stall_ns);
     scheduler_.run_for(stall_ns);
   }
 
@@ -179,6 +230,14 @@ class ScriptedFaults {
   }
   void isolate_node(NodeIndex node) {
     world_.change_links(node, true, true, [](Link& link) { link.is_cut = true; });
+  }
+
+  // The stalled workers keep it the primary, and the lost carrier ends its lease without their timeout.
+  void make_primary_unhealthy(MonotonicNs duration_ns) {
+    Process& primary = get_process(primary_);
+    primary.get_port().drop_carrier(duration_ns);
+    primary.stall_tasks("worker", duration_ns);
+    world_.run_until([&] { return !primary.get_host().is_healthy(); }, kLeaseNs, 100 * kMicrosecondNs);
   }
 
   void wait_for_takeover() {
@@ -200,35 +259,54 @@ class ScriptedFaults {
 
   World& world_;
   Scheduler& scheduler_;
+  RunResult& result_;
   NodeIndex primary_ = 0;
   NodeIndex first_ = 0;  // The replicas.
   NodeIndex second_ = 0;
 };
 
+struct Script {
+  std::string_view name;
+  void (ScriptedFaults::*run)();
+};
+
+#define FTNAT_SCRIPT(name) (Script{#name, &ScriptedFaults::name})
+constexpr std::array kScripts = {FTNAT_SCRIPT(restart_beside_old_primary),
+                                 FTNAT_SCRIPT(lose_acknowledged_batches),
+                                 FTNAT_SCRIPT(take_over_with_lagging_replica),
+                                 FTNAT_SCRIPT(deliver_batches_after_vote),
+                                 FTNAT_SCRIPT(wake_replaced_replica),
+                                 FTNAT_SCRIPT(restart_within_lease),
+                                 FTNAT_SCRIPT(cut_primary_one_way),
+                                 FTNAT_SCRIPT(fill_replica_log),
+                                 FTNAT_SCRIPT(reelect_primary_with_unsent_batches),
+                                 FTNAT_SCRIPT(stall_primary_log),
+                                 FTNAT_SCRIPT(stall_promotion),
+                                 FTNAT_SCRIPT(replace_resent_batches),
+                                 FTNAT_SCRIPT(stall_primary_dispatcher),
+                                 FTNAT_SCRIPT(crash_with_uncommitted_changes),
+                                 FTNAT_SCRIPT(restore_disk_from_before_unseen_run)};
+#undef FTNAT_SCRIPT
+
 }  // namespace
 
+SeedSequence get_script_seeds(std::string_view name) {
+  const std::uint64_t index = std::ranges::find(kScripts, name, &Script::name) - kScripts.begin();
+  if (index == kScripts.size()) throw std::invalid_argument(fmt::format("there is no script {}", name));
+  return {get_schedule_seeds(Schedule::kScriptedFaults).get_seed(index), kScheduleCount * kScripts.size()};
+}
+
 void run_scripted_faults(World& world, RunResult& result) {
-  constexpr std::array kScripts = {&ScriptedFaults::restart_beside_old_primary,
-                                   &ScriptedFaults::lose_acknowledged_batches,
-                                   &ScriptedFaults::take_over_with_lagging_replica,
-                                   &ScriptedFaults::deliver_batches_after_vote,
-                                   &ScriptedFaults::wake_replaced_replica,
-                                   &ScriptedFaults::restart_within_lease,
-                                   &ScriptedFaults::cut_primary_one_way,
-                                   &ScriptedFaults::fill_replica_log,
-                                   &ScriptedFaults::reelect_primary_with_unsent_batches,
-                                   &ScriptedFaults::stall_primary_log,
-                                   &ScriptedFaults::stall_promotion,
-                                   &ScriptedFaults::restore_disk_from_before_unseen_run};
   bootstrap_group(world);
-  const std::size_t script_index = world.scheduler.draw_below(kScripts.size());
-  world.trace("script {}", script_index);
-  ScriptedFaults faults(world);
-  (faults.*kScripts.at(script_index))();
+  const Script& script = kScripts.at(world.seed / kScheduleCount % kScripts.size());
+  world.trace("script {}", script.name);
+  ScriptedFaults faults(world, result);
+  (faults.*script.run)();
   ++result.fault_count;
   world.scheduler.run_for(5 * kLeaseNs);
   world.links = {};
   restore_service(world, result, false);
+  world.scheduler.run_for(4 * kLeaseNs);
 }
 
 }  // namespace ftnat::simulation

@@ -5,11 +5,12 @@
 namespace ftnat::simulation {
 namespace {
 
-std::uint64_t get_seed(Schedule schedule, std::uint64_t index) {
-  return index * kScheduleCount + static_cast<std::uint64_t>(schedule);
-}
-
-class SimulationTest : public testing::TestWithParam<Schedule> {};
+class SimulationTest : public testing::TestWithParam<Schedule> {
+ protected:
+  static std::uint64_t get_seed(std::uint64_t index) {
+    return get_schedule_seeds(GetParam()).get_seed(index);
+  }
+};
 
 // `simulate --seed N --trace` shows a failing run.
 TEST_P(SimulationTest, KeepsEveryPromise) {
@@ -17,8 +18,8 @@ TEST_P(SimulationTest, KeepsEveryPromise) {
   std::uint64_t emitted_count = 0;
   std::uint64_t epoch_count = 0;
   for (std::uint64_t index = 0; index < kSeedCount; ++index) {
-    const RunResult result = run_seed(get_seed(GetParam(), index));
-    EXPECT_EQ(result.violation, "") << "seed " << get_seed(GetParam(), index);
+    const RunResult result = run_seed(get_seed(index));
+    EXPECT_EQ(result.violation, "") << "seed " << get_seed(index);
     emitted_count += result.emitted_count;
     epoch_count += result.epoch_count;
   }
@@ -27,23 +28,28 @@ TEST_P(SimulationTest, KeepsEveryPromise) {
 }
 
 TEST_P(SimulationTest, ReplaysASeedExactly) {
-  const RunResult result = run_seed(get_seed(GetParam(), 1));
-  EXPECT_NE(run_seed(get_seed(GetParam(), 2)), result);
-  EXPECT_EQ(run_seed(get_seed(GetParam(), 1)), result);
+  RunResult previous;
+  for (std::uint64_t index = 0; index < 10; ++index) {
+    const RunResult result = run_seed(get_seed(index));
+    EXPECT_NE(result, std::exchange(previous, result));
+    EXPECT_EQ(run_seed(get_seed(index)), result) << "seed " << get_seed(index);
+  }
 }
 
 std::string get_schedule_name(const testing::TestParamInfo<Schedule>& test) {
-  return std::array{"SingleFaults", "OverlappingFaults", "PartitionRounds", "ScriptedFaults"}.at(test.index);
+  return std::array{"SingleFaults", "OverlappingFaults", "PartitionRounds", "ScriptedFaults", "PowerLosses"}
+      .at(test.index);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, SimulationTest,
                          testing::Values(Schedule::kSingleFaults, Schedule::kOverlappingFaults,
-                                         Schedule::kPartitionRounds, Schedule::kScriptedFaults),
+                                         Schedule::kPartitionRounds, Schedule::kScriptedFaults,
+                                         Schedule::kPowerLosses),
                          get_schedule_name);
 
 struct Mutant {
   const char* name;
-  Schedule schedule;
+  SeedSequence seeds;
   const char* promise;  // The one that breaks without the rule.
 };
 
@@ -52,9 +58,9 @@ void PrintTo(const Mutant& mutant, std::ostream* stream) { *stream << mutant.nam
 class MutantTest : public testing::TestWithParam<Mutant> {};
 
 TEST_P(MutantTest, BreaksAPromiseThatTheRuleKeeps) {
-  const auto [name, schedule, promise] = GetParam();
+  const auto [name, seeds, promise] = GetParam();
   for (std::uint64_t index = 0; index < 1000; ++index) {
-    const std::uint64_t seed = get_seed(schedule, index);
+    const std::uint64_t seed = seeds.get_seed(index);
     if (!run_seed(seed, name).violation.starts_with(promise)) continue;
     EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
     return;
@@ -62,31 +68,55 @@ TEST_P(MutantTest, BreaksAPromiseThatTheRuleKeeps) {
   FAIL() << "no seed breaks " << promise << " with the mutation " << name;
 }
 
-constexpr Schedule kScripted = Schedule::kScriptedFaults;
-constexpr Schedule kOverlapping = Schedule::kOverlappingFaults;
-
 // docs/guarantees.md states each rule.
-INSTANTIATE_TEST_SUITE_P(
-    Simulation, MutantTest,
-    testing::Values(
-        Mutant{"skip_unstored_batch", kScripted, "P2"}, Mutant{"seal_open_cut", kScripted, "P2"},
-        Mutant{"ignore_recorded_order", kOverlapping, "P5"}, Mutant{"commit_without_ack", kScripted, "P1"},
-        Mutant{"commit_earlier_epoch", kScripted, "P1"}, Mutant{"emit_before_epoch_commit", kScripted, "P1"},
-        Mutant{"extend_log_by_length", kScripted, "P2"}, Mutant{"request_unanswered_lease", kScripted, "P5"},
-        Mutant{"renew_lease_without_commit", kScripted, "P5"},
-        Mutant{"wait_for_stalled_promotion", kScripted, "P5"},
-        Mutant{"count_lease_from_receipt", kScripted, "P6"}, Mutant{"ignore_clock_drift", kOverlapping, "P6"},
-        Mutant{"vote_during_grant", kScripted, "P6"}, Mutant{"win_without_vote", kScripted, "P2"},
-        Mutant{"vote_for_older_log", kScripted, "P2"}, Mutant{"store_after_vote", kScripted, "P2"},
-        Mutant{"take_epoch_before_cut", kScripted, "P2"},
-        Mutant{"vote_with_empty_log_during_fetch", kScripted, "P2"},
-        Mutant{"admit_with_one_peer", kScripted, "P6"}, Mutant{"admit_without_nonce", kScripted, "P6"},
-        Mutant{"forget_adopted_epoch", kScripted, "P6"}, Mutant{"catch_up_from_old_primary", kScripted, "P6"},
-        Mutant{"vote_before_catch_up", kScripted, "P2"}, Mutant{"vote_right_after_restart", kScripted, "P6"},
-        Mutant{"accept_any_witness", kScripted, "P2"},
-        Mutant{"trust_witness_without_memory", kScripted, "P2"}, Mutant{"trust_stale_disk", kScripted, "P2"},
-        Mutant{"accept_old_incarnation", kScripted, "P6"}),
-    testing::PrintToStringParamName());
+std::vector<Mutant> list_mutants() {
+  const SeedSequence overlapping = get_schedule_seeds(Schedule::kOverlappingFaults);
+  const SeedSequence power_losses = get_schedule_seeds(Schedule::kPowerLosses);
+  return {
+      {"skip_unstored_batch", get_script_seeds("fill_replica_log"), "P2"},
+      {"seal_open_cut", get_script_seeds("stall_primary_log"), "P2"},
+      {"ignore_recorded_order", overlapping, "P5"},
+      {"commit_without_ack", get_script_seeds("stall_primary_log"), "P1"},
+      {"commit_earlier_epoch", get_script_seeds("replace_resent_batches"), "P2"},
+      {"emit_before_epoch_commit", get_script_seeds("stall_promotion"), "P5"},
+      {"extend_log_by_length", get_script_seeds("take_over_with_lagging_replica"), "P2"},
+      {"request_unanswered_lease", get_script_seeds("cut_primary_one_way"), "P5"},
+      {"renew_lease_without_commit", get_script_seeds("stall_primary_log"), "P5"},
+      {"wait_for_stalled_promotion", get_script_seeds("stall_promotion"), "P5"},
+      {"count_lease_from_receipt", get_script_seeds("cut_primary_one_way"), "P6"},
+      {"ignore_clock_drift", overlapping, "P6"},
+      {"vote_during_grant", get_script_seeds("restart_beside_old_primary"), "P6"},
+      {"win_without_vote", get_script_seeds("lose_acknowledged_batches"), "P2"},
+      {"vote_for_older_log", get_script_seeds("take_over_with_lagging_replica"), "P2"},
+      {"store_after_vote", get_script_seeds("deliver_batches_after_vote"), "P2"},
+      {"take_epoch_before_cut", get_script_seeds("take_over_with_lagging_replica"), "P2"},
+      {"vote_with_empty_log_during_fetch", get_script_seeds("lose_acknowledged_batches"), "P2"},
+      {"admit_with_one_peer", get_script_seeds("restart_beside_old_primary"), "P6"},
+      {"admit_without_nonce", get_script_seeds("restart_beside_old_primary"), "P6"},
+      {"forget_adopted_epoch", get_script_seeds("restart_beside_old_primary"), "P6"},
+      {"catch_up_from_old_primary", get_script_seeds("restart_beside_old_primary"), "P6"},
+      {"vote_before_catch_up", get_script_seeds("restart_beside_old_primary"), "P2"},
+      {"vote_right_after_restart", get_script_seeds("restart_within_lease"), "P6"},
+      {"accept_any_witness", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
+      {"trust_witness_without_memory", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
+      {"trust_stale_disk", get_script_seeds("lose_acknowledged_batches"), "P2"},
+      {"accept_old_incarnation", get_script_seeds("wake_replaced_replica"), "P6"},
+      {"release_before_commit", get_script_seeds("stall_primary_log"), "P1"},
+      {"emit_without_lease_check", get_script_seeds("lose_acknowledged_batches"), "P6"},
+      {"emit_before_fence", get_script_seeds("take_over_with_lagging_replica"), "P6"},
+      {"renew_lease_with_stalled_dispatcher", get_script_seeds("stall_primary_dispatcher"), "P5"},
+      {"confirm_reload_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
+      {"deliver_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
+      {"scan_before_cut", overlapping, "P2"},
+      {"finish_snapshot_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
+      {"adopt_snapshot_beyond_log", get_script_seeds("lose_acknowledged_batches"), "P2"},
+      {"release_before_sync", power_losses, "P2"},
+      {"use_unsynced_port", power_losses, "P3"},
+  };
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, MutantTest, testing::ValuesIn(list_mutants()),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace ftnat::simulation

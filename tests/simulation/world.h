@@ -5,39 +5,38 @@
 
 #include <memory>
 
-#include "tests/simulation/checker.h"
+#include "nat/policy/settings.h"
 #include "tests/simulation/memory_disk.h"
+#include "tests/simulation/packet_checker.h"
+#include "tests/simulation/simulated_stream.h"
 
 namespace ftnat::simulation {
 
 class Process;
 
 constexpr std::uint32_t kLeaseMs = 25;
-constexpr MonotonicNs kLeaseNs = kLeaseMs * group::kMillisecondNs;
+constexpr MonotonicNs kLeaseNs = kLeaseMs * kMillisecondNs;
+constexpr MonotonicNs kDrainNs = 3 * kMillisecondNs;  // A switchover waits this long for frames in flight.
+constexpr MonotonicNs kMaxDiskWriteNs = 400 * kMicrosecondNs;  // Of a healthy disk.
+constexpr std::size_t kWorkerCount = 2;
+constexpr MonotonicNs kWorkerStallTimeoutNs = 40 * kMillisecondNs;
 
-// One direction between two machines.
-struct Link {
-  bool is_cut = false;
-  bool is_stream_stalled = false;  // Datagrams pass, but messages wait, as when TCP backs off.
-  std::uint32_t loss_percent = 0;
-  std::uint32_t duplicate_percent = 0;  // A duplicate may be very late.
-  MonotonicNs extra_delay_ns = 0;
-  MonotonicNs jitter_ns = 0;
-  std::size_t max_message_bytes = SIZE_MAX;  // A longer message stalls its stream, as a too small MTU does.
-  MonotonicNs byte_ns = 0;                   // What each byte of a message takes on a throttled link.
-};
+// See kFirstDeniedPort for denied_port_count.
+nat::NatSettings create_nat_settings(std::uint16_t denied_port_count);
 
 // What stays the same throughout a run.
 struct WorldSettings {
-  MonotonicNs delay_ns = 20 * group::kMicrosecondNs;  // One way.
-  MonotonicNs packet_interval_ns = 2 * group::kMillisecondNs;
-  MonotonicNs max_replay_ns = 0;  // From start_primary() to the epoch's first batch. 0: a hot standby.
+  MonotonicNs delay_ns = 20 * kMicrosecondNs;  // One way.
+  MonotonicNs packet_interval_ns = 2 * kMillisecondNs;
+  MonotonicNs max_replay_ns = 0;  // The CPU time of a cold standby's promotion. 0: a hot standby.
   std::size_t log_bytes = 64 << 10;
   bool has_drift = false;
   bool is_fence_visible =
       true;  // False: a node reads the fence only at its start and when it first raises it.
-  bool repeats_leases = false;  // During a pause too, which is then one of the link thread alone.
+  bool waits_for_disk = false;
+  bool holds_all_packets = false;  // output_commit = "all"
   bool is_replicated = true;
+  bool compares_digests = true;  // A digest encodes the policy, which takes long if that has megabytes.
   bool is_traced = false;
 };
 
@@ -50,43 +49,50 @@ struct Machine {
 
 class World {
  public:
-  explicit World(std::uint64_t seed) : scheduler(seed) {}
+  explicit World(std::uint64_t run_seed) : seed(run_seed) {}
 
   // Starts the traffic.
   void start(const WorldSettings& world_settings);
   void start_process(NodeIndex node, bool bootstrap = false);
+  // A thread of `process` may be running, so a later event destroys it.
+  void remove_process(Process& process);
   // The running process that may emit, or null.
   [[nodiscard]] Process* find_primary() const;
   [[nodiscard]] bool is_protected() const;
   // Returns whether `condition` became true within timeout_ns.
-  bool run_until(const std::function<bool()>& condition, MonotonicNs timeout_ns);
+  bool run_until(const std::function<bool()>& condition, MonotonicNs timeout_ns,
+                 MonotonicNs interval_ns = 2 * kMillisecondNs);
   // Applies `change` to the links from `node`, to it, or both.
   void change_links(NodeIndex node, bool is_outgoing, bool is_incoming,
                     const std::function<void(Link&)>& change);
-  [[nodiscard]] MonotonicNs draw_delay_ns(const Link& link);
   // Each node's role and reason.
   [[nodiscard]] std::string describe_nodes() const;
 
   template <class... Arguments>
   void trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
     if (!settings.is_traced) return;
-    fmt::print("{:12.3f} ms  {}\n", static_cast<double>(scheduler.get_time_ns()) / group::kMillisecondNs,
+    fmt::print("{:12.3f} ms  {}\n", static_cast<double>(scheduler.get_time_ns()) / kMillisecondNs,
                fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
-  Scheduler scheduler;
-  Checker checker{scheduler};
+  const std::uint64_t seed;
+  Scheduler scheduler{seed};
+  Traffic traffic{scheduler};
+  PacketChecker packet_checker{scheduler};
+  LogChecker log_checker{scheduler, [this](Loss loss) { packet_checker.handle_recovery(loss); }};
   WorldSettings settings;
-  std::array<Machine, kGroupSize> machines;
   std::array<std::array<Link, kGroupSize>, kGroupSize> links;  // By sender, then receiver.
   Epoch fence_epoch = 0;
   std::weak_ptr<Process> steered_process;
-  bool has_nested_pause = false;
+  std::weak_ptr<Process> reloading_process;
   // Called when a node wins an epoch or starts a fetch, so that faults can aim at those moments.
   std::function<void(NodeIndex)> handle_transition = [](NodeIndex) {};
+  std::array<Machine, kGroupSize> machines;  // A process uses the members above until it is destroyed.
 
  private:
   void offer_packet();
+
+  std::vector<std::shared_ptr<Process>> exited_processes_;
 };
 
 }  // namespace ftnat::simulation
