@@ -1,6 +1,6 @@
-# The peer network: authentication and dead connections
+# The peer network: encryption and dead connections
 
-## Which MAC
+## The first design: a MAC and no encryption
 
 The link thread sends every log byte to two peers, up to 500 MB/s each, so the MAC is on the critical path.
 Measured with one throw-away loop for each primitive, on the AMD EPYC VM (libsodium 1.0.18, OpenSSL 3.0):
@@ -25,6 +25,41 @@ xxHash is not collision resistant, so the tag would stop accidents but no attack
 
 The length has a tag of its own. Otherwise one damaged length would make the receiver wait for up to 64 MiB
 while keepalives trickle in, on a connection that looks alive.
+
+## TLS 1.3
+
+The MAC left every subscriber's connections readable, and the peers and the tunnel each had a hand-written
+handshake. TLS 1.3 with an external PSK replaced both, on condition that the link thread got no slower.
+
+**OpenSSL was the wrong guess.** It was linked already, so the first complete version used it. A 256 B batch
+and its acknowledgement then took 25-37 us, against 20-24 us with the MAC. Its fixed cost for each record was
+the cause. CPU time to protect and verify one message in memory, on the AMD EPYC VM under heavy other load
+(the range of three rounds):
+
+| Library | 32 B | 256 B | 4,000 B | 16 KiB |
+| --- | --- | --- | --- | --- |
+| The MAC | 0.83-0.87 us | 1.1 us | 3.4-5.4 us | 12-20 us |
+| OpenSSL 3.0, TLS record | 2.2-2.5 us | 2.7-2.8 us | 5.5-6.4 us | 14-19 us |
+| GnuTLS 3.7, TLS record | 0.95-1.0 us | 1.2-1.3 us | 3.6-5.0 us | 12-17 us |
+
+GnuTLS was chosen. `network_benchmark`, alternated 25 times on the same busy VM, as median (least-most):
+
+| Batch and acknowledgement | MAC | GnuTLS |
+| --- | --- | --- |
+| 256 B | 19.5 us (11.0-23.1) | 20.4 us (14.0-24.6) |
+| 256 B, while a client repeats handshakes with a wrong key | | 19.6 us (14.3-47.3) |
+| 4 KB | 24.5 us (15.2-28.1) | 25.2 us (17.9-72.4) |
+| 30 KB | 61.8 us (49.0-69.6) | 56.2 us (39.2-662) |
+
+Three earlier pairs at 30 KB pointed the other way: 35-41 us against 38-57 us. A handshake costs 0.3-0.5 ms for
+both ends together, and one round trip more than before.
+
+| Finding | Consequence |
+| --- | --- |
+| If the dialer sent its hello first, a round trip would be saved. But on a slow link the acceptor would complete a second parallel attempt, which the dialer is about to close (found on paper) | The dialer sends last |
+| A TLS record's length has no tag of its own, so a damaged one stalls the stream while keepalives trickle in | Only an authentic record ends a silence. A link that needs over 150 ms for 16 KiB, below 1 Mbit/s, counts as dead |
+| GnuTLS closes a connection at its ninth key update in a second | Keys change every 2^20 records. One run of 20 million records crossed 19 updates |
+| GnuTLS accepts a record whose outer type was changed from 23 to 22; OpenSSL does not | Harmless: the real type is encrypted. The bit-flip tests skip that byte |
 
 ## Noticing a dead connection
 

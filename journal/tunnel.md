@@ -16,9 +16,41 @@ The node's bursts follow the gateway's anyway.
 ## What the tag covers
 
 Poly1305 over the payload would cost about 0.3 us for each 1000 B frame at each end, as much as the whole hop
-costs now. The payload is Internet traffic, unauthenticated on both sides of the gateway. So only the 32-byte
+costs now. The payload is Internet traffic, unauthenticated on both sides of the gateway. So only the
 header has a tag (SipHash-2-4, about 30 ns), with a replay window. Nobody off the path can inject a frame, and
 nobody at all can make an old epoch pass. Someone on the path can alter frames, as on any Ethernet.
+
+## Encrypting the frames
+
+The question came up again with TLS between the peers. One hop of 32 frames at MTU 1500, as the median of 25
+alternated runs on a busy VM:
+
+| Protection | 80 B frames | 1000 B frames |
+| --- | --- | --- |
+| A 64-bit tag of the header, before TLS | 8.4 us | 14.2 us |
+| A 128-bit tag of the header, under an exported key | 8.3 us | 14.2 us |
+| AES-128-GCM from GnuTLS | 11.3 us | 51.3 us |
+
+No library makes it free. For 1,440 B at one end, against 25 ns for the header's tag:
+
+| Cipher | Time |
+| --- | --- |
+| AES-128-GCM: OpenSSL 3.0, GnuTLS 3.7, libgcrypt 1.10 | 1,150, 850, 670 ns |
+| libsodium: AES-256-GCM, ChaCha20-Poly1305 | 1,320, 3,340 ns |
+| AES-128-OCB from libgcrypt | 330 ns |
+| AES-128-GCM from intel-ipsec-mb 1.3 | 230 ns |
+
+So encryption is the switch `tunnel.encrypt_frames`, off by default. If it comes into common use, intel-ipsec-mb
+is the next step: it changes only `DatagramCipher`, not the wire format.
+
+## Sessions from TLS
+
+Reports on the TLS connection itself were rejected on paper: one lost segment would delay a fence by TCP's 200 ms.
+So TCP only yields keys. A node cannot tell a restarted gateway from a stalled one, and new keys after each stall
+would lose the queued frames and the steering. So both hellos name their current session, and an equal pair keeps it.
+
+Twelve kills of the gateway, each with a restart after 10 ms, at `--scale 0.001`: outages of 44-59 ms (median 51)
+with the UDP exchange of f00ffe8, and 43-64 ms (median 50.5) with TLS and a dial every 5 ms.
 
 ## Addresses
 

@@ -34,7 +34,7 @@ void feed_control(Bytes input) {
     const NodeIndex node = input[0] % kGroupSize;
     if (input[0] < 32) control.end_session(node);
     control.handle_report(node, {.counter = input[1],
-                                 .promised_epoch = input[2],
+                                 .adopted_epoch = input[2],
                                  .epoch = input[3],
                                  .request = port::Request(input[4] % 5)});
     const port::SteeringState steering = control.get_steering();

@@ -13,6 +13,10 @@ namespace ftnat::peer {
 
 using Buffer = std::vector<std::uint8_t>;
 
+bool contains_bytes(Bytes bytes, const auto& pattern) {
+  return std::search(bytes.begin(), bytes.end(), pattern.begin(), pattern.end()) != bytes.end();
+}
+
 struct HandshakePair {
   // The dialer expects node 1.
   HandshakePair(const TlsOptions& dialer_context, const TlsOptions& acceptor_context, const Hello& hello = {})

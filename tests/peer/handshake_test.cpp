@@ -39,7 +39,7 @@ TEST_F(HandshakeTest, CarriesAHelloOfManyRecordsInBothDirections) {
   Hello hello{Purpose::kBulk, {{"inside_prefixes", std::string(100'000, 'x')}, {"empty", ""}}, {1, 0, 2}};
   HandshakePair pair(dialer_, acceptor_, hello);
   const Buffer transcript = pair.exchange_bytes();
-  EXPECT_TRUE(std::ranges::search(transcript, std::string("inside_prefixes")).empty());
+  EXPECT_FALSE(contains_bytes(transcript, std::string("inside_prefixes")));
   for (const Handshake* end : {&pair.dialer, &pair.acceptor}) {
     ASSERT_EQ(end->get_state(), State::kAuthenticated);
     EXPECT_EQ(end->get_peer_hello().purpose, Purpose::kBulk);
@@ -149,7 +149,7 @@ TEST_F(HandshakeTest, TheServerAnswersWithAnEphemeralKeyShare) {
   HandshakePair pair(dialer_, acceptor_);
   pair.acceptor.consume_input(pair.dialer.get_output());
   const Buffer x25519_key_share = {0x00, 0x33, 0x00, 0x24, 0x00, 0x1D, 0x00, 0x20};
-  EXPECT_FALSE(std::ranges::search(pair.acceptor.get_output(), x25519_key_share).empty());
+  EXPECT_TRUE(contains_bytes(pair.acceptor.get_output(), x25519_key_share));
 }
 
 TEST_F(HandshakeTest, ExportsDistinctKeysForEachConnectionDirectionLabelAndIndex) {

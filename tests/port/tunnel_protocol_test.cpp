@@ -85,10 +85,10 @@ INSTANTIATE_TEST_SUITE_P(EncryptFrames, DataCipherTest, testing::Bool());
 class GatewayControlTest : public testing::Test {
  protected:
   // Returns the report that started the session.
-  NodeReport start_session(std::uint16_t node, Epoch promised_epoch, Request request = Request::kNone) {
+  NodeReport start_session(std::uint16_t node, Epoch adopted_epoch, Request request = Request::kNone) {
     const NodeReport report{.counter = 1,
-                            .promised_epoch = promised_epoch,
-                            .epoch = request == Request::kNone ? 0 : promised_epoch,
+                            .adopted_epoch = adopted_epoch,
+                            .epoch = request == Request::kNone ? 0 : adopted_epoch,
                             .request = request};
     control_.end_session(node);
     control_.handle_report(node, report);

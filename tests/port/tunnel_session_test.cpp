@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "port/tunnel/gateway.h"
 #include "tests/base/free_port.h"
+#include "tests/peer/handshake_pair.h"
 #include "tests/port/memory_port.h"
 
 namespace ftnat::port {
@@ -57,7 +58,7 @@ class TunnelSessionTest : public testing::Test {
     session.send_message(control_socket_, 0, get_object_bytes(report));
     while (true) {
       Buffer datagram = wait_for_datagram(control_socket_);
-      EXPECT_TRUE(std::ranges::search(datagram, get_object_bytes(kEpoch)).empty());
+      EXPECT_FALSE(peer::contains_bytes(datagram, get_object_bytes(kEpoch)));
       const auto status = session.open_message<GatewayStatus>(datagram);
       if (status && status->counter == report.counter) return *status;
     }
@@ -85,9 +86,9 @@ TEST_F(TunnelSessionTest, EncryptsFramesOnRequest) {
   const Buffer frame(16, 'x');
   network_->queues[0].add_input({frame});
   Buffer datagram = wait_for_datagram(data_socket_);
-  EXPECT_TRUE(std::ranges::search(datagram, frame).empty());
+  EXPECT_FALSE(peer::contains_bytes(datagram, frame));
   EXPECT_TRUE(DataCipher(session.paths[0].keys, true).open_datagram(datagram));
-  EXPECT_FALSE(std::ranges::search(datagram, frame).empty());
+  EXPECT_TRUE(peer::contains_bytes(datagram, frame));
 }
 
 TEST_F(TunnelSessionTest, ASecondHandshakeOfTheSameProcessesKeepsTheSessionAndTheSteering) {

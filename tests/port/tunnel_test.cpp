@@ -43,7 +43,7 @@ class TunnelTest : public testing::Test {
          get_monotonic_ns() < end_ns;) {
       for (NodeIndex node = 0; node < kGroupSize; ++node) {
         if (ports_[node].steering && !is_paused_[node])
-          ports_[node].steering->maintain(promised_epochs_[node]);
+          ports_[node].steering->maintain(adopted_epochs_[node]);
       }
       if (condition()) return true;
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -53,7 +53,7 @@ class TunnelTest : public testing::Test {
 
   void take_over(NodeIndex primary, Epoch epoch) {
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
-      if (!is_paused_[node]) promised_epochs_[node] = epoch;
+      if (!is_paused_[node]) adopted_epochs_[node] = epoch;
     }
     ASSERT_TRUE(maintain_until([&] { return ports_[primary].fence->raise_fence(epoch); }));
   }
@@ -96,7 +96,7 @@ class TunnelTest : public testing::Test {
   std::optional<Gateway> gateway_;
   std::vector<std::jthread> threads_;
   std::array<TrafficPort, kGroupSize> ports_;
-  std::array<Epoch, kGroupSize> promised_epochs_{};
+  std::array<Epoch, kGroupSize> adopted_epochs_{};
   std::array<bool, kGroupSize> is_paused_{};
 };
 
@@ -140,7 +140,7 @@ TEST_F(TunnelTest, ARestartedGatewayNeedsTwoNodesBeforeItForwards) {
   take_over(1, 4);
 
   is_paused_ = {false, true, false};
-  promised_epochs_[2] = 0;  // Node 2 has restarted, and has not learned its promise again.
+  adopted_epochs_[2] = 0;  // Node 2 has restarted, and has not learned its epoch again.
   ports_[2] = create_tunnel_port(options_, 2);
   start_gateway();
   const auto is_stale_frame_fenced = [&] {
@@ -149,7 +149,7 @@ TEST_F(TunnelTest, ARestartedGatewayNeedsTwoNodesBeforeItForwards) {
     return gateway_->get_counters().at("fenced_datagrams") >= 20;
   };
   EXPECT_TRUE(maintain_until(is_stale_frame_fenced));
-  promised_epochs_[2] = 4;
+  adopted_epochs_[2] = 4;
   EXPECT_TRUE(
       maintain_until([&] { return is_stale_frame_fenced() && ports_[0].fence->get_fence_epoch() == 4; }));
 

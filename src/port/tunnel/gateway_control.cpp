@@ -13,9 +13,9 @@ void GatewayControl::handle_report(NodeIndex node, const NodeReport& report) {
   Node& state = nodes_[node];
   if (report.counter <= state.report_counter) return;
   state.report_counter = report.counter;
-  // A node that reports 0 may have forgotten its promises in a restart, so it is no witness yet.
-  if (state.first_promised_epoch == 0)
-    state.first_promised_epoch = std::max(report.promised_epoch, report.epoch);
+  // A node that reports 0 may have forgotten its epoch in a restart, so it is no witness yet.
+  if (state.first_adopted_epoch == 0)
+    state.first_adopted_epoch = std::max(report.adopted_epoch, report.epoch);
   apply_request(node, report);
 }
 
@@ -26,12 +26,12 @@ void GatewayControl::apply_request(NodeIndex node, const NodeReport& report) {
   steered_node_ = node;
 }
 
-// Two nodes promised each epoch that has emitted, so the higher promise of any pair is at least that epoch.
-// The lowest such bound is taken: a cut-off candidate's promise must not fence a healthy primary for good.
+// Two nodes adopted each epoch that has emitted, so the higher adopted epoch of any pair is at least that.
+// The lowest such bound is taken: a cut-off candidate's epoch must not fence a healthy primary for good.
 std::optional<Epoch> GatewayControl::find_initial_epoch() const {
   std::array<Epoch, kGroupSize> epochs{};
   std::ranges::transform(nodes_, epochs.begin(), [](const Node& node) {
-    return node.first_promised_epoch == 0 ? UINT64_MAX : node.first_promised_epoch;
+    return node.first_adopted_epoch == 0 ? UINT64_MAX : node.first_adopted_epoch;
   });
   std::ranges::sort(epochs);
   const Epoch epoch = epochs[node_count_ / 2];

@@ -27,7 +27,7 @@ class GatewayControl {
  private:
   struct Node {
     std::uint64_t report_counter = 0;
-    Epoch first_promised_epoch = 0;  // The first above 0 that it reported.
+    Epoch first_adopted_epoch = 0;  // The first above 0 that it reported.
   };
 
   void apply_request(NodeIndex node, const NodeReport& report);

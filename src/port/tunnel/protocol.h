@@ -39,7 +39,7 @@ enum class Request : std::uint8_t {
 
 struct NodeReport {
   std::uint64_t counter = 0;  // Counts the reports of a node process.
-  Epoch promised_epoch = 0;
+  Epoch adopted_epoch = 0;
   Epoch epoch = 0;  // Of the request.
   Request request = Request::kNone;
   std::array<std::uint8_t, 7> reserved{};

@@ -138,8 +138,8 @@ class TunnelPort final : public QueueSet, public Steering, public Fence {
 
   void withdraw() override { held_epoch_ = 0; }
 
-  void maintain(Epoch promised_epoch) override {
-    report_.promised_epoch = promised_epoch;
+  void maintain(Epoch adopted_epoch) override {
+    report_.adopted_epoch = adopted_epoch;
     receive_statuses();
     send_report(held_epoch_ == 0 ? Request::kNone : Request::kHold, held_epoch_);
     const MonotonicNs now_ns = get_monotonic_ns();
