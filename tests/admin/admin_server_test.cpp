@@ -16,6 +16,7 @@ json handle_request(const json& request, const AdminLineSink& write_line) {
   const int line_count = request.value("line_count", 0);
   for (int index = 0; index < line_count; ++index) write_line(json{{"index", index}, {"value", "ok"}}.dump());
   if (request["command"] != "status") throw std::runtime_error("unknown command");
+  if (line_count == 0) return metrics::NodeStatus();
   return {{"line_count", line_count}};
 }
 
