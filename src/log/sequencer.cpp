@@ -71,7 +71,7 @@ bool Sequencer::seal_batch(BatchHeader header, BatchLog& log) {
   }
   const MutableBytes batch = log.reserve(sealed_batch_bytes_);
   if (batch.empty()) return false;
-  std::uint8_t* output = &batch[sizeof(BatchHeader)];
+  std::uint8_t* output = batch.data() + sizeof(BatchHeader);
   for (std::uint32_t index = 0; index < streams_.size(); ++index) {
     const SegmentHeader segment{sealed_bytes_[index], index};
     if (segment.size_bytes == 0) continue;

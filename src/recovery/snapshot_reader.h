@@ -29,7 +29,7 @@ bool visit_entries(nat::NatState& state, Bytes payload, Visitor visit) {
       constexpr std::size_t kEntryBytes = kRowOffset + sizeof(typename Table::RowType);
       if (payload.size() >= kEntryBytes &&
           visit(payload[0], table, end_slot, load_unaligned<std::uint32_t>(&payload[1]),
-                &payload[kRowOffset])) {
+                payload.data() + kRowOffset)) {
         entry_bytes = kEntryBytes;
       }
     });
