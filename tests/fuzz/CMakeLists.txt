@@ -1,11 +1,12 @@
-# Each <name>_fuzzer.cpp defines LLVMFuzzerTestOneInput and may use every layer. The asan preset links it with
-# libFuzzer (see scripts/fuzz); other builds link it with a seeded random driver. Both give a short CTest run.
+# Each <name>_fuzzer.cpp defines LLVMFuzzerTestOneInput and may use every layer. The libfuzzer preset links it
+# with libFuzzer (see scripts/fuzz); other builds link it with a seeded random driver. Both give a short CTest run.
+option(FTNAT_LIBFUZZER "Instrument every layer for libFuzzer" OFF)
 set(layers ${FTNAT_LAYERS} bench)
 list(TRANSFORM layers PREPEND ftnat_)
 
 add_library(fuzz_driver INTERFACE)
 target_include_directories(fuzz_driver INTERFACE ${PROJECT_SOURCE_DIR})
-if(FTNAT_SANITIZER MATCHES address)
+if(FTNAT_LIBFUZZER)
   foreach(layer ${layers})
     target_compile_options(${layer} PRIVATE -fsanitize=fuzzer-no-link)
   endforeach()
@@ -17,14 +18,14 @@ else()
   target_link_libraries(fuzz_driver INTERFACE random_driver)
 endif()
 
-add_custom_target(fuzzers)
+add_custom_target(fuzz_tests)
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 foreach(source ${sources})
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE fuzz_driver ${layers})
-  add_dependencies(fuzzers ${name})
+  add_dependencies(fuzz_tests ${name})
   add_test(NAME Fuzz.${name} COMMAND ${name} ${smoke_arguments})
-  set_tests_properties(Fuzz.${name} PROPERTIES TIMEOUT 120)
+  set_tests_properties(Fuzz.${name} PROPERTIES TIMEOUT 120 LABELS fuzz)
 endforeach()
 target_compile_definitions(migration_fuzzer PRIVATE FTNAT_FIXTURES="${PROJECT_SOURCE_DIR}/tests/fixtures")
