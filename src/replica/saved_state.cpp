@@ -20,6 +20,7 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
   } catch (const recovery::TableTooSmallError&) {
     if (!can_fetch_state()) throw;
     spdlog::warn("the saved connections exceed nat.max_connections; fetching the primary's state instead");
+    loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
   }
   log.reset(loaded.position);
   recorder.skip_to(loaded.position);
