@@ -74,9 +74,10 @@ std::size_t CommitDispatcher::fold_batches() {
 }
 
 std::size_t CommitDispatcher::deliver_batches(BatchIndex last_batch) {
-  // Until a fetch ends, the policy may be that of an earlier group. Replay may install the first policy after
-  // the delivery of its batch, so this does not depend on new batches.
-  if (state_.get_status() == group::StateStatus::kReady) recorder_.identify_group(/*is_from_disk=*/false);
+  // Until a fetch ends, the policy may be that of an earlier group, and until a commit, that of a group that
+  // never starts. Replay may install it after the delivery of its batch, so this needs no new batches.
+  if (last_batch != 0 && state_.get_status() == group::StateStatus::kReady)
+    recorder_.identify_group(/*is_from_disk=*/false);
   const auto [batches, size_bytes] = read_batches(log_, delivered_batch_, last_batch, kStepBytes);
   if (batches.empty()) return 0;
   recorder_.set_primary(!state_.is_following());

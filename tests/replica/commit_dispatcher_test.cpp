@@ -63,6 +63,14 @@ TEST_F(CommitDispatcherTest, IdentifiesTheAuditGroupWhenReplayInstallsAPolicyAft
   EXPECT_TRUE(replica_.audit_sink.has_group());
 }
 
+// Selecting a group archives the trail of any other, and an uncommitted first barrier may never start one.
+TEST_F(CommitDispatcherTest, DoesNotIdentifyTheAuditGroupBeforeABatchCommits) {
+  replica_.step_follower();
+  EXPECT_FALSE(replica_.audit_sink.has_group());
+  replica_.follower.finish();
+  EXPECT_TRUE(replica_.audit_sink.has_group());
+}
+
 TEST_F(CommitDispatcherTest, CleanStopReplaysAndDeliversTheUncommittedBatches) {
   replica_.follower.finish();
   EXPECT_EQ(replica_.audit_sink.batches, (BatchIndexes{1, 2, 3}));
