@@ -68,7 +68,11 @@ class DiskLogWriterTest : public testing::Test {
   // Returns the durable batch once the writer has handled a new one.
   BatchIndex write_batch() {
     writer_.queue_batches(std::array{history_.run_batch()}, kHistory);
+    EXPECT_TRUE(writer_.get_wakeup().take_signal());
+    const bool expects_error = fails_log_sync_;
     writer_.step(clock_.get_monotonic_ns());
+    EXPECT_EQ(std::exchange(sync_count_, 0), expects_error ? 0 : 1);
+    EXPECT_EQ(std::exchange(error_count_, 0), expects_error ? 1 : 0);
     return writer_.get_durable_batch(kHistory);
   }
   void write_snapshot(const std::vector<std::uint8_t>& snapshot) {
@@ -91,11 +95,14 @@ class DiskLogWriterTest : public testing::Test {
   std::atomic<bool> blocks_snapshot_{false};
   std::atomic<bool> is_syncing_snapshot_{false};
   std::atomic<bool> fails_log_sync_{false};
+  int sync_count_ = 0;
+  int error_count_ = 0;
   ManualClock clock_;
   SampleHistory history_;
   ObservedDirectory files_;
   recovery::DiskStore store_{files_};
-  DiskLogWriter writer_{store_, clock_, {0, [] {}, [](const auto&) {}}};
+  DiskLogWriter writer_{
+      store_, clock_, {0, [this] { ++sync_count_; }, [this](const auto&) { ++error_count_; }}};
 };
 
 TEST_F(DiskLogWriterTest, TheLogDoesNotWaitForASnapshot) {

@@ -123,6 +123,18 @@ TEST_F(DiskWriterTest, AHangingDiskIsReportedAndDoesNotStopTheFollower) {
   EXPECT_EQ(get_error(), "");
 }
 
+// It would deadlock if a disk task held a lock of the follower during a call of the file system.
+TEST_F(DiskWriterTest, TheFollowerRunsDuringEveryOperationOfASnapshot) {
+  start_replica(config::Standby::kHot, 1);
+  check_new_batch_is_durable();
+  const MonotonicNs first_snapshot_ns = replica_->writer.get_last_snapshot_ns();
+  runner_.now_ns += 1'000'000'000;
+  replica_->disk.set_fault_hook([&](Operation, const std::string&) { replica_->append_batch(); });
+  EXPECT_TRUE(run_until([&] { return replica_->writer.get_last_snapshot_ns() > first_snapshot_ns; }));
+  replica_->disk.set_fault_hook({});
+  check_new_batch_is_durable();
+}
+
 TEST_F(DiskWriterTest, AColdReplicaAsksForAnIncrementThatCoversTheGapInItsLog) {
   start_replica(config::Standby::kCold, kHourS);
   replica_->fetch_state();
@@ -138,13 +150,17 @@ TEST_F(DiskWriterTest, AColdReplicaAsksForAnIncrementThatCoversTheGapInItsLog) {
 
 TEST_F(DiskWriterTest, IncrementsDoNotAbortTheSnapshotOfASlowDisk) {
   start_replica(config::Standby::kCold, 1);
-  hook_chunk_writes([&] {
-    runner_.now_ns += 50'000'000;
+  const auto fetch_increment = [&] {
+    runner_.now_ns += 2'000'000;
     replica_->fetch_increment();
+  };
+  hook_chunk_writes([&] {
+    for (int count = 0; count < 25; ++count) fetch_increment();
   });
   replica_->fetch_state();
   std::string first_log;
   const auto is_first_log_removed = [&] {
+    fetch_increment();
     const auto names = replica_->disk.list_files();
     if (first_log.empty() && !names.empty() && names[0].ends_with(".log")) first_log = names[0];
     return !first_log.empty() && std::ranges::count(names, first_log) == 0;
