@@ -44,7 +44,6 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   if (policy)
     barrier = {policy, nat::encode_policy(policy->get_data(),
                                           previous ? nat::RuleSource::kPrevious : nat::RuleSource::kInline)};
-  rows_.rule_stage.set_rules({});  // Of a reload that the last primary did not finish.
   const std::lock_guard guard(seal_mutex_);
   first_barrier_ = std::move(barrier);
 }
@@ -54,6 +53,8 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
   FTNAT_ASSERT(end_.position == log_.get_position() && end_.position.epoch < epoch_);
   sequencer_.open_batch(end_.position.batch + 1);
   group_clock_.continue_after(end_.group_time_ms, now_ns);
+  // Of a reload that the last primary did not finish. After a cancelled promotion, replay may need them.
+  rows_.rule_stage.set_rules({});
   barrier_ = std::exchange(first_barrier_, std::nullopt);
   needs_batch_ = !barrier_;
   last_batch_ns_ = now_ns;
