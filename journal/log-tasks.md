@@ -15,9 +15,10 @@ neither. In a connection storm the one follower thread did replay, folding and d
 | Two tasks that poll the log independently | Chosen. Both special cases go, and a takeover no longer waits for delivery |
 
 Delivery can now precede replay. The audit trail learns its group from the policy, which replay installs, so the dispatcher
-looks for the policy in every step and not only with new batches.
+looks for the policy in every step and not only with new batches. It does so only once a batch has committed: selecting a group
+archives the trail of any other.
 
-The second thread costs wake-ups on a replica: 1,000 a second under any load and 100 when idle. On a primary the replay task
+The second thread first cost wake-ups on a replica: 1,000 a second under any load and 100 when idle. On a primary the replay task
 sleeps. `connection-storm.toml --scale 0.001 --workers 2 --no-pin`, three alternated pairs on a machine that was also compiling;
 CPU time is from `schedstat` over 4 s, summed over the three nodes:
 
@@ -27,6 +28,16 @@ CPU time is from `schedstat` over 4 s, summed over the three nodes:
 | Two tasks | 15.8, 9.8, 8.3 | 206, 187, 187 |
 
 This scale shows only the cost. The gain in a full storm was not measured apart from other changes.
+
+Replay now polls every 10 ms while the log grows by under 6.5 MB/s, which leaves at most 64 KiB to a switchover. The test is on
+the rate and not on a step's size: in a storm, the step after a backlog is small too. Dispatch keeps 1 ms, since packets can wait
+for the disk log behind it. The same command with `--duration 7`, measured from second 3:
+
+| Version | `follower` (% of one core) | `dispatch` (% of one core) |
+| --- | --- | --- |
+| f00ffe8 | 15.2, 15.2, 14.2 | |
+| Both poll every 1 ms | 9.3, 9.3, 9.9 | 14.0, 14.2, 14.4 |
+| Replay polls by the rate | 2.5, 2.5, 2.6 | 13.6, 13.7, 13.3 |
 
 ## The role
 
@@ -47,7 +58,7 @@ Each change is a state machine, and one task runs them in order. Running them co
 unsealed records, so a termination between the link task's check for records and its barrier would change rows without being
 logged. A mutex held across the wait excluded that before; a task holds no lock between steps, so the queue does. Waits for a
 commit leave the queue, so a change that gets no commit delays no other. The cost is that `ftnat connections --end` waits for a
-running reload.
+running reload. A query polls for its commit on its own thread: in the task, it waited for the compilation of a policy.
 
 Without that mutex the epoch can end, and another begin, between any two steps. So each call into `LogWriter` names its epoch,
 a barrier is withdrawn only if it is the change's own, and "applied" is read from the policy's batch and not from the current

@@ -26,13 +26,14 @@ inline BatchRange read_batches(const log::BatchLog& log, BatchIndex after, Batch
   return range;
 }
 
+constexpr MonotonicNs kIdlePollDelayNs = 10'000'000;
+
 // The delay after a step that has read size_bytes of the log and released `mutex`.
 inline MonotonicNs choose_poll_delay_ns(std::size_t size_bytes, const StepMutex& mutex) {
   constexpr std::size_t kBacklogBytes = std::size_t{256} << 10;
-  constexpr MonotonicNs kIdleDelayNs = 10'000'000;
   constexpr MonotonicNs kBusyDelayNs = 1'000'000;
   constexpr MonotonicNs kFairnessDelayNs = 100'000;
-  if (size_bytes == 0) return kIdleDelayNs;
+  if (size_bytes == 0) return kIdlePollDelayNs;
   if (size_bytes < kBacklogBytes) return kBusyDelayNs;
   return mutex.has_waiters() ? kFairnessDelayNs : 0;
 }

@@ -23,6 +23,9 @@ constexpr std::size_t kExcessiveLagBytesPerThread = std::size_t{48} << 20;
 constexpr std::size_t kExcessiveChangeCountPerThread = 750'000;
 // A cold replica whose log filled up could never reach the cut of a later snapshot.
 constexpr double kMaxColdLogFill = 0.75;
+// A log that grows by less than this in kIdlePollDelayNs is polled like an idle one. It is under 1 ms of
+// replay, and ten times fewer wake-ups.
+constexpr std::size_t kLightLoadBytes = std::size_t{64} << 10;
 // A primary has nothing to replay, and demote() wakes the task.
 constexpr MonotonicNs kPrimaryStepIntervalNs = 1'000'000'000;
 
@@ -48,7 +51,10 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
     state_.mark_ready();
   }
   lock.unlock();
-  return clock_.get_monotonic_ns() + choose_poll_delay_ns(size_bytes, state_.get_step_mutex());
+  const MonotonicNs interval_ns = std::min(now_ns - std::exchange(last_step_ns_, now_ns), kIdlePollDelayNs);
+  const bool is_light_load = size_bytes < kLightLoadBytes * interval_ns / kIdlePollDelayNs;
+  return clock_.get_monotonic_ns() +
+         choose_poll_delay_ns(is_light_load ? 0 : size_bytes, state_.get_step_mutex());
 }
 
 bool ReplayDriver::replay_to_end() {

@@ -80,6 +80,7 @@ class ReplayDriver final : public Task {
 
   recovery::Replayer replayer_ GUARDED_BY(state_.get_step_mutex());
   double records_per_byte_ = 0;  // In the batches that were last replayed.
+  MonotonicNs last_step_ns_ = 0;
   // A cold replica replays up to this batch, as long as the log has this ID.
   BatchIndex cold_end_batch_ = 0;
   std::uint64_t cold_log_id_ = 0;

@@ -111,6 +111,20 @@ bool append_traffic(LogNode& node, std::size_t size_bytes, std::uint32_t record_
   return true;
 }
 
+TEST(HotReplayTest, PollIntervalDependsOnTheRateOfTheLog) {
+  LogNode source(config::Standby::kCold);
+  LogNode node;
+  ASSERT_TRUE(append_traffic(node, 0));
+  const auto step_after = [&](MonotonicNs interval_ns) {
+    node.clock.now_ns += interval_ns;
+    EXPECT_TRUE(append_traffic(source, 32'000, 1));
+    node.receive_log(source);
+    return node.step_task(node.follower.replay);
+  };
+  EXPECT_EQ(step_after(10'000'000), 10'000'000);
+  EXPECT_EQ(step_after(1'000'000), 1'000'000);
+}
+
 // A snapshot is installed only once the log has reached its cut, so a full log would never be released.
 TEST(ColdReplayTest, ReplaysWhenItsLogFills) {
   LogNode node(config::Standby::kCold, kMebibyte);
