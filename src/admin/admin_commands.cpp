@@ -43,7 +43,7 @@ void apply_settings(NodeControl& node, Epoch epoch, const nat::NatSettings& sett
       [&](const nat::NatState& state, const nat::Policy& /*policy*/) { policy = state.share_policy(); });
   if (policy->get_settings() != settings) return node.get_operator_task().change_settings(settings).get();
   // An earlier reload that timed out may have installed these settings without a commit.
-  node.get_operator_task().confirm_commit({epoch, policy->get_batch()}).get();
+  node.wait_for_commit({epoch, policy->get_batch()});
 }
 
 }  // namespace
@@ -111,7 +111,7 @@ nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
     });
     found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
     count += found.value.size();
-    node_.get_operator_task().confirm_commit({epoch, found.batch}).get();
+    node_.wait_for_commit({epoch, found.batch});
     if (should_end && !found.value.empty()) {
       std::vector<packet::FlowKey> keys;
       for (const nat::Connection& connection : found.value) keys.push_back(connection.get_key(Side::kInside));
@@ -131,7 +131,7 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
     result = describe_subscriber(state, policy, *address, node_.get_group_time());
   });
-  node_.get_operator_task().confirm_commit({epoch, result.batch}).get();
+  node_.wait_for_commit({epoch, result.batch});
   return result.value;
 }
 

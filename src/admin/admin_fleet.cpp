@@ -36,7 +36,7 @@ nlohmann::json AdminCommands::list_addresses() {
     ranges = policy.get_data().address_ranges;
     policy_batch = policy.get_batch();
   });
-  node_.get_operator_task().confirm_commit({epoch, policy_batch}).get();
+  node_.wait_for_commit({epoch, policy_batch});
   std::ranges::sort(ranges, {}, &nat::PoolRange::first);
   const auto format_addresses = [&](nat::AddressState state) {
     AddressSet addresses;

@@ -188,6 +188,12 @@ std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
   return nullptr;
 }
 
+void Node::wait_for_commit(LogPosition position) const {
+  replica::CommitWait wait(position);
+  while (!wait.poll_commit(components_.writer, get_monotonic_ns()))
+    std::this_thread::sleep_for(std::chrono::nanoseconds(replica::kCommitPollIntervalNs));
+}
+
 void Node::read_state(const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const {
   bool has_state = false;
   components_.follower.state.read_rows(components_.follower.state.get_identity(), [&] {

@@ -39,6 +39,7 @@ class Node final : public admin::NodeControl {
   void recover() override;
   [[nodiscard]] Epoch get_open_epoch() const override { return components_.writer.get_open_epoch(); }
   [[nodiscard]] replica::OperatorTask& get_operator_task() override { return components_.operator_task; }
+  void wait_for_commit(LogPosition position) const override;
 
  private:
   NodeEnvironment prepare_environment(const config::Config& config, NodeIndex self);

@@ -1,13 +1,9 @@
 // A change of the primary's state that the operator requests, as a state machine that OperatorTask steps.
 #pragma once
 
-#include "replica/log_writer.h"
+#include "replica/commit_wait.h"
 
 namespace ftnat::replica {
-
-// How long a change waits for a replica to store one of its batches, and how often it checks.
-constexpr MonotonicNs kCommitTimeoutNs = 5'000'000'000;
-constexpr MonotonicNs kCommitPollIntervalNs = 100'000;
 
 class OperatorChange {
  public:

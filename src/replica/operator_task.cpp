@@ -26,19 +26,6 @@ std::future<void> OperatorTask::terminate_connections(std::vector<packet::FlowKe
   });
 }
 
-std::future<void> OperatorTask::confirm_commit(LogPosition position) {
-  std::promise<void> result;
-  std::future<void> future = result.get_future();
-  if (writer_.is_committed(position)) {
-    result.set_value();  // Without a step, which may be compiling a policy.
-  } else {
-    const std::lock_guard guard(mutex_);
-    commit_waits_.push_back({position, std::move(result)});
-    wake();
-  }
-  return future;
-}
-
 std::future<void> OperatorTask::submit_request(ChangeFactory create_change) {
   const std::lock_guard guard(mutex_);
   queued_requests_.push_back({std::move(create_change)});
@@ -71,19 +58,18 @@ MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
 }
 
 MonotonicNs OperatorTask::poll_commits(MonotonicNs now_ns) {
-  const std::lock_guard guard(mutex_);
-  for (CommitWait& wait : std::exchange(commit_waits_, {})) {
-    if (!wait.deadline_ns) wait.deadline_ns = now_ns + kCommitTimeoutNs;
-    if (writer_.is_committed(wait.position)) {
-      wait.result.set_value();
-    } else if (!writer_.is_epoch_open(wait.position.epoch) || now_ns >= *wait.deadline_ns) {
-      wait.result.set_exception(std::make_exception_ptr(
-          std::runtime_error("no replica confirmed the change; it may or may not have taken effect")));
-    } else {
-      commit_waits_.push_back(std::move(wait));
+  for (PendingCommit& commit : std::exchange(pending_commits_, {})) {
+    try {
+      if (commit.wait.poll_commit(writer_, now_ns)) {
+        commit.result.set_value();
+      } else {
+        pending_commits_.push_back(std::move(commit));
+      }
+    } catch (const std::runtime_error&) {
+      commit.result.set_exception(std::current_exception());
     }
   }
-  return commit_waits_.empty() ? kNoStepNs : now_ns + kCommitPollIntervalNs;
+  return pending_commits_.empty() ? kNoStepNs : now_ns + kCommitPollIntervalNs;
 }
 
 MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
@@ -97,8 +83,7 @@ MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
   try {
     if (!change) change = create_change();
     if (const auto next_step_ns = change->step(now_ns)) return *next_step_ns;
-    const std::lock_guard guard(mutex_);
-    commit_waits_.push_back({change->get_last_position(), std::move(result)});
+    pending_commits_.push_back({CommitWait(change->get_last_position()), std::move(result)});
   } catch (const std::exception&) {
     result.set_exception(std::current_exception());
   }

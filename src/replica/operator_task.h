@@ -24,8 +24,6 @@ class OperatorTask final : public Task {
   std::future<void> change_settings(nat::NatSettings settings);
   // Ends the live connections with these outbound keys.
   std::future<void> terminate_connections(std::vector<packet::FlowKey> keys);
-  // Changes nothing. For a reader that has seen the effects of position.batch in position.epoch.
-  std::future<void> confirm_commit(LogPosition position);
 
  private:
   using ChangeFactory = std::function<std::unique_ptr<OperatorChange>()>;
@@ -34,10 +32,9 @@ class OperatorTask final : public Task {
     std::promise<void> result;
     std::unique_ptr<OperatorChange> change;
   };
-  struct CommitWait {
-    LogPosition position;
+  struct PendingCommit {
+    CommitWait wait;
     std::promise<void> result;
-    std::optional<MonotonicNs> deadline_ns;  // Set by the first step that sees it.
   };
 
   std::future<void> submit_request(ChangeFactory create_change);
@@ -53,9 +50,9 @@ class OperatorTask final : public Task {
 
   std::mutex mutex_;
   std::deque<Request> queued_requests_ GUARDED_BY(mutex_);
-  std::vector<CommitWait> commit_waits_ GUARDED_BY(mutex_);
 
   std::optional<Request> running_request_;
+  std::vector<PendingCommit> pending_commits_;
   std::future<void> retirement_;  // Valid while a retirement is pending.
   MonotonicNs next_retirement_ns_ = 0;
 };

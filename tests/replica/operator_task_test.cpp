@@ -73,6 +73,32 @@ TEST(OperatorTaskTest, ReloadWithNewRulesReachesAReplicaInSmallBatches) {
   EXPECT_EQ(replica.rows.get_policy().get_settings(), create_settings_with_rules());
 }
 
+// The node appends nothing in its epoch, so a later primary may have the rest of the reload in its log.
+TEST(OperatorTaskTest, StagedRulesSurviveACancelledPromotion) {
+  Primary node;
+  auto future = node.operator_task.change_settings(create_settings_with_rules());
+  node.run_steps(2);
+  LogNode replica;
+  replica.receive_log(node);
+  replica.start_epoch(2);
+  replica.step_follower();
+  ASSERT_TRUE(replica.writer.stop());
+  ASSERT_EQ(node.run_request(std::move(future)), "");
+  replica.receive_log(node);
+  replica.step_follower();
+  EXPECT_EQ(replica.follower.state.get_divergence_count(), 0);
+}
+
+TEST(OperatorTaskTest, NewEpochDiscardsTheStagedRulesOfAnUnfinishedReload) {
+  Primary node;
+  auto future = node.operator_task.change_settings(create_settings_with_rules());
+  node.run_steps(2);
+  LogNode replica;
+  replica.receive_log(node);
+  replica.open_epoch(2);
+  EXPECT_EQ(replica.rows.rule_stage.get_rules().buffer, nullptr);
+}
+
 TEST(OperatorTaskTest, UncommittedRulesStopTheReload) {
   Primary node;
   node.is_committing = false;
@@ -184,11 +210,12 @@ TEST(OperatorTaskTest, DemotionInterruptsATermination) {
 
 TEST(OperatorTaskTest, OnlyTheSameEpochConfirmsACommit) {
   Primary node;
-  EXPECT_TRUE(is_ready(node.operator_task.confirm_commit({1, 1})));
-  auto future = node.operator_task.confirm_commit({1, 2});
+  EXPECT_TRUE(CommitWait({1, 1}).poll_commit(node.writer, node.clock.now_ns));
+  CommitWait wait({1, 2});
+  EXPECT_FALSE(wait.poll_commit(node.writer, node.clock.now_ns));
   ASSERT_TRUE(node.writer.stop());
   node.open_epoch(4);
-  EXPECT_EQ(node.run_request(std::move(future)), kUnconfirmedMessage);
+  EXPECT_THROW(wait.poll_commit(node.writer, node.clock.now_ns), std::runtime_error);
 }
 
 TEST(OperatorTaskTest, RetiresADrainedAddress) {
