@@ -32,6 +32,7 @@ int main(int argc, char** argv) {
     if (result.violation.empty()) continue;
     ++failure_count;
     fmt::print("seed {}: {}\n", seed, result.violation);
+    std::fflush(stdout);
   }
   fmt::print(
       "{} seeds, {} failed, {} faults, {} epochs, {} recoveries, {} reloads, {} packets, {} simulated "
