@@ -56,6 +56,9 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
 
   if (follower_.state.get_identity().log_id != job_.log_id || !follower_.state.is_following())
     throw recovery::SnapshotError("it is no longer needed");
+  // A deposed primary sends keepalives for seconds, while this node's replay lag grows.
+  if (job_.is_increment && job_.primary != primary_.get())
+    throw recovery::SnapshotError("the primary has changed");
   if (phase_ == Phase::kReceiving) {
     const std::optional<Bytes> chunk = download_->poll_chunk(now_ns);
     if (chunk && store_chunk(*chunk)) finish_download();

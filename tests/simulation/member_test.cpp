@@ -191,6 +191,17 @@ TEST_F(MemberTest, SwitchoverReachesItsTargetAndTheOldPrimaryKeepsItsState) {
   EXPECT_TRUE(world_.is_protected());
 }
 
+// The old primary answers the request only with keepalives, for seconds.
+TEST_F(MemberTest, ColdReplicaAbandonsAFetchFromTheOldPrimary) {
+  start_group({.max_replay_ns = kMillisecondNs, .log_bytes = 4 << 20});
+  get_process(0).stall_tasks("bulk", 14 * kLeaseNs);
+  run_leases(12);
+  ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
+  const BatchIndex batch = get_status(0).position.batch;
+  run_leases(12);
+  EXPECT_GT(get_process(2).get_components().follower.state.get_applied_batch(), batch);
+}
+
 TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {
   start_group();
   ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);

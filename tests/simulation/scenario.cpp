@@ -144,6 +144,7 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery) {
     }
   }
   wait_for_protection(world);
+  if (result.recovery_count == 0) check_traffic_counts(world);
 }
 
 void check_traffic_counts(World& world) {
@@ -199,7 +200,6 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced
         run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults,
         run_power_losses};
     kSchedules.at(seed % kScheduleCount)(world, result);
-    if (result.recovery_count == 0) check_traffic_counts(world);
   } catch (const Violation& violation) {
     result.violation = violation.what();
   }

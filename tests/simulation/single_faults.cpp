@@ -258,6 +258,7 @@ void run_single_faults(World& world, RunResult& result) {
   bootstrap_group(world);
   SingleFaults faults(world, result);
   for (; result.fault_count < kFaultCount; ++result.fault_count) faults.inject_and_check_fault();
+  check_traffic_counts(world);
 }
 
 }  // namespace ftnat::simulation
