@@ -194,12 +194,16 @@ TEST_F(MemberTest, SwitchoverReachesItsTargetAndTheOldPrimaryKeepsItsState) {
 // The old primary answers the request only with keepalives, for seconds.
 TEST_F(MemberTest, ColdReplicaAbandonsAFetchFromTheOldPrimary) {
   start_group({.max_replay_ns = kMillisecondNs, .log_bytes = 4 << 20});
+  const replica::ReplicaState& state = get_process(2).get_components().follower.state;
+  const BatchIndex snapshot_batch = state.get_applied_batch();
+  ASSERT_TRUE(world_.run_until([&] { return state.get_applied_batch() > snapshot_batch; }, kSecondNs));
   get_process(0).stall_tasks("bulk", 14 * kLeaseNs);
   run_leases(12);
   ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
   const BatchIndex batch = get_status(0).position.batch;
   run_leases(12);
-  EXPECT_GT(get_process(2).get_components().follower.state.get_applied_batch(), batch);
+  ASSERT_TRUE(get_status(1).is_serving) << get_status(0).operation.error;
+  EXPECT_GT(state.get_applied_batch(), batch);
 }
 
 TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {

@@ -16,7 +16,8 @@ void ObservedHost::check_replayed_state() {
   if (!lock || get_state_status() == group::StateStatus::kMissing || !state.has_valid_rows() ||
       components.log.get_position().epoch == epoch_ || state.get_position().position.batch == 0)
     return;
-  world_.log_checker.check_digest(process_.get_node(), state.get_position().position, compute_digest());
+  world_.log_checker.check_digest(process_.get_node(), state.get_position().position,
+                                  process_.compute_digest());
 }
 
 void ObservedHost::check_log_coverage() const {
@@ -28,10 +29,6 @@ void ObservedHost::check_log_coverage() const {
   if (state.has_valid_rows() && (batch + 1 < log.get_first_batch() || batch > log.get_last_batch()))
     throw Violation(
         fmt::format("P2: the log of node {} does not continue its state at batch {}", node, batch));
-}
-
-std::uint64_t ObservedHost::compute_digest() const {
-  return world_.settings.compares_digests ? process_.get_components().state.compute_digest() : 0;
 }
 
 void ObservedHost::end_lease() {
@@ -92,7 +89,7 @@ bool ObservedHost::observe_appends(bool (group::StateHost::*call)()) {
   const node::NodeComponents& components = process_.get_components();
   const LogPosition start = components.log.get_position();
   if (start.epoch != epoch_ && components.follower.state.is_writing() && start.batch != 0)
-    world_.log_checker.check_digest(process_.get_node(), start, compute_digest());
+    world_.log_checker.check_digest(process_.get_node(), start, process_.compute_digest());
   const bool result = (host_.*call)();
   const LogPosition end = components.log.get_position();
   if (end == start || process_.has_exited()) return result;
@@ -101,7 +98,7 @@ bool ObservedHost::observe_appends(bool (group::StateHost::*call)()) {
       throw Violation("P5: an epoch starts before its replay ends");
     world_.log_checker.record_epoch(end.epoch, start);
   }
-  if (!components.sequencer.has_records()) world_.log_checker.record_digest(end, compute_digest());
+  if (!components.sequencer.has_records()) world_.log_checker.record_digest(end, process_.compute_digest());
   return result;
 }
 

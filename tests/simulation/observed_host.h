@@ -53,7 +53,6 @@ class ObservedHost final : public group::StateHost {
   void cancel_drain() override { host_.cancel_drain(); }
 
  private:
-  [[nodiscard]] std::uint64_t compute_digest() const;
   // Makes a call that may append to the log, and reports what it appended.
   bool observe_appends(bool (group::StateHost::*call)());
 

@@ -37,7 +37,8 @@ Process::Process(World& world, NodeIndex self, bool bootstrap)
             if (runner_.is_on_thread()) runner_.note_clock_reading();
             reach_fault_point();
           }),
-      runner_(world.scheduler, clock_, [this] { handle_thread_switch(); }),
+      runner_(
+          world.scheduler, clock_, [this] { handle_thread_switch(); }, [this] { reach_fault_point(); }),
       disk_(world.machines[self].disk, [this] { begin_disk_write(); }),
       audit_([this](LogPosition position) {
         if (!has_exited()) world_.log_checker.check_saved(self_, position);
@@ -163,7 +164,7 @@ void Process::fail_disk(int error_number, std::uint32_t failure_percent, Monoton
 }
 
 void Process::reach_fault_point() {
-  if (!runner_.is_on_thread() || has_exited()) return;
+  if (!runner_.is_on_thread() || has_exited() || is_computing_digest_) return;
   bool is_preempted = world_.scheduler.draw_percent(kPreemptionPercent);
   std::erase_if(pending_faults_, [&](PendingFault& fault) {
     if (!runner_.get_thread_name().starts_with(fault.thread_prefix) || fault.skipped_point_count-- > 0)
@@ -216,6 +217,14 @@ void Process::save_and_exit() {
     world_.trace("node {} cannot save its state: {}", self_, error.what());
   }
   crash();
+}
+
+std::uint64_t Process::compute_digest() {
+  if (!world_.settings.compares_digests) return 0;
+  is_computing_digest_ = true;
+  const std::uint64_t digest = components_->state.compute_digest();
+  is_computing_digest_ = false;
+  return digest;
 }
 
 std::string Process::describe() const {

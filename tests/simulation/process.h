@@ -44,7 +44,8 @@ class Process : public std::enable_shared_from_this<Process> {
   void stall_disk(MonotonicNs duration_ns) { disk_resume_ns_ = world_.scheduler.get_time_ns() + duration_ns; }
   // For duration_ns, failure_percent of the writes fail with error_number.
   void fail_disk(int error_number, std::uint32_t failure_percent, MonotonicNs duration_ns);
-  // Called at each clock reading, send, receive, transmit and disk write. The thread may be preempted here.
+  // Called at each clock reading, lock, unlock, send, receive, transmit and disk write. The thread may be
+  // preempted here.
   void reach_fault_point();
 
   [[nodiscard]] bool is_paused() const { return runner_.is_paused(); }
@@ -61,6 +62,8 @@ class Process : public std::enable_shared_from_this<Process> {
   [[nodiscard]] node::NodeComponents& get_components() { return *components_; }
   [[nodiscard]] const group::Member& get_member() const { return *components_->member; }
   [[nodiscard]] group::MemberStatus get_status() const { return get_member().get_status(); }
+  // Of the state. No other thread runs meanwhile.
+  std::uint64_t compute_digest();
   [[nodiscard]] std::string describe() const;
 
  private:
@@ -91,6 +94,7 @@ class Process : public std::enable_shared_from_this<Process> {
   MonotonicNs disk_resume_ns_ = 0;
   MonotonicNs replay_resume_ns_ = 0;
   bool has_lost_power_ = false;
+  bool is_computing_digest_ = false;
   bool is_stopping_ = false;
   std::string traced_state_;
   MemoryDisk disk_;

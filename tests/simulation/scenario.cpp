@@ -23,6 +23,10 @@ WorldSettings draw_settings(Scheduler& scheduler) {
 }  // namespace
 
 void bootstrap_group(World& world) {
+  const WorldSettings& settings = world.settings;
+  world.trace("delay {} us, replay {} us, log {} bytes, waits_for_disk {}, holds_all_packets {}",
+              settings.delay_ns / kMicrosecondNs, settings.max_replay_ns / kMicrosecondNs, settings.log_bytes,
+              settings.waits_for_disk, settings.holds_all_packets);
   const NodeIndex first = world.scheduler.draw_below(kGroupSize);
   const NodeIndex bootstrapper = world.scheduler.draw_below(kGroupSize);
   for (NodeIndex offset = 0; offset < kGroupSize; ++offset) {

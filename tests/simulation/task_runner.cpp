@@ -14,6 +14,7 @@ constexpr MonotonicNs kMaxWaitNs = 3600 * kSecondNs;
 // A task that keeps asking for a step at once polls. Its steps are then spaced out, which saves events.
 constexpr std::uint32_t kPollingStepCount = 100;
 constexpr MonotonicNs kPollingStepNs = 50 * kMicrosecondNs;
+constexpr MonotonicNs kMaxSpinNs = 2 * kSecondNs;
 constexpr std::uint32_t kMaxBusyLinkStepCount = 1000;
 
 const std::thread::id kSchedulerThread = std::this_thread::get_id();
@@ -127,6 +128,7 @@ void TaskRunner::stop_tasks(std::string_view prefix) {
 }
 
 void TaskRunner::acquire_lock(const void* lock, const std::function<int()>& try_lock) {
+  if (active_runner != nullptr) active_runner->at_lock_();
   while (try_lock() != 0) {
     TaskRunner* runner = active_runner;
     if (runner == nullptr) {
@@ -141,7 +143,17 @@ void TaskRunner::acquire_lock(const void* lock, const std::function<int()>& try_
 }
 
 void TaskRunner::handle_unlock(const void* lock) {
-  if (active_runner != nullptr && active_runner->lock_waiter_count_ > 0) active_runner->notify(lock);
+  if (active_runner == nullptr) return;
+  if (active_runner->lock_waiter_count_ > 0) active_runner->notify(lock);
+  active_runner->at_lock_();
+}
+
+void TaskRunner::handle_yield() {
+  if (active_runner == nullptr) return;
+  Thread& thread = *active_runner->current_thread_;
+  if (++thread.busy_step_count > kMaxSpinNs / kPollingStepNs)
+    throw Violation("P5: the thread " + thread.name + " spins without end");
+  active_runner->sleep_for(kPollingStepNs);
 }
 
 void TaskRunner::schedule_thread(Thread& thread, MonotonicNs delay_ns) {
@@ -181,10 +193,8 @@ int __real_sched_yield();
 int __real_pthread_mutex_unlock(pthread_mutex_t* mutex);
 int __real_pthread_rwlock_unlock(pthread_rwlock_t* lock);
 
-// A SpinWait yields. It waits only for code without a fault point, so on a fiber it would never end.
 int __wrap_sched_yield() {
-  if (const auto* runner = ftnat::simulation::active_runner)
-    throw ftnat::simulation::Violation("P5: the thread " + runner->get_thread_name() + " spins without end");
+  ftnat::simulation::TaskRunner::handle_yield();
   return __real_sched_yield();
 }
 
@@ -204,13 +214,15 @@ int __wrap_pthread_rwlock_wrlock(pthread_rwlock_t* lock) {
 }
 
 int __wrap_pthread_mutex_unlock(pthread_mutex_t* mutex) {
+  const int result = __real_pthread_mutex_unlock(mutex);
   ftnat::simulation::TaskRunner::handle_unlock(mutex);
-  return __real_pthread_mutex_unlock(mutex);
+  return result;
 }
 
 int __wrap_pthread_rwlock_unlock(pthread_rwlock_t* lock) {
+  const int result = __real_pthread_rwlock_unlock(lock);
   ftnat::simulation::TaskRunner::handle_unlock(lock);
-  return __real_pthread_rwlock_unlock(lock);
+  return result;
 }
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)

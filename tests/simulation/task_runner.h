@@ -15,9 +15,14 @@ namespace ftnat::simulation {
 
 class TaskRunner {
  public:
-  // after_run() is called whenever a thread gives up the CPU.
-  TaskRunner(Scheduler& scheduler, const SimulatedClock& clock, std::function<void()> after_run)
-      : scheduler_(scheduler), clock_(clock), after_run_(std::move(after_run)) {}
+  // after_run() is called whenever a thread gives up the CPU, and at_lock() before it locks a mutex and after
+  // it unlocks one.
+  TaskRunner(Scheduler& scheduler, const SimulatedClock& clock, std::function<void()> after_run,
+             std::function<void()> at_lock)
+      : scheduler_(scheduler),
+        clock_(clock),
+        after_run_(std::move(after_run)),
+        at_lock_(std::move(at_lock)) {}
 
   // Steps `task` as node::start_task_thread() does.
   void start_task(std::string name, Task& task);
@@ -49,9 +54,10 @@ class TaskRunner {
   [[nodiscard]] const std::string& get_thread_name() const { return current_thread_->name; }
   void note_clock_reading() { current_thread_->last_reading_ns = clock_.peek_ns(); }
   [[nodiscard]] MonotonicNs get_last_reading_ns() const { return current_thread_->last_reading_ns; }
-  // These two replace the pthread functions. try_lock() returns 0 on success.
+  // These three replace the pthread functions. try_lock() returns 0 on success.
   static void acquire_lock(const void* lock, const std::function<int()>& try_lock);
   static void handle_unlock(const void* lock);
+  static void handle_yield();
 
  private:
   struct Thread {
@@ -77,6 +83,7 @@ class TaskRunner {
   Scheduler& scheduler_;
   const SimulatedClock& clock_;
   std::function<void()> after_run_;
+  std::function<void()> at_lock_;
   std::list<Thread> threads_;
   Thread* current_thread_ = nullptr;
   std::size_t lock_waiter_count_ = 0;
