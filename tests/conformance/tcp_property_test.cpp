@@ -282,6 +282,7 @@ TEST_P(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
 }
 
 // Each seed repeats a short random program, since a flood needs a cycle of states.
+// These 200 cycles do not include the known ones that exceed the bound (journal/sanitizers.md).
 TEST_P(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
   constexpr std::array<std::uint8_t, 6> kFlags = {packet::kTcpSyn,
                                                   kTcpSynAck,
@@ -301,8 +302,10 @@ TEST_P(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
     }
     for (std::uint32_t count = 1 + random() % 6; count > 0; --count) {
       const std::array<std::uint32_t, 4> distances = {0, 1U << 31, ~0U, (1U << (19 + random() % 12)) + 1};
-      program.emplace_back(draw_side(), kFlags[random() % kFlags.size()],
-                           distances[random() % distances.size()]);
+      // Not as arguments, which compilers evaluate in different orders.
+      const std::uint32_t distance = distances[random() % distances.size()];
+      const std::uint8_t flags = kFlags[random() % kFlags.size()];
+      program.emplace_back(draw_side(), flags, distance);
     }
     const auto send_round = [&] {
       for (const auto& [side, flags, distance] : program) send_next(side, flags, distance);
