@@ -95,12 +95,14 @@ Worker::Wait Worker::serve(WorkerCommand command, MonotonicNs now_ns) {
   });
   if (!has_run) return {WaitReason::kPause, kShortWaitNs};
   flush_output();
-  if (has_worked) return {};
+  const bool is_draining = command.mode == WorkerMode::kDrain;
+  // A drain waits only for frames: on a slow CPU, expiry and idle reservations are due in every step.
+  if (has_worked && !is_draining) return {};
   const bool is_waiting = !is_active || output_.has_ready_frames() || output_.get_held_count() > 0 ||
                           !output_.get_disk_waits().is_empty();
-  const bool is_draining = command.mode == WorkerMode::kDrain;
   const MonotonicNs quiet_ns = now_ns - last_frame_ns_;
   if (is_draining && !is_waiting && quiet_ns >= kDrainQuietNs) return stand_by(command);
+  if (has_worked) return {};
   if (quiet_ns < busy_poll_ns_) return {WaitReason::kBusyPoll};
   if (!is_active || !may_receive(now_ns)) return {WaitReason::kCommand, kShortWaitNs};
   return {WaitReason::kFrames, is_waiting || is_draining ? kShortWaitNs : kIdleWaitNs};

@@ -104,5 +104,19 @@ TEST_F(WorkerTest, ADrainEndsOnlyAfterTheHeldFramesHaveLeft) {
   EXPECT_EQ(queue_.get_output().size(), 1U);
 }
 
+// Expiry and idle reservations are due in each millisecond, so a slow worker has work in every step.
+TEST_F(WorkerTest, BackgroundWorkDoesNotProlongADrain) {
+  workers_.set_mode(WorkerMode::kDrain);
+  run_step();
+  commit_batch();
+  for (int step = 0; step < 3; ++step) {
+    EXPECT_FALSE(workers_.have_stopped());
+    clock_.now_ns += 1'000'000;
+    run_step();
+  }
+  EXPECT_TRUE(workers_.have_stopped());
+  EXPECT_EQ(queue_.get_output().size(), 1U);
+}
+
 }  // namespace
 }  // namespace ftnat::datapath
