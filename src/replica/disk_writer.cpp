@@ -90,7 +90,7 @@ void DiskWriter::begin_final_snapshot() {
 }
 
 bool DiskWriter::start_attempt(MonotonicNs now_ns) {
-  if (now_ns < retry_time_ns_) return false;
+  if (now_ns < retry_time_ns_ || (log_.is_paused() && now_ns < next_resume_ns_)) return false;
   attempt_start_ns_ = now_ns;
   if (!log_.is_paused()) {
     if (is_snapshot_due(now_ns)) start_snapshot();
@@ -132,7 +132,7 @@ bool DiskWriter::resume_log(MonotonicNs now_ns) {
   // In this order, so that the log discards no batch after discarded_batch_.
   log_.set_paused(false);
   discarded_batch_.set(dispatcher_.get_delivered_batch());
-  retry_time_ns_ = attempt_start_ns_ + kMinRetryDelayNs;  // In case the log fails again at once.
+  next_resume_ns_ = attempt_start_ns_ + kMinRetryDelayNs;  // In case the log fails again at once.
   phase_ = Phase::kIdle;
   if (is_snapshot_due(now_ns)) start_snapshot();
   return true;

@@ -53,6 +53,24 @@ TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
   expect_progress(0, 300, 2);
 }
 
+// The snapshot that covers the gap cannot start when the log resumes, because replay is behind.
+TEST_F(DurabilityTest, AGapIsRepairedAsSoonAsReplayHasPassedIt) {
+  start_group();
+  Process& process = get_process(1);
+  const replica::DiskLogWriter& disk_log = process.get_components().disk_writer.get_log();
+  process.fail_disk(EIO, 100, kLeaseNs);
+  run_leases(1);
+  ASSERT_TRUE(disk_log.is_paused());
+  const BatchIndex discarded_batch = get_status(1).committed_batch;
+  const auto stall_replay_until_resumed = [&] {
+    process.stall_tasks("follower", kLeaseNs);
+    return !disk_log.is_paused();
+  };
+  ASSERT_TRUE(world_.run_until(stall_replay_until_resumed, kSecondNs));
+  run_leases(3);
+  EXPECT_GT(get_host(1).get_synced_batch(), discarded_batch);
+}
+
 TEST_F(DurabilityTest, APauseOfAllNodesIsNotADiskFailure) {
   start_group();
   for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).pause(800 * kMillisecondNs);
