@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -18,6 +19,12 @@ constexpr std::size_t kMaxLabelBytes = std::size_t{1} << 30;
 
 using StoredPort = std::tuple<std::uint32_t, std::uint16_t, packet::Protocol>;
 
+// A corrupt digit leaves valid JSON, which would name another group or port.
+std::uint64_t compute_label_checksum(const nlohmann::json& label) {
+  const std::string text = label.at("id").dump() + label.at("static_ports").dump();
+  return XXH3_64bits(text.data(), text.size());
+}
+
 }  // namespace
 
 AuditGroup describe_audit_group(Bytes hash_key, std::span<const nat::StaticMapping> static_mappings) {
@@ -32,6 +39,7 @@ AuditGroup describe_audit_group(Bytes hash_key, std::span<const nat::StaticMappi
 std::optional<AuditGroup> read_group_label(const std::filesystem::path& directory) try {
   if (!std::filesystem::exists(directory / kLabelName)) return std::nullopt;
   const auto label = nlohmann::json::parse(read_input_file(directory / kLabelName, kMaxLabelBytes));
+  if (label.at("checksum") != compute_label_checksum(label)) return std::nullopt;
   AuditGroup group{.id = label.at("id")};
   for (const auto& [address, port, protocol] : label.at("static_ports").get<std::vector<StoredPort>>())
     group.static_ports.insert({{{address}, port}, protocol});
@@ -45,8 +53,9 @@ void write_group_label(const std::filesystem::path& directory, const AuditGroup&
   ports.reserve(group.static_ports.size());
   for (const auto& [endpoint, protocol] : group.static_ports)
     ports.emplace_back(endpoint.address.value, endpoint.port, protocol);
-  replace_file(directory / kLabelName, nlohmann::json{{"id", group.id}, {"static_ports", ports}}.dump(),
-               0640);
+  nlohmann::json label{{"id", group.id}, {"static_ports", ports}};
+  label["checksum"] = compute_label_checksum(label);
+  replace_file(directory / kLabelName, label.dump(), 0640);
 }
 
 std::vector<std::filesystem::path> list_group_directories(const std::filesystem::path& directory) {
