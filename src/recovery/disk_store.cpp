@@ -1,5 +1,7 @@
 #include "recovery/disk_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/errors.h"
 
 namespace ftnat::recovery {
@@ -220,9 +222,14 @@ void DiskStore::save_clean_stop(Bytes contents) {
 std::vector<std::uint8_t> DiskStore::take_clean_stop() {
   std::vector<std::uint8_t> contents;
   if (std::ranges::count(files_.list_files(), kCleanStopName) == 0) return contents;
-  files_.read_file(kCleanStopName, [&](Bytes bytes) {
-    if (const auto chunk = parse_chunk(bytes)) contents.assign(chunk->payload.begin(), chunk->payload.end());
-  });
+  try {
+    files_.read_file(kCleanStopName, [&](Bytes bytes) {
+      if (const auto chunk = parse_chunk(bytes))
+        contents.assign(chunk->payload.begin(), chunk->payload.end());
+    });
+  } catch (const std::system_error& error) {
+    spdlog::warn("ignoring {}: {}", kCleanStopName, error.what());
+  }
   files_.remove_files(std::array{std::string(kCleanStopName)});
   return contents;
 }

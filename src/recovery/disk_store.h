@@ -54,7 +54,7 @@ class DiskStore {
   void abandon_snapshot();
 
   void save_clean_stop(Bytes contents);
-  // Returns what save_clean_stop() stored, or nothing, and removes it durably.
+  // Returns what save_clean_stop() stored, or nothing if it is corrupt or unreadable, and removes it durably.
   std::vector<std::uint8_t> take_clean_stop();
 
  private:
