@@ -8,7 +8,6 @@ namespace {
 // A new primary may still be replaying, and the receiver's previous transfer may not have timed out yet.
 constexpr MonotonicNs kStartTimeoutNs = 5'000'000'000;
 constexpr MonotonicNs kKeepaliveIntervalNs = 5'000'000;
-constexpr std::size_t kMaxTransferCount = 4;
 
 }  // namespace
 
@@ -16,7 +15,7 @@ void SnapshotSender::queue_request(std::unique_ptr<group::BulkChannel> channel,
                                    const SnapshotRequest& request, MonotonicNs now_ns) {
   FTNAT_ASSERT(request.receiver == receiver_);
   const std::lock_guard guard(mutex_);
-  if (new_transfers_.size() == kMaxTransferCount) return;
+  new_transfers_.clear();
   new_transfers_.push_back({std::move(channel), request, now_ns + kStartTimeoutNs});
   wake();
 }
@@ -26,7 +25,7 @@ MonotonicNs SnapshotSender::step(MonotonicNs now_ns) {
     const std::lock_guard guard(mutex_);
     transfers_.splice(transfers_.end(), new_transfers_);
   }
-  while (transfers_.size() > kMaxTransferCount) transfers_.pop_back();
+  if (transfers_.size() > 2) transfers_.erase(std::next(transfers_.begin()));
   for (auto transfer = transfers_.begin(); transfer != transfers_.end();) {
     const Outcome outcome = advance_transfer(*transfer, now_ns);
     if (transfer == transfers_.begin()) first_outcome_ = outcome;

@@ -18,7 +18,8 @@ class SnapshotSender final : public Task {
   void wait_for_work(MonotonicNs timeout_ns) override;
 
   [[nodiscard]] NodeIndex get_receiver() const { return receiver_; }
-  // Any thread. Answers `request` after the earlier ones, or closes `channel` if there are too many.
+  // Any thread. Answers `request` after the running transfer. It replaces a request that is still waiting:
+  // the peer has abandoned that one, and if it has crashed since, the transfer would last until its timeout.
   void queue_request(std::unique_ptr<group::BulkChannel> channel, const SnapshotRequest& request,
                      MonotonicNs now_ns);
 

@@ -161,6 +161,13 @@ class SingleFaults {
   Allowance impair_disk() {
     inject_disk_fault(world_, get_process(), duration_ns_);
     scheduler_.run_for(duration_ns_);
+    // The group counts as protected with one failed disk, and the next fault must not be a second one.
+    node::NodeComponents& components = get_process().get_components();
+    const auto is_repaired = [&] {
+      return components.disk_writer.get_error().empty() &&
+             components.disk_writer.get_log().is_current(components.follower.state.get_identity().log_id);
+    };
+    if (!world_.run_until(is_repaired, kSecondNs)) throw Violation("a disk that works again is not repaired");
     return allow_for_disk();
   }
 
