@@ -1,11 +1,50 @@
 # The simulator and the Spin model
 
-## Pauses inside a function, without threads
+## Blocking inside a function, without threads
 
-A lease bug needs a pause between two statements, such as a clock reading and a send. Coroutines or threads would
-have made runs harder to replay. Instead a fault point (every clock reading, send, transmit and disk write) runs the
-event loop recursively for the length of the pause. Only one such pause can be open at a time; others fall between
-steps. A crash at a fault point marks the process as dead, and its remaining effects are discarded.
+A lease bug needs a pause between two statements, such as a clock reading and a send.
+
+| Option | Result |
+| --- | --- |
+| A fault point runs the event loop recursively for the length of the pause | The first design. Only one pause can be open at a time. It sufficed while a stand-in of 550 lines replaced the node's threads |
+| Whole steps only | Cannot express a hanging disk: `DiskStore` holds its mutex during a write, and the other disk task then blocks on it |
+| Real threads, one running at a time | Not built. A switch costs microseconds, and a seed has some hundred thousand |
+| A fiber for each task | Chosen. The switch itself is 2-4% of the run time |
+
+The linker's `--wrap` redirects the pthread lock functions, so the product keeps `std::mutex` and a contended lock suspends one
+fiber. Locks and unlocks are also fault points, at no measurable cost. A crashed process is not unwound, since a forced unwind
+cannot pass a destructor: each fiber finishes its step, and its effects are discarded. A fiber can suspend inside a `catch`, so each has
+its own exception state.
+
+A seed takes about 55 ms instead of 20 ms. The kernel has 28% of that, mostly to commit the counter tables of each new process.
+Polling every idle task's `Event` under its mutex took 18%, and 4% once the flag was atomic.
+
+## Judging frames
+
+A frame does not say which batch it depends on.
+
+| Option | Problem |
+| --- | --- |
+| Read the connection's batch at the transmit | A later packet may have changed the row |
+| Replay the stored log into a reference state | Shows that the packet is justified, but not by which batch, so it cannot show that this batch survives |
+| Read the batch when the frame's TTL is first seen decremented, before another thread runs | Chosen. If a burst has two frames of one flow, the batch at their receipt is the lower bound |
+
+With blocks of 10,752 ports, two subscribers almost never draw the same port, so P3 is also checked for whole blocks.
+`use_unsynced_port` then fails in 12 of 80 seeds.
+
+## What the stand-in had wrong
+
+- Its workers took every batch before their epoch for committed, so `emit_before_epoch_commit` and `commit_earlier_epoch` broke P1. Real
+  workers hold those packets. The first mutant really breaks P5, and the second P2, which needed Raft's figure 8 as a script.
+- Its switchover had no quiet time of 3 ms and no packets that wait for a port reservation. Its stalled worker was detected at once.
+- It had no dispatcher, no bulk channels and no disk errors, and the first sweeps of the real classes found a bug in each. None broke safety:
+
+| Finding | Seeds | Fix |
+| --- | --- | --- |
+| A primary whose dispatcher stalls fills its log and stops serving, but keeps its lease | 1 in 4,000 | It reports itself unhealthy |
+| A cold replica waits up to 5 s for an increment from a deposed primary | 8 in 10,000 | It abandons the fetch when the primary changes |
+| After a disk error, the snapshot that covers the gap is 200 ms late if replay is behind the dispatcher | 1 in 12,000 | The delay applies only to the next resume |
+| Each abandoned request of a crashed peer delays its next fetch by 2 s | 1 in 40,000 | A request replaces the one that waits |
 
 ## Random faults alone miss the important rules
 
