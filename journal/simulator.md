@@ -45,6 +45,7 @@ With blocks of 10,752 ports, two subscribers almost never draw the same port, so
 | A cold replica waits up to 5 s for an increment from a deposed primary | 8 in 10,000 | It abandons the fetch when the primary changes |
 | After a disk error, the snapshot that covers the gap is 200 ms late if replay is behind the dispatcher | 1 in 12,000 | The delay applies only to the next resume |
 | Each abandoned request of a crashed peer delays its next fetch by 2 s | 1 in 40,000 | A request replaces the one that waits |
+| A disk error stays in the status for a whole snapshot interval if a periodic snapshot begins just as the log resumes | 1 in 10,000 | Another snapshot follows |
 
 ## Random faults alone miss the important rules
 

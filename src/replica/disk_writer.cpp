@@ -206,9 +206,11 @@ bool DiskWriter::await_commit() {
 bool DiskWriter::finish_snapshot(MonotonicNs now_ns) {
   if (!poll_audit_flush(now_ns)) return false;
   store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
-  stored_log_id_ = snapshot_log_id_;
+  // A periodic snapshot may have begun before the required batch. Another one then follows.
+  const bool has_required_batch = snapshot_info_.position.batch >= get_required_batch();
+  stored_log_id_ = has_required_batch ? snapshot_log_id_ : 0;
   last_snapshot_ns_.set(clock_.get_monotonic_ns());
-  if (!log_.is_paused() && snapshot_info_.position.batch >= get_required_batch()) set_error({});
+  if (!log_.is_paused() && has_required_batch) set_error({});
   store_.reserve_space(kReservedDiskBytes);
   phase_ = Phase::kIdle;
   return true;

@@ -105,6 +105,25 @@ TEST_P(DiskErrorTest, TheBacklogIsWrittenOnceTheDiskReturns) {
 
 INSTANTIATE_TEST_SUITE_P(Errors, DiskErrorTest, testing::Values(ENOSPC, EDQUOT, EIO, EROFS));
 
+// The batch after the snapshot's cut was still queued when the log resumed, so the log has no gap.
+TEST_F(DiskWriterTest, TheErrorIsClearedIfAPeriodicSnapshotPrecedesTheResumedLog) {
+  start_replica(config::Standby::kHot, 1);
+  check_new_batch_is_durable();
+  fail_disk(EIO);
+  replica_->append_batch();
+  runner_.run_for(1100);
+  replica_->disk.set_fault_hook({});
+  replica_->primary.run_batch();
+  replica_->store_batches(replica_->primary);
+  replica_->follower.dispatcher.step(runner_.now_ns);
+  for (; replica_->writer.get_log().is_paused(); runner_.now_ns += 1'000'000)
+    replica_->writer.step(runner_.now_ns);
+  runner_.run_for(100);
+  replica_->step_follower();
+  runner_.run_for(100);
+  EXPECT_EQ(get_error(), "");
+}
+
 TEST_F(DiskWriterTest, AHangingDiskIsReportedAndDoesNotStopTheFollower) {
   start_replica(config::Standby::kHot, 1);
   check_new_batch_is_durable();

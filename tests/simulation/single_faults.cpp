@@ -146,7 +146,9 @@ class SingleFaults {
     world_.trace("{} stalls", name);
     get_process().stall_tasks_at_any_step(name, duration_ns_);
     scheduler_.run_for(duration_ns_);
-    if (name.starts_with("worker")) return allow_if_primary(130 + 100 * kWorkerStallTimeoutNs / kLeaseNs);
+    // The link task samples the workers' progress at its first step after 5 ms, which adds two such
+    // intervals.
+    if (name.starts_with("worker")) return allow_if_primary(165 + 100 * kWorkerStallTimeoutNs / kLeaseNs);
     if (name == "link") return allow_if_primary(250);
     if (name == "dispatch") return allow_if_primary(130 + 200 * kWorkerStallTimeoutNs / kLeaseNs);
     return name.starts_with("disk") ? allow_for_disk() : Allowance();
