@@ -52,6 +52,10 @@ would lose the queued frames and the steering. So both hellos name their current
 Twelve kills of the gateway, each with a restart after 10 ms, at `--scale 0.001`: outages of 44-59 ms (median 51)
 with the UDP exchange of f00ffe8, and 43-64 ms (median 50.5) with TLS and a dial every 5 ms.
 
+A fixed interval of 5 ms was wrong for long paths. Each end keeps 64 pending handshakes, so new attempts evicted
+each older one before it finished: at a round trip of 400 ms, three nodes could not raise the fence in 20 s. The interval is now
+5 ms for each pending attempt, up to 50 ms. A killed gateway's host refuses each attempt at once, so there it stays 5 ms.
+
 ## Addresses
 
 The first plan gave each node a configured tunnel address and a port range. Letting the nodes register from

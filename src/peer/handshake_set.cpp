@@ -10,6 +10,7 @@ namespace ftnat::peer {
 namespace {
 
 constexpr std::size_t kMaxPendingCount = 64;
+constexpr MonotonicNs kMaxDialIntervalNs = 50'000'000;
 
 bool write_output(PendingConnection& connection) {
   std::vector<std::uint8_t>& output = connection.handshake.get_output();
@@ -97,13 +98,18 @@ void dial_until(Ipv4Address source, const Endpoint& destination, MonotonicNs int
                 const std::function<Handshake()>& create_handshake,
                 const std::function<bool(std::optional<PendingConnection>)>& is_done) {
   HandshakeSet handshakes;
-  for (MonotonicNs next_dial_ns = 0;;) {
+  MonotonicNs last_dial_ns = 0;
+  const auto get_next_dial_ns = [&] {
+    const int pending_count = std::max(handshakes.get_pending_count(), 1);
+    return last_dial_ns + std::min(interval_ns * pending_count, kMaxDialIntervalNs);
+  };
+  while (true) {
     const MonotonicNs now_ns = get_monotonic_ns();
-    if (now_ns >= next_dial_ns) {
-      next_dial_ns = now_ns + interval_ns;
+    if (now_ns >= get_next_dial_ns()) {
+      last_dial_ns = now_ns;
       handshakes.dial_peer(source, destination, create_handshake());
     }
-    if (is_done(handshakes.advance_handshakes(next_dial_ns - now_ns))) return;
+    if (is_done(handshakes.advance_handshakes(get_next_dial_ns() - now_ns))) return;
   }
 }
 

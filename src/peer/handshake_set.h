@@ -29,14 +29,17 @@ class HandshakeSet {
   // Only waits. Returns the events of each connection, and then those of `other_descriptor`.
   std::vector<pollfd> wait_for_sockets(MonotonicNs timeout_ns, int other_descriptor = -1);
   [[nodiscard]] bool is_empty() const { return connections_.empty(); }
+  [[nodiscard]] int get_pending_count() const { return static_cast<int>(connections_.size()); }
 
  private:
   std::list<PendingConnection> connections_;  // Oldest first.
 };
 
 // Starts an attempt every interval_ns while older ones continue, so that neither TCP's SYN back-off nor a
-// long round trip delays a connection. Returns once `is_done` says so, which is called with each finished
-// handshake, and without one at least every interval_ns.
+// long round trip delays a connection. The interval grows with the pending attempts, up to 50 ms: otherwise
+// on a long round trip new attempts would evict each older one, at either end, before it finishes.
+// Returns once `is_done` says so, which is called with each finished handshake, and without one at least once
+// in each interval.
 void dial_until(Ipv4Address source, const Endpoint& destination, MonotonicNs interval_ns,
                 const std::function<Handshake()>& create_handshake,
                 const std::function<bool(std::optional<PendingConnection>)>& is_done);

@@ -6,6 +6,7 @@
 #include "port/tunnel/gateway.h"
 #include "port/tunnel/tunnel_port.h"
 #include "tests/base/free_port.h"
+#include "tests/peer/recording_relay.h"
 #include "tests/port/memory_port.h"
 
 namespace ftnat::port {
@@ -186,6 +187,18 @@ TEST_F(TunnelTest, OnlyThePrimaryStepsDownForASilentGateway) {
   EXPECT_TRUE(ports_[1].steering->has_carrier() && ports_[2].steering->has_carrier());
   start_gateway();
   EXPECT_TRUE(maintain_until([&] { return ports_[0].steering->has_carrier(); }));
+}
+
+TEST_F(TunnelTest, ThreeNodesObtainSessionsOverARoundTripOf400Milliseconds) {
+  start_gateway();
+  // The datagrams bypass the relay, because it has the gateway's host.
+  HostPort relay_address = options_.gateway;
+  relay_address.port = find_free_address().port;
+  if (relay_address == options_.gateway) ++relay_address.port;
+  const peer::RecordingRelay relay(std::exchange(options_.gateway, relay_address), relay_address,
+                                   200'000'000);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) ports_[node] = create_tunnel_port(options_, node);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) ASSERT_NO_FATAL_FAILURE(take_over(node, 3 + node));
 }
 
 TEST_F(TunnelTest, RefusesAnotherKeyAndAReplacedNode) {
