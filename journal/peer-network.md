@@ -57,7 +57,7 @@ both ends together, and one round trip more than before.
 | Finding | Consequence |
 | --- | --- |
 | If the dialer sent its hello first, a round trip would be saved. But on a slow link the acceptor would complete a second parallel attempt, which the dialer is about to close (found on paper) | The dialer sends last |
-| A TLS record's length has no tag of its own, so a damaged one stalls the stream while keepalives trickle in | Only an authentic record ends a silence. A link that needs over 150 ms for 16 KiB, below 1 Mbit/s, counts as dead |
+| A TLS record's length has no tag of its own, so a damaged one stalls the stream while keepalives trickle in | At first only an authentic record ended a silence. That closed every link that needs over 150 ms for 16 KiB, below 1 Mbit/s. Now each 512 bytes count too: a slow link delivers whole segments, while 150 ms of keepalives are 156 bytes |
 | GnuTLS closes a connection at its ninth key update in a second | Keys change every 2^20 records. One run of 20 million records crossed 19 updates |
 | GnuTLS accepts a record whose outer type was changed from 23 to 22; OpenSSL does not | Harmless: the real type is encrypted. The bit-flip tests skip that byte |
 

@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kMaxReadBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxQueuedBytes = ByteQueue::kResidentBytes / 2;
 constexpr std::uint32_t kKeepaliveLength = UINT32_MAX;
+// Less than a TCP segment at any MTU, and more than the keepalives of one silence timeout.
+constexpr std::size_t kMinProgressBytes = 512;
 
 }  // namespace
 
@@ -42,6 +44,7 @@ void MessageStream::prefault() const {
 void MessageStream::open(Session session) {
   socket_ = std::move(session.socket);
   tls_ = std::make_unique<TlsSession>(std::move(session.tls));
+  bytes_since_progress_ = 0;
   input_.consume(input_.get_bytes().size());
   output_.consume(output_.get_bytes().size());
 }
@@ -101,10 +104,13 @@ bool MessageStream::read_input() {
   const MutableBytes space(input_.reserve(kMaxRecordBytes + kMaxReadBytes), kMaxRecordBytes + kMaxReadBytes);
   const ssize_t result = recv(get_descriptor(), &space[kMaxRecordBytes], kMaxReadBytes, 0);
   Bytes records = space.subspan(kMaxRecordBytes, check_transfer(result));
+  bytes_since_progress_ += records.size();
   const std::size_t size = tls_->decrypt_records(records, space);
   input_.commit(size);
   if (result == 0 || tls_->get_state() != TlsSession::State::kEstablished) close();
-  return size > 0;
+  if (size == 0 && bytes_since_progress_ < kMinProgressBytes) return false;
+  bytes_since_progress_ = 0;
+  return true;
 }
 
 std::size_t MessageStream::check_transfer(ssize_t result) {

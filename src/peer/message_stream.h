@@ -49,8 +49,9 @@ class MessageStream {
   [[nodiscard]] bool has_queued_output() const { return !output_.get_bytes().empty(); }
   void flush_output();
 
-  // One bounded read. The caller first takes every complete message. Returns whether an authentic record
-  // arrived: a connection that waits for the rest of a record with a damaged length counts as silent.
+  // One bounded read. The caller first takes every complete message. Returns whether it made progress: an
+  // authentic record, or a segment's worth of an incomplete one. So a slow link does not count as silent, but
+  // one that receives only keepalives after a damaged record length does.
   bool read_input();
   // The next complete message, valid until read_input() or open().
   std::optional<Bytes> take_message();
@@ -66,8 +67,9 @@ class MessageStream {
   FileDescriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   std::uint64_t transferred_bytes_ = 0;
-  ByteQueue input_;   // Plaintext.
-  ByteQueue output_;  // Records.
+  std::size_t bytes_since_progress_ = 0;  // Received since read_input() last returned true.
+  ByteQueue input_;                       // Plaintext.
+  ByteQueue output_;                      // Records.
 };
 
 }  // namespace ftnat::peer

@@ -23,7 +23,7 @@ class MessageStreamTest : public testing::Test {
 
     std::vector<Buffer> decrypt_messages(Bytes bytes) {
       check_system_call(write(wire.get(), bytes.data(), bytes.size()), "write");
-      has_authentic_input = stream.read_input();
+      has_progress = stream.read_input();
       std::vector<Buffer> messages;
       while (const auto message = stream.take_message())
         messages.emplace_back(message->begin(), message->end());
@@ -32,7 +32,7 @@ class MessageStreamTest : public testing::Test {
 
     MessageStream stream;
     FileDescriptor wire;
-    bool has_authentic_input = false;
+    bool has_progress = false;
   };
 
   MessageStreamTest() { connect_streams(); }
@@ -60,10 +60,39 @@ TEST_F(MessageStreamTest, ADamagedRecordClosesTheStreamOrCountsAsSilence) {
     Buffer bytes = sender_.encrypt_message(message_);
     bytes[offset] ^= 1;
     EXPECT_THAT(receiver_.decrypt_messages(bytes), IsEmpty());
-    EXPECT_FALSE(receiver_.has_authentic_input);
+    EXPECT_FALSE(receiver_.has_progress);
     const bool is_length_too_high = std::size_t{5} + (bytes[3] << 8 | bytes[4]) > size;
     if (is_length_too_high) receiver_.decrypt_messages(sender_.encrypt_message(Buffer(256)));
     EXPECT_FALSE(receiver_.stream.is_open());
+  }
+}
+
+TEST_F(MessageStreamTest, AnotherOuterRecordTypeClosesTheStreamOrHasNoEffect) {
+  for (int type = 0; type <= UINT8_MAX; ++type) {
+    SCOPED_TRACE(type);
+    connect_streams();
+    Buffer bytes = sender_.encrypt_message(message_);
+    bytes[0] = type;
+    const std::vector<Buffer> messages = receiver_.decrypt_messages(bytes);
+    EXPECT_EQ(messages, std::vector<Buffer>(receiver_.stream.is_open() ? 1 : 0, message_));
+  }
+}
+
+TEST_F(MessageStreamTest, EachSegmentOfARecordOnASlowLinkEndsASilence) {
+  constexpr std::size_t kSegmentBytes = 524;  // At MTU 576, with TCP timestamps.
+  const Buffer bytes = sender_.encrypt_message(Buffer(kMaxRecordBytes));
+  for (std::size_t offset = 0; offset + kSegmentBytes <= bytes.size(); offset += kSegmentBytes) {
+    receiver_.decrypt_messages(Bytes(bytes).subspan(offset, kSegmentBytes));
+    ASSERT_TRUE(receiver_.has_progress) << offset;
+  }
+}
+
+TEST_F(MessageStreamTest, KeepalivesAfterADamagedLengthCountAsSilence) {
+  Buffer bytes = sender_.encrypt_message(message_);
+  bytes[3] = 0x3F;
+  for (int count = 0; count < 16; ++count) {  // 400 ms of keepalives, which are as long as empty messages.
+    receiver_.decrypt_messages(std::exchange(bytes, sender_.encrypt_message({})));
+    ASSERT_FALSE(receiver_.has_progress) << count;
   }
 }
 
@@ -105,6 +134,24 @@ TEST_F(MessageStreamTest, ChangesTheKeyOfEachDirectionAtTheRecordLimit) {
       EXPECT_THAT(to->decrypt_messages(bytes), ElementsAre(message_));
     }
   }
+}
+
+TEST_F(MessageStreamTest, ChangesTheKeyWhileTheSocketIsFullAndReadsAreShort) {
+  Buffer message(kMaxRecordBytes);
+  fill_random_bytes(message);
+  constexpr std::size_t kMessageCount = 3 * kRecordsPerKey;  // Of two records each.
+  const int buffer_bytes = 4096;
+  setsockopt(sender_.stream.get_descriptor(), SOL_SOCKET, SO_SNDBUF, &buffer_bytes, sizeof buffer_bytes);
+  for (std::size_t count = 0; count < kMessageCount; ++count)
+    ASSERT_TRUE(sender_.stream.send_message({}, message));
+  ASSERT_TRUE(sender_.stream.has_queued_output());
+  std::vector<Buffer> messages;
+  std::array<std::uint8_t, 13> bytes;
+  for (ssize_t size = 0; (size = read(sender_.wire.get(), bytes.data(), bytes.size())) > 0;) {
+    std::ranges::copy(receiver_.decrypt_messages(Bytes(bytes).first(size)), std::back_inserter(messages));
+    sender_.stream.flush_output();
+  }
+  EXPECT_TRUE(messages == std::vector<Buffer>(kMessageCount, message));
 }
 
 TEST_F(MessageStreamTest, ReassemblesRecordsThatAreSplitBetweenReads) {
