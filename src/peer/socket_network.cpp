@@ -15,9 +15,6 @@ namespace ftnat::peer {
 namespace {
 
 constexpr MonotonicNs kKeepaliveIntervalNs = 25'000'000;
-// A connection that is silent for this long, plus twice its handshake time, is replaced. That is sooner than
-// TCP's first retransmission, so a healed partition never waits for TCP's back-off.
-constexpr MonotonicNs kSilenceTimeoutNs = 150'000'000;
 constexpr std::size_t kDatagramBurstCount = 32;
 
 // The link thread's state for one peer.
@@ -38,6 +35,7 @@ class SocketNetwork final : public group::PeerNetwork {
  public:
   explicit SocketNetwork(const PeerNetworkOptions& options)
       : self_(options.self),
+        silence_timeout_ns_(options.silence_timeout_ns),
         peers_{(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize},
         datagram_socket_(create_bound_socket(SOCK_DGRAM, get_listen_endpoint(options.addresses[self_]))),
         wake_event_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
@@ -162,7 +160,7 @@ class SocketNetwork final : public group::PeerNetwork {
     if (update.endpoint) link.address = update.endpoint;
     if (!update.session) return false;
     link.codec = std::move(update.codec);
-    link.silence_timeout_ns = kSilenceTimeoutNs + 2 * update.session->handshake_ns;
+    link.silence_timeout_ns = silence_timeout_ns_ + 2 * update.session->handshake_ns;
     link.last_receive_ns = get_monotonic_ns();
     link.stream.open(std::move(*update.session));
     return true;
@@ -206,6 +204,7 @@ class SocketNetwork final : public group::PeerNetwork {
   }
 
   const NodeIndex self_;
+  const MonotonicNs silence_timeout_ns_;
   const std::array<NodeIndex, kGroupSize - 1> peers_;
   const FileDescriptor datagram_socket_;
   const FileDescriptor wake_event_;

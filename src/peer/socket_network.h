@@ -13,6 +13,9 @@ struct PeerNetworkOptions {
   std::array<HostPort, kGroupSize> addresses;
   SharedKey key;
   std::vector<CompatibilityItem> compatibility_items;  // At most 50.
+  // A connection that is silent for this long, plus twice its handshake time, is replaced. That is sooner
+  // than TCP's first retransmission, so a healed partition never waits for TCP's back-off.
+  MonotonicNs silence_timeout_ns = 150'000'000;
 };
 
 // Throws std::system_error if the node's port is in use. The link thread must call poll() at least every

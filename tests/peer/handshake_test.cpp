@@ -51,7 +51,11 @@ TEST_F(HandshakeTest, CarriesAHelloOfManyRecordsInBothDirections) {
 }
 
 TEST_F(HandshakeTest, FailsWithAnyDamagedByte) {
-  const Buffer transcript = HandshakePair(dialer_, acceptor_).exchange_bytes();
+  const Hello hello{Purpose::kBulk, {{"format", "1"}}, {7}};
+  HandshakePair intact_pair(dialer_, acceptor_, hello);
+  const Buffer transcript = intact_pair.exchange_bytes();
+  ASSERT_EQ(intact_pair.dialer.get_state(), State::kAuthenticated);
+  ASSERT_EQ(intact_pair.acceptor.get_state(), State::kAuthenticated);
   // Two fields of a record's header carry no information (RFC 8446 section 5): the version if the record is
   // not encrypted, and otherwise the type, since the real one is in the ciphertext.
   constexpr std::uint8_t kEncryptedType = 23;
@@ -62,11 +66,31 @@ TEST_F(HandshakeTest, FailsWithAnyDamagedByte) {
                                                               : std::set{start + 1, start + 2});
   }
   for (std::size_t offset = 0; offset < transcript.size(); ++offset) {
-    if (ignored_offsets.contains(offset)) continue;
-    HandshakePair pair(dialer_, acceptor_);
+    SCOPED_TRACE(offset);
+    HandshakePair pair(dialer_, acceptor_, hello);
     pair.exchange_bytes(offset);
-    EXPECT_NE(pair.acceptor.get_state(), State::kAuthenticated) << offset;
+    if (pair.acceptor.get_state() != State::kAuthenticated) continue;
+    // Damage to an ignored field must have no effect at all.
+    ASSERT_TRUE(ignored_offsets.contains(offset));
+    for (const Handshake* end : {&pair.dialer, &pair.acceptor}) {
+      EXPECT_EQ(end->get_peer_hello().purpose, hello.purpose);
+      EXPECT_EQ(end->get_peer_hello().parameters, hello.parameters);
+      EXPECT_EQ(find_incompatibility(hello.items, end->get_peer_hello().items), std::nullopt);
+    }
+    const auto [send, receive] = pair.dialer.get_tls_session().export_keys("data");
+    EXPECT_EQ(pair.acceptor.get_tls_session().export_keys("data"), (DatagramKeys{receive, send}));
   }
+}
+
+TEST_F(HandshakeTest, RefusesItsOwnFlight) {
+  HandshakePair pair(dialer_, acceptor_);
+  pair.acceptor.consume_input(pair.dialer.get_output());
+  // The acceptor gets only its encrypted records, which follow the ServerHello and end with its proof.
+  const Buffer flight = pair.acceptor.get_output();
+  pair.acceptor.consume_input(Bytes(flight).subspan(5 + (flight[3] << 8 | flight[4])));
+  pair.dialer.consume_input(Buffer(pair.dialer.get_output()));
+  EXPECT_EQ(pair.acceptor.get_state(), State::kMalformed);
+  EXPECT_EQ(pair.dialer.get_state(), State::kMalformed);
 }
 
 TEST_F(HandshakeTest, RefusesUnencryptedApplicationData) {

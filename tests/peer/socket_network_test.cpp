@@ -107,9 +107,11 @@ class SocketNetworkTest : public testing::Test {
     return socket;
   }
 
+  // A stall of the test's thread silences both ends. With the default timeout it would reset their link.
   PeerNetworkOptions options_{.addresses = {find_free_address(), find_free_address(), find_free_address()},
                               .key = generate_shared_key(),
-                              .compatibility_items = {{"port_block_size", "64"}}};
+                              .compatibility_items = {{"port_block_size", "64"}},
+                              .silence_timeout_ns = 60'000 * kMillisecondNs};
   TestNode dialer_;
   TestNode acceptor_;
   TestNode other_;
@@ -161,6 +163,7 @@ TEST_F(SocketNetworkTest, ARelaySeesNoPlaintextOfMessagesBulkChannelsOrDatagrams
       node->network->send_message(peer, {}, secret);
       node->network->send_datagram(peer, secret);
     }
+    poll_for_ms(10);  // A backlog would block the relay once the nodes are no longer polled.
     return !dialer_.messages.empty() && !dialer_.datagrams.empty() && !acceptor_.messages.empty() &&
            !acceptor_.datagrams.empty();
   }));
@@ -196,7 +199,20 @@ TEST_F(SocketNetworkTest, RefusesAWrongKeyUntilItIsCorrected) {
   EXPECT_EQ(acceptor_.network->get_refusal(0), std::nullopt);
 }
 
+TEST_F(SocketNetworkTest, KeepalivesKeepAnIdleLinkOpen) {
+  options_.silence_timeout_ns = PeerNetworkOptions().silence_timeout_ns;
+  start_pair();
+  // A stall of this thread may reset the link in some periods. Without keepalives, every period has a reset.
+  EXPECT_TRUE(poll_until([&] {
+    wait_for_link(dialer_, acceptor_);
+    const int reset_count = dialer_.reset_count + acceptor_.reset_count;
+    return !poll_until([&] { return dialer_.reset_count + acceptor_.reset_count > reset_count; },
+                       3 * options_.silence_timeout_ns);
+  }));
+}
+
 TEST_F(SocketNetworkTest, ReconnectsAfterResetRestartAndSilence) {
+  options_.silence_timeout_ns = PeerNetworkOptions().silence_timeout_ns;
   start_pair();
   int reset_count = dialer_.reset_count;
   acceptor_.network->reset_connection(0);

@@ -18,6 +18,13 @@ constexpr MonotonicNs kTimeoutNs = 20'000'000'000;
 
 class TunnelSessionTest : public testing::Test {
  protected:
+  TunnelSessionTest() { start_gateway(); }
+
+  void start_gateway() {
+    gateway_.reset();
+    gateway_ = std::make_unique<Gateway>(GatewayOptions{options_}, TrafficPort{network_, network_, network_});
+  }
+
   // Returns once the gateway has acted on the handshake. Calls `before_hello` between the gateway's hello and
   // the node's.
   peer::PendingConnection run_handshake(
@@ -45,7 +52,7 @@ class TunnelSessionTest : public testing::Test {
   Buffer wait_for_datagram(const FileDescriptor& socket) {
     Buffer buffer(2000);
     for (const MonotonicNs end_ns = get_monotonic_ns() + kTimeoutNs; get_monotonic_ns() < end_ns;) {
-      gateway_.poll(0, 100);
+      gateway_->poll(0, 100);
       if (const auto datagram = receive_datagram(socket, buffer))
         return {datagram->bytes.begin(), datagram->bytes.end()};
     }
@@ -73,7 +80,7 @@ class TunnelSessionTest : public testing::Test {
                          .encrypt_frames = true};
   const Endpoint endpoint_ = get_listen_endpoint(options_.gateway);
   const std::shared_ptr<MemoryPort> network_ = std::make_shared<MemoryPort>();
-  Gateway gateway_{{options_}, {network_, network_, network_}};
+  std::unique_ptr<Gateway> gateway_;
   const peer::TlsOptions tls_options_{options_.key, kTunnelService, 0};
   const FileDescriptor control_socket_ = create_bound_socket(SOCK_DGRAM, {endpoint_.address, 0});
   const FileDescriptor data_socket_ = create_bound_socket(SOCK_DGRAM, {endpoint_.address, 0});
@@ -108,6 +115,18 @@ TEST_F(TunnelSessionTest, ANewSessionEndsTheSteeringAndInvalidatesTheOldReports)
   EXPECT_EQ(exchange_report(session, {}).steered_node, kNoNode);
 }
 
+TEST_F(TunnelSessionTest, ARestartedGatewayIgnoresTheReportsOfAnEarlierSession) {
+  TunnelSession old_session = start_session();
+  start_gateway();
+  NodeReport stale_report = kRaise;
+  stale_report.counter = ++report_counter_;
+  old_session.send_message(control_socket_, 0, get_object_bytes(stale_report));
+  gateway_->poll(0, 100'000);
+  TunnelSession session = start_session();
+  old_session.send_message(control_socket_, 0, get_object_bytes(stale_report));
+  EXPECT_EQ(exchange_report(session, {}).fence_epoch, 0U);
+}
+
 TEST_F(TunnelSessionTest, ADelayedHandshakeDoesNotReplaceANewerSession) {
   std::vector<TunnelSession> sessions;
   run_handshake(kNoSession, [&] { sessions.push_back(start_session()); });
@@ -115,7 +134,7 @@ TEST_F(TunnelSessionTest, ADelayedHandshakeDoesNotReplaceANewerSession) {
 }
 
 TEST_F(TunnelSessionTest, AMachineThatIsReplacedDuringItsHandshakeGetsNoSession) {
-  run_handshake(kNoSession, [&] { gateway_.set_node_address(0, {"b", 1}); });
+  run_handshake(kNoSession, [&] { gateway_->set_node_address(0, {"b", 1}); });
   const peer::PendingConnection connection = run_handshake(kNoSession);
   const peer::Hello& hello = connection.handshake.get_peer_hello();
   EXPECT_EQ(load_unaligned<TunnelParameters>(hello.parameters.data()).current_session_id, kNoSession);

@@ -1,8 +1,8 @@
 """The tunnel with real nodes, a real gateway and the bench's checker."""
 
 import contextlib
+import random
 import re
-import socket
 import subprocess
 
 from bench_process import FTNAT, SMALL_SCALE, BenchRun
@@ -18,9 +18,10 @@ fault = [
 
 
 def find_free_addresses(count):
-    with contextlib.ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in sockets]
+    """A random loopback host keeps parallel tests apart. No ephemeral UDP or TCP port is this low."""
+    host = ".".join(["127", *(str(random.randint(1, 254)) for _ in range(3))])
+    first_port = random.randrange(20000, 30000)
+    return [f"{host}:{first_port + index}" for index in range(count)]
 
 
 def test_switchover_gateway_restart_and_fence_at_mtu_1500():

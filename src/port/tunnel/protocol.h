@@ -25,8 +25,9 @@ struct TunnelOptions {
   std::uint16_t max_mtu = UINT16_MAX;  // The smaller of this and the route's MTU is used.
   std::uint32_t silence_timeout_ms =
       200;  // A primary that the gateway does not answer steps down after this.
-  // Hides the frames from the path, and protects them from changes. Off because it lowers the packet rate
-  // (journal/tunnel.md); turn it on if the path is less trusted than the gateway's own networks.
+  // Hides the frames from the path, and protects them from changes. Off because a hop then takes 1.4 to 3.6
+  // times as long (journal/tunnel.md, "Encrypting the frames"). Turn it on if the path is less trusted than
+  // the gateway's own networks. The gateway refuses a node with the other value, and both log that.
   bool encrypt_frames = false;
 };
 
