@@ -1,6 +1,7 @@
 """Three nodes on loopback with a ring port, and what they say about their state."""
 import json
 import os
+import random
 import select
 import signal
 import socket
@@ -13,6 +14,7 @@ from frames import ENTRY_HEADER, Packet, build_frame, get_pseudo_header_sum, ins
 from frames import TCP, split_entries
 
 NODE_NAMES = "abc"
+FIRST_PORT = 27471  # Below the ephemeral UDP and TCP ports.
 WAIT_TIMEOUT_S = 60
 SUBSCRIBERS = [f"100.64.0.{index}" for index in range(1, 17)]
 FIRST_POLICY = """
@@ -33,9 +35,9 @@ rule = [{action = "allow", sources = ["100.64.0.4/31"], destination_ports = 26},
 """
 
 
-def format_config(policy, ports):
-    nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "127.0.0.1:{port}"\nmetrics_address = ""\n'
-                    f'data_directory = "{name}"\n' for name, port in zip(NODE_NAMES, ports))
+def format_config(policy, host):
+    nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{host}:{port}"\nmetrics_address = ""\n'
+                    f'data_directory = "{name}"\n' for port, name in enumerate(NODE_NAMES, FIRST_PORT))
     return f"""
 replication = {{lease_ms = 500, worker_stall_timeout_ms = 10000, disk_snapshot_interval_s = 12}}
 datapath = {{worker_count = 2, busy_poll_us = 0}}
@@ -59,11 +61,6 @@ def wait_until(predicate, description):
             raise TimeoutError(f"no {description} within {WAIT_TIMEOUT_S} s")
         time.sleep(0.02)
     return result
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def parse_endpoint(text):
@@ -90,7 +87,7 @@ class LocalGroup:
         self.program, self.directory = Path(program), directory
         self.config_path = directory / "group.toml"
         self.nodes = {}
-        self._ports = [find_free_port() for _ in NODE_NAMES]
+        self._host = IPv4Address("127.1.0.1") + random.randrange(0xF00000)  # Keeps parallel tests apart.
         self._serial = 0
         self._received = b""
         self.write_config(policy)
@@ -109,7 +106,7 @@ class LocalGroup:
             process.wait()
 
     def write_config(self, policy):
-        self.config_path.write_text(format_config(policy, self._ports))
+        self.config_path.write_text(format_config(policy, self._host))
 
     def start_nodes(self, *arguments, names=NODE_NAMES):
         for name in names:
