@@ -10,16 +10,23 @@ ASan and UBSan themselves reported nothing in the first run. These did come up:
 | --- | --- |
 | Sealing an empty batch took the address of the element past a span's end | Fixed |
 | During a reload of the largest rule set, the link thread was late by 240-350 ms and packets were lost | It passes with an ASan quarantine of 16 MB instead of 256. The likely cause is the recycling of the TOML parser's freed nodes; it was not profiled |
-| The test of a TCP connection's log records failed under clang | A real defect, not yet fixed |
+| The test of a TCP connection's log records failed under clang | A real defect, fixed as below |
 
 ## Cycles of TCP segments with no bound on their records
 
 `NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords` drew three random numbers as the arguments of one call, so clang tested other
-cycles than GCC. One of clang's caused 3,028 records a second against a bound of 800. Of 3,000 seeds in that order, 7 exceed it, among
-them 70, 731 and 840. Those that were inspected repeat a SYN-ACK from the inside with a RST or a FIN.
-`TcpTracker::is_progress_since` exempts a change from the budget if it revives a connection or adds a milestone, on the assumption that
-this happens once for each handshake, and these cycles appear to break that assumption.
+cycles than GCC. One of clang's caused 3,028 records a second against a bound of 800. Of 3,000 seeds in that order, 7 exceeded it, so
+200 seeds had missed the defect by chance.
 
-The cost is log volume, in proportion to the subscriber's own packets. A fix changes which segments are dropped, so it was kept out of a
-restructuring that must change no verdict. The test now draws in GCC's order with every compiler, which keeps the 200 cycles that it
-always had. To reproduce the defect, draw the side, the flags and the distance in that order.
+`TcpTracker::is_progress_since` exempts a change from the budget if it happens only once for each handshake. That assumed that every
+handshake starts with a charged SYN. But a SYN-ACK reopens a connection whenever an alternate ISN is pending, and there were two free ways
+to have one again: it outlasted the reopening, or an ACK from the inside displaced an ISN.
+
+| Also charged | Seeds above the bound |
+| --- | --- |
+| A reopening after a completed handshake that keeps an alternate | 63, in a run of 40,000 that was cut short |
+| Any reopening that keeps one | 36, likewise |
+| **That, and any change that stores the first alternate** | 0 of 40,000 |
+
+Now each reopening is charged or consumes an alternate that was. The test keeps its 200 cycles, drawn in GCC's order with every
+compiler, and `ReopeningWithSynAcksAloneCostsFewRecords` has three of the failing ones.

@@ -211,6 +211,16 @@ class TcpRecords : public TcpProperty {
     return get_record_count() - start_count;
   }
 
+  // The arguments of send_next() for each segment.
+  using Cycle = std::vector<std::tuple<Side, std::uint8_t, std::uint32_t>>;
+
+  std::uint32_t count_cycle_records(const Cycle& cycle) {
+    const auto send_round = [&] {
+      for (const auto& [side, flags, distance] : cycle) send_next(side, flags, distance);
+    };
+    return count_records(send_round, 1000);
+  }
+
   std::array<std::uint32_t, 2> sequences{};
 };
 
@@ -282,7 +292,26 @@ TEST_P(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
 }
 
 // Each seed repeats a short random program, since a flood needs a cycle of states.
-// These 200 cycles do not include the known ones that exceed the bound (journal/sanitizers.md).
+TEST_P(TcpRecords, ReopeningWithSynAcksAloneCostsFewRecords) {
+  constexpr Side kIn = Side::kInside;
+  constexpr Side kOut = Side::kOutside;
+  constexpr std::uint8_t kSyn = packet::kTcpSyn;
+  constexpr std::uint8_t kAck = packet::kTcpAck;
+  constexpr std::uint8_t kFin = packet::kTcpFin | kAck;
+  constexpr std::uint8_t kRst = packet::kTcpRst | kAck;
+  constexpr std::uint32_t kFar = 1U << 31;
+  const std::vector<Cycle> cycles = {
+      // The SYN from the outside stays pending through each reopening.
+      {{kOut, kRst, ~0U}, {kIn, kTcpSynAck, 0x100001}, {kOut, kSyn, ~0U}},
+      // Each FIN displaces an ISN, which is then pending for the next SYN-ACK.
+      {{kIn, kTcpSynAck, kFar}, {kIn, kFin, kFar}, {kOut, kAck, 0x200001}, {kIn, kSyn, 0x1000001}},
+      {{kIn, kRst, 0}, {kOut, kRst, ~0U}, {kIn, kTcpSynAck, 0}, {kOut, kSyn, kFar}, {kIn, kFin, kFar}}};
+  for (std::size_t index = 0; index < cycles.size(); ++index) {
+    establish(7);
+    EXPECT_LE(count_cycle_records(cycles[index]), 800U) << "cycle " << index;
+  }
+}
+
 TEST_P(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
   constexpr std::array<std::uint8_t, 6> kFlags = {packet::kTcpSyn,
                                                   kTcpSynAck,
@@ -293,7 +322,7 @@ TEST_P(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
   for (std::uint32_t seed = 0; seed < 200; ++seed) {
     random.seed(seed);
     establish(random() % 15);
-    std::vector<std::tuple<Side, std::uint8_t, std::uint32_t>> program;
+    Cycle program;
     if (seed % 4 == 0) {
       const Side client = draw_side();
       program = {{client, packet::kTcpSyn, random()},
@@ -307,10 +336,7 @@ TEST_P(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
       const std::uint8_t flags = kFlags[random() % kFlags.size()];
       program.emplace_back(draw_side(), flags, distance);
     }
-    const auto send_round = [&] {
-      for (const auto& [side, flags, distance] : program) send_next(side, flags, distance);
-    };
-    ASSERT_LE(count_records(send_round, 1000), 800U) << "seed " << seed;
+    ASSERT_LE(count_cycle_records(program), 800U) << "seed " << seed;
   }
 }
 

@@ -85,6 +85,10 @@ bool TcpTracker::is_progress_since(const TcpTracker& before) const {
   const Flags lost = before.flags_ & ~flags_;
   constexpr Flags kMilestones = kBothSyns | kBothAcknowledged | kBothFins;
   const bool has_answered_pending_syn = before.has_completed_handshake() && !has_completed_handshake();
+  // An alternate ISN lets a SYN-ACK reopen the connection, after which all progress can repeat. So each one
+  // costs budget: when it is first stored, and again if it outlasts a reopening.
+  const bool has_reopened = has_answered_pending_syn || (lost & kWasReset) != 0;
+  if (has_any_alternate() && (has_reopened || !before.has_any_alternate())) return false;
   return has_answered_pending_syn || (lost & kBothResets) != 0 ||
          ((gained & kMilestones) != 0 && (lost & kMilestones) == 0);
 }
