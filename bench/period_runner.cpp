@@ -5,13 +5,12 @@
 #include "base/clock.h"
 #include "bench/faults/fault_injector.h"
 #include "bench/progress.h"
-#include "bench/time_units.h"
 #include "bench/workload_file.h"
 
 namespace ftnat::bench {
 namespace {
 
-constexpr MonotonicNs kProgressIntervalNs = 2'500'000'000;
+constexpr MonotonicNs kProgressIntervalNs = 2500 * kMillisecondNs;
 constexpr std::chrono::milliseconds kPollInterval(5);
 constexpr double kMinSearchRatePps = 10'000;
 

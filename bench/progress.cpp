@@ -4,7 +4,6 @@
 
 #include "base/clock.h"
 #include "bench/report/report.h"
-#include "bench/time_units.h"
 
 namespace ftnat::bench {
 
@@ -14,7 +13,7 @@ void print_progress(const std::string& text) {
 }
 
 ProgressCallback make_progress_printer(std::string phase, std::function<void()> check_health) {
-  constexpr MonotonicNs kIntervalNs = 2'000'000'000;
+  static constexpr MonotonicNs kIntervalNs = 2 * kSecondNs;
   return [phase = std::move(phase), check_health = std::move(check_health),
           next_time = MonotonicNs{0}](const Progress& progress) mutable {
     check_health();

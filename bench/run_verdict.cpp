@@ -5,7 +5,6 @@
 #include "bench/faults/fault_plan.h"
 #include "bench/group/counter_reader.h"
 #include "bench/report/verdict.h"
-#include "bench/time_units.h"
 
 namespace ftnat::bench {
 namespace {
@@ -13,7 +12,7 @@ namespace {
 // How long after a fault a takeover or a snapshot fetch may follow from it.
 MonotonicNs get_grace_ns(const config::Config& config) {
   constexpr double kGraceS = 3;  // Plus two leases.
-  return convert_to_ns(kGraceS + 2 * config.replication.lease_ms / 1000.0);
+  return convert_s_to_ns(kGraceS + 2 * config.replication.lease_ms / 1000.0);
 }
 
 // A burst that the NAT carried is no overload, and excuses no loss.

@@ -9,7 +9,6 @@
 #include "base/errors.h"
 #include "bench/faults/fault_plan.h"
 #include "bench/faults/impaired_disk.h"
-#include "bench/time_units.h"
 #include "bench/workload_file.h"
 
 namespace ftnat::bench {
@@ -18,8 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kPollInterval(1);
-constexpr MonotonicNs kProtectionTimeoutNs = 60'000'000'000;
-constexpr MonotonicNs kMinFinalIntervalNs = 1'000'000'000;  // Shows that service has resumed.
+constexpr MonotonicNs kProtectionTimeoutNs = 60 * kSecondNs;
+constexpr MonotonicNs kMinFinalIntervalNs = kSecondNs;  // Shows that service has resumed.
 constexpr std::uint32_t kSwitchoverTimeoutMs = 30'000;
 
 fs::path get_stale_directory(const config::NodeConfig& node) {
@@ -79,14 +78,14 @@ void FaultInjector::start(MonotonicNs period_start) {
   for (const Fault& fault : workload_.faults) {
     launch(scheduled_tasks_.emplace_back(), [this, &fault, period_start, seed = seeds()] {
       std::mt19937_64 random(seed);
-      sleep_until(period_start + convert_to_ns(fault.at_s));
+      sleep_until(period_start + convert_s_to_ns(fault.at_s));
       run_fault(fault, random);
     });
   }
   if (!has_sequence_) return;
   launch(sequence_task_, [this, seed = workload_.random_faults.seed.value_or(seeds())] {
     std::mt19937_64 random(seed);
-    const MonotonicNs interval_ns = convert_to_ns(workload_.fault_interval_s);
+    const MonotonicNs interval_ns = convert_s_to_ns(workload_.fault_interval_s);
     for (const Fault& fault : list_sequential_faults(workload_)) {
       sleep_until(get_monotonic_ns() + interval_ns);
       wait_until_protected("before the next fault");
@@ -140,7 +139,7 @@ void FaultInjector::wait_until_protected(const std::string& context) const {
   wait_until([&] {
     if (!context.empty() && get_monotonic_ns() > start + kProtectionTimeoutNs) {
       throw std::runtime_error(fmt::format("the group was not protected within {} s {}{}",
-                                           kProtectionTimeoutNs / 1'000'000'000, context,
+                                           kProtectionTimeoutNs / kSecondNs, context,
                                            group_.get_monitor().describe_nodes()));
     }
     return group_.get_monitor().is_protected(start);
@@ -155,7 +154,7 @@ void FaultInjector::run_fault(const Fault& fault, std::mt19937_64& random) {
   const std::size_t index = inject(fault, nodes, random);
   if (fault.action != FaultAction::kSwitchover) {
     if (!fault.duration_s) return;
-    sleep_until(get_monotonic_ns() + convert_to_ns(*fault.duration_s));
+    sleep_until(get_monotonic_ns() + convert_s_to_ns(*fault.duration_s));
     heal(fault, nodes, random);
     set_log_blocked(log_nodes, false);
   }
@@ -244,7 +243,8 @@ std::size_t FaultInjector::crash_nodes(const Fault& fault, const Nodes& nodes) {
   std::array<bool, kGroupSize> was_cut{};
   for (const NodeIndex node : nodes) was_cut[node] = group_.get_control(node).is_send_cut.exchange(true);
   const std::size_t index = record_start(fault, nodes, start);
-  std::this_thread::sleep_for(std::chrono::nanoseconds(start + kCrashWindowNs - get_monotonic_ns()));
+  std::this_thread::sleep_for(
+      std::chrono::nanoseconds((start + kCrashWindowNs - get_monotonic_ns()).get_value()));
   for (const NodeIndex node : nodes) group_.suspend_node(node);
   for (const NodeIndex node : nodes) {
     group_.wait_until_suspended(node);
@@ -279,7 +279,7 @@ NodeIndex FaultInjector::wait_for_stop(const Nodes& nodes, StopPoint point,
 }
 
 void FaultInjector::set_log_blocked(const Nodes& nodes, bool is_blocked) {
-  constexpr MonotonicNs kTimeoutNs = 200'000'000;
+  constexpr MonotonicNs kTimeoutNs = 200 * kMillisecondNs;
   const MonotonicNs deadline = get_monotonic_ns() + kTimeoutNs;
   for (const NodeIndex node : nodes) group_.get_control(node).is_log_blocked = is_blocked;
   for (const NodeIndex node : nodes) {
@@ -305,7 +305,7 @@ void FaultInjector::set_impairment(const Fault& fault, NodeIndex node, bool is_a
   using enum FaultAction;
   FaultControl& control = group_.get_control(node);
   const FaultAction action = fault.action;
-  const MonotonicNs delay_ns = is_active ? convert_to_ns(fault.delay_ms / 1000) : 0;
+  const MonotonicNs delay_ns = is_active ? convert_s_to_ns(fault.delay_ms / 1000) : 0;
   if (action == kPartition || action == kPartitionOneWay) control.is_send_cut = is_active;
   if (action == kPartition || action == kPartitionInbound) control.is_receive_cut = is_active;
   if (action == kSlowLink) control.link_delay_ns = delay_ns;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "bench/time_units.h"
-
 namespace ftnat::bench {
 namespace {
 
@@ -35,11 +33,12 @@ bool is_single_failure(const std::vector<FaultRecord>& records, std::size_t inde
       (fault.target == FaultTarget::kAll && stops_node(fault))) {
     return false;
   }
-  const MonotonicNs end_ns = record.started_at + convert_to_ns(std::min(outage_ms, kMaxOutageMs) / 1000);
+  const MonotonicNs end_ns = record.started_at + convert_s_to_ns(std::min(outage_ms, kMaxOutageMs) / 1000);
   return std::ranges::none_of(records, [&](const FaultRecord& other) {
     if (&other == &record || !stops_node(other.fault)) return false;
     if (other.started_at > record.started_at) return other.started_at < end_ns;
-    return other.node != record.node && other.protected_at.value_or(INT64_MAX) > record.started_at;
+    return other.node != record.node &&
+           other.protected_at.value_or(MonotonicNs{INT64_MAX}) > record.started_at;
   });
 }
 

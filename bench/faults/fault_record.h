@@ -11,7 +11,7 @@ namespace ftnat::bench {
 constexpr double kMaxOutageMs = 1000;
 // A kill loses what the node sent to its peers in this time before it stopped, as a crashed machine loses the
 // contents of its socket buffers and transmit rings.
-constexpr MonotonicNs kCrashWindowNs = 3'000'000;
+constexpr MonotonicNs kCrashWindowNs = 3 * kMillisecondNs;
 
 // What happened to one fault.
 struct FaultRecord {

@@ -37,7 +37,7 @@ void delay_disk_calls(int listener, FaultControl& control) {
     *request = {};
     if (::seccomp_notify_receive(listener, request) < 0) continue;  // A signal interrupted the caller.
     if (is_snapshot_sync(request->data)) control.stop_if_armed(StopPoint::kSnapshot);
-    std::this_thread::sleep_for(std::chrono::nanoseconds(control.disk_delay_ns));
+    std::this_thread::sleep_for(std::chrono::nanoseconds(control.disk_delay_ns.load().get_value()));
     *response = {.id = request->id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
     ::seccomp_notify_respond(listener, response);
   }

@@ -13,7 +13,7 @@
 namespace ftnat::bench {
 namespace {
 
-constexpr MonotonicNs kBulkPollIntervalNs = 1'000'000;
+constexpr MonotonicNs kBulkPollIntervalNs = kMillisecondNs;
 constexpr std::uint32_t kQueuePollIntervalUs = 50;
 // A shorter bulk message is a request or a header, not snapshot data.
 constexpr std::size_t kMinSnapshotChunkBytes = 4096;
@@ -65,7 +65,8 @@ class ImpairedBulkChannel : public group::BulkChannel {
 
   void wait_until_ready(MonotonicNs timeout_ns) override {
     if (!is_held_) return channel_->wait_until_ready(timeout_ns);
-    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(timeout_ns, kBulkPollIntervalNs)));
+    std::this_thread::sleep_for(
+        std::chrono::nanoseconds(std::min(timeout_ns, kBulkPollIntervalNs).get_value()));
   }
 
  private:

@@ -18,7 +18,7 @@ class ImpairedQueue final : public ForwardingQueue {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
     const std::size_t count = ForwardingQueue::receive(frames);
-    std::this_thread::sleep_for(std::chrono::nanoseconds(control_.frame_delay_ns * count));
+    std::this_thread::sleep_for(std::chrono::nanoseconds(control_.frame_delay_ns.load().get_value() * count));
     return count;
   }
   std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {

@@ -2,15 +2,13 @@
 
 #include <utility>
 
-#include "bench/time_units.h"
-
 namespace ftnat::bench {
 namespace {
 
 constexpr std::size_t kPacketHeaderBytes = 76;  // IPv4, TCP with timestamps, and the message's frame.
 constexpr std::size_t kSegmentBytes = 1500 - kPacketHeaderBytes;
-constexpr MonotonicNs kFastRetransmissionNs = 1'000'000;
-constexpr MonotonicNs kRetransmissionTimeoutNs = 200'000'000;
+constexpr MonotonicNs kFastRetransmissionNs = kMillisecondNs;
+constexpr MonotonicNs kRetransmissionTimeoutNs = 200 * kMillisecondNs;
 
 }  // namespace
 
@@ -36,7 +34,7 @@ bool LinkShaper::has_passed(Transit& transit, std::size_t size_bytes, MonotonicN
 }
 
 MonotonicNs LinkShaper::schedule_message(std::size_t size_bytes, MonotonicNs now_ns) {
-  if (exceeds_mtu(size_bytes)) return INT64_MAX;
+  if (exceeds_mtu(size_bytes)) return MonotonicNs{INT64_MAX};
   const std::scoped_lock lock(mutex_);
   MonotonicNs end_ns = now_ns;
   for (std::size_t offset = 0; offset < size_bytes; offset += kSegmentBytes) {
@@ -46,7 +44,7 @@ MonotonicNs LinkShaper::schedule_message(std::size_t size_bytes, MonotonicNs now
   if (bits_per_second == 0) return end_ns;
   if (std::exchange(fault_number_, control_.link_fault_count) != control_.link_fault_count) busy_end_ns_ = 0;
   busy_end_ns_ =
-      std::max(busy_end_ns_, now_ns) + convert_to_ns(8 * static_cast<double>(size_bytes) / bits_per_second);
+      std::max(busy_end_ns_, now_ns) + convert_s_to_ns(8 * static_cast<double>(size_bytes) / bits_per_second);
   return std::max(end_ns, busy_end_ns_);
 }
 

@@ -11,8 +11,8 @@ class OffsetClock final : public SystemClock {
  public:
   explicit OffsetClock(const std::atomic<std::int64_t>& offset_ms) : offset_ms_(offset_ms) {}
 
-  [[nodiscard]] std::int64_t get_wall_time_ms() const override {
-    return SystemClock::get_wall_time_ms() + offset_ms_;
+  [[nodiscard]] WallTimeMs get_wall_time_ms() const override {
+    return SystemClock::get_wall_time_ms() + offset_ms_.load();
   }
 
  private:

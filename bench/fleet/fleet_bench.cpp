@@ -60,7 +60,7 @@ class ShardDriver {
         traffic_(workload_, ring_, plan.traffic) {}
 
   void warm_up() {
-    const std::int64_t deadline_ms = get_wall_time_ms() + kPrimaryTimeoutMs;
+    const WallTimeMs deadline_ms = get_wall_time_ms() + kPrimaryTimeoutMs;
     for (; ring_.get_fence_epoch() == 0;
          std::this_thread::sleep_for(std::chrono::milliseconds(kPollIntervalMs))) {
       if (get_wall_time_ms() > deadline_ms) {
@@ -94,7 +94,7 @@ class ShardDriver {
   port::RingNetwork ring_;
   fleet::ShardGateway gateway_;
   TrafficRun traffic_;
-  std::int64_t start_wall_time_ms_ = 0;
+  WallTimeMs start_wall_time_ms_ = 0;
   Report report_;
 };
 
@@ -151,7 +151,7 @@ void wait_for_start(double start_at_s) {
 void measure_period(std::list<ShardDriver>& drivers, double duration_s) {
   for (ShardDriver& driver : drivers) driver.start_period();
   print_progress(fmt::format("measuring for {} s", duration_s));
-  const MonotonicNs end_ns = get_monotonic_ns() + std::llround(duration_s * 1e9);
+  const MonotonicNs end_ns = get_monotonic_ns() + convert_s_to_ns(duration_s);
   while (get_monotonic_ns() < end_ns) {
     if (!wait_for_stop_signal(kPollIntervalMs)) continue;
     for (ShardDriver& driver : drivers) driver.stop_period();

@@ -129,7 +129,7 @@ void check_completeness(Report& report, const std::vector<std::string>& expected
 }  // namespace
 
 Report build_shard_report(const PeriodResult& period, const RunResult& totals,
-                          std::int64_t start_wall_time_ms) {
+                          WallTimeMs start_wall_time_ms) {
   Report report = build_report({.period = period}, totals);
   for (const char* key : {"setup", "nodes", "time_series"}) report.erase(key);
   report["start_wall_time_ms"] = start_wall_time_ms;

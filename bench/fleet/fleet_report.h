@@ -7,8 +7,7 @@
 namespace ftnat::bench {
 
 // A bench report, with what merging needs: the latency buckets and the external addresses that were seen.
-Report build_shard_report(const PeriodResult& period, const RunResult& totals,
-                          std::int64_t start_wall_time_ms);
+Report build_shard_report(const PeriodResult& period, const RunResult& totals, WallTimeMs start_wall_time_ms);
 
 // Each part has "shards", and may have "unprotected_intervals". Counts an external address that two shards
 // used as a double-bound port. Fails the report if it does not have exactly expected_shards, or has an outage

@@ -5,14 +5,13 @@
 #include <algorithm>
 
 #include "base/clock.h"
-#include "bench/time_units.h"
 
 namespace ftnat::bench {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval(50);
 // A node that stops answering may go on refusing for this long, unobserved.
-constexpr MonotonicNs kMaxUnobservedNs = 1'000'000'000;
+constexpr MonotonicNs kMaxUnobservedNs = kSecondNs;
 // The drop reasons of a quota or the pool.
 constexpr std::array kRefusalReasons = {"port_quota", "connection_quota", "connection_rate",
                                         "address_exhausted", "pool_exhausted"};

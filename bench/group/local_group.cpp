@@ -19,7 +19,7 @@ namespace {
 constexpr std::uint32_t kStatusTimeoutMs = 500;
 constexpr std::uint32_t kStopTimeoutMs = 120'000;  // A clean stop writes the whole state to disk.
 constexpr std::uint64_t kMaxSettledDebtBytes = 1 << 20;
-constexpr MonotonicNs kProtectionTimeoutNs = 300'000'000'000;
+constexpr MonotonicNs kProtectionTimeoutNs = 300 * kSecondNs;
 constexpr std::size_t kQuotedLogLineCount = 20;
 
 std::filesystem::path get_log_path(const config::Config& config, NodeIndex node) {

@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "bench/time_units.h"
 #include "bench/traffic/traffic_run.h"
 
 namespace ftnat::bench {
 namespace {
 
 // The checker sees an emission up to this long after it happened.
-constexpr MonotonicNs kMaxPollDelayNs = 50'000'000;
+constexpr MonotonicNs kMaxPollDelayNs = 50 * kMillisecondNs;
 
 // From when the counts of an epoch whose last emission was at end_ns may be lost. Empty: none may be.
 std::optional<MonotonicNs> find_loss_start(MonotonicNs end_ns, const std::vector<FaultRecord>& records) {
@@ -29,7 +28,7 @@ std::optional<MonotonicNs> find_loss_start(MonotonicNs end_ns, const std::vector
     if (fault.action == kKill) {
       crash_ns = std::min(crash_ns, record.started_at + kCrashWindowNs);
     } else if (fault.action == kSlowLink) {
-      crash_ns = std::min(crash_ns, end_ns - convert_to_ns(fault.delay_ms / 1000));
+      crash_ns = std::min(crash_ns, end_ns - convert_s_to_ns(fault.delay_ms / 1000));
     } else if (is_failure(fault.action) && fault.action != kStallWorker && !is_handover) {
       crash_ns = std::min(crash_ns, record.started_at);
     }
@@ -42,7 +41,7 @@ std::uint64_t count_crash_losses(const std::vector<EpochTail>& tails,
   std::map<Epoch, MonotonicNs> end_times;
   for (const auto& [epoch, milliseconds] : tails) {
     if (milliseconds.empty()) continue;
-    end_times[epoch] = std::max(end_times[epoch], milliseconds.back().start_ns + EpochTail::kMillisecondNs);
+    end_times[epoch] = std::max(end_times[epoch], milliseconds.back().start_ns + kMillisecondNs);
   }
   std::uint64_t loss_count = 0;
   for (const auto& [epoch, milliseconds] : tails) {

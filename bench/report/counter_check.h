@@ -6,7 +6,7 @@
 namespace ftnat::bench {
 
 // The counts that a primary emits in this time before it crashes may be lost.
-constexpr MonotonicNs kMaxCountLossNs = 10'000'000;
+constexpr MonotonicNs kMaxCountLossNs = 10 * kMillisecondNs;
 
 struct CounterAllowance {
   std::uint64_t missing_count = 0;  // Of emitted packets.

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "bench/time_units.h"
 #include "bench/workload_file.h"
 
 namespace ftnat::bench {

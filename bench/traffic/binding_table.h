@@ -14,7 +14,7 @@ namespace ftnat::bench {
 // Milliseconds on the monotonic clock, modulo 2^32.
 using WrappingMs = std::uint32_t;
 
-inline WrappingMs to_wrapping_ms(MonotonicNs time_ns) { return time_ns / 1'000'000; }
+inline WrappingMs to_wrapping_ms(MonotonicNs time_ns) { return convert_to_whole_ms(time_ns); }
 inline std::int32_t subtract_times(WrappingMs left, WrappingMs right) {
   return static_cast<std::int32_t>(left - right);
 }

@@ -7,7 +7,7 @@ namespace ftnat::bench {
 namespace {
 
 constexpr std::uint8_t kMaxAttemptCount = 4;
-constexpr MonotonicNs kRetryIntervalNs = kNsPerSecond;
+constexpr MonotonicNs kRetryIntervalNs = kSecondNs;
 constexpr MonotonicNs kAttemptWindowNs = (kMaxAttemptCount + 1) * kRetryIntervalNs;
 // A quarter of the advertised window.
 constexpr std::uint32_t kMaxUndeliveredBytes = (0xFFFF << kTcpWindowScale) / 4;
@@ -235,7 +235,7 @@ void Endpoints::send_data(Connection& slot, std::uint8_t direction, std::uint16_
 
 void Endpoints::send_step(Connection& connection, MonotonicNs time_ns) {
   // The first packet of hole punching is usually filtered, so nothing shows when the NAT has processed it.
-  constexpr MonotonicNs kMinPunchIntervalNs = 20 * kNsPerMs;
+  constexpr MonotonicNs kMinPunchIntervalNs = 20 * kMillisecondNs;
   const StepRule& rule = get_rule(connection.step);
   const std::uint8_t direction =
       rule.direction ^ (is_closing(connection.step) && connection.is_closed_by_peer);
@@ -343,7 +343,7 @@ bool Endpoints::check_translation(const Delivery& delivery, Connection* connecti
   if (is_opening) {
     may_have_expired = connection->external_address == 0 || get_remaining_ms(*connection, now_ns) <= 0;
   } else if (step == Step::kEstablished || is_closing(step)) {  // See is_usable().
-    may_have_expired = (now_ns - record.scheduled_ns) / kNsPerMs > shortest_timeout_ms_ / 8;
+    may_have_expired = (now_ns - record.scheduled_ns) / kMillisecondNs > shortest_timeout_ms_ / 8;
   }
   if (!may_have_expired) {
     checker_.report_violation(Violation::kChangedTranslations, [&] {
@@ -466,13 +466,13 @@ void Endpoints::abandon_opening(Connection& connection) {
 // One sweep over the slots takes a twelfth of the shortest timeout. It sends on a connection that has been
 // idle outbound for a quarter of its timeout, or whose last packet in some direction was not emitted.
 bool Endpoints::send_keepalives(MonotonicNs now_ns) {
-  const MonotonicNs sweep_ns = shortest_timeout_ms_ * kNsPerMs / 12;
+  const MonotonicNs sweep_ns = shortest_timeout_ms_ * kMillisecondNs / 12;
   if (keepalive_slot_ == slots_.size() && now_ns - keepalive_sweep_start_ns_ >= sweep_ns) {
     keepalive_slot_ = 0;
     keepalive_sweep_start_ns_ = now_ns;
   }
-  const double progress =
-      static_cast<double>(now_ns - keepalive_sweep_start_ns_) / static_cast<double>(sweep_ns);
+  const double progress = static_cast<double>((now_ns - keepalive_sweep_start_ns_).get_value()) /
+                          static_cast<double>(sweep_ns.get_value());
   const auto due_end = static_cast<std::uint32_t>(std::min(progress, 1.0) * slots_.size());
   const auto end = std::min<std::uint32_t>(due_end, keepalive_slot_ + 4 * PacketChecker::kBatchSize);
   for (; keepalive_slot_ < end && checker_.get_staged_count() < 2 * PacketChecker::kBatchSize;
@@ -494,10 +494,11 @@ bool Endpoints::send_keepalives(MonotonicNs now_ns) {
 
 // No keepalive has passed for most of a timeout. That is the connection's fault only if the NAT was serving.
 void Endpoints::end_timed_out(Connection& slot, MonotonicNs time_ns) {
-  const bool was_served = (time_ns - checker_.get_last_disruption_ns()) / kNsPerMs > get_timeout_ms(slot);
+  const bool was_served =
+      (time_ns - checker_.get_last_disruption_ns()) / kMillisecondNs > get_timeout_ms(slot);
   // A loss is known only after kLossTimeoutNs, so a short timeout leaves too little evidence.
   if (was_served && slot.unconfirmed_directions != 0 &&
-      get_timeout_ms(slot) * kNsPerMs > 3 * kLossTimeoutNs) {
+      get_timeout_ms(slot) * kMillisecondNs > 3 * kLossTimeoutNs) {
     report_broken(slot, "no keepalive passed for a whole timeout");
   }
   vacate(slot);

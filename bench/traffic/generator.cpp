@@ -7,11 +7,11 @@ namespace {
 
 constexpr std::size_t kBatchSize = PacketChecker::kBatchSize;
 // How long a packet waits in the generator for room in its queue.
-constexpr MonotonicNs kOpenLoopMaxDelayNs = 20 * kNsPerMs;
-constexpr MonotonicNs kClosedLoopMaxDelayNs = 500 * kNsPerMs;
+constexpr MonotonicNs kOpenLoopMaxDelayNs = 20 * kMillisecondNs;
+constexpr MonotonicNs kClosedLoopMaxDelayNs = 500 * kMillisecondNs;
 // A generator is behind if it is this late at the end of a period, or at any time.
-constexpr MonotonicNs kMaxFinalLagNs = 100 * kNsPerMs;
-constexpr MonotonicNs kMaxLagNs = 500 * kNsPerMs;
+constexpr MonotonicNs kMaxFinalLagNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kMaxLagNs = 500 * kMillisecondNs;
 constexpr int kIdlePauseCount = 4;
 constexpr int kBlockedPauseCount = 256;
 constexpr auto kIdleSleep = std::chrono::microseconds(20);
@@ -173,12 +173,12 @@ MonotonicNs Generator::stage_due_events(MonotonicNs start_ns, MonotonicNs limit_
   excess_packet_count_ =
       std::min(excess_packet_count_ + endpoints_.take_control_packet_count(), kMaxExcessPacketCount);
   const bool has_room = checker_.get_staged_count() < 4 * kBatchSize;
-  double horizon_ns = has_room ? static_cast<double>(limit_ns - start_ns) : 0;
+  double horizon_ns = has_room ? static_cast<double>((limit_ns - start_ns).get_value()) : 0;
   for (const Stream& stream : streams_) {
     if (stream.next_ns < stream.end_ns)
       horizon_ns = std::min(horizon_ns, stream.next_ns + kMaxDueCount * stream.interval_ns);
   }
-  MonotonicNs next_ns = INT64_MAX;
+  MonotonicNs next_ns{INT64_MAX};
   for (Stream& stream : streams_) {
     for (const double end_ns = std::min(horizon_ns, stream.end_ns); stream.next_ns < end_ns;
          stream.next_ns += stream.interval_ns) {
@@ -207,7 +207,7 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   may_sleep_ = !options.is_busy_polling;
   checker_.set_period(part.recorder.get(), start_ns, end_ns);
   trace_.start_period(start_ns);
-  endpoints_.set_round_trip_ns(convert_to_ns(scenario_.workload.round_trip_ms / 1000));
+  endpoints_.set_round_trip_ns(convert_s_to_ns(scenario_.workload.round_trip_ms / 1000));
   endpoints_.set_port_sample_limit((options.port_sample_count + options.thread_count - 1) /
                                    options.thread_count);
   endpoints_.take_control_packet_count();
@@ -256,7 +256,7 @@ bool Generator::probe_direction(std::uint8_t direction, bool probes_all) {
     endpoints_.send_data(slot, direction, kMinWireBytes, time_ns);
     ++sent_count;
   };
-  if (!run_closed_loop(slots.size(), send_probe, convert_to_ns(scenario_.options.stall_timeout_s))) {
+  if (!run_closed_loop(slots.size(), send_probe, convert_s_to_ns(scenario_.options.stall_timeout_s))) {
     checker_.get_totals().is_probe_complete = false;
     return false;
   }

@@ -58,7 +58,7 @@ class alignas(2 * kCacheLineBytes) Generator {
   void poll_until(const std::function<bool()>& is_done);
   // Returns false, with the rest unsent, once the NAT's queues have been backlogged for stall_timeout_ns.
   bool run_closed_loop(std::uint64_t count, const std::function<void(std::uint64_t, MonotonicNs)>& send,
-                       MonotonicNs stall_timeout_ns = INT64_MAX);
+                       MonotonicNs stall_timeout_ns = MonotonicNs{INT64_MAX});
   void wait_until_settled();
   void add_streams(const PeriodSpec& spec);
   void send_base_packet(MonotonicNs time_ns);

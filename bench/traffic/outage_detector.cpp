@@ -76,7 +76,7 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
     }
   }
 
-  Outage outage{.start_s = static_cast<double>(fault.time_ns - start_ns_) / kNsPerSecond};
+  Outage outage{.start_s = convert_to_s(fault.time_ns - start_ns_)};
   if (end == fault_index) return outage;
   outage.outage_ms = static_cast<double>(end) - outage.start_s * 1000;
   outage.has_ended = end < bins_.size();
@@ -138,7 +138,7 @@ std::optional<OutageDetector::Disturbance> OutageDetector::find_disturbance(std:
 }
 
 std::size_t OutageDetector::get_bin_index(MonotonicNs time_ns) const {
-  return std::min<std::size_t>(std::max<MonotonicNs>(time_ns - start_ns_, 0) / kNsPerMs, bins_.size());
+  return std::min<std::size_t>(std::max<MonotonicNs>(time_ns - start_ns_, 0) / kMillisecondNs, bins_.size());
 }
 
 }  // namespace ftnat::bench

@@ -205,7 +205,7 @@ std::vector<PacketRecord> PacketChecker::take_losses(MonotonicNs now_ns) {
 // A refused packet never returns, so it occupies the window only for a short time.
 bool PacketChecker::has_open_window(MonotonicNs now_ns) {
   constexpr std::uint64_t kWindowSize = 4096;
-  constexpr MonotonicNs kRecentNs = 50 * kNsPerMs;
+  constexpr MonotonicNs kRecentNs = 50 * kMillisecondNs;
   window_sequence_ = std::max(window_sequence_, oldest_sequence_);
   for (; window_sequence_ < next_sequence_; ++window_sequence_) {
     const PacketRecord& record = get_record(window_sequence_);
@@ -217,7 +217,7 @@ bool PacketChecker::has_open_window(MonotonicNs now_ns) {
 
 // Packets are sent in nearly the order of their scheduled times.
 bool PacketChecker::is_settled(MonotonicNs time_ns) const {
-  constexpr MonotonicNs kMaxReorderingNs = 100 * kNsPerMs;
+  constexpr MonotonicNs kMaxReorderingNs = 100 * kMillisecondNs;
   const auto is_earlier = [&](const PacketRecord& record) { return record.scheduled_ns < time_ns; };
   if (!losses_.empty() || std::ranges::any_of(staged_, is_earlier)) return false;
   return oldest_sequence_ == next_sequence_ ||

@@ -13,7 +13,7 @@ namespace ftnat::bench {
 struct Connection;
 
 // A packet that is not emitted this long after its scheduled time is lost.
-constexpr MonotonicNs kLossTimeoutNs = kNsPerSecond;
+constexpr MonotonicNs kLossTimeoutNs = kSecondNs;
 
 struct alignas(kCacheLineBytes) PacketRecord {
   MonotonicNs scheduled_ns = 0;

@@ -3,13 +3,9 @@
 
 #include <deque>
 
-#include "bench/time_units.h"
 #include "bench/traffic/results.h"
 
 namespace ftnat::bench {
-
-constexpr MonotonicNs kNsPerMs = 1'000'000;
-constexpr MonotonicNs kNsPerSecond = 1'000'000'000;
 
 enum class PacketClass : std::uint8_t {
   kOrdinary,  // The NAT should emit it.
@@ -41,7 +37,7 @@ class PeriodRecorder {
   void record_delivered(PacketClass packet_class, MonotonicNs scheduled_ns, MonotonicNs now_ns,
                         std::uint32_t frame_bytes) {
     const MonotonicNs latency_ns = now_ns - scheduled_ns;
-    const auto latency_us = static_cast<std::uint32_t>(latency_ns / 1000);
+    const auto latency_us = static_cast<std::uint32_t>(convert_to_whole_us(latency_ns));
     Bin& delivery_bin = get_bin(now_ns);
     ++delivery_bin.delivered_count;
     delivery_bin.latency_sum_us += latency_us;
@@ -60,7 +56,8 @@ class PeriodRecorder {
     const auto class_index = static_cast<std::size_t>(packet_class);
     Bin& bin = get_bin(scheduled_ns);
     bin.lost_counts[class_index] += count;
-    const auto offset_us = static_cast<std::uint16_t>((scheduled_ns - start_ns_) % kNsPerMs / 1000);
+    const auto offset_us =
+        static_cast<std::uint16_t>(convert_to_whole_us((scheduled_ns - start_ns_) % kMillisecondNs));
     bin.last_loss_offsets_us[class_index] = std::max(bin.last_loss_offsets_us[class_index], offset_us);
   }
 
@@ -90,7 +87,8 @@ class PeriodRecorder {
   // Outages are known only afterwards, so latencies of 1 ms and more are kept by slice of scheduled time.
   static constexpr std::int64_t kSliceMs = 50;
 
-  static constexpr std::size_t kFirstSlowBucket = LatencyHistogram::get_bucket_index(kNsPerMs);
+  static constexpr std::size_t kFirstSlowBucket =
+      LatencyHistogram::get_bucket_index(kMillisecondNs.get_value());
   static constexpr std::size_t kAllPackets = 0;
   static constexpr std::size_t kFirstPackets = 1;
 
@@ -101,16 +99,18 @@ class PeriodRecorder {
   };
 
   void record_latency(std::size_t selection, MonotonicNs scheduled_ns, MonotonicNs latency_ns) {
-    if (latency_ns < kNsPerMs) return fast_latencies_[selection].record(latency_ns);
-    add_slow_count(selection, (scheduled_ns - start_ns_) / (kSliceMs * kNsPerMs),
-                   LatencyHistogram::get_bucket_index(latency_ns) - kFirstSlowBucket, 1, latency_ns);
+    if (latency_ns < kMillisecondNs) return fast_latencies_[selection].record(latency_ns.get_value());
+    add_slow_count(selection, (scheduled_ns - start_ns_) / (kSliceMs * kMillisecondNs),
+                   LatencyHistogram::get_bucket_index(latency_ns.get_value()) - kFirstSlowBucket, 1,
+                   latency_ns.get_value());
   }
 
   void add_slow_count(std::size_t selection, std::size_t slice, std::size_t bucket, std::uint32_t count,
                       std::uint64_t max_ns);
 
   Bin& get_bin(MonotonicNs time_ns) {
-    const std::size_t index = static_cast<std::uint64_t>(time_ns - start_ns_) / kNsPerMs;
+    const std::size_t index =
+        static_cast<std::uint64_t>((time_ns - start_ns_).get_value()) / kMillisecondNs.get_value();
     if (index >= bins_.size()) bins_.resize(index + 1);
     return bins_[index];
   }

@@ -8,7 +8,7 @@ namespace {
 using Bin = PeriodRecorder::Bin;
 
 // How long before a node counted a refusal its packet may have been scheduled.
-constexpr MonotonicNs kMaxQueueingNs = kNsPerSecond;
+constexpr MonotonicNs kMaxQueueingNs = kSecondNs;
 // The NAT limits its answers to a refused subscriber to one in 20 ms.
 constexpr std::size_t kUnreachableRadiusMs = 50;
 
@@ -25,7 +25,7 @@ std::vector<std::uint32_t> match_refusals(std::span<const Bin> bins, MonotonicNs
                                           const OutageDetector& detector) {
   std::vector<std::uint32_t> refused_counts(bins.size());
   const auto count_bins_before = [&](MonotonicNs time_ns) {
-    return std::min<std::size_t>((std::max(time_ns, start_ns) - start_ns) / kNsPerMs, bins.size());
+    return std::min<std::size_t>((std::max(time_ns, start_ns) - start_ns) / kMillisecondNs, bins.size());
   };
   // Each window takes the oldest packets that it can, which leaves the most for the later ones.
   std::ranges::sort(windows, {}, &RefusalWindow::end_ns);

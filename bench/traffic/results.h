@@ -50,7 +50,7 @@ struct Outage {
 // An interval in which the NAT refused first packets because of a quota or the pool.
 struct RefusalWindow {
   MonotonicNs start_ns = 0;
-  MonotonicNs end_ns = INT64_MAX;
+  MonotonicNs end_ns{INT64_MAX};
   // As the nodes counted them. Empty: unknown, so the NAT's ICMP answers must show when it refused any.
   std::optional<std::uint64_t> count;
 };
@@ -58,7 +58,7 @@ struct RefusalWindow {
 // `subscriber` sent a packet that the NAT emitted from `external` at wall_time_ms.
 struct PortSample {
   Endpoint external;
-  std::int64_t wall_time_ms = 0;
+  WallTimeMs wall_time_ms = 0;
   Ipv4Address subscriber;
 };
 

@@ -34,7 +34,7 @@ TraceReplay::TraceReplay(const Scenario& scenario, std::size_t thread_index, End
     : endpoints_(endpoints),
       thread_count_(scenario.options.thread_count),
       is_headers_only_(scenario.options.is_headers_only),
-      round_trip_ns_(convert_to_ns(scenario.workload.round_trip_ms / 1000)) {
+      round_trip_ns_(convert_s_to_ns(scenario.workload.round_trip_ms / 1000)) {
   for (const TraceFlow& flow : scenario.options.trace) {
     if (flow.subscriber_index % thread_count_ != thread_index) continue;
     flows_.push_back(&flow);
@@ -46,12 +46,12 @@ TraceReplay::TraceReplay(const Scenario& scenario, std::size_t thread_index, End
 MonotonicNs TraceReplay::get_packet_ns(const TraceFlow& flow, std::uint64_t packet_index) const {
   const auto [outbound_count, inbound_count] = count_data_packets(flow);
   const MonotonicNs first_ns =
-      convert_to_ns(flow.start_s) + (flow.protocol == FlowProtocol::kTcp ? 2 : 1) * round_trip_ns_;
+      convert_s_to_ns(flow.start_s) + (flow.protocol == FlowProtocol::kTcp ? 2 : 1) * round_trip_ns_;
   const MonotonicNs span_ns =
-      std::max<MonotonicNs>(convert_to_ns(flow.start_s + flow.duration_s) - first_ns, 0);
+      std::max<MonotonicNs>(convert_s_to_ns(flow.start_s + flow.duration_s) - first_ns, 0);
   const double progress =
       static_cast<double>(packet_index + 1) / static_cast<double>(outbound_count + inbound_count + 1);
-  return first_ns + static_cast<MonotonicNs>(progress * static_cast<double>(span_ns));
+  return first_ns + static_cast<MonotonicNs>(progress * static_cast<double>(span_ns.get_value()));
 }
 
 void TraceReplay::open_next_flow(MonotonicNs time_ns) {
@@ -74,12 +74,13 @@ void TraceReplay::open_next_flow(MonotonicNs time_ns) {
 }
 
 MonotonicNs TraceReplay::get_next_open_ns() const {
-  return opened_count_ == flows_.size() ? INT64_MAX
-                                        : origin_ns_ + convert_to_ns(flows_[opened_count_]->start_s);
+  return opened_count_ == flows_.size() ? MonotonicNs{INT64_MAX}
+                                        : origin_ns_ + convert_s_to_ns(flows_[opened_count_]->start_s);
 }
 
 MonotonicNs TraceReplay::get_next_ns() const {
-  return std::min(get_next_open_ns(), events_.empty() ? INT64_MAX : origin_ns_ + events_.top().due_ns);
+  return std::min(get_next_open_ns(),
+                  events_.empty() ? MonotonicNs{INT64_MAX} : origin_ns_ + events_.top().due_ns);
 }
 
 bool TraceReplay::run_next_event() {
@@ -99,7 +100,7 @@ bool TraceReplay::run_next_event() {
   const bool is_close = event.packet_index == packet_count;
   // It waits for the handshake, and for the last packets. One that never passes stays for the final probe.
   if (!endpoints_.is_usable(slot, time_ns) || (is_close && slot.unconfirmed_directions != 0)) {
-    event.due_ns += kNsPerMs << event.deferral_count;
+    event.due_ns += kMillisecondNs.get_value() << event.deferral_count;
     if (++event.deferral_count <= kMaxDeferralCount) events_.push(event);
     return false;
   }

@@ -10,7 +10,8 @@ namespace ftnat::bench {
 namespace {
 
 constexpr auto kProgressInterval = std::chrono::milliseconds(100);
-constexpr MonotonicNs kPeriodStartDelayNs = 20 * kNsPerMs;  // Lets every thread see the command in time.
+constexpr MonotonicNs kPeriodStartDelayNs =
+    20 * kMillisecondNs;  // Lets every thread see the command in time.
 
 // Runs tasks on its own thread, and the generator's idle step between them.
 class GeneratorThread {
@@ -129,7 +130,7 @@ void TrafficRun::warm_up(const ProgressCallback& report_progress) {
     if (const std::uint64_t count = get_delivered_count(); std::exchange(delivered_count, count) != count) {
       last_delivery_ns = get_monotonic_ns();
     }
-    if (get_monotonic_ns() - last_delivery_ns > convert_to_ns(timeout_s)) {
+    if (get_monotonic_ns() - last_delivery_ns > convert_s_to_ns(timeout_s)) {
       throw std::runtime_error(
           fmt::format("the NAT emitted no packet for {} s during the warm-up", timeout_s));
     }
@@ -148,7 +149,7 @@ MonotonicNs TrafficRun::start_period(const PeriodSpec& spec) {
   state.faults.clear();
   state.parts.resize(state.threads.size());
   state.period_start_ns = get_monotonic_ns() + kPeriodStartDelayNs;
-  state.control.period_end_ns = state.period_start_ns + convert_to_ns(spec.duration_s);
+  state.control.period_end_ns = state.period_start_ns + convert_s_to_ns(spec.duration_s);
   state.start_tasks([&state, spec](Generator& generator, std::size_t index) {
     state.parts[index] = generator.run_period(spec, state.period_start_ns);
   });
@@ -165,13 +166,13 @@ void TrafficRun::open_connections(std::uint32_t count) {
 
 void TrafficRun::stop_period() {
   // A later time than any thread has staged a packet for.
-  const MonotonicNs end_ns = std::max(get_monotonic_ns(), state_->period_start_ns) + kNsPerMs;
+  const MonotonicNs end_ns = std::max(get_monotonic_ns(), state_->period_start_ns) + kMillisecondNs;
   state_->control.period_end_ns = std::min(state_->control.period_end_ns.load(), end_ns);
 }
 
 PeriodResult TrafficRun::finish_period(const RefusalSource& list_refusals) {
   // A scheduling gap at the very end does not lower the rates.
-  constexpr MonotonicNs kIgnoredFinalLagNs = 20 * kNsPerMs;
+  constexpr MonotonicNs kIgnoredFinalLagNs = 20 * kMillisecondNs;
   State& state = *state_;
   state.wait_for_tasks();
   PeriodRecorder sum(state.period_start_ns, 0);
@@ -180,14 +181,14 @@ PeriodResult TrafficRun::finish_period(const RefusalSource& list_refusals) {
     sum.merge(*part.recorder);
     end_ns = std::max(end_ns, part.last_send_ns - kIgnoredFinalLagNs);
   }
-  PeriodResult result =
-      sum.analyze(static_cast<double>(end_ns - state.period_start_ns) / kNsPerSecond, state.faults,
-                  list_refusals ? list_refusals() : std::vector<RefusalWindow>(1));
+  PeriodResult result = sum.analyze(convert_to_s(end_ns - state.period_start_ns), state.faults,
+                                    list_refusals ? list_refusals() : std::vector<RefusalWindow>(1));
   for (const PeriodPart& part : state.parts) {
     result.live_connections += part.live_count;
     result.is_generator_behind |= part.is_behind;
     result.max_generator_lag_ms =
-        std::max(result.max_generator_lag_ms, static_cast<double>(part.max_lag_ns) / kNsPerMs);
+        std::max(result.max_generator_lag_ms,
+                 static_cast<double>(part.max_lag_ns.get_value()) / kMillisecondNs.get_value());
   }
   state.parts.clear();
   return result;

@@ -54,7 +54,6 @@ struct EpochTail {
     MonotonicNs start_ns;
     std::uint64_t count;
   };
-  static constexpr MonotonicNs kMillisecondNs = 1'000'000;
   static constexpr MonotonicNs kLengthNs = 1000 * kMillisecondNs;
 
   Epoch epoch = 0;

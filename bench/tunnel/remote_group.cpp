@@ -19,7 +19,7 @@ namespace ftnat::bench {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval(2);
-constexpr MonotonicNs kPrimaryTimeoutNs = 300'000'000'000;
+constexpr MonotonicNs kPrimaryTimeoutNs = 300 * kSecondNs;
 
 void check_workload_config(const config::Config& config, const TrafficPlan& plan) {
   const config::Config expected = build_workload_config(plan.workload, plan.traffic);
@@ -135,7 +135,7 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   const auto check_gateway = [&] { gateway_restart_count += gateway.restart_if_killed() ? 1 : 0; };
   traffic.warm_up(make_progress_printer("warming up", check_gateway));
 
-  const std::int64_t start_wall_time_ms = get_wall_time_ms();
+  const WallTimeMs start_wall_time_ms = get_wall_time_ms();
   print_progress("the measured period starts");
   PeriodRunner runner(plan, traffic, check_gateway);
   std::optional<MaxRateResult> search;

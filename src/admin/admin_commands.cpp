@@ -67,7 +67,7 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
 }
 
 nlohmann::json AdminCommands::recover_group() {
-  const std::int64_t wall_time_ms = node_.get_last_wall_time_ms();
+  const WallTimeMs wall_time_ms = node_.get_last_wall_time_ms();
   const group::MemberStatus before = node_.get_member_status();
   node_.recover();
   nlohmann::json reply = wait_for_new_primary(before.epoch);

@@ -17,7 +17,7 @@ std::string_view get_state_name(const nat::Connection& connection) {
 }
 
 double get_seconds_until(GroupTimeMs time_ms, GroupTimeMs now) {
-  return (std::max(time_ms, now) - now) / 1000.0;
+  return (std::max(time_ms, now) - now).get_value() / 1000.0;
 }
 
 nlohmann::json describe_block(const nat::PortPool& pool, const nat::Policy& policy, std::uint32_t block,
@@ -82,7 +82,7 @@ std::string format_connection(const nat::Connection& connection, GroupTimeMs now
       packet::get_name(connection.protocol), to_string(connection.get_local_endpoint(Side::kInside)),
       to_string(connection.get_local_endpoint(Side::kOutside)),
       to_string(Endpoint{connection.remote_address, connection.remote_port}), get_state_name(connection),
-      get_seconds_until(connection.deadline_ms, now));
+      get_seconds_until(GroupTimeMs{connection.deadline_ms}, now));
 }
 
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,

@@ -90,7 +90,7 @@ void AdminConnection::flush() {
 }
 
 std::string_view AdminConnection::read_line(std::size_t max_bytes) {
-  const MonotonicNs deadline_ns = get_monotonic_ns() + std::int64_t{timeout_ms_} * 1'000'000;
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_ms_to_ns(timeout_ms_);
   std::size_t end = input_.find('\n', input_offset_);
   while (end == std::string::npos && input_.size() - input_offset_ <= max_bytes) {
     if (get_monotonic_ns() > deadline_ns) throw std::runtime_error("a line on the admin socket timed out");

@@ -70,7 +70,7 @@ metrics::CommonStatus describe_node(const NodeControl& node, const group::Member
           .replayed_records = statistics.replayed_record_count,
           .state_divergences = statistics.divergence_count,
           .snapshot_fetches = statistics.snapshot_fetch_count,
-          .max_snapshot_stall_us = statistics.packets.max_snapshot_stall_ns / 1e3,
+          .max_snapshot_stall_us = statistics.packets.max_snapshot_stall_ns.get_value() / 1e3,
           .disk_error = statistics.disk_error,
           .dropped_log_messages = get_dropped_log_message_count(),
           .received_packets = statistics.packets.received_count,

@@ -38,7 +38,7 @@ class NodeControl {
   // The group clock. Meaningful on the primary.
   [[nodiscard]] virtual GroupTimeMs get_group_time() const = 0;
   // When the last committed batch that this node has seen was sealed, or 0.
-  [[nodiscard]] virtual std::int64_t get_last_wall_time_ms() const = 0;
+  [[nodiscard]] virtual WallTimeMs get_last_wall_time_ms() const = 0;
   // Only for get_refusal() and set_peer_address().
   [[nodiscard]] virtual group::PeerNetwork& get_network() const = 0;
 

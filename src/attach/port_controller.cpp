@@ -5,12 +5,12 @@
 namespace ftnat::attach {
 namespace {
 
-constexpr MonotonicNs kMaintenanceIntervalNs = 10'000'000;
-constexpr MonotonicNs kRetryIntervalNs = 200'000;
-constexpr MonotonicNs kFenceRenewalNs = 100'000'000;
+constexpr MonotonicNs kMaintenanceIntervalNs = 10 * kMillisecondNs;
+constexpr MonotonicNs kRetryIntervalNs = 200 * kMicrosecondNs;
+constexpr MonotonicNs kFenceRenewalNs = 100 * kMillisecondNs;
 // The old primary may renew its steering just after the first advertisement, so the target repeats it this
 // long.
-constexpr MonotonicNs kAdvertisementNs = 20'000'000;
+constexpr MonotonicNs kAdvertisementNs = 20 * kMillisecondNs;
 
 }  // namespace
 

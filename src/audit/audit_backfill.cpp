@@ -27,7 +27,7 @@ struct GroupSummary {
   GroupId id = 0;
   AuditTime bootstrap_time;  // Zero if unknown. It identifies a group whose directories have different IDs.
   LogPosition end;
-  std::int64_t end_ms = 0;
+  WallTimeMs end_ms = 0;
 };
 
 struct Reply {

@@ -25,8 +25,8 @@ struct BackfillOptions {
   std::function<std::unique_ptr<peer::BlockingChannel>()> open_channel;
   GroupId group_id = 0;  // The current group.
   LogPosition limit;     // Its batches after this one and after the end of its files are not copied.
-  std::int64_t retention_ms = 0;
-  std::int64_t now_wall_ms = 0;
+  WallTimeMs retention_ms = 0;
+  WallTimeMs now_wall_ms = 0;
   std::stop_token stop_token;
 };
 

@@ -5,9 +5,9 @@
 
 namespace ftnat::audit {
 
-std::int64_t get_clock_step_ms(const AuditTime& before, const AuditTime& after) {
-  const std::int64_t step_ms = (after.wall_ms - before.wall_ms) - (after.group_ms - before.group_ms);
-  return std::abs(step_ms) < kClockToleranceMs ? 0 : step_ms;
+WallTimeMs get_clock_step_ms(const AuditTime& before, const AuditTime& after) {
+  const WallTimeMs step_ms = (after.wall_ms - before.wall_ms) - (after.group_ms - before.group_ms);
+  return std::abs(step_ms.get_value()) < kClockToleranceMs ? 0 : step_ms;
 }
 
 bool try_merge_spans(AuditSpan& span, const AuditSpan& next) {
@@ -46,7 +46,7 @@ const AuditSpan* AuditCoverage::find_baseline() const {
 
 std::vector<AuditGap> AuditCoverage::find_gaps() const {
   std::vector<AuditGap> gaps;
-  AuditSpan previous{.last_time = {.wall_ms = INT64_MIN}};
+  AuditSpan previous{.last_time = {.wall_ms = WallTimeMs{INT64_MIN}}};
   for (const AuditSpan& span : spans_) {
     if (span.predecessor.batch != 0 && span.predecessor > previous.last) {
       gaps.push_back({previous.last, span.predecessor, previous.last_time.wall_ms, span.first_time.wall_ms});

@@ -6,10 +6,10 @@
 namespace ftnat::audit {
 
 // A smaller difference between elapsed wall time and elapsed group time is not a clock step.
-constexpr std::int64_t kClockToleranceMs = 1000;
+constexpr WallTimeMs kClockToleranceMs = 1000;
 
 // How much further the wall clock moved than the group clock, or 0 if that is within the tolerance.
-std::int64_t get_clock_step_ms(const AuditTime& before, const AuditTime& after);
+WallTimeMs get_clock_step_ms(const AuditTime& before, const AuditTime& after);
 
 // Extends `span` by `next`, which does not start earlier, if the result is a valid span.
 bool try_merge_spans(AuditSpan& span, const AuditSpan& next);
@@ -18,8 +18,8 @@ bool try_merge_spans(AuditSpan& span, const AuditSpan& next);
 struct AuditGap {
   LogPosition start;
   LogPosition end;
-  std::int64_t start_ms = 0;  // INT64_MIN if nothing precedes the gap.
-  std::int64_t end_ms = 0;
+  WallTimeMs start_ms = 0;  // INT64_MIN if nothing precedes the gap.
+  WallTimeMs end_ms = 0;
 };
 
 class AuditCoverage {

@@ -46,8 +46,8 @@ std::vector<Element> consume_elements(Bytes& input, std::size_t count) {
 bool is_valid_time(std::int64_t time_ms) { return time_ms > -kMaxTimeMs && time_ms < kMaxTimeMs; }
 
 bool is_valid_span(const AuditSpan& span) {
-  const auto times = {span.first_time.wall_ms, span.first_time.group_ms, span.last_time.wall_ms,
-                      span.last_time.group_ms};
+  const auto times = {span.first_time.wall_ms.get_value(), span.first_time.group_ms,
+                      span.last_time.wall_ms.get_value(), span.last_time.group_ms};
   return span.predecessor.epoch <= span.last.epoch && span.predecessor.batch < span.last.batch &&
          span.clock_error <= ClockError::kUnbounded && std::ranges::all_of(times, is_valid_time);
 }
@@ -63,7 +63,7 @@ bool is_valid_record(const AuditRecord& record) {
   const nat::NatEvent& event = record.event;
   return (event.kind == nat::NatEventKind::kPortsAllocated ||
           event.kind == nat::NatEventKind::kPortsReleased) &&
-         event.first_port <= event.last_port && is_valid_time(event.wall_time_ms);
+         event.first_port <= event.last_port && is_valid_time(event.wall_time_ms.get_value());
 }
 
 }  // namespace

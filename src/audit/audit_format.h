@@ -20,7 +20,7 @@ constexpr std::size_t kAuditBlockHeaderBytes = 32;
 
 // The wall time and the group time of one batch.
 struct AuditTime {
-  std::int64_t wall_ms = 0;
+  WallTimeMs wall_ms = 0;
   std::int64_t group_ms = 0;
   bool operator==(const AuditTime&) const = default;
 };

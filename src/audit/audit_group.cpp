@@ -70,7 +70,7 @@ std::vector<std::filesystem::path> list_group_directories(const std::filesystem:
 }
 
 std::filesystem::path create_archive(const std::filesystem::path& directory, const AuditGroup& group,
-                                     std::int64_t time_ms) {
+                                     WallTimeMs time_ms) {
   std::filesystem::path archive;
   do {
     archive = directory / fmt::format("{}{:015}", kArchivePrefix, time_ms++);

@@ -34,6 +34,6 @@ void write_group_label(const std::filesystem::path& directory, const AuditGroup&
 std::vector<std::filesystem::path> list_group_directories(const std::filesystem::path& directory);
 // Creates a labeled archive for a group that ended before time_ms, and returns its path.
 std::filesystem::path create_archive(const std::filesystem::path& directory, const AuditGroup& group,
-                                     std::int64_t time_ms);
+                                     WallTimeMs time_ms);
 
 }  // namespace ftnat::audit

@@ -43,11 +43,12 @@ class HoldingBuilder {
   // The allocation that `release` ends lies in the last gap before it.
   void begin_unrecorded_holding(PositionedEvent release) {
     const auto next_gap = std::ranges::lower_bound(gaps_, release.position, {}, &AuditGap::end);
-    const AuditGap gap = next_gap == gaps_.begin() ? AuditGap{.end_ms = INT64_MIN} : *std::prev(next_gap);
+    const AuditGap gap =
+        next_gap == gaps_.begin() ? AuditGap{.end_ms = WallTimeMs{INT64_MIN}} : *std::prev(next_gap);
     release.event.kind = nat::NatEventKind::kPortsAllocated;
     release.event.wall_time_ms = gap.end_ms;
     change_holder({gap.end, release.event});
-    holdings_.back().allocation.wall_time_ms = INT64_MIN;
+    holdings_.back().allocation.wall_time_ms = WallTimeMs{INT64_MIN};
   }
 
   void change_holder(const PositionedEvent& entry) {

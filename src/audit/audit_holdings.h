@@ -11,11 +11,11 @@ struct PositionedEvent {
 };
 
 struct Holding {
-  nat::NatEvent allocation;         // Its time is INT64_MIN if only the release is on record.
-  std::int64_t start_ms = 0;        // The time of `start`.
-  std::int64_t end_ms = INT64_MAX;  // INT64_MAX while it is in force.
-  LogPosition start;                // Of the allocation, or else of the last gap before the release.
-  LogPosition end{UINT64_MAX, 0};
+  nat::NatEvent allocation;      // Its time is INT64_MIN if only the release is on record.
+  WallTimeMs start_ms = 0;       // The time of `start`.
+  WallTimeMs end_ms{INT64_MAX};  // INT64_MAX while it is in force.
+  LogPosition start;             // Of the allocation, or else of the last gap before the release.
+  LogPosition end{Epoch{UINT64_MAX}, 0};
 };
 
 // The records of `files` without duplicates and without those that the baseline replaces. They are grouped by

@@ -19,7 +19,7 @@ struct GroupAnswer {
 // then the first one after it.
 auto get_rank(const GroupAnswer& answer, const WallTimeRange& time) {
   const WallTimeRange& extent = answer.extent;
-  if (extent.overlaps(time)) return std::pair(extent.contains(time) ? 0 : 1, std::int64_t{0});
+  if (extent.overlaps(time)) return std::pair(extent.contains(time) ? 0 : 1, WallTimeMs{0});
   return extent.last_ms < time.first_ms ? std::pair(2, -extent.last_ms) : std::pair(3, extent.first_ms);
 }
 

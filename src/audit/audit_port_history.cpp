@@ -8,7 +8,7 @@ namespace ftnat::audit {
 namespace {
 
 // A clock step casts doubt on the times this close to it, plus the size of the step.
-constexpr std::int64_t kClockStepHorizonMs = 86'400'000;
+constexpr WallTimeMs kClockStepHorizonMs = 86'400'000;
 constexpr std::uint16_t kFirstBlockPort = 1024;
 
 bool is_block(const Holding& holding) { return holding.allocation.protocol == packet::Protocol::kNone; }
@@ -47,7 +47,7 @@ PortHistory::PortHistory(const std::vector<AuditFile>& files, const AuditGroup& 
 }
 
 WallTimeRange PortHistory::get_extent() const {
-  WallTimeRange extent{INT64_MAX, INT64_MIN};
+  WallTimeRange extent{WallTimeMs{INT64_MAX}, WallTimeMs{INT64_MIN}};
   for (const AuditSpan& span : coverage_.get_spans()) {
     extent = {std::min(extent.first_ms, timeline_.get_first_bounds(span).first_ms),
               std::max(extent.last_ms, timeline_.get_last_bounds(span).last_ms)};
@@ -73,13 +73,13 @@ LookupResult PortHistory::look_up() const {
 }
 
 bool PortHistory::is_held_in_segment(const Holding& holding, const ClockSegment& segment,
-                                     std::int64_t shift_ms) const {
+                                     WallTimeMs shift_ms) const {
   if (holding.start > segment.last || holding.end < segment.first) return false;
   const bool starts_in_segment = holding.start >= segment.first;
   const bool ends_in_segment = holding.end <= segment.last;
-  const std::int64_t start_ms =
+  const WallTimeMs start_ms =
       starts_in_segment ? timeline_.clamp_time(holding.start, holding.start_ms) : segment.start_ms;
-  const std::int64_t end_ms =
+  const WallTimeMs end_ms =
       ends_in_segment ? timeline_.clamp_time(holding.end, holding.end_ms) : segment.end_ms;
   // The millisecond of a release belongs to the next holder, so a holding may have none. Neither has one that
   // a deposed primary began after the takeover. Only an unmeasured clock can reverse a real holding
@@ -127,11 +127,11 @@ bool PortHistory::is_settled_since(LogPosition position, const LookupResult& res
 
 void PortHistory::check_ends(LookupResult& result) const {
   const AuditSpan& first = coverage_.get_spans().front();
-  const std::int64_t start_ms = timeline_.get_first_bounds(first).last_ms;
+  const WallTimeMs start_ms = timeline_.get_first_bounds(first).last_ms;
   // If the trail starts with a gap, check_gaps() reports that.
   if (first.predecessor.batch == 0 && query_.time.first_ms < start_ms && result.holdings.empty())
     result.warnings.push_back("the audit trail starts at " + format_wall_time(start_ms));
-  const std::int64_t end_ms = timeline_.get_last_bounds(coverage_.get_spans().back()).first_ms;
+  const WallTimeMs end_ms = timeline_.get_last_bounds(coverage_.get_spans().back()).first_ms;
   result.is_after_end = query_.time.last_ms > end_ms;
   if (result.is_after_end) result.warnings.push_back("the audit trail ends at " + format_wall_time(end_ms));
 }
@@ -139,7 +139,7 @@ void PortHistory::check_ends(LookupResult& result) const {
 void PortHistory::check_baseline(LookupResult& result) const {
   const AuditSpan* baseline = coverage_.find_baseline();
   if (!baseline) return;
-  const std::int64_t horizon_ms = timeline_.get_last_bounds(*baseline).last_ms;
+  const WallTimeMs horizon_ms = timeline_.get_last_bounds(*baseline).last_ms;
   const bool has_older_holding = std::ranges::any_of(
       result.holdings, [&](const Holding& holding) { return holding.start_ms <= query_.time.first_ms; });
   // Without a protocol, or next to a block, a static mapping does not show who else had the port.
@@ -170,8 +170,8 @@ void PortHistory::check_recoveries(LookupResult& result) const {
   const std::vector<AuditSpan>& spans = coverage_.get_spans();
   for (std::size_t index = 1; index < spans.size(); ++index) {
     if (!spans[index].has_flag(AuditSpan::kFollowsRecovery)) continue;
-    const std::int64_t start_ms = timeline_.get_last_bounds(spans[index - 1]).first_ms;
-    const std::int64_t end_ms = timeline_.get_first_bounds(spans[index]).last_ms;
+    const WallTimeMs start_ms = timeline_.get_last_bounds(spans[index - 1]).first_ms;
+    const WallTimeMs end_ms = timeline_.get_first_bounds(spans[index]).last_ms;
     if (query_.time.last_ms < start_ms || query_.time.first_ms >= end_ms) continue;
     result.warnings.push_back(fmt::format("records from {} until the recovery at {} may be lost",
                                           format_wall_time(start_ms), format_wall_time(end_ms)));
@@ -180,8 +180,8 @@ void PortHistory::check_recoveries(LookupResult& result) const {
 
 // The answer stands unless a holding or a segment may have begun or ended on either side of the query.
 void PortHistory::check_clock_errors(LookupResult& result) const {
-  std::int64_t max_range_ms = 0;
-  const auto check_time = [&](LogPosition position, std::int64_t recorded_ms) {
+  WallTimeMs max_range_ms = 0;
+  const auto check_time = [&](LogPosition position, WallTimeMs recorded_ms) {
     const WallTimeRange bounds = timeline_.get_bounds(position, recorded_ms);
     if (bounds.overlaps(query_.time)) max_range_ms = std::max(max_range_ms, bounds.last_ms - bounds.first_ms);
     return bounds;
@@ -198,7 +198,7 @@ void PortHistory::check_clock_errors(LookupResult& result) const {
   result.warnings.push_back(fmt::format(
       "the nodes' clocks disagreed, so the time of a record is known only to within {:.3f} s; the "
       "holder may have been {}",
-      static_cast<double>(max_range_ms) / 1000, format_subscribers(candidates)));
+      static_cast<double>(max_range_ms.get_value()) / 1000, format_subscribers(candidates)));
 }
 
 // Either the clock before a step or the clock after it was wrong. Repeats the query under each assumption.
@@ -206,16 +206,17 @@ void PortHistory::check_clock_steps(LookupResult& result) const {
   const std::vector<ClockSegment>& segments = timeline_.get_segments();
   const std::set<Ipv4Address> recorded_subscribers = get_subscribers(result.holdings);
   for (std::size_t index = 1; index < segments.size(); ++index) {
-    const std::int64_t step_ms = segments[index].step_ms;
-    const std::int64_t time_ms = segments[index - 1].end_ms;
-    if (step_ms == 0 || std::abs(query_.time.first_ms - time_ms) > std::abs(step_ms) + kClockStepHorizonMs)
+    const WallTimeMs step_ms = segments[index].step_ms;
+    const WallTimeMs time_ms = segments[index - 1].end_ms;
+    if (step_ms == 0 || std::abs((query_.time.first_ms - time_ms).get_value()) >
+                            std::abs(step_ms.get_value()) + kClockStepHorizonMs)
       continue;
     const auto check_assumption = [&](const ClockAssumption& assumption, std::string_view side) {
       const std::vector<Holding> holdings = find_holdings(assumption);
       if (get_subscribers(holdings) == recorded_subscribers) return;
       result.warnings.push_back(fmt::format(
           "the recorded time stepped by {:+.3f} s at {}; if it was wrong {} the step, the holder was {}",
-          static_cast<double>(step_ms) / 1000, format_wall_time(time_ms), side,
+          static_cast<double>(step_ms.get_value()) / 1000, format_wall_time(time_ms), side,
           format_subscribers(holdings)));
     };
     // A measured time is in doubt only if two clocks jumped together.

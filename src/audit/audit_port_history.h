@@ -31,12 +31,12 @@ class PortHistory {
   struct ClockAssumption {
     std::size_t first_index = 0;
     std::size_t end_index = 0;
-    std::int64_t error_ms = 0;
+    WallTimeMs error_ms = 0;
     bool includes_measured_segments = false;
   };
 
   [[nodiscard]] bool is_held_in_segment(const Holding& holding, const ClockSegment& segment,
-                                        std::int64_t shift_ms) const;
+                                        WallTimeMs shift_ms) const;
   [[nodiscard]] std::vector<Holding> find_holdings(const ClockAssumption& assumption) const;
   [[nodiscard]] bool is_settled_since(LogPosition position, const LookupResult& result) const;
   void check_ends(LookupResult& result) const;

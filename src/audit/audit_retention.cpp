@@ -92,26 +92,25 @@ std::optional<AuditSpan> choose_baseline(const std::vector<AuditFile>& files, co
 
 }  // namespace
 
-std::int64_t get_archive_horizon_ms(const AuditCoverage& coverage, std::int64_t retention_ms,
-                                    std::int64_t now_ms) {
+WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs retention_ms, WallTimeMs now_ms) {
   const std::vector<AuditSpan>& spans = coverage.get_spans();
   const bool has_outlasted_retention =
       !spans.empty() && spans.back().last_time.group_ms - spans.front().first_time.group_ms > retention_ms;
-  return has_outlasted_retention ? now_ms - retention_ms : INT64_MIN;
+  return has_outlasted_retention ? now_ms - retention_ms : WallTimeMs{INT64_MIN};
 }
 
-void apply_audit_retention(const std::vector<GroupFiles>& groups, std::int64_t retention_ms,
-                           std::int64_t now_ms) {
+void apply_audit_retention(const std::vector<GroupFiles>& groups, WallTimeMs retention_ms,
+                           WallTimeMs now_ms) {
   const GroupFiles& current = groups.front();
   if (current.coverage.get_spans().empty()) return;
-  const std::int64_t archive_horizon_ms = get_archive_horizon_ms(current.coverage, retention_ms, now_ms);
+  const WallTimeMs archive_horizon_ms = get_archive_horizon_ms(current.coverage, retention_ms, now_ms);
   for (const GroupFiles& archive : std::span(groups).subspan(1)) {
     const std::vector<AuditSpan>& spans = archive.coverage.get_spans();
     if (!spans.empty() && spans.back().last_time.wall_ms < archive_horizon_ms)
       std::filesystem::remove_all(archive.directory);
   }
   const AuditTime horizon{now_ms - retention_ms,
-                          current.coverage.get_spans().back().last_time.group_ms - retention_ms};
+                          current.coverage.get_spans().back().last_time.group_ms - retention_ms.get_value()};
   const std::optional<AuditSpan> baseline = choose_baseline(current.files, current.coverage, horizon);
   if (!baseline) return;
   write_baseline(current.directory, current.files, *baseline);

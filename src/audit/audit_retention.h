@@ -8,11 +8,9 @@ namespace ftnat::audit {
 // force. A span has expired once it is older than retention_ms by both the wall clock and the group clock, so
 // that a wall clock that jumps ahead deletes nothing. Removes the archives that have expired as a whole.
 // `groups` is from AuditStore::run_on_groups().
-void apply_audit_retention(const std::vector<GroupFiles>& groups, std::int64_t retention_ms,
-                           std::int64_t now_ms);
+void apply_audit_retention(const std::vector<GroupFiles>& groups, WallTimeMs retention_ms, WallTimeMs now_ms);
 
 // An archive that ends before this time has expired. `coverage` is of the current group.
-std::int64_t get_archive_horizon_ms(const AuditCoverage& coverage, std::int64_t retention_ms,
-                                    std::int64_t now_ms);
+WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs retention_ms, WallTimeMs now_ms);
 
 }  // namespace ftnat::audit

@@ -29,7 +29,7 @@ std::optional<fs::path> AuditStore::find_directory(GroupId id) const {
   return std::nullopt;
 }
 
-void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files, std::int64_t now_wall_ms) {
+void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files, WallTimeMs now_wall_ms) {
   fs::create_directories(directory_);
   std::optional<AuditGroup> label = read_group_label(directory_);
   if (label && label->id == group.id) {
@@ -45,7 +45,7 @@ void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files, std::
 // After a crash at any step, each file is in a directory with its group's label. An archive may then have the
 // same label as the audit directory, and the backfill supplies the files that stayed in it.
 void AuditStore::replace_current_group(const std::optional<AuditGroup>& previous, const AuditGroup& group,
-                                       std::int64_t now_wall_ms) {
+                                       WallTimeMs now_wall_ms) {
   const std::unique_lock lock(layout_mutex_);
   if (!list_audit_files(directory_).empty()) {
     const AuditGroup label = previous.value_or(AuditGroup{.id = generate_random_word()});

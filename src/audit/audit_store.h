@@ -26,7 +26,7 @@ class AuditStore {
   // Makes `group` the current one: archives the files of another group, and takes those of `group` from their
   // archive. Files without a label count as its own if owns_unlabeled_files. now_wall_ms names a new archive.
   // One thread calls it.
-  void select_group(AuditGroup group, bool owns_unlabeled_files, std::int64_t now_wall_ms);
+  void select_group(AuditGroup group, bool owns_unlabeled_files, WallTimeMs now_wall_ms);
   // Stores the files, whose paths are unset, with the other files of their group.
   void add_files(GroupId id, std::vector<AuditFile> files);
 
@@ -39,7 +39,7 @@ class AuditStore {
   [[nodiscard]] std::optional<GroupId> get_group_id(const std::filesystem::path& directory) const;
   [[nodiscard]] std::optional<std::filesystem::path> find_directory(GroupId id) const;
   void replace_current_group(const std::optional<AuditGroup>& previous, const AuditGroup& group,
-                             std::int64_t now_wall_ms);
+                             WallTimeMs now_wall_ms);
 
   const std::filesystem::path directory_;
   std::shared_mutex layout_mutex_;  // Exclusive while files move between directories. Before cache_mutex_.

@@ -5,20 +5,20 @@ namespace {
 
 bool is_measured(const AuditSpan& span) { return span.clock_error != ClockError::kUnmeasured; }
 
-std::int64_t get_unexplained_step_ms(const AuditSpan& previous, const AuditSpan& span) {
-  const std::int64_t step_ms = get_clock_step_ms(previous.last_time, span.first_time);
+WallTimeMs get_unexplained_step_ms(const AuditSpan& previous, const AuditSpan& span) {
+  const WallTimeMs step_ms = get_clock_step_ms(previous.last_time, span.first_time);
   // The group clock does not count the time between two epochs.
   const bool is_downtime = step_ms > 0 && (span.has_flag(AuditSpan::kFollowsDowntime) ||
                                            (is_measured(span) && span.last.epoch != previous.last.epoch));
-  std::int64_t error_ms = get_max_error_ms(previous.clock_error) + get_max_error_ms(span.clock_error);
+  WallTimeMs error_ms = get_max_error_ms(previous.clock_error) + get_max_error_ms(span.clock_error);
   if (is_measured(previous) && is_measured(span))
     error_ms += get_max_drift(span.first_time.group_ms - previous.last_time.group_ms);
-  return is_downtime || std::abs(step_ms) < error_ms + kClockToleranceMs ? 0 : step_ms;
+  return is_downtime || std::abs(step_ms.get_value()) < error_ms + kClockToleranceMs ? 0 : step_ms;
 }
 
 std::vector<WallTimeRange> compute_limits(const std::vector<AuditSpan>& spans) {
   std::vector<WallTimeRange> limits(spans.size());
-  WallTimeRange limit{INT64_MIN, INT64_MAX};
+  WallTimeRange limit{WallTimeMs{INT64_MIN}, WallTimeMs{INT64_MAX}};
   for (std::size_t index = 0; index < spans.size(); ++index) {
     const AuditSpan& earlier = spans[index];
     const AuditSpan& later = spans[spans.size() - 1 - index];
@@ -39,9 +39,9 @@ AuditTimeline::AuditTimeline(const AuditCoverage& coverage)
     : spans_(coverage.get_spans()), limits_(compute_limits(spans_)) {
   for (std::size_t index = 0; index < spans_.size(); ++index) {
     const AuditSpan& span = spans_[index];
-    const std::int64_t step_ms = index == 0 ? 0 : get_unexplained_step_ms(spans_[index - 1], span);
+    const WallTimeMs step_ms = index == 0 ? 0 : get_unexplained_step_ms(spans_[index - 1], span);
     if (index == 0 || step_ms != 0 || is_measured(span) != segments_.back().is_measured) {
-      const std::int64_t start_ms = clamp_time(span.get_first(), span.first_time.wall_ms);
+      const WallTimeMs start_ms = clamp_time(span.get_first(), span.first_time.wall_ms);
       if (index != 0)
         segments_.back().end_ms = std::max(
             clamp_time(spans_[index - 1].last, spans_[index - 1].last_time.wall_ms), start_ms - step_ms);
@@ -54,9 +54,9 @@ AuditTimeline::AuditTimeline(const AuditCoverage& coverage)
   }
 }
 
-WallTimeRange AuditTimeline::get_bounds(LogPosition position, std::int64_t recorded_ms) const {
+WallTimeRange AuditTimeline::get_bounds(LogPosition position, WallTimeMs recorded_ms) const {
   const auto span = std::ranges::lower_bound(spans_, position, {}, &AuditSpan::last);
-  const std::int64_t error_ms = span == spans_.end() ? 0 : get_max_error_ms(span->clock_error);
+  const WallTimeMs error_ms = span == spans_.end() ? 0 : get_max_error_ms(span->clock_error);
   if (error_ms == 0 || recorded_ms == INT64_MIN || recorded_ms == INT64_MAX)
     return {recorded_ms, recorded_ms};
   const WallTimeRange& limit = limits_[span - spans_.begin()];
@@ -66,7 +66,7 @@ WallTimeRange AuditTimeline::get_bounds(LogPosition position, std::int64_t recor
   return narrowed.first_ms <= narrowed.last_ms ? narrowed : bounds;
 }
 
-std::int64_t AuditTimeline::clamp_time(LogPosition position, std::int64_t recorded_ms) const {
+WallTimeMs AuditTimeline::clamp_time(LogPosition position, WallTimeMs recorded_ms) const {
   const WallTimeRange bounds = get_bounds(position, recorded_ms);
   return std::clamp(recorded_ms, bounds.first_ms, bounds.last_ms);
 }

@@ -13,9 +13,9 @@ namespace ftnat::audit {
 struct ClockSegment {
   LogPosition first;
   LogPosition last;
-  std::int64_t start_ms = 0;
-  std::int64_t end_ms = INT64_MAX;  // The time of the next segment's first batch, by this segment's clock.
-  std::int64_t step_ms = 0;         // From the previous segment. 0 if only is_measured changed.
+  WallTimeMs start_ms = 0;
+  WallTimeMs end_ms{INT64_MAX};  // The time of the next segment's first batch, by this segment's clock.
+  WallTimeMs step_ms = 0;        // From the previous segment. 0 if only is_measured changed.
   bool is_measured = false;
 };
 
@@ -27,9 +27,9 @@ class AuditTimeline {
   [[nodiscard]] const std::vector<ClockSegment>& get_segments() const { return segments_; }
   // The true times at which the batch at `position` can have been given recorded_ms. INT64_MIN and INT64_MAX
   // stand for themselves.
-  [[nodiscard]] WallTimeRange get_bounds(LogPosition position, std::int64_t recorded_ms) const;
+  [[nodiscard]] WallTimeRange get_bounds(LogPosition position, WallTimeMs recorded_ms) const;
   // The time within those bounds that is nearest to recorded_ms.
-  [[nodiscard]] std::int64_t clamp_time(LogPosition position, std::int64_t recorded_ms) const;
+  [[nodiscard]] WallTimeMs clamp_time(LogPosition position, WallTimeMs recorded_ms) const;
   [[nodiscard]] WallTimeRange get_first_bounds(const AuditSpan& span) const {
     return get_bounds(span.get_first(), span.first_time.wall_ms);
   }

@@ -13,7 +13,7 @@
 namespace ftnat::audit {
 namespace {
 
-constexpr std::int64_t kMaxRotationAgeMs = 3'600'000;
+constexpr WallTimeMs kMaxRotationAgeMs = 3'600'000;
 constexpr std::size_t kMaxQueuedBlockCount = 1U << 16;
 constexpr std::size_t kMaxBlockRecordCount = 1U << 16;
 // Skipped batches may be on one disk only, and a peer has them only once they are committed.
@@ -51,7 +51,7 @@ AuditTrail::~AuditTrail() { writer_thread_.request_stop(); }
 void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::NatEvent> events) {
   const LogPosition position = header.position;
   if (position <= cursor_) return;
-  const AuditTime time{header.wall_time_ms, static_cast<std::int64_t>(header.group_time_ms)};
+  const AuditTime time{header.wall_time_ms, static_cast<std::int64_t>(header.group_time_ms.get_value())};
   AuditSpan span{{cursor_.epoch, std::min(cursor_.batch, position.batch - 1)}, position, time, time, 0,
                  std::min(header.clock_error, ClockError::kUnbounded)};
   if (header.clock_error == ClockError::kUnmeasured && position.epoch != cursor_.epoch &&
@@ -95,9 +95,9 @@ void AuditTrail::add_static_ports(std::span<const nat::NatEvent> events) {
 // waited that long, or it started since then and its own clock agrees with the batch.
 bool AuditTrail::is_after_downtime(const AuditTime& time) const {
   if (last_wall_ms_ < start_wall_ms_)
-    return std::abs(time.wall_ms - options_.clock->get_wall_time_ms()) < kClockToleranceMs;
+    return std::abs((time.wall_ms - options_.clock->get_wall_time_ms()).get_value()) < kClockToleranceMs;
   return time.wall_ms - last_wall_ms_ <
-         (get_monotonic_ns() - last_append_ns_) / 1'000'000 + kClockToleranceMs;
+         convert_to_whole_ms(get_monotonic_ns() - last_append_ns_) + kClockToleranceMs;
 }
 
 void AuditTrail::skip_to(LogPosition position) {
@@ -130,7 +130,7 @@ void AuditTrail::request_backfill(LogPosition limit) {
 bool AuditTrail::lacks_records() const {
   const MonotonicNs start_ns = round_start_ns_.get();
   return is_backfill_pending_.get() || has_write_error_.get() ||
-         (start_ns != 0 && (get_monotonic_ns() - start_ns) / 1'000'000 > options_.write_timeout_ms);
+         (start_ns != 0 && convert_to_whole_ms(get_monotonic_ns() - start_ns) > options_.write_timeout_ms);
 }
 
 std::uint64_t AuditTrail::request_flush() {

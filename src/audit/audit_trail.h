@@ -15,7 +15,7 @@ namespace ftnat::audit {
 
 struct AuditOptions {
   std::filesystem::path directory;
-  std::int64_t retention_ms = 0;
+  WallTimeMs retention_ms = 0;
   // The other nodes. open_channel throws std::runtime_error if the peer is unreachable.
   std::vector<NodeIndex> peers;
   std::function<std::unique_ptr<peer::BlockingChannel>(NodeIndex)> open_channel;
@@ -74,9 +74,9 @@ class AuditTrail final : public AuditSink {
   std::counting_semaphore<> serving_semaphore_;
 
   // Owned by the caller of append().
-  const std::int64_t start_wall_ms_;
+  const WallTimeMs start_wall_ms_;
   LogPosition cursor_;
-  std::int64_t last_wall_ms_ = 0;
+  WallTimeMs last_wall_ms_ = 0;
   MonotonicNs last_append_ns_ = 0;
 
   mutable std::mutex mutex_;

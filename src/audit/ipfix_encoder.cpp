@@ -147,7 +147,7 @@ Bytes IpfixEncoder::encode_events(std::span<const nat::NatEvent> events) {
   FTNAT_ASSERT(events.size() <= kMaxEventCount);
   for (const nat::NatEvent& event : events) {
     const EventType type = get_event_type(event);
-    Record record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms),
+    Record record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms.get_value()),
                   .inside_address = event.inside_address.value,
                   .external_address = event.external_address.value,
                   .quota_event = type.quota_event,

@@ -16,11 +16,11 @@ constexpr std::chrono::milliseconds kPollInterval(50);
 constexpr std::chrono::milliseconds kRetryInterval(500);
 // UDP has no flow control. This pause after each message limits it to 160,000 events a second.
 constexpr std::chrono::microseconds kDatagramInterval(200);
-constexpr MonotonicNs kUdpTemplateIntervalNs = 10'000'000'000;
-constexpr MonotonicNs kSocketTimeoutNs = 2'000'000'000;
+constexpr MonotonicNs kUdpTemplateIntervalNs = 10 * kSecondNs;
+constexpr MonotonicNs kSocketTimeoutNs = 2 * kSecondNs;
 // By default TCP retransmits to a dead collector for about 15 minutes. By then the events that it never
 // acknowledged would have left the window, and the next connection could not send them again.
-constexpr int kAcknowledgmentTimeoutMs = IpfixExporter::kWindowMs / 2;
+constexpr int kAcknowledgmentTimeoutMs = (IpfixExporter::kWindowMs / 2).get_value();
 
 bool wait_until_writable(const FileDescriptor& connection) {
   pollfd descriptor{.fd = connection.get(), .events = POLLOUT};
@@ -123,7 +123,7 @@ void IpfixExporter::run_session(const std::stop_token& stop_token) {
   IpfixEncoder encoder(config_.ipfix_observation_domain);
   const bool is_udp = config_.ipfix_transport == config::IpfixTransport::kUdp;
   MonotonicNs template_time_ns = 0;
-  MonotonicNs deadline_ns = INT64_MAX;
+  MonotonicNs deadline_ns{INT64_MAX};
   for (MonotonicNs now_ns = get_monotonic_ns(); now_ns < deadline_ns; now_ns = get_monotonic_ns()) {
     const bool is_stopping = stop_token.stop_requested();
     if (is_stopping) deadline_ns = std::min(deadline_ns, now_ns + kSocketTimeoutNs);
@@ -136,7 +136,7 @@ void IpfixExporter::run_session(const std::stop_token& stop_token) {
     }
     if (now_ns >= template_time_ns) {
       send_message(connection, encoder.encode_templates(), stop_token);
-      template_time_ns = is_udp ? now_ns + kUdpTemplateIntervalNs : INT64_MAX;
+      template_time_ns = is_udp ? now_ns + kUdpTemplateIntervalNs : MonotonicNs{INT64_MAX};
     }
     send_message(connection, encoder.encode_events(events), stop_token);
     statistics_.sent_event_count.add(events.size());

@@ -63,8 +63,8 @@ bool is_match(const std::string& text, const char* pattern) {
 }
 
 WallTimeRange add_fraction(std::int64_t time_s, const std::string& digits) {
-  if (digits.empty()) return {time_s * 1000, time_s * 1000 + 999};
-  const std::int64_t time_ms = time_s * 1000 + std::stoi((digits + "00").substr(0, 3));
+  if (digits.empty()) return {WallTimeMs{time_s * 1000}, WallTimeMs{time_s * 1000 + 999}};
+  const WallTimeMs time_ms{time_s * 1000 + std::stoi((digits + "00").substr(0, 3))};
   return {time_ms, time_ms};
 }
 
@@ -211,8 +211,8 @@ WallTimeRange parse_calendar_time(const std::string& text, bool is_mail_date) {
 
 }  // namespace
 
-std::string format_wall_time(std::int64_t time_ms) {
-  const std::chrono::milliseconds time(time_ms);
+std::string format_wall_time(WallTimeMs time_ms) {
+  const std::chrono::milliseconds time(time_ms.get_value());
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(seconds.count()), (time - seconds).count());
 }
@@ -221,7 +221,7 @@ WallTimeRange parse_wall_time(const std::string& text) try {
   if (text.size() > kMaxTextBytes) throw InputError(fmt::format("it is longer than {} bytes", kMaxTextBytes));
   const std::string normalized = normalize_text(text);
   if (normalized == "now") {
-    const std::int64_t now_ms = get_wall_time_ms();
+    const WallTimeMs now_ms = get_wall_time_ms();
     return {now_ms, now_ms};
   }
   static const std::regex unix_pattern(R"((@)?(\d+)(?:\.(\d{1,18}))?)");

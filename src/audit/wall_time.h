@@ -4,12 +4,14 @@
 #include <cstdint>
 #include <string>
 
+#include "base/types.h"
+
 namespace ftnat::audit {
 
 // Both ends are included.
 struct WallTimeRange {
-  std::int64_t first_ms = 0;
-  std::int64_t last_ms = 0;
+  WallTimeMs first_ms = 0;
+  WallTimeMs last_ms = 0;
 
   [[nodiscard]] bool overlaps(const WallTimeRange& other) const {
     return first_ms <= other.last_ms && other.first_ms <= last_ms;
@@ -21,7 +23,7 @@ struct WallTimeRange {
 };
 
 // "2027-01-06T07:30:00.250Z".
-std::string format_wall_time(std::int64_t time_ms);
+std::string format_wall_time(WallTimeMs time_ms);
 
 // Accepts the formats in docs/audit.md. A time without a fraction stands for its whole second, and one
 // without seconds for its whole minute. Throws InputError, which names the cause, if `text` is invalid or

@@ -93,7 +93,7 @@ void ChildProcess::send_signal(int signal_number) const {
 }
 
 std::optional<int> ChildProcess::wait_for_exit(std::uint32_t timeout_ms) {
-  const MonotonicNs deadline_ns = get_monotonic_ns() + std::int64_t{timeout_ms} * 1'000'000;
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
   while (!exit_code_) {
     int status = 0;
     if (check_system_call(waitpid(pid_, &status, WNOHANG), "waitpid") != 0) {

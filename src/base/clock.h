@@ -8,13 +8,13 @@
 namespace ftnat {
 
 inline MonotonicNs get_monotonic_ns() {
-  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+  return MonotonicNs{std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count()};
 }
 
 // Milliseconds since 1970-01-01 UTC. May jump; only audit records use it.
-inline std::int64_t get_wall_time_ms() {
+inline WallTimeMs get_wall_time_ms() {
   const auto elapsed = std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::duration_cast<std::chrono::milliseconds>(elapsed).count();
+  return WallTimeMs{std::chrono::duration_cast<std::chrono::milliseconds>(elapsed).count()};
 }
 
 // The clocks of one node. A Task that must read the time again in the middle of a step is given one.
@@ -22,13 +22,13 @@ class Clock {
  public:
   virtual ~Clock() = default;
   [[nodiscard]] virtual MonotonicNs get_monotonic_ns() const = 0;
-  [[nodiscard]] virtual std::int64_t get_wall_time_ms() const = 0;
+  [[nodiscard]] virtual WallTimeMs get_wall_time_ms() const = 0;
 };
 
 class SystemClock : public Clock {
  public:
   [[nodiscard]] MonotonicNs get_monotonic_ns() const override { return ftnat::get_monotonic_ns(); }
-  [[nodiscard]] std::int64_t get_wall_time_ms() const override { return ftnat::get_wall_time_ms(); }
+  [[nodiscard]] WallTimeMs get_wall_time_ms() const override { return ftnat::get_wall_time_ms(); }
 };
 
 inline const SystemClock kSystemClock;

@@ -5,6 +5,8 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/types.h"
+
 namespace ftnat {
 
 // Each other value n, up to kUnbounded, stands for at most 2^n ms.
@@ -14,22 +16,23 @@ enum class ClockError : std::uint8_t {
   kUnbounded = 52,
 };
 
-constexpr std::int64_t kNegligibleClockErrorMs = 100;
+constexpr WallTimeMs kNegligibleClockErrorMs = 100;
 
 // The failure model lets a monotonic clock drift by 1%.
 constexpr std::int64_t get_max_drift(std::int64_t elapsed) {
   return (elapsed < 0 ? -elapsed : elapsed) / 100;
 }
 
-constexpr ClockError encode_clock_error(std::int64_t error_ms) {
+constexpr ClockError encode_clock_error(WallTimeMs error_ms) {
   if (error_ms <= kNegligibleClockErrorMs) return ClockError::kNegligible;
-  const auto exponent = static_cast<std::uint8_t>(std::bit_width(static_cast<std::uint64_t>(error_ms - 1)));
+  const auto exponent =
+      static_cast<std::uint8_t>(std::bit_width(static_cast<std::uint64_t>((error_ms - 1).get_value())));
   return std::min(ClockError{exponent}, ClockError::kUnbounded);
 }
 
 // 0 if `error` is negligible or unmeasured.
-constexpr std::int64_t get_max_error_ms(ClockError error) {
-  return error <= ClockError::kNegligible ? 0 : std::int64_t{1} << static_cast<int>(error);
+constexpr WallTimeMs get_max_error_ms(ClockError error) {
+  return WallTimeMs{error <= ClockError::kNegligible ? 0 : std::int64_t{1} << static_cast<int>(error)};
 }
 
 }  // namespace ftnat

@@ -77,9 +77,8 @@ std::optional<ReceivedDatagram> receive_datagram(const FileDescriptor& socket, M
 }
 
 bool wait_for_events(std::span<pollfd> descriptors, MonotonicNs timeout_ns) {
-  constexpr MonotonicNs kNsPerSecond = 1'000'000'000;
   timeout_ns = std::max<MonotonicNs>(timeout_ns, 0);
-  const timespec timeout{timeout_ns / kNsPerSecond, timeout_ns % kNsPerSecond};
+  const timespec timeout{timeout_ns / kSecondNs, (timeout_ns % kSecondNs).get_value()};
   return ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) > 0;
 }
 

@@ -10,7 +10,7 @@
 namespace ftnat {
 
 // The least time between two log messages about one cause that the network can repeat.
-constexpr MonotonicNs kSocketLogIntervalNs = 10'000'000'000;
+constexpr MonotonicNs kSocketLogIntervalNs = 10 * kSecondNs;
 
 // An address as configured: a host name or an IPv4 address, and a port.
 struct HostPort {

@@ -20,7 +20,7 @@ class Task {
   // A task overrides it to wait for a socket instead of wake(), and then requests its steps at short
   // intervals.
   virtual void wait_for_work(MonotonicNs timeout_ns) {
-    wakeup_.wait_for(std::chrono::microseconds((timeout_ns + 999) / 1000));
+    wakeup_.wait_for(std::chrono::microseconds(convert_to_whole_us(timeout_ns + 999)));
   }
 
   // Requests a step at once. Any thread may call it.

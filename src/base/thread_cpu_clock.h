@@ -20,7 +20,7 @@ class ThreadCpuClock {
   [[nodiscard]] MonotonicNs read_ns() const {
     timespec time{};
     clock_gettime(clock_, &time);
-    return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+    return convert_s_to_ns(time.tv_sec) + time.tv_nsec;
   }
 
  private:

@@ -39,7 +39,7 @@ FleetStatus read_fleet_status(fleet::FleetStore& store) {
 // Returns the first status that satisfies is_done, or the last one after wait_s.
 FleetStatus wait_for_status(fleet::FleetStore& store, std::uint32_t wait_s,
                             const std::function<bool(const FleetStatus&)>& is_done) {
-  const MonotonicNs deadline_ns = get_monotonic_ns() + wait_s * MonotonicNs{1'000'000'000};
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(wait_s);
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
     const bool is_last_attempt = get_monotonic_ns() >= deadline_ns;
     try {
@@ -91,7 +91,7 @@ void apply_fleet(const fleet::Fleet& fleet, const FleetArguments& arguments) {
     const fleet::DesiredState& current = store.get_desired_state();
     if (current.fleet) fleet::check_fleet_change(*current.fleet, current.placement, fleet);
     // The wall time also orders this file after those that a restored etcd has lost.
-    version = std::max(current.file_version + 1, get_wall_time_ms());
+    version = std::max(current.file_version + 1, get_wall_time_ms().get_value());
   } while (!store.write_file(fleet, version));
   check_fleet(fleet, arguments);
 }

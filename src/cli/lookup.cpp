@@ -16,7 +16,7 @@ constexpr int kNoHolderExitCode = 1;
 constexpr int kUncertainExitCode = 3;
 constexpr int kUnreadableExitCode = 4;
 // How long a running node may take to write the batches up to a recent time.
-constexpr std::int64_t kMaxTrailDelayMs = 2500;
+constexpr WallTimeMs kMaxTrailDelayMs = 2500;
 
 struct Options {
   OperatorOptions common;
@@ -66,7 +66,7 @@ audit::LookupResult look_up_in_directories(const std::vector<std::filesystem::pa
 
 nlohmann::json describe_holding(const audit::Holding& holding) {
   const nat::NatEvent& event = holding.allocation;
-  const auto format_time = [](std::int64_t time_ms) {
+  const auto format_time = [](WallTimeMs time_ms) {
     return time_ms == INT64_MIN || time_ms == INT64_MAX ? nlohmann::json()
                                                         : nlohmann::json(audit::format_wall_time(time_ms));
   };
@@ -106,7 +106,8 @@ int run_lookup(const Options& options) {
   const audit::LookupQuery query{*endpoint, options.protocol, audit::parse_wall_time(options.time)};
   const std::vector<std::filesystem::path> directories = find_directories(options);
   audit::LookupResult result = look_up_in_directories(directories, query);
-  while (result.is_after_end && std::abs(get_wall_time_ms() - query.time.last_ms) < kMaxTrailDelayMs) {
+  while (result.is_after_end &&
+         std::abs((get_wall_time_ms() - query.time.last_ms).get_value()) < kMaxTrailDelayMs) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
     result = look_up_in_directories(directories, query);
   }

@@ -30,7 +30,7 @@ std::optional<Rates> measure_rates(const std::filesystem::path& socket_path) {
   const MonotonicNs start_ns = get_monotonic_ns();
   std::this_thread::sleep_for(kRateInterval);
   const std::optional<NodeStatus> second = admin::try_get_node_status(socket_path);
-  const double elapsed_s = (get_monotonic_ns() - start_ns) / 1e9;
+  const double elapsed_s = convert_to_s(get_monotonic_ns() - start_ns);
   if (!first || !second || first->pid != second->pid) return std::nullopt;
   const auto get_rate = [&](auto counter) {
     return std::llround((static_cast<double>((*second).*counter) - (*first).*counter) / elapsed_s);

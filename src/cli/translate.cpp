@@ -111,8 +111,8 @@ class CaptureTranslator {
 
   // The clock stands still while timestamps go backward. A gap is cut to more than the longest timeout.
   void advance_clock(port::CaptureTime time) {
-    constexpr GroupTimeMs kMaxGapMs = GroupTimeMs{3} << 32;
-    const GroupTimeMs time_ms = static_cast<GroupTimeMs>(time.seconds) * 1000 + time.nanoseconds / 1'000'000;
+    constexpr GroupTimeMs kMaxGapMs{std::uint64_t{3} << 32};
+    const GroupTimeMs time_ms = GroupTimeMs{time.seconds} * 1000 + time.nanoseconds / 1'000'000;
     if (latest_time_ms_ && time_ms <= *latest_time_ms_) return;
     translator_.advance_time(std::min(kMaxGapMs, time_ms - latest_time_ms_.value_or(time_ms)));
     latest_time_ms_ = time_ms;

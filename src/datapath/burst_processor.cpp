@@ -29,7 +29,7 @@ BurstProcessor::BurstProcessor(nat::Executor& executor, nat::FragmentCache& frag
   frame.side = get_opposite(side);
   packet::rewrite_local_endpoint(frame, packet, connection.get_local_endpoint(frame.side));
   executor_.count_traffic(connection.subscriber, side, packet.ip_length);
-  output_.emit(frame, std::max(batch, policy_batch_));
+  output_.emit(frame, get_later_batch(batch, policy_batch_));
   return true;
 }
 

@@ -11,7 +11,7 @@ void EmitController::begin_epoch(Epoch epoch) {
   FTNAT_ASSERT(!is_primary_ && epoch != 0);
   is_primary_ = true;
   committed_batch_ = synced_batch_ = 0;
-  permission_.released_batch_ = waits_for_commit_ ? 0 : UINT64_MAX;
+  permission_.released_batch_ = BatchIndex{waits_for_commit_ ? 0 : UINT64_MAX};
   permission_.epoch_ = epoch;
 }
 

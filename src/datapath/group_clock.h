@@ -12,15 +12,15 @@ namespace ftnat::datapath {
 // worker reads it for every burst.
 class alignas(kCacheLineBytes) GroupClock {
  public:
-  [[nodiscard]] GroupTimeMs get_time(MonotonicNs now_ns) const { return (now_ns + offset_ns_) / kNsPerMs; }
+  [[nodiscard]] GroupTimeMs get_time(MonotonicNs now_ns) const {
+    return GroupTimeMs{convert_to_whole_ms(now_ns + offset_ns_)};
+  }
   // Makes get_time(now_ns) the millisecond after last_time_ms. The workers have stopped.
   void continue_after(GroupTimeMs last_time_ms, MonotonicNs now_ns) {
-    offset_ns_ = static_cast<MonotonicNs>(last_time_ms + 1) * kNsPerMs - now_ns;
+    offset_ns_ = convert_ms_to_ns(last_time_ms.get_value() + 1) - now_ns;
   }
 
  private:
-  static constexpr MonotonicNs kNsPerMs = 1'000'000;
-
   // Sequentially consistent: a worker that sees the command to run sees its epoch's offset.
   std::atomic<MonotonicNs> offset_ns_{0};
 };

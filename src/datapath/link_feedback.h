@@ -33,7 +33,7 @@ class LinkFeedback {
   [[nodiscard]] bool has_backlog(MonotonicNs now_ns) const { return now_ns < backlog_end_ns_.get(); }
 
  private:
-  static constexpr MonotonicNs kBacklogNs = 2'000'000;
+  static constexpr MonotonicNs kBacklogNs = 2 * kMillisecondNs;
 
   // Sequentially consistent: either the worker sees the flag, or the link task sees the worker's records.
   alignas(kCacheLineBytes) std::atomic<bool> is_link_asleep_{false};

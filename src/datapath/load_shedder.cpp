@@ -77,7 +77,7 @@ bool LoadShedder::is_congestion_explained() const {
 
 void LoadShedder::decay_samples(GroupTimeMs now) {
   const auto time_shift =
-      static_cast<unsigned>(std::min<GroupTimeMs>((now - decay_time_ms_) / kHalfLifeMs, 31));
+      static_cast<unsigned>(std::min<std::uint64_t>((now - decay_time_ms_) / kHalfLifeMs, 31));
   if (time_shift != 0) decay_time_ms_ = now;
   for (LoadSources* sources : {&work_sources_, &held_sources_}) {
     if (time_shift != 0 || sources->get_total_weight() >= kMaxTotalWeight)

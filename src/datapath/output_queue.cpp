@@ -28,13 +28,13 @@ void OutputQueue::begin_burst(GroupTimeMs now, bool holds_all) {
 BatchIndex OutputQueue::get_burst_dependency() const {
   BatchIndex batch = 0;
   for (const HeldFrame& held : std::span(held_).subspan(burst_start_))
-    batch = std::max(batch, held.required_batch);
+    batch = get_later_batch(batch, held.required_batch);
   return batch;
 }
 
 void OutputQueue::raise_burst_dependency(BatchIndex batch) {
   for (HeldFrame& held : std::span(held_).subspan(burst_start_))
-    held.required_batch = std::max(held.required_batch, batch);
+    held.required_batch = get_later_batch(held.required_batch, batch);
 }
 
 void OutputQueue::release_committed(BatchIndex committed_batch, GroupTimeMs now) {
@@ -42,13 +42,14 @@ void OutputQueue::release_committed(BatchIndex committed_batch, GroupTimeMs now)
   const bool has_passable_frame = burst_start_ < held_.size() && passing_batch_ < committed_batch_;
   burst_start_ = SIZE_MAX;
   if (!has_advanced && !has_passable_frame) return;
-  committed_batch_ = std::max(committed_batch_, committed_batch);
+  committed_batch_ = get_later_batch(committed_batch_, committed_batch);
   drop_expired_held(now);  // The ready frames expire together, with their oldest.
   if (ready_.empty()) ready_time_ms_ = now;
   std::erase_if(held_, [this](const HeldFrame& held) {
     if (held.required_batch > committed_batch_) return false;
     ready_.push_back(held.frame);
-    ready_time_ms_ = std::min(ready_time_ms_, held.time_ms);
+    // On plain integers, std::min needs no branch.
+    ready_time_ms_ = GroupTimeMs{std::min(ready_time_ms_.get_value(), held.time_ms.get_value())};
     return true;
   });
 }

@@ -6,11 +6,11 @@
 namespace ftnat::datapath {
 namespace {
 
-constexpr MonotonicNs kStandbyWaitNs = 20'000'000;
-constexpr MonotonicNs kIdleWaitNs = 5'000'000;
-constexpr MonotonicNs kShortWaitNs = 50'000;
+constexpr MonotonicNs kStandbyWaitNs = 20 * kMillisecondNs;
+constexpr MonotonicNs kIdleWaitNs = 5 * kMillisecondNs;
+constexpr MonotonicNs kShortWaitNs = 50 * kMicrosecondNs;
 // A switchover has steered the traffic away. Frames that were in flight then have arrived after this long.
-constexpr MonotonicNs kDrainQuietNs = 3'000'000;
+constexpr MonotonicNs kDrainQuietNs = 3 * kMillisecondNs;
 constexpr GroupTimeMs kMaxHoldWaitMs = 20;
 constexpr double kBacklogBurstSize = 48;
 constexpr double kBurstSizeWindow = 64;  // Bursts.
@@ -31,7 +31,7 @@ Worker::Worker(const WorkerEnvironment& environment, const WorkerControl& contro
       port_(environment.queues.get_queue(index)),
       holds_all_(environment.config.replication.enabled &&
                  environment.config.replication.output_commit == config::OutputCommit::kAll),
-      busy_poll_ns_(MonotonicNs{environment.config.datapath.busy_poll_us} * 1000),
+      busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)),
       executor_(environment.state, environment.sequencer.get_stream(index), index),
       sweeper_(executor_, index, environment.config.datapath.worker_count, kHoldLimitMs, true),
       reserver_(executor_, index, environment.config.datapath.worker_count),

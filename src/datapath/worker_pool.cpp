@@ -3,14 +3,14 @@
 namespace ftnat::datapath {
 namespace {
 
-constexpr MonotonicNs kProgressCheckIntervalNs = 5'000'000;
+constexpr MonotonicNs kProgressCheckIntervalNs = 5 * kMillisecondNs;
 
 }  // namespace
 
 WorkerPool::WorkerPool(const WorkerEnvironment& environment, std::size_t fragment_shard_count)
     : link_feedback_(environment.network),
       fragments_(environment.random(), fragment_shard_count),
-      stall_timeout_ns_(MonotonicNs{environment.config.replication.worker_stall_timeout_ms} * 1'000'000),
+      stall_timeout_ns_(convert_ms_to_ns(environment.config.replication.worker_stall_timeout_ms)),
       progress_(environment.config.datapath.worker_count) {
   for (std::size_t index = 0; index < progress_.size(); ++index)
     workers_.push_back(std::make_unique<Worker>(environment, control_, link_feedback_, fragments_, index));

@@ -83,7 +83,7 @@ class EtcdSession {
       timers_ = {};
     }
     term_ = term;
-    next_renewal_ns_ = start_ns + local_fleet_.local.machine_timeout_s * MonotonicNs{1'000'000'000} / 5;
+    next_renewal_ns_ = start_ns + convert_s_to_ns(local_fleet_.local.machine_timeout_s) / 5;
   }
 
   // Stores the desired state on disk before any node acts on it. After a restart without etcd, a node then

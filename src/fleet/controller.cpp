@@ -9,8 +9,6 @@
 namespace ftnat::fleet {
 namespace {
 
-constexpr MonotonicNs kNsPerSecond = 1'000'000'000;
-
 // True if etcd has lost data. The agent that knows the newer placement is about to restore it.
 bool is_placement_outdated(const FleetState& state) {
   for (const auto& [machine, report] : state.reports) {
@@ -56,8 +54,7 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
       fleet.shards, [&](const auto& entry) { return !state.placement.shards.contains(entry.first); });
   const MonotonicNs unplaced_since = unplaced_since_.value_or(now);
   unplaced_since_ = is_shard_unplaced ? std::optional(unplaced_since) : std::nullopt;
-  timers.may_place_without_lost_machines =
-      now - unplaced_since >= fleet.local.machine_timeout_s * kNsPerSecond;
+  timers.may_place_without_lost_machines = now - unplaced_since >= fleet.local.machine_timeout_s * kSecondNs;
 
   std::map<MemberId, MonotonicNs> behind_since;
   std::vector<std::pair<Epoch, MemberId>> versions;
@@ -68,14 +65,14 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
       if (health.is_caught_up[index]) continue;
       const MemberId id = shard.members[index].id;
       behind_since[id] = behind_since_.try_emplace(id, now).first->second;
-      if (now - behind_since[id] >= fleet.controller.member_timeout_s * kNsPerSecond) {
+      if (now - behind_since[id] >= fleet.controller.member_timeout_s * kSecondNs) {
         timers.stalled_members.insert(id);
       }
     }
   }
   behind_since_ = std::move(behind_since);
   if (std::exchange(versions_, versions) != versions) unchanged_since_ = now;
-  timers.may_rebalance = now - unchanged_since_ >= fleet.controller.rebalance_delay_s * kNsPerSecond;
+  timers.may_rebalance = now - unchanged_since_ >= fleet.controller.rebalance_delay_s * kSecondNs;
   return timers;
 }
 

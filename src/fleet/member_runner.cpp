@@ -11,7 +11,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr MonotonicNs kRetryIntervalNs = 1'000'000'000;
+constexpr MonotonicNs kRetryIntervalNs = kSecondNs;
 constexpr std::uint32_t kHookPollIntervalMs = 10;  // Adds to the outage of a shard that the hook steers.
 constexpr std::uint32_t kOperationTimeoutMs = 10'000;
 constexpr std::uint32_t kCleanStopTimeoutMs = 60'000;  // A clean stop writes a snapshot.
@@ -183,11 +183,11 @@ void MemberRunner::read_pool(const MemberAssignment& assignment) {
   if (!is_primary) return;
   const json reply =
       admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "addresses"}});
-  if (reply.at("epoch") != report_.epoch) return;
+  if (reply.at("epoch") != report_.epoch.get_value()) return;
   const AddressSet draining = reply.at("draining");
   report_.pool = reply.at("active").get<AddressSet>() | draining;
   pool_epoch_ = report_.epoch;
-  next_pool_read_ns_ = draining.is_empty() ? INT64_MAX : get_monotonic_ns() + kRetryIntervalNs;
+  next_pool_read_ns_ = draining.is_empty() ? MonotonicNs{INT64_MAX} : get_monotonic_ns() + kRetryIntervalNs;
 }
 
 // Only a primary applies the NAT settings, so a new one reloads too, in case the file changed during the
@@ -197,7 +197,7 @@ void MemberRunner::reload_settings(const MemberAssignment& assignment) {
       !assignment.pool.may_reload(report_.pool)) {
     return;
   }
-  const Epoch epoch = std::exchange(pool_epoch_, 0);
+  const Epoch epoch = std::exchange(pool_epoch_, {});
   report_.pool = {};
   next_reload_ns_ = get_monotonic_ns() + kRetryIntervalNs;
   const json reply = admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload"}},

@@ -9,7 +9,7 @@ namespace ftnat::fleet {
 namespace {
 
 constexpr std::uint32_t kHookTimeoutMs = 5000;
-constexpr MonotonicNs kRetryIntervalNs = 1'000'000'000;
+constexpr MonotonicNs kRetryIntervalNs = kSecondNs;
 
 std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   std::string text;
@@ -26,10 +26,10 @@ void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>&
                               Epoch epoch) {
   if (command_.empty()) return;
   std::vector<std::string> arguments = command_;
-  arguments.insert(
-      arguments.end(),
-      {epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch), std::to_string(shard.vlan),
-       join_prefixes(shard.config.layout.inside_prefixes), join_prefixes(external_prefixes)});
+  arguments.insert(arguments.end(),
+                   {epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch.get_value()),
+                    std::to_string(shard.vlan), join_prefixes(shard.config.layout.inside_prefixes),
+                    join_prefixes(external_prefixes)});
   const bool is_retry_due =
       !step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kRetryIntervalNs;
   if (arguments == last_arguments_ && !is_retry_due) return;

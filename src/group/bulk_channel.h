@@ -30,7 +30,7 @@ class BulkChannel {
 // Detects a channel that makes no progress while its user waits for it.
 class BulkTimeout {
  public:
-  static constexpr MonotonicNs kTimeoutNs = 2'000'000'000;
+  static constexpr MonotonicNs kTimeoutNs = 2 * kSecondNs;
 
   // Called whenever `channel` is not ready. Throws std::runtime_error after kTimeoutNs without a byte.
   void check_progress(const BulkChannel& channel, MonotonicNs now_ns) {

@@ -12,8 +12,6 @@
 
 namespace ftnat::group {
 
-constexpr MonotonicNs kMicrosecondNs = 1'000;
-constexpr MonotonicNs kMillisecondNs = 1'000'000;
 constexpr MonotonicNs kNeverNs = std::numeric_limits<MonotonicNs>::max();
 
 struct GroupContext {

@@ -10,7 +10,7 @@ namespace ftnat::group {
 constexpr Epoch kRecoveryEpochGap = 1000;
 
 // The only node that can be the primary of `epoch`. Two candidates therefore never compete for one epoch.
-constexpr NodeIndex get_epoch_owner(Epoch epoch) { return epoch % kGroupSize; }
+constexpr NodeIndex get_epoch_owner(Epoch epoch) { return epoch.get_value() % kGroupSize; }
 
 // The first epoch above `epoch` that `node` owns.
 constexpr Epoch get_next_owned_epoch(Epoch epoch, NodeIndex node) {

@@ -6,7 +6,7 @@ namespace {
 // While batches are in flight, the next is sealed after this time, and after as much again for every
 // kBatchesPerIntervalStep of them. A long round trip is thus pipelined, and an outage seals few batches.
 constexpr MonotonicNs kSealIntervalNs = 50 * kMicrosecondNs;
-constexpr BatchIndex kBatchesPerIntervalStep = 8;
+constexpr std::uint64_t kBatchesPerIntervalStep = 8;
 constexpr MonotonicNs kMaxSealIntervalNs = 10 * kMillisecondNs;
 // While a message to the slower replica is in flight, its next batches are collected for this long.
 constexpr MonotonicNs kCoalesceIntervalNs = 100 * kMicrosecondNs;
@@ -51,7 +51,8 @@ void LogSender::handle_ack(NodeIndex peer, const Ack& ack) {
 
 bool LogSender::seal_batch_if_due() {
   const LogPosition position = context_.log.get_position();
-  const BatchIndex pending_count = position.batch - std::min(position.batch, context_.committed_batch);
+  const std::uint64_t pending_count =
+      (position.batch - std::min(position.batch, context_.committed_batch)).get_value();
   const bool has_first_batch = position.epoch == epoch_;
   if (has_first_batch && pending_count > 0) {
     const MonotonicNs due_ns =

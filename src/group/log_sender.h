@@ -34,7 +34,7 @@ class LogSender {
   }
   [[nodiscard]] bool has_stored_log(NodeIndex peer) const;
   [[nodiscard]] std::uint64_t count_missing_batches(NodeIndex peer) const {
-    return context_.log.get_position().batch - streams_[peer].received_batch;
+    return (context_.log.get_position().batch - streams_[peer].received_batch).get_value();
   }
 
  private:

@@ -35,7 +35,7 @@ bool Member::Protocol::step(std::uint32_t max_wait_us) {
   context_.polled_ns = context_.options.read_clock();
   const MonotonicNs wait_ns = std::min(context_.control_timer_ns, context_.log_timer_ns) - context_.polled_ns;
   context_.network.poll(
-      *this, std::clamp<MonotonicNs>((wait_ns + kMicrosecondNs - 1) / kMicrosecondNs, 0, max_wait_us));
+      *this, std::clamp<std::int64_t>(convert_to_whole_us(wait_ns + kMicrosecondNs - 1), 0, max_wait_us));
   context_.now_ns = context_.options.read_clock();
   context_.running_ns += std::min(context_.now_ns - previous_ns, context_.lease_ns / 2);
   if (context_.now_ns - previous_ns > context_.lease_ns / 2) {

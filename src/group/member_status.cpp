@@ -134,7 +134,7 @@ MemberStatus Member::Protocol::get_status() const {
                               membership_.is_live_member(peer) &&
                                   (peer == followed_primary || heartbeat.state.is_eligible) &&
                                   heartbeat.state.admission_state == AdmissionState::kVoter,
-                              lag};
+                              lag.get_value()};
     status.peers[peer].position = heartbeat.position;
   }
   if (status.role == Role::kSuperseded) {

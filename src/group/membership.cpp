@@ -9,7 +9,7 @@ constexpr int kIncarnationEpochShift = 20;
 // The nonce of the placeholder incarnation that a recovery records for an absent node.
 constexpr std::uint64_t kRetiredNonce = 0;
 // How long a node that has a witness still waits for the other peer, which may know more.
-constexpr MonotonicNs kSecondAnswerLeaseCount = 4;
+constexpr int kSecondAnswerLeaseCount = 4;
 
 bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
   return reported.number >= incarnation.number && reported != incarnation;
@@ -103,7 +103,7 @@ void Membership::choose_incarnation_number(bool is_recovering) {
   const bool is_confirmed = has_both_answers ? is_clean_disk_current() : is_confirmed_by_witness();
   if (!has_both_answers && !is_confirmed && (answer_count == 0 || !is_recovering)) return;
   // An absent peer, or a stale disk after all three have lost their memory, may know a higher number.
-  number = std::max(number, get_highest_epoch() << kIncarnationEpochShift);
+  number = std::max(number, get_highest_epoch().get_value() << kIncarnationEpochShift);
   if (clean_disk_ && is_confirmed) {
     merge_incarnations(clean_disk_->incarnations);
     number = std::max(number, clean_disk_->incarnations[context_.self].number);
@@ -251,8 +251,8 @@ std::optional<CleanStopState> Membership::get_clean_stop_state() const {
 void Membership::retire_absent_peers(Epoch epoch) {
   for (const NodeIndex peer : context_.peers) {
     if (is_live_member(peer)) continue;
-    incarnations_[peer] = {std::max(incarnations_[peer].number + 1, epoch << kIncarnationEpochShift),
-                           kRetiredNonce};
+    incarnations_[peer] = {
+        std::max(incarnations_[peer].number + 1, epoch.get_value() << kIncarnationEpochShift), kRetiredNonce};
   }
 }
 

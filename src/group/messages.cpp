@@ -6,7 +6,7 @@ namespace ftnat::group {
 namespace {
 
 // These bounds keep the protocol's arithmetic from overflowing.
-constexpr Epoch kMaxEpoch = Epoch{1} << 40;
+constexpr Epoch kMaxEpoch{std::uint64_t{1} << 40};
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
 
 // The greatest value of each one-byte field of an Announcement, in order.
@@ -23,8 +23,9 @@ static_assert(offsetof(Announcement, admission_state) + kMaxByteValues.size() ==
 bool is_in_range(const Heartbeat& heartbeat) {
   const Announcement& state = heartbeat.state;
   const auto counter = std::max<std::uint64_t>(
-      {static_cast<std::uint64_t>(heartbeat.sent_ns), static_cast<std::uint64_t>(heartbeat.echo_sent_ns),
-       static_cast<std::uint64_t>(state.granted_request_ns), heartbeat.position.batch,
+      {static_cast<std::uint64_t>(heartbeat.sent_ns.get_value()),
+       static_cast<std::uint64_t>(heartbeat.echo_sent_ns.get_value()),
+       static_cast<std::uint64_t>(state.granted_request_ns.get_value()), heartbeat.position.batch.get_value(),
        std::ranges::max(state.incarnations, {}, &Incarnation::number).number});
   return counter < kMaxCounter &&
          std::max({state.adopted_epoch, state.claimed_epoch, heartbeat.position.epoch}) < kMaxEpoch;

@@ -8,10 +8,10 @@ namespace ftnat::group {
 namespace {
 
 // Two clocks that each drift by 1% disagree by 2%, so the holder counts on less than the replica granted.
-constexpr MonotonicNs kUsableLeasePercent = 97;
-constexpr MonotonicNs kFlapWindowLeaseCount = 20;
-constexpr MonotonicNs kRenewalBackoffLeaseCount = 2;
-constexpr MonotonicNs kYieldLeaseCount = 4;
+constexpr int kUsableLeasePercent = 97;
+constexpr int kFlapWindowLeaseCount = 20;
+constexpr int kRenewalBackoffLeaseCount = 2;
+constexpr int kYieldLeaseCount = 4;
 
 }  // namespace
 

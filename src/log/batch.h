@@ -34,7 +34,7 @@ struct BatchHeader {
   ClockError clock_error = ClockError::kUnmeasured;  // Of wall_time_ms.
   LogPosition position;
   GroupTimeMs group_time_ms = 0;  // Not before the time of any record in the batch.
-  std::int64_t wall_time_ms = 0;
+  WallTimeMs wall_time_ms = 0;
   std::uint64_t flags = 0;
 };
 static_assert(sizeof(BatchHeader) == 56);

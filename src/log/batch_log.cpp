@@ -32,7 +32,7 @@ MutableBytes BatchLog::reserve(std::size_t size_bytes) {
   std::uint64_t offset = get_appended_bytes();
   if (offset % capacity + size_bytes > capacity) offset += capacity - offset % capacity;
   for (BatchIndex first = get_first_batch(); first <= position_.batch; first = get_first_batch()) {
-    const bool has_bytes = offset + size_bytes - offsets_[first % offsets_.size()] <= capacity;
+    const bool has_bytes = offset + size_bytes - offsets_[first.get_value() % offsets_.size()] <= capacity;
     const bool has_index = position_.batch + 1 - first < offsets_.size();
     if (has_bytes && has_index) break;
     if (first > get_released_batch()) {
@@ -51,7 +51,7 @@ void BatchLog::publish() {
   FTNAT_ASSERT(header.position.batch == position_.batch + 1);
   FTNAT_ASSERT(header.position.epoch >= position_.epoch);
   position_ = header.position;
-  offsets_[position_.batch % offsets_.size()] = reserved_offset_;
+  offsets_[position_.batch.get_value() % offsets_.size()] = reserved_offset_;
   end_offset_.store(reserved_offset_ + header.size_bytes, std::memory_order_relaxed);  // Published below.
   last_batch_.store(position_.batch, std::memory_order_release);  // Release: publishes the batch's bytes.
 }
@@ -73,13 +73,13 @@ bool BatchLog::can_extend(LogPosition position) const {
 
 std::uint64_t BatchLog::count_bytes_after(BatchIndex index) const {
   if (index >= get_last_batch()) return 0;
-  return get_appended_bytes() - offsets_[(index + 1) % offsets_.size()];
+  return get_appended_bytes() - offsets_[(index + 1).get_value() % offsets_.size()];
 }
 
 double BatchLog::compute_fill_after(BatchIndex index) const {
   const BatchIndex batch_count = std::max(get_last_batch(), index) - index;
   return std::max(static_cast<double>(count_bytes_after(index)) / static_cast<double>(bytes_.size()),
-                  static_cast<double>(batch_count) / static_cast<double>(offsets_.size()));
+                  static_cast<double>(batch_count.get_value()) / static_cast<double>(offsets_.size()));
 }
 
 bool BatchLog::is_half_full_after(BatchIndex index) const {

@@ -38,7 +38,7 @@ class BatchLog {
   [[nodiscard]] BatchIndex get_last_batch() const { return last_batch_.load(std::memory_order_acquire); }
   // The batch must be retained.
   [[nodiscard]] BatchView get_batch(BatchIndex index) const {
-    const BatchView batch(&bytes_[offsets_[index % offsets_.size()] % bytes_.size()]);
+    const BatchView batch(&bytes_[offsets_[index.get_value() % offsets_.size()] % bytes_.size()]);
     FTNAT_ASSERT(batch.get_header().position.batch == index);
     return batch;
   }

@@ -36,7 +36,7 @@ class RowTable {
     for (SpinWait wait;; wait.pause()) {
       const std::uint64_t stamp = slot.stamp.load(std::memory_order_acquire);  // Acquire: the words.
       copy_row(slot, version.row);
-      version.batch = stamp >> kBatchShift;
+      version.batch = BatchIndex{stamp >> kBatchShift};
       // Relaxed: the acquire loads of the words precede it.
       if ((stamp & kWritingBit) == 0 && slot.stamp.load(std::memory_order_relaxed) == stamp) return version;
     }
@@ -53,7 +53,7 @@ class RowTable {
       }
     }
     // Parallel replay can reuse a slot in an earlier batch than the one that freed it.
-    restore(index, row, std::max(batch, old_batch));
+    restore(index, row, get_later_batch(batch, old_batch));
   }
 
   // Stores without saving a pre-image: for loading a snapshot.
@@ -67,12 +67,13 @@ class RowTable {
       slot.words[word].store(words[word], std::memory_order_release);  // Release: see load().
     }
     // Release: the words.
-    slot.stamp.store(batch << kBatchShift | ((stamp + 2) & kCountMask), std::memory_order_release);
+    slot.stamp.store(batch.get_value() << kBatchShift | ((stamp + 2) & kCountMask),
+                     std::memory_order_release);
   }
 
   // Acquire: a pre-image that was saved before the change.
   [[nodiscard]] BatchIndex get_batch(std::uint32_t index) const {
-    return slots_[index].stamp.load(std::memory_order_acquire) >> kBatchShift;
+    return BatchIndex{slots_[index].stamp.load(std::memory_order_acquire) >> kBatchShift};
   }
   [[nodiscard]] Derived& get_derived(std::uint32_t index) const { return slots_[index].derived; }
   [[nodiscard]] RowAddress get_address(std::uint32_t index) const {

@@ -18,7 +18,7 @@ BatchIndex Stream::append(Bytes records, BatchIndex dependency) {
   }
   // Sequentially consistent: publishes the bytes, observes a snapshot cut that was set before the last seal,
   // and precedes the writer's check of whether the link thread sleeps.
-  cached_batch_ = word_.fetch_add(records.size() / kLogWordBytes) >> kLengthBits;
+  cached_batch_ = BatchIndex{word_.fetch_add(records.size() / kLogWordBytes) >> kLengthBits};
   prefetch_for_write(&ring_[(head_ + 2 * kCacheLineBytes) & (ring_.size() - 1)]);
   return cached_batch_;
 }
@@ -40,7 +40,7 @@ void Sequencer::open_batch(BatchIndex batch) {
   for (const auto& stream : streams_) {
     stream->cached_batch_ = batch - 1;
     stream->tail_ = stream->head_;
-    stream->word_ = batch << Stream::kLengthBits;
+    stream->word_ = batch.get_value() << Stream::kLengthBits;
   }
 }
 
@@ -59,7 +59,8 @@ bool Sequencer::seal_batch(BatchHeader header, BatchLog& log) {
     for (std::size_t index = 0; index < streams_.size(); ++index) {
       Stream& stream = *streams_[index];
       // Acquire and release: see append().
-      const auto word = stream.word_.exchange(open_batch_ << Stream::kLengthBits, std::memory_order_acq_rel);
+      const auto word =
+          stream.word_.exchange(open_batch_.get_value() << Stream::kLengthBits, std::memory_order_acq_rel);
       sealed_bytes_[index] = (word & Stream::kLengthMask) * kLogWordBytes;
       FTNAT_ASSERT(sealed_bytes_[index] <= stream.ring_.size());  // Each writer checks has_space().
       if (sealed_bytes_[index] == 0) continue;

@@ -10,7 +10,7 @@ namespace ftnat::log {
 namespace {
 
 // The system call takes longer than a timed scope, so the scopes of this interval share one.
-constexpr MonotonicNs kSampleIntervalNs = 1'000'000;
+constexpr MonotonicNs kSampleIntervalNs = kMillisecondNs;
 
 thread_local MonotonicNs total_ns = 0;
 thread_local MonotonicNs next_sample_ns = 0;
@@ -37,6 +37,6 @@ StallTimer::~StallTimer() {
   total_ns += was_interrupted ? kMaxRunningNs : duration_ns;
 }
 
-MonotonicNs StallTimer::take_total_ns() { return std::exchange(total_ns, 0); }
+MonotonicNs StallTimer::take_total_ns() { return std::exchange(total_ns, {}); }
 
 }  // namespace ftnat::log

@@ -12,7 +12,7 @@ namespace ftnat::log {
 
 class StallTimer {
  public:
-  static constexpr MonotonicNs kMaxRunningNs = 10'000;
+  static constexpr MonotonicNs kMaxRunningNs = 10 * kMicrosecondNs;
 
   StallTimer();
   StallTimer(const StallTimer&) = delete;

@@ -45,7 +45,7 @@ void add_role_metrics(MetricList& list, const NodeStatus& status) {
                  {{"node", status.node},
                   {"role", std::string(group::get_role_name(status.role))},
                   {"version", status.version}});
-  list.add_value("epoch", status.epoch, "The newest epoch that the node knows.");
+  list.add_value("epoch", status.epoch.get_value(), "The newest epoch that the node knows.");
   list.add_value("serving", status.is_serving, "1 if the node emits packets.");
   list.add_value("protected", status.is_protected,
                  "1 if any one node may fail (primary), or this one could take over (replica).");

@@ -39,7 +39,7 @@ constexpr std::optional<NatEventKind> get_limit_event(packet::DropReason reason)
 }
 
 struct NatEvent {
-  std::int64_t wall_time_ms = 0;  // When the batch was sealed: before any packet that depends on it left.
+  WallTimeMs wall_time_ms = 0;  // When the batch was sealed: before any packet that depends on it left.
   Ipv4Address inside_address;
   Ipv4Address external_address;
   std::uint16_t first_port = 0;

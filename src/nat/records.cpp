@@ -8,7 +8,7 @@ namespace {
 
 // The last word of a state record.
 struct InputTrailer {
-  GroupTimeMs time_ms : 53;
+  std::uint64_t time_ms : 53;
   std::uint64_t has_acknowledgment : 1;
   std::uint64_t is_address_crowded : 1;
   std::uint64_t waits_for_disk : 1;
@@ -76,7 +76,7 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
                         port_block_size, buffer.data());
   const auto [sequence, acknowledgment, last_word] = std::bit_cast<SegmentWords>(record.input.tcp);
   const bool has_acknowledgment = has_tcp_segment(record) & (acknowledgment != 0);
-  const InputTrailer trailer{record.time_ms, has_acknowledgment, record.is_address_crowded,
+  const InputTrailer trailer{record.time_ms.get_value(), has_acknowledgment, record.is_address_crowded,
                              record.waits_for_disk, row_record_bytes};
   packet::store_unaligned(&buffer[row_record_bytes], sequence);
   packet::store_unaligned(&buffer[row_record_bytes + sizeof sequence], last_word);
@@ -99,7 +99,7 @@ bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, 
   record.waits_for_disk = trailer.waits_for_disk;
   record.has_pool_access = header.parts.has_pool_access;
   record.subscriber = header.subscriber;
-  record.time_ms = trailer.time_ms;
+  record.time_ms = GroupTimeMs{trailer.time_ms};
   if (record.has_pool_access) record.pool = view.get_pool_access();
   if (!has_flow(record.type)) return true;
   if (header.parts.connection_change == ConnectionChange::kNone) return false;

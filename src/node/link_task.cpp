@@ -4,7 +4,7 @@ namespace ftnat::node {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
-constexpr MonotonicNs kBacklogBatchIntervalNs = 150'000;
+constexpr MonotonicNs kBacklogBatchIntervalNs = 150 * kMicrosecondNs;
 constexpr int kRepeaterChecksPerLease = 6;
 
 }  // namespace
@@ -16,7 +16,7 @@ LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& env
       clock_(environment.clock),
       host_(host),
       feedback_(feedback),
-      busy_poll_ns_(MonotonicNs{environment.config.datapath.busy_poll_us} * 1000) {}
+      busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)) {}
 
 MonotonicNs LinkTask::step(MonotonicNs now_ns) {
   measure_iteration(now_ns);
@@ -26,7 +26,7 @@ MonotonicNs LinkTask::step(MonotonicNs now_ns) {
   const bool is_idle = now_ns - last_work_ns_ >= busy_poll_ns_;
   const bool was_asleep = feedback_.set_link_asleep(is_idle);
   if (member_.step(is_idle && was_asleep ? kIdleWaitUs : 0)) last_work_ns_ = clock_.get_monotonic_ns();
-  if (member_.has_stopped()) return now_ns + MonotonicNs{kIdleWaitUs} * 1000;
+  if (member_.has_stopped()) return now_ns + convert_us_to_ns(kIdleWaitUs);
   return feedback_.has_backlog(now_ns) ? clock_.get_monotonic_ns() + kBacklogBatchIntervalNs : now_ns;
 }
 
@@ -56,7 +56,7 @@ void LinkTask::run_posted_functions() {
 }
 
 LeaseTask::LeaseTask(group::Member& member, std::uint32_t lease_ms)
-    : member_(member), interval_ns_(MonotonicNs{lease_ms} * 1'000'000 / kRepeaterChecksPerLease) {}
+    : member_(member), interval_ns_(convert_ms_to_ns(lease_ms) / kRepeaterChecksPerLease) {}
 
 MonotonicNs LeaseTask::step(MonotonicNs now_ns) {
   member_.repeat_lease_requests();

@@ -18,7 +18,7 @@
 namespace ftnat::node {
 namespace {
 
-constexpr MonotonicNs kPolicyTimeoutNs = 8'000'000'000;  // Several of a cold replica's snapshot intervals.
+constexpr MonotonicNs kPolicyTimeoutNs = 8 * kSecondNs;  // Several of a cold replica's snapshot intervals.
 constexpr std::size_t kMaxBackgroundThreadCount = 4;
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {
@@ -55,7 +55,8 @@ std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& conf
   if (!config.telemetry.is_audit_enabled) return nullptr;
   audit::AuditOptions options{
       .directory = config.nodes[self].data_directory / audit::kAuditDirectoryName,
-      .retention_ms = static_cast<std::int64_t>(config.telemetry.audit_retention_days * 86'400'000),
+      .retention_ms =
+          WallTimeMs{static_cast<std::int64_t>(config.telemetry.audit_retention_days * 86'400'000)},
       .open_channel =
           [&network](NodeIndex peer) {
             return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer));
@@ -152,8 +153,8 @@ admin::NodeStatistics Node::get_statistics() const {
       .wall_clock_offset_ms = network_->get_own_offset_ms(),
       .audit = audit_trail_ ? &audit_trail_->get_statistics() : nullptr,
       .ipfix = ipfix_exporter_ ? &ipfix_exporter_->get_statistics() : nullptr};
-  if (const MonotonicNs time_ns = components_.disk_writer.get_last_snapshot_ns())
-    statistics.snapshot_age_s = (get_monotonic_ns() - time_ns) / 1e9;
+  if (const MonotonicNs time_ns = components_.disk_writer.get_last_snapshot_ns(); time_ns != 0)
+    statistics.snapshot_age_s = convert_to_s(get_monotonic_ns() - time_ns);
   return statistics;
 }
 
@@ -191,7 +192,7 @@ std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
 void Node::wait_for_commit(LogPosition position) const {
   replica::CommitWait wait(position);
   while (!wait.poll_commit(components_.writer, get_monotonic_ns()))
-    std::this_thread::sleep_for(std::chrono::nanoseconds(replica::kCommitPollIntervalNs));
+    std::this_thread::sleep_for(std::chrono::nanoseconds(replica::kCommitPollIntervalNs.get_value()));
 }
 
 void Node::read_state(const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const {

@@ -28,7 +28,7 @@ class Node final : public admin::NodeControl {
   [[nodiscard]] group::MemberStatus get_member_status() override;
   [[nodiscard]] admin::NodeStatistics get_statistics() const override;
   [[nodiscard]] GroupTimeMs get_group_time() const override;
-  [[nodiscard]] std::int64_t get_last_wall_time_ms() const override {
+  [[nodiscard]] WallTimeMs get_last_wall_time_ms() const override {
     return components_.recorder.get_last_wall_time_ms();
   }
   [[nodiscard]] group::PeerNetwork& get_network() const override { return *network_; }

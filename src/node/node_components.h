@@ -35,7 +35,7 @@ struct NodeEnvironment {
   audit::AuditSink* audit_sink = nullptr;          // Null if disabled.
   audit::IpfixExporter* ipfix_exporter = nullptr;  // Null if disabled.
   replica::BulkServer::Handler serve_audit_request;
-  std::int64_t migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
+  WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
   // See ReplayDriver::Options.
   recovery::ReplayOptions takeover_replay;
   recovery::ReplayOptions background_replay;

@@ -7,7 +7,7 @@ void run_worker(datapath::Worker& worker, const std::stop_token& stop_token) {
   const std::stop_callback on_stop(stop_token, [&worker] { worker.wake(); });
   while (!stop_token.stop_requested()) {
     const MonotonicNs now_ns = get_monotonic_ns();
-    const auto delay_us = static_cast<std::uint32_t>((worker.step(now_ns) - now_ns) / 1000);
+    const auto delay_us = static_cast<std::uint32_t>(convert_to_whole_us(worker.step(now_ns) - now_ns));
     switch (worker.get_wait_reason()) {
       case datapath::WaitReason::kNone:
         break;

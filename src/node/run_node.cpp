@@ -36,7 +36,7 @@ void supervise_node(Node& node) {
         fmt::format("{} in epoch {}, {}", group::get_role_name(status.role), status.epoch,
                     status.is_protected ? "protected" : "not protected: " + status.reason);
     if (std::exchange(last_description, description) != description) spdlog::info("{}", description);
-    const MonotonicNs delay_ms = node.take_longest_link_iteration_ns() / 1'000'000;
+    const std::int64_t delay_ms = convert_to_whole_ms(node.take_longest_link_iteration_ns());
     if (delay_ms > node.get_config().replication.lease_ms / 2) {
       spdlog::warn(
           "the link thread was delayed for {} ms; give it a CPU of its own or raise replication.lease_ms",

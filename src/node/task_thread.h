@@ -12,7 +12,7 @@ namespace ftnat::node {
 // Runs `task` on the calling thread until is_finished(). No other thread may run it meanwhile.
 inline void run_task_until(Task& task, const std::function<bool()>& is_finished) {
   // So that the deadline of a task that only waits for wake() does not overflow.
-  constexpr MonotonicNs kMaxWaitNs = 3'600'000'000'000;
+  constexpr MonotonicNs kMaxWaitNs = 3600 * kSecondNs;
   while (!is_finished()) {
     const MonotonicNs now_ns = get_monotonic_ns();
     const MonotonicNs next_step_ns = task.step(now_ns);

@@ -21,7 +21,7 @@ Acceptor::~Acceptor() {
 }
 
 void Acceptor::accept_connections(const std::stop_token& stop_token) const {
-  constexpr MonotonicNs kRetryIntervalNs = 50'000'000;
+  constexpr MonotonicNs kRetryIntervalNs = 50 * kMillisecondNs;
   configure_thread("peer-accept", {});
   HandshakeSet handshakes;
   while (!stop_token.stop_requested()) {

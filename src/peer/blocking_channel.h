@@ -36,7 +36,7 @@ class BlockingBulkChannel final : public BlockingChannel {
  private:
   template <class Function>
   std::invoke_result_t<Function> retry_call(const Function& function) {
-    constexpr MonotonicNs kCheckIntervalNs = 50'000'000;
+    constexpr MonotonicNs kCheckIntervalNs = 50 * kMillisecondNs;
     for (group::BulkTimeout timeout;; channel_->wait_until_ready(kCheckIntervalNs)) {
       if (auto result = function()) return result;
       timeout.check_progress(*channel_, get_monotonic_ns());

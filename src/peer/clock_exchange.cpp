@@ -3,17 +3,17 @@
 namespace ftnat::peer {
 namespace {
 
-constexpr MonotonicNs kSampleIntervalNs = 100'000'000;
-constexpr MonotonicNs kRetryIntervalNs = 2'000'000;
+constexpr MonotonicNs kSampleIntervalNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kRetryIntervalNs = 2 * kMillisecondNs;
 constexpr std::uint64_t kRequestMagic = 0x3F4B434F4C435446;  // "FTCLOCK?"
 constexpr std::uint64_t kReplyMagic = 0x214B434F4C435446;    // "FTCLOCK!"
-constexpr std::int64_t kMaxWallMs = std::int64_t{1} << 48;
+constexpr WallTimeMs kMaxWallMs{std::int64_t{1} << 48};
 
 struct ClockDatagram {
   std::uint64_t magic = kRequestMagic;
   std::uint64_t nonce = 0;     // Of the requester's run: a reboot restarts its monotonic clock.
   MonotonicNs request_ns = 0;  // On the requester's clock.
-  std::int64_t wall_ms = 0;    // Of the replier.
+  WallTimeMs wall_ms = 0;      // Of the replier.
 };
 
 }  // namespace
@@ -50,8 +50,9 @@ bool ClockExchange::handle_clock_datagram(NodeIndex peer, Bytes payload, Monoton
   if (datagram.nonce == nonce_ && datagram.request_ns >= 0 && datagram.request_ns <= now_ns &&
       datagram.wall_ms > -kMaxWallMs && datagram.wall_ms < kMaxWallMs) {
     vote_.add_sample(peer, datagram.request_ns, now_ns, datagram.wall_ms);
-    const std::int64_t own_wall_ms = clock_.get_wall_time_ms();
-    own_offset_ms_.set(own_wall_ms - vote_.get_time(clock_.get_monotonic_ns(), own_wall_ms).wall_ms);
+    const WallTimeMs own_wall_ms = clock_.get_wall_time_ms();
+    own_offset_ms_.set(
+        (own_wall_ms - vote_.get_time(clock_.get_monotonic_ns(), own_wall_ms).wall_ms).get_value());
     next_request_ns_[peer] = std::max(next_request_ns_[peer], datagram.request_ns + kSampleIntervalNs);
   }
   return true;

@@ -12,14 +12,13 @@ std::int64_t get_median(const std::array<std::int64_t, kGroupSize>& values) {
 }  // namespace
 
 ClockVote::Interval ClockVote::Interval::advance_to(MonotonicNs now_ns) const {
-  const std::int64_t elapsed_us = (now_ns - time_ns) / 1000;
+  const std::int64_t elapsed_us = convert_to_whole_us(now_ns - time_ns);
   const std::int64_t drift_us = get_max_drift(elapsed_us);
   return {now_ns, min_us + elapsed_us - drift_us, max_us + elapsed_us + drift_us};
 }
 
-void ClockVote::add_sample(NodeIndex peer, MonotonicNs request_ns, MonotonicNs reply_ns,
-                           std::int64_t wall_ms) {
-  const std::int64_t wall_us = wall_ms * 1000;
+void ClockVote::add_sample(NodeIndex peer, MonotonicNs request_ns, MonotonicNs reply_ns, WallTimeMs wall_ms) {
+  const std::int64_t wall_us = wall_ms.get_value() * 1000;
   Interval sample{reply_ns, wall_us,
                   Interval{request_ns, wall_us, wall_us + 999}.advance_to(reply_ns).max_us};
   // A delayed reply gives a wide interval. The previous one narrows it, unless the peer's clock has jumped.
@@ -35,21 +34,21 @@ bool ClockVote::has_sample() const {
   return std::ranges::any_of(samples_, [](const auto& sample) { return sample.has_value(); });
 }
 
-VotedTime ClockVote::get_time(MonotonicNs now_ns, std::int64_t own_wall_ms) const {
+VotedTime ClockVote::get_time(MonotonicNs now_ns, WallTimeMs own_wall_ms) const {
   if (!has_sample()) return {own_wall_ms, ClockError::kUnmeasured};
   std::array<std::int64_t, kGroupSize> estimates_us{-kUnknownUs, -kUnknownUs, -kUnknownUs};
   std::array<std::int64_t, kGroupSize> minima_us = estimates_us;
   std::array<std::int64_t, kGroupSize> maxima_us{kUnknownUs, kUnknownUs, kUnknownUs};
-  estimates_us[self_] = minima_us[self_] = maxima_us[self_] = own_wall_ms * 1000;
+  estimates_us[self_] = minima_us[self_] = maxima_us[self_] = own_wall_ms.get_value() * 1000;
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
     const std::optional<Interval>& sample = samples_[peer];
     if (!sample) continue;
     const Interval interval = sample->advance_to(now_ns);
-    estimates_us[peer] = sample->min_us + (now_ns - sample->time_ns) / 1000;
+    estimates_us[peer] = sample->min_us + convert_to_whole_us(now_ns - sample->time_ns);
     minima_us[peer] = interval.min_us;
     maxima_us[peer] = interval.max_us;
   }
-  const std::int64_t wall_ms = get_median(estimates_us) / 1000;
+  const WallTimeMs wall_ms{get_median(estimates_us) / 1000};
   return {wall_ms, encode_clock_error(std::max(wall_ms - get_median(minima_us) / 1000,
                                                get_median(maxima_us) / 1000 - wall_ms))};
 }

@@ -15,7 +15,7 @@
 namespace ftnat::peer {
 
 struct VotedTime {
-  std::int64_t wall_ms = 0;
+  WallTimeMs wall_ms = 0;
   ClockError error = ClockError::kUnmeasured;
 };
 
@@ -25,11 +25,11 @@ class ClockVote {
 
   // The wall clock of `peer` showed wall_ms at some time between request_ns and reply_ns on this node's
   // monotonic clock.
-  void add_sample(NodeIndex peer, MonotonicNs request_ns, MonotonicNs reply_ns, std::int64_t wall_ms);
+  void add_sample(NodeIndex peer, MonotonicNs request_ns, MonotonicNs reply_ns, WallTimeMs wall_ms);
   [[nodiscard]] bool has_sample() const;
   // own_wall_ms is this node's wall clock at now_ns. The result errs early rather than late: a block must be
   // on record before its first packet, while its release follows a quarantine.
-  [[nodiscard]] VotedTime get_time(MonotonicNs now_ns, std::int64_t own_wall_ms) const;
+  [[nodiscard]] VotedTime get_time(MonotonicNs now_ns, WallTimeMs own_wall_ms) const;
 
  private:
   // A clock was between min_us and max_us at time_ns.

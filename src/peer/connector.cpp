@@ -8,8 +8,8 @@
 namespace ftnat::peer {
 namespace {
 
-constexpr MonotonicNs kDialIntervalNs = 50'000'000;
-constexpr std::chrono::nanoseconds kResolveInterval(kHandshakeTimeoutNs);
+constexpr MonotonicNs kDialIntervalNs = 50 * kMillisecondNs;
+constexpr std::chrono::nanoseconds kResolveInterval(kHandshakeTimeoutNs.get_value());
 constexpr std::chrono::milliseconds kResolveRetryInterval(200);
 constexpr std::size_t kMaxQueuedBulkCount = 16;
 

@@ -10,7 +10,7 @@ namespace ftnat::peer {
 namespace {
 
 constexpr std::size_t kMaxPendingCount = 64;
-constexpr MonotonicNs kMaxDialIntervalNs = 50'000'000;
+constexpr MonotonicNs kMaxDialIntervalNs = 50 * kMillisecondNs;
 
 bool write_output(PendingConnection& connection) {
   std::vector<std::uint8_t>& output = connection.handshake.get_output();

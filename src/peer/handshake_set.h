@@ -8,7 +8,7 @@
 
 namespace ftnat::peer {
 
-constexpr MonotonicNs kHandshakeTimeoutNs = 2'000'000'000;
+constexpr MonotonicNs kHandshakeTimeoutNs = 2 * kSecondNs;
 
 struct PendingConnection {
   FileDescriptor socket;

@@ -43,7 +43,7 @@ std::optional<Bytes> SocketBulkChannel::try_receive() {
 }
 
 void SocketBulkChannel::wait_until_ready(MonotonicNs timeout_ns) {
-  constexpr MonotonicNs kResolvePollIntervalNs = 1'000'000;
+  constexpr MonotonicNs kResolvePollIntervalNs = kMillisecondNs;
   if (connector_ != nullptr) {
     handshakes_.wait_for_sockets(handshakes_.is_empty() ? std::min(timeout_ns, kResolvePollIntervalNs)
                                                         : timeout_ns);

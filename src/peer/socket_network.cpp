@@ -14,7 +14,7 @@
 namespace ftnat::peer {
 namespace {
 
-constexpr MonotonicNs kKeepaliveIntervalNs = 25'000'000;
+constexpr MonotonicNs kKeepaliveIntervalNs = 25 * kMillisecondNs;
 constexpr std::size_t kDatagramBurstCount = 32;
 
 // The link thread's state for one peer.
@@ -81,7 +81,7 @@ class SocketNetwork final : public group::PeerNetwork {
                                          pollfd{datagram_socket_.get(), POLLIN},
                                          pollfd{wake_event_.get(), POLLIN}};
     wait_for_input(descriptors,
-                   has_delivered ? 0 : std::min(MonotonicNs{timeout_us} * 1000, kKeepaliveIntervalNs));
+                   has_delivered ? 0 : std::min(convert_us_to_ns(timeout_us), kKeepaliveIntervalNs));
     if (descriptors[2].revents != 0) has_delivered |= deliver_datagrams(listener);
     for (std::size_t index = 0; index < peers_.size(); ++index) {
       has_delivered |= serve_link(listener, peers_[index], descriptors[index].revents);

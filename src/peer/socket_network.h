@@ -15,7 +15,7 @@ struct PeerNetworkOptions {
   std::vector<CompatibilityItem> compatibility_items;  // At most 50.
   // A connection that is silent for this long, plus twice its handshake time, is replaced. That is sooner
   // than TCP's first retransmission, so a healed partition never waits for TCP's back-off.
-  MonotonicNs silence_timeout_ns = 150'000'000;
+  MonotonicNs silence_timeout_ns = 150 * kMillisecondNs;
 };
 
 // Throws std::system_error if the node's port is in use. The link thread must call poll() at least every

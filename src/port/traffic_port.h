@@ -30,7 +30,7 @@ class Steering {
   // Switchover, on the old primary: when it sent the latest message that the far end answered while steering
   // elsewhere, or 0. The far end has what this node transmitted before then, and sends it nothing more. A
   // port whose path has no queue to wait for keeps the default.
-  virtual MonotonicNs get_diversion_time() { return INT64_MAX; }
+  virtual MonotonicNs get_diversion_time() { return MonotonicNs{INT64_MAX}; }
 };
 
 class Fence {

@@ -6,7 +6,7 @@ namespace ftnat::replica {
 namespace {
 
 constexpr std::size_t kMaxNewChannelCount = 8;
-constexpr MonotonicNs kAcceptIntervalNs = 10'000'000;
+constexpr MonotonicNs kAcceptIntervalNs = 10 * kMillisecondNs;
 
 }  // namespace
 
@@ -35,7 +35,9 @@ MonotonicNs BulkServer::step(MonotonicNs now_ns) {
   return now_ns + (new_channels_.empty() ? kAcceptIntervalNs : kTransferPollIntervalNs);
 }
 
-void BulkServer::wait_for_work(MonotonicNs timeout_ns) { accept_channel((timeout_ns + 999'999) / 1'000'000); }
+void BulkServer::wait_for_work(MonotonicNs timeout_ns) {
+  accept_channel(convert_to_whole_ms(timeout_ns + 999'999));
+}
 
 bool BulkServer::accept_channel(std::uint32_t timeout_ms) {
   auto channel = network_.accept_bulk_channel(timeout_ms);

@@ -5,8 +5,8 @@
 
 namespace ftnat::replica {
 
-constexpr MonotonicNs kCommitTimeoutNs = 5'000'000'000;
-constexpr MonotonicNs kCommitPollIntervalNs = 100'000;
+constexpr MonotonicNs kCommitTimeoutNs = 5 * kSecondNs;
+constexpr MonotonicNs kCommitPollIntervalNs = 100 * kMicrosecondNs;
 
 class CommitWait {
  public:
@@ -24,7 +24,7 @@ class CommitWait {
 
  private:
   LogPosition position_;
-  MonotonicNs deadline_ns_ = INT64_MAX;
+  MonotonicNs deadline_ns_{INT64_MAX};
 };
 
 }  // namespace ftnat::replica

@@ -5,7 +5,7 @@
 namespace ftnat::replica {
 namespace {
 
-constexpr MonotonicNs kSlowWriteNs = 100'000'000;
+constexpr MonotonicNs kSlowWriteNs = 100 * kMillisecondNs;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::
 
 MonotonicNs DiskLogWriter::step(MonotonicNs now_ns) {
   std::unique_lock lock(mutex_);
-  if (queued_bytes_.empty()) return INT64_MAX;
+  if (queued_bytes_.empty()) return MonotonicNs{INT64_MAX};
   if (!std::exchange(is_awaited_, false) && now_ns < next_sync_ns_) return next_sync_ns_;
   written_bytes_.clear();
   written_bytes_.swap(queued_bytes_);
@@ -41,7 +41,7 @@ MonotonicNs DiskLogWriter::step(MonotonicNs now_ns) {
   lock.unlock();
 
   next_sync_ns_ = now_ns + options_.sync_interval_ns;
-  if (is_paused_) return INT64_MAX;
+  if (is_paused_) return MonotonicNs{INT64_MAX};
   write_start_ns_.set(now_ns);
   try {
     store_.append_log(log_id, written_bytes_, last_batch);
@@ -51,7 +51,7 @@ MonotonicNs DiskLogWriter::step(MonotonicNs now_ns) {
     options_.on_error(error);
   }
   write_start_ns_.set(0);
-  return INT64_MAX;  // The next queued batch wakes the task.
+  return MonotonicNs{INT64_MAX};  // The next queued batch wakes the task.
 }
 
 MonotonicNs DiskLogWriter::get_write_duration_ns() const {

@@ -5,14 +5,14 @@
 namespace ftnat::replica {
 namespace {
 
-constexpr MonotonicNs kIdleIntervalNs = 10'000'000;
-constexpr MonotonicNs kPollIntervalNs = 1'000'000;
+constexpr MonotonicNs kIdleIntervalNs = 10 * kMillisecondNs;
+constexpr MonotonicNs kPollIntervalNs = kMillisecondNs;
 // After a disk error the task waits a multiple of the failed attempt's duration, within these limits.
 constexpr std::int64_t kRetryDelayFactor = 4;
-constexpr MonotonicNs kMinRetryDelayNs = 200'000'000;
-constexpr MonotonicNs kMaxRetryDelayNs = 5'000'000'000;
-constexpr MonotonicNs kHangingWriteNs = 5'000'000'000;
-constexpr MonotonicNs kAuditFlushTimeoutNs = 30'000'000'000;
+constexpr MonotonicNs kMinRetryDelayNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kMaxRetryDelayNs = 5 * kSecondNs;
+constexpr MonotonicNs kHangingWriteNs = 5 * kSecondNs;
+constexpr MonotonicNs kAuditFlushTimeoutNs = 30 * kSecondNs;
 // Given up on a full disk, so that the audit trail can store the records of the log that is then removed.
 constexpr std::size_t kReservedDiskBytes = std::size_t{16} << 20;
 
@@ -28,10 +28,9 @@ DiskWriter::DiskWriter(const config::ReplicationConfig& config, recovery::DiskSt
       clock_(clock),
       audit_sink_(options.audit_sink),
       self_(options.self),
-      snapshot_interval_ns_(MonotonicNs{config.disk_snapshot_interval_s} * 1'000'000'000),
+      snapshot_interval_ns_(convert_s_to_ns(config.disk_snapshot_interval_s)),
       log_(store, clock,
-           {.sync_interval_ns =
-                config.wait_for_disk ? 0 : MonotonicNs{config.disk_sync_interval_ms} * 1'000'000,
+           {.sync_interval_ns = config.wait_for_disk ? 0 : convert_ms_to_ns(config.disk_sync_interval_ms),
             .on_sync = config.wait_for_disk ? options.wake_link : [] {},
             .on_error = std::bind_front(&DiskWriter::handle_error, this),
             .keeps_counts = config.output_commit == config::OutputCommit::kAll,
@@ -256,8 +255,7 @@ void DiskWriter::set_error(std::string error) {
 
 std::string DiskWriter::get_error() const {
   if (log_.get_write_duration_ns() >= kHangingWriteNs)
-    return fmt::format("a write of the log has not returned for {} s or more",
-                       kHangingWriteNs / 1'000'000'000);
+    return fmt::format("a write of the log has not returned for {} s or more", kHangingWriteNs / kSecondNs);
   const std::lock_guard guard(error_mutex_);
   return error_;
 }

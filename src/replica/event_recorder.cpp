@@ -3,7 +3,7 @@
 namespace ftnat::replica {
 
 EventRecorder::EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink,
-                             audit::IpfixExporter* ipfix_exporter, std::int64_t last_wall_time_ms)
+                             audit::IpfixExporter* ipfix_exporter, WallTimeMs last_wall_time_ms)
     : rows_(rows), audit_sink_(audit_sink), ipfix_exporter_(ipfix_exporter) {
   last_wall_time_ms_.set(last_wall_time_ms);
 }

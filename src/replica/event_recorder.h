@@ -13,7 +13,7 @@ class EventRecorder {
  public:
   // audit_sink and ipfix_exporter are null if disabled. get_last_wall_time_ms() starts at last_wall_time_ms.
   EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink, audit::IpfixExporter* ipfix_exporter,
-                std::int64_t last_wall_time_ms = 0);
+                WallTimeMs last_wall_time_ms = 0);
 
   // `batch` is committed, and follows the last one or the position of skip_to().
   void record_batch(log::BatchView batch);
@@ -25,7 +25,7 @@ class EventRecorder {
   void set_primary(bool is_primary);
 
   // When the last recorded batch was sealed, or 0.
-  [[nodiscard]] std::int64_t get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
+  [[nodiscard]] WallTimeMs get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
   // The last barrier recorded since skip_to(), or 0.
   [[nodiscard]] BatchIndex get_last_barrier_batch() const { return last_barrier_batch_; }
 
@@ -34,7 +34,7 @@ class EventRecorder {
   audit::AuditSink* const audit_sink_;
   audit::IpfixExporter* const ipfix_exporter_;
   std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
-  Relaxed<std::int64_t> last_wall_time_ms_;
+  Relaxed<WallTimeMs> last_wall_time_ms_;
   std::atomic<BatchIndex> last_barrier_batch_{0};
 };
 

@@ -6,7 +6,7 @@ namespace ftnat::replica {
 namespace {
 
 MonotonicNs get_stall_timeout_ns(const config::ReplicationConfig& config) {
-  return MonotonicNs{config.worker_stall_timeout_ms} * 1'000'000;
+  return convert_ms_to_ns(config.worker_stall_timeout_ms);
 }
 
 }  // namespace

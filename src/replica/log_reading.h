@@ -26,13 +26,13 @@ inline BatchRange read_batches(const log::BatchLog& log, BatchIndex after, Batch
   return range;
 }
 
-constexpr MonotonicNs kIdlePollDelayNs = 10'000'000;
+constexpr MonotonicNs kIdlePollDelayNs = 10 * kMillisecondNs;
 
 // The delay after a step that has read size_bytes of the log and released `mutex`.
 inline MonotonicNs choose_poll_delay_ns(std::size_t size_bytes, const StepMutex& mutex) {
   constexpr std::size_t kBacklogBytes = std::size_t{256} << 10;
-  constexpr MonotonicNs kBusyDelayNs = 1'000'000;
-  constexpr MonotonicNs kFairnessDelayNs = 100'000;
+  constexpr MonotonicNs kBusyDelayNs = kMillisecondNs;
+  constexpr MonotonicNs kFairnessDelayNs = 100 * kMicrosecondNs;
   if (size_bytes == 0) return kIdlePollDelayNs;
   if (size_bytes < kBacklogBytes) return kBusyDelayNs;
   return mutex.has_waiters() ? kFairnessDelayNs : 0;

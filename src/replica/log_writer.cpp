@@ -9,7 +9,7 @@ namespace {
 
 // An idle primary still logs the group clock, from which the next primary continues. It does not while its
 // last batch is uncommitted, or a long outage of both replicas would fill the log.
-constexpr MonotonicNs kMaxBatchIntervalNs = 100'000'000;
+constexpr MonotonicNs kMaxBatchIntervalNs = 100 * kMillisecondNs;
 
 }  // namespace
 

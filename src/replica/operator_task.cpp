@@ -9,8 +9,8 @@
 namespace ftnat::replica {
 namespace {
 
-constexpr MonotonicNs kRetirementIntervalNs = 1'000'000'000;
-constexpr MonotonicNs kNoStepNs = INT64_MAX;
+constexpr MonotonicNs kRetirementIntervalNs = kSecondNs;
+constexpr MonotonicNs kNoStepNs{INT64_MAX};
 
 }  // namespace
 

@@ -27,7 +27,7 @@ constexpr double kMaxColdLogFill = 0.75;
 // replay, and ten times fewer wake-ups.
 constexpr std::size_t kLightLoadBytes = std::size_t{64} << 10;
 // A primary has nothing to replay, and demote() wakes the task.
-constexpr MonotonicNs kPrimaryStepIntervalNs = 1'000'000'000;
+constexpr MonotonicNs kPrimaryStepIntervalNs = kSecondNs;
 
 }  // namespace
 
@@ -52,7 +52,8 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
   }
   lock.unlock();
   const MonotonicNs interval_ns = std::min(now_ns - std::exchange(last_step_ns_, now_ns), kIdlePollDelayNs);
-  const bool is_light_load = size_bytes < kLightLoadBytes * interval_ns / kIdlePollDelayNs;
+  const bool is_light_load =
+      size_bytes < kLightLoadBytes * interval_ns.get_value() / kIdlePollDelayNs.get_value();
   return clock_.get_monotonic_ns() +
          choose_poll_delay_ns(is_light_load ? 0 : size_bytes, state_.get_step_mutex());
 }
@@ -88,7 +89,7 @@ bool ReplayDriver::catch_up() {
   spdlog::info("caught up: {} records covering {} ms replayed in {:.1f} ms",
                replayer_.get_record_count() - start_count,
                state_.get_position().group_time_ms - start_time_ms,
-               (clock_.get_monotonic_ns() - start_ns) / 1e6);
+               (clock_.get_monotonic_ns() - start_ns).get_value() / 1e6);
   return true;
 }
 

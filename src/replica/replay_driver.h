@@ -61,7 +61,7 @@ class ReplayDriver final : public Task {
   [[nodiscard]] std::uint64_t get_replayed_record_count() const { return replayed_record_count_.get(); }
   // Keeps growing while replay or a snapshot update runs. The task's thread takes part in all replay.
   [[nodiscard]] std::uint64_t get_progress() const {
-    return options_.read_cpu_time_ns() + update_step_count_.get();
+    return options_.read_cpu_time_ns().get_value() + update_step_count_.get();
   }
 
  private:

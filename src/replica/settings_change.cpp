@@ -7,11 +7,11 @@ namespace ftnat::replica {
 namespace {
 
 // For space in the stream or in the log. The workers may be paused, so the interval is short.
-constexpr MonotonicNs kAppendTimeoutNs = 200'000'000;
-constexpr MonotonicNs kPollIntervalNs = 10'000;
+constexpr MonotonicNs kAppendTimeoutNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kPollIntervalNs = 10 * kMicrosecondNs;
 // New rules take at most 260 Mbit/s of each peer link, and one step of them is in flight at a time.
 constexpr std::size_t kRuleStepBytes = std::size_t{32} << 10;
-constexpr MonotonicNs kRuleStepIntervalNs = 1'000'000;
+constexpr MonotonicNs kRuleStepIntervalNs = kMillisecondNs;
 
 constexpr const char* kEpochEndedMessage = "the primary changed; nothing was applied";
 constexpr const char* kLogFullMessage = "the log does not accept changes now; nothing was applied";

@@ -5,9 +5,9 @@
 namespace ftnat::replica {
 namespace {
 
-constexpr MonotonicNs kIdleIntervalNs = 50'000'000;
-constexpr MonotonicNs kRetryDelayNs = 50'000'000;
-constexpr MonotonicNs kCutTimeoutNs = 2'000'000'000;  // For the log to reach a downloaded snapshot's cut.
+constexpr MonotonicNs kIdleIntervalNs = 50 * kMillisecondNs;
+constexpr MonotonicNs kRetryDelayNs = 50 * kMillisecondNs;
+constexpr MonotonicNs kCutTimeoutNs = 2 * kSecondNs;  // For the log to reach a downloaded snapshot's cut.
 // An increment is fetched early at these shares, since the lag keeps growing during the fetch.
 constexpr double kIncrementLogFill = 0.25;
 constexpr double kIncrementLagRatio = 0.5;
@@ -98,7 +98,7 @@ bool SnapshotFetcher::is_increment_due(MonotonicNs now_ns) const {
   return log_.compute_fill_after(applied_batch) > kIncrementLogFill ||
          follower_.replay.compute_lag_ratio() > kIncrementLagRatio ||
          applied_batch < options_.get_required_batch() ||
-         now_ns - last_fetch_ns_ >= MonotonicNs{config_.cold_snapshot_interval_ms} * 1'000'000;
+         now_ns - last_fetch_ns_ >= convert_ms_to_ns(config_.cold_snapshot_interval_ms);
 }
 
 void SnapshotFetcher::write_rows(const std::function<void()>& function) {
@@ -154,9 +154,9 @@ void SnapshotFetcher::finish_download() {
 }
 
 void SnapshotFetcher::install_snapshot() {
-  const std::int64_t download_ms = (download_end_ns_ - job_start_ns_) / 1'000'000;
+  const std::int64_t download_ms = convert_to_whole_ms(download_end_ns_ - job_start_ns_);
   const auto measure_install_ms = [this] {
-    return (clock_.get_monotonic_ns() - download_end_ns_) / 1'000'000;
+    return convert_to_whole_ms(clock_.get_monotonic_ns() - download_end_ns_);
   };
   if (job_.is_increment) {
     if (!follower_.installer.update_state(job_.log_id, {staging_.data(), staged_bytes_}))

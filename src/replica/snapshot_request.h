@@ -11,7 +11,7 @@ namespace ftnat::replica {
 // The first byte of a bulk channel's first message.
 constexpr std::uint8_t kSnapshotChannelTag = 1;
 // The delay between the steps of a task that waits for a bulk channel or for a snapshot's cut.
-constexpr MonotonicNs kTransferPollIntervalNs = 1'000'000;
+constexpr MonotonicNs kTransferPollIntervalNs = kMillisecondNs;
 
 struct SnapshotRequest {
   std::uint8_t tag = kSnapshotChannelTag;

@@ -6,8 +6,8 @@ namespace ftnat::replica {
 namespace {
 
 // A new primary may still be replaying, and the receiver's previous transfer may not have timed out yet.
-constexpr MonotonicNs kStartTimeoutNs = 5'000'000'000;
-constexpr MonotonicNs kKeepaliveIntervalNs = 5'000'000;
+constexpr MonotonicNs kStartTimeoutNs = 5 * kSecondNs;
+constexpr MonotonicNs kKeepaliveIntervalNs = 5 * kMillisecondNs;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ MonotonicNs SnapshotSender::step(MonotonicNs now_ns) {
     if (transfer == transfers_.begin()) first_outcome_ = outcome;
     transfer = outcome == Outcome::kEnded ? transfers_.erase(transfer) : std::next(transfer);
   }
-  if (transfers_.empty()) return INT64_MAX;
+  if (transfers_.empty()) return MonotonicNs{INT64_MAX};
   return first_outcome_ == Outcome::kSentChunk ? now_ns : now_ns + kTransferPollIntervalNs;
 }
 

@@ -19,9 +19,9 @@ void wait_until_written(audit::AuditTrail& trail) {
 
 }  // namespace
 
-std::int64_t migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
-                                std::size_t thread_count, audit::AuditTrail* audit_trail) try {
-  std::int64_t wall_time_ms = 0;
+WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
+                              std::size_t thread_count, audit::AuditTrail* audit_trail) try {
+  WallTimeMs wall_time_ms = 0;
   LogPosition position;
   const auto append_events = [&](LogPosition predecessor, const log::BatchHeader& header,
                                  std::span<const nat::NatEvent> events, Bytes hash_key) {

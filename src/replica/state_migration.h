@@ -8,7 +8,7 @@ namespace ftnat::replica {
 
 // Runs migrate_state_directory() and writes the old log's events to audit_trail, which may be null. Returns
 // the wall time of the last batch of that log, or 0.
-std::int64_t migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
-                                std::size_t thread_count, audit::AuditTrail* audit_trail);
+WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
+                              std::size_t thread_count, audit::AuditTrail* audit_trail);
 
 }  // namespace ftnat::replica

@@ -4,7 +4,7 @@ namespace ftnat::replica {
 namespace {
 
 // The target of a switchover that has not become the primary after this long discards what it has queued.
-constexpr MonotonicNs kMaxBufferingNs = 1'000'000'000;
+constexpr MonotonicNs kMaxBufferingNs = kSecondNs;
 
 }  // namespace
 

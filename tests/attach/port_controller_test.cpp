@@ -5,8 +5,6 @@
 namespace ftnat::attach {
 namespace {
 
-constexpr MonotonicNs kMillisecondNs = 1'000'000;
-
 // The far end and the client in one, which records the calls.
 struct RecordingPort final : port::Steering, port::Fence, FenceClient {
   bool advertise_next_hop(Epoch /*epoch*/) override {
@@ -24,7 +22,7 @@ struct RecordingPort final : port::Steering, port::Fence, FenceClient {
   void confirm_fence(Epoch epoch) override { confirmed_epoch = epoch; }
 
   bool is_answering = true;
-  MonotonicNs lease_deadline_ns = INT64_MAX;
+  MonotonicNs lease_deadline_ns{INT64_MAX};
   Epoch confirmed_epoch = 0;
   int raise_count = 0;
   int advertisement_count = 0;
@@ -33,8 +31,8 @@ struct RecordingPort final : port::Steering, port::Fence, FenceClient {
 
 class PortControllerTest : public testing::Test {
  protected:
-  void run_for_ms(MonotonicNs duration_ms) {
-    const MonotonicNs end_ns = now_ns_ + duration_ms * kMillisecondNs;
+  void run_for_ms(std::int64_t duration_ms) {
+    const MonotonicNs end_ns = now_ns_ + convert_ms_to_ns(duration_ms);
     while (now_ns_ < end_ns) now_ns_ = std::min(end_ns, controller_.step(now_ns_));
   }
 

@@ -39,7 +39,7 @@ void run_shell(const std::string& script) {
 
 template <class Condition>
 bool wait_until(Condition is_met, int timeout_ms = kTimeoutMs) {
-  const MonotonicNs deadline = get_monotonic_ns() + timeout_ms * 1'000'000L;
+  const MonotonicNs deadline = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
   while (!is_met()) {
     if (get_monotonic_ns() > deadline) return false;
     std::this_thread::sleep_for(std::chrono::microseconds(200));
@@ -66,7 +66,7 @@ struct Host {
   // Discards frames until one matches.
   template <class Predicate>
   std::optional<port::EthernetFrame> receive_matching(Predicate is_match, int timeout_ms) {
-    const MonotonicNs deadline = get_monotonic_ns() + timeout_ms * 1'000'000L;
+    const MonotonicNs deadline = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
     while (get_monotonic_ns() < deadline) {
       socket.wait_for_frame(1'000'000);
       const std::optional<port::EthernetFrame> frame = socket.receive();

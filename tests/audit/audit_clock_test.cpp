@@ -7,7 +7,7 @@
 namespace ftnat::audit {
 namespace {
 
-constexpr std::int64_t kHourMs = 3'600'000;
+constexpr WallTimeMs kHourMs = 3'600'000;
 constexpr std::uint32_t kSimulatedBlockCount = 4;
 
 class SimulatedGroup {
@@ -34,7 +34,7 @@ class SimulatedGroup {
     store.select_group({}, false, get_wall_time_ms());
     std::erase_if(files_, [](const AuditFile& file) { return file.spans.empty(); });
     store.add_files({}, files_);
-    const std::int64_t retention_ms = draw(group_time_ms_);
+    const WallTimeMs retention_ms{draw(group_time_ms_)};
     for (int pass = 0; pass < 3; ++pass)
       apply_audit_retention(store.list_groups(), retention_ms, read_wall_clock(wrong_node_));
   }
@@ -45,10 +45,10 @@ class SimulatedGroup {
     bool is_in_service = false;            // Inside the trail, and not next to a recovery.
   };
 
-  Sample look_up_random_time(std::int64_t tolerance_ms) {
+  Sample look_up_random_time(WallTimeMs tolerance_ms) {
     const std::uint32_t block = draw(kSimulatedBlockCount);
-    const std::int64_t distance_ms = draw(10) == 0 ? draw_offset_ms() : draw(2000) - 1000;
-    const std::int64_t time_ms = truth_[draw(std::ssize(truth_))].time_ms + distance_ms;
+    const WallTimeMs distance_ms = draw(10) == 0 ? draw_offset_ms() : WallTimeMs{draw(2000) - 1000};
+    const WallTimeMs time_ms = truth_[draw(std::ssize(truth_))].time_ms + distance_ms;
     Sample sample{look_up({get_block_endpoint(block), packet::Protocol::kTcp, {time_ms, time_ms}})};
     const WallTimeRange window{time_ms - tolerance_ms, time_ms + tolerance_ms};
     sample.is_in_service = WallTimeRange{truth_.front().time_ms, truth_.back().time_ms}.contains(window);
@@ -71,7 +71,7 @@ class SimulatedGroup {
     std::int64_t drift_ppm = 0;
   };
   struct Truth {
-    std::int64_t time_ms;
+    WallTimeMs time_ms;
     std::array<std::uint32_t, kSimulatedBlockCount> holders;
     bool is_recovery;
   };
@@ -91,28 +91,28 @@ class SimulatedGroup {
 
   std::int64_t draw(std::int64_t limit) { return static_cast<std::int64_t>(random_() % limit); }
 
-  std::int64_t draw_offset_ms() {
-    constexpr std::array<std::int64_t, 7> kSizesMs{0, 300, 900, 2500, 60'000, kHourMs, 4000 * kDayMs};
-    const std::int64_t size_ms = kSizesMs[draw(kSizesMs.size())];
+  WallTimeMs draw_offset_ms() {
+    constexpr std::array<WallTimeMs, 7> kSizesMs{0, 300, 900, 2500, 60'000, kHourMs, 4000 * kDayMs};
+    const WallTimeMs size_ms = kSizesMs[draw(kSizesMs.size())];
     return draw(2) == 0 ? size_ms : -size_ms;
   }
 
   void change_wrong_clock() {
     if (!has_wrong_clock_) return;
     wrong_offset_ms_ = draw_offset_ms();
-    wrong_drift_ms_ = draw(3) == 0 ? draw(100) - 50 : 0;
+    wrong_drift_ms_ = WallTimeMs{draw(3) == 0 ? draw(100) - 50 : 0};
   }
 
-  [[nodiscard]] std::int64_t read_wall_clock(NodeIndex index) const {
+  [[nodiscard]] WallTimeMs read_wall_clock(NodeIndex index) const {
     return kStartMs + now_ms_ + (index == wrong_node_ ? wrong_offset_ms_ : 0);
   }
 
   [[nodiscard]] MonotonicNs read_monotonic_clock(NodeIndex index) const {
-    return nodes_[index].monotonic_offset_ns + now_ms_ * (1'000'000 + nodes_[index].drift_ppm);
+    return nodes_[index].monotonic_offset_ns + now_ms_.get_value() * (1'000'000 + nodes_[index].drift_ppm);
   }
 
   void start_node(NodeIndex index) {
-    nodes_[index] = {peer::ClockVote(index), draw(1'000'000'000'000), draw(18'000) - 9000};
+    nodes_[index] = {peer::ClockVote(index), MonotonicNs{draw(1'000'000'000'000)}, draw(18'000) - 9000};
   }
 
   void exchange_clocks() {
@@ -121,7 +121,7 @@ class SimulatedGroup {
         if (!nodes_[index].vote || !nodes_[peer].vote) continue;
         const MonotonicNs request_ns = read_monotonic_clock(index);
         now_ms_ += draw(3);
-        const std::int64_t wall_ms = read_wall_clock(peer);
+        const WallTimeMs wall_ms = read_wall_clock(peer);
         now_ms_ += draw(3);
         nodes_[index].vote->add_sample(peer, request_ns, read_monotonic_clock(index), wall_ms);
       }
@@ -135,13 +135,13 @@ class SimulatedGroup {
     ++epoch_;
     follows_recovery_ |= is_recovery;
     exchange_clocks();
-    group_offset_ms_ = group_time_ms_ + 1 - read_monotonic_clock(primary_) / 1'000'000;
+    group_offset_ms_ = group_time_ms_ + 1 - convert_to_whole_ms(read_monotonic_clock(primary_));
     files_.emplace_back();
   }
 
   void apply_fault() {
-    constexpr std::array<std::int64_t, 4> kOutagesMs{30, 2000, 30'000, kHourMs};
-    const std::int64_t outage_ms = kOutagesMs[draw(kOutagesMs.size())];
+    constexpr std::array<WallTimeMs, 4> kOutagesMs{30, 2000, 30'000, kHourMs};
+    const WallTimeMs outage_ms = kOutagesMs[draw(kOutagesMs.size())];
     const auto stopped = std::ranges::find_if(nodes_, [](const Node& node) { return !node.vote; });
     const std::int64_t kind = draw(4);
     if (kind == 0) {  // A clean stop of the group, or a recovery. One node may stay down.
@@ -168,7 +168,7 @@ class SimulatedGroup {
     if (draw(30) == 0) change_wrong_clock();
     const MonotonicNs now_ns = read_monotonic_clock(primary_);
     const peer::VotedTime voted = nodes_[primary_].vote.value().get_time(now_ns, read_wall_clock(primary_));
-    group_time_ms_ = group_offset_ms_ + now_ns / 1'000'000;
+    group_time_ms_ = group_offset_ms_ + convert_to_whole_ms(now_ns);
     const AuditTime time{voted.wall_ms, group_time_ms_};
     const LogPosition predecessor = std::exchange(position_, {epoch_, position_.batch + 1});
     files_.back().spans.push_back({predecessor, position_, time, time,
@@ -192,9 +192,9 @@ class SimulatedGroup {
   std::mt19937_64 random_;
   const bool has_wrong_clock_;
   const NodeIndex wrong_node_ = draw(kGroupSize);
-  std::int64_t wrong_offset_ms_ = 0;
-  std::int64_t wrong_drift_ms_ = 0;  // For each batch.
-  std::int64_t now_ms_ = 0;
+  WallTimeMs wrong_offset_ms_ = 0;
+  WallTimeMs wrong_drift_ms_ = 0;  // For each batch.
+  WallTimeMs now_ms_ = 0;
   bool follows_recovery_ = false;  // Of the next batch.
   std::array<Node, kGroupSize> nodes_;
   NodeIndex primary_ = 0;
@@ -247,7 +247,7 @@ TEST(AuditClock, OutagesAndStopsLeaveEveryAnswerCertain) {
 
 TEST(AuditClock, TwoClocksOutvoteTheThird) {
   for (NodeIndex wrong_node = 0; wrong_node < kGroupSize; ++wrong_node) {
-    for (const std::int64_t offset_ms : {-kHourMs, std::int64_t{50}, kHourMs}) {
+    for (const WallTimeMs offset_ms : {-kHourMs, WallTimeMs{50}, kHourMs}) {
       const auto read_clock = [&](NodeIndex index) {
         return kStartMs + (index == wrong_node ? offset_ms : 0);
       };

@@ -12,8 +12,8 @@
 
 namespace ftnat {
 
-constexpr std::int64_t kStartMs = 1'700'000'000'000;
-constexpr std::int64_t kDayMs = 86'400'000;
+constexpr WallTimeMs kStartMs{1'700'000'000'000};
+constexpr WallTimeMs kDayMs = 86'400'000;
 constexpr std::uint32_t kBlockCount = 40;
 constexpr std::uint32_t kNoSubscriber = 0;
 
@@ -55,8 +55,8 @@ class AuditTest : public testing::Test {
   // Releases each block of `changes` and gives it to its new subscriber, if any.
   void add_batch(const std::vector<std::pair<std::uint32_t, std::uint32_t>>& changes = {}) {
     Batch batch{.header = log_.back().header, .holders = log_.back().holders};
-    batch.header.position = {epoch_, log_.size()};
-    batch.header.group_time_ms = group_time_ms_ += 1000;
+    batch.header.position = {epoch_, BatchIndex{log_.size()}};
+    batch.header.group_time_ms = GroupTimeMs{group_time_ms_ += 1000};
     batch.header.wall_time_ms = kStartMs + group_time_ms_ + clock_offset_ms_;
     for (const auto& [block, subscriber] : changes) {
       const auto add_event = [&, endpoint = get_block_endpoint(block)](nat::NatEventKind kind,
@@ -112,7 +112,7 @@ class AuditTest : public testing::Test {
 
   // Returns the count of copied files.
   std::size_t backfill(const std::string& node, const std::string& peer,
-                       std::int64_t retention_ms = 10'000 * kDayMs) {
+                       WallTimeMs retention_ms = 10'000 * kDayMs) {
     audit::AuditStore store(make_options(node).directory);
     store.select_group(group_, false, get_wall_time_ms());
     const auto peer_store = std::make_shared<audit::AuditStore>(make_options(peer).directory);
@@ -124,7 +124,7 @@ class AuditTest : public testing::Test {
   }
 
   // The wall clock is far ahead, so the group clock alone decides what has expired.
-  void apply_retention(const std::string& node, std::int64_t retention_ms) const {
+  void apply_retention(const std::string& node, WallTimeMs retention_ms) const {
     audit::AuditStore store(make_options(node).directory);
     for (int pass = 0; pass < 10; ++pass)
       audit::apply_audit_retention(store.list_groups(), retention_ms, kStartMs + 1000 * kDayMs);
@@ -139,12 +139,13 @@ class AuditTest : public testing::Test {
   }
 
   [[nodiscard]] audit::LookupResult look_up(const std::string& node, std::uint32_t block,
-                                            std::int64_t time_ms) const {
+                                            WallTimeMs time_ms) const {
     const Endpoint endpoint = get_block_endpoint(block);
-    return audit::look_up_port(make_options(node).directory,
-                               {{endpoint.address, static_cast<std::uint16_t>(endpoint.port + time_ms % 64)},
-                                packet::Protocol::kTcp,
-                                {time_ms, time_ms}});
+    return audit::look_up_port(
+        make_options(node).directory,
+        {{endpoint.address, static_cast<std::uint16_t>(endpoint.port + time_ms.get_value() % 64)},
+         packet::Protocol::kTcp,
+         {time_ms, time_ms}});
   }
 
   static std::uint32_t get_holder(const audit::LookupResult& result) {
@@ -173,7 +174,7 @@ class AuditTest : public testing::Test {
   audit::AuditGroup group_{.id = 1};
   Epoch epoch_ = 1;
   std::int64_t group_time_ms_ = 0;
-  std::int64_t clock_offset_ms_ = 0;
+  WallTimeMs clock_offset_ms_ = 0;
 };
 
 }  // namespace ftnat

@@ -179,17 +179,17 @@ TEST_F(AuditTest, ClockStepsGiveNoSilentWrongAnswer) {
   // The clock is wrong on one side of a step, with or without a takeover. The queries use the true time.
   int case_index = 0;
   for (const auto& [before_ms, after_ms] : {std::pair(0, 30'000), {0, -30'000}, {30'000, 0}, {-30'000, 0}}) {
-    for (const Epoch epoch_step : {0, 1}) {
+    for (const int epoch_step : {0, 1}) {
       log_.resize(1);
       group_time_ms_ = 0;
-      clock_offset_ms_ = before_ms;
+      clock_offset_ms_ = WallTimeMs{before_ms};
       add_random_batches(100);
       epoch_ += epoch_step;
-      clock_offset_ms_ = after_ms;
+      clock_offset_ms_ = WallTimeMs{after_ms};
       add_random_batches(100);
       const std::string node = std::to_string(case_index++);
       record_batches(node, 1, 200);
-      for (Batch& batch : log_) batch.header.wall_time_ms = kStartMs + batch.header.group_time_ms;
+      for (Batch& batch : log_) batch.header.wall_time_ms = kStartMs + batch.header.group_time_ms.get_value();
       EXPECT_THAT(check_lookups(node), testing::AllOf(testing::Gt(0U), testing::Lt(250U))) << node;
     }
   }
@@ -270,7 +270,7 @@ TEST_F(AuditTest, SealedFileFindsEveryAddressAcrossPages) {
 TEST_F(AuditTest, NoSubscriberIsCertainOnlyWithinTheTrail) {
   for (int index = 0; index < 3; ++index) add_batch();
   record_batches("a", 1, 3);
-  const auto is_certain = [&](std::int64_t first_ms, std::int64_t last_ms) {
+  const auto is_certain = [&](WallTimeMs first_ms, WallTimeMs last_ms) {
     return look_up_port(
                make_options("a").directory,
                {get_block_endpoint(0), packet::Protocol::kTcp, {kStartMs + first_ms, kStartMs + last_ms}})
@@ -363,7 +363,7 @@ TEST_F(AuditTest, StaticMappingInAGapOrBeyondRetentionLeavesItsBlockUncertain) {
   add_static_event(nat::NatEventKind::kPortsReleased);
   for (int index = 0; index < 5; ++index) add_batch();
   // look_up() asks for the block's first port at a multiple of 64 ms.
-  const std::int64_t time_ms = kStartMs + 3200;
+  const WallTimeMs time_ms = kStartMs + 3200;
   group_.static_ports = {{endpoint, packet::Protocol::kTcp}};
   record_batches("gap", 2, 4);
   EXPECT_THAT(look_up("gap", 0, time_ms).warnings, Contains(HasSubstr("gap")));

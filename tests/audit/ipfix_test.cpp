@@ -16,7 +16,7 @@ using testing::HasSubstr;
 
 nat::NatEvent make_event(nat::NatEventKind kind, std::uint16_t first_port,
                          packet::Protocol protocol = packet::Protocol::kNone) {
-  return {1'700'000'000'250, {0x64400001}, {0xCB007101}, first_port, 65535, kind, protocol};
+  return {WallTimeMs{1'700'000'000'250}, {0x64400001}, {0xCB007101}, first_port, 65535, kind, protocol};
 }
 
 // Receives over TCP and decodes with libfixbuf's ipfixDump.
@@ -99,7 +99,7 @@ TEST_F(IpfixTest, BurstOfABootstrapIsSentWhole) {
   });
   IpfixExporter exporter(config_);
   exporter.set_primary(true);
-  for (std::size_t batch = 0; batch < kBatchCount; ++batch) exporter.append(batch, events);
+  for (std::size_t batch = 0; batch < kBatchCount; ++batch) exporter.append(GroupTimeMs{batch}, events);
   const IpfixStatistics& statistics = exporter.get_statistics();
   EXPECT_TRUE(
       wait_until([&] { return statistics.sent_event_count.get() == kBatchCount * events.size(); }, 200));

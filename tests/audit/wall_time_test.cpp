@@ -10,7 +10,7 @@
 namespace ftnat::audit {
 namespace {
 
-constexpr std::int64_t kTimeMs = 1'799'310'600'000;  // Thursday, 2027-01-07T08:30:00Z.
+constexpr WallTimeMs kTimeMs{1'799'310'600'000};  // Thursday, 2027-01-07T08:30:00Z.
 
 TEST(WallTime, FormatsInUtc) { EXPECT_EQ(format_wall_time(kTimeMs + 250), "2027-01-07T08:30:00.250Z"); }
 

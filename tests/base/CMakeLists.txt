@@ -1,1 +1,1 @@
-add_layer_tests(base ftnat_base)
+add_layer_tests(base ftnat_base nlohmann_json::nlohmann_json)

@@ -30,7 +30,7 @@ class TemporaryDirectory {
 // Returns whether `condition` became true within timeout_s.
 template <class Condition>
 bool wait_until(Condition condition, std::int64_t timeout_s = 30) {
-  const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_s * 1'000'000'000;
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
   while (!condition()) {
     if (get_monotonic_ns() > deadline_ns) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(2));

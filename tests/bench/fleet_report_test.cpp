@@ -9,7 +9,7 @@ using testing::ElementsAre;
 
 // One generator's report of one shard that used the external address 198.18.0.host_number.
 Report make_part(const std::string& shard, std::uint32_t host_number, const PeriodResult& period = {},
-                 std::int64_t start_wall_time_ms = 1000) {
+                 WallTimeMs start_wall_time_ms = 1000) {
   const RunResult totals{.checked_packets = 10, .external_addresses = {{0xC6120000 + host_number}}};
   Report part;
   part["shards"][shard] = build_shard_report(period, totals, start_wall_time_ms);

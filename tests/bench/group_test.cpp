@@ -77,7 +77,7 @@ TEST(GroupConfig, GroupsWhoseNodesHaveNotStartedShareNoPort) {
 TEST(FaultRecord, ATakeoverIsPlannedOnlyNearAFaultThatCanCauseIt) {
   const std::vector<FaultRecord> records = {
       {.fault = {.action = FaultAction::kKill}, .started_at = 100},
-      {.fault = {.action = FaultAction::kSlowLink}, .started_at = 200, .healed_at = 250},
+      {.fault = {.action = FaultAction::kSlowLink}, .started_at = 200, .healed_at = MonotonicNs{250}},
       {.fault = {.target = FaultTarget::kReplica}, .started_at = 300, .can_cause_takeover = false}};
   EXPECT_EQ(count_unplanned_takeovers({105, 230, 255}, records, 10), 0);
   EXPECT_EQ(count_unplanned_takeovers({99, 111, 261, 301}, records, 10), 4);

@@ -159,7 +159,7 @@ TEST_F(ImpairedNetworkTest, AFullStreamRefusesToSendAndResetsTheReceiver) {
 }
 
 TEST_F(ImpairedNetworkTest, ADelayAppliesEachWay) {
-  constexpr MonotonicNs kDelayNs = 20'000'000;
+  constexpr MonotonicNs kDelayNs = 20 * kMillisecondNs;
   control_.link_delay_ns = kDelayNs;
   const MonotonicNs start = get_monotonic_ns();
   exchange(1);
@@ -175,14 +175,14 @@ TEST_F(ImpairedNetworkTest, MessagesStayInOrderWithoutGapsUnderRandomFaults) {
   std::vector<int> accepted, arrived;
   for (int value = 0; value < 250; ++value) {
     set_cuts(random() % 3 == 0, random() % 3 == 0);
-    control_.link_delay_ns = random() % 2 * 20'000;
+    control_.link_delay_ns = MonotonicNs{random() % 2 * 20'000};
     inner_->is_accepting = random() % 4 != 0;
     if (exchange(value)) accepted.push_back(value);
     arrived.push_back(value);
   }
   set_cuts(false, false);
   inner_->is_accepting = true;
-  const MonotonicNs deadline = get_monotonic_ns() + 1'000'000;
+  const MonotonicNs deadline = get_monotonic_ns() + kMillisecondNs;
   while (get_monotonic_ns() < deadline) continue;
   network_->poll(received_, 0);
   EXPECT_EQ(inner_->sent.messages, accepted);

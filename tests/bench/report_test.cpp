@@ -14,7 +14,7 @@ Measurement make_crash_measurement() {
   return {.period = {.faults = {{.start_s = 1, .outage_ms = 42.5, .lost_packets = 7}},
                      .sample_interval_ms = 10,
                      .time_series = std::vector<TimeSample>(300, {50, 50, 0, 20, 90})},
-          .faults = {{.node = "a", .started_at = 1'000'000'000, .protected_at = 7'500'000'000}}};
+          .faults = {{.node = "a", .started_at = 1'000'000'000, .protected_at = MonotonicNs{7'500'000'000}}}};
 }
 
 TEST(Report, JoinsEachFaultWithItsOutage) {

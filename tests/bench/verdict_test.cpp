@@ -12,8 +12,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using Names = std::vector<std::string>;
 
-constexpr MonotonicNs kMsNs = 1'000'000;
-
 // Each fault of `period` is a single failure or not, as is_single says.
 Names list_failed_checks(const PeriodResult& period, const ServiceRules& rules = {}, bool is_single = true,
                          bool is_overloaded = false) {
@@ -69,15 +67,15 @@ TEST(Verdict, AnUnplannedOutageExcusesItsLossesOnlyWhereFaultsAreExternal) {
 }
 
 TEST(Verdict, AFailureIsSingleUnlessAnotherOverlapsIt) {
-  const FaultRecord kill{.node = "a", .started_at = 1000 * kMsNs};
+  const FaultRecord kill{.node = "a", .started_at = 1000 * kMillisecondNs};
   const auto is_single_beside = [&](const FaultRecord& other, bool waits_for_disk = false) {
     return is_single_failure({kill, other}, 0, 1500, waits_for_disk);
   };
   EXPECT_FALSE(is_single_beside({.node = "b"}));
-  EXPECT_TRUE(is_single_beside({.node = "b", .protected_at = 999 * kMsNs}));
+  EXPECT_TRUE(is_single_beside({.node = "b", .protected_at = 999 * kMillisecondNs}));
   EXPECT_TRUE(is_single_beside({.fault = {.action = FaultAction::kSlowLink}, .node = "a"}));
-  EXPECT_FALSE(is_single_beside({.node = "b", .started_at = 1900 * kMsNs}));
-  EXPECT_TRUE(is_single_beside({.node = "b", .started_at = 2100 * kMsNs}));
+  EXPECT_FALSE(is_single_beside({.node = "b", .started_at = 1900 * kMillisecondNs}));
+  EXPECT_TRUE(is_single_beside({.node = "b", .started_at = 2100 * kMillisecondNs}));
   const FaultRecord full_disk{.fault = {.action = FaultAction::kFullDisk}, .node = "b"};
   EXPECT_TRUE(is_single_beside(full_disk));
   EXPECT_FALSE(is_single_beside(full_disk, true));
@@ -87,8 +85,8 @@ TEST(Verdict, AFailureIsSingleUnlessAnotherOverlapsIt) {
 
 TEST(Verdict, OnlyANearbyFailureExplainsASnapshotFetch) {
   const std::vector<FaultRecord> records = {
-      {.started_at = 100, .protected_at = 200},
-      {.fault = {.action = FaultAction::kClockJump}, .started_at = 300, .protected_at = 400}};
+      {.started_at = 100, .protected_at = MonotonicNs{200}},
+      {.fault = {.action = FaultAction::kClockJump}, .started_at = 300, .protected_at = MonotonicNs{400}}};
   EXPECT_EQ(count_unexplained_fetches({100, 210}, records, 10), 0);
   EXPECT_EQ(count_unexplained_fetches({99, 211, 350}, records, 10), 3);
 }
@@ -96,14 +94,14 @@ TEST(Verdict, OnlyANearbyFailureExplainsASnapshotFetch) {
 // Epoch 1 emits 100 counts in each millisecond from 0 to 499, and epoch 2 follows.
 std::uint64_t get_allowed_missing_count(const std::vector<FaultRecord>& records) {
   RunResult totals{.epoch_tails = {{.epoch = 1}, {.epoch = 2}}};
-  for (MonotonicNs time_ms = 0; time_ms < 1000; ++time_ms)
-    totals.epoch_tails[time_ms / 500].add(time_ms * kMsNs, 100);
+  for (std::int64_t time_ms = 0; time_ms < 1000; ++time_ms)
+    totals.epoch_tails[time_ms / 500].add(convert_ms_to_ns(time_ms), 100);
   return compute_counter_allowance(totals, records, {}).missing_count;
 }
 
 TEST(CounterCheck, ACrashMayLoseTenMillisecondsAndAHandoverNothing) {
-  const auto make_records = [](FaultAction action, MonotonicNs start_ms) {
-    return std::vector<FaultRecord>{{.fault = {.action = action}, .started_at = start_ms * kMsNs}};
+  const auto make_records = [](FaultAction action, std::int64_t start_ms) {
+    return std::vector<FaultRecord>{{.fault = {.action = action}, .started_at = convert_ms_to_ns(start_ms)}};
   };
   EXPECT_EQ(get_allowed_missing_count(make_records(FaultAction::kKill, 497)), 1000);
   EXPECT_EQ(get_allowed_missing_count({}), 1000);

@@ -61,7 +61,7 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
   }
 
   void check_burst() {
-    const GroupTimeMs gap_ms = draw_chance(30) ? random_() % 400'000 : random_() % 1500;
+    const GroupTimeMs gap_ms{draw_chance(30) ? random_() % 400'000 : random_() % 1500};
     reference_.advance_time(gap_ms);
     burst_clock_.advance_time(gap_ms);
     for (Flow& flow : flows_) {
@@ -69,7 +69,8 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
       flow.is_replying = flow.reply && draw_chance(2);
     }
     const BatchIndex last_batch = reference_nat_.get_log().get_last_batch();
-    const BatchIndex committed_batch = last_batch - std::min<BatchIndex>(last_batch, random_() % 8);
+    const BatchIndex committed_batch =
+        last_batch - std::min<BatchIndex>(last_batch, BatchIndex{random_() % 8});
     std::vector<TestFrame> inputs(1 + random_() % datapath::kMaxBurstSize);
     FramesByTag expected_frames;
     std::vector<packet::DropReason> expected_drops;

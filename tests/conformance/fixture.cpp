@@ -100,7 +100,7 @@ void Conformance::advance_seconds(double seconds) {
 void Conformance::collect_batches() {
   nat_->seal_batch();
   while (batches_.size() < nat_->get_log().get_last_batch()) {
-    const Bytes bytes = nat_->get_log().get_batch(batches_.size() + 1).get_bytes();
+    const Bytes bytes = nat_->get_log().get_batch(BatchIndex{batches_.size() + 1}).get_bytes();
     batches_.emplace_back(bytes.begin(), bytes.end());
   }
 }
@@ -129,7 +129,7 @@ void Conformance::take_over() {
   }
   EXPECT_EQ(successor->get_state().compute_digest(), nat_->get_state().compute_digest());
   successor->resume(position);
-  create_translators(*successor, position.epoch + 1, translator_->get_time());
+  create_translators(*successor, (position.epoch + 1).get_value(), translator_->get_time());
   nat_ = std::move(successor);
 }
 

@@ -90,7 +90,7 @@ TEST(StateCorruption, ANodeStartsFromACommittedStateAndCatchesUp) {
   RandomPrimary primary(layout, 1);
   MemoryDisk disk({}, [] {});
   recovery::DiskStore store(disk);
-  std::map<BatchIndex, std::uint64_t> digests{{0, nat::NatState(layout, 1).compute_digest()}};
+  std::map<BatchIndex, std::uint64_t> digests{{BatchIndex{0}, nat::NatState(layout, 1).compute_digest()}};
   const auto run_steps = [&](int count) {
     for (; count > 0; --count) {
       primary.run_step([&](log::BatchView batch) {

@@ -46,7 +46,7 @@ class DiskWaitQueueTest : public testing::Test, public nat::FrameSink {
 };
 
 TEST_F(DiskWaitQueueTest, ReturnsEachBatchInOrderOnceItIsDurableAndBuffersAreFree) {
-  for (std::uint8_t tag = 0; tag < 8; ++tag) push_frame(tag, 10 + tag % 2);
+  for (std::uint8_t tag = 0; tag < 8; ++tag) push_frame(tag, BatchIndex{10 + tag % 2});
   EXPECT_THAT(pop_tags(9), IsEmpty());
   EXPECT_THAT(pop_tags(10), ElementsAre(0, 2, 4));
   EXPECT_TRUE(queue_.has_synced_frames(10));

@@ -113,7 +113,7 @@ class LoadShedding : public testing::Test {
     nat::append_policy(state_, sequencer_, log_, {}, policy, nat::encode_policy(policy->get_data()));
     emit_controller_.begin_epoch(1);
     emit_controller_.confirm_fence(1);
-    emit_controller_.set_lease_deadline(INT64_MAX);
+    emit_controller_.set_lease_deadline(MonotonicNs{INT64_MAX});
     emit_controller_.set_durable_batch(kMaxBatchIndex);
     workers_.set_mode(datapath::WorkerMode::kRun);
     for (std::uint32_t index = 0; index < kQuietSubscriberCount; ++index)
@@ -132,7 +132,7 @@ class LoadShedding : public testing::Test {
     std::deque<std::pair<double, BatchIndex>> commits;
     bool has_ended = false;
     port_.before_receive = [&] {
-      clock_.now_ns = (now_ms_ + std::llround(port_.time) / 1000) * 1'000'000;
+      clock_.now_ns = convert_ms_to_ns(now_ms_ + std::llround(port_.time) / 1000);
       if (!port_.has_backlog()) port_.time += 16;
       const double rate = load.quiet_rate + load.heavy_rate;
       for (; arrival_time < std::min(port_.time, duration); arrival_time += 1 / rate) {

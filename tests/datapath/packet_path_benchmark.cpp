@@ -58,7 +58,7 @@ class Fixture {
     const std::uint64_t emitted_count = counters_.emitted.get();
     output_.begin_burst(1, false);
     processor_.process_burst(shedder_.admit_burst(frames, 1).frames, 1, true);
-    output_.release_committed(UINT64_MAX, 1);
+    output_.release_committed(BatchIndex{UINT64_MAX}, 1);
     output_.drop_expired(1);
     output_.transmit(1);
     sequencer_.seal_batch({}, log);

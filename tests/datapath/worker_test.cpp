@@ -22,7 +22,7 @@ class WorkerTest : public testing::Test {
     nat::append_policy(state_, sequencer_, log_, {}, policy, nat::encode_policy(policy->get_data()));
     emit_controller_.begin_epoch(3);
     emit_controller_.confirm_fence(3);
-    emit_controller_.set_lease_deadline(INT64_MAX);
+    emit_controller_.set_lease_deadline(MonotonicNs{INT64_MAX});
     emit_controller_.set_durable_batch(kMaxBatchIndex);
     workers_.set_mode(WorkerMode::kRun);
     queue_.add_input(
@@ -69,7 +69,7 @@ TEST_F(WorkerTest, DoesNotTransmitIfTheLeaseEndsDuringAStep) {
   emit_controller_.set_lease_deadline(clock_.now_ns);
   worker_.step(step_start_ns);
   EXPECT_TRUE(queue_.get_output().empty());
-  emit_controller_.set_lease_deadline(INT64_MAX);
+  emit_controller_.set_lease_deadline(MonotonicNs{INT64_MAX});
   run_step();
   EXPECT_EQ(queue_.get_output().size(), 1U);
 }
@@ -95,7 +95,7 @@ TEST_F(WorkerTest, APauseWaitsForTheRunningBurst) {
 TEST_F(WorkerTest, ADrainEndsOnlyAfterTheHeldFramesHaveLeft) {
   workers_.set_mode(WorkerMode::kDrain);
   run_step();
-  clock_.now_ns += 10'000'000;
+  clock_.now_ns += 10 * kMillisecondNs;
   for (int step = 0; step < 100; ++step) run_step();
   EXPECT_FALSE(workers_.have_stopped());
   commit_batch();
@@ -111,7 +111,7 @@ TEST_F(WorkerTest, BackgroundWorkDoesNotProlongADrain) {
   commit_batch();
   for (int step = 0; step < 3; ++step) {
     EXPECT_FALSE(workers_.have_stopped());
-    clock_.now_ns += 1'000'000;
+    clock_.now_ns += kMillisecondNs;
     run_step();
   }
   EXPECT_TRUE(workers_.have_stopped());

@@ -164,12 +164,12 @@ MemberReport AddressModel::run_member(const DesiredState& known, const std::stri
   Group& group = groups_.try_emplace(id, Group{shard, placement.members}).first->second;
   if (group.members[index] != placement.members[index] || !is_running(id, index)) return report;
   if (group.epoch == 0 && count_running_members(id) == kGroupSize && !pool.configured.is_empty()) {
-    group.epoch = kGroupSize + index;
+    group.epoch = Epoch{kGroupSize + index};
     activate_addresses(id, pool.configured);
   }
   if (group.epoch == 0 || count_running_members(id) < 2) return report;
   report.epoch = group.epoch;
-  report.role = group.epoch % kGroupSize == index ? "primary" : "replica";
+  report.role = group.epoch.get_value() % kGroupSize == index ? "primary" : "replica";
   report.is_protected = true;
   if (report.role != "primary") return report;
   if (pool.may_reload(group.active | group.draining)) activate_addresses(id, pool.configured);
@@ -183,7 +183,7 @@ void AddressModel::advance_group(GroupId id, bool is_reliable) {
   Group& group = groups_.at(id);
   if (group.epoch == 0 || count_running_members(id) < 2) return;
   if (is_reliable || draw_index(6) == 0) group.draining = {};
-  while (!is_running(id, group.epoch % kGroupSize)) ++group.epoch;
+  while (!is_running(id, group.epoch.get_value() % kGroupSize)) ++group.epoch;
   // A replacement joins once both other members have its address.
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
     const NodeIndex first = (index + 1) % kGroupSize;

@@ -45,14 +45,15 @@ class FleetModel {
     Epoch& epoch = epochs_[name];
     if (epoch != 0 && get_working_count(shard) < 2) return;
     if (epoch == shard.switchover_epoch && get_working_count(shard) == 3) {
-      epoch += 3 + shard.switchover_target - epoch % 3;
+      epoch += 3 + shard.switchover_target - epoch.get_value() % 3;
     }
     for (const MemberPlacement& member : shard.members) {
       if (!dead_machines_.contains(member.machine) && !broken_members.contains(member.id)) {
         caught_up_.insert(member.id);
       }
     }
-    while (get_working_count(shard) >= 2 && (epoch == 0 || !is_working(shard.members[epoch % 3]))) ++epoch;
+    while (get_working_count(shard) >= 2 && (epoch == 0 || !is_working(shard.members[epoch.get_value() % 3])))
+      ++epoch;
   }
 
   void run_until_stable() {
@@ -91,7 +92,7 @@ class FleetModel {
     std::map<std::string, std::size_t> counts;
     std::size_t maximum = 0;
     for (const auto& [name, shard] : state.placement.shards) {
-      maximum = std::max(maximum, ++counts[shard.members[epochs_.at(name) % 3].machine]);
+      maximum = std::max(maximum, ++counts[shard.members[epochs_.at(name).get_value() % 3].machine]);
     }
     return maximum;
   }
@@ -123,9 +124,10 @@ class FleetModel {
         state.reports[member.machine][name] = {
             .id = member.id,
             .generation = shard.get_generation(),
-            .role = is_working(member) && epochs_[name] % 3 == index ? "primary" : "replica",
+            .role = is_working(member) && epochs_[name].get_value() % 3 == index ? "primary" : "replica",
             .epoch = epochs_[name],
-            .is_serving = is_working(member) && epochs_[name] % 3 == index && get_working_count(shard) >= 2,
+            .is_serving =
+                is_working(member) && epochs_[name].get_value() % 3 == index && get_working_count(shard) >= 2,
             .is_protected = is_working(member),
             .is_peer_caught_up = {is_working(shard.members[0]), is_working(shard.members[1]),
                                   is_working(shard.members[2])}};
@@ -162,10 +164,10 @@ class FleetModel {
         const auto drain = state.drains.find(shard.members[index].machine);
         if (drain != state.drains.end() && drain->second == Drain::kForced) continue;
         RC_ASSERT(get_working_count(after) == 2U);
-        RC_ASSERT(index != epochs_[name] % 3);
-        RC_ASSERT(after.switchover_epoch == 0U);
+        RC_ASSERT(index != epochs_[name].get_value() % 3);
+        RC_ASSERT(after.switchover_epoch == Epoch{0});
         RC_ASSERT(copying_machines.insert(member.machine).second);
-        RC_ASSERT(copying_machines.insert(after.members[epochs_[name] % 3].machine).second);
+        RC_ASSERT(copying_machines.insert(after.members[epochs_[name].get_value() % 3].machine).second);
         ++new_copy_count;
       }
     }
@@ -309,10 +311,10 @@ TEST(FleetPlanner, ReplacesAMemberThatStaysBehindForTheMemberTimeout) {
   model.fleet.controller.member_timeout_s = 30;
   model.break_member(1);
   ControllerTimers timers;
-  for (const MonotonicNs now_s : {100, 129, 130}) {
+  for (const int now_s : {100, 129, 130}) {
     model.run_until_stable();
     EXPECT_EQ(model.replacement_count, 0);
-    model.timers = timers.update(model.fleet, model.state, now_s * 1'000'000'000);
+    model.timers = timers.update(model.fleet, model.state, convert_s_to_ns(now_s));
   }
   model.run_until_stable();
   EXPECT_EQ(model.replacement_count, 1);
@@ -323,9 +325,9 @@ TEST(FleetPlanner, WaitsForMissingMachinesBeforeItPlacesShards) {
   FleetModel model(make_fleet(4, 4, 2, 2));
   model.kill_machine("m0002");
   ControllerTimers timers;
-  for (const MonotonicNs now_s : {100, 109, 110}) {
+  for (const int now_s : {100, 109, 110}) {
     EXPECT_FALSE(model.run_controller());
-    model.timers = timers.update(model.fleet, model.state, now_s * 1'000'000'000);
+    model.timers = timers.update(model.fleet, model.state, convert_s_to_ns(now_s));
   }
   model.run_until_stable();
   EXPECT_EQ(model.get_protected_count(), 2);
@@ -335,10 +337,10 @@ TEST(FleetPlanner, SpreadsPrimariesOnlyAfterTheRebalanceDelay) {
   FleetModel model(make_fleet(3, 3, 3, 3));
   model.timers = {};
   ControllerTimers timers;
-  for (const MonotonicNs now_s : {100, 109, 110}) {
+  for (const int now_s : {100, 109, 110}) {
     model.run_until_stable();
     EXPECT_EQ(model.get_max_primary_count(), 3);
-    model.timers = timers.update(model.fleet, model.state, now_s * 1'000'000'000);
+    model.timers = timers.update(model.fleet, model.state, convert_s_to_ns(now_s));
   }
   model.run_until_stable();
   EXPECT_EQ(model.get_max_primary_count(), 1);

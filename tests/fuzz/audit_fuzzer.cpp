@@ -13,17 +13,18 @@ std::vector<std::uint8_t> build_block(Bytes input) {
   audit::AuditBlock block;
   for (; input.size() >= 6; input = input.subspan(6)) {
     if (input[0] % 2 == 0) {
-      const LogPosition predecessor{input[1] % 4U, input[2]};
+      const LogPosition predecessor{Epoch{input[1] % 4U}, BatchIndex{input[2]}};
       const LogPosition last{predecessor.epoch + input[3] % 2, predecessor.batch + input[4] + 1};
       block.spans.push_back({predecessor,
                              last,
-                             {input[5] * 100, 0},
+                             {WallTimeMs{input[5] * 100}, 0},
                              {0, input[3]},
                              input[0] / 16U,
                              static_cast<ClockError>(input[0] % 16)});
     } else {
       const auto kind = static_cast<nat::NatEventKind>(1 + input[2] % 2);
-      block.records.push_back({input[1], {input[3], {input[4] % 4U}, {input[5] % 2U}, 0, 0, kind}});
+      block.records.push_back(
+          {BatchIndex{input[1]}, {WallTimeMs{input[3]}, {input[4] % 4U}, {input[5] % 2U}, 0, 0, kind}});
     }
   }
   std::vector<std::uint8_t> bytes;

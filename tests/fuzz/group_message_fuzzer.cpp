@@ -26,7 +26,7 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
     if (kind < 5) listener.handle_datagram(peer, payload);
     if (kind == 5 || kind == 6) listener.handle_message(peer, payload);
     if (kind == 7) listener.handle_connection_reset(peer);
-    clock_ns += draw_below(16) * 1'000'000;
+    clock_ns += convert_ms_to_ns(draw_below(16));
     return true;
   }
   void send_datagram(NodeIndex, Bytes payload) override {
@@ -94,8 +94,8 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
                                .sent_ns = clock_ns,
                                .echo_sent_ns = sent_.sent_ns,
                                .position = draw_position(),
-                               .committed_batch = draw_below(256),
-                               .synced_batch = draw_below(256)};
+                               .committed_batch = BatchIndex{draw_below(256)},
+                               .synced_batch = BatchIndex{draw_below(256)}};
     const Epoch epoch = sent_.state.adopted_epoch + draw_below(2);
     heartbeat.state = {.incarnations = sent_.state.incarnations,
                        .adopted_epoch = epoch,
@@ -124,8 +124,8 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
   }
 
   std::vector<std::uint8_t> build_batches() {
-    auto payload = copy_bytes(
-        get_object_bytes(group::BatchesHeader{.session = session_, .committed_batch = draw_below(256)}));
+    auto payload = copy_bytes(get_object_bytes(
+        group::BatchesHeader{.session = session_, .committed_batch = BatchIndex{draw_below(256)}}));
     std::ranges::copy(log::build_batch({.position = draw_position()}, {}), std::back_inserter(payload));
     return payload;
   }

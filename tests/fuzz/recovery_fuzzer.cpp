@@ -93,7 +93,7 @@ void recover_from(const Sample& sample, bool uses_diff) {
   }
   nat.resume(
       {1, std::max<BatchIndex>(recovery::parse_snapshot_info(sample.chunks[0]).value().position.batch, 100)});
-  for (const GroupTimeMs now : {10'000, 20'000}) nat.advance_time(now);
+  for (const int time_ms : {10'000, 20'000}) nat.advance_time(GroupTimeMs{time_ms});
 }
 
 }  // namespace

@@ -102,7 +102,7 @@ class Program {
         spec_.ip_options.assign(draw(11) * 4, draw(256));
         break;
       case 5:
-        return translator_.advance_time(draw(32) * 100);
+        return translator_.advance_time(GroupTimeMs{draw(32) * 100});
       case 6:
         try {
           nat_.reload(draw_settings());

@@ -34,8 +34,8 @@ void feed_control(Bytes input) {
     const NodeIndex node = input[0] % kGroupSize;
     if (input[0] < 32) control.end_session(node);
     control.handle_report(node, {.counter = input[1],
-                                 .adopted_epoch = input[2],
-                                 .epoch = input[3],
+                                 .adopted_epoch = Epoch{input[2]},
+                                 .epoch = Epoch{input[3]},
                                  .request = port::Request(input[4] % 5)});
     const port::SteeringState steering = control.get_steering();
     FTNAT_ASSERT(steering.forwarded_epoch >= std::exchange(forwarded_epoch, steering.forwarded_epoch));

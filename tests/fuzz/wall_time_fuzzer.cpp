@@ -20,7 +20,8 @@ void check_text(const std::string& text) {
     return;
   }
   FTNAT_ASSERT(range.first_ms <= range.last_ms && range.last_ms - range.first_ms < 60'000);
-  constexpr audit::WallTimeRange kFourDigitYears{-30'610'224'000'000, 253'402'300'799'999};
+  constexpr audit::WallTimeRange kFourDigitYears{WallTimeMs{-30'610'224'000'000},
+                                                 WallTimeMs{253'402'300'799'999}};
   if (kFourDigitYears.contains(range))
     FTNAT_ASSERT(audit::parse_wall_time(audit::format_wall_time(range.first_ms)).first_ms == range.first_ms);
 }

@@ -60,7 +60,7 @@ class RecoveryEpochTest : public testing::Test {
       epoch = election_.advance(is_recovering);
     }
     ASSERT_TRUE(epoch);
-    const Primary primary(context_, membership_, epoch.value_or(0));
+    const Primary primary(context_, membership_, epoch.value_or(Epoch{0}));
   }
 
   test::IdleNetwork network_;

@@ -10,7 +10,7 @@ namespace {
 
 std::vector<std::uint8_t> build_filled_batch(LogPosition position, std::size_t body_bytes) {
   return build_batch({.kind = BatchKind::kBarrier, .position = position},
-                     std::vector<std::uint8_t>(body_bytes, position.batch));
+                     std::vector<std::uint8_t>(body_bytes, position.batch.get_value()));
 }
 
 TEST(BatchLogTest, KeepsEveryUnreleasedBatchWhileItWraps) {
@@ -19,7 +19,7 @@ TEST(BatchLogTest, KeepsEveryUnreleasedBatchWhileItWraps) {
   std::vector<std::vector<std::uint8_t>> batches(1);
   std::size_t refusal_count = 0;
   for (int step = 0; step < 5000; ++step) {
-    auto batch = build_filled_batch({1, batches.size()}, random() % 2 == 0 ? 0 : random() % 3000);
+    auto batch = build_filled_batch({1, BatchIndex{batches.size()}}, random() % 2 == 0 ? 0 : random() % 3000);
     if (log.append(BatchView(batch.data()))) {
       batches.push_back(std::move(batch));
     } else {
@@ -29,7 +29,7 @@ TEST(BatchLogTest, KeepsEveryUnreleasedBatchWhileItWraps) {
     }
     ASSERT_LE(log.get_first_batch(), log.get_released_batch() + 1);
     for (BatchIndex index = log.get_first_batch(); index <= log.get_last_batch(); ++index) {
-      ASSERT_TRUE(std::ranges::equal(log.get_batch(index).get_bytes(), batches[index]));
+      ASSERT_TRUE(std::ranges::equal(log.get_batch(index).get_bytes(), batches[index.get_value()]));
     }
   }
   EXPECT_GT(refusal_count, 100);

@@ -10,7 +10,7 @@
 namespace ftnat::log {
 namespace {
 
-constexpr MonotonicNs kLongScopeNs = 2'000'000;
+constexpr MonotonicNs kLongScopeNs = 2 * kMillisecondNs;
 
 // To the timer, this is the same as a preemption.
 void run_busy_loop() {
@@ -29,8 +29,9 @@ MonotonicNs time_scopes(int scope_count, Function function) {
 }
 
 TEST(StallTimer, CountsAllOfEachScopeThatBlocks) {
-  EXPECT_GE(time_scopes(3, [] { std::this_thread::sleep_for(std::chrono::nanoseconds(kLongScopeNs)); }),
-            3 * kLongScopeNs);
+  EXPECT_GE(
+      time_scopes(3, [] { std::this_thread::sleep_for(std::chrono::nanoseconds(kLongScopeNs.get_value())); }),
+      3 * kLongScopeNs);
   EXPECT_EQ(StallTimer::take_total_ns(), 0);
 }
 

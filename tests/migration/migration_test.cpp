@@ -124,9 +124,9 @@ TEST_F(Migration, AStateThatDoesNotFitTheConfigurationIsRefused) {
 TEST_F(Migration, ABatchAfterSkippedEpochsGetsTheRecoveryFlag) {
   const auto convert_flags = [](LogPosition predecessor, Epoch epoch) {
     recovery::version1::Batch batch{};
-    batch.predecessor_epoch = predecessor.epoch;
-    batch.header.epoch = epoch;
-    batch.header.batch = predecessor.batch + 1;
+    batch.predecessor_epoch = predecessor.epoch.get_value();
+    batch.header.epoch = epoch.get_value();
+    batch.header.batch = (predecessor.batch + 1).get_value();
     return recovery::convert_batch_header(batch).flags;
   };
   EXPECT_EQ(convert_flags({3, 130}, 1003), log::BatchHeader::kFollowsRecovery);

@@ -17,8 +17,8 @@ nat::FragmentCache::Result add_fragment(nat::FragmentCache& cache, ByteVector by
   EXPECT_EQ(packet::parse_packet(frame, packet), packet::DropReason::kNone);
   const bool is_first = packet.kind == packet::PacketKind::kFirstFragment;
   return cache.add_fragment(
-      frame, packet, is_first ? std::optional(nat::Route{.required_batch = identification}) : std::nullopt,
-      0);
+      frame, packet,
+      is_first ? std::optional(nat::Route{.required_batch = BatchIndex{identification}}) : std::nullopt, 0);
 }
 
 TEST(FragmentCache, FragmentsOnDifferentThreadsEachGetTheirRouteOnce) {

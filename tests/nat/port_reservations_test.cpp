@@ -19,7 +19,7 @@ class PortReservations : public testing::Test {
   void start_nat() {
     nat_.emplace(layout_, settings_, 1);
     reserver_.emplace(nat_->get_executor(), 0, 1);
-    sweeper_.emplace(nat_->get_executor(), 0, 1, 0, true);
+    sweeper_.emplace(nat_->get_executor(), 0, 1, GroupTimeMs{0}, true);
     sync_disks();
   }
 

@@ -48,7 +48,7 @@ TEST_P(SpareBlocks, CauseNoRefusalAfterARecoveryQuarantine) {
   EXPECT_EQ(send_packets(block_count / 2), block_count / 2);
   EXPECT_EQ(send_packets(block_count), block_count / 2);
   for (int round = 0; round < 3; ++round) {
-    run_idle(kTimeoutMs / 2);
+    run_idle(GroupTimeMs{kTimeoutMs / 2});
     EXPECT_EQ(send_packets(block_count / 2), block_count / 2);
   }
   EXPECT_EQ(send_packets(block_count), block_count);

@@ -14,7 +14,7 @@ constexpr GroupTimeMs kDeadlineMs = kDnsTimeoutMs * 9 / 8;
 
 NatSettings create_settings() {
   NatSettings settings{.external_prefixes = {{{0xC6120000}, 26}}};
-  settings.timeouts.dns_ms = kDnsTimeoutMs;
+  settings.timeouts.dns_ms = kDnsTimeoutMs.get_value();
   return settings;
 }
 

@@ -17,13 +17,13 @@ namespace {
 
 constexpr std::size_t kSampleCount = 10'000;
 constexpr std::uint32_t kBlockSize = 16;
-constexpr std::int64_t kHourMs = 3'600'000;
+constexpr WallTimeMs kHourMs = 3'600'000;
 
 // A packet that was emitted at time_ms or shortly before.
 struct Observation {
   Ipv4Address subscriber;
   Endpoint external;
-  std::int64_t time_ms;
+  WallTimeMs time_ms;
 };
 
 void copy_to_file(const std::stop_token& stop_token, const FileDescriptor& connection,
@@ -86,9 +86,9 @@ class OperationsAudit : public RunningGroup {
         [&] {
           const std::vector<Datagram> requests = make_requests(next_subscriber_, 32);
           next_subscriber_ = (next_subscriber_ + 32) % 65536;
-          const std::int64_t start_ms = get_wall_time_ms();
+          const WallTimeMs start_ms = get_wall_time_ms();
           const auto emitted = send_datagrams(requests, Side::kInside, 50);
-          const std::int64_t end_ms = get_wall_time_ms();
+          const WallTimeMs end_ms = get_wall_time_ms();
           // After a stall of this process the block may already have been released.
           if (end_ms - start_ms > config_.nat.timeouts.udp_ms) return false;
           for (const auto& [index, datagram] : emitted)
@@ -114,7 +114,8 @@ class OperationsAudit : public RunningGroup {
   }
 
   [[nodiscard]] CommandResult look_up(const Observation& observation, const config::NodeConfig& node) const {
-    const std::string time = fmt::format("{}.{:03}", observation.time_ms / 1000, observation.time_ms % 1000);
+    const std::string time =
+        fmt::format("{}.{:03}", observation.time_ms / 1000, observation.time_ms.get_value() % 1000);
     return run_command({"lookup", to_string(observation.external), "--at", time, "--node", node.name});
   }
 
@@ -138,12 +139,12 @@ class OperationsAudit : public RunningGroup {
   }
 
   // Takes effect at once on a node that start_skewed_node() has started.
-  void set_clock_offset(NodeIndex index, std::int64_t offset_ms) const {
+  void set_clock_offset(NodeIndex index, WallTimeMs offset_ms) const {
     const std::filesystem::path path = directory_.get_path() / std::to_string(index);
     write_all(open_file(path, O_WRONLY | O_CREAT), get_object_bytes(offset_ms), path);
   }
 
-  void start_skewed_node(NodeIndex index, std::int64_t offset_ms) {
+  void start_skewed_node(NodeIndex index, WallTimeMs offset_ms) {
     nodes_[index].reset();
     set_clock_offset(index, offset_ms);
     nodes_[index] = std::make_unique<ChildProcess>(
@@ -367,7 +368,7 @@ TEST_F(OperationsAudit, UnreadableFileHasItsOwnExitCode) {
   EXPECT_EQ(result.exit_code, 4);
   EXPECT_THAT(result.output, testing::HasSubstr("cannot open"));
   // Without --node, another node's trail answers.
-  const std::string time = fmt::format("{:.3f}", static_cast<double>(observation.time_ms) / 1000);
+  const std::string time = fmt::format("{:.3f}", static_cast<double>(observation.time_ms.get_value()) / 1000);
   EXPECT_EQ(run_command({"lookup", to_string(observation.external), "--at", time}).exit_code, 0);
 }
 

@@ -160,7 +160,7 @@ TEST_F(Operations, IdlePrimaryWithoutReplicasDoesNotFillItsLog) {
   ASSERT_TRUE(wait_until([&] { return get_status()["is_serving"] == false; }));
   const BatchIndex last_batch = get_status()["last_batch"];
   std::this_thread::sleep_for(std::chrono::milliseconds(600));  // Six intervals of the group clock's batch.
-  EXPECT_LE(get_status()["last_batch"], last_batch + 1);
+  EXPECT_LE(get_status()["last_batch"].get<BatchIndex>(), last_batch + 1);
 }
 
 TEST_F(Operations, UpStartsStopsAndResumesGroup) {

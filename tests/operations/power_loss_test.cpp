@@ -57,7 +57,7 @@ class OperationsPowerLoss : public RunningGroup {
     return result.output;
   }
 
-  [[nodiscard]] CommandResult look_up(Endpoint external, std::int64_t time_ms) const {
+  [[nodiscard]] CommandResult look_up(Endpoint external, WallTimeMs time_ms) const {
     return run_command({"lookup", to_string(external), "--at", audit::format_wall_time(time_ms)});
   }
 };
@@ -68,13 +68,13 @@ TEST_F(OperationsPowerLoss, ACrowdedAddressBindsNoLostPortAgainAndLosesNoAuditRe
   start_group_and_wait_for_snapshots();
   const auto kept = open_connections(0, 250, 5000);
   for (const std::uint32_t first_subscriber : {250, 500}) open_connections(first_subscriber, 250, 5000);
-  const std::int64_t kept_time_ms = get_wall_time_ms();
+  const WallTimeMs kept_time_ms = get_wall_time_ms();
   ASSERT_EQ(look_up(kept.begin()->first, kept_time_ms + 500).exit_code, 0);  // Waits until that time.
   // These subscribers have no reserved ports, so their packets leave only once the disks have the log.
   std::map<Endpoint, Endpoint> lost = open_connections(750, 100, 5000);
   const auto new_holders = lost;
   for (std::uint16_t port = 6000; port < 6006; ++port) lost.merge(open_connections(0, 250, port));
-  const std::int64_t lost_time_ms = get_wall_time_ms();
+  const WallTimeMs lost_time_ms = get_wall_time_ms();
   for (const auto& node : nodes_) node->send_signal(SIGKILL);
   nodes_ = {};
 

@@ -32,7 +32,7 @@ class ReloadBenchmark : public RunningGroup,
       requests = make_requests(next_subscriber_++ % 50'000, 1);
     } while (send_datagrams(requests, Side::kInside, 5).empty() &&
              get_monotonic_ns() < start_ns + 20'000'000'000);
-    return (get_monotonic_ns() - start_ns) / 1e6;
+    return (get_monotonic_ns() - start_ns).get_value() / 1e6;
   }
 
   // Whether a packet to `destination` is missing, although one behind it in the same queue has passed.
@@ -75,7 +75,7 @@ TEST_P(ReloadBenchmark, Measure) {
   nodes_[primary]->send_signal(SIGSTOP);
   siginfo_t information;
   waitid(P_PID, nodes_[primary]->get_pid(), &information, WSTOPPED | WNOWAIT);
-  const double reload_s = (get_monotonic_ns() - start_ns) / 1e9;
+  const double reload_s = convert_to_s(get_monotonic_ns() - start_ns);
   const double outage_ms = measure_wait_ms();
   nodes_[primary].reset();
   EXPECT_TRUE(is_denied(kProbeDestination));

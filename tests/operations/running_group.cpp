@@ -128,7 +128,7 @@ std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<D
     link.send({&offered, 1});
   }
   std::map<std::size_t, Datagram> emitted;
-  const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_ms * 1'000'000;
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
   for (std::size_t poll = 0; emitted.size() < datagrams.size() && get_monotonic_ns() < deadline_ns; ++poll) {
     std::this_thread::sleep_for(std::chrono::microseconds(100));
     for (const port::EmittedFrame& output : network_->get_link(poll % kWorkerCount).receive()) {

@@ -18,8 +18,6 @@ using Message = std::vector<std::uint8_t>;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr MonotonicNs kMillisecondNs = 1'000'000;
-
 Message create_message(std::size_t size, std::uint8_t first_byte) {
   Message message(size);
   std::iota(message.begin(), message.end(), first_byte);

@@ -14,7 +14,7 @@ namespace {
 
 using Buffer = std::vector<std::uint8_t>;
 
-constexpr MonotonicNs kTimeoutNs = 20'000'000'000;
+constexpr MonotonicNs kTimeoutNs = 20 * kSecondNs;
 
 class TunnelSessionTest : public testing::Test {
  protected:
@@ -71,7 +71,7 @@ class TunnelSessionTest : public testing::Test {
     }
   }
 
-  static constexpr Epoch kEpoch = 0x0123456789ABCDEF;
+  static constexpr Epoch kEpoch{0x0123456789ABCDEF};
   static constexpr NodeReport kRaise{.epoch = kEpoch, .request = Request::kRaise};
 
   TunnelOptions options_{.gateway = find_free_address(),

@@ -40,7 +40,7 @@ class TunnelTest : public testing::Test {
   }
 
   bool maintain_until(const std::function<bool()>& condition, int timeout_ms = 20'000) {
-    for (const MonotonicNs end_ns = get_monotonic_ns() + timeout_ms * 1'000'000LL;
+    for (const MonotonicNs end_ns = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
          get_monotonic_ns() < end_ns;) {
       for (NodeIndex node = 0; node < kGroupSize; ++node) {
         if (ports_[node].steering && !is_paused_[node])
@@ -198,7 +198,8 @@ TEST_F(TunnelTest, ThreeNodesObtainSessionsOverARoundTripOf400Milliseconds) {
   const peer::RecordingRelay relay(std::exchange(options_.gateway, relay_address), relay_address,
                                    200'000'000);
   for (NodeIndex node = 0; node < kGroupSize; ++node) ports_[node] = create_tunnel_port(options_, node);
-  for (NodeIndex node = 0; node < kGroupSize; ++node) ASSERT_NO_FATAL_FAILURE(take_over(node, 3 + node));
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    ASSERT_NO_FATAL_FAILURE(take_over(node, Epoch{3 + node}));
 }
 
 TEST_F(TunnelTest, RefusesAnotherKeyAndAReplacedNode) {

@@ -75,13 +75,13 @@ class ConcurrentNat {
     for (std::size_t step = 0; step < input_count; ++step) {
       std::this_thread::yield();
       const std::lock_guard guard(gates_[index]);
-      const GroupTimeMs now = clock_++ / 8;
+      const GroupTimeMs now{clock_++ / 8};
       // Every worker sweeps all pages, so that blocks are released whichever workers are scheduled.
       sweeper.sweep_all(now);
       reserver.run_step(now);
       executor.set_durable_batch(log.get_last_batch());
       // The active subscribers change over time, so that blocks fall idle and change hands.
-      const std::uint32_t subscriber = (now / 200 + random() % 12) % 32;
+      const std::uint32_t subscriber = (now / 200 + random() % 12).get_value() % 32;
       const bool is_tcp = random() % 2 == 0;
       packet::FlowInput input{{Ipv4Address{0x64400000 + subscriber},
                                Ipv4Address{0xC6130000 + static_cast<std::uint32_t>(random() % 3)},

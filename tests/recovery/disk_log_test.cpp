@@ -99,7 +99,7 @@ TEST_P(DiskLogTest, LoadsThePrimarysStateAndEventsAtEveryBatch) {
     EXPECT_EQ(count_packets(loaded), count_packets(run.primary.state));
     EXPECT_EQ(event_bytes, get_event_bytes(batch));
     expect_no_earlier_reservation_batch(loaded, run.primary.state);
-    if (position.batch % 40 == 0) run.write_snapshot(batch);
+    if (position.batch.get_value() % 40 == 0) run.write_snapshot(batch);
   };
   for (int step = 0; step < 200 && !HasFailure(); ++step) run.primary.run_step(check_batch);
   EXPECT_EQ(parts, kAllRecordParts);

@@ -38,7 +38,7 @@ class DiskStoreTest : public testing::Test {
   std::unique_ptr<FileSystem> files_ = open_directory(directory_.get_path());
   DiskStore store_{*files_};
   SampleHistory history_;
-  std::map<BatchIndex, std::uint64_t> digests_{{0, 0}};
+  std::map<BatchIndex, std::uint64_t> digests_{{BatchIndex{0}, 0}};
 };
 
 TEST_F(DiskStoreTest, LoadsSnapshotsAndLogAndTruncatesBehindThem) {

@@ -76,7 +76,7 @@ class PowerLossRun {
     sweeper_.reset();
     nat_ = std::move(nat);
     reserver_.emplace(nat_->get_executor(), 0, 1);
-    sweeper_.emplace(nat_->get_executor(), 0, 1, 0, true);
+    sweeper_.emplace(nat_->get_executor(), 0, 1, GroupTimeMs{0}, true);
   }
 
   void run_step() {
@@ -91,7 +91,7 @@ class PowerLossRun {
     for (int index = 0; index < 40; ++index) {
       // The active subscribers drift, and a few send in bursts. Few inside ports make mappings recur.
       const auto subscriber = static_cast<std::uint32_t>(
-          (real_time_ms_ * active_count / (8 * kTimeoutMs) + random_() % active_count) % 4096);
+          (real_time_ms_ * active_count / (8 * kTimeoutMs) + random_() % active_count).get_value() % 4096);
       for (int count = random_() % 40 == 0 ? 30 : 1; count > 0; --count) {
         send({{kFirstInside + subscriber},
               {0xC6130000 + static_cast<std::uint32_t>(random_() % 2)},
@@ -101,7 +101,7 @@ class PowerLossRun {
       }
     }
     collect_batches();
-    if (random_() % 4 == 0) durable_batch_ = batches_.size() - random_() % 2;
+    if (random_() % 4 == 0) durable_batch_ = BatchIndex{batches_.size() - random_() % 2};
     if (scenario_.waits_for_disk) nat_->get_executor().set_durable_batch(durable_batch_);
   }
 
@@ -142,7 +142,7 @@ class PowerLossRun {
   void collect_batches() {
     nat_->seal_batch();
     while (batches_.size() < nat_->get_log().get_last_batch()) {
-      const Bytes bytes = nat_->get_log().get_batch(batches_.size() + 1).get_bytes();
+      const Bytes bytes = nat_->get_log().get_batch(BatchIndex{batches_.size() + 1}).get_bytes();
       batches_.emplace_back(bytes.begin(), bytes.end());
     }
   }
@@ -159,9 +159,9 @@ class PowerLossRun {
 
   void lose_power() {
     const BatchIndex first_batch = std::max<BatchIndex>(durable_batch_, 1);
-    batches_.resize(first_batch + random_() % (batches_.size() - first_batch + 1));
+    batches_.resize(first_batch.get_value() + random_() % (batches_.size() - first_batch.get_value() + 1));
     for (Emission& emission : emissions_)
-      emission.batch = std::min<BatchIndex>(emission.batch, batches_.size());
+      emission.batch = std::min<BatchIndex>(emission.batch, BatchIndex{batches_.size()});
     for (const auto& [external, binding] : bindings_)
       outcome_.lost_mapping_count +=
           binding.expiry_ms > real_time_ms_ && binding.batch > batches_.size() ? 1 : 0;
@@ -179,7 +179,7 @@ class PowerLossRun {
     auto emission = emissions_.begin();
     for (BatchIndex batch = 1; batch <= batches_.size(); ++batch) {
       std::vector<nat::NatEvent> events;
-      nat::extract_events(log::BatchView(batches_[batch - 1].data()), events);
+      nat::extract_events(log::BatchView(batches_[(batch - 1).get_value()].data()), events);
       for (const nat::NatEvent& event : events) {
         if (event.protocol != packet::Protocol::kNone) continue;  // The static mappings carry no packet.
         const Endpoint block{event.external_address, event.first_port};

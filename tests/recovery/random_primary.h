@@ -56,7 +56,7 @@ class RandomPrimary {
 
   std::uint32_t draw(std::size_t count) { return random_() % count; }
   [[nodiscard]] log::BatchHeader get_header() const {
-    return {.position = {1, 0}, .group_time_ms = now_, .wall_time_ms = static_cast<std::int64_t>(now_)};
+    return {.position = {1, 0}, .group_time_ms = now_, .wall_time_ms = WallTimeMs{now_.get_value()}};
   }
 
   // The first policy has a rate limit and a static mapping, so that every run uses them.
@@ -86,7 +86,7 @@ class RandomPrimary {
 
   // The active subscribers change over time, so that blocks fall idle and change hands.
   Ipv4Address draw_inside_address() {
-    return {kFirstInside + static_cast<std::uint32_t>(now_ / 1000 + draw(6)) % 32};
+    return {kFirstInside + static_cast<std::uint32_t>((now_ / 1000 + draw(6)).get_value()) % 32};
   }
 
   packet::FlowKey draw_new_key() {

@@ -75,7 +75,7 @@ TEST(ReplayOfAFullTable, SurvivesABatchThatReplacesEveryConnection) {
   nat::Executor creator(primary, sequencer.get_stream(0), 0);
   nat::Executor remover(primary, sequencer.get_stream(1), 1);
   std::uint32_t inside_address = 0x64400000;
-  for (const GroupTimeMs now : {1, 1'000'000}) {
+  for (const GroupTimeMs now : {GroupTimeMs{1}, GroupTimeMs{1'000'000}}) {
     nat::Sweeper(remover, 0, 1, 0).sweep_all(now);
     for (std::uint32_t index = 0; index < layout.max_connections; ++index) {
       const packet::FlowKey key{{++inside_address}, {0xC6130001}, 5000, 443, packet::Protocol::kUdp};

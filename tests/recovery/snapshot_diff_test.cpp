@@ -27,7 +27,7 @@ class SnapshotDiffTest : public testing::TestWithParam<nat::Filtering> {
   // Runs the primary, and returns a snapshot of its state.
   std::vector<std::uint8_t> advance_primary(std::size_t input_count, BatchIndex base) {
     const BatchIndex start_batch = cut_;
-    primary_.run_workers(cut_, input_count);
+    primary_.run_workers(cut_.get_value(), input_count);
     primary_.seal_batch();
     cut_ = primary_.log.get_last_batch();
     fold_counters(primary_.state.counters, primary_.get_batches(start_batch, cut_));

@@ -123,7 +123,7 @@ TEST_F(DiskLogWriterTest, TheLogDoesNotWaitForASnapshot) {
 TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
   history_.run_batch();
   write_snapshot(history_.take_snapshot(0));
-  constexpr MonotonicNs kIntervalNs = 1000;
+  constexpr MonotonicNs kIntervalNs = kMicrosecondNs;
   DiskLogWriter writer(store_, clock_, {kIntervalNs, [] {}, [](const auto&) {}});
   BatchIndex last_batch = history_.nat.get_log().get_last_batch();
   const auto queue_record = [&](bool waits_for_disk) {

@@ -130,7 +130,7 @@ TEST_F(DiskWriterTest, AHangingDiskIsReportedAndDoesNotStopTheFollower) {
   std::vector<std::string> errors;  // After each second of one write of the log.
   replica_->disk.set_fault_hook([&](Operation, const std::string&) {
     while (errors.size() < 5) {
-      runner_.now_ns += 1'000'000'000;
+      runner_.now_ns += kSecondNs;
       replica_->append_batch();
       errors.push_back(get_error());
     }
@@ -147,7 +147,7 @@ TEST_F(DiskWriterTest, TheFollowerRunsDuringEveryOperationOfASnapshot) {
   start_replica(config::Standby::kHot, 1);
   check_new_batch_is_durable();
   const MonotonicNs first_snapshot_ns = replica_->writer.get_last_snapshot_ns();
-  runner_.now_ns += 1'000'000'000;
+  runner_.now_ns += kSecondNs;
   replica_->disk.set_fault_hook([&](Operation, const std::string&) { replica_->append_batch(); });
   EXPECT_TRUE(run_until([&] { return replica_->writer.get_last_snapshot_ns() > first_snapshot_ns; }));
   replica_->disk.set_fault_hook({});
@@ -170,7 +170,7 @@ TEST_F(DiskWriterTest, AColdReplicaAsksForAnIncrementThatCoversTheGapInItsLog) {
 TEST_F(DiskWriterTest, IncrementsDoNotAbortTheSnapshotOfASlowDisk) {
   start_replica(config::Standby::kCold, 1);
   const auto fetch_increment = [&] {
-    runner_.now_ns += 2'000'000;
+    runner_.now_ns += 2 * kMillisecondNs;
     replica_->fetch_increment();
   };
   hook_chunk_writes([&] {

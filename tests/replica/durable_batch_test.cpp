@@ -117,7 +117,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
   TemporaryDirectory audit_directory_;
   // It writes only when it is flushed.
   audit::AuditTrail audit_trail_{{.directory = audit_directory_.get_path(),
-                                  .retention_ms = INT64_MAX / 2,
+                                  .retention_ms = WallTimeMs{INT64_MAX / 2},
                                   .flush_interval_ms = 3'600'000}};
   std::unique_ptr<DiskReplica> replica_ =
       std::make_unique<DiskReplica>(clock_, audit_trail_, GetParam(), 1, [this] {

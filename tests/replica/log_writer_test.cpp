@@ -24,10 +24,10 @@ TEST(LogWriterTest, GroupClockContinuesFromTheLastBatchAtATakeover) {
   LogNode primary;
   LogNode replica;
   primary.open_epoch(1);
-  primary.clock.now_ns += 700'000'000;
+  primary.clock.now_ns += 700 * kMillisecondNs;
   ASSERT_TRUE(primary.writer.seal_batch());
   replica.receive_log(primary);
-  replica.clock.now_ns += 60'000'000'000;
+  replica.clock.now_ns += 60 * kSecondNs;
   replica.open_epoch(2);
   EXPECT_EQ(replica.log.get_position(), (LogPosition{2, 3}));
   EXPECT_EQ(get_last_header(replica).group_time_ms, get_last_header(primary).group_time_ms + 1);
@@ -46,7 +46,7 @@ TEST(LogWriterTest, OnlyTheFirstBatchOfARecoveryHasTheFlag) {
   EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kBarrier);
   EXPECT_EQ(get_last_header(node).flags, log::BatchHeader::kFollowsRecovery);
   node.commit_log();
-  node.clock.now_ns += 100'000'000;
+  node.clock.now_ns += 100 * kMillisecondNs;
   ASSERT_TRUE(node.writer.seal_batch());
   EXPECT_EQ(get_last_header(node).flags, 0);
 }
@@ -55,9 +55,9 @@ TEST(LogWriterTest, IdlePrimaryLogsTheClockOnlyWhileItsLogCommits) {
   LogNode node;
   node.open_epoch(1);
   EXPECT_FALSE(node.writer.seal_batch());
-  node.clock.now_ns += 100'000'000;
+  node.clock.now_ns += 100 * kMillisecondNs;
   EXPECT_TRUE(node.writer.seal_batch());
-  node.clock.now_ns += 100'000'000;
+  node.clock.now_ns += 100 * kMillisecondNs;
   EXPECT_FALSE(node.writer.seal_batch());
   node.commit_log();
   EXPECT_TRUE(node.writer.seal_batch());

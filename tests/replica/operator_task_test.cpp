@@ -3,7 +3,7 @@
 namespace ftnat::replica {
 namespace {
 
-constexpr MonotonicNs kStepNs = 1'000'000;
+constexpr MonotonicNs kStepNs = kMillisecondNs;
 constexpr const char* kUnconfirmedMessage =
     "no replica confirmed the change; it may or may not have taken effect";
 

@@ -75,7 +75,7 @@ TEST_P(ReplayDriverTest, DivergenceDiscardsTheStateAndPreventsThePromotion) {
 
 TEST_P(ReplayDriverTest, ProgressFollowsCpuTimeAndNotElapsedTime) {
   const std::uint64_t progress = replica_.follower.replay.get_progress();
-  replica_.clock.now_ns += 1'000'000;
+  replica_.clock.now_ns += kMillisecondNs;
   EXPECT_EQ(replica_.follower.replay.get_progress(), progress);
   replica_.cpu_time_ns += 1;
   EXPECT_GT(replica_.follower.replay.get_progress(), progress);

@@ -11,11 +11,12 @@ namespace ftnat {
 // Runs tasks on the calling thread, in its own time. It steps each one only when it is due or was woken.
 class TaskRunner final : public ManualClock {
  public:
-  void add_task(Task& task) { tasks_.emplace_back(&task, 0); }
+  void add_task(Task& task) { tasks_.emplace_back(&task, MonotonicNs{0}); }
 
   // Returns false if `condition` is still false after timeout_ms.
   bool run_until(const std::function<bool()>& condition, std::int64_t timeout_ms) {
-    for (const MonotonicNs deadline_ns = now_ns + timeout_ms * 1'000'000; !condition(); now_ns += kTickNs) {
+    for (const MonotonicNs deadline_ns = now_ns + convert_ms_to_ns(timeout_ms); !condition();
+         now_ns += kTickNs) {
       if (now_ns >= deadline_ns) return false;
       for (auto& [task, due_ns] : tasks_) {
         if (task->get_wakeup().take_signal() || now_ns >= due_ns) due_ns = task->step(now_ns);
@@ -28,7 +29,7 @@ class TaskRunner final : public ManualClock {
   }
 
  private:
-  static constexpr MonotonicNs kTickNs = 100'000;
+  static constexpr MonotonicNs kTickNs = 100 * kMicrosecondNs;
   std::vector<std::pair<Task*, MonotonicNs>> tasks_;
 };
 

@@ -9,16 +9,16 @@ using testing::HasSubstr;
 class DurabilityTest : public MemberTest {
  protected:
   ObservedHost& get_host(NodeIndex node) { return get_process(node).get_host(); }
-  void run_ms(MonotonicNs duration_ms) { world_.scheduler.run_for(duration_ms * kMillisecondNs); }
+  void run_ms(std::int64_t duration_ms) { world_.scheduler.run_for(convert_ms_to_ns(duration_ms)); }
   [[nodiscard]] std::size_t count_disks_with(BatchIndex batch) const {
     return std::ranges::count_if(world_.machines, [&](const Machine& machine) {
       return machine.process && machine.process->get_host().get_synced_batch() >= batch;
     });
   }
   // Runs for duration_ms, during which the durable batch of `node` must advance and be on disk_count disks.
-  void expect_progress(NodeIndex node, MonotonicNs duration_ms, std::size_t disk_count) {
+  void expect_progress(NodeIndex node, std::int64_t duration_ms, std::size_t disk_count) {
     const BatchIndex committed_batch = get_status(node).committed_batch;
-    for (MonotonicNs elapsed_ms = 0; elapsed_ms < duration_ms; ++elapsed_ms) {
+    for (std::int64_t elapsed_ms = 0; elapsed_ms < duration_ms; ++elapsed_ms) {
       run_ms(1);
       ASSERT_GE(count_disks_with(get_host(node).get_durable_batch()), disk_count);
     }

@@ -38,6 +38,6 @@ int main(int argc, char** argv) {
       "{} seeds, {} failed, {} faults, {} epochs, {} recoveries, {} reloads, {} packets, {} simulated "
       "seconds\n",
       seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count,
-      total.reload_count, total.emitted_count, total.simulated_ns / 1'000'000'000);
+      total.reload_count, total.emitted_count, total.simulated_ns / ftnat::kSecondNs);
   return failure_count == 0 ? 0 : 1;
 }

@@ -13,7 +13,7 @@ class MemberTest : public testing::Test {
  protected:
   Process& get_process(NodeIndex node) { return *world_.machines[node].process; }
   group::MemberStatus get_status(NodeIndex node) { return get_process(node).get_status(); }
-  void run_leases(MonotonicNs count) { world_.scheduler.run_for(count * kLeaseNs); }
+  void run_leases(int count) { world_.scheduler.run_for(count * kLeaseNs); }
 
   // Node 0 is then the primary, since it wins ties.
   void start_group(const WorldSettings& settings = {}) {

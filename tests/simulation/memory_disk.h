@@ -24,7 +24,7 @@ class MemoryDisk final : public recovery::FileSystem {
   DiskImage create_crash_image(Scheduler& scheduler) const {
     DiskImage image = image_;
     for (auto& [name, file] : image) {
-      file.synced_bytes = scheduler.draw_between(file.synced_bytes, file.bytes.size());
+      file.synced_bytes += scheduler.draw_below(file.bytes.size() - file.synced_bytes + 1);
       file.bytes.resize(file.synced_bytes);
     }
     return image;

@@ -32,7 +32,7 @@ void ObservedHost::check_log_coverage() const {
 }
 
 void ObservedHost::end_lease() {
-  if (std::exchange(emit_deadline_ns_, 0) != 0) world_.log_checker.record_lease(epoch_, 0);
+  if (std::exchange(emit_deadline_ns_, {}) != 0) world_.log_checker.record_lease(epoch_, 0);
 }
 
 bool ObservedHost::may_emit() const { return process_.get_clock().peek_ns() < emit_deadline_ns_; }

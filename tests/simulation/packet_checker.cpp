@@ -141,7 +141,7 @@ std::size_t PacketChecker::count_lost_packets(PacketId first_id, PacketId end_id
 
 MonotonicNs PacketChecker::take_longest_outage_ns() {
   const bool is_waiting = waiting_packet_id_ < packets_.size();
-  return std::max(std::exchange(longest_outage_ns_, 0),
+  return std::max(std::exchange(longest_outage_ns_, {}),
                   is_waiting ? scheduler_.get_time_ns() - packets_[waiting_packet_id_].arrival_ns : 0);
 }
 

@@ -9,8 +9,8 @@
 
 namespace ftnat::simulation {
 
-constexpr GroupTimeMs kFlowTimeoutMs = 400;
-constexpr GroupTimeMs kClosedTcpTimeoutMs = 200;
+constexpr std::uint32_t kFlowTimeoutMs = 400;
+constexpr std::uint32_t kClosedTcpTimeoutMs = 200;
 constexpr std::uint32_t kFirstPoolPort = 1024;
 constexpr std::uint32_t kPortBlockSize = (65536 - kFirstPoolPort) / 6;  // Six blocks for eight subscribers.
 

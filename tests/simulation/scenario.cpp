@@ -13,7 +13,7 @@ WorldSettings draw_settings(Scheduler& scheduler) {
           .packet_interval_ns = scheduler.draw_scale(500 * kMicrosecondNs, 3 * kMillisecondNs),
           .max_replay_ns =
               scheduler.draw_percent(70) ? 0 : scheduler.draw_scale(kMillisecondNs, 600 * kMillisecondNs),
-          .log_bytes = static_cast<std::size_t>(scheduler.draw_scale(32 << 10, 256 << 10)),
+          .log_bytes = scheduler.draw_size(32 << 10, 256 << 10),
           .has_drift = scheduler.draw_percent(70),
           .is_fence_visible = scheduler.draw_percent(20),
           .waits_for_disk = scheduler.draw_percent(20),

@@ -11,10 +11,7 @@
 
 namespace ftnat::simulation {
 
-using group::kMicrosecondNs;
-using group::kMillisecondNs;
 using group::kNeverNs;
-constexpr MonotonicNs kSecondNs = 1000 * kMillisecondNs;
 
 // A promise was broken. Ends the run.
 class Violation : public std::logic_error {
@@ -54,11 +51,16 @@ class Scheduler {
   }
   std::uint64_t draw_below(std::uint64_t count) { return reduce_hash(draw_word(), count); }
   bool draw_percent(std::uint64_t percent) { return draw_below(100) < percent; }
-  MonotonicNs draw_between(MonotonicNs low, MonotonicNs high) { return low + draw_below(high - low + 1); }
+  MonotonicNs draw_between(MonotonicNs low, MonotonicNs high) {
+    return low + draw_below((high - low + 1).get_value());
+  }
   // Each power of two between `low` and `high` is about equally likely.
+  std::uint64_t draw_size(std::uint64_t low, std::uint64_t high) {
+    const std::uint64_t base = low << draw_below(std::bit_width(high / low));
+    return base + draw_below(std::min(2 * base, high) - base + 1);
+  }
   MonotonicNs draw_scale(MonotonicNs low, MonotonicNs high) {
-    const MonotonicNs base = low << draw_below(std::bit_width(static_cast<std::uint64_t>(high / low)));
-    return draw_between(base, std::min(2 * base, high));
+    return MonotonicNs{draw_size(low.get_value(), high.get_value())};
   }
 
  private:

@@ -222,7 +222,7 @@ class ScriptedFaults {
     second_ = kGroupSize - primary_ - first_;
   }
   Process& get_process(NodeIndex node) { return *world_.machines[node].process; }
-  void run_leases(MonotonicNs count) {
+  void run_leases(std::int64_t count) {
     scheduler_.run_for(count * kLeaseNs + scheduler_.draw_between(0, kLeaseNs / 4));
   }
   void set_links(NodeIndex node, NodeIndex peer, const Link& link) {

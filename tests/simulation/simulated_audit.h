@@ -15,7 +15,8 @@ class SimulatedAudit final : public audit::AuditSink {
 
   void append(const log::BatchHeader& header, std::span<const nat::NatEvent> /*events*/) override {
     if (std::exchange(last_batch_, header.position.batch) + 1 != header.position.batch)
-      throw Violation("the audit trail gets batch " + std::to_string(last_batch_) + " out of order");
+      throw Violation("the audit trail gets batch " + std::to_string(last_batch_.get_value()) +
+                      " out of order");
     check_committed_(header.position);
   }
   void skip_to(LogPosition position) override {

@@ -14,7 +14,7 @@ class SimulatedClock final : public Clock {
         before_reading_(std::move(before_reading)),
         after_reading_(std::move(after_reading)),
         offset_ns_(scheduler.draw_between(1, 1000 * kSecondNs)),
-        speed_percent_(has_drift ? scheduler.draw_between(99, 101) : 100) {}
+        speed_percent_(has_drift ? 99 + scheduler.draw_below(3) : 100) {}
 
   [[nodiscard]] MonotonicNs get_monotonic_ns() const override {
     before_reading_();
@@ -22,7 +22,9 @@ class SimulatedClock final : public Clock {
     after_reading_();
     return clock_ns;
   }
-  [[nodiscard]] std::int64_t get_wall_time_ms() const override { return peek_ns() / kMillisecondNs; }
+  [[nodiscard]] WallTimeMs get_wall_time_ms() const override {
+    return WallTimeMs{peek_ns() / kMillisecondNs};
+  }
 
   // The reading, without the callbacks.
   [[nodiscard]] MonotonicNs peek_ns() const {

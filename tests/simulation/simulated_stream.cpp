@@ -26,7 +26,8 @@ std::optional<Message> SimulatedStream::receive() {
 void SimulatedStream::schedule_delivery(MonotonicNs delay_ns) {
   scheduler_.schedule(delay_ns, [this, owner = shared_from_this()] {
     while (!in_flight_.empty() && !is_receiver_closed_) {
-      if (const MonotonicNs retry_ns = advance_first_message()) return schedule_delivery(retry_ns);
+      if (const MonotonicNs retry_ns = advance_first_message(); retry_ns != 0)
+        return schedule_delivery(retry_ns);
       arrived_.push_back(std::move(in_flight_.front().message));
       in_flight_.pop_front();
       transit_end_ns_.reset();
@@ -42,7 +43,7 @@ MonotonicNs SimulatedStream::advance_first_message() {
   if (link_.is_cut || link_.is_stream_stalled || message.size() > link_.max_message_bytes)
     return scheduler_.draw_scale(kMillisecondNs / 4, kMaxRetryNs);
   if (!transit_end_ns_) {
-    transit_end_ns_ = now_ns + static_cast<MonotonicNs>(message.size()) * link_.byte_ns;
+    transit_end_ns_ = now_ns + message.size() * link_.byte_ns;
     // From a fast retransmission to a retransmission timeout.
     while (scheduler_.draw_percent(link_.loss_percent))
       *transit_end_ns_ += scheduler_.draw_scale(kMillisecondNs, kRetransmissionTimeoutNs);

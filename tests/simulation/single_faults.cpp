@@ -77,7 +77,7 @@ class SingleFaults {
   }
 
   // The failure of a replica costs nothing. That of the primary costs lease_percent of a lease, and drift.
-  [[nodiscard]] Allowance allow_if_primary(MonotonicNs lease_percent) const {
+  [[nodiscard]] Allowance allow_if_primary(std::int64_t lease_percent) const {
     if (node_ != primary_) return {};
     return {kLeaseNs * (lease_percent + 3) / 100, true, true};
   }

@@ -71,7 +71,8 @@ class World {
   template <class... Arguments>
   void trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
     if (!settings.is_traced) return;
-    fmt::print("{:12.3f} ms  {}\n", static_cast<double>(scheduler.get_time_ns()) / kMillisecondNs,
+    fmt::print("{:12.3f} ms  {}\n",
+               static_cast<double>(scheduler.get_time_ns().get_value()) / kMillisecondNs.get_value(),
                fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 

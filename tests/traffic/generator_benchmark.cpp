@@ -57,7 +57,7 @@ void run_worker(const std::stop_token& stop, port::PortQueue& queue, int cpu, in
 void run_benchmark(const Workload& workload, TrafficOptions options, const std::vector<double>& rates_mpps,
                    int idle_us) {
   const MonotonicNs start_ns = get_monotonic_ns();
-  const auto get_elapsed_s = [&] { return static_cast<double>(get_monotonic_ns() - start_ns) / 1e9; };
+  const auto get_elapsed_s = [&] { return convert_to_s(get_monotonic_ns() - start_ns); };
   options.cpus.resize(options.thread_count);
   std::iota(options.cpus.begin(), options.cpus.end(), workload.nat.worker_count);
   const std::filesystem::path path = fmt::format("/dev/shm/ftnat-generator-benchmark-{}", getpid());

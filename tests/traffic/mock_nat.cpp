@@ -1,7 +1,6 @@
 #include "tests/traffic/mock_nat.h"
 
 #include "base/clock.h"
-#include "bench/time_units.h"
 #include "port/ring/ring_port.h"
 
 namespace ftnat::bench {
@@ -192,7 +191,7 @@ bool MockNat::translate_outbound(Packet& packet) {
   const double udp_timeout_s = remote.port == 53 ? timeouts.dns : timeouts.udp;
   const double tcp_timeout_s = (tcp_flags & 0x05) != 0 ? timeouts.tcp_closed : timeouts.tcp_established;
   const double timeout_s = is_tcp ? tcp_timeout_s : packet.protocol == kUdp ? udp_timeout_s : timeouts.icmp;
-  if (!packet.is_error) mapping->expiries[remote] = get_monotonic_ns() + convert_to_ns(timeout_s);
+  if (!packet.is_error) mapping->expiries[remote] = get_monotonic_ns() + convert_s_to_ns(timeout_s);
   Endpoint source = strikes(Defect::kLeaksInsideAddress) ? mapping->inside : mapping->external;
   // Data packets only: a change during a handshake also breaks the connection.
   const bool is_tcp_data = tcp_flags == 0x10 && get_field(packet.ip + 2, 2) > 40;
@@ -236,7 +235,7 @@ MockNat::Mapping* MockNat::create_mapping(const Key& inside) {
     if (found == by_external_.end() || strikes(Defect::kSharesPorts)) return false;
     return !(defect_ == Defect::kReusesPortsEarly && found->second->expiries.begin()->first.port == 53 &&
              found->second->expiries.begin()->second <
-                 get_monotonic_ns() + convert_to_ns(workload_.nat.timeouts.dns - 0.1));
+                 get_monotonic_ns() + convert_s_to_ns(workload_.nat.timeouts.dns - 0.1));
   };
   while (is_taken()) ++external.second.port;
   return by_external_[external] = &(by_inside_[inside] = {inside.second, external.second});
@@ -246,7 +245,7 @@ void MockNat::remove_expired_mappings() {
   const MonotonicNs now_ns = get_monotonic_ns();
   Defect expected = Defect::kForgetsEntries;
   const bool forgets = defect_.compare_exchange_strong(expected, Defect::kNone);
-  if (!forgets && now_ns - last_sweep_ns_ < convert_to_ns(0.02)) return;
+  if (!forgets && now_ns - last_sweep_ns_ < convert_s_to_ns(0.02)) return;
   last_sweep_ns_ = now_ns;
   for (auto iterator = by_inside_.begin(); iterator != by_inside_.end();) {
     auto& [key, mapping] = *iterator;

@@ -68,12 +68,12 @@ class RingPortTest : public testing::Test {
     const std::array ports = {create_port(), create_port()};
     std::array<std::vector<Frame>, 2> frames;
     for (const std::size_t index : {0, 1}) {
-      ports[index].fence->raise_fence(index + 1);
+      ports[index].fence->raise_fence(Epoch{index + 1});
       send(0);
       frames[index] = receive_frames(ports[index]);
     }
     for (const std::size_t index : {1, 0}) {
-      ports[index].queues->get_queue(0).transmit(frames[index], index + 1);
+      ports[index].queues->get_queue(0).transmit(frames[index], Epoch{index + 1});
       for (int poll = 0; poll < 32; ++poll) checker.receive();
     }
     return checker.get_totals().violations[static_cast<std::size_t>(bench::Violation::kStaleEpochPackets)];
@@ -148,7 +148,7 @@ TEST_F(RingPortTest, PrimaryPausedBeforeItsTransmitPublishesNothing) {
   kill(child, SIGCONT);
   waitpid(child, &status, 0);
   EXPECT_EQ(status, 0);
-  EXPECT_THAT(collect_emitted(), ElementsAre(Pair(20, 2)));
+  EXPECT_THAT(collect_emitted(), ElementsAre(Pair(20, Epoch{2})));
 }
 
 TEST_F(RingPortTest, FenceThatRacesWithTransmitsKeepsEpochsInOrder) {
@@ -158,7 +158,7 @@ TEST_F(RingPortTest, FenceThatRacesWithTransmitsKeepsEpochsInOrder) {
   for (const std::size_t index : {0, 1}) {
     nodes.emplace_back([&, index](const std::stop_token& stop) {
       PortQueue& queue = ports[index].queues->get_queue(0);
-      for (Epoch epoch = 1 + index; !stop.stop_requested(); epoch += 2) {
+      for (Epoch epoch = Epoch{1 + index}; !stop.stop_requested(); epoch += 2) {
         ports[index].fence->raise_fence(epoch);
         for (int count = 0; count < 8; ++count) {
           if (const std::optional<Frame> frame = queue.allocate())
@@ -195,7 +195,7 @@ TEST_F(RingPortTest, SwitchoverQueuesTrafficWhileTheOldPrimaryEmits) {
   EXPECT_EQ(ports[0].queues->get_queue(0).transmit(receive_frames(ports[0]), 1), 1U);
   ports[1].fence->raise_fence(2);
   ports[1].queues->get_queue(0).transmit(receive_frames(ports[1]), 2);
-  EXPECT_THAT(collect_emitted(), ElementsAre(Pair(10, 1), Pair(20, 2)));
+  EXPECT_THAT(collect_emitted(), ElementsAre(Pair(10, Epoch{1}), Pair(20, Epoch{2})));
   EXPECT_FALSE(ports[0].steering->advertise_next_hop(1));
 }
 
@@ -208,7 +208,7 @@ TEST_F(RingPortTest, RecycledLaneHasAllBuffersAndNoOldFrames) {
   port = create_port();
   port.fence->raise_fence(4);
   EXPECT_THAT(receive_frames(port), IsEmpty());
-  EXPECT_THAT(collect_emitted(), ElementsAre(Pair(0, 1)));
+  EXPECT_THAT(collect_emitted(), ElementsAre(Pair(0, Epoch{1})));
   EXPECT_EQ(fill_queue(), 64U);
   EXPECT_EQ(receive_frames(port).size(), 64U);
 }

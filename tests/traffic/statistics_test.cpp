@@ -94,13 +94,13 @@ PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
                             const std::function<std::optional<double>(double, PacketClass)>& get_latency_ms,
                             const std::vector<RefusalWindow>& refusals = {}) {
   PeriodRecorder recorder(0, 3);
-  for (MonotonicNs index = 0; index < 300'000; ++index) {
-    const MonotonicNs time_ns = index * 10'000;
+  for (int index = 0; index < 300'000; ++index) {
+    const MonotonicNs time_ns = index * (10 * kMicrosecondNs);
     const PacketClass packet_class = index % 10 == 0 ? PacketClass::kFirst : PacketClass::kOrdinary;
     recorder.record_offered(packet_class, time_ns);
     if (const std::optional<double> latency_ms =
             get_latency_ms(static_cast<double>(index) / 100, packet_class)) {
-      recorder.record_delivered(packet_class, time_ns, time_ns + convert_to_ns(*latency_ms / 1000), 100);
+      recorder.record_delivered(packet_class, time_ns, time_ns + convert_s_to_ns(*latency_ms / 1000), 100);
     } else {
       recorder.record_lost(packet_class, time_ns, 1);
     }
@@ -108,7 +108,7 @@ PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
   return recorder.analyze(3, faults, refusals);
 }
 
-const std::vector<MarkedFault> kFault = {{kNsPerSecond}};
+const std::vector<MarkedFault> kFault = {{kSecondNs}};
 
 TEST(OutageAnalysisTest, RunsUntilTheBacklogHasDrained) {
   const PeriodResult result =
@@ -168,19 +168,21 @@ TEST(OutageAnalysisTest, AFirstPacketIsLostUnlessARefusalAtItsTimeExplainsIt) {
     return analyze_period({}, get_latency_ms, refusals).lost_packets;
   };
   EXPECT_EQ(count_losses({}), 100U);
-  EXPECT_EQ(count_losses({{455 * kNsPerMs, 505 * kNsPerMs, 45}, {505 * kNsPerMs, 555 * kNsPerMs, 55}}), 0U);
-  EXPECT_EQ(count_losses({{500 * kNsPerMs, 550 * kNsPerMs, 99}}), 1U);
-  EXPECT_EQ(count_losses({{0, 499 * kNsPerMs, 100}, {2 * kNsPerSecond, 3 * kNsPerSecond, 100}}), 100U);
+  EXPECT_EQ(count_losses({{455 * kMillisecondNs, 505 * kMillisecondNs, 45},
+                          {505 * kMillisecondNs, 555 * kMillisecondNs, 55}}),
+            0U);
+  EXPECT_EQ(count_losses({{500 * kMillisecondNs, 550 * kMillisecondNs, 99}}), 1U);
+  EXPECT_EQ(count_losses({{0, 499 * kMillisecondNs, 100}, {2 * kSecondNs, 3 * kSecondNs, 100}}), 100U);
   EXPECT_EQ(count_losses({RefusalWindow()}), 100U) << "the NAT sent no host unreachable";
 }
 
 TEST(OutageAnalysisTest, WithoutTheNodesCountsAHostUnreachableShowsARefusal) {
   PeriodRecorder recorder(0, 1);
-  for (const MonotonicNs time_ms : {100, 110, 500}) {
-    recorder.record_offered(PacketClass::kFirst, time_ms * kNsPerMs);
-    recorder.record_lost(PacketClass::kFirst, time_ms * kNsPerMs, 1);
+  for (const std::int64_t time_ms : {100, 110, 500}) {
+    recorder.record_offered(PacketClass::kFirst, convert_ms_to_ns(time_ms));
+    recorder.record_lost(PacketClass::kFirst, convert_ms_to_ns(time_ms), 1);
   }
-  recorder.record_unreachable(100 * kNsPerMs);
+  recorder.record_unreachable(100 * kMillisecondNs);
   const PeriodResult result = recorder.analyze(1, {}, {RefusalWindow()});
   EXPECT_EQ(result.refusal_packets, 2U);
   EXPECT_EQ(result.lost_packets, 1U);
@@ -191,9 +193,9 @@ TEST(OutageAnalysisTest, ASlowRunReportsItsHigherThreshold) {
 }
 
 TEST(OutageAnalysisTest, ReportsNoOutageAndAnUnendedOne) {
-  const PeriodResult result = analyze_period(
-      {{kNsPerSecond}, {2 * kNsPerSecond}},
-      [](double time_ms, PacketClass) { return time_ms >= 2000 ? std::nullopt : std::optional(0.01); });
+  const PeriodResult result = analyze_period({{kSecondNs}, {2 * kSecondNs}}, [](double time_ms, PacketClass) {
+    return time_ms >= 2000 ? std::nullopt : std::optional(0.01);
+  });
   EXPECT_EQ(result.faults[0].outage_ms, 0);
   EXPECT_DOUBLE_EQ(result.faults[1].outage_ms, 1000);
   EXPECT_FALSE(result.faults[1].has_ended);
@@ -201,7 +203,7 @@ TEST(OutageAnalysisTest, ReportsNoOutageAndAnUnendedOne) {
 
 TEST(OutageAnalysisTest, PacketsInFlightAtALaterFaultBelongToIt) {
   const PeriodResult result =
-      analyze_period({{kNsPerSecond}, {1500 * kNsPerMs}}, [](double time_ms, PacketClass) {
+      analyze_period({{kSecondNs}, {1500 * kMillisecondNs}}, [](double time_ms, PacketClass) {
         return time_ms >= 1498 && time_ms < 1530 ? std::nullopt : std::optional(0.01);
       });
   EXPECT_EQ(result.faults[0].outage_ms, 0);
@@ -209,7 +211,7 @@ TEST(OutageAnalysisTest, PacketsInFlightAtALaterFaultBelongToIt) {
 }
 
 TEST(OutageAnalysisTest, LatencyOfASlowLinkIsNotAnOutage) {
-  const PeriodResult result = analyze_period({{kNsPerSecond, 10}}, [](double time_ms, PacketClass) {
+  const PeriodResult result = analyze_period({{kSecondNs, 10}}, [](double time_ms, PacketClass) {
     return std::optional(time_ms >= 1000 && time_ms < 2000 ? 10.2 : 0.01);
   });
   EXPECT_EQ(result.faults[0].outage_ms, 0);

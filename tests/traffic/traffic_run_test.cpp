@@ -65,7 +65,7 @@ class TrafficRunTest : public testing::Test {
     nat->set_defect(defect);
     std::this_thread::sleep_for(duration);
     nat->set_defect(Defect::kNone);
-    return static_cast<double>(get_monotonic_ns() - start_ns) / 1e6;
+    return static_cast<double>((get_monotonic_ns() - start_ns).get_value()) / 1e6;
   }
 
   void expect_no_violation() {

@@ -14,10 +14,10 @@ class NeighbourTable {
  public:
   static constexpr std::size_t kMaxEntryCount = 65536;
   static constexpr std::size_t kMaxUnresolvedCount = 1024;  // Bounds the ARP requests that a scan causes.
-  static constexpr MonotonicNs kRetryIntervalNs = 250'000'000;
-  static constexpr MonotonicNs kResolveTimeoutNs = 1'000'000'000;
-  static constexpr MonotonicNs kRefreshIntervalNs = 15'000'000'000;
-  static constexpr MonotonicNs kIdleTimeoutNs = 300'000'000'000;
+  static constexpr MonotonicNs kRetryIntervalNs = 250 * kMillisecondNs;
+  static constexpr MonotonicNs kResolveTimeoutNs = kSecondNs;
+  static constexpr MonotonicNs kRefreshIntervalNs = 15 * kSecondNs;
+  static constexpr MonotonicNs kIdleTimeoutNs = 300 * kSecondNs;
 
   struct Lookup {
     std::optional<port::MacAddress> mac;

@@ -12,7 +12,6 @@
 namespace ftnat::attach {
 namespace {
 
-constexpr MonotonicNs kMillisecondNs = 1'000'000;
 constexpr std::size_t kMaxAnnouncementCount = 1024;  // On-link pool addresses times VLANs.
 constexpr MonotonicNs kIdleStepIntervalNs = 50 * kMillisecondNs;
 constexpr MonotonicNs kAnnouncementIntervalNs = 10 * kMillisecondNs;
@@ -73,7 +72,7 @@ std::optional<port::MacAddress> Segment::resolve(const port::NextHop& hop) {
 void Segment::claim_addresses(Epoch epoch) {
   const std::lock_guard lock(mutex_);
   const MonotonicNs now = clock_.get_monotonic_ns();
-  if (epoch < std::max(announced_epoch_, filter_epoch_.value_or(0))) return;
+  if (epoch < std::max(announced_epoch_, filter_epoch_.value_or(Epoch{0}))) return;
   if (std::exchange(claimed_epoch_, epoch) != epoch) {
     steering_start_time_ = now;
   } else if (now < next_announcement_time_) {
@@ -91,7 +90,7 @@ bool Segment::wait_for_fence(Epoch epoch, std::chrono::milliseconds timeout) {
 bool Segment::advertise_next_hop(Epoch epoch) {
   const std::lock_guard lock(mutex_);
   const MonotonicNs now = clock_.get_monotonic_ns();
-  if (epoch < std::max(announced_epoch_, filter_epoch_.value_or(0))) return false;
+  if (epoch < std::max(announced_epoch_, filter_epoch_.value_or(Epoch{0}))) return false;
   if (now - std::exchange(last_advertisement_time_, now) > kAdvertisementTimeoutNs) {
     steering_start_time_ = next_announcement_time_ = now;
   }
@@ -115,7 +114,7 @@ void Segment::withdraw_below(Epoch epoch) {
 
 Epoch Segment::get_fence_epoch() const {
   const std::lock_guard lock(mutex_);
-  return std::max(announced_epoch_, filter_epoch_.value_or(0));
+  return std::max(announced_epoch_, filter_epoch_.value_or(Epoch{0}));
 }
 
 bool Segment::check_carrier() {

@@ -21,7 +21,7 @@ class SegmentAttachment final : public port::Steering, public port::Fence {
   void wait_for_fence_epoch();
 
   bool advertise_next_hop(Epoch epoch) override;
-  void withdraw() override { maintain(UINT64_MAX); }
+  void withdraw() override { maintain(Epoch{UINT64_MAX}); }
   void maintain(Epoch adopted_epoch) override;
   bool has_carrier() override;
 

@@ -24,7 +24,7 @@ IdleReserver::Range IdleReserver::get_share(std::uint32_t count) const {
 }
 
 void IdleReserver::run_step(GroupTimeMs now) {
-  const auto elapsed_ms = static_cast<double>(now - std::exchange(paced_time_ms_, now));
+  const auto elapsed_ms = static_cast<double>((now - std::exchange(paced_time_ms_, now)).get_value());
   const double visits_per_ms = kVisitsPerMs / static_cast<double>(share_count_);
   credit_ = std::min(credit_ + elapsed_ms * visits_per_ms, std::max(1.0, kMaxCreditMs * visits_per_ms));
   const Policy& policy = state_.get_policy();

@@ -20,7 +20,7 @@ struct ReservedPorts {
 
   // A batch that is not before the one that reserved them. row_batch is that of the row's last change.
   [[nodiscard]] BatchIndex get_batch(BatchIndex row_batch) const {
-    return row_batch - static_cast<std::uint32_t>(row_batch - batch_low_bits);
+    return row_batch - static_cast<std::uint32_t>((row_batch - batch_low_bits).get_value());
   }
 };
 
@@ -51,7 +51,7 @@ struct ReservationRow {
   }
   // Starts a refill at `now`: scales set_size so that a set lasts about four seconds.
   void adapt_set_size(GroupTimeMs now) {
-    constexpr Tick kTargetTickCount = 4000 / kTickMs;
+    constexpr Tick kTargetTickCount = GroupTimeMs{4000} / kTickMs;
     const Tick tick = std::max(get_current_tick(now), refill_tick);
     const Tick elapsed_count = std::max(tick - std::exchange(refill_tick, tick), kTargetTickCount / 2);
     set_size = std::clamp(std::min(set_size, kMaxSetSize) * kTargetTickCount / elapsed_count, kMinSetSize,

@@ -207,7 +207,7 @@ void PortTransaction::lock_address(std::uint32_t address_index) {
   address_guard_ = std::unique_lock(pool_.addresses.get_derived(address_index).lock);
   const auto version = pool_.addresses.load(address_index);
   address_ = version.row;
-  dependency_ = std::max(dependency_, version.batch);
+  dependency_ = get_later_batch(dependency_, version.batch);
 }
 
 bool PortTransaction::plan_release() {
@@ -240,7 +240,7 @@ void PortTransaction::plan_unbinding() {
       state_.mappings.count_references(get_mapping_key(connection)) != 1) {
     return;
   }
-  const GroupTimeMs quarantine_ms = get_policy().get_settings().timeouts.port_block_quarantine_ms;
+  const GroupTimeMs quarantine_ms{get_policy().get_settings().timeouts.port_block_quarantine_ms};
   Tick& end_tick = changes_.edit_block(pool_, block).row.quarantine_end_tick;
   end_tick = std::max(end_tick, get_tick_after(record_.time_ms + quarantine_ms));
 }

@@ -28,7 +28,7 @@ TimeoutTable build_timeout_table(const Timeouts& timeouts) {
 
 void Connection::restart_timer(GroupTimeMs now, const TimeoutTable& timeouts) {
   timeout_class = static_cast<std::uint8_t>(get_timeout_class(*this));
-  deadline_ms = now + timeouts[timeout_class] + timeouts[timeout_class] / 8;
+  deadline_ms = (now + timeouts[timeout_class] + timeouts[timeout_class] / 8).get_value();
 }
 
 void Connection::refresh_timer(GroupTimeMs now, const TimeoutTable& timeouts) {
@@ -72,11 +72,11 @@ packet::DropReason Connection::advance_tcp(const packet::FlowInput& input, Group
   const bool is_first_answer =
       tcp.has_both_syns() && (!had_both_syns || (had_completed_handshake && phase == TcpPhase::kOpening));
   if (is_first_answer || static_cast<std::uint8_t>(get_timeout_class(*this)) != timeout_class) {
-    const GroupTimeMs old_deadline_ms = deadline_ms;
+    const GroupTimeMs old_deadline_ms{deadline_ms};
     restart_timer(now, timeouts);
     // Otherwise the remote host could keep a handshake open by resetting and reviving it.
     const bool may_extend = is_use || is_first_answer || (!is_reset && phase != TcpPhase::kOpening);
-    if (!may_extend && old_deadline_ms < deadline_ms) deadline_ms = old_deadline_ms;
+    if (!may_extend && old_deadline_ms < deadline_ms) deadline_ms = old_deadline_ms.get_value();
   } else if (is_use ? phase != TcpPhase::kClosed
                     : phase == TcpPhase::kEstablished &&
                           (input.tcp.flags & (packet::kTcpSyn | packet::kTcpRst)) == 0) {

@@ -33,7 +33,7 @@ struct Connection {
   packet::Protocol protocol;  // kNone in an unused row.
   std::uint8_t flags;
   std::uint32_t subscriber;
-  GroupTimeMs deadline_ms : 42;  // 139 years.
+  std::uint64_t deadline_ms : 42;  // 139 years.
   std::uint64_t change_budget : ChangeBudget::kBitCount;
   std::uint64_t timeout_class : 3;
   TcpTracker tcp;

@@ -33,7 +33,7 @@ void CounterTable::copy_cuts_before(BatchIndex batch) {
 
 std::span<const CounterRow> CounterTable::get_copy(std::size_t capture_index) {
   Copy& copy = copies_[capture_index];
-  fill_copy(copy, UINT64_MAX);
+  fill_copy(copy, BatchIndex{UINT64_MAX});
   return {copy.rows.data(), copy.rows.size()};
 }
 

@@ -21,7 +21,7 @@ constexpr Tick kNoTick = 0;
 
 // The first tick after time_ms.
 constexpr Tick get_tick_after(GroupTimeMs time_ms) {
-  return std::min<GroupTimeMs>(time_ms / kTickMs + 1, UINT32_MAX);
+  return std::min<std::uint64_t>(time_ms / kTickMs + 1, UINT32_MAX);
 }
 constexpr Tick get_current_tick(GroupTimeMs now) { return static_cast<Tick>(now / kTickMs); }
 

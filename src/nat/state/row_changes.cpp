@@ -40,7 +40,7 @@ void apply_reservation_change(NatState& state, const RowChanges& changes, BatchI
                               std::size_t writer) {
   ReservationRow row = changes.reservations;
   for (ReservedPorts& set : std::span(row.sets).subspan(changes.first_new_set)) {
-    if (set.bits != 0) set.batch_low_bits = static_cast<std::uint32_t>(batch);
+    if (set.bits != 0) set.batch_low_bits = static_cast<std::uint32_t>(batch.get_value());
   }
   if (changes.has_unsynced_port) row.unsynced_batch = batch;
   state.reservations.store(changes.subscriber_index, row, batch, writer);
@@ -70,7 +70,7 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
     state.connections.store(changes.slot, changes.connection, batch, writer);
     state.update_flag_state(changes.old_connection, changes.connection);
     if (changes.connection.deadline_ms < changes.old_connection.deadline_ms)
-      state.expiries.schedule(changes.slot, get_tick_after(changes.connection.deadline_ms));
+      state.expiries.schedule(changes.slot, get_tick_after(GroupTimeMs{changes.connection.deadline_ms}));
   }
   state.subscribers.store(changes.subscriber_index, changes.subscriber, batch, writer);
 }

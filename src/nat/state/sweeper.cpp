@@ -36,8 +36,8 @@ std::size_t Sweeper::count_all_pages() const {
 
 void Sweeper::add_credits(GroupTimeMs now) {
   const auto page_count = static_cast<double>(count_all_pages());
-  const auto elapsed_ms = static_cast<double>(now - std::exchange(paced_time_ms_, now));
-  page_credit_ = std::min(page_count, page_credit_ + page_count * elapsed_ms / kCycleMs);
+  const auto elapsed_ms = static_cast<double>((now - std::exchange(paced_time_ms_, now)).get_value());
+  page_credit_ = std::min(page_count, page_credit_ + page_count * elapsed_ms / kCycleMs.get_value());
   const std::uint64_t creation_count = executor_.get_created_count();
   record_credit_ +=
       static_cast<double>(creation_count - std::exchange(credited_creation_count_, creation_count));
@@ -127,8 +127,9 @@ void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs
   list.issue();
   for (const DueSlot due : due_slots) {
     const Connection connection = state_.connections.load(due.slot).row;
-    Tick tick =
-        connection.protocol == packet::Protocol::kNone ? kNoTick : get_tick_after(connection.deadline_ms);
+    Tick tick = connection.protocol == packet::Protocol::kNone
+                    ? kNoTick
+                    : get_tick_after(GroupTimeMs{connection.deadline_ms});
     if (is_expired(connection)) {
       // The transaction checks the deadline again, under the lock, against this earlier time.
       const bool is_removed = executor_.execute({.type = RecordType::kExpiry,

@@ -17,7 +17,8 @@ Decision Executor::find(const packet::FlowKey& key, GroupTimeMs now) const {
   const auto [slot, version] = state_.find_connection(key);
   if (slot == kNoSlot || !version.row.is_live(now) || version.row.has_flag(Connection::kWaitsForDisk))
     return {.drop_reason = packet::DropReason::kUnsolicited};
-  return get_passing_decision(version.row, key.side, std::max(version.batch, get_policy().get_batch()));
+  return get_passing_decision(version.row, key.side,
+                              get_later_batch(version.batch, get_policy().get_batch()));
 }
 
 Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool may_create) {
@@ -33,7 +34,7 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
     const packet::DropReason reason = advanced.advance(input, now, policy.get_timeouts());
     if (advanced == version.row) {
       Decision decision =
-          get_passing_decision(advanced, input.key.side, std::max(version.batch, policy.get_batch()));
+          get_passing_decision(advanced, input.key.side, get_later_batch(version.batch, policy.get_batch()));
       decision.drop_reason = reason;
       return decision;
     }
@@ -162,7 +163,7 @@ BatchIndex Executor::flush_traffic(BatchIndex dependency) {
     std::memcpy(traffic_record_.data(), &header, sizeof header);
     return stream_.append(Bytes(traffic_record_).first(word_count * log::kLogWordBytes), dependency);
   }
-  return std::max(dependency, stream_.get_last_batch());
+  return get_later_batch(dependency, stream_.get_last_batch());
 }
 
 }  // namespace ftnat::nat

@@ -26,7 +26,7 @@ class IcmpRateLimiter {
                               : message.next_hop_mtu != 0               ? 1
                                                                         : 2];
     const std::size_t index = XXH3_64bits_withSeed(&destination, sizeof destination, seed_) % kBucketCount;
-    const std::uint64_t now_us = now * 1000;
+    const std::uint64_t now_us = now.get_value() * 1000;
     const std::uint64_t destination_us =
         std::max(budget.destination_us[index], now_us) + kSecondUs / kDestinationRate;
     const std::uint64_t total_us = std::max(budget.total_us, now_us) + kSecondUs / kTotalRate;

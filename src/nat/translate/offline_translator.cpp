@@ -15,7 +15,7 @@ OfflineTranslator::OfflineTranslator(StandaloneNat& nat, std::uint64_t seed, Gro
 // A block's quarantine starts when its last connection is removed, so a long gap is crossed in steps.
 void OfflineTranslator::advance_time(GroupTimeMs duration_ms) {
   constexpr GroupTimeMs kMinStepMs = 1000;
-  constexpr GroupTimeMs kMaxStepCount = 256;
+  constexpr std::uint64_t kMaxStepCount = 256;
   const GroupTimeMs step_ms = std::max(kMinStepMs, duration_ms / kMaxStepCount);
   for (const GroupTimeMs end_ms = now_ + duration_ms; now_ < end_ms;) {
     now_ = std::min(end_ms, now_ + step_ms);

@@ -20,7 +20,7 @@ Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& recor
   const auto version = state.subscribers.load(record.subscriber);
   changes_.subscriber_index = record.subscriber;
   changes_.old_subscriber = changes_.subscriber = version.row;
-  dependency_ = std::max(version.batch, policy_.get_batch());
+  dependency_ = get_later_batch(version.batch, policy_.get_batch());
 }
 
 bool Transaction::plan(CreationMode mode) {
@@ -165,7 +165,7 @@ packet::DropReason Transaction::check_firewall() {
 packet::DropReason Transaction::charge_connection_rate() {
   const std::uint64_t rate = policy_.get_settings().max_connection_rate_per_subscriber;
   if (rate == 0) return packet::DropReason::kNone;
-  const std::uint64_t now_us = record_.time_ms * 1000;
+  const std::uint64_t now_us = record_.time_ms.get_value() * 1000;
   std::uint64_t& last_arrival_us = changes_.subscriber.rate_arrivals_us[to_index(record_.input.key.side)];
   const std::uint64_t arrival_us = std::max(last_arrival_us, now_us) + kMicrosecondsPerSecond / rate;
   if (arrival_us > now_us + kMicrosecondsPerSecond) return packet::DropReason::kConnectionRate;
@@ -196,7 +196,7 @@ packet::DropReason Transaction::plan_insertion() {
       writer_, is_replay ? state_.get_replay_slot_limit() : state_.layout.max_connections);
   if (changes_.slot == kNoSlot) return packet::DropReason::kTableFull;
   // No cut may contain this record without the one that freed the slot.
-  dependency_ = std::max(dependency_, state_.connections.get_batch(changes_.slot));
+  dependency_ = get_later_batch(dependency_, state_.connections.get_batch(changes_.slot));
   const std::uint32_t later_slot = state_.slots.peek(writer_, 2);
   prefetch_for_write(state_.connections.locate(later_slot));
   prefetch_for_write(state_.expiries.locate(later_slot));
@@ -244,7 +244,7 @@ ConnectionChange Transaction::plan_termination() {
   if (!find_own_connection() || !changes_.old_connection.is_live(record_.time_ms))
     return ConnectionChange::kNone;
   changes_.connection.flags |= Connection::kTerminated;
-  changes_.connection.deadline_ms = record_.time_ms;
+  changes_.connection.deadline_ms = record_.time_ms.get_value();
   return ConnectionChange::kUpdate;
 }
 

@@ -142,7 +142,7 @@ Route Translator::find_route(packet::FlowKey key, Decide decide) {
     // A packet that waited for a later batch than its connection does would be overtaken by the next one.
     route.required_batch = decision.drop_reason == packet::DropReason::kDiskWait
                                ? decision.required_batch
-                               : std::max(route.required_batch, decision.required_batch);
+                               : get_later_batch(route.required_batch, decision.required_batch);
     if (decision.drop_reason == packet::DropReason::kNone) leg = {decision.translated, decision.subscriber};
   };
   if (key.side == Side::kInside) {

@@ -184,7 +184,8 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
       if (descriptor.flag == 0) continue;
       const auto length =
           static_cast<std::uint16_t>(std::min<std::size_t>(descriptor.length, kNetworkBufferBytes));
-      received_.push_back({{data, handle, length, static_cast<Side>(descriptor.side)}, descriptor.stamp});
+      received_.push_back(
+          {{data, handle, length, static_cast<Side>(descriptor.side)}, Epoch{descriptor.stamp}});
     }
   }
 

@@ -18,7 +18,7 @@ class RingNetwork final : public NetworkEnd {
   NetworkLink& get_link(std::size_t link_index) override { return *links_.at(link_index); }
   [[nodiscard]] std::size_t get_queue_count() const override { return file_.get_layout().queue_count; }
   // 0 until a node has raised the fence.
-  [[nodiscard]] Epoch get_fence_epoch() const { return file_.get_header().steering.load().epoch; }
+  [[nodiscard]] Epoch get_fence_epoch() const { return Epoch{file_.get_header().steering.load().epoch}; }
 
  private:
   std::filesystem::path path_;

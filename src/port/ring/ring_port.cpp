@@ -21,11 +21,11 @@ constexpr unsigned kLinkShift = 24;
 constexpr std::uint32_t kBufferIndexMask = (1U << kLinkShift) - 1;
 constexpr std::uint32_t kDescriptorsPerLine = kCacheLineBytes / sizeof(RingDescriptor);
 // Longer than a store stays invisible to other cores. See wait_for_frames.
-constexpr MonotonicNs kSleepAnnouncementNs = 3000;
+constexpr MonotonicNs kSleepAnnouncementNs = 3 * kMicrosecondNs;
 
 std::uint32_t narrow_epoch(Epoch epoch) {
-  FTNAT_ASSERT(epoch >> RingDescriptor::kStampBits == 0);
-  return static_cast<std::uint32_t>(epoch);
+  FTNAT_ASSERT(epoch.get_value() >> RingDescriptor::kStampBits == 0);
+  return static_cast<std::uint32_t>(epoch.get_value());
 }
 
 class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
@@ -279,7 +279,7 @@ class RingPort final : public QueueSet, public Steering, public Fence {
 
   void withdraw() override {}
   void maintain(Epoch /*adopted_epoch*/) override {}
-  Epoch get_fence_epoch() override { return file_.get_header().steering.load().epoch; }
+  Epoch get_fence_epoch() override { return Epoch{file_.get_header().steering.load().epoch}; }
 
  private:
   // Replaces `word` with update(word). Returns false, with no change, if its epoch is above `epoch`.

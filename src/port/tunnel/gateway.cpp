@@ -10,12 +10,12 @@ namespace ftnat::port {
 namespace {
 
 // The intervals that Steering and Fence ask for.
-constexpr MonotonicNs kMaintenanceIntervalNs = 10'000'000;
-constexpr MonotonicNs kAnnouncementIntervalNs = 100'000'000;
+constexpr MonotonicNs kMaintenanceIntervalNs = 10 * kMillisecondNs;
+constexpr MonotonicNs kAnnouncementIntervalNs = 100 * kMillisecondNs;
 
 // The sleep of a thread without traffic, which is also the delay of the network port's next frame.
 std::uint32_t get_sleep_us(MonotonicNs idle_ns, std::uint32_t busy_poll_us) {
-  if (idle_ns < MonotonicNs{busy_poll_us} * 1000) return 0;
+  if (idle_ns < convert_us_to_ns(busy_poll_us)) return 0;
   return idle_ns < kAnnouncementIntervalNs ? 50 : 1000;
 }
 
@@ -33,7 +33,7 @@ Gateway::Gateway(const GatewayOptions& options, const TrafficPort& network)
   for (std::size_t index = 0; index < options.tunnel.queue_count; ++index) {
     const DataSocket& socket = queues_
                                    .emplace_back(options.tunnel, network.queues->get_queue(index),
-                                                 MonotonicNs{options.batch_us} * 1000)
+                                                 convert_us_to_ns(options.batch_us))
                                    .get_socket();
     parameters_.data_ports.at(index) = socket.get_port();
     Thread& thread = threads_[index % threads_.size()];
@@ -55,7 +55,7 @@ bool Gateway::poll(std::size_t thread_index, std::uint32_t timeout_us) {
     return queues_[index].get_socket().has_buffered_input();
   };
   wait_for_events(thread.descriptors,
-                  std::ranges::any_of(thread.queue_indexes, has_input) ? 0 : MonotonicNs{timeout_us} * 1000);
+                  std::ranges::any_of(thread.queue_indexes, has_input) ? 0 : convert_us_to_ns(timeout_us));
   const MonotonicNs now_ns = get_monotonic_ns();
   if (thread_index == 0 && thread.descriptors.back().revents != 0) {
     const std::lock_guard lock(mutex_);
@@ -232,7 +232,7 @@ void Gateway::send_status(NodeIndex node) {
   GatewayStatus status{
       .counter = control_.get_report_counter(node),
       .fence_epoch = std::max(confirmed_steering_.fence_epoch, network_.fence->get_fence_epoch()),
-      .time_ms = static_cast<std::uint32_t>(get_monotonic_ns() / 1'000'000)};
+      .time_ms = static_cast<std::uint32_t>(convert_to_whole_ms(get_monotonic_ns()))};
   if (confirmed_steering_.steered_node == node) {
     status.forwarded_epoch = confirmed_steering_.forwarded_epoch;
     status.steered_node = node;

@@ -31,7 +31,7 @@ void GatewayControl::apply_request(NodeIndex node, const NodeReport& report) {
 std::optional<Epoch> GatewayControl::find_initial_epoch() const {
   std::array<Epoch, kGroupSize> epochs{};
   std::ranges::transform(nodes_, epochs.begin(), [](const Node& node) {
-    return node.first_adopted_epoch == 0 ? UINT64_MAX : node.first_adopted_epoch;
+    return node.first_adopted_epoch == 0 ? Epoch{UINT64_MAX} : node.first_adopted_epoch;
   });
   std::ranges::sort(epochs);
   const Epoch epoch = epochs[node_count_ / 2];
@@ -41,7 +41,7 @@ std::optional<Epoch> GatewayControl::find_initial_epoch() const {
 SteeringState GatewayControl::get_steering() const {
   const std::optional<Epoch> initial_epoch = find_initial_epoch();
   if (!initial_epoch || raised_epoch_ < *initial_epoch) {
-    return {.fence_epoch = std::max(raised_epoch_, initial_epoch.value_or(0))};
+    return {.fence_epoch = std::max(raised_epoch_, initial_epoch.value_or(Epoch{0}))};
   }
   return {raised_epoch_, raised_epoch_, steered_node_};
 }

@@ -8,7 +8,7 @@ namespace ftnat::port {
 namespace {
 
 // Adds to the outage of a gateway's restart.
-constexpr MonotonicNs kDialIntervalNs = 5'000'000;
+constexpr MonotonicNs kDialIntervalNs = 5 * kMillisecondNs;
 // Limits the handshakes with a gateway that refuses the node, or whose datagrams do not arrive.
 constexpr std::chrono::milliseconds kHandshakeInterval(20);
 

@@ -11,7 +11,7 @@ GatewayQueue::GatewayQueue(const TunnelOptions& options, PortQueue& network, Mon
       socket_(options, network, std::bind_front(&GatewayQueue::accept_datagram, this)) {}
 
 void GatewayQueue::set_routing(const QueueRouting& routing) {
-  constexpr MonotonicNs kMaxDrainNs = 5'000'000;
+  constexpr MonotonicNs kMaxDrainNs = 5 * kMillisecondNs;
   flush_frames();
   if (routing.steering.forwarded_epoch != steering_.forwarded_epoch) {
     const MonotonicNs deadline_ns = get_monotonic_ns() + kMaxDrainNs;
@@ -35,7 +35,7 @@ bool GatewayQueue::forward_to_node(MonotonicNs now_ns) {
   if (!frames.empty() && steering_.steered_node == kNoNode) {
     counters_.frames_without_primary.add(frames.size());
   } else if (!frames.empty()) {
-    header_.time_ms = now_ns / 1'000'000;
+    header_.time_ms = convert_to_whole_ms(now_ns);
     socket_.send_frames(frames, *channels_[header_.node], header_);
     counters_.frames_to_nodes.add(frames.size());
   }

@@ -18,10 +18,10 @@ namespace {
 constexpr std::size_t kBufferCount = 8192;
 // Frames that waited longer in the socket, as a deposed primary's do, are dropped.
 constexpr std::int32_t kMaxFrameAgeMs = 1000;
-constexpr MonotonicNs kReplyWaitNs = 500'000;
+constexpr MonotonicNs kReplyWaitNs = 500 * kMicrosecondNs;
 // A gateway that leaves a report unanswered for this long may have restarted, and is asked for a session.
-constexpr MonotonicNs kRedialSilenceNs = 5'000'000;
-constexpr MonotonicNs kSilenceWarningNs = 1'000'000'000;
+constexpr MonotonicNs kRedialSilenceNs = 5 * kMillisecondNs;
+constexpr MonotonicNs kSilenceWarningNs = kSecondNs;
 
 class TunnelQueue final : public PortQueue {
  public:
@@ -76,7 +76,7 @@ class TunnelQueue final : public PortQueue {
 
   void wait_for_frames(std::uint32_t timeout_us) override {
     pollfd descriptor{socket_.get_descriptor(), POLLIN};
-    if (!socket_.has_buffered_input()) wait_for_events({&descriptor, 1}, MonotonicNs{timeout_us} * 1000);
+    if (!socket_.has_buffered_input()) wait_for_events({&descriptor, 1}, convert_us_to_ns(timeout_us));
   }
 
   [[nodiscard]] bool is_congested() const override { return socket_.is_congested(); }
@@ -164,7 +164,7 @@ class TunnelPort final : public QueueSet, public Steering, public Fence {
   bool has_carrier() override {
     receive_statuses();
     return unanswered_since_ns_ == 0 || status_.steered_node != self_ || options_.nodes.size() == 1 ||
-           get_monotonic_ns() - unanswered_since_ns_ < MonotonicNs{options_.silence_timeout_ms} * 1'000'000;
+           get_monotonic_ns() - unanswered_since_ns_ < convert_ms_to_ns(options_.silence_timeout_ms);
   }
 
   MonotonicNs get_diversion_time() override {

@@ -12,7 +12,7 @@ namespace ftnat::port {
 namespace {
 
 constexpr std::size_t kMaxWaitingFrameCount = 512;
-constexpr MonotonicNs kWaitTimeoutNs = 50'000'000;
+constexpr MonotonicNs kWaitTimeoutNs = 50 * kMillisecondNs;
 constexpr std::uint32_t kWaitingPollIntervalUs = 200;
 
 }  // namespace

@@ -104,9 +104,9 @@ nat::BlockRow convert(const version1::BlockRow& row) {
 }  // namespace
 
 void convert_rows(const version1::Rows& rows, nat::NatState& state) {
-  const BatchIndex batch = rows.info.batch;
+  const BatchIndex batch{rows.info.batch};
   const auto policy = std::make_shared<nat::Policy>(state.layout, convert(rows.policy->get_data()));
-  policy->set_batch(rows.info.policy_batch);
+  policy->set_batch(BatchIndex{rows.info.policy_batch});
   state.install_policy(policy);
   std::uint32_t slot = 1;
   for (std::uint32_t index = 0; index < rows.subscribers.size(); ++index) {
@@ -132,16 +132,16 @@ log::BatchHeader convert_batch_header(const version1::Batch& batch) {
   return {.kind = header.kind == version1::BatchHeader::kBarrier ? log::BatchKind::kBarrier
                                                                  : log::BatchKind::kRecords,
 
-          .position = {header.epoch, header.batch},
-          .group_time_ms = header.group_time_ms,
-          .wall_time_ms = header.wall_time_ms,
+          .position = {Epoch{header.epoch}, BatchIndex{header.batch}},
+          .group_time_ms = GroupTimeMs{header.group_time_ms},
+          .wall_time_ms = WallTimeMs{header.wall_time_ms},
           .flags = follows_recovery ? log::BatchHeader::kFollowsRecovery : 0};
 }
 
 // Releases come first: a block that one batch both releases and allocates was released first.
 std::vector<nat::NatEvent> convert_batch_events(const version1::Batch& batch) {
   std::vector<nat::NatEvent> events;
-  const std::int64_t time_ms = batch.header.wall_time_ms;
+  const WallTimeMs time_ms{batch.header.wall_time_ms};
   for (const bool is_release : {true, false}) {
     const auto kind = is_release ? nat::NatEventKind::kPortsReleased : nat::NatEventKind::kPortsAllocated;
     for (const version1::Record& record : batch.records) {

@@ -66,8 +66,8 @@ class Migration {
       if (const auto rows = load_rows()) {
         check_capacity(*rows, state);
         convert_rows(*rows, state);
-        info.position = {rows->info.epoch, rows->info.batch};
-        info.group_time_ms = rows->info.group_time_ms;
+        info.position = {Epoch{rows->info.epoch}, BatchIndex{rows->info.batch}};
+        info.group_time_ms = GroupTimeMs{rows->info.group_time_ms};
       } else {
         continue;
       }
@@ -149,8 +149,8 @@ class Migration {
 
   void replay_log(version1::State& state) {
     const auto append_events = [&](const version1::Batch& batch) {
-      options_.append_events({batch.predecessor_epoch, batch.header.batch - 1}, convert_batch_header(batch),
-                             convert_batch_events(batch), state.get_hash_key());
+      options_.append_events({Epoch{batch.predecessor_epoch}, BatchIndex{batch.header.batch - 1}},
+                             convert_batch_header(batch), convert_batch_events(batch), state.get_hash_key());
     };
     for (const VersionedFile& file : state_files_) {
       if (!file.is_log || file.log_id != chain_.back().log_id || file.version != version1::kVersion) continue;
