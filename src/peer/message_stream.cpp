@@ -15,8 +15,6 @@ namespace {
 constexpr std::size_t kMaxReadBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxQueuedBytes = ByteQueue::kResidentBytes / 2;
 constexpr std::uint32_t kKeepaliveLength = UINT32_MAX;
-// Less than a TCP segment at any MTU, and more than the keepalives of one silence timeout.
-constexpr std::size_t kMinProgressBytes = 512;
 
 }  // namespace
 

@@ -36,6 +36,9 @@ class ByteQueue {
 // A socket error or an invalid record closes the stream. Its buffers serve one session after another.
 class MessageStream {
  public:
+  // Less than a TCP segment at any MTU, and more than the keepalives of one silence timeout.
+  static constexpr std::size_t kMinProgressBytes = 512;
+
   void prefault() const;
   void open(Session session);
   void close() { socket_ = {}; }

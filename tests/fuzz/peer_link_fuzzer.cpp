@@ -30,8 +30,13 @@ void feed_stream(Bytes input) {
   send(wire.get(), record.data(), pair.dialer.take_tls_session().encrypt_record(input, record.data()), 0);
   FTNAT_ASSERT(stream.read_input());
   while (const auto message = stream.take_message()) FTNAT_ASSERT(message->size() < input.size());
-  send(wire.get(), input.data(), input.size(), MSG_NOSIGNAL);
-  FTNAT_ASSERT(!stream.read_input() && !stream.take_message());
+  // Only the byte that completes kMinProgressBytes may count as progress, so it is sent by itself.
+  for (bool may_progress = false; !input.empty(); may_progress = !may_progress) {
+    const std::size_t size = may_progress ? 1 : std::min(input.size(), MessageStream::kMinProgressBytes - 1);
+    send(wire.get(), input.data(), size, MSG_NOSIGNAL);
+    FTNAT_ASSERT((!stream.read_input() || may_progress) && !stream.take_message());
+    input = input.subspan(size);
+  }
 }
 
 }  // namespace
