@@ -26,7 +26,9 @@ to have one again: it outlasted the reopening, or an ACK from the inside displac
 | --- | --- |
 | A reopening after a completed handshake that keeps an alternate | 63, in a run of 40,000 that was cut short |
 | Any reopening that keeps one | 36, likewise |
-| **That, and any change that stores the first alternate** | 0 of 40,000 |
+| That, and any change that stores the first alternate | 0 of 40,000. But one forged SYN and a budget's worth of forged ACKs then made the server's SYN-ACK `tcp_syn_rate` |
+| **The same, except for a change that first acknowledges the subscriber's ISN** | 0 of 40,200 |
 
-Now each reopening is charged or consumes an alternate that was. The test keeps its 200 cycles, drawn in GCC's order with every
+Now each reopening is charged or consumes an alternate that was, or that came with the answer to a SYN.
+The test keeps its 200 cycles, drawn in GCC's order with every
 compiler, and `ReopeningWithSynAcksAloneCostsFewRecords` has three of the failing ones.

@@ -255,6 +255,15 @@ TEST_P(TcpRecords, RepeatedSynsAndResetsCostFewRecords) {
   }
 }
 
+TEST_P(TcpRecords, ServersSynAckPassesAfterForgedSegmentsHaveUsedTheBudget) {
+  start_nat();
+  ASSERT_EQ(send_segment(Side::kInside, {100, 0, 0, packet::kTcpSyn, 7}), "pass");
+  send_segment(Side::kOutside, {1U << 31, 0, 0, packet::kTcpSyn, 7});
+  for (std::uint32_t index = 1; index < 100; ++index)
+    send_segment(Side::kOutside, {(1U << 31) + 1, index << 20, 0, packet::kTcpAck});
+  EXPECT_EQ(send_segment(Side::kOutside, {500, 101, 0, kTcpSynAck, 7}), "pass");
+}
+
 TEST_P(TcpRecords, ForgedSynFloodDoesNotKeepTheSubscriberFromReconnecting) {
   establish(7);
   for (std::uint32_t index = 0; index < 1000; ++index)
@@ -291,7 +300,6 @@ TEST_P(TcpRecords, TenGigabitsEachWayPassWithFewRecords) {
   }
 }
 
-// Each seed repeats a short random program, since a flood needs a cycle of states.
 TEST_P(TcpRecords, ReopeningWithSynAcksAloneCostsFewRecords) {
   constexpr Side kIn = Side::kInside;
   constexpr Side kOut = Side::kOutside;
@@ -312,6 +320,7 @@ TEST_P(TcpRecords, ReopeningWithSynAcksAloneCostsFewRecords) {
   }
 }
 
+// Each seed repeats a short random program, since a flood needs a cycle of states.
 TEST_P(TcpRecords, NoCycleOfSegmentsCostsMoreThanTheDocumentedRecords) {
   constexpr std::array<std::uint8_t, 6> kFlags = {packet::kTcpSyn,
                                                   kTcpSynAck,

@@ -88,7 +88,11 @@ bool TcpTracker::is_progress_since(const TcpTracker& before) const {
   // An alternate ISN lets a SYN-ACK reopen the connection, after which all progress can repeat. So each one
   // costs budget: when it is first stored, and again if it outlasts a reopening.
   const bool has_reopened = has_answered_pending_syn || (lost & kWasReset) != 0;
-  if (has_any_alternate() && (has_reopened || !before.has_any_alternate())) return false;
+  // The answer to the subscriber's SYN may displace a forged ISN, and must pass although forged segments have
+  // used the budget.
+  const bool is_first_answer = (gained & get_flag(kAcknowledged, Side::kInside)) != 0;
+  if (has_any_alternate() && (has_reopened || (!before.has_any_alternate() && !is_first_answer)))
+    return false;
   return has_answered_pending_syn || (lost & kBothResets) != 0 ||
          ((gained & kMilestones) != 0 && (lost & kMilestones) == 0);
 }
