@@ -47,6 +47,19 @@ With blocks of 10,752 ports, two subscribers almost never draw the same port, so
 | Each abandoned request of a crashed peer delays its next fetch by 2 s | 1 in 40,000 | A request replaces the one that waits |
 | A disk error stays in the status for a whole snapshot interval if a periodic snapshot begins just as the log resumes | 1 in 10,000 | Another snapshot follows |
 
+## Stalls that outlast every timeout
+
+Random single faults last at most 300 ms and never hit the next primary. So each seed of that schedule ends with a stall of 1.5 s, and
+36 consecutive seeds cover each task on the primary, on a switchover's target and on its winner. A winner whose `port-control` was
+stalled held the lease without a fence for the whole stall, in 10 of 10 seeds.
+
+| Option | Result |
+| --- | --- |
+| Any node with a stalled `port-control` is unhealthy | Not built. It would depose a primary that is serving |
+| The same, except for a primary whose fence is confirmed | Chosen |
+| The dispatcher is stalled if delivery lags the commit by the timeout | The first design. With `wait_for_disk`, a primary whose steps each took 0.9 timeouts reported itself unhealthy |
+| The dispatcher is stalled if it begins no step within the timeout | Chosen. `StallDetector` does this for the workers and `port-control` too |
+
 ## Random faults alone miss the important rules
 
 Each safety rule has a mutant, and the rate at which a schedule catches mutants was the measure of the schedule.

@@ -5,7 +5,6 @@
 namespace ftnat::attach {
 namespace {
 
-constexpr MonotonicNs kMaintenanceIntervalNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kRetryIntervalNs = 200 * kMicrosecondNs;
 constexpr MonotonicNs kFenceRenewalNs = 100 * kMillisecondNs;
 // The old primary may renew its steering just after the first advertisement, so the target repeats it this
@@ -47,6 +46,7 @@ bool PortController::is_diverted_since(MonotonicNs time_ns) {
 }
 
 MonotonicNs PortController::step(MonotonicNs now_ns) {
+  step_count_.add();
   const bool has_open_request = send_requests(now_ns);
   steering_.maintain(adopted_epoch_.get());
   const bool awaits_diversion = read_answers(now_ns);
@@ -59,7 +59,7 @@ bool PortController::send_requests(MonotonicNs now_ns) {
   const Epoch epoch = serving_epoch_;
   if (epoch != 0 && now_ns >= next_fence_ns && client_.has_lease(now_ns)) {
     if (!fence_.raise_fence(epoch)) return true;
-    confirmed_epoch_ = epoch;
+    confirmed_epoch_.set(epoch);
     client_.confirm_fence(epoch);
     // Fails if serve_epoch() has requested another renewal meanwhile.
     next_fence_ns_.compare_exchange_strong(next_fence_ns, now_ns + kFenceRenewalNs);
@@ -69,7 +69,7 @@ bool PortController::send_requests(MonotonicNs now_ns) {
     if (steering_.advertise_next_hop(advertised_epoch_)) is_advertisement_confirmed_ = true;
     return true;
   }
-  return epoch != 0 && epoch != confirmed_epoch_;
+  return epoch != 0 && epoch != confirmed_epoch_.get();
 }
 
 bool PortController::read_answers(MonotonicNs now_ns) {

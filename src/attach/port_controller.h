@@ -22,6 +22,9 @@ class FenceClient {
 // The link task makes every call but step(). None of those blocks.
 class PortController final : public Task {
  public:
+  static constexpr MonotonicNs kMaintenanceIntervalNs =
+      10 * kMillisecondNs;  // The longest between two steps.
+
   PortController(port::Steering& steering, port::Fence& fence, FenceClient& client);
 
   MonotonicNs step(MonotonicNs now_ns) override;
@@ -38,6 +41,11 @@ class PortController final : public Task {
   [[nodiscard]] bool has_carrier() const { return has_carrier_; }
   // Whether Steering::get_diversion_time has reached time_ns. The caller repeats it until then.
   bool is_diverted_since(MonotonicNs time_ns);
+  // Whether the far end has confirmed the last serve_epoch(), and nothing has ended it.
+  [[nodiscard]] bool is_serving() const {
+    return next_fence_ns_.load() != 0 && serving_epoch_.load() == confirmed_epoch_.get();
+  }
+  [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
 
  private:
   // These two return whether an answer of the far end is outstanding.
@@ -47,7 +55,6 @@ class PortController final : public Task {
   port::Steering& steering_;
   port::Fence& fence_;
   FenceClient& client_;
-  Epoch confirmed_epoch_ = 0;  // Only step() uses it.
 
   // Requests. Sequentially consistent, so that step() sees the fields of one request in the order written.
   Relaxed<Epoch> adopted_epoch_;
@@ -59,6 +66,8 @@ class PortController final : public Task {
   std::atomic<MonotonicNs> awaited_diversion_ns_{0};
 
   // Answers.
+  Counter step_count_;
+  Relaxed<Epoch> confirmed_epoch_;
   Relaxed<Epoch> fence_epoch_;
   std::atomic<bool> is_advertisement_confirmed_{false};
   std::atomic<bool> has_carrier_{true};

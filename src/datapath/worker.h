@@ -54,7 +54,7 @@ class Worker final : public Task {
   // The last command under which this worker has stopped, with all of its records in its stream.
   [[nodiscard]] std::uint32_t get_stopped_command() const { return stopped_command_; }
   // Advances at least every 20 ms unless the worker is stalled.
-  [[nodiscard]] std::uint64_t get_step_count() const { return step_count_.get(); }
+  [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
   // Identifies the burst for which the worker is using the state or its stream now, if any.
   [[nodiscard]] std::optional<std::uint64_t> get_running_burst() const;
 

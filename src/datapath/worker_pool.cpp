@@ -1,19 +1,15 @@
 #include "datapath/worker_pool.h"
 
 namespace ftnat::datapath {
-namespace {
-
-constexpr MonotonicNs kProgressCheckIntervalNs = 5 * kMillisecondNs;
-
-}  // namespace
 
 WorkerPool::WorkerPool(const WorkerEnvironment& environment, std::size_t fragment_shard_count)
-    : link_feedback_(environment.network),
-      fragments_(environment.random(), fragment_shard_count),
-      stall_timeout_ns_(convert_ms_to_ns(environment.config.replication.worker_stall_timeout_ms)),
-      progress_(environment.config.datapath.worker_count) {
-  for (std::size_t index = 0; index < progress_.size(); ++index)
+    : link_feedback_(environment.network), fragments_(environment.random(), fragment_shard_count) {
+  const MonotonicNs stall_timeout_ns =
+      convert_ms_to_ns(environment.config.replication.worker_stall_timeout_ms);
+  for (std::size_t index = 0; index < environment.config.datapath.worker_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(environment, control_, link_feedback_, fragments_, index));
+    stall_detectors_.emplace_back(workers_.back()->get_step_counter(), stall_timeout_ns);
+  }
 }
 
 void WorkerPool::set_mode(WorkerMode mode) {
@@ -30,17 +26,9 @@ bool WorkerPool::have_stopped() const {
 }
 
 bool WorkerPool::check_progress(MonotonicNs now_ns) {
-  if (now_ns - progress_check_ns_ < kProgressCheckIntervalNs) return is_progressing_;
-  const MonotonicNs elapsed_ns =
-      std::min(now_ns - std::exchange(progress_check_ns_, now_ns), 4 * kProgressCheckIntervalNs);
-  is_progressing_ = true;
-  for (std::size_t index = 0; index < workers_.size(); ++index) {
-    Progress& progress = progress_[index];
-    const std::uint64_t count = workers_[index]->get_step_count();
-    progress = {count, count == progress.step_count ? progress.stalled_ns + elapsed_ns : 0};
-    is_progressing_ &= progress.stalled_ns < stall_timeout_ns_;
-  }
-  return is_progressing_;
+  bool is_progressing = true;
+  for (StallDetector& detector : stall_detectors_) is_progressing &= detector.check_progress(now_ns);
+  return is_progressing;
 }
 
 PacketStatistics WorkerPool::get_statistics() const {

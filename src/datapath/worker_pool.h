@@ -1,6 +1,7 @@
 // A node's workers, and the ways to start, stop and pause them together. No call blocks.
 #pragma once
 
+#include "base/stall_detector.h"
 #include "datapath/worker.h"
 
 namespace ftnat::datapath {
@@ -39,19 +40,11 @@ class WorkerPool {
   friend class RunningBursts;
   friend class WorkerPause;
 
-  struct Progress {
-    std::uint64_t step_count = 0;
-    MonotonicNs stalled_ns = 0;
-  };
-
   WorkerControl control_;
   LinkFeedback link_feedback_;
   nat::FragmentCache fragments_;
-  MonotonicNs stall_timeout_ns_;
-  MonotonicNs progress_check_ns_ = 0;
-  bool is_progressing_ = true;
-  std::vector<Progress> progress_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<StallDetector> stall_detectors_;
 };
 
 // The bursts that were running at its construction. It delays no worker.

@@ -64,6 +64,7 @@ void CommitDispatcher::skip_folding_to(BatchIndex cut) {
 }
 
 std::size_t CommitDispatcher::fold_batches() {
+  progress_count_.add();
   if (!state_.has_valid_rows()) return 0;
   const auto [batches, size_bytes] =
       read_batches(log_, folded_batch_, state_.get_applied_batch(), kStepBytes);

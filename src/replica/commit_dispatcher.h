@@ -42,6 +42,8 @@ class CommitDispatcher final : public Task {
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
   [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }
+  // Advances in each step, and while fold_applied_batches() keeps the steps waiting.
+  [[nodiscard]] const Counter& get_progress_counter() const { return progress_count_; }
 
  private:
   // Each takes one step's share of the batches, and returns their size in bytes.
@@ -56,6 +58,7 @@ class CommitDispatcher final : public Task {
   const StoreBatches store_batches_;
 
   StepMutex mutex_;
+  Counter progress_count_;  // Written under mutex_.
   // Written under mutex_. Sequentially consistent: a reader also sees the effects of the batches.
   std::atomic<BatchIndex> folded_batch_;
   std::atomic<BatchIndex> delivered_batch_;

@@ -1,6 +1,7 @@
 #include "replica/host.h"
 
 #include "base/errors.h"
+#include "replica/log_reading.h"
 
 namespace ftnat::replica {
 namespace {
@@ -25,21 +26,29 @@ Host::Host(const config::ReplicationConfig& config, const Clock& clock, const lo
       fetcher_(fetcher),
       disk_log_(disk_log),
       audit_sink_(audit_sink),
-      dispatch_lag_(get_stall_timeout_ns(config), get_stall_timeout_ns(config)),
+      dispatcher_detector_(follower.dispatcher.get_progress_counter(),
+                           get_stall_timeout_ns(config) + kIdlePollDelayNs),
+      port_detector_(port.get_step_counter(),
+                     get_stall_timeout_ns(config) + attach::PortController::kMaintenanceIntervalNs),
       waits_for_disk_(config.wait_for_disk) {}
 
 void Host::maintain(MonotonicNs now_ns, Epoch adopted_epoch) {
-  is_healthy_ = check_dispatcher(now_ns) && workers_.check_progress(now_ns) && port_.has_carrier() &&
-                !(waits_for_disk_ && disk_log_.is_paused());
+  is_healthy_ = port_.has_carrier() && !(waits_for_disk_ && disk_log_.is_paused());
+  // No short circuit: each detector needs every sample.
+  is_healthy_ &= workers_.check_progress(now_ns);
+  is_healthy_ &= check_dispatcher(now_ns);
+  is_healthy_ &= check_port_controller(now_ns);
   report_synced_batch();
   port_.set_adopted_epoch(adopted_epoch);
   if (epoch_ == 0) buffer_.check_timeout(now_ns);
 }
 
 bool Host::check_dispatcher(MonotonicNs now_ns) {
-  const CommitDispatcher& dispatcher = follower_.dispatcher;
-  dispatch_lag_.update(dispatcher.get_delivered_batch(), dispatcher.get_committed_batch(), now_ns);
-  return !dispatch_lag_.is_lagging() || !(waits_for_disk_ || log_.is_full());
+  return dispatcher_detector_.check_progress(now_ns) || !(waits_for_disk_ || log_.is_full());
+}
+
+bool Host::check_port_controller(MonotonicNs now_ns) {
+  return port_detector_.check_progress(now_ns) || port_.is_serving();
 }
 
 bool Host::fetch_state(NodeIndex primary, LogPosition position) {

@@ -4,8 +4,8 @@
 #pragma once
 
 #include "audit/audit_sink.h"
+#include "base/stall_detector.h"
 #include "datapath/emit_controller.h"
-#include "group/lag_detector.h"
 #include "replica/disk_log_writer.h"
 #include "replica/log_writer.h"
 #include "replica/snapshot_fetcher.h"
@@ -57,6 +57,9 @@ class Host final : public group::StateHost {
   // Returns false if the CommitDispatcher is stalled and packets wait for it. It frees the log's space, and
   // feeds the disk that wait_for_disk waits for.
   bool check_dispatcher(MonotonicNs now_ns);
+  // Returns false if the PortController is stalled, so that it cannot raise the fence. A primary that has
+  // raised it serves without that task.
+  bool check_port_controller(MonotonicNs now_ns);
   // With wait_for_disk, tells the EmitController how much of the log is on a disk.
   void report_synced_batch();
 
@@ -72,7 +75,8 @@ class Host final : public group::StateHost {
   const audit::AuditSink* audit_sink_;
   SwitchoverDrain drain_{clock_, workers_, writer_, port_};
   SwitchoverBuffer buffer_{workers_, port_};
-  group::LagDetector dispatch_lag_;
+  StallDetector dispatcher_detector_;
+  StallDetector port_detector_;
   bool waits_for_disk_;
   bool is_healthy_ = true;
   Epoch epoch_ = 0;                     // 0 unless this node is the primary.

@@ -123,7 +123,11 @@ void PacketChecker::handle_recovery(Loss loss) {
 }
 
 void PacketChecker::resolve_packet(PacketId id) {
-  if (std::exchange(packets_[id].is_served, true)) ++disk_wait_count_;
+  if (std::exchange(packets_[id].is_served, true)) {
+    ++disk_wait_count_;
+    longest_disk_wait_ns_ =
+        std::max(longest_disk_wait_ns_, scheduler_.get_time_ns() - packets_[id].arrival_ns);
+  }
   if (std::exchange(packets_[id].is_resolved, true))
     throw Violation(fmt::format("P4: packet {} is judged twice", id));
 }

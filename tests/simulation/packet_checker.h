@@ -55,6 +55,9 @@ class PacketChecker {
   [[nodiscard]] std::uint64_t get_disk_wait_count() const { return disk_wait_count_; }
   // Since the last call: the longest time from a packet's arrival until it or a later packet was served.
   MonotonicNs take_longest_outage_ns();
+  // Since the last call: the longest time from the arrival of a packet that waited for the disks to its
+  // verdict.
+  MonotonicNs take_longest_disk_wait_ns() { return std::exchange(longest_disk_wait_ns_, {}); }
 
  private:
   static constexpr std::size_t kIdOffset = 2;
@@ -97,6 +100,7 @@ class PacketChecker {
   std::uint64_t disk_wait_count_ = 0;
   PacketId waiting_packet_id_ = 0;  // Follows the last packet that was served.
   MonotonicNs longest_outage_ns_ = 0;
+  MonotonicNs longest_disk_wait_ns_ = 0;
 };
 
 }  // namespace ftnat::simulation

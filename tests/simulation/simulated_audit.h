@@ -11,9 +11,11 @@ class SimulatedAudit final : public audit::AuditSink {
   explicit SimulatedAudit(std::function<void(LogPosition)> check_committed)
       : check_committed_(std::move(check_committed)) {}
 
+  void set_before_append(std::function<void()> function) { before_append_ = std::move(function); }
   void set_lacks_records(bool lacks_records) { lacks_records_ = lacks_records; }
 
   void append(const log::BatchHeader& header, std::span<const nat::NatEvent> /*events*/) override {
+    if (before_append_) before_append_();
     if (std::exchange(last_batch_, header.position.batch) + 1 != header.position.batch)
       throw Violation("the audit trail gets batch " + std::to_string(last_batch_.get_value()) +
                       " out of order");
@@ -32,6 +34,7 @@ class SimulatedAudit final : public audit::AuditSink {
   [[nodiscard]] const audit::AuditStatistics& get_statistics() const override { return statistics_; }
 
  private:
+  std::function<void()> before_append_;
   std::function<void(LogPosition)> check_committed_;
   audit::AuditStatistics statistics_;
   BatchIndex last_batch_ = 0;

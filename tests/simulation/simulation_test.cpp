@@ -105,6 +105,7 @@ std::vector<Mutant> list_mutants() {
       {"emit_without_lease_check", get_script_seeds("lose_acknowledged_batches"), "P6"},
       {"emit_before_fence", get_script_seeds("take_over_with_lagging_replica"), "P6"},
       {"renew_lease_with_stalled_dispatcher", get_script_seeds("stall_primary_dispatcher"), "P5"},
+      {"renew_lease_with_stalled_port_control", get_schedule_seeds(Schedule::kSingleFaults), "P5"},
       {"confirm_reload_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
       {"deliver_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
       {"scan_before_cut", overlapping, "P2"},

@@ -10,11 +10,19 @@ constexpr int kFaultCount = 5;
 constexpr MonotonicNs kSyncWaitNs = 8 * kMaxDiskWriteNs;
 // A replica passes a batch to its disk within 10 ms. Its commit and its sync each wait for a heartbeat.
 constexpr MonotonicNs kReservationWaitNs = 10 * kMillisecondNs + kSyncWaitNs + kLeaseNs / 2;
+// "dispatch" and "port-control" sleep for 10 ms between their steps.
+constexpr MonotonicNs kPollerStallTimeoutNs = kWorkerStallTimeoutNs + 10 * kMillisecondNs;
+constexpr MonotonicNs kPromotionTimeoutNs = 500 * kMillisecondNs;
+constexpr MonotonicNs kLongStallNs = 1500 * kMillisecondNs;
+
+// The primary, a replica that then becomes a switchover's target, or that target once it has won.
+enum class StalledRole : std::uint8_t { kPrimary, kTarget, kWinner };
+constexpr std::uint64_t kStalledRoleCount = 3;
 
 // What a fault may cost.
 struct Allowance {
   MonotonicNs detection_ns = 0;  // From the fault until an election can start.
-  bool allows_takeover = false;
+  std::uint32_t takeover_count = 0;
   bool allows_loss = false;
 };
 
@@ -23,19 +31,7 @@ class SingleFaults {
   SingleFaults(World& world, RunResult& result)
       : world_(world), scheduler_(world.scheduler), result_(result) {}
 
-  void inject_and_check_fault() {
-    PacketChecker& checker = world_.packet_checker;
-    scheduler_.run_for(scheduler_.draw_between(kLeaseNs, 3 * kLeaseNs));
-    const Process* primary = world_.find_primary();
-    if (primary == nullptr)
-      throw Violation("P5: no primary, although no fault is active:" + world_.describe_nodes());
-    primary_ = primary->get_node();
-    node_ = scheduler_.draw_percent(40) ? primary_ : scheduler_.draw_below(kGroupSize);
-    duration_ns_ = scheduler_.draw_scale(2 * kMillisecondNs, 300 * kMillisecondNs);
-    checker.take_longest_outage_ns();
-    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
-    const std::uint64_t first_packet_id = checker.get_next_packet_id();
-
+  Allowance inject_random_fault() {
     constexpr std::array kFaults = {
         &SingleFaults::crash_node,      &SingleFaults::pause_node,    &SingleFaults::cut_links,
         &SingleFaults::slow_links,      &SingleFaults::stall_task,    &SingleFaults::restart_node,
@@ -45,7 +41,65 @@ class SingleFaults {
         &SingleFaults::stall_task};
     const std::size_t fault_index = scheduler_.draw_below(kFaults.size());
     world_.trace("fault {} on node {} for {} us", fault_index, node_, duration_ns_ / kMicrosecondNs);
-    const Allowance allowance = (this->*kFaults.at(fault_index))();
+    return (this->*kFaults.at(fault_index))();
+  }
+
+  // Consecutive seeds of this schedule stall each task in each StalledRole, for longer than every timeout.
+  Allowance inject_long_stall() {
+    std::vector<std::string> names = get_process().get_runner().get_task_names();
+    names.erase(std::unique(names.begin(), names.end()), names.end());
+    const std::uint64_t index = world_.seed / kScheduleCount;
+    const std::string name = names[index % names.size()];
+    const auto role = static_cast<StalledRole>(index / names.size() % kStalledRoleCount);
+    duration_ns_ = kLongStallNs;
+    node_ = role == StalledRole::kPrimary ? primary_ : (primary_ + 1 + scheduler_.draw_below(2)) % kGroupSize;
+    world_.trace("{} of node {} stalls in role {}", name, node_, static_cast<int>(role));
+    if (role == StalledRole::kWinner) {
+      world_.handle_transition = [&process = get_process(), name,
+                                  is_stalled = false](NodeIndex node) mutable {
+        if (node == process.get_node() && !std::exchange(is_stalled, true))
+          process.stall_tasks(name, kLongStallNs);
+      };
+    } else {
+      get_process().stall_tasks_at_any_step(name, duration_ns_);
+      // An idle task reaches few fault points.
+      scheduler_.schedule(kLongStallNs / 4, [&process = get_process(), name] {
+        process.stall_tasks(name, kLongStallNs * 3 / 4);
+      });
+    }
+    Allowance allowance = allow_for_stalled_primary(name);
+    if (role != StalledRole::kPrimary) {
+      scheduler_.run_for(scheduler_.draw_between(0, 4 * kLeaseNs));
+      world_.machines[primary_].process->request_switchover(node_);  // It may be refused or abandoned.
+      if (name == "port-control") allowance = allow_takeover(165, kPollerStallTimeoutNs);
+      if (name == "follower") allowance = {kPromotionTimeoutNs + kLeaseNs, 1, true};
+      allowance.detection_ns += 12 * world_.settings.delay_ns + kDrainNs + kReservationWaitNs;
+      ++allowance.takeover_count;
+    }
+    scheduler_.run_for(duration_ns_ / 2);
+    // The other worker's packets would hide this from the outage limit.
+    if (name.starts_with("worker") && world_.find_primary() == &get_process())
+      throw Violation("P5: a primary with a stalled worker keeps its lease");
+    scheduler_.run_for(duration_ns_ / 2 + 2 * kLeaseNs);
+    world_.handle_transition = [](NodeIndex) {};
+    return allowance;
+  }
+
+  void inject_and_check_fault(Allowance (SingleFaults::*inject_fault)()) {
+    PacketChecker& checker = world_.packet_checker;
+    scheduler_.run_for(scheduler_.draw_between(kLeaseNs, 3 * kLeaseNs));
+    const Process* primary = world_.find_primary();
+    if (primary == nullptr)
+      throw Violation("P5: no primary, although no fault is active:" + world_.describe_nodes());
+    primary_ = primary->get_node();
+    node_ = scheduler_.draw_percent(40) ? primary_ : scheduler_.draw_below(kGroupSize);
+    duration_ns_ = scheduler_.draw_scale(2 * kMillisecondNs, 300 * kMillisecondNs);
+    checker.take_longest_outage_ns();
+    checker.take_longest_disk_wait_ns();
+    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+    const std::uint64_t first_packet_id = checker.get_next_packet_id();
+
+    const Allowance allowance = (this->*inject_fault)();
     world_.links = {};
     wait_for_protection(world_);
     const std::uint64_t end_packet_id = checker.get_next_packet_id();
@@ -57,7 +111,13 @@ class SingleFaults {
       throw Violation(fmt::format("P5: an outage of {} us exceeds {} us", outage_ns / kMicrosecondNs,
                                   limit_ns / kMicrosecondNs));
     }
-    if (world_.log_checker.get_epoch_count() > epoch_count + (allowance.allows_takeover ? 1 : 0)) {
+    if (const MonotonicNs wait_ns = checker.take_longest_disk_wait_ns();
+        wait_ns > limit_ns + kReservationWaitNs) {
+      throw Violation(fmt::format("P5: a wait of {} us for a port reservation exceeds {} us",
+                                  wait_ns / kMicrosecondNs,
+                                  (limit_ns + kReservationWaitNs) / kMicrosecondNs));
+    }
+    if (world_.log_checker.get_epoch_count() > epoch_count + allowance.takeover_count) {
       throw Violation("a takeover has no cause");
     }
     if (!allowance.allows_loss && checker.count_lost_packets(first_packet_id, end_packet_id) > 0) {
@@ -71,21 +131,31 @@ class SingleFaults {
   // An election and the first commit take about four round trips. After a loss, the next packet must arrive.
   [[nodiscard]] MonotonicNs get_limit_ns(const Allowance& allowance) const {
     const WorldSettings& settings = world_.settings;
-    return allowance.detection_ns + (allowance.allows_takeover ? settings.max_replay_ns : 0) +
+    return allowance.detection_ns + allowance.takeover_count * settings.max_replay_ns +
            16 * settings.delay_ns + kMillisecondNs + (settings.waits_for_disk ? kSyncWaitNs : 0) +
            (allowance.allows_loss ? 2 * settings.packet_interval_ns : 0);
   }
 
-  // The failure of a replica costs nothing. That of the primary costs lease_percent of a lease, and drift.
-  [[nodiscard]] Allowance allow_if_primary(std::int64_t lease_percent) const {
-    if (node_ != primary_) return {};
-    return {kLeaseNs * (lease_percent + 3) / 100, true, true};
+  // The failure of the primary costs timeout_ns, lease_percent of a lease, and drift.
+  static Allowance allow_takeover(std::int64_t lease_percent, MonotonicNs timeout_ns = 0) {
+    return {timeout_ns + kLeaseNs * (lease_percent + 3) / 100, 1, true};
   }
 
-  // A disk costs nothing, unless packets wait for it.
-  [[nodiscard]] Allowance allow_for_disk() const {
-    if (!world_.settings.waits_for_disk || node_ != primary_) return {};
-    return {duration_ns_ + kLeaseNs, true, true};
+  // The failure of a replica costs nothing.
+  [[nodiscard]] Allowance allow_if_primary(std::int64_t lease_percent) const {
+    return node_ == primary_ ? allow_takeover(lease_percent) : Allowance();
+  }
+
+  // Only the tasks that packets or the lease wait for may cost anything.
+  [[nodiscard]] Allowance allow_for_stalled_primary(std::string_view task_name) const {
+    // The link task samples a task's progress at its first step after 5 ms, and steps at each heartbeat. One
+    // such interval of 0.325 leases passes before the timeout starts, and another after it ends.
+    if (task_name.starts_with("worker")) return allow_takeover(165, kWorkerStallTimeoutNs);
+    if (task_name == "dispatch") return allow_takeover(165, kPollerStallTimeoutNs);
+    if (task_name == "link") return allow_takeover(250);
+    if (task_name.starts_with("disk") && world_.settings.waits_for_disk)
+      return {duration_ns_ + kLeaseNs, 1, true};
+    return {};
   }
 
   Allowance crash_node() {
@@ -140,18 +210,12 @@ class SingleFaults {
     return allowance;
   }
 
-  // Only the tasks that packets or the lease wait for may cost anything.
   Allowance stall_task() {
     const std::string name = draw_task_name(scheduler_, get_process());
     world_.trace("{} stalls", name);
     get_process().stall_tasks_at_any_step(name, duration_ns_);
     scheduler_.run_for(duration_ns_);
-    // The link task samples the workers' progress at its first step after 5 ms, which adds two such
-    // intervals.
-    if (name.starts_with("worker")) return allow_if_primary(165 + 100 * kWorkerStallTimeoutNs / kLeaseNs);
-    if (name == "link") return allow_if_primary(250);
-    if (name == "dispatch") return allow_if_primary(130 + 200 * kWorkerStallTimeoutNs / kLeaseNs);
-    return name.starts_with("disk") ? allow_for_disk() : Allowance();
+    return node_ == primary_ ? allow_for_stalled_primary(name) : Allowance();
   }
 
   Allowance drop_carrier() {
@@ -170,7 +234,7 @@ class SingleFaults {
              components.disk_writer.get_log().is_current(components.follower.state.get_identity().log_id);
     };
     if (!world_.run_until(is_repaired, kSecondNs)) throw Violation("a disk that works again is not repaired");
-    return allow_for_disk();
+    return node_ == primary_ ? allow_for_stalled_primary("disk") : Allowance();
   }
 
   Allowance reload_settings() {
@@ -222,7 +286,7 @@ class SingleFaults {
     // The drain also emits the packets that wait for a port reservation, and then starts again.
     const bool has_waited = world_.packet_checker.get_disk_wait_count() > disk_wait_count;
     const MonotonicNs drain_ns = kDrainNs + (has_waited ? kReservationWaitNs : 0);
-    return {12 * world_.settings.delay_ns + drain_ns, true, false};
+    return {12 * world_.settings.delay_ns + drain_ns, 1, false};
   }
 
   // Gaps of up to 5 ms on any node, or of any length on all three at once, as on one busy host.
@@ -235,7 +299,7 @@ class SingleFaults {
     scheduler_.run_for(kLeaseNs);
     for (Machine& machine : world_.machines) machine.process->pause(duration_ns_);
     scheduler_.run_for(duration_ns_);
-    return {duration_ns_ + 4 * kMaxGapNs, false, true};
+    return {duration_ns_ + 4 * kMaxGapNs, 0, true};
   }
 
   // Resumes without an operator, and the checker sees that every connection is kept.
@@ -249,7 +313,7 @@ class SingleFaults {
       world_.start_process(node);
     }
     wait_for_protection(world_);
-    return {scheduler_.get_time_ns() - start_ns + kLeaseNs, true, true};
+    return {scheduler_.get_time_ns() - start_ns + kLeaseNs, 1, true};
   }
 
   World& world_;
@@ -266,7 +330,10 @@ class SingleFaults {
 void run_single_faults(World& world, RunResult& result) {
   bootstrap_group(world);
   SingleFaults faults(world, result);
-  for (; result.fault_count < kFaultCount; ++result.fault_count) faults.inject_and_check_fault();
+  for (; result.fault_count < kFaultCount; ++result.fault_count)
+    faults.inject_and_check_fault(&SingleFaults::inject_random_fault);
+  faults.inject_and_check_fault(&SingleFaults::inject_long_stall);
+  ++result.fault_count;
   check_traffic_counts(world);
 }
 
