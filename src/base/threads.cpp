@@ -58,6 +58,11 @@ void run_on_threads(std::size_t thread_count, const std::function<void(std::size
 
 void run_on_threads(std::size_t thread_count, std::span<const int> cpus,
                     const std::function<void(std::size_t)>& function) {
+  if (thread_count <= 1) return function(0);
+  cpu_set_t allowed_cpus = build_cpu_set(cpus);
+  cpu_set_t caller_cpus = allowed_cpus;
+  sched_getaffinity(0, sizeof caller_cpus, &caller_cpus);
+  CPU_OR(&allowed_cpus, &allowed_cpus, &caller_cpus);
   // The caller pins each thread, since a new one would wait for the caller's busy CPU before it could pin
   // itself. The mutex keeps it alive until then: the affinity of an exited thread's handle is the caller's.
   std::shared_mutex pinning_mutex;
@@ -68,7 +73,9 @@ void run_on_threads(std::size_t thread_count, std::span<const int> cpus,
       function(index);
       const std::shared_lock lock(pinning_mutex);
     });
-    if (!cpus.empty()) pin_thread(threads.back().native_handle(), cpus.subspan(index % cpus.size(), 1));
+    if (cpus.empty()) continue;
+    pin_thread(threads.back().native_handle(), cpus.subspan(index % cpus.size(), 1));
+    pthread_setaffinity_np(threads.back().native_handle(), sizeof allowed_cpus, &allowed_cpus);
   }
   pinning_lock.unlock();
   function(0);

@@ -26,7 +26,8 @@ void lower_thread_priority();
 
 // Calls function(0) to function(thread_count - 1), each on its own thread, the first on the caller's.
 void run_on_threads(std::size_t thread_count, const std::function<void(std::size_t)>& function);
-// The same, with each thread but the caller's pinned to one of `cpus`, if there are any.
+// The same, but each new thread starts on one of `cpus`, if there are any. If that CPU is busy, the kernel
+// may move it to another of them, or to one of the caller's.
 void run_on_threads(std::size_t thread_count, std::span<const int> cpus,
                     const std::function<void(std::size_t)>& function);
 

@@ -3,8 +3,13 @@
 namespace ftnat::node {
 namespace {
 
+// An idle worker offers its CPU this often, to the replay of a node on the same machine
+// (journal/replay-cpus.md).
+constexpr MonotonicNs kIdleYieldIntervalNs = 50'000;
+
 void run_worker(datapath::Worker& worker, const std::stop_token& stop_token) {
   const std::stop_callback on_stop(stop_token, [&worker] { worker.wake(); });
+  MonotonicNs next_yield_ns = 0;
   while (!stop_token.stop_requested()) {
     const MonotonicNs now_ns = get_monotonic_ns();
     const auto delay_us = static_cast<std::uint32_t>(convert_to_whole_us(worker.step(now_ns) - now_ns));
@@ -12,7 +17,12 @@ void run_worker(datapath::Worker& worker, const std::stop_token& stop_token) {
       case datapath::WaitReason::kNone:
         break;
       case datapath::WaitReason::kBusyPoll:
-        _mm_pause();
+        if (now_ns < next_yield_ns) {
+          _mm_pause();
+        } else {
+          std::this_thread::yield();
+          next_yield_ns = now_ns + kIdleYieldIntervalNs;
+        }
         break;
       case datapath::WaitReason::kPause:
         std::this_thread::yield();

@@ -92,7 +92,7 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
     const std::size_t first = batches.size() * index / thread_count;
     divide_records(lane, batches.subspan(first, batches.size() * (index + 1) / thread_count - first));
     division_latch.arrive_and_wait();
-    if (!execute_lane(lane)) has_failed_ = true;
+    if (!execute_lane(lane, index == 0 ? SIZE_MAX : options.records_per_yield)) has_failed_ = true;
   });
   for (const Lane& lane : std::span(lanes_).first(thread_count)) {
     for (const auto& output : lane.outputs) record_count_ += output.size();
@@ -121,7 +121,8 @@ void LogApplier::divide_records(Lane& lane, std::span<const log::BatchView> batc
   }
 }
 
-bool LogApplier::execute_lane(Lane& lane) {
+bool LogApplier::execute_lane(Lane& lane, std::size_t records_per_yield) {
+  std::size_t record_count = 0;
   lane.waiting.clear();
   for (const Lane& source : std::span(lanes_).first(round_thread_count_)) {
     for (std::span<const RecordReference> rest = source.outputs[lane.index]; !rest.empty();) {
@@ -132,6 +133,11 @@ bool LogApplier::execute_lane(Lane& lane) {
         prefetch_for_read(next.data + nat::kTypicalStateRecordBytes - 1);
       }
       if (!execute_group(lane, group)) return false;
+      record_count += group.size();
+      if (record_count >= records_per_yield) {
+        record_count = 0;
+        std::this_thread::yield();
+      }
     }
   }
   return execute_waiting_records(lane);

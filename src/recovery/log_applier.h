@@ -16,6 +16,8 @@ namespace ftnat::recovery {
 struct ReplayOptions {
   std::size_t thread_count = 1;  // At most; a short log uses fewer. They take the writer indexes from 0.
   std::vector<int> cpus;         // For the threads other than the caller's. Empty: not pinned.
+  // Each of those threads yields after this many records, since another node's workers may be using `cpus`.
+  std::size_t records_per_yield = SIZE_MAX;
 };
 
 // Applies a record whose turn has come, and whose subscriber is in range. Returns false if it does not fit
@@ -58,7 +60,7 @@ class LogApplier {
   bool apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
                    const ReplayOptions& options);
   void divide_records(Lane& lane, std::span<const log::BatchView> batches) const;
-  bool execute_lane(Lane& lane);
+  bool execute_lane(Lane& lane, std::size_t records_per_yield);
   bool execute_group(Lane& lane, std::span<const RecordReference> group);
   bool execute_waiting_records(Lane& lane);
   [[nodiscard]] Readiness get_readiness(nat::RowRecordView record) const;

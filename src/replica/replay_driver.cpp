@@ -13,6 +13,9 @@ constexpr std::size_t kLagRecordsPerThread = 5'000;
 constexpr std::size_t kStepBytesPerThread = std::size_t{512} << 10;
 // From this lag a hot replica uses the workers' CPUs.
 constexpr std::size_t kWorkerCpuLagRecords = 120'000;
+// There a thread replays one record for each of this many of lag before it yields, so its share of a CPU that
+// a primary also uses grows with the need (journal/replay-cpus.md).
+constexpr std::size_t kLagRecordsPerTurnRecord = 500;
 // Long enough to outweigh the wait for the workers' CPUs. A takeover would run the same step on them.
 constexpr std::size_t kWorkerCpuStepBytes = std::size_t{32} << 20;
 // A hot replica that has fetched its state is ready below this lag.
@@ -102,8 +105,11 @@ std::size_t ReplayDriver::replay_hot() {
   const bool gains_from_worker_cpus =
       state_.get_status() == group::StateStatus::kReady &&
       options_.takeover_replay.thread_count >= 2 * options_.background_replay.thread_count;
-  if (lag_records >= kWorkerCpuLagRecords && gains_from_worker_cpus)
-    return replay_batches(log_.get_last_batch(), kWorkerCpuStepBytes, options_.takeover_replay);
+  if (lag_records >= kWorkerCpuLagRecords && gains_from_worker_cpus) {
+    recovery::ReplayOptions options = options_.takeover_replay;
+    options.records_per_yield = lag_records / kLagRecordsPerTurnRecord;
+    return replay_batches(log_.get_last_batch(), kWorkerCpuStepBytes, options);
+  }
   recovery::ReplayOptions options = options_.background_replay;
   options.thread_count = std::min(options.thread_count, 1 + lag_records / kLagRecordsPerThread);
   return replay_batches(log_.get_last_batch(), options.thread_count * kStepBytesPerThread, options);
