@@ -9,6 +9,9 @@ namespace {
 
 // A hot replica adds a thread for each of this many state records of lag: about 2 ms of work.
 constexpr std::size_t kLagRecordsPerThread = 5'000;
+// And for each of this many external addresses at most. An address's block records run in order, so in a
+// small pool the threads mostly wait for each other, which takes seconds if they share their CPUs.
+constexpr std::size_t kAddressesPerThread = 32;
 // A takeover waits for the running step, so a step on the task's own CPUs is short.
 constexpr std::size_t kStepBytesPerThread = std::size_t{512} << 10;
 // From this lag a hot replica uses the workers' CPUs.
@@ -20,7 +23,7 @@ constexpr std::size_t kLagRecordsPerTurnRecord = 500;
 constexpr std::size_t kWorkerCpuStepBytes = std::size_t{32} << 20;
 // A hot replica that has fetched its state is ready below this lag.
 constexpr std::size_t kReadyLagBytes = std::size_t{6} << 20;
-// A million state records. One thread replays over two million a second.
+// 0.9 to 1.6 million state records. One thread replays over two million a second.
 constexpr std::size_t kExcessiveLagBytesPerThread = std::size_t{48} << 20;
 // A row that moves to another connection is unlinked and linked, at up to 0.5 us each.
 constexpr std::size_t kExcessiveChangeCountPerThread = 750'000;
@@ -36,7 +39,12 @@ constexpr MonotonicNs kPrimaryStepIntervalNs = kSecondNs;
 
 ReplayDriver::ReplayDriver(nat::NatState& rows, const log::BatchLog& log, ReplicaState& state,
                            const Clock& clock, Options options)
-    : log_(log), state_(state), clock_(clock), options_(std::move(options)), replayer_(rows) {}
+    : pool_(rows.pool),
+      log_(log),
+      state_(state),
+      clock_(clock),
+      options_(std::move(options)),
+      replayer_(rows) {}
 
 MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
   if (state_.is_writing()) return now_ns + kPrimaryStepIntervalNs;
@@ -111,7 +119,8 @@ std::size_t ReplayDriver::replay_hot() {
     return replay_batches(log_.get_last_batch(), kWorkerCpuStepBytes, options);
   }
   recovery::ReplayOptions options = options_.background_replay;
-  options.thread_count = std::min(options.thread_count, 1 + lag_records / kLagRecordsPerThread);
+  options.thread_count = std::min({options.thread_count, 1 + lag_records / kLagRecordsPerThread,
+                                   1 + pool_.get_address_count() / kAddressesPerThread});
   return replay_batches(log_.get_last_batch(), options.thread_count * kStepBytesPerThread, options);
 }
 

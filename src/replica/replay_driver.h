@@ -73,6 +73,7 @@ class ReplayDriver final : public Task {
   std::size_t replay_batches(BatchIndex last_batch, std::size_t max_bytes,
                              const recovery::ReplayOptions& options);
 
+  const nat::PortPool& pool_;
   const log::BatchLog& log_;
   ReplicaState& state_;
   const Clock& clock_;
