@@ -53,7 +53,7 @@ class BurstProcessor {
   // order.
   std::bitset<2048> deferred_flows_;
   std::vector<std::uint32_t> deferred_indexes_;
-  nat::TransactionPrefetcher prefetcher_{state_};
+  nat::TransactionPrefetcher prefetcher_{state_, executor_.get_writer()};
   std::array<Item, kMaxBurstSize> items_{};
 };
 

@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <random>
 #include <set>
 
 #include "nat/pool/idle_reserver.h"
+#include "nat/pool/port_transaction.h"
 #include "nat/translate/standalone.h"
 
 namespace ftnat::nat {
@@ -196,6 +198,20 @@ TEST_F(PortReservations, NewSubscribersSpreadEvenlyWhicheverPrefixAReloadRemoves
     EXPECT_EQ(counts.size(), address_count);
     for (const auto& [address, count] : counts)
       EXPECT_LE(count, 8192 / address_count + 5) << to_string(address);
+  }
+}
+
+TEST(ChooseBit, SelectsTheSetBitWithTheHashsRank) {
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 20'000; ++iteration) {
+    std::uint64_t bits = UINT64_MAX;
+    for (int count = iteration % 6; count > 0; --count) bits &= random();
+    std::vector<std::uint32_t> indexes;
+    for (std::uint64_t rest = bits; rest != 0; rest &= rest - 1) indexes.push_back(std::countr_zero(rest));
+    if (indexes.empty()) continue;
+    const std::uint64_t hash = random();
+    ASSERT_EQ(choose_bit(bits, hash), indexes[reduce_hash(hash << 32, indexes.size())])
+        << bits << " " << hash;
   }
 }
 

@@ -40,19 +40,6 @@ AddressNumbering::AddressNumbering(std::vector<Ipv4Prefix> prefixes) {
   }
 }
 
-std::optional<std::uint32_t> AddressNumbering::find_index(Ipv4Address address) const {
-  const std::size_t end = std::ranges::upper_bound(first_addresses_, address) - first_addresses_.begin();
-  if (end == 0) return std::nullopt;
-  const std::uint32_t offset = address.value - first_addresses_[end - 1].value;
-  if (offset >= first_indexes_[end] - first_indexes_[end - 1]) return std::nullopt;
-  return first_indexes_[end - 1] + offset;
-}
-
-Ipv4Address AddressNumbering::get_address(std::uint32_t index) const {
-  const std::size_t run = std::ranges::upper_bound(first_indexes_, index) - first_indexes_.begin() - 1;
-  return {first_addresses_[run].value + (index - first_indexes_[run])};
-}
-
 std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {
   return std::min(kMaxExternalAddressCount, kMaxBlockCount / (kDynamicPortCount / layout.port_block_size));
 }
@@ -92,14 +79,6 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
       static_address_indexes_.emplace(mapping.inside.address.value, *index);
     }
   }
-}
-
-std::optional<std::uint32_t> Policy::find_address_index(Ipv4Address address) const {
-  const auto end = std::ranges::upper_bound(sorted_ranges_, address.value, {}, &IndexedRange::first_address);
-  if (end == sorted_ranges_.begin()) return std::nullopt;
-  const IndexedRange& range = *(end - 1);
-  const std::uint32_t offset = address.value - range.first_address;
-  return offset < range.count ? std::optional(range.first_index + offset) : std::nullopt;
 }
 
 bool Policy::is_external(Ipv4Address address) const {

@@ -2,6 +2,7 @@
 // the port hash, with the look-up structures for them. Immutable once installed. A barrier batch replaces it.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <unordered_map>
@@ -134,5 +135,27 @@ class Policy {
   std::unordered_map<std::uint64_t, const StaticMapping*> static_mappings_;
   std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
 };
+
+// Inline, since GCC returns an optional through the stack, and that load waits for every earlier store.
+inline std::optional<std::uint32_t> AddressNumbering::find_index(Ipv4Address address) const {
+  const std::size_t end = std::ranges::upper_bound(first_addresses_, address) - first_addresses_.begin();
+  if (end == 0) return std::nullopt;
+  const std::uint32_t offset = address.value - first_addresses_[end - 1].value;
+  if (offset >= first_indexes_[end] - first_indexes_[end - 1]) return std::nullopt;
+  return first_indexes_[end - 1] + offset;
+}
+
+inline Ipv4Address AddressNumbering::get_address(std::uint32_t index) const {
+  const std::size_t run = std::ranges::upper_bound(first_indexes_, index) - first_indexes_.begin() - 1;
+  return {first_addresses_[run].value + (index - first_indexes_[run])};
+}
+
+inline std::optional<std::uint32_t> Policy::find_address_index(Ipv4Address address) const {
+  const auto end = std::ranges::upper_bound(sorted_ranges_, address.value, {}, &IndexedRange::first_address);
+  if (end == sorted_ranges_.begin()) return std::nullopt;
+  const IndexedRange& range = *(end - 1);
+  const std::uint32_t offset = address.value - range.first_address;
+  return offset < range.count ? std::optional(range.first_index + offset) : std::nullopt;
+}
 
 }  // namespace ftnat::nat

@@ -12,6 +12,7 @@ class Executor {
  public:
   Executor(NatState& state, log::Stream& stream, std::size_t writer)
       : state_(state), stream_(stream), writer_(writer) {}
+  [[nodiscard]] std::size_t get_writer() const { return writer_; }
 
   [[nodiscard]] NatState& get_state() const { return state_; }
   [[nodiscard]] log::Stream& get_stream() const { return stream_; }

@@ -12,15 +12,21 @@ void TransactionPrefetcher::add_input(const packet::FlowKey& key, std::uint32_t 
 
 void TransactionPrefetcher::prefetch_inputs() {
   list_.issue();
+  prefetch_spill_buckets();
+  for (Input& input : inputs_) add_second_level(input);
+  list_.issue();
+  std::erase_if(inputs_, [](const Input& input) { return !input.may_open_connection(); });
+  for (std::size_t index = 0; index < inputs_.size(); ++index) add_third_level(inputs_[index], index);
+  list_.issue();
+  prefetch_spill_buckets();
+  inputs_.clear();
+}
+
+void TransactionPrefetcher::prefetch_spill_buckets() {
   for (const Input& input : inputs_) {
     if (const void* bucket = state_.flow_index.locate_spill(input.hash)) list_.add_read(bucket);
   }
   list_.issue();
-  for (Input& input : inputs_) add_second_level(input);
-  list_.issue();
-  for (const Input& input : inputs_) add_third_level(input);
-  list_.issue();
-  inputs_.clear();
 }
 
 void TransactionPrefetcher::add_second_level(Input& input) {
@@ -31,15 +37,17 @@ void TransactionPrefetcher::add_second_level(Input& input) {
       list_.add_write(state_.expiries.locate(input.slot));  // For a close.
     return;
   }
-  if (input.subscriber == kNoIndex || input.key.side != Side::kInside) return;
+  if (!input.may_open_connection()) return;
   list_.add_write(state_.flow_index.locate(input.hash));
   state_.mappings.add_prefetches(
       MappingKey::for_mapping(input.subscriber, input.key.protocol, input.key.local_port), list_);
   list_.add_write(state_.reservations.locate(input.subscriber));
 }
 
-void TransactionPrefetcher::add_third_level(const Input& input) {
-  if (input.subscriber == kNoIndex || input.slot != kNoSlot || input.key.side != Side::kInside) return;
+void TransactionPrefetcher::add_third_level(Input& input, std::size_t index) {
+  const std::uint32_t slot = state_.slots.peek(writer_, index);
+  list_.add_write(state_.connections.locate(slot));
+  list_.add_write(state_.expiries.locate(slot));
   state_.add_open_block_prefetches(input.subscriber, list_);
   const ReservedPorts set = state_.reservations.load(input.subscriber).row.sets[0];
   const std::uint32_t block = state_.pool.get_block(set.group);
@@ -52,7 +60,8 @@ void TransactionPrefetcher::add_third_level(const Input& input) {
   inbound_key.side = Side::kOutside;
   inbound_key.local_address = policy.get_address(state_.pool.get_address_index(block));
   inbound_key.local_port = state_.pool.get_port(set.group, choose_bit(set.bits, port_hash));
-  list_.add_write(state_.flow_index.locate(state_.flow_index.compute_hash(inbound_key)));
+  input.hash = state_.flow_index.compute_hash(inbound_key);
+  list_.add_write(state_.flow_index.locate(input.hash));
 }
 
 }  // namespace ftnat::nat

@@ -9,7 +9,7 @@ namespace ftnat::nat {
 
 class TransactionPrefetcher {
  public:
-  explicit TransactionPrefetcher(const NatState& state) : state_(state) {}
+  TransactionPrefetcher(const NatState& state, std::size_t writer) : state_(state), writer_(writer) {}
 
   // `subscriber` is in range, or kNoIndex if it is not known.
   void add_input(const packet::FlowKey& key, std::uint32_t subscriber);
@@ -22,12 +22,19 @@ class TransactionPrefetcher {
     std::uint64_t hash;
     std::uint32_t subscriber;
     std::uint32_t slot;
+
+    [[nodiscard]] bool may_open_connection() const {
+      return slot == kNoSlot && subscriber != kNoIndex && key.side == Side::kInside;
+    }
   };
 
   void add_second_level(Input& input);
-  void add_third_level(const Input& input);
+  // For the burst's new connection number `index`. Replaces input.hash with that of its likely inbound key.
+  void add_third_level(Input& input, std::size_t index);
+  void prefetch_spill_buckets();
 
   const NatState& state_;
+  std::size_t writer_;
   std::vector<Input> inputs_;
   PrefetchList list_;
 };

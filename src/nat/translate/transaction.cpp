@@ -197,9 +197,6 @@ packet::DropReason Transaction::plan_insertion() {
   if (changes_.slot == kNoSlot) return packet::DropReason::kTableFull;
   // No cut may contain this record without the one that freed the slot.
   dependency_ = get_later_batch(dependency_, state_.connections.get_batch(changes_.slot));
-  const std::uint32_t later_slot = state_.slots.peek(writer_, 2);
-  prefetch_for_write(state_.connections.locate(later_slot));
-  prefetch_for_write(state_.expiries.locate(later_slot));
   return packet::DropReason::kNone;
 }
 
