@@ -23,7 +23,8 @@ class LeaseRepeater {
 
   // The link thread has sent `heartbeat`, and skips the next kMaxCopyCount sequence numbers. Never blocks.
   void record_heartbeat(NodeIndex peer, const Heartbeat& heartbeat);
-  void send_due_copies(MonotonicNs now_ns);
+  // Returns when the next copy is due, or a lease after now_ns if none will be.
+  MonotonicNs send_due_copies(MonotonicNs now_ns);
 
  private:
   struct Request {

@@ -167,8 +167,8 @@ Member::~Member() = default;
 
 bool Member::step(std::uint32_t max_wait_us) { return protocol_->step(max_wait_us); }
 
-void Member::repeat_lease_requests() {
-  protocol_->lease_repeater_.send_due_copies(protocol_->context_.options.read_clock());
+MonotonicNs Member::repeat_lease_requests() {
+  return protocol_->lease_repeater_.send_due_copies(protocol_->context_.options.read_clock());
 }
 
 std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> target) {

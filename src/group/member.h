@@ -38,7 +38,8 @@ class Member {
   bool step(std::uint32_t max_wait_us);
 
   // Another thread calls this several times in each lease. See group/lease_repeater.h.
-  void repeat_lease_requests();
+  // Returns when the next repetition is due.
+  MonotonicNs repeat_lease_requests();
 
   // Each of these two returns why it refuses. If it accepts, MemberStatus::operation reports the outcome.
   // On the primary: hands the group to `target`, or to any caught-up replica, without losing a packet.

@@ -59,8 +59,7 @@ LeaseTask::LeaseTask(group::Member& member, std::uint32_t lease_ms)
     : member_(member), interval_ns_(convert_ms_to_ns(lease_ms) / kRepeaterChecksPerLease) {}
 
 MonotonicNs LeaseTask::step(MonotonicNs now_ns) {
-  member_.repeat_lease_requests();
-  return now_ns + interval_ns_;
+  return std::min(member_.repeat_lease_requests(), now_ns + interval_ns_);
 }
 
 }  // namespace ftnat::node

@@ -44,6 +44,8 @@ class CommitDispatcher final : public Task {
   [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }
   // Advances in each step, and while fold_applied_batches() keeps the steps waiting.
   [[nodiscard]] const Counter& get_progress_counter() const { return progress_count_; }
+  // Whether a snapshot's installation waits for the running step. A promotion would wait for that too.
+  [[nodiscard]] bool has_waiters() const { return mutex_.has_waiters(); }
 
  private:
   // Each takes one step's share of the batches, and returns their size in bytes.

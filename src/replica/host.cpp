@@ -44,7 +44,8 @@ void Host::maintain(MonotonicNs now_ns, Epoch adopted_epoch) {
 }
 
 bool Host::check_dispatcher(MonotonicNs now_ns) {
-  return dispatcher_detector_.check_progress(now_ns) || !(waits_for_disk_ || log_.is_full());
+  return dispatcher_detector_.check_progress(now_ns) ||
+         !(waits_for_disk_ || log_.is_full() || follower_.dispatcher.has_waiters());
 }
 
 bool Host::check_port_controller(MonotonicNs now_ns) {

@@ -54,8 +54,8 @@ class Host final : public group::StateHost {
   [[nodiscard]] Epoch get_fence_epoch() const override { return port_.get_fence_epoch(); }
 
  private:
-  // Returns false if the CommitDispatcher is stalled and packets wait for it. It frees the log's space, and
-  // feeds the disk that wait_for_disk waits for.
+  // Returns false if the CommitDispatcher is stalled and packets wait for it. It frees the log's space,
+  // feeds the disk that wait_for_disk waits for, and can block a cold replica's update.
   bool check_dispatcher(MonotonicNs now_ns);
   // Returns false if the PortController is stalled, so that it cannot raise the fence. A primary that has
   // raised it serves without that task.
