@@ -105,4 +105,4 @@ its one profiled run had 565 ms. The added time is spread thinly; no new functio
 | Prefetch the blocks of both sets, copy the disk log in runs, inline the hashes | No gain outside the noise: 289, 1,453 and 2,146 ms against 42, 37 and 43 |
 | `--workers 12`, to leave CPUs for replay | The bench gave them to the generator: 1,482, 1,531 and 2,773 ms against 125, 35 and 60 |
 
-It is still open. Replay needs CPUs of its own, or a shorter record for an update of a known connection.
+[Replay's CPUs](replay-cpus.md) continues from here.

@@ -1,0 +1,59 @@
+# Replay on CPUs that a primary also uses
+
+## Problem
+
+A hot replica that lags by 120,000 records replays on its workers' CPUs. On its own machine those are idle. In the bench they are the
+primary's. With [port reservations](port-reservations.md), the handshake's record and [the log of rows](disk-log-of-rows.md), a crash in
+`connection-storm.toml` took 2,970, 2,186 and 2,474 ms, against f00ffe8's 600, 114 and 59, and 1.6-4.2M packets were dropped as `overload`.
+
+| Share of 32 CPUs in the second after the crash, by `perf` | f00ffe8 | 179eea9 |
+| --- | --- | --- |
+| Replay, folding and delivery on both survivors | 11.5-13.3% | 20.1-21.3% |
+| CPUs that the bench gives them | 12.5% | 12.5% |
+
+The prefetches are a fifth of replay, the connection's look-up up to another fifth, and reading the log a tenth. The rest is spread over
+more than 20 functions. The excess preempted the workers for whole time slices, so latency stayed above 1 ms until the storm ended.
+
+## Attempts
+
+`connection-storm.toml --duration 12` (11 where marked) on 32-vCPU AMD EPYC VMs. The rows are from several VMs.
+
+| Attempt | Outage (ms) | Note |
+| --- | --- | --- |
+| `-flto -mpopcnt`, and two more CPUs for replay | 2,861, 2,299, 228 | The generator fell behind once |
+| Never use the workers' CPUs (11 s, a contended host) | 2,999 | 9M records to replay at the takeover |
+| The same, but apply the logged rows and run no rule | 2,556 | 11M records. It also gives up the check for divergence |
+| Replay yields every 64 records, a worker every 100 us | 2,435, 664, 655 | With `-flto -mpopcnt`: 555, 2,061, 2,222 |
+| Replay yields every 64 records, a worker only when idle | 771, 813, 590 | |
+| The same, and the kernel may move replay's threads to idle CPUs | 455, 506, 402 | Latency about 0.6 ms before the crash, but 5M records of lag |
+| The same, with a turn of 1/1,000 of the lag | 85 | 139,000 packets dropped as `overload` |
+| **1/500** | 29 | None. Chosen |
+| 1/300 and 1/150 | 55 and 53 | 552,000 and 331,000 |
+
+A fixed turn starves either the workers or replay. A turn that grows with the lag settles at the share that replay needs.
+
+Each ratio ran once, so 500 is not known to be the best. Three later runs with it gave 1,693, 35 and 48 ms against f00ffe8's 30, 34 and 43.
+The machine is at its limit for both: f00ffe8's 13 runs with the default CPUs ranged from 30 to 3,000 ms, and four exceeded 100 ms.
+
+## A new connection's path
+
+The highest rate of `uniform.toml --workers 4` was 20.4, 21.6 and 22.0 Mpps against f00ffe8's 20.9, 24.6 and 24.8. The path of an established
+packet had not changed, so the suspect was the fixed cost of 200,000 new connections a second. Four changes came from `perf annotate`:
+
+- The inbound key's spill bucket was not prefetched.
+- The new slot's two prefetches were outside the prefetch loop.
+- Two look-ups returned a `std::optional` through the stack, and the load waited for earlier stores.
+- Choosing a port looped over up to 63 bits.
+
+With all four: 23.8, 22.5 and 27.7 Mpps against 20.2, 24.0 and 24.0. They were not measured apart, and the gain is within the runs' spread.
+
+## Small pools
+
+The records that take blocks of one address run in order. With few addresses, parallel replay hands over between threads at nearly
+every record, and on oversubscribed CPUs a replica lagged by 8-16 s. Background replay now adds one thread for each 32 addresses at most.
+That lag was not measured again.
+
+## Wrong guesses
+
+- **Replay must become cheaper.** The machine had enough CPU time. It was in the workers' polling loops.
+- **The most polite replay is the best.** It gave the lowest latency, and moved the whole cost into the takeover.
