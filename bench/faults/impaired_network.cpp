@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "bench/faults/link_shaper.h"
-#include "replica/snapshot_request.h"
+#include "transfer/snapshot_request.h"
 
 namespace ftnat::bench {
 namespace {
@@ -79,7 +79,7 @@ class ImpairedBulkChannel : public group::BulkChannel {
   // Called for every message. The first byte of a channel says what it carries.
   bool is_snapshot_chunk(Bytes message) {
     if (!tag_ && !message.empty()) tag_ = message[0];
-    return tag_ == replica::kSnapshotChannelTag && message.size() >= kMinSnapshotChunkBytes;
+    return tag_ == transfer::kSnapshotChannelTag && message.size() >= kMinSnapshotChunkBytes;
   }
 
   // Consecutive messages in one direction are pipelined, so only a change of direction pays the delay.

@@ -1,1 +1,1 @@
-add_layer(admin ftnat_metrics ftnat_replica)
+add_layer(admin ftnat_metrics ftnat_primary)

@@ -1,10 +1,9 @@
 #include "admin/admin_commands.h"
 
-#include <spdlog/spdlog.h>
-
 #include "admin/admin_queries.h"
 #include "audit/wall_time.h"
 #include "base/errors.h"
+#include "base/logging.h"
 #include "config/host_check.h"
 #include "config/nat_config.h"
 #include "peer/shared_key.h"
@@ -119,7 +118,7 @@ nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
     }
     for (const nat::Connection& connection : found.value) write_line(format_connection(connection, now));
   }
-  if (should_end) spdlog::info("the operator ended {} connections", count);
+  if (should_end) log_info("the operator ended {} connections", count);
   return {{"count", count}};
 }
 
@@ -152,7 +151,7 @@ nlohmann::json AdminCommands::reload_config() {
     is_in_force = policy && policy->get_settings() == next.nat;
   }
   set_peer_addresses(next.nodes);
-  spdlog::info("reloaded {}", running.path.string());
+  log_info("reloaded {}", running.path.string());
   return {{"node", running.nodes[node_.get_index()].name},
           {"path", running.path.string()},
           {"is_applied", member.is_serving},

@@ -1,9 +1,9 @@
-#include <spdlog/spdlog.h>
 
 #include <fstream>
 
 #include "admin/admin_commands.h"
 #include "admin/admin_queries.h"
+#include "base/logging.h"
 #include "base/logging/service_logger.h"
 
 namespace ftnat::admin {
@@ -115,7 +115,7 @@ metrics::NodeStatus AdminCommands::get_status() {
       status.firewall_hits = get_firewall_hits(state, policy);
     });
   } catch (const std::runtime_error& error) {
-    spdlog::debug("the status has no pool: {}", error.what());
+    log_debug("the status has no pool: {}", error.what());
   }
   return status;
 }

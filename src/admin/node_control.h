@@ -6,7 +6,7 @@
 #include "config/config.h"
 #include "datapath/worker_pool.h"
 #include "group/member_status.h"
-#include "replica/operator_task.h"
+#include "primary/operator_task.h"
 
 namespace ftnat::admin {
 
@@ -56,7 +56,7 @@ class NodeControl {
 
   // The epoch in which this node accepts the operator's changes. Throws std::runtime_error if there is none.
   [[nodiscard]] virtual Epoch get_open_epoch() const = 0;
-  [[nodiscard]] virtual replica::OperatorTask& get_operator_task() = 0;
+  [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
   // For a reader that has seen the effects of position.batch in position.epoch. It does not depend on the
   // OperatorTask, which may be compiling a policy. Throws as CommitWait does.
   virtual void wait_for_commit(LogPosition position) const = 0;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/logging.h"
 
 namespace ftnat::audit {
 namespace {
@@ -186,7 +186,7 @@ void repair_audit_file(const std::filesystem::path& path) {
   if (!file.spans.empty()) {
     if (!file.is_sealed) write_sealed_audit_file(std::move(file));
   } else if (file.defect == FileDefect::kDamaged) {
-    spdlog::error("audit trail: {}", file.error);
+    log_error("audit trail: {}", file.error);
     std::filesystem::rename(path, path.string() + ".damaged");
   } else {
     std::filesystem::remove(path);

@@ -1,7 +1,6 @@
 #include "audit/audit_trail.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -9,6 +8,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/logging.h"
 
 namespace ftnat::audit {
 namespace {
@@ -30,7 +30,7 @@ bool try_operation(std::string_view description, Function function) {
     function();
     return true;
   } catch (const std::exception& error) {
-    spdlog::warn("audit trail: {} failed: {}", description, error.what());
+    log_warning("audit trail: {} failed: {}", description, error.what());
     return false;
   }
 }
@@ -212,7 +212,7 @@ bool AuditTrail::run_write_round(const GroupPointer& group, bool is_flushing) {
     // write_block() does not sync a block without records.
     if (is_flushing && journal_.is_open()) check_system_call(fdatasync(journal_.get()), "fdatasync");
   } catch (const std::runtime_error& error) {
-    if (!has_write_error_.get()) spdlog::warn("audit trail: writing failed: {}", error.what());
+    if (!has_write_error_.get()) log_warning("audit trail: writing failed: {}", error.what());
     has_write_error_.set(true);
     statistics_.write_error_count.add();
     close_journal();  // Its end may be torn, so the retry starts a new file.
@@ -339,10 +339,10 @@ bool AuditTrail::backfill_from_peers(BackfillOptions options) {
         if (options.stop_token.stop_requested()) break;
         options.open_channel = [&] { return options_.open_channel(peer); };
         const std::size_t count = copy_files(store_, options);
-        if (count != 0) spdlog::info("audit trail: copied {} files from node[{}]", count, peer);
+        if (count != 0) log_info("audit trail: copied {} files from node[{}]", count, peer);
         ++answer_count;
       } catch (const std::runtime_error& error) {
-        spdlog::debug("audit trail: no backfill from node[{}]: {}", peer, error.what());
+        log_debug("audit trail: no backfill from node[{}]: {}", peer, error.what());
       }
     }
     return answer_count;

@@ -1,6 +1,6 @@
 #include "audit/backfill_server.h"
 
-#include <spdlog/spdlog.h>
+#include "base/logging.h"
 
 namespace ftnat::audit {
 
@@ -15,7 +15,7 @@ void BackfillServer::start_transfer(std::unique_ptr<group::BulkChannel> channel,
           peer::BlockingBulkChannel blocking_channel(std::move(channel));
           trail_->serve_backfill(blocking_channel, request);
         } catch (const std::runtime_error& error) {
-          spdlog::warn("a transfer to a peer failed: {}", error.what());
+          log_warning("a transfer to a peer failed: {}", error.what());
         }
       }));
 }

@@ -1,12 +1,12 @@
 #include "audit/ipfix_exporter.h"
 
 #include <netinet/tcp.h>
-#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include "audit/ipfix_encoder.h"
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/logging.h"
 #include "base/socket.h"
 
 namespace ftnat::audit {
@@ -106,7 +106,7 @@ void IpfixExporter::run_sender(const std::stop_token& stop_token) {
     try {
       if (has_due_events()) run_session(stop_token);
     } catch (const std::runtime_error& error) {
-      spdlog::warn("IPFIX export to {} failed: {}", config_.ipfix_collector, error.what());
+      log_warning("IPFIX export to {} failed: {}", config_.ipfix_collector, error.what());
       statistics_.error_count.add();
       {
         const std::scoped_lock lock(mutex_);

@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 #include <sched.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <cstdlib>
@@ -10,6 +9,8 @@
 #include <mutex>
 #include <shared_mutex>
 #include <vector>
+
+#include "base/logging.h"
 
 namespace ftnat {
 
@@ -45,7 +46,7 @@ void configure_thread(const std::string& name, std::span<const int> cpus) {
   std::free(first_allocation);
   pthread_setname_np(pthread_self(), name.substr(0, kMaxNameLength).c_str());
   if (!cpus.empty() && !pin_thread(pthread_self(), cpus)) {
-    spdlog::warn("thread {} is not pinned: CPUs {} are not available", name, fmt::join(cpus, ","));
+    log_warning("thread {} is not pinned: CPUs {} are not available", name, fmt::join(cpus, ","));
   }
 }
 

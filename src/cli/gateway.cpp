@@ -1,5 +1,5 @@
-#include <spdlog/spdlog.h>
 
+#include "base/logging.h"
 #include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
 #include "cli/command.h"
@@ -17,7 +17,7 @@ void run_gateway(const config::Config& config) {
   const port::TrafficPort network = node::create_gateway_port(config);
   port::Gateway gateway(options, network);
   const std::vector<std::jthread> threads = gateway.start_threads(config.gateway.cpus);
-  spdlog::info("listening on UDP and TCP {}", to_string(get_listen_endpoint(options.tunnel.gateway)));
+  log_info("listening on UDP and TCP {}", to_string(get_listen_endpoint(options.tunnel.gateway)));
   gateway::log_counters_until_stopped(gateway);
 }
 

@@ -79,7 +79,7 @@ class EtcdSession {
     }
     const std::optional<ControllerTerm> term = store_.campaign(machine_);
     if (term && (!term_ || term_->revision != term->revision)) {
-      spdlog::info("machine {} is the controller", machine_);
+      log_info("machine {} is the controller", machine_);
       timers_ = {};
     }
     term_ = term;
@@ -92,7 +92,7 @@ class EtcdSession {
     const DesiredState& known = *instructions_.desired;
     const DesiredState& stored = store_.get_desired_state();
     if (const std::optional<DesiredState> repaired = repair_desired_state(known, stored)) {
-      if (store_.restore_desired_state(*repaired)) spdlog::warn("etcd had lost changes; wrote them back");
+      if (store_.restore_desired_state(*repaired)) log_warning("etcd had lost changes; wrote them back");
       return;
     }
     if (!stored.fleet) return void(store_.write_file(parse_fleet(local_fleet_.text, local_fleet_.path), 0));
@@ -144,7 +144,7 @@ class Supervisor {
         ++entry;
         continue;
       }
-      spdlog::info("retiring member {} of shard {}: it is no longer placed here", member.id, shard);
+      log_info("retiring member {} of shard {}: it is no longer placed here", member.id, shard);
       runner.retire();
       entry = runners_.erase(entry);
     }

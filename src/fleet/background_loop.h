@@ -1,12 +1,12 @@
 // What the agent's threads are built from.
 #pragma once
 
-#include <spdlog/spdlog.h>
-
 #include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
+
+#include "base/logging.h"
 
 namespace ftnat::fleet {
 
@@ -44,7 +44,7 @@ class RetriedStep {
       error = exception.what();
     }
     if (error != error_) {
-      spdlog::log(error.empty() ? spdlog::level::info : spdlog::level::warn, "{}: {}", name_,
+      log_message(error.empty() ? LogLevel::kInfo : LogLevel::kWarning, "{}: {}", name_,
                   error.empty() ? "succeeded" : error);
     }
     error_ = std::move(error);

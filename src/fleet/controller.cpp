@@ -1,9 +1,8 @@
 #include "fleet/controller.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/clock.h"
 #include "base/hash.h"
+#include "base/logging.h"
 #include "fleet/address_planner.h"
 
 namespace ftnat::fleet {
@@ -24,12 +23,12 @@ void log_changes(const Placement& before, const Placement& after) {
     const ShardPlacement previous = before.shards.contains(name) ? before.shards.at(name) : ShardPlacement{};
     for (NodeIndex index = 0; index < kGroupSize; ++index) {
       if (shard.members[index] == previous.members[index]) continue;
-      spdlog::info("controller: member {} of shard {} is now on machine {}", index, name,
-                   shard.members[index].machine);
+      log_info("controller: member {} of shard {} is now on machine {}", index, name,
+               shard.members[index].machine);
     }
     if (shard.switchover_epoch > previous.switchover_epoch) {
-      spdlog::info("controller: shard {} switches over to machine {}", name,
-                   shard.members[shard.switchover_target].machine);
+      log_info("controller: shard {} switches over to machine {}", name,
+               shard.members[shard.switchover_target].machine);
     }
   }
 }
@@ -38,10 +37,10 @@ void log_changes(const AddressLedger& before, const AddressLedger& after) {
   for (const auto& [id, claim] : before.claims) {
     const AddressClaim next = after.claims.contains(id) ? after.claims.at(id) : AddressClaim{};
     if (next.is_granted && !claim.is_granted) {
-      spdlog::info("controller: shard {} may use {}", claim.shard, to_string(next.usable));
+      log_info("controller: shard {} may use {}", claim.shard, to_string(next.usable));
     }
     if (next.held != claim.held) {
-      spdlog::info("controller: shard {} has retired {}", claim.shard, to_string(claim.held - next.held));
+      log_info("controller: shard {} has retired {}", claim.shard, to_string(claim.held - next.held));
     }
   }
 }

@@ -1,9 +1,8 @@
 #include "fleet/desired_state.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/logging.h"
 #include "fleet/fleet_file.h"
 
 namespace ftnat::fleet {
@@ -38,7 +37,7 @@ std::optional<DesiredState> repair_desired_state(const DesiredState& known, cons
     repaired.fleet = other.fleet;
     repaired.file_version = other.file_version;
   } catch (const InputError& error) {
-    spdlog::warn("discarding a file that was applied while etcd had an old placement: {}", error.what());
+    log_warning("discarding a file that was applied while etcd had an old placement: {}", error.what());
     repaired.file_version = other.file_version + 1;
   }
   return repaired;
@@ -63,7 +62,7 @@ DesiredState load_desired_state(const std::filesystem::path& path, const std::fi
             copy.value("file_version", std::int64_t{0}), copy.at("placement"),
             copy.value("ledger", AddressLedger())};
   } catch (const std::exception& error) {
-    spdlog::warn("ignoring {} and waiting for etcd: {}", path.string(), error.what());
+    log_warning("ignoring {} and waiting for etcd: {}", path.string(), error.what());
     return {};
   }
 }

@@ -1,11 +1,11 @@
 #include "fleet/local_fleet.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "base/child_process.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/logging.h"
 #include "base/stop_signal.h"
 #include "peer/shared_key.h"
 
@@ -27,15 +27,15 @@ class ProcessSet {
   void start_process(const std::string& name, const std::vector<std::string>& arguments) {
     const pid_t pid = processes_.try_emplace(name, arguments, get_log_path(name)).first->second.get_pid();
     replace_file(directory_ / (name + ".pid"), fmt::format("{}\n", pid));
-    spdlog::info("started {} as process {}", name, pid);
+    log_info("started {} as process {}", name, pid);
   }
 
   void report_exits() {
     for (auto entry = processes_.begin(); entry != processes_.end();) {
       const std::optional<int> exit_code = entry->second.wait_for_exit(0);
       if (exit_code) {
-        spdlog::warn("{} ended with exit code {}; see {}", entry->first, *exit_code,
-                     get_log_path(entry->first));
+        log_warning("{} ended with exit code {}; see {}", entry->first, *exit_code,
+                    get_log_path(entry->first));
       }
       entry = exit_code ? processes_.erase(entry) : std::next(entry);
     }
@@ -102,7 +102,7 @@ void run_local_fleet(const Fleet& fleet) {
     agents.start_process("gateway-" + name, {get_executable_path(), "fleet", "gateway", "--config",
                                              fleet.path, "--shard", name});
   }
-  spdlog::info("`ftnat fleet status --config {}` shows the fleet; Ctrl-C stops it", fleet.path.string());
+  log_info("`ftnat fleet status --config {}` shows the fleet; Ctrl-C stops it", fleet.path.string());
   while (!wait_for_stop_signal(kPollIntervalMs)) {
     etcd_members.report_exits();
     agents.report_exits();

@@ -128,7 +128,7 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     has_started_ = true;
     are_peers_outdated_ = false;
     report_.generation = written_.placement.get_generation();
-    spdlog::info("started member {} of shard {} as process {}", report_.id, shard_, process_->get_pid());
+    log_info("started member {} of shard {} as process {}", report_.id, shard_, process_->get_pid());
   } else if (const std::optional<int> exit_code = process_->wait_for_exit(0)) {
     process_.reset();
     throw std::runtime_error(fmt::format("exit code {}; see {}", *exit_code, log_path.string()));

@@ -1,7 +1,6 @@
 #include "gateway/gateway_service.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/logging.h"
 #include "base/stop_signal.h"
 
 namespace ftnat::gateway {
@@ -12,7 +11,7 @@ void log_counters_until_stopped(const port::Gateway& gateway) {
     is_stopped = wait_for_stop_signal(kCounterIntervalMs);
     std::string text;
     for (const auto& [name, value] : gateway.get_counters()) text += fmt::format(" {}={}", name, value);
-    spdlog::info("counters:{}", text);
+    log_info("counters:{}", text);
   }
 }
 

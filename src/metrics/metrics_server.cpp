@@ -1,10 +1,10 @@
 #include <httplib.h>
-#include <spdlog/spdlog.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/address.h"
+#include "base/logging.h"
 #include "base/threads.h"
 #include "metrics/metrics.h"
 
@@ -39,7 +39,7 @@ struct MetricsServer::Listener {
     const auto [host, port] = parse_host_port(address).value();
     for (bool has_warned = false; !is_stopping; std::this_thread::sleep_for(kRetryInterval)) {
       if (server.listen(host, port) || is_stopping || std::exchange(has_warned, true)) continue;
-      spdlog::warn("metrics_address {} is in use or not local; retrying", address);
+      log_warning("metrics_address {} is in use or not local; retrying", address);
     }
   }
 };

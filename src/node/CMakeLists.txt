@@ -1,1 +1,1 @@
-add_layer(node ftnat_admin ftnat_gateway ftnat_metrics ftnat_replica)
+add_layer(node ftnat_admin ftnat_gateway ftnat_metrics ftnat_primary)

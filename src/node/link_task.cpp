@@ -9,7 +9,7 @@ constexpr int kRepeaterChecksPerLease = 6;
 
 }  // namespace
 
-LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, replica::Host& host,
+LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, primary::Host& host,
                    datapath::LinkFeedback& feedback)
     : member_(member),
       network_(environment.network),

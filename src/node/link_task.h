@@ -2,14 +2,14 @@
 #pragma once
 
 #include "group/member.h"
-#include "replica/host.h"
+#include "primary/host.h"
 
 namespace ftnat::node {
 
 // Seals and ships batches, and keeps the lease. An idle step blocks in PeerNetwork::poll().
 class LinkTask final : public Task {
  public:
-  LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, replica::Host& host,
+  LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, primary::Host& host,
            datapath::LinkFeedback& feedback);
 
   MonotonicNs step(MonotonicNs now_ns) override;
@@ -27,7 +27,7 @@ class LinkTask final : public Task {
   group::Member& member_;
   group::PeerNetwork& network_;
   const Clock& clock_;
-  replica::Host& host_;
+  primary::Host& host_;
   datapath::LinkFeedback& feedback_;
   const MonotonicNs busy_poll_ns_;
   MonotonicNs last_work_ns_ = 0;

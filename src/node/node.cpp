@@ -2,18 +2,18 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/logging.h"
 #include "config/host_check.h"
 #include "config/log_size.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "peer/shared_key.h"
-#include "replica/state_migration.h"
+#include "storage/state_migration.h"
 
 namespace ftnat::node {
 namespace {
@@ -102,7 +102,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .ipfix_exporter = ipfix_exporter_.get(),
       .serve_audit_request = std::bind_front(&audit::BackfillServer::start_transfer, &backfill_server_),
       // Before the tables are committed, so that a migration has their memory.
-      .migrated_wall_time_ms = replica::migrate_node_state(
+      .migrated_wall_time_ms = storage::migrate_node_state(
           *files_, config.layout, get_background_replay().thread_count, audit_trail_.get()),
       .takeover_replay = get_takeover_replay(config, config.nodes[self]),
       .background_replay = get_background_replay(),
@@ -110,7 +110,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .run_task_until = run_task_until,
       .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
   peer::fill_random_bytes(environment.hash_key);
-  spdlog::info("committing {} MiB of tables and log", config::check_memory(config) >> 20);
+  log_info("committing {} MiB of tables and log", config::check_memory(config) >> 20);
   return environment;
 }
 
@@ -120,7 +120,7 @@ void Node::stop() {
     try {
       switch_over(std::nullopt);
     } catch (const std::runtime_error& error) {
-      spdlog::warn("stopping without a switchover: {}", error.what());
+      log_warning("stopping without a switchover: {}", error.what());
     }
   }
   call_member(*components_.link_task, [](group::Member& member) { member.request_stop(); });
@@ -190,9 +190,9 @@ std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
 }
 
 void Node::wait_for_commit(LogPosition position) const {
-  replica::CommitWait wait(position);
+  primary::CommitWait wait(position);
   while (!wait.poll_commit(components_.writer, get_monotonic_ns()))
-    std::this_thread::sleep_for(std::chrono::nanoseconds(replica::kCommitPollIntervalNs.get_value()));
+    std::this_thread::sleep_for(std::chrono::nanoseconds(primary::kCommitPollIntervalNs.get_value()));
 }
 
 void Node::read_state(const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const {

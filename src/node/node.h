@@ -38,7 +38,7 @@ class Node final : public admin::NodeControl {
   void switch_over(std::optional<NodeIndex> target) override;
   void recover() override;
   [[nodiscard]] Epoch get_open_epoch() const override { return components_.writer.get_open_epoch(); }
-  [[nodiscard]] replica::OperatorTask& get_operator_task() override { return components_.operator_task; }
+  [[nodiscard]] primary::OperatorTask& get_operator_task() override { return components_.operator_task; }
   void wait_for_commit(LogPosition position) const override;
 
  private:

@@ -1,10 +1,9 @@
 #include "node/node_components.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/logging.h"
 #include "nat/policy/policy_change.h"
-#include "replica/saved_state.h"
-#include "replica/snapshot_probe.h"
+#include "storage/saved_state.h"
+#include "transfer/snapshot_probe.h"
 
 namespace ftnat::node {
 
@@ -50,11 +49,11 @@ std::shared_ptr<nat::Policy> NodeComponents::commit_memory() {
   return policy;
 }
 
-replica::LogFollower::Options NodeComponents::load_state() {
-  const recovery::StatePosition start = replica::load_saved_state(
+transfer::LogFollower::Options NodeComponents::load_state() {
+  const recovery::StatePosition start = storage::load_saved_state(
       disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); });
   if (const auto policy = state.share_policy(); policy && policy->get_settings() != config.nat)
-    spdlog::warn("the file's settings differ from the group's; `ftnat reload` applies them");
+    log_warning("the file's settings differ from the group's; `ftnat reload` applies them");
   return {.start = start,
           .log_id = disk_store.choose_log_id(environment.random),
           .random = environment.random,
@@ -71,7 +70,7 @@ replica::LogFollower::Options NodeComponents::load_state() {
 
 bool NodeComponents::can_fetch_state() {
   if (!config.replication.enabled) return false;
-  replica::SnapshotProbe probe(environment.network, self);
+  transfer::SnapshotProbe probe(environment.network, self);
   environment.run_task_until(probe, [&] { return probe.is_finished(); });
   return probe.can_fetch_snapshot();
 }
@@ -108,7 +107,7 @@ std::vector<NamedTask> NodeComponents::list_tasks() {
   tasks.push_back({"disk", disk_writer, Kind::kDiskSnapshot});
   tasks.push_back({"fetch", fetcher});
   tasks.push_back({"bulk", bulk_server});
-  for (replica::SnapshotSender& sender : bulk_server.get_senders()) tasks.push_back({"bulk", sender});
+  for (transfer::SnapshotSender& sender : bulk_server.get_senders()) tasks.push_back({"bulk", sender});
   tasks.push_back({"link", link_task.value(), Kind::kLink});
   tasks.push_back({"lease", lease_task.value()});
   return tasks;
@@ -120,7 +119,7 @@ void NodeComponents::save_clean_stop(const group::CleanStopState& stop_state) {
   disk_writer.begin_final_snapshot();
   environment.run_task_until(disk_writer, [this] { return disk_writer.has_final_snapshot(); });
   disk_store.save_clean_stop(get_object_bytes(stop_state));
-  spdlog::info("saved the state at batch {}", stop_state.position.batch);
+  log_info("saved the state at batch {}", stop_state.position.batch);
 }
 
 }  // namespace ftnat::node

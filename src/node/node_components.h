@@ -8,18 +8,18 @@
 #pragma once
 
 #include "node/link_task.h"
-#include "replica/bulk_server.h"
-#include "replica/disk_writer.h"
-#include "replica/operator_task.h"
-#include "replica/writer_cuts.h"
+#include "primary/operator_task.h"
+#include "primary/writer_cuts.h"
+#include "storage/disk_writer.h"
+#include "transfer/bulk_server.h"
 
 namespace ftnat::node {
 
 struct BufferSizes {
   std::size_t log_bytes = 0;
   std::size_t stream_bytes = 0;
-  std::size_t disk_queue_bytes = replica::DiskLogWriter::kDefaultMaxQueuedBytes;
-  std::size_t staging_margin_bytes = replica::SnapshotFetcher::kDefaultStagingMarginBytes;
+  std::size_t disk_queue_bytes = storage::DiskLogWriter::kDefaultMaxQueuedBytes;
+  std::size_t staging_margin_bytes = transfer::SnapshotFetcher::kDefaultStagingMarginBytes;
   std::size_t snapshot_chunk_entry_count = recovery::SnapshotScanner::kDefaultChunkEntryCount;
   std::size_t fragment_shard_count = nat::FragmentCache::kShardCount;
 };
@@ -34,7 +34,7 @@ struct NodeEnvironment {
   nat::HashKey hash_key{};                         // Of the port hash, if this node starts a new group.
   audit::AuditSink* audit_sink = nullptr;          // Null if disabled.
   audit::IpfixExporter* ipfix_exporter = nullptr;  // Null if disabled.
-  replica::BulkServer::Handler serve_audit_request;
+  transfer::BulkServer::Handler serve_audit_request;
   WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
   // See ReplayDriver::Options.
   recovery::ReplayOptions takeover_replay;
@@ -81,20 +81,20 @@ class NodeComponents {
   datapath::GroupClock group_clock;
   const datapath::WorkerEnvironment worker_environment;
   datapath::WorkerPool workers{worker_environment, environment.sizes.fragment_shard_count};
-  replica::LogFollower follower;
-  replica::LogWriter writer{worker_environment,  log,           follower, group_clock,
+  transfer::LogFollower follower;
+  primary::LogWriter writer{worker_environment,  log,           follower, group_clock,
                             environment.network, initial_policy};
-  replica::OperatorTask operator_task{state, follower.state, writer, workers};
-  replica::WriterCuts cuts{writer, workers};
-  replica::SnapshotSource snapshot_source{state, follower, cuts,
-                                          environment.sizes.snapshot_chunk_entry_count};
-  replica::DiskWriter disk_writer;
-  replica::SnapshotFetcher fetcher;
-  replica::BulkServer bulk_server{environment.network, snapshot_source, self,
-                                  environment.serve_audit_request};
+  primary::OperatorTask operator_task{state, follower.state, writer, workers};
+  primary::WriterCuts cuts{writer, workers};
+  transfer::SnapshotSource snapshot_source{state, follower, cuts,
+                                           environment.sizes.snapshot_chunk_entry_count};
+  storage::DiskWriter disk_writer;
+  transfer::SnapshotFetcher fetcher;
+  transfer::BulkServer bulk_server{environment.network, snapshot_source, self,
+                                   environment.serve_audit_request};
   attach::PortController port_controller{*environment.port.steering, *environment.port.fence,
                                          emit_controller};
-  replica::Host host;
+  primary::Host host;
   // Empty until join_group().
   std::optional<group::Member> member;
   std::optional<LinkTask> link_task;
@@ -103,7 +103,7 @@ class NodeComponents {
  private:
   // Returns the policy of a new group.
   std::shared_ptr<nat::Policy> commit_memory();
-  replica::LogFollower::Options load_state();
+  transfer::LogFollower::Options load_state();
   bool can_fetch_state();
 };
 

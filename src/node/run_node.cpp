@@ -1,9 +1,8 @@
 #include "node/run_node.h"
 
-#include <spdlog/spdlog.h>
-
 #include "admin/admin_commands.h"
 #include "admin/admin_server.h"
+#include "base/logging.h"
 #include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
 #include "config/host_check.h"
@@ -35,10 +34,10 @@ void supervise_node(Node& node) {
     const std::string description =
         fmt::format("{} in epoch {}, {}", group::get_role_name(status.role), status.epoch,
                     status.is_protected ? "protected" : "not protected: " + status.reason);
-    if (std::exchange(last_description, description) != description) spdlog::info("{}", description);
+    if (std::exchange(last_description, description) != description) log_info("{}", description);
     const std::int64_t delay_ms = convert_to_whole_ms(node.take_longest_link_iteration_ns());
     if (delay_ms > node.get_config().replication.lease_ms / 2) {
-      spdlog::warn(
+      log_warning(
           "the link thread was delayed for {} ms; give it a CPU of its own or raise replication.lease_ms",
           delay_ms);
     }

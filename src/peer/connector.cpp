@@ -1,8 +1,7 @@
 #include "peer/connector.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/clock.h"
+#include "base/logging.h"
 #include "base/threads.h"
 
 namespace ftnat::peer {
@@ -174,7 +173,7 @@ std::optional<Session> Connector::admit_connection(PendingConnection& connection
   if (!peer.has_link) peer.refusal = refusal;
   if (now_ns >= peer.next_log_ns) {
     peer.next_log_ns = now_ns + kSocketLogIntervalNs;
-    spdlog::warn("refused a connection with node {}: {}", index, *refusal);
+    log_warning("refused a connection with node {}: {}", index, *refusal);
   }
   return std::nullopt;
 }

@@ -1,8 +1,7 @@
 #include "recovery/disk_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/errors.h"
+#include "base/logging.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -228,7 +227,7 @@ std::vector<std::uint8_t> DiskStore::take_clean_stop() {
         contents.assign(chunk->payload.begin(), chunk->payload.end());
     });
   } catch (const std::system_error& error) {
-    spdlog::warn("ignoring {}: {}", kCleanStopName, error.what());
+    log_warning("ignoring {}: {}", kCleanStopName, error.what());
   }
   files_.remove_files(std::array{std::string(kCleanStopName)});
   return contents;

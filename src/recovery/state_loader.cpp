@@ -1,8 +1,7 @@
 #include "recovery/state_loader.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/errors.h"
+#include "base/logging.h"
 #include "recovery/counter_folder.h"
 #include "recovery/row_loader.h"
 #include "recovery/snapshot_loader.h"
@@ -138,7 +137,7 @@ class StateLoader {
   }
 
   void report_damage(const std::string& message) {
-    spdlog::warn("{}", message);
+    log_warning("{}", message);
     has_damage_ = true;
   }
 

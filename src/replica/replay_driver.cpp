@@ -1,7 +1,6 @@
 #include "replica/replay_driver.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/logging.h"
 #include "replica/log_reading.h"
 
 namespace ftnat::replica {
@@ -97,10 +96,9 @@ bool ReplayDriver::catch_up() {
   const GroupTimeMs start_time_ms = state_.get_position().group_time_ms;
   if (state_.has_valid_rows()) replay_batches(log_.get_last_batch(), SIZE_MAX, options_.takeover_replay);
   if (!state_.has_valid_rows()) return false;
-  spdlog::info("caught up: {} records covering {} ms replayed in {:.1f} ms",
-               replayer_.get_record_count() - start_count,
-               state_.get_position().group_time_ms - start_time_ms,
-               (clock_.get_monotonic_ns() - start_ns).get_value() / 1e6);
+  log_info("caught up: {} records covering {} ms replayed in {:.1f} ms",
+           replayer_.get_record_count() - start_count, state_.get_position().group_time_ms - start_time_ms,
+           (clock_.get_monotonic_ns() - start_ns).get_value() / 1e6);
   return true;
 }
 

@@ -1,6 +1,6 @@
 #include "replica/replica_state.h"
 
-#include <spdlog/spdlog.h>
+#include "base/logging.h"
 
 namespace ftnat::replica {
 
@@ -80,7 +80,7 @@ void ReplicaState::mark_ready() {
 }
 
 void ReplicaState::discard(std::string_view reason) {
-  spdlog::error("discarding the state: {}", reason);
+  log_error("discarding the state: {}", reason);
   divergence_count_.add();
   has_valid_rows_ = false;
   mark_missing();

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "base/logging.h"
 #include "base/logging/service_logger.h"
 #include "tests/base/full_pipe.h"
 #include "tests/base/test_support.h"
@@ -51,7 +52,7 @@ class ServiceLoggerDeathTest : public testing::TestWithParam<void (*)()> {
 };
 
 TEST_P(ServiceLoggerDeathTest, WritesTheQueueAndThenTheFatalError) {
-  EXPECT_DEATH((install_service_logger("test"), spdlog::info("queued"), GetParam()()), "queued.*getpid");
+  EXPECT_DEATH((install_service_logger("test"), log_info("queued"), GetParam()()), "queued.*getpid");
 }
 
 TEST_P(ServiceLoggerDeathTest, AbortsWhileStandardErrorIsBlocked) {
@@ -63,7 +64,7 @@ TEST_P(ServiceLoggerDeathTest, AbortsWhileStandardErrorIsBlocked) {
       dup2(open_file(directory.get_path() / "pipe", O_WRONLY).get(), STDERR_FILENO);
     }
     install_service_logger("test");
-    spdlog::info("queued");
+    log_info("queued");
     GetParam()();
   };
   EXPECT_EXIT(fail_with_full_pipe(), KilledBySignal(SIGABRT), "");

@@ -1,7 +1,7 @@
 // A node starts from any corruption of a state file, and loses only the data from the corrupt unit on.
 #include "recovery/replayer.h"
-#include "replica/saved_state.h"
-#include "replica/state_migration.h"
+#include "storage/saved_state.h"
+#include "storage/state_migration.h"
 #include "tests/base/test_support.h"
 #include "tests/corruption/file_corruption.h"
 #include "tests/migration/version1_fixture.h"
@@ -20,10 +20,10 @@ struct StartedNode {
   StartedNode(DiskImage image, const nat::NatLayout& layout)
       : disk(std::move(image), [] {}), state(layout, 1) {
     replica::EventRecorder recorder(state, nullptr, nullptr,
-                                    replica::migrate_node_state(disk, layout, 1, nullptr));
+                                    storage::migrate_node_state(disk, layout, 1, nullptr));
     log::BatchLog log(std::size_t{1} << 16);
     store.emplace(disk);
-    batch = replica::load_saved_state(*store, state, log, recorder, {}, [] { return false; }).position.batch;
+    batch = storage::load_saved_state(*store, state, log, recorder, {}, [] { return false; }).position.batch;
     clean_stop = store->take_clean_stop();
   }
   [[nodiscard]] auto get_summary() const { return std::tuple(batch, state.compute_digest(), clean_stop); }
@@ -135,7 +135,7 @@ TEST(StateCorruption, AnUnreadableCleanStopCountsAsACrash) {
   const TemporaryDirectory directory;
   const auto files = recovery::open_directory(directory.get_path());
   std::filesystem::create_symlink("missing", directory.get_path() / recovery::kCleanStopName);
-  replica::migrate_node_state(*files, get_version1_layout(), 1, nullptr);
+  storage::migrate_node_state(*files, get_version1_layout(), 1, nullptr);
   EXPECT_EQ(recovery::DiskStore(*files).take_clean_stop(), FileBytes());
   EXPECT_TRUE(files->list_files().empty());
 }

@@ -1,10 +1,10 @@
 // `ftnat run` with one addition: the process stops itself with SIGSTOP when a worker, having checked its
 // lease, is about to transmit a frame that contains kPauseMarker. After SIGCONT the worker transmits it.
-#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/logging.h"
 #include "bench/faults/forwarding_port.h"
 #include "node/run_node.h"
 
@@ -25,7 +25,7 @@ class PausingQueue final : public bench::ForwardingQueue {
     if (std::ranges::none_of(frames, has_pause_marker)) return ForwardingQueue::transmit(frames, epoch);
     std::raise(SIGSTOP);
     const std::size_t count = ForwardingQueue::transmit(frames, epoch);
-    if (count == frames.size()) spdlog::info("transmitted after the pause, in epoch {}", epoch);
+    if (count == frames.size()) log_info("transmitted after the pause, in epoch {}", epoch);
     return count;
   }
 };

@@ -1,1 +1,1 @@
-add_layer_tests(replica ftnat_replica)
+add_layer_tests(replica ftnat_primary)

@@ -1,4 +1,4 @@
-#include "replica/disk_log_writer.h"
+#include "storage/disk_log_writer.h"
 
 #include <gtest/gtest.h>
 
@@ -101,7 +101,7 @@ class DiskLogWriterTest : public testing::Test {
   SampleHistory history_;
   ObservedDirectory files_;
   recovery::DiskStore store_{files_};
-  DiskLogWriter writer_{
+  storage::DiskLogWriter writer_{
       store_, clock_, {0, [this] { ++sync_count_; }, [this](const auto&) { ++error_count_; }}};
 };
 
@@ -124,7 +124,7 @@ TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
   history_.run_batch();
   write_snapshot(history_.take_snapshot(0));
   constexpr MonotonicNs kIntervalNs = kMicrosecondNs;
-  DiskLogWriter writer(store_, clock_, {kIntervalNs, [] {}, [](const auto&) {}});
+  storage::DiskLogWriter writer(store_, clock_, {kIntervalNs, [] {}, [](const auto&) {}});
   BatchIndex last_batch = history_.nat.get_log().get_last_batch();
   const auto queue_record = [&](bool waits_for_disk) {
     nat::StateRecordBuffer buffer;

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "recovery/snapshot_loader.h"
-#include "replica/disk_writer.h"
+#include "storage/disk_writer.h"
 #include "tests/base/test_support.h"
 #include "tests/replica/faulty_disk.h"
 #include "tests/replica/stepped_replica.h"
@@ -62,7 +62,7 @@ class DiskReplica final : public SteppedReplica {
   SampleHistory primary;
   FaultyDisk disk;
   recovery::DiskStore store{disk};
-  replica::DiskWriter writer;
+  storage::DiskWriter writer;
 
  private:
   static config::ReplicationConfig create_config(std::uint32_t snapshot_interval_s) {

@@ -6,7 +6,7 @@
 
 #include "datapath/emit_controller.h"
 #include "nat/policy/policy_change.h"
-#include "replica/operator_task.h"
+#include "primary/operator_task.h"
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/idle_network.h"
 #include "tests/port/memory_port.h"
@@ -124,10 +124,10 @@ struct LogNode {
       config, rows, sequencer, port, network, clock, random, emit_controller.get_permission(), group_clock};
   datapath::WorkerPool workers{environment};
   EventRecorder recorder{rows, &audit_sink, nullptr};
-  LogFollower follower;
-  LogWriter writer{environment, log,     follower,
-                   group_clock, network, nat::derive_policy(rows, get_initial_settings(), {})};
-  OperatorTask operator_task{rows, follower.state, writer, workers};
+  transfer::LogFollower follower;
+  primary::LogWriter writer{environment, log,     follower,
+                            group_clock, network, nat::derive_policy(rows, get_initial_settings(), {})};
+  primary::OperatorTask operator_task{rows, follower.state, writer, workers};
 };
 
 }  // namespace ftnat::replica

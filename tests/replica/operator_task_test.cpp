@@ -210,8 +210,8 @@ TEST(OperatorTaskTest, DemotionInterruptsATermination) {
 
 TEST(OperatorTaskTest, OnlyTheSameEpochConfirmsACommit) {
   Primary node;
-  EXPECT_TRUE(CommitWait({1, 1}).poll_commit(node.writer, node.clock.now_ns));
-  CommitWait wait({1, 2});
+  EXPECT_TRUE(primary::CommitWait({1, 1}).poll_commit(node.writer, node.clock.now_ns));
+  primary::CommitWait wait({1, 2});
   EXPECT_FALSE(wait.poll_commit(node.writer, node.clock.now_ns));
   ASSERT_TRUE(node.writer.stop());
   node.open_epoch(4);

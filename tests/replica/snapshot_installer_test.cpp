@@ -50,7 +50,7 @@ class SnapshotInstallerTest : public testing::Test {
   LogNode primary_;
   LogNode replica_{config::Standby::kCold};
   ReplicaState& state_ = replica_.follower.state;
-  SnapshotInstaller& installer_ = replica_.follower.installer;
+  transfer::SnapshotInstaller& installer_ = replica_.follower.installer;
   std::uint64_t log_id_ = 0;
   std::uint16_t next_source_port_ = 1000;
 };

@@ -1,11 +1,11 @@
 // Drives the fetcher of node 1 and the bulk server of node 0, the primary, step by step.
 #include <gtest/gtest.h>
 
-#include "replica/bulk_server.h"
-#include "replica/snapshot_fetcher.h"
-#include "replica/snapshot_probe.h"
 #include "tests/replica/memory_bulk_network.h"
 #include "tests/replica/stepped_replica.h"
+#include "transfer/bulk_server.h"
+#include "transfer/snapshot_fetcher.h"
+#include "transfer/snapshot_probe.h"
 
 namespace ftnat::replica {
 namespace {
@@ -26,7 +26,7 @@ class SnapshotTransferTest : public testing::Test {
       if (++chunk_count_ == corrupt_chunk_number_) chunk.back() ^= 1;
     };
     runner_.add_task(server_);
-    for (SnapshotSender& sender : server_.get_senders()) runner_.add_task(sender);
+    for (transfer::SnapshotSender& sender : server_.get_senders()) runner_.add_task(sender);
     runner_.add_task(fetcher_);
     runner_.add_task(replica_.follower.replay);
     runner_.add_task(replica_.follower.dispatcher);
@@ -74,7 +74,7 @@ class SnapshotTransferTest : public testing::Test {
     check_replica_catches_up();
   }
   bool run_probe() {
-    SnapshotProbe probe(network_, 1);
+    transfer::SnapshotProbe probe(network_, 1);
     const auto step_probe = [&] {
       probe.step(runner_.now_ns);
       return probe.is_finished();
@@ -94,10 +94,10 @@ class SnapshotTransferTest : public testing::Test {
   config::ReplicationConfig config_;
   SteppedReplica primary_{runner_, {.chunk_entry_count = 4}};
   SteppedReplica replica_{runner_, {.standby = config::Standby::kCold, .random_seed = 2}};
-  BulkServer server_{network_, primary_.source, 0, [this](auto, Bytes request) {
-                       other_requests_.emplace_back(request.begin(), request.end());
-                     }};
-  SnapshotFetcher fetcher_{
+  transfer::BulkServer server_{network_, primary_.source, 0, [this](auto, Bytes request) {
+                                 other_requests_.emplace_back(request.begin(), request.end());
+                               }};
+  transfer::SnapshotFetcher fetcher_{
       config_,
       replica_.rows,
       replica_.log,
@@ -236,7 +236,7 @@ TEST_F(SnapshotTransferTest, WaitsTwoSecondsForTheLogToReachTheCut) {
 
 TEST_F(SnapshotTransferTest, ARequestWaitsUntilAnAbandonedTransferTimesOut) {
   auto abandoned = network_.open_bulk_channel(0);
-  abandoned->try_send(get_object_bytes(SnapshotRequest{.receiver = 1}));
+  abandoned->try_send(get_object_bytes(transfer::SnapshotRequest{.receiver = 1}));
   runner_.run_for(100);
   request_state();
   EXPECT_TRUE(run_until_status(StateStatus::kReady, 2000 + kTransferMs));
@@ -248,7 +248,7 @@ TEST_F(SnapshotTransferTest, TheTimeoutsOfAbandonedRequestsDoNotAddUp) {
   std::array<std::unique_ptr<group::BulkChannel>, 3> abandoned_channels;
   for (auto& channel : abandoned_channels) {
     channel = network_.open_bulk_channel(0);
-    channel->try_send(get_object_bytes(SnapshotRequest{.receiver = 1}));
+    channel->try_send(get_object_bytes(transfer::SnapshotRequest{.receiver = 1}));
     runner_.run_for(100);
   }
   request_state();
@@ -273,13 +273,13 @@ TEST_F(SnapshotTransferTest, OnlyAPrimaryAnswersAProbe) {
 }
 
 TEST_F(SnapshotTransferTest, TheServerClosesInvalidRequestsAndForwardsThoseOfAnotherKind) {
-  const auto encode_request = [](const SnapshotRequest& request) {
+  const auto encode_request = [](const transfer::SnapshotRequest& request) {
     const Bytes bytes = get_object_bytes(request);
     return Message(bytes.begin(), bytes.end());
   };
-  const Message other_request{kSnapshotChannelTag + 1, 7};
-  for (const Message& request : {Message(), Message{kSnapshotChannelTag}, encode_request({.receiver = 0}),
-                                 encode_request({.receiver = kGroupSize}),
+  const Message other_request{transfer::kSnapshotChannelTag + 1, 7};
+  for (const Message& request : {Message(), Message{transfer::kSnapshotChannelTag},
+                                 encode_request({.receiver = 0}), encode_request({.receiver = kGroupSize}),
                                  encode_request({.version = 0, .receiver = 1}), other_request}) {
     const auto channel = network_.open_bulk_channel(0);
     channel->try_send(request);

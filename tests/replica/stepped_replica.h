@@ -2,9 +2,9 @@
 // task, and a SampleHistory for the primary's workers.
 #pragma once
 
-#include "replica/snapshot_source.h"
 #include "tests/base/manual_clock.h"
 #include "tests/recovery/sample_history.h"
+#include "transfer/snapshot_source.h"
 
 namespace ftnat {
 
@@ -33,7 +33,7 @@ class TaskRunner final : public ManualClock {
   std::vector<std::pair<Task*, MonotonicNs>> tasks_;
 };
 
-class SteppedReplica : private replica::PrimaryCuts {
+class SteppedReplica : private transfer::PrimaryCuts {
  public:
   struct Options {
     config::Standby standby = config::Standby::kHot;
@@ -69,8 +69,8 @@ class SteppedReplica : private replica::PrimaryCuts {
   nat::NatState rows{SampleHistory::get_layout(), 2};
   log::BatchLog log{std::size_t{16} << 20};
   replica::EventRecorder recorder;
-  replica::LogFollower follower;
-  replica::SnapshotSource source;
+  transfer::LogFollower follower;
+  transfer::SnapshotSource source;
   bool has_running_input = false;
 
  private:

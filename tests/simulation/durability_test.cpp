@@ -57,7 +57,7 @@ TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
 TEST_F(DurabilityTest, AGapIsRepairedAsSoonAsReplayHasPassedIt) {
   start_group();
   Process& process = get_process(1);
-  const replica::DiskLogWriter& disk_log = process.get_components().disk_writer.get_log();
+  const storage::DiskLogWriter& disk_log = process.get_components().disk_writer.get_log();
   process.fail_disk(EIO, 100, kLeaseNs);
   run_leases(1);
   ASSERT_TRUE(disk_log.is_paused());

@@ -1,12 +1,12 @@
 #include "attach/segment/segment.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "port/xdp/wire_format.h"
 
 namespace ftnat::attach {
@@ -121,7 +121,7 @@ bool Segment::check_carrier() {
   const bool has_carrier = socket_.has_carrier();
   const std::lock_guard lock(mutex_);
   if (std::exchange(has_carrier_, has_carrier) != has_carrier) {
-    spdlog::warn("the link of {} is {}", interface_.name, has_carrier ? "up" : "down");
+    log_warning("the link of {} is {}", interface_.name, has_carrier ? "up" : "down");
     next_probe_time_ = 0;  // The switch has forgotten this node's MAC address.
   }
   return has_carrier;
@@ -200,7 +200,7 @@ void Segment::run_timers(MonotonicNs now) {
   }
   if (settings_.requires_switch_filter && now >= next_warning_time_) {
     next_warning_time_ = now + kWarningIntervalNs;
-    spdlog::warn(
+    log_warning(
         "no switch filter answers on {}, so this node cannot start to serve; run `ftnat switch-filter attach "
         "--group-id {} PORT...` on the switch, or set datapath.xdp.switch_filter = false",
         interface_.name, settings_.group_id);

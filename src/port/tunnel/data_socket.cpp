@@ -2,9 +2,9 @@
 
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
-#include <spdlog/spdlog.h>
 
 #include "base/clock.h"
+#include "base/logging.h"
 
 namespace ftnat::port {
 namespace {
@@ -68,8 +68,8 @@ void DataSocket::send_train(DataChannel& channel, const DataHeader& header) {
   refused_frame_count_ += frame_count;
   if (const int error = errno; get_monotonic_ns() >= next_log_ns_) {
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
-    spdlog::warn("tunnel: cannot send to {} with tunnel MTU {}: {}", to_string(channel.path.destination),
-                 channel.path.mtu, std::generic_category().message(error));
+    log_warning("tunnel: cannot send to {} with tunnel MTU {}: {}", to_string(channel.path.destination),
+                channel.path.mtu, std::generic_category().message(error));
   }
 }
 

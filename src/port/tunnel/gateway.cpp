@@ -1,10 +1,9 @@
 #include "port/tunnel/gateway.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/clock.h"
+#include "base/logging.h"
 
 namespace ftnat::port {
 namespace {
@@ -149,7 +148,7 @@ void Gateway::handle_connection(const peer::PendingConnection& connection) {
   if (const std::optional<std::string> refusal = find_tunnel_refusal(connection.handshake)) {
     if (get_monotonic_ns() < next_log_ns_) return;
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
-    spdlog::warn("refused node {} at {}: {}", node, to_string(connection.remote.address), *refusal);
+    log_warning("refused node {} at {}: {}", node, to_string(connection.remote.address), *refusal);
   } else if (std::optional<TunnelSession> session = create_tunnel_session(connection)) {
     const std::lock_guard lock(mutex_);
     // A delayed handshake must not undo a newer session or address. Its node dials again if it still runs.
@@ -221,7 +220,7 @@ void Gateway::confirm_routing(MonotonicNs now_ns) {
   if (confirmed_version_ == version_) return;
   confirmed_version_ = version_;
   if (std::exchange(confirmed_steering_, steering) != steering && steering.steered_node != kNoNode) {
-    spdlog::info("forwarding epoch {}, steering to node {}", steering.forwarded_epoch, steering.steered_node);
+    log_info("forwarding epoch {}, steering to node {}", steering.forwarded_epoch, steering.steered_node);
   }
   for (NodeIndex node = 0; node < kGroupSize; ++node) send_status(node);
 }

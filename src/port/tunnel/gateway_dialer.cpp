@@ -1,8 +1,7 @@
 #include "port/tunnel/gateway_dialer.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/clock.h"
+#include "base/logging.h"
 
 namespace ftnat::port {
 namespace {
@@ -62,7 +61,7 @@ void GatewayDialer::handle_connection(const peer::PendingConnection& connection)
   if (const std::optional<std::string> refusal = find_tunnel_refusal(connection.handshake)) {
     if (get_monotonic_ns() < next_log_ns_) return;
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
-    spdlog::warn("tunnel: the gateway at {} refuses this node: {}", to_string(options_.gateway), *refusal);
+    log_warning("tunnel: the gateway at {} refuses this node: {}", to_string(options_.gateway), *refusal);
   } else if (std::optional<TunnelSession> session = create_tunnel_session(connection)) {
     parameters_.current_session_id = session->id;
     const std::lock_guard lock(mutex_);

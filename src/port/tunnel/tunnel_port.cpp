@@ -1,7 +1,5 @@
 #include "port/tunnel/tunnel_port.h"
 
-#include <spdlog/spdlog.h>
-
 #include <atomic>
 #include <deque>
 #include <mutex>
@@ -9,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/logging.h"
 #include "port/tunnel/data_socket.h"
 #include "port/tunnel/gateway_dialer.h"
 
@@ -148,9 +147,9 @@ class TunnelPort final : public QueueSet, public Steering, public Fence {
                                now_ns - std::max(unanswered_since_ns_, session_start_ns_) > kRedialSilenceNs);
     if (now_ns - unanswered_since_ns_ > kSilenceWarningNs && now_ns >= next_log_ns_) {
       next_log_ns_ = now_ns + kSocketLogIntervalNs;
-      spdlog::warn("tunnel: the gateway at {} does not answer: {}", to_string(options_.gateway),
-                   session_ ? "it has stopped, is unreachable, or no longer accepts this node"
-                            : "it is not running, its TCP port is unreachable, or the handshake fails");
+      log_warning("tunnel: the gateway at {} does not answer: {}", to_string(options_.gateway),
+                  session_ ? "it has stopped, is unreachable, or no longer accepts this node"
+                           : "it is not running, its TCP port is unreachable, or the handshake fails");
     }
   }
 

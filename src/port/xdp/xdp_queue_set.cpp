@@ -2,11 +2,11 @@
 
 #include <bpf/libbpf.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "port/xdp/bpf_program.h"
 #include "port/xdp/xdp_queue.h"
 
@@ -51,9 +51,9 @@ class XdpQueueSet final : public QueueSet {
       queues_.push_back(
           std::make_unique<XdpQueue>(assign_queues(worker_index, worker_count), settings, resolvers));
     }
-    spdlog::info("attached to {} ({} queues) and {} ({} queues) in {} mode", inside_.interface.name,
-                 inside_.interface.queue_count, outside_.interface.name, outside_.interface.queue_count,
-                 queues_[0]->is_zero_copy() ? "zero-copy" : "copy");
+    log_info("attached to {} ({} queues) and {} ({} queues) in {} mode", inside_.interface.name,
+             inside_.interface.queue_count, outside_.interface.name, outside_.interface.queue_count,
+             queues_[0]->is_zero_copy() ? "zero-copy" : "copy");
   }
 
   PortQueue& get_queue(std::size_t worker_index) override { return *queues_.at(worker_index); }

@@ -1,9 +1,9 @@
 #include "recovery/migration/migration.h"
 
 #include <malloc.h>
-#include <spdlog/spdlog.h>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "recovery/disk_store.h"
 #include "recovery/migration/conversion.h"
 #include "recovery/snapshot_scanner.h"
@@ -32,7 +32,7 @@ std::uint16_t read_version(FileSystem& files, const std::string& name) {
   try {
     files.read_file(name, [&](Bytes bytes) { version = parse_version(bytes); });
   } catch (const std::system_error& error) {
-    spdlog::warn("{}", error.what());
+    log_warning("{}", error.what());
   }
   if (version > current_version) {
     throw InputError(fmt::format(
@@ -73,7 +73,7 @@ class Migration {
       }
       malloc_trim(0);  // Or the old rows, which are small allocations, would stay resident.
       if (state.rebuild_derived_state(options_.thread_count)) return write_snapshot(state, info);
-      spdlog::warn("ignoring {}: its rows contradict each other", chain_.back().name);
+      log_warning("ignoring {}: its rows contradict each other", chain_.back().name);
       chain_.pop_back();
     }
   }
@@ -92,7 +92,7 @@ class Migration {
       if (file.version == version1::kVersion)
         files_.read_file(file.name, [&](Bytes bytes) { info = version1::parse_snapshot_info(bytes); });
       if (!info) {
-        spdlog::warn("ignoring {}: it is corrupt or of another format version", file.name);
+        log_warning("ignoring {}: it is corrupt or of another format version", file.name);
         continue;
       }
       if (info->base_batch == 0) chain_.clear();
@@ -132,7 +132,7 @@ class Migration {
       --index;
       state.finish_snapshots();
     } catch (const version1::DataError& error) {
-      spdlog::warn("ignoring {}: {}", chain_[index].name, error.what());
+      log_warning("ignoring {}: {}", chain_[index].name, error.what());
       chain_.resize(index);
       return std::nullopt;
     }
@@ -140,8 +140,8 @@ class Migration {
       if (uses_log_) replay_log(state);
       return state.take_rows();
     } catch (const version1::DataError& error) {
-      spdlog::warn("ignoring the log on disk: it does not replay after {}: {}", chain_.back().name,
-                   error.what());
+      log_warning("ignoring the log on disk: it does not replay after {}: {}", chain_.back().name,
+                  error.what());
       uses_log_ = false;
       return std::nullopt;
     }
@@ -173,8 +173,8 @@ class Migration {
       store.abandon_snapshot();
       throw;
     }
-    spdlog::info("migrated {} connections at batch {} of epoch {} from format version 1",
-                 state.slots.get_used_count(), info.position.batch, info.position.epoch);
+    log_info("migrated {} connections at batch {} of epoch {} from format version 1",
+             state.slots.get_used_count(), info.position.batch, info.position.epoch);
   }
 
   FileSystem& files_;

@@ -1,0 +1,191 @@
+#include "primary/log_writer.h"
+
+#include "base/logging.h"
+#include "nat/policy/policy_change.h"
+
+namespace ftnat::primary {
+namespace {
+
+// An idle primary still logs the group clock, from which the next primary continues. It does not while its
+// last batch is uncommitted, or a long outage of both replicas would fill the log.
+constexpr MonotonicNs kMaxBatchIntervalNs = 100 * kMillisecondNs;
+
+}  // namespace
+
+LogWriter::LogWriter(const datapath::WorkerEnvironment& environment, log::BatchLog& log,
+                     transfer::LogFollower& follower, datapath::GroupClock& group_clock,
+                     const peer::ClockExchange& wall_clock, std::shared_ptr<nat::Policy> initial_policy)
+    : rows_(environment.state),
+      sequencer_(environment.sequencer),
+      network_(environment.network),
+      clock_(environment.clock),
+      log_(log),
+      follower_(follower),
+      group_clock_(group_clock),
+      wall_clock_(wall_clock),
+      initial_policy_(std::move(initial_policy)),
+      operator_executor_(rows_, sequencer_.get_stream(environment.config.datapath.worker_count),
+                         environment.config.datapath.worker_count) {}
+
+void LogWriter::start(Epoch epoch, bool is_recovery) {
+  FTNAT_ASSERT(epoch != 0 && epoch_ == 0);
+  epoch_ = epoch;
+  is_recovery_ = is_recovery;
+  follower_.replay.request_promotion();
+}
+
+void LogWriter::prepare_epoch(recovery::StatePosition end) {
+  const auto previous = rows_.share_policy();
+  std::shared_ptr<nat::Policy> policy = previous ? nullptr : initial_policy_;
+  if (previous && is_recovery_) policy = nat::derive_recovery_policy(rows_, end.group_time_ms);
+  std::optional<Barrier> barrier;
+  if (previous && policy) rows_.pool.prefault(*policy);
+  if (policy)
+    barrier = {policy, nat::encode_policy(policy->get_data(),
+                                          previous ? nat::RuleSource::kPrevious : nat::RuleSource::kInline)};
+  const std::lock_guard guard(seal_mutex_);
+  first_barrier_ = std::move(barrier);
+}
+
+void LogWriter::begin_epoch(MonotonicNs now_ns) {
+  end_ = follower_.state.get_position();
+  FTNAT_ASSERT(end_.position == log_.get_position() && end_.position.epoch < epoch_);
+  sequencer_.open_batch(end_.position.batch + 1);
+  group_clock_.continue_after(end_.group_time_ms, now_ns);
+  // Of a reload that the last primary did not finish. After a cancelled promotion, replay may need them.
+  rows_.rule_stage.set_rules({});
+  barrier_ = std::exchange(first_barrier_, std::nullopt);
+  needs_batch_ = !barrier_;
+  last_batch_ns_ = now_ns;
+  has_begun_epoch_ = true;
+}
+
+bool LogWriter::seal_batch() {
+  if (epoch_ == 0 || (!has_begun_epoch_ && !follower_.state.is_writing())) return false;
+  const std::unique_lock lock(seal_mutex_, std::try_to_lock);
+  if (!lock) return false;
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
+  if (!has_begun_epoch_) begin_epoch(now_ns);
+  if (!append_batch(now_ns)) return false;
+  if (open_epoch_ != epoch_) open_epoch_ = epoch_.load();
+  return true;
+}
+
+bool LogWriter::append_batch(MonotonicNs now_ns) {
+  const bool has_batch =
+      !is_flushed() || (!barrier_ && now_ns - last_batch_ns_ >= kMaxBatchIntervalNs &&
+                        follower_.dispatcher.get_committed_batch() >= log_.get_last_batch());
+  if (!has_batch && !barrier_) return false;
+  const peer::VotedTime time = wall_clock_.get_time(now_ns);
+  const bool follows_recovery = is_recovery_ && end_.position.epoch != epoch_;
+  const log::BatchHeader header{.clock_error = time.error,
+                                .position = {epoch_, 0},
+                                .group_time_ms = group_clock_.get_time(now_ns),
+                                .wall_time_ms = time.wall_ms,
+                                .flags = follows_recovery ? log::BatchHeader::kFollowsRecovery : 0};
+  if (has_batch) {
+    if (!sequencer_.seal_batch(header, log_)) return false;
+    if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;
+  } else {
+    if (!nat::append_policy(rows_, sequencer_, log_, header, barrier_->policy, barrier_->body)) return false;
+    barrier_.reset();
+  }
+  end_ = {log_.get_position(), header.group_time_ms};
+  last_batch_ns_ = now_ns;
+  return true;
+}
+
+bool LogWriter::stop() {
+  open_epoch_ = 0;
+  if (epoch_ == 0) return true;
+  const std::unique_lock operator_lock(operator_mutex_, std::try_to_lock);
+  const std::unique_lock seal_lock(seal_mutex_, std::try_to_lock);
+  if (!operator_lock || !seal_lock) return false;
+  barrier_.reset();
+  while (has_begun_epoch_ && !is_flushed()) {
+    if (append_batch(clock_.get_monotonic_ns())) continue;
+    log_error("discarding the state: the log has no space for its last records");
+    follower_.state.mark_missing();
+    break;
+  }
+  follower_.replay.demote(has_begun_epoch_ ? std::optional(end_) : std::nullopt);
+  has_begun_epoch_ = false;
+  needs_batch_ = false;
+  requested_cut_ = 0;
+  epoch_ = 0;
+  return true;
+}
+
+bool LogWriter::arm_cut(const std::function<void(const recovery::StatePosition&)>& arm) {
+  {
+    const std::lock_guard guard(seal_mutex_);
+    if (!has_begun_epoch_ || open_epoch_ == 0) return false;  // A cut must not precede the first barrier.
+    requested_cut_ = sequencer_.get_open_batch();
+    arm({{epoch_, requested_cut_}, group_clock_.get_time(clock_.get_monotonic_ns())});
+    needs_batch_ = true;
+  }
+  network_.wake();
+  return true;
+}
+
+void LogWriter::synchronize_with_operator() {
+  { const std::lock_guard guard(operator_mutex_); }
+  network_.wake();
+}
+
+bool LogWriter::run_in_epoch(Epoch epoch, const std::function<void()>& function) {
+  std::unique_lock lock(operator_mutex_);
+  const bool is_open = is_epoch_open(epoch);
+  if (is_open) function();
+  lock.unlock();
+  network_.wake();
+  return is_open;
+}
+
+bool LogWriter::run_operator_inputs(Epoch epoch,
+                                    const std::function<void(nat::Executor&, GroupTimeMs)>& function) {
+  return run_in_epoch(
+      epoch, [&] { function(operator_executor_, group_clock_.get_time(clock_.get_monotonic_ns())); });
+}
+
+std::optional<BatchIndex> LogWriter::stage_rules(Epoch epoch, const nat::StagedRules& rules) {
+  std::optional<BatchIndex> last_cut;
+  run_in_epoch(epoch, [&] {
+    const std::lock_guard guard(seal_mutex_);
+    rows_.rule_stage.set_rules(rules);
+    last_cut = requested_cut_;
+  });
+  return last_cut;
+}
+
+bool LogWriter::submit_barrier(Epoch epoch, Barrier barrier) {
+  return run_in_epoch(epoch, [&] {
+    nat::check_policy_conflicts(rows_, *barrier.policy);
+    const std::lock_guard guard(seal_mutex_);
+    FTNAT_ASSERT(!barrier_);
+    barrier_ = std::move(barrier);
+  });
+}
+
+BatchIndex LogWriter::withdraw_barrier(const nat::Policy& policy) {
+  {
+    const std::lock_guard guard(seal_mutex_);
+    // Another barrier is the first one of a later epoch.
+    if (barrier_ && barrier_->policy.get() == &policy) barrier_.reset();
+  }
+  network_.wake();
+  return policy.get_batch();
+}
+
+Epoch LogWriter::get_open_epoch() const {
+  const Epoch epoch = open_epoch_;
+  if (epoch == 0) throw std::runtime_error("this node is not the primary");
+  return epoch;
+}
+
+bool LogWriter::is_committed(LogPosition position) const {
+  // The epoch is read second: a commit index that it confirms is of this epoch's log.
+  return follower_.dispatcher.get_committed_batch() >= position.batch && is_epoch_open(position.epoch);
+}
+
+}  // namespace ftnat::primary

@@ -1,0 +1,98 @@
+// The primary's end of the log: starts an epoch, seals the writers' streams into batches, and orders barriers
+// and snapshot cuts among them.
+//
+// An epoch is open from its first batch until stop(). Only then does it accept cuts and the operator's
+// inputs. Atomics are sequentially consistent.
+#pragma once
+
+#include "datapath/worker.h"
+#include "peer/clock_exchange.h"
+#include "transfer/log_follower.h"
+
+namespace ftnat::primary {
+
+class LogWriter {
+ public:
+  // A batch that installs `policy`, of which `body` is the encoding.
+  struct Barrier {
+    std::shared_ptr<nat::Policy> policy;
+    std::vector<std::uint8_t> body;
+  };
+
+  // initial_policy starts a new group. The operator's inputs use the stream and writer index after the
+  // workers'.
+  LogWriter(const datapath::WorkerEnvironment& environment, log::BatchLog& log,
+            transfer::LogFollower& follower, datapath::GroupClock& group_clock,
+            const peer::ClockExchange& wall_clock, std::shared_ptr<nat::Policy> initial_policy);
+
+  // For the link task; see StateHost. None of them blocks.
+  void start(Epoch epoch, bool is_recovery);
+  bool seal_batch();
+  // Whether every record and requested cut is in the log.
+  [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
+  // The workers have stopped. Returns false, and must be repeated, while another task is in one of the
+  // functions below.
+  bool stop();
+
+  // For ReplayDriver. Builds the barrier, if any, with which the epoch starts after `end`. A large policy
+  // takes longer than a lease, so the link task cannot.
+  void prepare_epoch(recovery::StatePosition end);
+
+  // For snapshots. Calls arm(cut) so that no record after the cut exists yet, and has the cut sealed. Returns
+  // false if no epoch is open.
+  bool arm_cut(const std::function<void(const recovery::StatePosition&)>& arm);
+  // Makes the rows contain the operator's inputs that are in the log. RunningBursts does so for the workers'.
+  void synchronize_with_operator();
+
+  // For OperatorTask. Those that take `epoch` do nothing, and return false or nothing, if it is not open.
+  // Calls function(executor, group time), which may log inputs. The rows stay the primary's meanwhile.
+  bool run_operator_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function);
+  // Adds `rules` to later snapshots. Returns the last cut, which lacks them: their records must follow it.
+  std::optional<BatchIndex> stage_rules(Epoch epoch, const nat::StagedRules& rules);
+  // Has `barrier` appended after the pending records. No writer may run until withdraw_barrier(). Throws
+  // InputError if its policy conflicts with the rows.
+  bool submit_barrier(Epoch epoch, Barrier barrier);
+  // Cancels the barrier of `policy` if it is still pending. Returns its batch, or 0 if it was not appended.
+  BatchIndex withdraw_barrier(const nat::Policy& policy);
+
+  // Any thread calls the rest.
+  // Throws std::runtime_error if no epoch is open.
+  [[nodiscard]] Epoch get_open_epoch() const;
+  [[nodiscard]] bool is_epoch_open(Epoch epoch) const { return epoch != 0 && open_epoch_ == epoch; }
+  // Whether position.epoch is open and its log is committed up to position.batch.
+  [[nodiscard]] bool is_committed(LogPosition position) const;
+
+ private:
+  void begin_epoch(MonotonicNs now_ns);
+  bool append_batch(MonotonicNs now_ns);
+  // Calls function() under operator_mutex_ if `epoch` is open, and returns whether it was.
+  bool run_in_epoch(Epoch epoch, const std::function<void()>& function);
+
+  nat::NatState& rows_;
+  log::Sequencer& sequencer_ GUARDED_BY(seal_mutex_);
+  group::PeerNetwork& network_;  // To wake the link task.
+  const Clock& clock_;
+  log::BatchLog& log_;
+  transfer::LogFollower& follower_;
+  datapath::GroupClock& group_clock_;
+  const peer::ClockExchange& wall_clock_;
+  const std::shared_ptr<nat::Policy> initial_policy_;
+
+  std::atomic<Epoch> epoch_{0};           // From start() until stop() succeeds, and 0 otherwise.
+  std::atomic<Epoch> open_epoch_{0};      // epoch_ while it is open, and 0 otherwise.
+  std::atomic<bool> is_recovery_{false};  // Of epoch_.
+
+  // The link task only tries to lock these two, so whoever unlocks one wakes it. operator_mutex_ comes first.
+  std::mutex operator_mutex_;
+  std::mutex seal_mutex_;
+  nat::Executor operator_executor_ GUARDED_BY(operator_mutex_);
+  std::optional<Barrier> first_barrier_ GUARDED_BY(seal_mutex_);  // From prepare_epoch() to begin_epoch().
+  std::optional<Barrier> barrier_ GUARDED_BY(seal_mutex_);
+  bool has_begun_epoch_ GUARDED_BY(seal_mutex_) = false;
+  BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
+  recovery::StatePosition end_ GUARDED_BY(seal_mutex_);
+  MonotonicNs last_batch_ns_ GUARDED_BY(seal_mutex_) = 0;
+  std::atomic<bool> needs_batch_{false};  // Even an empty one. Written under seal_mutex_.
+};
+
+}  // namespace ftnat::primary

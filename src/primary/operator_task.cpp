@@ -1,0 +1,93 @@
+#include "primary/operator_task.h"
+
+#include "base/logging.h"
+#include "nat/policy/policy_change.h"
+#include "primary/connection_termination.h"
+#include "primary/settings_change.h"
+
+namespace ftnat::primary {
+namespace {
+
+constexpr MonotonicNs kRetirementIntervalNs = kSecondNs;
+constexpr MonotonicNs kNoStepNs{INT64_MAX};
+
+}  // namespace
+
+std::future<void> OperatorTask::change_settings(nat::NatSettings settings) {
+  return submit_request([this, settings = std::move(settings)]() mutable {
+    return std::make_unique<SettingsChange>(writer_, rows_, workers_, std::move(settings));
+  });
+}
+
+std::future<void> OperatorTask::terminate_connections(std::vector<packet::FlowKey> keys) {
+  return submit_request([this, keys = std::move(keys)]() mutable {
+    return std::make_unique<ConnectionTermination>(writer_, std::move(keys));
+  });
+}
+
+std::future<void> OperatorTask::submit_request(ChangeFactory create_change) {
+  const std::lock_guard guard(mutex_);
+  queued_requests_.push_back({std::move(create_change)});
+  wake();
+  return queued_requests_.back().result.get_future();
+}
+
+MonotonicNs OperatorTask::step(MonotonicNs now_ns) {
+  // The request is last, since now_ns is stale after a step that compiles a policy.
+  return std::min({retire_drained_addresses(now_ns), poll_commits(now_ns), step_request(now_ns)});
+}
+
+MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
+  if (now_ns < next_retirement_ns_) return next_retirement_ns_;
+  next_retirement_ns_ = now_ns + kRetirementIntervalNs;
+  try {
+    if (retirement_.valid() && retirement_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
+      retirement_.get();
+  } catch (const std::runtime_error& error) {
+    log_warning("the policy is not updated yet: {}", error.what());
+  }
+  if (retirement_.valid() || !state_.is_writing()) return next_retirement_ns_;
+  state_.read_rows(state_.get_identity(), [this] {
+    const auto policy = rows_.share_policy();
+    if (!policy || !nat::has_drained_address(rows_, *policy)) return;
+    retirement_ = submit_request(
+        [this] { return std::make_unique<SettingsChange>(writer_, rows_, workers_, std::nullopt); });
+  });
+  return next_retirement_ns_;
+}
+
+MonotonicNs OperatorTask::poll_commits(MonotonicNs now_ns) {
+  for (PendingCommit& commit : std::exchange(pending_commits_, {})) {
+    try {
+      if (commit.wait.poll_commit(writer_, now_ns)) {
+        commit.result.set_value();
+      } else {
+        pending_commits_.push_back(std::move(commit));
+      }
+    } catch (const std::runtime_error&) {
+      commit.result.set_exception(std::current_exception());
+    }
+  }
+  return pending_commits_.empty() ? kNoStepNs : now_ns + kCommitPollIntervalNs;
+}
+
+MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
+  if (!running_request_) {
+    const std::lock_guard guard(mutex_);
+    if (queued_requests_.empty()) return kNoStepNs;
+    running_request_ = std::move(queued_requests_.front());
+    queued_requests_.pop_front();
+  }
+  auto& [create_change, result, change] = *running_request_;
+  try {
+    if (!change) change = create_change();
+    if (const auto next_step_ns = change->step(now_ns)) return *next_step_ns;
+    pending_commits_.push_back({CommitWait(change->get_last_position()), std::move(result)});
+  } catch (const std::exception&) {
+    result.set_exception(std::current_exception());
+  }
+  running_request_.reset();
+  return now_ns;
+}
+
+}  // namespace ftnat::primary

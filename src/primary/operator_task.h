@@ -1,0 +1,60 @@
+// The task that applies the operator's changes on the primary, one at a time in the order of submission, and
+// reports when each is committed. It also retires the external addresses that have drained.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "datapath/worker_pool.h"
+#include "primary/operator_change.h"
+
+namespace ftnat::primary {
+
+class OperatorTask final : public Task {
+ public:
+  OperatorTask(nat::NatState& rows, const replica::ReplicaState& state, LogWriter& writer,
+               datapath::WorkerPool& workers)
+      : rows_(rows), state_(state), writer_(writer), workers_(workers) {}
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+
+  // Any thread may submit a request. Its future becomes ready once the change is committed. It holds a
+  // std::runtime_error if this node is not the primary, stops being it, or gets no commit in time.
+  // Changes the policy, all or nothing. The error is an InputError on a conflict with the state.
+  std::future<void> change_settings(nat::NatSettings settings);
+  // Ends the live connections with these outbound keys.
+  std::future<void> terminate_connections(std::vector<packet::FlowKey> keys);
+
+ private:
+  using ChangeFactory = std::function<std::unique_ptr<OperatorChange>()>;
+  struct Request {
+    ChangeFactory create_change;  // Called when the request's turn comes.
+    std::promise<void> result;
+    std::unique_ptr<OperatorChange> change;
+  };
+  struct PendingCommit {
+    CommitWait wait;
+    std::promise<void> result;
+  };
+
+  std::future<void> submit_request(ChangeFactory create_change);
+  // These return the time of the next step that they need.
+  MonotonicNs retire_drained_addresses(MonotonicNs now_ns);
+  MonotonicNs poll_commits(MonotonicNs now_ns);
+  MonotonicNs step_request(MonotonicNs now_ns);
+
+  nat::NatState& rows_;
+  const replica::ReplicaState& state_;
+  LogWriter& writer_;
+  datapath::WorkerPool& workers_;
+
+  std::mutex mutex_;
+  std::deque<Request> queued_requests_ GUARDED_BY(mutex_);
+
+  std::optional<Request> running_request_;
+  std::vector<PendingCommit> pending_commits_;
+  std::future<void> retirement_;  // Valid while a retirement is pending.
+  MonotonicNs next_retirement_ns_ = 0;
+};
+
+}  // namespace ftnat::primary

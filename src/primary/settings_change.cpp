@@ -1,0 +1,126 @@
+#include "primary/settings_change.h"
+
+#include "nat/policy/policy_change.h"
+#include "nat/pool/idle_reserver.h"
+
+namespace ftnat::primary {
+namespace {
+
+// For space in the stream or in the log. The workers may be paused, so the interval is short.
+constexpr MonotonicNs kAppendTimeoutNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kPollIntervalNs = 10 * kMicrosecondNs;
+// New rules take at most 260 Mbit/s of each peer link, and one step of them is in flight at a time.
+constexpr std::size_t kRuleStepBytes = std::size_t{32} << 10;
+constexpr MonotonicNs kRuleStepIntervalNs = kMillisecondNs;
+
+constexpr const char* kEpochEndedMessage = "the primary changed; nothing was applied";
+constexpr const char* kLogFullMessage = "the log does not accept changes now; nothing was applied";
+constexpr const char* kRulesNotStoredMessage =
+    "the primary changed, or no replica stored the rules; nothing was applied";
+
+}  // namespace
+
+SettingsChange::SettingsChange(LogWriter& writer, nat::NatState& rows, datapath::WorkerPool& workers,
+                               std::optional<nat::NatSettings> settings)
+    : OperatorChange(writer), rows_(rows), workers_(workers), previous_policy_(rows.share_policy()) {
+  if (previous_policy_ == nullptr) throw std::runtime_error(kEpochEndedMessage);
+  settings_ = std::move(settings).value_or(previous_policy_->get_settings());
+  if (settings_.firewall_rules == previous_policy_->get_settings().firewall_rules) return;
+  rules_.buffer = std::make_shared<std::vector<std::uint8_t>>(nat::encode_rules(settings_.firewall_rules));
+  rules_.size_bytes = rules_.buffer->size();
+  const std::optional<BatchIndex> last_cut = writer_.stage_rules(epoch_, rules_);
+  if (!last_cut) throw std::runtime_error(kRulesNotStoredMessage);
+  last_batch_ = *last_cut;
+  phase_ = Phase::kLogRules;
+}
+
+SettingsChange::~SettingsChange() { rows_.rule_stage.remove_rules(rules_); }
+
+std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
+  switch (phase_) {
+    case Phase::kLogRules:
+      return log_rules(now_ns);
+    case Phase::kDerivePolicy:  // After the rules, so that the replicas compile them while this node does.
+      derive_barrier();
+      return enter_phase(Phase::kReleaseBlocks, now_ns);
+    case Phase::kReleaseBlocks:
+      if (!release_conflicting_blocks(now_ns)) break;
+      pause_.emplace(workers_);
+      return enter_phase(Phase::kPauseWorkers, now_ns);
+    case Phase::kPauseWorkers:
+      if (!writer_.is_epoch_open(epoch_)) throw std::runtime_error(kEpochEndedMessage);
+      if (!pause_->is_complete()) break;
+      return enter_phase(Phase::kSubmitBarrier, now_ns);
+    case Phase::kSubmitBarrier:
+      if (!release_conflicting_blocks(now_ns)) break;  // The few that the workers have taken since.
+      if (!writer_.submit_barrier(epoch_, {barrier_.policy, std::move(barrier_.body)}))
+        throw std::runtime_error(kEpochEndedMessage);
+      return enter_phase(Phase::kAwaitBarrier, now_ns);
+    case Phase::kAwaitBarrier:
+      if (!poll_barrier(now_ns)) break;
+      pause_.reset();
+      return std::nullopt;
+  }
+  return now_ns + kPollIntervalNs;
+}
+
+MonotonicNs SettingsChange::enter_phase(Phase phase, MonotonicNs now_ns) {
+  phase_ = phase;
+  wait_start_ns_.reset();
+  return now_ns;
+}
+
+MonotonicNs SettingsChange::log_rules(MonotonicNs now_ns) {
+  if (!writer_.is_committed({epoch_, last_batch_})) {
+    if (!writer_.is_epoch_open(epoch_) || has_timed_out(now_ns, kCommitTimeoutNs))
+      throw std::runtime_error(kRulesNotStoredMessage);
+    return now_ns + kCommitPollIntervalNs;
+  }
+  const bool is_open =
+      writer_.run_operator_inputs(epoch_, [this](nat::Executor& executor, GroupTimeMs /*now*/) {
+        log::Stream& stream = executor.get_stream();
+        const std::size_t end_offset = std::min(logged_rule_bytes_ + kRuleStepBytes, rules_.size_bytes);
+        while (logged_rule_bytes_ < end_offset && stream.has_space(log::kMaxRecordBytes))
+          last_batch_ = stream.append(rules_.build_record(logged_rule_bytes_), 0);
+      });
+  if (!is_open) throw std::runtime_error(kRulesNotStoredMessage);
+  if (logged_rule_bytes_ == rules_.size_bytes) return enter_phase(Phase::kDerivePolicy, now_ns);
+  wait_start_ns_.reset();
+  return now_ns + kRuleStepIntervalNs;
+}
+
+void SettingsChange::derive_barrier() {
+  if (!writer_.is_epoch_open(epoch_)) throw std::runtime_error(kEpochEndedMessage);
+  barrier_.policy = nat::derive_policy(rows_, settings_, {});
+  rows_.pool.prefault(*barrier_.policy);
+  barrier_.body = nat::encode_policy(barrier_.policy->get_data(),
+                                     rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,
+                                     rules_.get_bytes());
+}
+
+bool SettingsChange::release_conflicting_blocks(MonotonicNs now_ns) {
+  bool is_complete = false;
+  const bool is_open = writer_.run_operator_inputs(epoch_, [&](nat::Executor& executor, GroupTimeMs now) {
+    is_complete = nat::release_conflicting_spare_blocks(executor, *barrier_.policy, now);
+  });
+  if (!is_open) throw std::runtime_error(kEpochEndedMessage);
+  if (!is_complete && has_timed_out(now_ns, kAppendTimeoutNs)) throw std::runtime_error(kLogFullMessage);
+  return is_complete;
+}
+
+bool SettingsChange::poll_barrier(MonotonicNs now_ns) {
+  if (rows_.share_policy() != barrier_.policy && writer_.is_epoch_open(epoch_) &&
+      !has_timed_out(now_ns, kAppendTimeoutNs)) {
+    return false;
+  }
+  last_batch_ = writer_.withdraw_barrier(*barrier_.policy);
+  if (last_batch_ == 0) throw std::runtime_error(kLogFullMessage);
+  return true;
+}
+
+bool SettingsChange::has_timed_out(MonotonicNs now_ns, MonotonicNs timeout_ns) {
+  if (!wait_start_ns_) wait_start_ns_ = now_ns;
+  return now_ns - *wait_start_ns_ >= timeout_ns;
+}
+
+}  // namespace ftnat::primary

@@ -1,0 +1,56 @@
+// A reload on the primary: replaces the policy at one barrier batch, all or nothing.
+//
+// The slow parts, which are the transfer of new firewall rules and their compilation, happen while the
+// workers run. The workers pause only for the last check for conflicts and the barrier itself.
+#pragma once
+
+#include "datapath/worker_pool.h"
+#include "primary/operator_change.h"
+
+namespace ftnat::primary {
+
+class SettingsChange final : public OperatorChange {
+ public:
+  // Without `settings` it keeps the current ones. It always retires the addresses that have drained.
+  SettingsChange(LogWriter& writer, nat::NatState& rows, datapath::WorkerPool& workers,
+                 std::optional<nat::NatSettings> settings);
+  ~SettingsChange() override;
+
+  // Throws InputError if the settings conflict with the state.
+  std::optional<MonotonicNs> step(MonotonicNs now_ns) override;
+
+ private:
+  enum class Phase : std::uint8_t {
+    kLogRules,
+    kDerivePolicy,
+    kReleaseBlocks,
+    kPauseWorkers,
+    kSubmitBarrier,
+    kAwaitBarrier,
+  };
+
+  // These return the time of the next step.
+  MonotonicNs enter_phase(Phase phase, MonotonicNs now_ns);
+  MonotonicNs log_rules(MonotonicNs now_ns);
+
+  void derive_barrier();
+  // Returns false, and must be repeated, if the operator's stream is full.
+  bool release_conflicting_blocks(MonotonicNs now_ns);
+  // Returns whether the barrier is in the log.
+  bool poll_barrier(MonotonicNs now_ns);
+  // Whether timeout_ns has passed since the first call for the current wait.
+  bool has_timed_out(MonotonicNs now_ns, MonotonicNs timeout_ns);
+
+  nat::NatState& rows_;
+  datapath::WorkerPool& workers_;
+  const std::shared_ptr<const nat::Policy> previous_policy_;  // Also keeps its destruction off the link task.
+  nat::NatSettings settings_;
+  Phase phase_ = Phase::kDerivePolicy;
+  std::optional<MonotonicNs> wait_start_ns_;
+  nat::StagedRules rules_;  // Empty unless the firewall rules change.
+  std::size_t logged_rule_bytes_ = 0;
+  LogWriter::Barrier barrier_;
+  std::optional<datapath::WorkerPause> pause_;
+};
+
+}  // namespace ftnat::primary

@@ -1,0 +1,67 @@
+#include "storage/disk_log_writer.h"
+
+#include "nat/records.h"
+
+namespace ftnat::storage {
+namespace {
+
+constexpr MonotonicNs kSlowWriteNs = 100 * kMillisecondNs;
+
+}  // namespace
+
+DiskLogWriter::DiskLogWriter(recovery::DiskStore& store, const Clock& clock, Options options)
+    : store_(store), clock_(clock), options_(std::move(options)) {
+  queued_bytes_.reserve(options_.max_queued_bytes);
+  written_bytes_.reserve(options_.max_queued_bytes);
+}
+
+// The queue stays consecutive. The store detects the gap before it.
+void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) {
+  std::unique_lock lock(mutex_);
+  const bool was_empty = queued_bytes_.empty();
+  if (std::exchange(queued_log_id_, log_id) != log_id) queued_bytes_.clear();
+  for (const log::BatchView batch : batches) {
+    if (queued_bytes_.size() + batch.get_bytes().size() > options_.max_queued_bytes) queued_bytes_.clear();
+    is_awaited_ |= nat::append_disk_batch(batch, queued_bytes_, options_.keeps_counts);
+    queued_last_batch_ = batch.get_header().position.batch;
+  }
+  const bool needs_step = was_empty || is_awaited_;
+  lock.unlock();
+  if (needs_step) wake();
+}
+
+MonotonicNs DiskLogWriter::step(MonotonicNs now_ns) {
+  std::unique_lock lock(mutex_);
+  if (queued_bytes_.empty()) return MonotonicNs{INT64_MAX};
+  if (!std::exchange(is_awaited_, false) && now_ns < next_sync_ns_) return next_sync_ns_;
+  written_bytes_.clear();
+  written_bytes_.swap(queued_bytes_);
+  const std::uint64_t log_id = queued_log_id_;
+  const BatchIndex last_batch = queued_last_batch_;
+  lock.unlock();
+
+  next_sync_ns_ = now_ns + options_.sync_interval_ns;
+  if (is_paused_) return MonotonicNs{INT64_MAX};
+  write_start_ns_.set(now_ns);
+  try {
+    store_.append_log(log_id, written_bytes_, last_batch);
+    store_.sync_log();
+    options_.on_sync();
+  } catch (const std::system_error& error) {
+    options_.on_error(error);
+  }
+  write_start_ns_.set(0);
+  return MonotonicNs{INT64_MAX};  // The next queued batch wakes the task.
+}
+
+MonotonicNs DiskLogWriter::get_write_duration_ns() const {
+  const MonotonicNs start_ns = write_start_ns_.get();
+  return start_ns == 0 ? 0 : clock_.get_monotonic_ns() - start_ns;
+}
+
+bool DiskLogWriter::is_current(std::uint64_t log_id) const {
+  return !is_paused_ && get_durable_batch(log_id) != 0 && !store_.has_log_gap() &&
+         get_write_duration_ns() < kSlowWriteNs;
+}
+
+}  // namespace ftnat::storage

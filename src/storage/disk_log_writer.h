@@ -1,0 +1,67 @@
+// The task that writes and syncs a node's committed log as it arrives. By default nothing waits for it: if
+// the disk is slow or full, the log on disk gets a gap, which the next snapshot repairs.
+#pragma once
+
+#include "base/clock.h"
+#include "base/task.h"
+#include "recovery/disk_store.h"
+
+namespace ftnat::storage {
+
+class DiskLogWriter final : public Task {
+ public:
+  static constexpr std::size_t kDefaultMaxQueuedBytes = std::size_t{96} << 20;
+
+  struct Options {
+    // The least time between the starts of two syncs, unless a packet waits for a queued batch. A longer one
+    // saves I/O, and a power loss loses more.
+    MonotonicNs sync_interval_ns = 0;
+    // step() calls on_sync after each sync, and on_error if the write or the sync fails.
+    std::function<void()> on_sync;
+    std::function<void(const std::system_error&)> on_error;
+    // Otherwise traffic counts reach the disk with snapshots only.
+    bool keeps_counts = false;
+    // If the disk is further behind, the queued batches are discarded.
+    std::size_t max_queued_bytes = kDefaultMaxQueuedBytes;
+  };
+
+  DiskLogWriter(recovery::DiskStore& store, const Clock& clock, Options options);
+
+  // Writes and syncs the queued batches if a sync is due.
+  MonotonicNs step(MonotonicNs now_ns) override;
+
+  // Any thread calls the remaining functions, and none of them waits for the disk.
+  // Queues the state records of `batches`.
+  void queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id);
+  // While it is paused it discards the batches. Returns the previous value.
+  bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // `log_id` is the node's current one.
+  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t log_id) const {
+    return store_.get_durable_batch(log_id);
+  }
+  // How long the running write and sync have taken so far, or 0.
+  [[nodiscard]] MonotonicNs get_write_duration_ns() const;
+  // Whether a batch that is queued now would soon be durable: the disk has a snapshot of `log_id` and the
+  // log since, and responds.
+  [[nodiscard]] bool is_current(std::uint64_t log_id) const;
+
+ private:
+  recovery::DiskStore& store_;
+  const Clock& clock_;
+  const Options options_;
+
+  std::mutex mutex_;
+  std::vector<std::uint8_t> queued_bytes_ GUARDED_BY(mutex_);
+  std::uint64_t queued_log_id_ GUARDED_BY(mutex_) = 0;
+  BatchIndex queued_last_batch_ GUARDED_BY(mutex_) = 0;
+  bool is_awaited_ GUARDED_BY(mutex_) = false;  // A packet waits for a queued batch.
+
+  std::vector<std::uint8_t> written_bytes_;
+  MonotonicNs next_sync_ns_ = 0;
+  // Sequentially consistent: see DiskWriter::resume_log().
+  std::atomic<bool> is_paused_{false};
+  Relaxed<MonotonicNs> write_start_ns_;  // 0 between writes.
+};
+
+}  // namespace ftnat::storage

@@ -1,0 +1,263 @@
+#include "storage/disk_writer.h"
+
+#include "base/logging.h"
+
+namespace ftnat::storage {
+namespace {
+
+constexpr MonotonicNs kIdleIntervalNs = 10 * kMillisecondNs;
+constexpr MonotonicNs kPollIntervalNs = kMillisecondNs;
+// After a disk error the task waits a multiple of the failed attempt's duration, within these limits.
+constexpr std::int64_t kRetryDelayFactor = 4;
+constexpr MonotonicNs kMinRetryDelayNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kMaxRetryDelayNs = 5 * kSecondNs;
+constexpr MonotonicNs kHangingWriteNs = 5 * kSecondNs;
+constexpr MonotonicNs kAuditFlushTimeoutNs = 30 * kSecondNs;
+// Given up on a full disk, so that the audit trail can store the records of the log that is then removed.
+constexpr std::size_t kReservedDiskBytes = std::size_t{16} << 20;
+
+}  // namespace
+
+DiskWriter::DiskWriter(const config::ReplicationConfig& config, recovery::DiskStore& store,
+                       transfer::SnapshotSource& source, const transfer::LogFollower& follower,
+                       const Clock& clock, const Options& options)
+    : store_(store),
+      source_(source),
+      state_(follower.state),
+      dispatcher_(follower.dispatcher),
+      clock_(clock),
+      audit_sink_(options.audit_sink),
+      self_(options.self),
+      snapshot_interval_ns_(convert_s_to_ns(config.disk_snapshot_interval_s)),
+      log_(store, clock,
+           {.sync_interval_ns = config.wait_for_disk ? 0 : convert_ms_to_ns(config.disk_sync_interval_ms),
+            .on_sync = config.wait_for_disk ? options.wake_link : [] {},
+            .on_error = std::bind_front(&DiskWriter::handle_error, this),
+            .keeps_counts = config.output_commit == config::OutputCommit::kAll,
+            .max_queued_bytes = options.max_queued_log_bytes}) {}
+
+MonotonicNs DiskWriter::step(MonotonicNs now_ns) {
+  bool has_progressed = false;
+  try {
+    has_progressed = run_phase(now_ns);
+  } catch (const recovery::SnapshotError& error) {
+    if (is_final_) throw;
+    log_debug("snapshot abandoned: {}", error.what());
+  } catch (const std::system_error& error) {
+    if (is_final_) throw;
+    handle_error(error);
+    const MonotonicNs end_ns = clock_.get_monotonic_ns();
+    retry_time_ns_ = end_ns + std::clamp(kRetryDelayFactor * (end_ns - attempt_start_ns_), kMinRetryDelayNs,
+                                         kMaxRetryDelayNs);
+  }
+  if (phase_ == Phase::kIdle || phase_ == Phase::kStopped) return now_ns + kIdleIntervalNs;
+  return has_progressed ? now_ns : now_ns + kPollIntervalNs;
+}
+
+bool DiskWriter::run_phase(MonotonicNs now_ns) try {
+  switch (phase_) {
+    case Phase::kIdle:
+      return start_attempt(now_ns);
+    case Phase::kFreeingSpace:
+      return free_space(now_ns);
+    case Phase::kResumingLog:
+      return resume_log(now_ns);
+    case Phase::kScanning:
+      return scan_chunk();
+    case Phase::kWritingBuffer:
+      write_buffered_chunk();
+      return true;
+    case Phase::kAwaitingCommit:
+      return await_commit();
+    case Phase::kFinishing:
+      return finish_snapshot(now_ns);
+    case Phase::kStopped:
+      break;
+  }
+  return false;
+} catch (const std::runtime_error&) {
+  const bool has_snapshot_file = phase_ >= Phase::kScanning;
+  abandon_attempt();
+  if (has_snapshot_file) store_.abandon_snapshot();
+  throw;
+}
+
+void DiskWriter::begin_final_snapshot() {
+  abandon_attempt();
+  is_final_ = true;
+  phase_ = Phase::kFreeingSpace;
+}
+
+bool DiskWriter::start_attempt(MonotonicNs now_ns) {
+  if (now_ns < retry_time_ns_ || (log_.is_paused() && now_ns < next_resume_ns_)) return false;
+  attempt_start_ns_ = now_ns;
+  if (!log_.is_paused()) {
+    if (is_snapshot_due(now_ns)) start_snapshot();
+  } else if (is_disk_full_) {
+    phase_ = Phase::kFreeingSpace;
+  } else {
+    probe_disk();
+  }
+  return true;
+}
+
+bool DiskWriter::free_space(MonotonicNs now_ns) {
+  try {
+    if (is_disk_full_ && !audit_flush_) store_.reserve_space(0);
+    if (!poll_audit_flush(now_ns)) return false;
+    if (is_disk_full_) store_.remove_log();
+    is_disk_full_ = false;
+  } catch (const std::system_error& error) {
+    if (!is_final_) throw;
+    // A failing audit trail must not cost the connections too: the peers have its records.
+    log_error("{}", error.what());
+  }
+  if (is_final_) {
+    start_snapshot();
+  } else {
+    probe_disk();
+  }
+  return true;
+}
+
+void DiskWriter::probe_disk() {
+  store_.probe_disk();
+  phase_ = Phase::kResumingLog;
+}
+
+bool DiskWriter::resume_log(MonotonicNs now_ns) {
+  if (!poll_audit_flush(now_ns)) return false;
+  stored_log_id_ = 0;
+  // In this order, so that the log discards no batch after discarded_batch_.
+  log_.set_paused(false);
+  discarded_batch_.set(dispatcher_.get_delivered_batch());
+  next_resume_ns_ = attempt_start_ns_ + kMinRetryDelayNs;  // In case the log fails again at once.
+  phase_ = Phase::kIdle;
+  if (is_snapshot_due(now_ns)) start_snapshot();
+  return true;
+}
+
+// The delivered batch is lower only in another log ID, in which nothing was discarded.
+BatchIndex DiskWriter::get_required_batch() const {
+  return std::min(std::max(discarded_batch_.get(), store_.get_gap_end_batch()),
+                  dispatcher_.get_delivered_batch());
+}
+
+bool DiskWriter::is_snapshot_due(MonotonicNs now_ns) const {
+  if (state_.get_status() != group::StateStatus::kReady || dispatcher_.get_committed_batch() == 0 ||
+      state_.get_applied_batch() == 0)
+    return false;
+  const bool needs_repair = store_.has_log_gap() || stored_log_id_ != state_.get_identity().log_id;
+  return (needs_repair && state_.get_applied_batch() >= get_required_batch()) ||
+         now_ns - get_last_snapshot_ns() >= snapshot_interval_ns_;
+}
+
+void DiskWriter::start_snapshot() {
+  const auto get_base = [this](const replica::StateIdentity& identity) {
+    return store_.get_snapshot_base(identity.log_id, identity.slot_layout_id);
+  };
+  phase_ = Phase::kScanning;
+  store_.begin_snapshot();
+  scan_ = source_.start_snapshot({self_, get_base});
+  if (!scan_) throw recovery::SnapshotError("the node has no state yet");
+  snapshot_log_id_ = scan_->get_log_id();
+}
+
+bool DiskWriter::scan_chunk() try {
+  const std::optional<Bytes> chunk = scan_->poll_chunk();
+  if (!chunk) return false;
+  if (chunk->empty()) {
+    snapshot_info_ = std::exchange(scan_, nullptr)->get_info();
+    buffers_chunks_ = false;
+    phase_ = Phase::kWritingBuffer;
+  } else if (buffers_chunks_) {
+    buffered_chunks_.emplace_back(chunk->begin(), chunk->end());
+  } else {
+    store_.append_snapshot_chunk(*chunk);
+  }
+  return true;
+} catch (const recovery::SnapshotError&) {
+  buffers_chunks_ = state_.get_identity().log_id == snapshot_log_id_;
+  throw;
+}
+
+void DiskWriter::write_buffered_chunk() {
+  check_log_id();
+  if (!buffered_chunks_.empty()) {
+    store_.append_snapshot_chunk(buffered_chunks_.front());
+    buffered_chunks_.pop_front();
+  } else if (is_final_) {
+    store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
+    phase_ = Phase::kStopped;
+  } else {
+    phase_ = Phase::kAwaitingCommit;
+  }
+}
+
+bool DiskWriter::await_commit() {
+  const bool is_committed = std::min(dispatcher_.get_committed_batch(), dispatcher_.get_delivered_batch()) >=
+                            snapshot_info_.position.batch;
+  check_log_id();  // Second: a commit index that it confirms is of the snapshot's log.
+  if (is_committed) phase_ = Phase::kFinishing;
+  return is_committed;
+}
+
+bool DiskWriter::finish_snapshot(MonotonicNs now_ns) {
+  if (!poll_audit_flush(now_ns)) return false;
+  store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
+  // A periodic snapshot may have begun before the required batch. Another one then follows.
+  const bool has_required_batch = snapshot_info_.position.batch >= get_required_batch();
+  stored_log_id_ = has_required_batch ? snapshot_log_id_ : 0;
+  last_snapshot_ns_.set(clock_.get_monotonic_ns());
+  if (!log_.is_paused() && has_required_batch) set_error({});
+  store_.reserve_space(kReservedDiskBytes);
+  phase_ = Phase::kIdle;
+  return true;
+}
+
+void DiskWriter::check_log_id() const {
+  if (state_.get_identity().log_id != snapshot_log_id_)
+    throw recovery::SnapshotError("the state was replaced");
+}
+
+bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {
+  if (audit_sink_ == nullptr) return true;
+  const std::uint64_t error_count = audit_sink_->get_statistics().write_error_count.get();
+  if (!audit_flush_)
+    audit_flush_ = AuditFlush{audit_sink_->request_flush(), error_count, now_ns + kAuditFlushTimeoutNs};
+  if (audit_sink_->is_flushed(audit_flush_->ticket)) {
+    audit_flush_.reset();
+    return true;
+  }
+  if (error_count != audit_flush_->error_count || now_ns >= audit_flush_->deadline_ns)
+    throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail");
+  return false;
+}
+
+void DiskWriter::abandon_attempt() {
+  phase_ = Phase::kIdle;
+  audit_flush_.reset();
+  scan_.reset();
+  buffered_chunks_.clear();
+}
+
+void DiskWriter::handle_error(const std::system_error& error) {
+  if (get_error() != error.what()) log_error("{}", error.what());
+  set_error(error.what());
+  if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) is_disk_full_ = true;
+  log_.set_paused(true);
+}
+
+void DiskWriter::set_error(std::string error) {
+  const std::lock_guard guard(error_mutex_);
+  error_ = std::move(error);
+}
+
+std::string DiskWriter::get_error() const {
+  if (log_.get_write_duration_ns() >= kHangingWriteNs)
+    return fmt::format("a write of the log has not returned for {} s or more", kHangingWriteNs / kSecondNs);
+  const std::lock_guard guard(error_mutex_);
+  return error_;
+}
+
+}  // namespace ftnat::storage

@@ -1,0 +1,125 @@
+// The task that writes a node's periodic snapshots to its disk. It owns the DiskLogWriter, a second task, for
+// the log since the last snapshot. After a disk error the log is paused. Once the disk works again the log
+// resumes, and a snapshot covers the gap.
+//
+//   After an error:  kIdle --> kFreeingSpace (if the disk is full) --> kResumingLog --> kIdle
+//   A snapshot:      kIdle --> kScanning --> kWritingBuffer --> kAwaitingCommit --> kFinishing --> kIdle
+//   A clean stop:    kFreeingSpace --> kScanning --> kWritingBuffer --> kStopped
+//
+// A restart restores audit records from the log, so no log is removed or replaced by a snapshot before the
+// audit trail has synced its records: kFreeingSpace, kResumingLog and kFinishing each wait for a flush first.
+#pragma once
+
+#include <deque>
+
+#include "audit/audit_sink.h"
+#include "storage/disk_log_writer.h"
+#include "transfer/snapshot_source.h"
+
+namespace ftnat::storage {
+
+class DiskWriter final : public Task {
+ public:
+  struct Options {
+    NodeIndex self = 0;
+    audit::AuditSink* audit_sink = nullptr;  // Null if disabled.
+    // With wait_for_disk, the DiskLogWriter calls it after each sync.
+    std::function<void()> wake_link;
+    std::size_t max_queued_log_bytes = DiskLogWriter::kDefaultMaxQueuedBytes;
+  };
+
+  DiskWriter(const config::ReplicationConfig& config, recovery::DiskStore& store,
+             transfer::SnapshotSource& source, const transfer::LogFollower& follower, const Clock& clock,
+             const Options& options);
+
+  // Throws std::runtime_error if the final snapshot fails, and otherwise never.
+  MonotonicNs step(MonotonicNs now_ns) override;
+  // For a clean stop, between two steps, once the state no longer changes and the DiskLogWriter no longer
+  // runs. The next steps write a snapshot of the state, until has_final_snapshot().
+  void begin_final_snapshot();
+  [[nodiscard]] bool has_final_snapshot() const { return phase_ == Phase::kStopped; }
+
+  // Any thread calls the remaining functions.
+  [[nodiscard]] DiskLogWriter& get_log() { return log_; }
+  // The batch that the state must reach before a snapshot can cover the gap in the log on disk.
+  [[nodiscard]] BatchIndex get_required_batch() const;
+  // When the last snapshot was completed, or 0.
+  [[nodiscard]] MonotonicNs get_last_snapshot_ns() const { return last_snapshot_ns_.get(); }
+  // The last disk error, until a snapshot succeeds; or that the disk hangs.
+  [[nodiscard]] std::string get_error() const;
+
+ private:
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kFreeingSpace,
+    kResumingLog,
+    kScanning,
+    kWritingBuffer,
+    kAwaitingCommit,
+    kFinishing,
+    kStopped
+  };
+  struct AuditFlush {
+    std::uint64_t ticket = 0;
+    std::uint64_t error_count = 0;  // Of the audit trail, at the request.
+    MonotonicNs deadline_ns = 0;
+  };
+
+  // Each of these does one step's work of its phase. Those with a result return false if they must wait.
+  bool run_phase(MonotonicNs now_ns);
+  bool start_attempt(MonotonicNs now_ns);
+  bool free_space(MonotonicNs now_ns);
+  bool resume_log(MonotonicNs now_ns);
+  bool scan_chunk();
+  void write_buffered_chunk();
+  bool await_commit();
+  bool finish_snapshot(MonotonicNs now_ns);
+
+  [[nodiscard]] bool is_snapshot_due(MonotonicNs now_ns) const;
+  void probe_disk();
+  void start_snapshot();
+  // Throws SnapshotError if the node has left the log of the unfinished snapshot.
+  void check_log_id() const;
+  // Requests a flush unless one is pending, and returns whether it has completed. Throws std::system_error
+  // if the audit trail cannot be written.
+  bool poll_audit_flush(MonotonicNs now_ns);
+  void abandon_attempt();
+  void handle_error(const std::system_error& error);
+  void set_error(std::string error);
+
+  recovery::DiskStore& store_;
+  transfer::SnapshotSource& source_;
+  const replica::ReplicaState& state_;
+  const replica::CommitDispatcher& dispatcher_;
+  const Clock& clock_;
+  audit::AuditSink* const audit_sink_;
+  const NodeIndex self_;
+  const MonotonicNs snapshot_interval_ns_;
+
+  Phase phase_ = Phase::kIdle;
+  bool is_final_ = false;
+  MonotonicNs attempt_start_ns_ = 0;  // When the task last left kIdle.
+  MonotonicNs retry_time_ns_ = 0;     // It stays in kIdle until then.
+  MonotonicNs next_resume_ns_ = 0;    // A paused log stays paused until then.
+  std::optional<AuditFlush> audit_flush_;
+  std::uint64_t stored_log_id_ = 0;  // Of the last snapshot; 0 if a snapshot is needed whatever the log ID.
+
+  // The unfinished snapshot.
+  std::unique_ptr<transfer::RunningSnapshot> scan_;
+  recovery::SnapshotInfo snapshot_info_;
+  std::uint64_t snapshot_log_id_ = 0;
+  // A scan that waits for a slow disk is outrun by the writers, and would be so every time. The next one goes
+  // to buffered_chunks_ first.
+  bool buffers_chunks_ = false;
+  std::deque<std::vector<std::uint8_t>> buffered_chunks_;
+
+  // Shared with the DiskLogWriter's steps and with other threads.
+  mutable std::mutex error_mutex_;
+  std::string error_ GUARDED_BY(error_mutex_);
+  std::atomic<bool> is_disk_full_{false};  // Sequentially consistent: whoever sees the pause also sees this.
+  Relaxed<MonotonicNs> last_snapshot_ns_;
+  Relaxed<BatchIndex> discarded_batch_;  // The last one that the paused log may have discarded.
+  DiskLogWriter log_;
+};
+
+}  // namespace ftnat::storage

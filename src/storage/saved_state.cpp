@@ -1,0 +1,36 @@
+#include "storage/saved_state.h"
+
+#include "base/logging.h"
+#include "recovery/state_copy.h"
+
+namespace ftnat::storage {
+
+recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log,
+                                         replica::EventRecorder& recorder,
+                                         const recovery::ReplayOptions& options,
+                                         const std::function<bool()>& can_fetch_state) {
+  bool is_first_batch = true;
+  recovery::StatePosition loaded;
+  try {
+    loaded = store.load(rows, options, [&](LogPosition predecessor, log::BatchView batch) {
+      if (std::exchange(is_first_batch, false)) recorder.skip_to(predecessor);
+      recorder.identify_group(/*is_from_disk=*/true);
+      recorder.record_batch(batch);
+    });
+  } catch (const recovery::TableTooSmallError&) {
+    if (!can_fetch_state()) throw;
+    log_warning("the saved connections exceed nat.max_connections; fetching the primary's state instead");
+    loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
+  }
+  log.reset(loaded.position);
+  recorder.skip_to(loaded.position);
+  if (loaded.position.batch != 0) recorder.identify_group(/*is_from_disk=*/true);
+  if (const auto policy = rows.share_policy()) {
+    log_info("loaded {} connections at batch {} of epoch {}", rows.slots.get_used_count(),
+             loaded.position.batch, loaded.position.epoch);
+    rows.pool.prefault(*policy);
+  }
+  return loaded;
+}
+
+}  // namespace ftnat::storage

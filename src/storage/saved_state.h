@@ -1,0 +1,18 @@
+// Restores a starting node from its disk.
+#pragma once
+
+#include "log/batch_log.h"
+#include "recovery/disk_store.h"
+#include "replica/event_recorder.h"
+
+namespace ftnat::storage {
+
+// Loads `rows` from `store`, reports the stored log to `recorder`, and makes `log` end at the position that
+// it returns. If the saved connections do not fit `rows`, the node starts empty if can_fetch_state();
+// otherwise the function throws TableTooSmallError.
+recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log,
+                                         replica::EventRecorder& recorder,
+                                         const recovery::ReplayOptions& options,
+                                         const std::function<bool()>& can_fetch_state);
+
+}  // namespace ftnat::storage

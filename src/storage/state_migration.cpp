@@ -1,0 +1,45 @@
+#include "storage/state_migration.h"
+
+#include <fmt/format.h>
+
+#include "recovery/migration/migration.h"
+
+namespace ftnat::storage {
+namespace {
+
+// A single flush() may time out on a slow disk.
+void wait_until_written(audit::AuditTrail& trail) {
+  const audit::AuditStatistics& statistics = trail.get_statistics();
+  for (bool is_written = false; !is_written;) {
+    is_written = trail.flush();
+    if (statistics.write_error_count.get() != 0 || statistics.dropped_record_count.get() != 0)
+      throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail");
+  }
+}
+
+}  // namespace
+
+WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
+                              std::size_t thread_count, audit::AuditTrail* audit_trail) try {
+  WallTimeMs wall_time_ms = 0;
+  LogPosition position;
+  const auto append_events = [&](LogPosition predecessor, const log::BatchHeader& header,
+                                 std::span<const nat::NatEvent> events, Bytes hash_key) {
+    wall_time_ms = header.wall_time_ms;
+    if (audit_trail == nullptr) return;
+    if (std::exchange(position, header.position) != predecessor) audit_trail->skip_to(predecessor);
+    if (!audit_trail->has_group()) audit_trail->set_group(audit::describe_audit_group(hash_key, {}), true);
+    audit_trail->append(header, events);
+  };
+  const auto flush_events = [&] {
+    if (audit_trail != nullptr) wait_until_written(*audit_trail);
+  };
+  recovery::migrate_state_directory(files, layout, {thread_count, append_events, flush_events});
+  return wall_time_ms;
+} catch (const std::system_error& error) {
+  throw std::runtime_error(
+      fmt::format("cannot migrate the saved state, which is intact; start again after correcting this: {}",
+                  error.what()));
+}
+
+}  // namespace ftnat::storage

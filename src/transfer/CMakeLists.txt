@@ -1,0 +1,1 @@
+add_layer(transfer ftnat_replica)

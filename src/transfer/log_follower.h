@@ -1,0 +1,38 @@
+// The four objects that consume a node's log, wired together.
+//
+//   BatchLog --> ReplayDriver ------> rows <-- SnapshotInstaller      ReplicaState says who may use the rows
+//           \--> CommitDispatcher --> counters, EventRecorder, disk
+#pragma once
+
+#include "transfer/snapshot_installer.h"
+
+namespace ftnat::transfer {
+
+struct LogFollower {
+  struct Options {
+    recovery::StatePosition start;  // Of the rows. The log ends there.
+    std::uint64_t log_id = 0;       // Until the first reset.
+    RandomSource random;
+    replica::ReplayDriver::Options replay;
+    replica::CommitDispatcher::StoreBatches store_batches;
+  };
+
+  LogFollower(nat::NatState& rows, log::BatchLog& log, replica::EventRecorder& recorder, const Clock& clock,
+              const Options& options)
+      : state(log, options.start, options.log_id, options.random),
+        dispatcher(rows.counters, log, state, recorder, clock, options.store_batches),
+        replay(rows, log, state, clock, options.replay),
+        installer(rows, log, state, replay, dispatcher) {}
+
+  // For a clean stop: brings a ready state to the end of the log and reports every batch as committed.
+  void finish() {
+    if (replay.replay_to_end()) dispatcher.dispatch_to_end();
+  }
+
+  replica::ReplicaState state;
+  replica::CommitDispatcher dispatcher;
+  replica::ReplayDriver replay;
+  SnapshotInstaller installer;
+};
+
+}  // namespace ftnat::transfer

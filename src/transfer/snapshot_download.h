@@ -1,0 +1,31 @@
+// The receiver's end of one snapshot transfer. See snapshot_request.h for the protocol.
+#pragma once
+
+#include "group/peer_network.h"
+#include "transfer/snapshot_request.h"
+
+namespace ftnat::transfer {
+
+class SnapshotDownload {
+ public:
+  SnapshotDownload(group::PeerNetwork& network, NodeIndex peer, const SnapshotRequest& request)
+      : network_(network), peer_(peer), unsent_request_(request) {}
+
+  // The next chunk, if it has arrived. It is not validated, and is valid until the next call. The first call
+  // opens the channel. Throws std::runtime_error if the channel fails or times out.
+  std::optional<Bytes> poll_chunk(MonotonicNs now_ns);
+  // See BulkChannel::wait_until_ready().
+  void wait_until_ready(MonotonicNs timeout_ns) {
+    if (channel_) channel_->wait_until_ready(timeout_ns);
+  }
+
+ private:
+  group::PeerNetwork& network_;
+  const NodeIndex peer_;
+  std::optional<SnapshotRequest> unsent_request_;
+  bool is_request_flushed_ = false;
+  std::unique_ptr<group::BulkChannel> channel_;
+  group::BulkTimeout timeout_;
+};
+
+}  // namespace ftnat::transfer

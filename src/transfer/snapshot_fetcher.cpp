@@ -1,0 +1,184 @@
+#include "transfer/snapshot_fetcher.h"
+
+#include "base/logging.h"
+
+namespace ftnat::transfer {
+namespace {
+
+constexpr MonotonicNs kIdleIntervalNs = 50 * kMillisecondNs;
+constexpr MonotonicNs kRetryDelayNs = 50 * kMillisecondNs;
+constexpr MonotonicNs kCutTimeoutNs = 2 * kSecondNs;  // For the log to reach a downloaded snapshot's cut.
+// An increment is fetched early at these shares, since the lag keeps growing during the fetch.
+constexpr double kIncrementLogFill = 0.25;
+constexpr double kIncrementLagRatio = 0.5;
+
+// A full snapshot of full tables, if each subscriber has sent and received and has one port block.
+std::size_t estimate_snapshot_bytes(const nat::NatState& rows) {
+  return std::size_t{rows.layout.max_connections} * (5 + sizeof(nat::Connection)) +
+         std::min<std::size_t>(rows.numbering.get_count(), rows.layout.max_connections) * 80;
+}
+
+}  // namespace
+
+SnapshotFetcher::SnapshotFetcher(const config::ReplicationConfig& config, nat::NatState& rows,
+                                 const log::BatchLog& log, LogFollower& follower, group::PeerNetwork& network,
+                                 const Clock& clock, Options options)
+    : config_(config),
+      rows_(rows),
+      log_(log),
+      follower_(follower),
+      network_(network),
+      clock_(clock),
+      options_(std::move(options)),
+      staging_(3 * estimate_snapshot_bytes(rows) + options_.staging_margin_bytes) {
+  forget_primary();
+  if (config.enabled && config.standby == config::Standby::kCold)
+    staging_.prefault(estimate_snapshot_bytes(rows));
+}
+
+void SnapshotFetcher::request_state(NodeIndex primary, std::uint64_t log_id) {
+  FTNAT_ASSERT(primary != options_.self);
+  const std::lock_guard guard(mutex_);
+  requested_job_ = Job{primary, log_id};
+  wake();
+}
+
+MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
+  if (phase_ == Phase::kIdle) {
+    const std::optional<Job> job = take_job(now_ns);
+    if (!job) return now_ns + kIdleIntervalNs;
+    job_ = *job;
+    job_start_ns_ = now_ns;
+    start_download();
+    return now_ns;
+  }
+  if (phase_ == Phase::kBackingOff) return now_ns < deadline_ns_ ? deadline_ns_ : end_job();
+
+  if (follower_.state.get_identity().log_id != job_.log_id || !follower_.state.is_following())
+    throw recovery::SnapshotError("it is no longer needed");
+  // A deposed primary sends keepalives for seconds, while this node's replay lag grows.
+  if (job_.is_increment && job_.primary != primary_.get())
+    throw recovery::SnapshotError("the primary has changed");
+  if (phase_ == Phase::kReceiving) {
+    const std::optional<Bytes> chunk = download_->poll_chunk(now_ns);
+    if (chunk && store_chunk(*chunk)) finish_download();
+    return chunk ? now_ns : now_ns + kTransferPollIntervalNs;
+  }
+  if (log_.get_last_batch() < info_.position.batch && now_ns < deadline_ns_)
+    return now_ns + kTransferPollIntervalNs;
+  install_snapshot();
+  return end_job();
+} catch (const std::runtime_error& error) {
+  log_warning("fetching a snapshot failed: {}", error.what());
+  download_.reset();
+  loader_.reset();
+  phase_ = Phase::kBackingOff;
+  deadline_ns_ = clock_.get_monotonic_ns() + kRetryDelayNs;
+  return deadline_ns_;
+}
+
+void SnapshotFetcher::wait_for_work(MonotonicNs timeout_ns) {
+  if (!download_) return Task::wait_for_work(timeout_ns);
+  download_->wait_until_ready(timeout_ns);
+}
+
+std::optional<SnapshotFetcher::Job> SnapshotFetcher::take_job(MonotonicNs now_ns) {
+  if (const std::lock_guard guard(mutex_); requested_job_) return std::exchange(requested_job_, std::nullopt);
+  const NodeIndex primary = primary_.get();
+  if (primary == options_.self || !is_increment_due(now_ns)) return std::nullopt;
+  return Job{primary, follower_.state.get_identity().log_id, /*is_increment=*/true};
+}
+
+bool SnapshotFetcher::is_increment_due(MonotonicNs now_ns) const {
+  if (config_.standby != config::Standby::kCold || !follower_.state.is_following() ||
+      follower_.state.get_status() != group::StateStatus::kReady || follower_.replay.get_lag_bytes() == 0) {
+    return false;
+  }
+  const BatchIndex applied_batch = follower_.state.get_applied_batch();
+  return log_.compute_fill_after(applied_batch) > kIncrementLogFill ||
+         follower_.replay.compute_lag_ratio() > kIncrementLagRatio ||
+         applied_batch < options_.get_required_batch() ||
+         now_ns - last_fetch_ns_ >= convert_ms_to_ns(config_.cold_snapshot_interval_ms);
+}
+
+void SnapshotFetcher::write_rows(const std::function<void()>& function) {
+  if (!follower_.state.write_rows(job_.log_id, function))
+    throw recovery::SnapshotError("it is no longer needed");
+}
+
+void SnapshotFetcher::start_download() {
+  SnapshotRequest request{.receiver = options_.self};
+  if (!job_.is_increment) {
+    write_rows([this] { rows_.clear(); });  // Before the primary starts to queue pre-images.
+    loader_ = std::make_unique<recovery::SnapshotLoader>(rows_);
+  } else if (const auto base = follower_.installer.get_held_snapshot()) {
+    request.slot_layout_id = base->slot_layout_id;
+    request.base_batch = base->position.batch;
+  }
+  staged_bytes_ = 0;
+  download_ = std::make_unique<SnapshotDownload>(network_, job_.primary, request);
+  phase_ = Phase::kReceiving;
+}
+
+bool SnapshotFetcher::store_chunk(Bytes chunk) {
+  if (!job_.is_increment) {
+    bool is_last = false;
+    write_rows([&] { is_last = loader_->load_chunk(chunk); });
+    return is_last;
+  }
+  const auto parsed = recovery::parse_chunk(chunk);
+  if (!parsed || staged_bytes_ + chunk.size() > staging_.size())
+    throw recovery::SnapshotError("a chunk is corrupt");
+  std::ranges::copy(chunk, &staging_[staged_bytes_]);
+  staged_bytes_ += chunk.size();
+  return parsed->header.kind == recovery::ChunkKind::kEnd;
+}
+
+void SnapshotFetcher::finish_download() {
+  download_.reset();
+  download_end_ns_ = clock_.get_monotonic_ns();
+  if (job_.is_increment) {
+    const auto info = recovery::parse_snapshot_info({staging_.data(), staged_bytes_});
+    if (!info) throw recovery::SnapshotError("its first chunk is missing");
+    info_ = *info;
+  } else {
+    info_ = std::exchange(loader_, nullptr)->get_info();
+    write_rows([this] {
+      rows_.pool.prefault(rows_.get_policy());
+      if (!rows_.rebuild_derived_state(options_.rebuild_thread_count))
+        throw recovery::SnapshotError("its rows contradict each other");
+    });
+  }
+  phase_ = Phase::kAwaitingCut;
+  deadline_ns_ = clock_.get_monotonic_ns() + kCutTimeoutNs;
+}
+
+void SnapshotFetcher::install_snapshot() {
+  const std::int64_t download_ms = convert_to_whole_ms(download_end_ns_ - job_start_ns_);
+  const auto measure_install_ms = [this] {
+    return convert_to_whole_ms(clock_.get_monotonic_ns() - download_end_ns_);
+  };
+  if (job_.is_increment) {
+    if (!follower_.installer.update_state(job_.log_id, {staging_.data(), staged_bytes_}))
+      throw recovery::SnapshotError("it no longer fits this node's log and state");
+    log_debug("fetched {} bytes of snapshot in {} ms and applied them in {} ms", staged_bytes_, download_ms,
+              measure_install_ms());
+  } else {
+    if (!follower_.installer.adopt_state(job_.log_id, info_))
+      throw recovery::SnapshotError("its cut is not in this node's log");
+    log_info("fetched the state at batch {} in {} ms and rebuilt its indexes in {} ms", info_.position.batch,
+             download_ms, measure_install_ms());
+  }
+  last_fetch_ns_ = job_start_ns_;
+}
+
+// A failure is reported only after the back-off, since the group protocol then repeats its request at once.
+MonotonicNs SnapshotFetcher::end_job() {
+  const bool has_failed = std::exchange(phase_, Phase::kIdle) == Phase::kBackingOff;
+  if (has_failed && job_.is_increment) follower_.replay.report_failed_update();
+  if (has_failed && !job_.is_increment) follower_.installer.report_failed_fetch(job_.log_id);
+  const std::lock_guard guard(mutex_);
+  return clock_.get_monotonic_ns() + (requested_job_ ? 0 : kIdleIntervalNs);
+}
+
+}  // namespace ftnat::transfer

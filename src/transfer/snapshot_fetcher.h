@@ -1,0 +1,84 @@
+// The task that fetches snapshots from the primary: the whole state for a joining node, which it loads as
+// the chunks arrive, and a cold replica's periodic increments, which it stages until they are complete.
+//
+//   idle --> kReceiving --> kAwaitingCut --> idle          after any error: kBackingOff --> idle
+#pragma once
+
+#include "recovery/snapshot_loader.h"
+#include "transfer/log_follower.h"
+#include "transfer/snapshot_download.h"
+
+namespace ftnat::transfer {
+
+class SnapshotFetcher final : public Task {
+ public:
+  static constexpr std::size_t kDefaultStagingMarginBytes = std::size_t{1} << 32;
+
+  struct Options {
+    NodeIndex self = 0;
+    std::size_t rebuild_thread_count = 1;  // For the indexes of a fetched state.
+    // A cold replica fetches an increment at once if its state is before get_required_batch().
+    std::function<BatchIndex()> get_required_batch;
+    // Address space for an increment's duplicate entries, port blocks and policy, beyond that of full tables.
+    std::size_t staging_margin_bytes = kDefaultStagingMarginBytes;
+  };
+
+  SnapshotFetcher(const config::ReplicationConfig& config, nat::NatState& rows, const log::BatchLog& log,
+                  LogFollower& follower, group::PeerNetwork& network, const Clock& clock, Options options);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+  void wait_for_work(MonotonicNs timeout_ns) override;
+
+  // For the link task. Increments come from `primary`, until forget_primary().
+  void set_primary(NodeIndex primary) { primary_.set(primary); }
+  void forget_primary() { set_primary(options_.self); }
+  // For the link task. Fetches the state for the log that was reset to log_id.
+  void request_state(NodeIndex primary, std::uint64_t log_id);
+
+ private:
+  enum class Phase : std::uint8_t { kIdle, kReceiving, kAwaitingCut, kBackingOff };
+  struct Job {
+    NodeIndex primary = 0;
+    std::uint64_t log_id = 0;
+    bool is_increment = false;
+  };
+
+  std::optional<Job> take_job(MonotonicNs now_ns);
+  [[nodiscard]] bool is_increment_due(MonotonicNs now_ns) const;
+  void start_download();
+  // Returns whether `chunk` is the last one.
+  bool store_chunk(Bytes chunk);
+  void finish_download();
+  void install_snapshot();
+  // Returns the time of the next step.
+  MonotonicNs end_job();
+  // Throws SnapshotError if the log of job_ was replaced.
+  void write_rows(const std::function<void()>& function);
+
+  const config::ReplicationConfig& config_;
+  nat::NatState& rows_;
+  const log::BatchLog& log_;
+  LogFollower& follower_;
+  group::PeerNetwork& network_;
+  const Clock& clock_;
+  const Options options_;
+
+  Relaxed<NodeIndex> primary_;
+  std::mutex mutex_;
+  std::optional<Job> requested_job_ GUARDED_BY(mutex_);
+
+  Phase phase_ = Phase::kIdle;
+  Job job_;
+  MonotonicNs job_start_ns_ = 0;
+  MonotonicNs download_end_ns_ = 0;
+  MonotonicNs deadline_ns_ = 0;    // Of kAwaitingCut and kBackingOff.
+  MonotonicNs last_fetch_ns_ = 0;  // When the last successful job began.
+  std::unique_ptr<SnapshotDownload> download_;
+  std::unique_ptr<recovery::SnapshotLoader> loader_;  // Of a whole state.
+  recovery::SnapshotInfo info_;                       // Of the downloaded snapshot.
+  // A cold replica keeps its last snapshot usable until the next one is complete.
+  LargeArray<std::uint8_t> staging_;
+  std::size_t staged_bytes_ = 0;
+};
+
+}  // namespace ftnat::transfer

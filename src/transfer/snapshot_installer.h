@@ -1,0 +1,47 @@
+// Moves a replica's rows to a snapshot of the primary, in place of replaying the log up to its cut.
+//
+//   A node without usable rows:  try_reset(), ReplicaState::write_rows() for each chunk, adopt_state()
+//   A cold replica, periodically: get_held_snapshot() as the base of an increment, update_state()
+#pragma once
+
+#include "recovery/snapshot_diff.h"
+#include "replica/commit_dispatcher.h"
+#include "replica/replay_driver.h"
+
+namespace ftnat::transfer {
+
+// The link task calls try_reset(), and the task that fetches snapshots calls the rest.
+class SnapshotInstaller {
+ public:
+  SnapshotInstaller(nat::NatState& rows, const log::BatchLog& log, replica::ReplicaState& state,
+                    replica::ReplayDriver& replay, replica::CommitDispatcher& dispatcher)
+      : log_(log), state_(state), replay_(replay), dispatcher_(dispatcher), diff_(rows) {}
+
+  // Invalidates the rows and empties the log, so that it ends at `position`. Returns the new log ID; or
+  // nothing, without blocking, if another task is reading the log.
+  std::optional<std::uint64_t> try_reset(LogPosition position);
+  // Validates the rows that write_rows() has loaded and linked, once the log has reached their cut. Returns
+  // false if the snapshot does not fit the log or the node's role any more.
+  bool adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info);
+  void report_failed_fetch(std::uint64_t log_id);
+
+  // The info of the primary's snapshot that equals the rows, on which the next one can build.
+  [[nodiscard]] std::optional<recovery::SnapshotInfo> get_held_snapshot();
+  // Moves the rows to `snapshot`, once the log has reached its cut. Returns false if it does not fit the
+  // log, the rows or the node's role any more. Throws SnapshotError if it is invalid.
+  bool update_state(std::uint64_t log_id, Bytes snapshot);
+
+ private:
+  [[nodiscard]] bool can_install(std::uint64_t log_id, const recovery::SnapshotInfo& info) const;
+  [[nodiscard]] bool holds_last_snapshot() const;
+
+  const log::BatchLog& log_;
+  replica::ReplicaState& state_;
+  replica::ReplayDriver& replay_;
+  replica::CommitDispatcher& dispatcher_;
+  recovery::SnapshotDiff diff_;
+  // The last one installed since the log's reset.
+  std::optional<recovery::SnapshotInfo> last_snapshot_ GUARDED_BY(state_.get_step_mutex());
+};
+
+}  // namespace ftnat::transfer

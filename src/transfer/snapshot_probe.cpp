@@ -1,0 +1,27 @@
+#include "transfer/snapshot_probe.h"
+
+#include "base/logging.h"
+
+namespace ftnat::transfer {
+
+SnapshotProbe::SnapshotProbe(group::PeerNetwork& network, NodeIndex self) {
+  for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
+    if (peer != self) downloads_.emplace_back(network, peer, SnapshotRequest{.receiver = self});
+  }
+}
+
+MonotonicNs SnapshotProbe::step(MonotonicNs now_ns) {
+  for (auto download = downloads_.begin(); download != downloads_.end();) {
+    try {
+      has_chunk_ |= download->poll_chunk(now_ns).has_value();
+      ++download;
+    } catch (const std::runtime_error& error) {
+      log_info("a peer cannot supply the state: {}", error.what());
+      download = downloads_.erase(download);
+    }
+  }
+  if (has_chunk_) downloads_.clear();
+  return now_ns + kTransferPollIntervalNs;
+}
+
+}  // namespace ftnat::transfer

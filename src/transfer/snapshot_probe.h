@@ -1,0 +1,26 @@
+// The task that finds out whether a peer is the primary and starts to send a snapshot. A starting node runs
+// it before it gives up a saved state that it cannot load. It may take several seconds.
+#pragma once
+
+#include <list>
+
+#include "base/task.h"
+#include "transfer/snapshot_download.h"
+
+namespace ftnat::transfer {
+
+class SnapshotProbe final : public Task {
+ public:
+  SnapshotProbe(group::PeerNetwork& network, NodeIndex self);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+
+  [[nodiscard]] bool is_finished() const { return downloads_.empty(); }
+  [[nodiscard]] bool can_fetch_snapshot() const { return has_chunk_; }
+
+ private:
+  std::list<SnapshotDownload> downloads_;
+  bool has_chunk_ = false;
+};
+
+}  // namespace ftnat::transfer

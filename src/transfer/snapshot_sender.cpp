@@ -1,0 +1,75 @@
+#include "transfer/snapshot_sender.h"
+
+#include "base/logging.h"
+
+namespace ftnat::transfer {
+namespace {
+
+// A new primary may still be replaying, and the receiver's previous transfer may not have timed out yet.
+constexpr MonotonicNs kStartTimeoutNs = 5 * kSecondNs;
+constexpr MonotonicNs kKeepaliveIntervalNs = 5 * kMillisecondNs;
+
+}  // namespace
+
+void SnapshotSender::queue_request(std::unique_ptr<group::BulkChannel> channel,
+                                   const SnapshotRequest& request, MonotonicNs now_ns) {
+  FTNAT_ASSERT(request.receiver == receiver_);
+  const std::lock_guard guard(mutex_);
+  new_transfers_.clear();
+  new_transfers_.push_back({std::move(channel), request, now_ns + kStartTimeoutNs});
+  wake();
+}
+
+MonotonicNs SnapshotSender::step(MonotonicNs now_ns) {
+  {
+    const std::lock_guard guard(mutex_);
+    transfers_.splice(transfers_.end(), new_transfers_);
+  }
+  if (transfers_.size() > 2) transfers_.erase(std::next(transfers_.begin()));
+  for (auto transfer = transfers_.begin(); transfer != transfers_.end();) {
+    const Outcome outcome = advance_transfer(*transfer, now_ns);
+    if (transfer == transfers_.begin()) first_outcome_ = outcome;
+    transfer = outcome == Outcome::kEnded ? transfers_.erase(transfer) : std::next(transfer);
+  }
+  if (transfers_.empty()) return MonotonicNs{INT64_MAX};
+  return first_outcome_ == Outcome::kSentChunk ? now_ns : now_ns + kTransferPollIntervalNs;
+}
+
+void SnapshotSender::wait_for_work(MonotonicNs timeout_ns) {
+  if (first_outcome_ != Outcome::kAwaitsChannel) return Task::wait_for_work(timeout_ns);
+  transfers_.front().channel->wait_until_ready(timeout_ns);
+}
+
+SnapshotSender::Outcome SnapshotSender::advance_transfer(Transfer& transfer, MonotonicNs now_ns) try {
+  group::BulkChannel& channel = *transfer.channel;
+  if (!channel.try_flush()) {
+    transfer.timeout.check_progress(channel, now_ns);
+    return Outcome::kAwaitsChannel;
+  }
+  if (const std::optional<Bytes> chunk = poll_chunk(transfer, now_ns)) {
+    if (chunk->empty()) return Outcome::kEnded;
+    const bool is_sent = channel.try_send(*chunk);
+    FTNAT_ASSERT(is_sent);
+    return Outcome::kSentChunk;
+  }
+  if (now_ns >= transfer.next_keepalive_ns && channel.try_send({}))
+    transfer.next_keepalive_ns = now_ns + kKeepaliveIntervalNs;
+  return Outcome::kAwaitsSnapshot;
+} catch (const std::runtime_error& error) {
+  log_warning("a transfer to a peer failed: {}", error.what());
+  return Outcome::kEnded;
+}
+
+std::optional<Bytes> SnapshotSender::poll_chunk(Transfer& transfer, MonotonicNs now_ns) {
+  if (!transfer.snapshot && &transfer == &transfers_.front()) {
+    const auto get_base = [&](const replica::StateIdentity& identity) {
+      return identity.slot_layout_id == transfer.request.slot_layout_id ? transfer.request.base_batch : 0;
+    };
+    transfer.snapshot = source_.start_snapshot({receiver_, get_base, /*needs_primary=*/true});
+  }
+  if (transfer.snapshot) return transfer.snapshot->poll_chunk();
+  if (now_ns >= transfer.start_deadline_ns) throw recovery::SnapshotError("this node is not the primary");
+  return std::nullopt;
+}
+
+}  // namespace ftnat::transfer

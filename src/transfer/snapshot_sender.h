@@ -1,0 +1,49 @@
+// The task that sends snapshots to one peer, one at a time. See snapshot_request.h for the protocol.
+#pragma once
+
+#include <list>
+
+#include "base/task.h"
+#include "group/bulk_channel.h"
+#include "transfer/snapshot_request.h"
+#include "transfer/snapshot_source.h"
+
+namespace ftnat::transfer {
+
+class SnapshotSender final : public Task {
+ public:
+  SnapshotSender(SnapshotSource& source, NodeIndex receiver) : source_(source), receiver_(receiver) {}
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+  void wait_for_work(MonotonicNs timeout_ns) override;
+
+  [[nodiscard]] NodeIndex get_receiver() const { return receiver_; }
+  // Any thread. Answers `request` after the running transfer. It replaces a request that is still waiting:
+  // the peer has abandoned that one, and if it has crashed since, the transfer would last until its timeout.
+  void queue_request(std::unique_ptr<group::BulkChannel> channel, const SnapshotRequest& request,
+                     MonotonicNs now_ns);
+
+ private:
+  struct Transfer {
+    std::unique_ptr<group::BulkChannel> channel;
+    SnapshotRequest request;
+    MonotonicNs start_deadline_ns = 0;
+    MonotonicNs next_keepalive_ns = 0;
+    group::BulkTimeout timeout;
+    std::unique_ptr<RunningSnapshot> snapshot;
+  };
+  enum class Outcome : std::uint8_t { kSentChunk, kAwaitsChannel, kAwaitsSnapshot, kEnded };
+
+  Outcome advance_transfer(Transfer& transfer, MonotonicNs now_ns);
+  // See RunningSnapshot::poll_chunk(). It also starts the snapshot.
+  std::optional<Bytes> poll_chunk(Transfer& transfer, MonotonicNs now_ns);
+
+  SnapshotSource& source_;
+  const NodeIndex receiver_;
+  std::mutex mutex_;
+  std::list<Transfer> new_transfers_ GUARDED_BY(mutex_);
+  std::list<Transfer> transfers_;            // Only the first has a snapshot.
+  Outcome first_outcome_ = Outcome::kEnded;  // Of the first transfer, in the last step.
+};
+
+}  // namespace ftnat::transfer

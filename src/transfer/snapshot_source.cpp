@@ -1,0 +1,55 @@
+#include "transfer/snapshot_source.h"
+
+namespace ftnat::transfer {
+
+RunningSnapshot::RunningSnapshot(const SnapshotSource& source, std::size_t capture_index,
+                                 const replica::StateIdentity& identity, const recovery::SnapshotInfo& info)
+    : follower_(source.follower_),
+      primary_(source.primary_),
+      identity_(identity),
+      scanner_(source.rows_, capture_index, info, source.chunk_entry_count_) {}
+
+bool RunningSnapshot::is_cut_complete() {
+  if (follower_.dispatcher.get_folded_batch() < get_info().position.batch) return false;
+  if (!awaits_inputs_) return true;
+  // The cut is in the log, so an input that starts from now on belongs to a later batch.
+  if (!have_inputs_ended_) have_inputs_ended_ = primary_.watch_running_inputs();
+  awaits_inputs_ = !have_inputs_ended_();
+  return !awaits_inputs_;
+}
+
+std::optional<Bytes> RunningSnapshot::poll_chunk() {
+  const bool can_scan = is_cut_complete();
+  std::optional<Bytes> chunk;
+  const auto scan_chunk = [&] {
+    if (can_scan) chunk = scanner_.scan_chunk();
+  };
+  if (follower_.state.get_status() == group::StateStatus::kMissing ||
+      !follower_.state.read_rows(identity_, scan_chunk)) {
+    throw recovery::SnapshotError("the state was replaced during the snapshot");
+  }
+  return chunk;
+}
+
+std::unique_ptr<RunningSnapshot> SnapshotSource::start_snapshot(const Request& request) {
+  rows_.captures[request.capture_index].prefault();
+  rows_.counters.prefault_copy(request.capture_index);
+  std::unique_ptr<RunningSnapshot> snapshot;
+  follower_.state.run_between_steps([&](std::optional<recovery::StatePosition> replica_position) {
+    const replica::StateIdentity identity = follower_.state.get_identity();
+    const BatchIndex base = request.get_base(identity);
+    const auto arm = [&](const recovery::StatePosition& cut) {
+      snapshot.reset(new RunningSnapshot(*this, request.capture_index, identity,
+                                         {cut.position, cut.group_time_ms, base, identity.slot_layout_id}));
+      snapshot->awaits_inputs_ = !replica_position;
+    };
+    if (!replica_position) {
+      primary_.arm_cut(arm);
+    } else if (!request.needs_primary) {
+      arm(*replica_position);
+    }
+  });
+  return snapshot;
+}
+
+}  // namespace ftnat::transfer

@@ -1,0 +1,74 @@
+// Takes snapshots of a running node, primary or replica, for its disk and for its peers. A snapshot has the
+// rows as of one batch, its cut, although the writers continue during the scan.
+#pragma once
+
+#include "recovery/snapshot_scanner.h"
+#include "transfer/log_follower.h"
+
+namespace ftnat::transfer {
+
+// What a snapshot needs from a primary, whose workers write the rows without a lock.
+class PrimaryCuts {
+ public:
+  virtual ~PrimaryCuts() = default;
+  // See LogWriter::arm_cut().
+  virtual bool arm_cut(const std::function<void(const recovery::StatePosition&)>& arm) = 0;
+  // Returns a predicate that is true once the inputs that are running now have written their rows.
+  virtual std::function<bool()> watch_running_inputs() = 0;
+};
+
+class SnapshotSource;
+
+// A snapshot in progress. Destroying it abandons the snapshot.
+class RunningSnapshot {
+ public:
+  // Returns nothing while the rows do not yet contain all of the cut; then each chunk, which is valid until
+  // the next call; then an empty one. Throws SnapshotError if the snapshot cannot be completed.
+  std::optional<Bytes> poll_chunk();
+  [[nodiscard]] const recovery::SnapshotInfo& get_info() const { return scanner_.get_info(); }
+  [[nodiscard]] std::uint64_t get_log_id() const { return identity_.log_id; }
+
+ private:
+  friend class SnapshotSource;
+  RunningSnapshot(const SnapshotSource& source, std::size_t capture_index,
+                  const replica::StateIdentity& identity, const recovery::SnapshotInfo& info);
+
+  bool is_cut_complete();
+
+  const LogFollower& follower_;
+  PrimaryCuts& primary_;
+  const replica::StateIdentity identity_;
+  recovery::SnapshotScanner scanner_;
+  bool awaits_inputs_ = false;  // On a primary, until have_inputs_ended_().
+  std::function<bool()> have_inputs_ended_;
+};
+
+// Any thread calls it, but each capture index has one user: node i's SnapshotSender has index i, and the
+// DiskWriter has this node's own.
+class SnapshotSource {
+ public:
+  struct Request {
+    std::size_t capture_index = 0;
+    // The cut to build on for a state of this identity, or 0 for a full snapshot.
+    std::function<BatchIndex(const replica::StateIdentity&)> get_base;
+    bool needs_primary = false;
+  };
+
+  // See SnapshotScanner for chunk_entry_count.
+  SnapshotSource(nat::NatState& rows, LogFollower& follower, PrimaryCuts& primary,
+                 std::size_t chunk_entry_count = recovery::SnapshotScanner::kDefaultChunkEntryCount)
+      : rows_(rows), follower_(follower), primary_(primary), chunk_entry_count_(chunk_entry_count) {}
+
+  // Null if the node has no state to offer now.
+  std::unique_ptr<RunningSnapshot> start_snapshot(const Request& request);
+
+ private:
+  friend class RunningSnapshot;
+
+  nat::NatState& rows_;
+  LogFollower& follower_;
+  PrimaryCuts& primary_;
+  const std::size_t chunk_entry_count_;
+};
+
+}  // namespace ftnat::transfer
