@@ -2,13 +2,18 @@
 #pragma once
 
 #include <chrono>
+#include <ctime>
 
 #include "base/types.h"
 
 namespace ftnat {
 
+// CLOCK_MONOTONIC_RAW, since leases need a rate within 1% and a time daemon slews CLOCK_MONOTONIC by up to
+// 8%.
 inline MonotonicNs get_monotonic_ns() {
-  return MonotonicNs{std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count()};
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
+  return convert_s_to_ns(time.tv_sec) + time.tv_nsec;
 }
 
 // Milliseconds since 1970-01-01 UTC. May jump; only audit records use it.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/forwarding.h"
 #include "nat/policy/settings.h"
 #include "port/xdp/xdp_settings.h"
 
@@ -23,7 +24,7 @@ struct ReplicationConfig {
   bool enabled = true;  // False: the first node runs alone.
   OutputCommit output_commit = OutputCommit::kDependency;
   Standby standby = Standby::kHot;
-  std::uint32_t lease_ms = 25;
+  std::uint32_t lease_ms = 0;  // The election timeout. 0: it follows the measured delays.
   std::uint32_t worker_stall_timeout_ms = 300;
   std::uint32_t log_buffer_mb = 0;                 // 0: derived from max_connections.
   std::uint32_t cold_snapshot_interval_ms = 2000;  // Between the increments that a cold replica fetches.
@@ -40,6 +41,7 @@ struct ReplicationConfig {
 struct DatapathConfig {
   std::uint32_t worker_count = 2;
   std::uint32_t busy_poll_us = 200;  // How long a worker or the link thread polls after its last work.
+  SteeringMode steering = SteeringMode::kPrimary;
   PortKind port = PortKind::kRing;
   std::filesystem::path ring_file;  // With PortKind::kRing.
   port::XdpSettings xdp;            // With PortKind::kXdp.
@@ -78,6 +80,7 @@ struct NodeConfig {
   std::filesystem::path admin_socket;     // Default: admin.sock in data_directory.
   std::vector<int> worker_cpus;           // Worker i runs on element i modulo the size. Empty: not pinned.
   std::vector<int> link_cpus;             // The link thread.
+  std::vector<int> replay_cpus;           // The replay threads. Empty: service_cpus.
   std::vector<int> service_cpus;          // Every other thread.
   std::string metrics_address;            // "host:port" of the HTTP endpoint. Empty: none.
   std::array<std::string, 2> interfaces;  // Indexed by Side. Empty: the name in DatapathConfig::xdp.

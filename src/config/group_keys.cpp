@@ -17,7 +17,7 @@ void bind_replication(TomlTable& table, ReplicationConfig& replication) {
   table.bind_enum("output_commit", replication.output_commit,
                   {{"dependency", OutputCommit::kDependency}, {"all", OutputCommit::kAll}});
   table.bind_enum("standby", replication.standby, {{"hot", Standby::kHot}, {"cold", Standby::kCold}});
-  table.bind_integer("lease_ms", replication.lease_ms, 5, 60'000);
+  table.bind_integer("lease_ms", replication.lease_ms, 0, 60'000);
   table.bind_integer("worker_stall_timeout_ms", replication.worker_stall_timeout_ms, 10, 600'000);
   table.bind_integer("log_buffer_mb", replication.log_buffer_mb, 0, 65'536);
   table.bind_integer("cold_snapshot_interval_ms", replication.cold_snapshot_interval_ms, 10, 600'000);
@@ -30,6 +30,8 @@ void bind_replication(TomlTable& table, ReplicationConfig& replication) {
 void bind_datapath(TomlTable& table, DatapathConfig& datapath, PortKind gateway_port) {
   table.bind_integer("worker_count", datapath.worker_count, 1, kMaxWorkerCount);
   table.bind_integer("busy_poll_us", datapath.busy_poll_us, 0, 1'000'000'000);
+  table.bind_enum("steering", datapath.steering,
+                  {{"primary", SteeringMode::kPrimary}, {"spread", SteeringMode::kSpread}});
   table.bind_enum("port", datapath.port,
                   {{"ring", PortKind::kRing}, {"tunnel", PortKind::kTunnel}, {"xdp", PortKind::kXdp}});
   table.bind_path("ring_file", datapath.ring_file);
@@ -97,6 +99,7 @@ void bind_node_resources(TomlTable& table, NodeConfig& node) {
   const TomlType<int> cpu_type = make_integer_type<int>(0, CPU_SETSIZE - 1);
   table.bind_list("worker_cpus", node.worker_cpus, cpu_type);
   table.bind_list("link_cpus", node.link_cpus, cpu_type);
+  table.bind_list("replay_cpus", node.replay_cpus, cpu_type);
   table.bind_list("service_cpus", node.service_cpus, cpu_type);
   bind_interface_keys(table, node);
 }

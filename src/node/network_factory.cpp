@@ -55,8 +55,7 @@ std::vector<peer::CompatibilityItem> get_compatibility_items(const config::Confi
           {"nat.inside_prefixes",
            fmt::format("{}(hash {:016x})", prefixes, recovery::compute_layout_hash(layout))},
           {"nat.max_connections", std::to_string(layout.max_connections)},
-          {"nat.filtering", kFilteringNames.at(static_cast<std::size_t>(layout.filtering))},
-          {"replication.lease_ms", std::to_string(config.replication.lease_ms)}};
+          {"nat.filtering", kFilteringNames.at(static_cast<std::size_t>(layout.filtering))}};
 }
 
 }  // namespace

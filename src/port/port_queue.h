@@ -7,9 +7,14 @@
 
 namespace ftnat::port {
 
-// One worker's queue, for both sides. Only that worker calls it. The worker owns a frame from receive() or
-// allocate() until it passes the frame to transmit() or release(), in any order. A worker holds at most
-// half of get_buffer_count() frames for output commit.
+// The fence (P6). A worker takes a token before it checks its read lease, and transmits with it. The far end
+// drops a frame whose token was taken more than ForwardingLimits::read_lease_ns before, by its own clock. So
+// a worker that is paused between its check and its transmit cannot emit arbitrarily late.
+enum class FenceToken : std::uint64_t {};
+
+// One worker's queue, for both sides. Only that worker calls it, but for wake(). The worker owns a frame from
+// receive() or allocate() until it passes the frame to transmit() or release(), in any order. A worker holds
+// at most half of get_buffer_count() frames for output commit.
 class PortQueue {
  public:
   virtual ~PortQueue() = default;
@@ -17,15 +22,19 @@ class PortQueue {
   // Fills the front of `frames` without blocking and returns the count. Does not read the frames' bytes
   // unless the port has to: the worker prefetches them.
   virtual std::size_t receive(std::span<Frame> frames) = 0;
-  // Emits `frames` in order under `epoch` and frees all of them. Returns how many were emitted; the egress
-  // fence or a full queue refused the rest.
-  virtual std::size_t transmit(std::span<const Frame> frames, Epoch epoch) = 0;
+  // now_ns is not after the current time, and precedes the time with which the lease is checked.
+  [[nodiscard]] virtual FenceToken take_fence_token(MonotonicNs now_ns) = 0;
+  // Emits `frames` in order and frees all of them. Returns how many, from the first on, it has passed to the
+  // far end; a full queue refused the rest.
+  virtual std::size_t transmit(std::span<const Frame> frames, FenceToken token) = 0;
   // Frees `frames` without emitting them.
   virtual void release(std::span<const Frame> frames) = 0;
   // A buffer for a generated frame, with `length` set to its capacity. Empty if none is free.
   virtual std::optional<Frame> allocate() = 0;
-  // Blocks until a frame may be waiting, or for timeout_us.
+  // Blocks until a frame may be waiting, until wake(), or for timeout_us.
   virtual void wait_for_frames(std::uint32_t timeout_us) = 0;
+  // Any thread. Ends the running wait_for_frames(), or else the next one.
+  virtual void wake() = 0;
   // Whether the receive backlog was above three quarters of its capacity at the last receive().
   [[nodiscard]] virtual bool is_congested() const = 0;
   [[nodiscard]] virtual std::size_t get_buffer_count() const = 0;

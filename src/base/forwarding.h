@@ -1,0 +1,66 @@
+// What the nodes, and the network that feeds them, must agree on for every node to forward.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace ftnat {
+
+// Only the simulator and tests use other values than these.
+struct ForwardingLimits {
+  // Two clocks that each drift by 1% disagree by 2%, so a node uses only this share of each limit.
+  static constexpr int kUsablePercent = 97;
+
+  // R: how long a node may emit after it began a read barrier.
+  MonotonicNs read_lease_ns = 500 * kMillisecondNs;
+  // H: how long after its arrival a frame may leave.
+  MonotonicNs hold_limit_ns = 750 * kMillisecondNs;
+
+  [[nodiscard]] constexpr MonotonicNs get_usable_lease_ns() const {
+    return read_lease_ns / 100 * kUsablePercent;
+  }
+  [[nodiscard]] constexpr MonotonicNs get_usable_hold_ns() const {
+    return hold_limit_ns / 100 * kUsablePercent;
+  }
+  // From a frame's verdict until it has left: the hold limit, and the longest pause that the fence passes.
+  [[nodiscard]] constexpr MonotonicNs get_max_emit_delay_ns() const { return hold_limit_ns + read_lease_ns; }
+};
+
+// A node's answer to "could I forward now?". Traffic goes to the nodes with the greatest value.
+enum class Health : std::uint8_t {
+  kWithdrawn,  // Must get no traffic: its lease is about to end, its traffic path is down, or it is stopping.
+  kDegraded,   // A read barrier, a request or a worker is late.
+  kRecovering,  // Was degraded a moment ago.
+  kHealthy,
+};
+
+constexpr std::string_view get_health_name(Health health) {
+  constexpr std::string_view kNames[] = {"withdrawn", "degraded", "recovering", "healthy"};
+  return kNames[static_cast<std::size_t>(health)];
+}
+
+// `datapath.steering`: which of the nodes with the best health get traffic.
+enum class SteeringMode : std::uint8_t {
+  kPrimary,  // One of them, the primary if it is among them.
+  kSpread,   // All of them.
+};
+
+// One node, as another knows it from its heartbeats.
+struct ForwarderState {
+  Health health = Health::kWithdrawn;
+  bool is_suspected = false;  // Its heartbeats are late.
+  Epoch primary_epoch = 0;    // Not 0: it is the primary, and a batch of this epoch is committed.
+};
+
+// What a node tells the network in each heartbeat.
+struct SteeringHeartbeat {
+  // By node index, the sender included. Only an attachment without a router of its own needs the peers'.
+  std::array<ForwarderState, kGroupSize> nodes;
+  Epoch adopted_epoch = 0;
+  // The sender is suspected this long after the heartbeat's arrival, unless another has arrived.
+  MonotonicNs timeout_ns = 0;
+};
+
+}  // namespace ftnat
