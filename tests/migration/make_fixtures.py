@@ -2,7 +2,7 @@
 
 Writes the data directories of a group after a clean stop and after a crash of all three nodes, each with
 expected.json: what PROGRAM itself says after it has opened them. Commit f00ffe8 wrote
-tests/fixtures/version1.
+tests/fixtures/version1, and commit 0aefc6b tests/fixtures/version2/clean-stop and crash.
 """
 import json
 import shutil
@@ -118,11 +118,13 @@ class Scenario:
                                 inside=format_endpoint(inside))
         self.probes.append((OUTSIDE, Packet(UDP, SERVER, terminated, 0)))
         for owner in (subscriber, SUBSCRIBERS[-1]):
-            for _ in range(12):
+            for _ in range(26):  # More than the ports that a recovery quarantines.
                 query = Packet(UDP, self.make_endpoint(owner), RESOLVER, 0)
                 external = self.group.send_packet(INSIDE, query).source
             self.add_lookup(external)
-        wait_until(lambda: not self.group.describe_state()["subscribers"][-1]["blocks"], "block release")
+        wait_until(lambda: not any(block["first_port"] <= external[1] <= block["last_port"]
+                                   for block in self.group.describe_state()["subscribers"][-1]["blocks"]),
+                   "block release")
         time.sleep(0.2)
         self.add_lookup(external)
 
@@ -156,14 +158,16 @@ class Scenario:
         self.add_lookup(self.open_udp(parse_endpoint("100.64.0.2:5060"), SERVER))
         self.send_traffic(SUBSCRIBERS[0:15])
         time.sleep(0.5)
-        # The crash follows before the audit trails have this block, which the logs have.
-        self.add_lookup(self.open_udp(self.make_endpoint(SUBSCRIBERS[-1]), SERVER))
+        # The crash may follow before the audit trails have this block, which the logs have.
+        for _ in range(17):  # More than the reserved ports, whose blocks are in the trails.
+            external = self.open_udp(self.make_endpoint(SUBSCRIBERS[-1]), SERVER)
+        self.add_lookup(external)
         time.sleep(0.04)
 
 
 def copy_data_directories(source, target):
     for name in NODE_NAMES:
-        shutil.copytree(source / name, target / name, ignore=shutil.ignore_patterns("*.sock"))
+        shutil.copytree(source / name, target / name, ignore=shutil.ignore_patterns("*.sock", "reserve"))
 
 
 def write_fixture(program, output_directory, stop_signal):

@@ -1,4 +1,4 @@
-"""Real nodes open the data directories that commit f00ffe8 wrote, and answer as f00ffe8 did."""
+"""Real nodes open the data directories that each release wrote, and answer as that release did."""
 import json
 import os
 import signal
@@ -11,7 +11,9 @@ import xxhash
 from local_group import NODE_NAMES, SECOND_POLICY, WAIT_TIMEOUT_S, LocalGroup, wait_until
 from make_fixtures import DROP_TIMEOUT_S, copy_data_directories
 
-FIXTURES = Path(__file__).parents[1] / "fixtures" / "version1"
+FIXTURES = Path(__file__).parents[1] / "fixtures"
+VERSIONS = ["version1", "version2"]
+MIGRATED_VERSIONS = ["version1"]
 SIZE_OFFSET = 8
 VERSION_OFFSET = 12
 POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
@@ -30,29 +32,39 @@ def read_state_files(directory):
     return {path.name: path.read_bytes() for path in (directory / "state").iterdir()}
 
 
+def describe_usage(subscriber, keys):
+    """Omits what changes without traffic: the spare blocks, and the time until an empty block's release."""
+    return {key: subscriber[key] for key in keys if key != "spare_blocks"} | {
+        "blocks": [block | {"released_in_s": "released_in_s" in block} for block in subscriber["blocks"]]}
+
+
 def check_state(group, expected):
     state = group.describe_state()
     assert [row[:-1] for row in state["connections"]] == [row[:-1] for row in expected["connections"]]
     for row, expected_row in zip(state["connections"], expected["connections"]):
         assert row[-1] == pytest.approx(expected_row[-1], abs=WAIT_TIMEOUT_S), row
     for subscriber, expected_subscriber in zip(state["subscribers"], expected["subscribers"], strict=True):
-        assert {key: subscriber[key] for key in expected_subscriber} == expected_subscriber
+        assert describe_usage(subscriber, expected_subscriber) == describe_usage(
+            expected_subscriber, expected_subscriber)
     assert [state["pool"][key] for key in POOL_KEYS] == [expected["pool"][key] for key in POOL_KEYS]
     assert state["firewall_hits"] == expected["firewall_hits"]
 
 
-@pytest.mark.parametrize("fixture", ["clean-stop", "crash"])
-def test_directories_open_whole(fixture, tmp_path):
+@pytest.mark.parametrize("version", VERSIONS)
+@pytest.mark.parametrize("stop_kind", ["clean-stop", "crash"])
+def test_directories_open_whole(version, stop_kind, tmp_path):
+    fixture = f"{version}/{stop_kind}"
     expected = read_expected(fixture)
     with create_group(fixture, tmp_path) as group:
         group.start_nodes()
-        if fixture == "crash":
+        if stop_kind == "crash":
             group.recover_group()
         check_state(group, expected)
         for name in NODE_NAMES:
-            assert "migrated" in (tmp_path / f"{name}.log").read_text()
-            old_names = set(read_state_files(FIXTURES / fixture / name))
-            assert old_names.isdisjoint(read_state_files(tmp_path / name))
+            if version in MIGRATED_VERSIONS:
+                assert "migrated" in (tmp_path / f"{name}.log").read_text()
+                old_names = set(read_state_files(FIXTURES / fixture / name))
+                assert old_names.isdisjoint(read_state_files(tmp_path / name))
             for endpoint, wall_time, answer in expected["lookups"]:
                 assert group.look_up(name, endpoint, wall_time) == answer, (name, endpoint, wall_time)
         for side, packet, translation in expected["packets"]:
@@ -71,9 +83,12 @@ def test_directories_open_whole(fixture, tmp_path):
             assert "discarding the state" not in (tmp_path / f"{name}.log").read_text()
 
 
-def test_a_node_alone_writes_the_events_of_its_old_log_to_its_audit_trail(tmp_path):
-    endpoint, wall_time, answer = read_expected("crash")["lookups"][-1]
-    with create_group("crash", tmp_path) as group:
+@pytest.mark.parametrize("version", VERSIONS)
+def test_a_node_alone_writes_the_events_of_its_old_log_to_its_audit_trail(version, tmp_path):
+    endpoint, wall_time, answer = read_expected(f"{version}/crash")["lookups"][-1]
+    with create_group(f"{version}/crash", tmp_path) as group:
+        if version == "version2":  # Its trail was written before the crash.
+            max((tmp_path / "b" / "audit").glob("*.audit")).unlink()
         assert group.look_up("b", endpoint, wall_time)[1] == []
         group.start_nodes(names="b")
         wait_until(lambda: group.get_status("b"), "status")
@@ -83,7 +98,7 @@ def test_a_node_alone_writes_the_events_of_its_old_log_to_its_audit_trail(tmp_pa
 
 @pytest.mark.parametrize("pattern", ["*.snapshot", "clean-stop"])
 def test_a_later_version_is_refused_and_kept(pattern, tmp_path):
-    with create_group("clean-stop", tmp_path) as group:
+    with create_group("version1/clean-stop", tmp_path) as group:
         path = max((tmp_path / "a" / "state").glob(pattern))
         contents = bytearray(path.read_bytes())
         struct.pack_into("<H", contents, VERSION_OFFSET, 99)
