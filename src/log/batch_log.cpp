@@ -26,6 +26,12 @@ void BatchLog::reset(LogPosition position) {
   last_batch_.store(position.batch, std::memory_order_release);  // Release: as in publish().
 }
 
+void BatchLog::truncate_after(BatchIndex last_batch) {
+  FTNAT_ASSERT(last_batch >= get_evictable_batch() && last_batch <= position_.batch);
+  position_ = find_position(last_batch);
+  last_batch_.store(last_batch, std::memory_order_release);  // Release: as in publish().
+}
+
 MutableBytes BatchLog::reserve(std::size_t size_bytes) {
   const std::size_t capacity = bytes_.size();
   if (size_bytes > capacity) return {};
@@ -35,7 +41,7 @@ MutableBytes BatchLog::reserve(std::size_t size_bytes) {
     const bool has_bytes = offset + size_bytes - offsets_[first.get_value() % offsets_.size()] <= capacity;
     const bool has_index = position_.batch + 1 - first < offsets_.size();
     if (has_bytes && has_index) break;
-    if (first > get_released_batch()) {
+    if (first > get_evictable_batch()) {
       is_full_.store(true, std::memory_order_relaxed);  // Relaxed, here and below: see is_full().
       return {};
     }
@@ -66,9 +72,21 @@ bool BatchLog::append(BatchView batch) {
 }
 
 bool BatchLog::can_extend(LogPosition position) const {
-  if (position == evicted_position_) return true;
-  if (position.batch < get_first_batch() || position.batch > position_.batch) return false;
-  return get_batch(position.batch).get_header().position == position;
+  return position.batch <= position_.batch && find_position(position.batch) == position;
+}
+
+std::optional<LogPosition> BatchLog::find_shared_limit(LogPosition end) const {
+  if (evicted_position_.epoch > end.epoch || evicted_position_.batch > end.batch) return std::nullopt;
+  BatchIndex low = evicted_position_.batch;
+  for (BatchIndex high = std::min(end.batch, position_.batch); low < high;) {
+    const BatchIndex middle = high - (high - low) / 2;
+    if (find_position(middle).epoch <= end.epoch) {
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
+  }
+  return find_position(low);
 }
 
 std::uint64_t BatchLog::count_bytes_after(BatchIndex index) const {

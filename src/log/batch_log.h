@@ -11,7 +11,7 @@
 namespace ftnat::log {
 
 // One thread, the link thread, appends. It may read every retained batch. Appending evicts the oldest
-// batches, but none that is after get_released_batch(), so other threads may read those.
+// batches, but none that is after get_evictable_batch(), so other threads may read those.
 class BatchLog {
  public:
   explicit BatchLog(std::size_t capacity_bytes);
@@ -19,6 +19,9 @@ class BatchLog {
 
   // Empties the log, so that it ends at `position`. No other thread may be reading a batch.
   void reset(LogPosition position);
+  // Removes the batches after last_batch, which is retained or the last one evicted. No other thread may be
+  // reading one of them.
+  void truncate_after(BatchIndex last_batch);
   // Space for the next batch, or an empty span if unreleased batches leave too little.
   MutableBytes reserve(std::size_t size_bytes);
   // Appends the batch that was written into the last reservation. Its index follows the last batch's.
@@ -33,6 +36,13 @@ class BatchLog {
   // Link thread only. Whether a log that ends at `position` is a prefix of this one, with every later batch
   // retained. Each epoch has one writer, so equal positions imply equal logs.
   [[nodiscard]] bool can_extend(LogPosition position) const;
+  // Link thread only. The position of a batch that is retained; for an older one, of the last one evicted.
+  [[nodiscard]] LogPosition find_position(BatchIndex index) const {
+    return index < get_first_batch() ? evicted_position_ : get_batch(index).get_header().position;
+  }
+  // Link thread only. The last position whose epoch and index are both at most those of `end`. A log that ends
+  // at `end` shares no later batch with this one. Empty if that position precedes the last one evicted.
+  [[nodiscard]] std::optional<LogPosition> find_shared_limit(LogPosition end) const;
 
   // Acquire: makes the batch's bytes visible.
   [[nodiscard]] BatchIndex get_last_batch() const { return last_batch_.load(std::memory_order_acquire); }
@@ -43,9 +53,9 @@ class BatchLog {
     return batch;
   }
   // Allows the eviction of batches up to `index`. Release: orders the reads of them before their eviction.
-  void release_batches(BatchIndex index) { released_batch_.store(index, std::memory_order_release); }
-  [[nodiscard]] BatchIndex get_released_batch() const {
-    return released_batch_.load(std::memory_order_acquire);
+  void release_batches(BatchIndex index) { evictable_batch_.store(index, std::memory_order_release); }
+  [[nodiscard]] BatchIndex get_evictable_batch() const {
+    return evictable_batch_.load(std::memory_order_acquire);
   }
   // The bytes of the unreleased batches after `index`.
   [[nodiscard]] std::uint64_t count_bytes_after(BatchIndex index) const;
@@ -72,7 +82,7 @@ class BatchLog {
   alignas(kCacheLineBytes) std::atomic<BatchIndex> last_batch_{0};
   std::atomic<std::uint64_t> end_offset_{0};
   std::atomic<bool> is_full_{false};
-  alignas(kCacheLineBytes) std::atomic<BatchIndex> released_batch_{0};
+  alignas(kCacheLineBytes) std::atomic<BatchIndex> evictable_batch_{0};
 };
 
 }  // namespace ftnat::log

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "log/snapshot_capture.h"
+#include "log/undo_log.h"
 
 namespace ftnat::log {
 
@@ -42,21 +42,22 @@ class RowTable {
     }
   }
 
-  // `writer` identifies the calling thread to the snapshot captures.
+  // `writer` identifies the calling thread to the CaptureSet.
   void store(std::uint32_t index, const Row& row, BatchIndex batch, std::size_t writer) {
     const BatchIndex old_batch = get_batch(index);
     if (old_batch < batch) {
       Row old_row;
       copy_row(slots_[index], old_row);
-      for (SnapshotCapture& capture : captures_) {
+      for (SnapshotCapture& capture : captures_.snapshots) {
         capture.preserve_row(writer, get_address(index), get_object_bytes(old_row), old_batch, batch);
       }
+      captures_.undo_log.preserve_row(writer, get_address(index), old_row, old_batch, batch);
     }
     // Parallel replay can reuse a slot in an earlier batch than the one that freed it.
     restore(index, row, get_later_batch(batch, old_batch));
   }
 
-  // Stores without saving a pre-image: for loading a snapshot.
+  // Stores without saving a pre-image: for loading a snapshot, and for an undo.
   void restore(std::uint32_t index, const Row& row, BatchIndex batch) {
     Slot& slot = slots_[index];
     const std::uint64_t stamp = slot.stamp.load(std::memory_order_relaxed);  // Relaxed: the only writer.

@@ -102,8 +102,4 @@ class SnapshotCapture {
   alignas(kCacheLineBytes) std::size_t drain_writer_ = 0;
 };
 
-// One capture for each consumer of snapshots, so that a slow one delays no other: element i serves node i,
-// and a node's own element serves its disk.
-using CaptureSet = std::array<SnapshotCapture, kGroupSize>;
-
 }  // namespace ftnat::log

@@ -7,9 +7,18 @@ namespace ftnat::recovery {
 namespace {
 
 // Collects entries across records, which may be short, so that their prefetches overlap.
+template <int kSign>
 class AdditionBuffer {
  public:
   explicit AdditionBuffer(nat::CounterTable& counters) : counters_(counters) {}
+
+  void collect_batch(log::BatchView batch) {
+    batch.visit_segments([&](Bytes segment) {
+      log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
+        if (type == static_cast<std::uint8_t>(nat::RecordType::kTraffic)) collect_record(record);
+      });
+    });
+  }
 
   void collect_record(Bytes record) {
     const std::size_t entry_count =
@@ -30,7 +39,7 @@ class AdditionBuffer {
   void apply_additions() {
     const auto additions = std::span(additions_).first(std::exchange(count_, 0));
     for (const Addition& addition : additions) prefetch_for_write(counters_.locate(addition.counter));
-    for (const Addition& addition : additions) counters_.add(addition.counter, addition.byte_count);
+    for (const Addition& addition : additions) counters_.add(addition.counter, addition.byte_count, kSign);
   }
 
  private:
@@ -48,7 +57,7 @@ class AdditionBuffer {
 }  // namespace
 
 void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches) {
-  AdditionBuffer buffer(counters);
+  AdditionBuffer<1> buffer(counters);
   for (const log::BatchView batch : batches) {
     const log::BatchHeader header = batch.get_header();
     if (counters.has_cut_before(header.position.batch)) {
@@ -60,12 +69,14 @@ void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> 
       const auto policy = nat::decode_policy_differences(batch.get_body());
       if (policy && policy->resets_rule_counters) counters.reset_rule_counters();
     }
-    batch.visit_segments([&](Bytes segment) {
-      log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
-        if (type == static_cast<std::uint8_t>(nat::RecordType::kTraffic)) buffer.collect_record(record);
-      });
-    });
+    buffer.collect_batch(batch);
   }
+  buffer.apply_additions();
+}
+
+void unfold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches) {
+  AdditionBuffer<-1> buffer(counters);
+  for (const log::BatchView batch : batches) buffer.collect_batch(batch);
   buffer.apply_additions();
 }
 

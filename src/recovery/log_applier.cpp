@@ -42,20 +42,34 @@ bool LogApplier::apply_batches(std::span<const log::BatchView> batches, const Re
   return true;
 }
 
-bool LogApplier::apply_barrier(log::BatchView batch) {
+void LogApplier::compile_policy(log::BatchView batch) {
+  const LogPosition position = batch.get_header().position;
+  if (std::exchange(compiled_position_, position) == position && compiled_policy_) return;
+  compiled_policy_.reset();
   const auto previous = state_.share_policy();
   compile_staged_rules();
   const auto staged_policy = staged_policy_.valid() ? staged_policy_.get() : nullptr;
   auto data = nat::decode_policy(batch.get_body(), previous.get(),
                                  std::exchange(compiled_rules_, {}).get_bytes(), staged_policy.get());
-  state_.rule_stage.set_rules({});
-  if (!data) return false;
+  if (!data) return;
   const nat::Policy* const compiled_policy =
       data->resets_rule_counters && staged_policy ? staged_policy.get() : previous.get();
   try {
-    const auto policy = std::make_shared<nat::Policy>(state_.layout, std::move(*data), compiled_policy);
+    compiled_policy_ = std::make_shared<nat::Policy>(state_.layout, std::move(*data), compiled_policy);
+  } catch (const InputError&) {
+    return;
+  }
+  compiled_policy_->set_batch(position.batch);
+  state_.pool.prefault(*compiled_policy_);
+}
+
+bool LogApplier::apply_barrier(log::BatchView batch) {
+  compile_policy(batch);
+  const std::shared_ptr<nat::Policy> policy = std::move(compiled_policy_);
+  state_.rule_stage.set_rules({});
+  if (!policy) return false;
+  try {
     nat::check_policy_conflicts(state_, *policy);
-    policy->set_batch(batch.get_header().position.batch);
     state_.install_policy(policy);
     return true;
   } catch (const InputError&) {

@@ -33,6 +33,9 @@ class LogApplier {
   // `batches` are consecutive and follow the state. Returns false if a record or a barrier does not fit the
   // state, which is then unusable. Traffic counters are left to fold_counters().
   bool apply_batches(std::span<const log::BatchView> batches, const ReplayOptions& options = {});
+  // Does the slow part of applying the policy batch that follows the state, and changes nothing that the
+  // workers read. apply_batches() does it otherwise.
+  void compile_policy(log::BatchView batch);
   // The state records executed since construction.
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
 
@@ -70,6 +73,8 @@ class LogApplier {
   std::vector<Lane> lanes_;
   nat::StagedRules compiled_rules_;
   std::future<std::unique_ptr<nat::Policy>> staged_policy_;  // Of compiled_rules_. Null if they are invalid.
+  LogPosition compiled_position_;
+  std::shared_ptr<nat::Policy> compiled_policy_;  // Of the batch at compiled_position_. Null if it is invalid.
   std::atomic<bool> has_failed_{false};  // Ends the waits of the other lanes. It orders no data.
   std::size_t round_thread_count_ = 1;
   std::uint64_t record_count_ = 0;

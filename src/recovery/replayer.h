@@ -14,6 +14,8 @@ class Replayer {
   // gives another result than the logged one, which is then not applied; the state is unusable after that.
   // Traffic counters are left to fold_counters().
   bool replay(std::span<const log::BatchView> batches, const ReplayOptions& options = {});
+  // See LogApplier::compile_policy().
+  void compile_policy(log::BatchView batch) { applier_.compile_policy(batch); }
   // The state records executed since construction.
   [[nodiscard]] std::uint64_t get_record_count() const { return applier_.get_record_count(); }
 

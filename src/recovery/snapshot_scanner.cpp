@@ -16,7 +16,7 @@ SnapshotScanner::SnapshotScanner(nat::NatState& state, std::size_t capture_index
     : state_(state),
       capture_index_(capture_index),
       chunk_entry_count_(chunk_entry_count),
-      capture_(state.captures[capture_index]),
+      capture_(state.captures.snapshots[capture_index]),
       info_(info),
       policy_(state.share_policy()),
       staged_rules_(state.rule_stage.get_rules()) {

@@ -10,6 +10,7 @@ ReplicaState::ReplicaState(const log::BatchLog& log, recovery::StatePosition sta
       random_(std::move(random)),
       position_(start),
       position_batch_(start.position.batch),
+      undo_limit_(start.position.batch),
       log_id_(log_id),
       slot_layout_id_(random_()) {}
 
@@ -22,7 +23,7 @@ BatchIndex ReplicaState::get_applied_batch() const {
 void ReplicaState::run_between_steps(
     const std::function<void(std::optional<recovery::StatePosition>)>& function) {
   const std::lock_guard guard(step_mutex_);
-  const bool has_position = is_following() && has_valid_rows_ && position_.position.batch > 0;
+  const bool has_position = is_following() && has_valid_rows_ && !has_lost_tail_ && position_.position.batch > 0;
   function(has_position ? std::optional(position_) : std::nullopt);
 }
 
@@ -47,7 +48,29 @@ void ReplicaState::demote(std::optional<recovery::StatePosition> end) {
     FTNAT_ASSERT(is_writing());
     advance_to(*end);
   }
+  // A promotion may finish at any moment, and a lost tail must be marked before the role changes.
+  for (Role role = role_; role != Role::kWriting;) {
+    if (role_.compare_exchange_weak(role, Role::kFollowing)) return;
+  }
+  mark_lost_tail();
   role_ = Role::kFollowing;
+}
+
+void ReplicaState::mark_lost_tail() {
+  for (std::atomic<BatchIndex>& kept_batch : kept_batches_)
+    kept_batch = std::min(kept_batch.load(), position_batch_.load());
+  has_lost_tail_ = true;
+}
+
+void ReplicaState::retreat_to(LogPosition end) {
+  FTNAT_ASSERT(is_following() && end.batch >= undo_limit_ && end.batch < position_.position.batch);
+  set_position({end, position_.group_time_ms});
+  mark_lost_tail();
+}
+
+void ReplicaState::jump_to(recovery::StatePosition position) {
+  advance_to(position);
+  undo_limit_ = position.position.batch;
 }
 
 void ReplicaState::advance_to(recovery::StatePosition position) {
@@ -76,7 +99,7 @@ bool ReplicaState::finish_promotion() {
 void ReplicaState::mark_ready() {
   FTNAT_ASSERT(has_valid_rows_);
   auto expected = group::StateStatus::kLoading;
-  status_.compare_exchange_strong(expected, group::StateStatus::kReady);
+  if (status_ == expected) status_.compare_exchange_strong(expected, group::StateStatus::kReady);
 }
 
 void ReplicaState::discard(std::string_view reason) {
@@ -90,6 +113,8 @@ void ReplicaState::reset(LogPosition position) {
   FTNAT_ASSERT(is_following());
   reset_count_.add();
   has_valid_rows_ = false;
+  has_lost_tail_ = false;
+  undo_limit_ = position.batch;
   status_ = group::StateStatus::kLoading;
   log_id_ = random_();
   set_position({position});
@@ -99,7 +124,7 @@ void ReplicaState::adopt_rows(recovery::StatePosition position) {
   const std::lock_guard guard(load_mutex_);
   FTNAT_ASSERT(!has_valid_rows_);
   slot_layout_id_ = random_();
-  advance_to(position);
+  jump_to(position);
   has_valid_rows_ = true;
 }
 

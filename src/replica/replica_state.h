@@ -7,6 +7,9 @@
 //       |                                                                      finish_promotion()
 //       +--demote(), from any role-- kWriting: the workers and LogWriter write <-------+
 //
+// A demotion or a truncation leaves a *lost tail*: changes that the rows have and the log does not. The
+// ReplayDriver undoes them before anything else.
+//
 // Atomics are sequentially consistent unless they are Relaxed. Lock order: the step mutex, CommitDispatcher's
 // mutex, load_mutex_.
 #pragma once
@@ -41,6 +44,13 @@ class ReplicaState {
   [[nodiscard]] bool has_valid_rows() const { return has_valid_rows_; }
   [[nodiscard]] bool is_following() const { return role_ == Role::kFollowing; }
   [[nodiscard]] bool is_writing() const { return role_ == Role::kWriting; }
+  [[nodiscard]] bool has_lost_tail() const { return has_lost_tail_; }
+  // The snapshot with capture_index is about to choose its cut.
+  void watch_cut(std::size_t capture_index) { kept_batches_[capture_index] = kMaxBatchIndex; }
+  // Whether `cut` has been in a lost tail since watch_cut().
+  [[nodiscard]] bool has_lost_cut(std::size_t capture_index, BatchIndex cut) const {
+    return cut > kept_batches_[capture_index];
+  }
   // The last batch of the log that the rows contain.
   [[nodiscard]] BatchIndex get_applied_batch() const;
   // How often discard() and reset() were called.
@@ -61,7 +71,8 @@ class ReplicaState {
 
   // For the link task, through ReplayDriver.
   void request_promotion() { role_ = Role::kPromotionRequested; }
-  // The rows are at `end`; or, if the workers have not written, where replay left them.
+  // `end` is the end of the log, or empty if this node has appended nothing since its promotion. The workers
+  // may still be writing the records of a batch that will not be sealed.
   void demote(std::optional<recovery::StatePosition> end);
 
   // The rest is for the holder of this mutex.
@@ -70,6 +81,13 @@ class ReplicaState {
   // promotion.
   [[nodiscard]] recovery::StatePosition get_position() const { return position_; }
   void advance_to(recovery::StatePosition position);
+  // The earliest batch to which the undo log can return the rows.
+  [[nodiscard]] BatchIndex get_undo_limit() const { return undo_limit_; }
+  // A snapshot, which saves no pre-images, has moved the rows to `position`.
+  void jump_to(recovery::StatePosition position);
+  // The log now ends at `end`, before the rows' position.
+  void retreat_to(LogPosition end);
+  void finish_undo() { has_lost_tail_ = false; }
   // Returns whether a promotion is requested or running.
   bool begin_promotion();
   // Gives the rows to the workers. Returns false if demote() was called since begin_promotion().
@@ -87,6 +105,7 @@ class ReplicaState {
   enum class Role : std::uint8_t { kFollowing, kPromotionRequested, kPromoting, kWriting };
 
   void set_position(recovery::StatePosition position);
+  void mark_lost_tail();
 
   const log::BatchLog& log_;
   const RandomSource random_;
@@ -94,6 +113,9 @@ class ReplicaState {
   StepMutex step_mutex_;
   recovery::StatePosition position_ GUARDED_BY(step_mutex_);
   std::atomic<BatchIndex> position_batch_;  // Of position_, for other threads.
+  BatchIndex undo_limit_ GUARDED_BY(step_mutex_);
+  // By capture index: the lowest end of the log at a demotion or truncation since watch_cut().
+  std::array<std::atomic<BatchIndex>, kGroupSize> kept_batches_{};
   Counter divergence_count_;
   Counter reset_count_;
   mutable std::shared_mutex load_mutex_;  // Exclusive while a snapshot is being loaded.
@@ -102,6 +124,7 @@ class ReplicaState {
   alignas(kCacheLineBytes) std::atomic<Role> role_{Role::kFollowing};
   std::atomic<group::StateStatus> status_{group::StateStatus::kReady};
   std::atomic<bool> has_valid_rows_{true};
+  std::atomic<bool> has_lost_tail_{false};
   std::atomic<std::uint64_t> log_id_;
   std::atomic<std::uint64_t> slot_layout_id_;
 };

@@ -218,6 +218,8 @@ bool DiskWriter::finish_snapshot(MonotonicNs now_ns) {
 void DiskWriter::check_log_id() const {
   if (state_.get_identity().log_id != snapshot_log_id_)
     throw recovery::SnapshotError("the state was replaced");
+  if (state_.has_lost_cut(self_, snapshot_info_.position.batch))
+    throw recovery::SnapshotError("the log lost the snapshot's cut");
 }
 
 bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {

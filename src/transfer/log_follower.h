@@ -21,7 +21,7 @@ struct LogFollower {
               const Options& options)
       : state(log, options.start, options.log_id, options.random),
         dispatcher(rows.counters, log, state, recorder, clock, options.store_batches),
-        replay(rows, log, state, clock, options.replay),
+        replay(rows, log, state, dispatcher, clock, options.replay),
         installer(rows, log, state, replay, dispatcher) {}
 
   // For a clean stop: brings a ready state to the end of the log and reports every batch as committed.

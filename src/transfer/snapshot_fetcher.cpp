@@ -49,6 +49,11 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
     if (!job) return now_ns + kIdleIntervalNs;
     job_ = *job;
     job_start_ns_ = now_ns;
+    pause_.emplace(rows_.worker_gate);
+    phase_ = Phase::kPausing;
+  }
+  if (phase_ == Phase::kPausing) {
+    if (!pause_->is_complete()) return now_ns + kTransferPollIntervalNs;
     start_download();
     return now_ns;
   }
@@ -59,12 +64,17 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   // A deposed primary sends keepalives for seconds, while this node's replay lag grows.
   if (job_.is_increment && job_.primary != primary_.get())
     throw recovery::SnapshotError("the primary has changed");
+  if (job_.is_increment && follower_.replay.is_hot(now_ns))
+    throw recovery::SnapshotError("the node replays its log for a switchover");
   if (phase_ == Phase::kReceiving) {
     const std::optional<Bytes> chunk = download_->poll_chunk(now_ns);
     if (chunk && store_chunk(*chunk)) finish_download();
     return chunk ? now_ns : now_ns + kTransferPollIntervalNs;
   }
-  if (log_.get_last_batch() < info_.position.batch && now_ns < deadline_ns_)
+  // An increment cannot be undone. The cut of a whole state may commit only once this node is ready.
+  const BatchIndex reached_batch =
+      job_.is_increment ? follower_.dispatcher.get_committed_batch() : log_.get_last_batch();
+  if (reached_batch < info_.position.batch && now_ns < deadline_ns_)
     return now_ns + kTransferPollIntervalNs;
   install_snapshot();
   return end_job();
@@ -90,7 +100,7 @@ std::optional<SnapshotFetcher::Job> SnapshotFetcher::take_job(MonotonicNs now_ns
 }
 
 bool SnapshotFetcher::is_increment_due(MonotonicNs now_ns) const {
-  if (config_.standby != config::Standby::kCold || !follower_.state.is_following() ||
+  if (follower_.replay.is_hot(now_ns) || !follower_.state.is_following() ||
       follower_.state.get_status() != group::StateStatus::kReady || follower_.replay.get_lag_bytes() == 0) {
     return false;
   }
@@ -175,6 +185,7 @@ void SnapshotFetcher::install_snapshot() {
 // A failure is reported only after the back-off, since the group protocol then repeats its request at once.
 MonotonicNs SnapshotFetcher::end_job() {
   const bool has_failed = std::exchange(phase_, Phase::kIdle) == Phase::kBackingOff;
+  pause_.reset();
   if (has_failed && job_.is_increment) follower_.replay.report_failed_update();
   if (has_failed && !job_.is_increment) follower_.installer.report_failed_fetch(job_.log_id);
   const std::lock_guard guard(mutex_);

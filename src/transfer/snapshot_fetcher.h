@@ -1,7 +1,7 @@
 // The task that fetches snapshots from the primary: the whole state for a joining node, which it loads as
 // the chunks arrive, and a cold replica's periodic increments, which it stages until they are complete.
 //
-//   idle --> kReceiving --> kAwaitingCut --> idle          after any error: kBackingOff --> idle
+//   idle --> kPausing --> kReceiving --> kAwaitingCut --> idle     after any error: kBackingOff --> idle
 #pragma once
 
 #include "recovery/snapshot_loader.h"
@@ -36,7 +36,7 @@ class SnapshotFetcher final : public Task {
   void request_state(NodeIndex primary, std::uint64_t log_id);
 
  private:
-  enum class Phase : std::uint8_t { kIdle, kReceiving, kAwaitingCut, kBackingOff };
+  enum class Phase : std::uint8_t { kIdle, kPausing, kReceiving, kAwaitingCut, kBackingOff };
   struct Job {
     NodeIndex primary = 0;
     std::uint64_t log_id = 0;
@@ -69,6 +69,7 @@ class SnapshotFetcher final : public Task {
 
   Phase phase_ = Phase::kIdle;
   Job job_;
+  std::optional<log::WorkerPause> pause_;  // During a job. The node does not forward then.
   MonotonicNs job_start_ns_ = 0;
   MonotonicNs download_end_ns_ = 0;
   MonotonicNs deadline_ns_ = 0;    // Of kAwaitingCut and kBackingOff.

@@ -9,9 +9,23 @@ std::optional<std::uint64_t> SnapshotInstaller::try_reset(LogPosition position) 
   return state_.get_identity().log_id;
 }
 
+bool SnapshotInstaller::try_truncate(BatchIndex last_batch) {
+  const std::unique_lock lock(state_.get_step_mutex(), std::try_to_lock);
+  if (!lock) return false;
+  const auto policy = rows_.share_policy();
+  if (last_batch < state_.get_undo_limit() || (policy && last_batch < policy->get_batch())) {
+    state_.mark_missing();
+    return true;
+  }
+  if (!dispatcher_.try_truncate_log(last_batch)) return false;
+  if (last_batch < state_.get_applied_batch()) state_.retreat_to(log_.get_position());
+  replay_.wake();
+  return true;
+}
+
 bool SnapshotInstaller::can_install(std::uint64_t log_id, const recovery::SnapshotInfo& info) const {
   const BatchIndex cut = info.position.batch;
-  return log_id == state_.get_identity().log_id && state_.is_following() &&
+  return log_id == state_.get_identity().log_id && state_.is_following() && !state_.has_lost_tail() &&
          cut > state_.get_applied_batch() && cut <= log_.get_last_batch() &&
          log_.get_batch(cut).get_header().position == info.position;
 }
@@ -71,7 +85,7 @@ bool SnapshotInstaller::update_state(std::uint64_t log_id, Bytes snapshot) {
     return false;
   }
   dispatcher_.skip_folding_to(info.position.batch);
-  state_.advance_to({info.position, info.group_time_ms});
+  state_.jump_to({info.position, info.group_time_ms});
   last_snapshot_ = info;
   replay_.publish_lag();
   dispatcher_.wake();  // It can release the log up to the cut.

@@ -1,6 +1,7 @@
 // Moves a replica's rows to a snapshot of the primary, in place of replaying the log up to its cut.
 //
 //   A node without usable rows:  try_reset(), ReplicaState::write_rows() for each chunk, adopt_state()
+//   A node with a lost tail:     try_truncate(), which usually makes the snapshot unnecessary
 //   A cold replica, periodically: get_held_snapshot() as the base of an increment, update_state()
 #pragma once
 
@@ -10,16 +11,20 @@
 
 namespace ftnat::transfer {
 
-// The link task calls try_reset(), and the task that fetches snapshots calls the rest.
+// The link task calls try_reset() and try_truncate(), and the task that fetches snapshots calls the rest.
 class SnapshotInstaller {
  public:
   SnapshotInstaller(nat::NatState& rows, const log::BatchLog& log, replica::ReplicaState& state,
                     replica::ReplayDriver& replay, replica::CommitDispatcher& dispatcher)
-      : log_(log), state_(state), replay_(replay), dispatcher_(dispatcher), diff_(rows) {}
+      : rows_(rows), log_(log), state_(state), replay_(replay), dispatcher_(dispatcher), diff_(rows) {}
 
   // Invalidates the rows and empties the log, so that it ends at `position`. Returns the new log ID; or
   // nothing, without blocking, if another task is reading the log.
   std::optional<std::uint64_t> try_reset(LogPosition position);
+  // Removes the uncommitted batches after last_batch from the log, and has their changes undone. If they cannot
+  // be, it marks the state as missing instead. Returns false, without blocking, if another task is reading the
+  // log.
+  bool try_truncate(BatchIndex last_batch);
   // Validates the rows that write_rows() has loaded and linked, once the log has reached their cut. Returns
   // false if the snapshot does not fit the log or the node's role any more.
   bool adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info);
@@ -35,6 +40,7 @@ class SnapshotInstaller {
   [[nodiscard]] bool can_install(std::uint64_t log_id, const recovery::SnapshotInfo& info) const;
   [[nodiscard]] bool holds_last_snapshot() const;
 
+  const nat::NatState& rows_;
   const log::BatchLog& log_;
   replica::ReplicaState& state_;
   replica::ReplayDriver& replay_;

@@ -6,6 +6,7 @@ RunningSnapshot::RunningSnapshot(const SnapshotSource& source, std::size_t captu
                                  const replica::StateIdentity& identity, const recovery::SnapshotInfo& info)
     : follower_(source.follower_),
       primary_(source.primary_),
+      capture_index_(capture_index),
       identity_(identity),
       scanner_(source.rows_, capture_index, info, source.chunk_entry_count_) {}
 
@@ -28,15 +29,18 @@ std::optional<Bytes> RunningSnapshot::poll_chunk() {
       !follower_.state.read_rows(identity_, scan_chunk)) {
     throw recovery::SnapshotError("the state was replaced during the snapshot");
   }
+  if (follower_.state.has_lost_cut(capture_index_, get_info().position.batch))
+    throw recovery::SnapshotError("the log lost the snapshot's cut");
   return chunk;
 }
 
 std::unique_ptr<RunningSnapshot> SnapshotSource::start_snapshot(const Request& request) {
-  rows_.captures[request.capture_index].prefault();
+  rows_.captures.snapshots[request.capture_index].prefault();
   rows_.counters.prefault_copy(request.capture_index);
   std::unique_ptr<RunningSnapshot> snapshot;
   follower_.state.run_between_steps([&](std::optional<recovery::StatePosition> replica_position) {
     const replica::StateIdentity identity = follower_.state.get_identity();
+    follower_.state.watch_cut(request.capture_index);
     const BatchIndex base = request.get_base(identity);
     const auto arm = [&](const recovery::StatePosition& cut) {
       snapshot.reset(new RunningSnapshot(*this, request.capture_index, identity,

@@ -37,6 +37,7 @@ class RunningSnapshot {
 
   const LogFollower& follower_;
   PrimaryCuts& primary_;
+  const std::size_t capture_index_;
   const replica::StateIdentity identity_;
   recovery::SnapshotScanner scanner_;
   bool awaits_inputs_ = false;  // On a primary, until have_inputs_ended_().

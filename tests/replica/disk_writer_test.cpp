@@ -194,7 +194,7 @@ TEST_F(DiskWriterTest, ASnapshotCompletesIfTheWritersOutrunTheDisk) {
   // During each write of a chunk, writer 1 changes more rows than the capture has pre-images for.
   hook_chunk_writes([&] {
     for (std::uint32_t slot = 0; slot < 100'000; ++slot) {
-      replica_->rows.captures[0].preserve_row(1, log::make_row_address(nat::kConnectionTable, slot),
+      replica_->rows.captures.snapshots[0].preserve_row(1, log::make_row_address(nat::kConnectionTable, slot),
                                               get_object_bytes(nat::Connection{}), 1, kMaxBatchIndex);
     }
   });

@@ -25,9 +25,10 @@ class CounterTable {
   [[nodiscard]] CounterRow load(std::uint32_t index) const {
     return {slots_[index].packet_count.get(), slots_[index].byte_count.get()};
   }
-  void add(std::uint32_t index, std::uint64_t byte_count) {
-    slots_[index].packet_count.add();
-    slots_[index].byte_count.add(byte_count);
+  // Counts a packet of ip_length bytes. A `sign` of -1 takes that back.
+  void add(std::uint32_t index, std::uint64_t ip_length, std::int64_t sign = 1) {
+    slots_[index].packet_count.add(sign);
+    slots_[index].byte_count.add(sign * ip_length);
   }
   void restore(std::uint32_t index, const CounterRow& row, BatchIndex /*batch*/ = 0) {
     slots_[index].packet_count.set(row.packet_count);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "nat/state/flow_index.h"
 
 namespace ftnat::nat {
@@ -40,6 +41,17 @@ void SlotAllocator::release(std::size_t writer, std::uint32_t slot) {
   std::copy_n(cache.slots.begin(), group_size_, &stack_[stack_size_]);
   stack_size_ += group_size_;
   cache.slots.erase(cache.slots.begin(), cache.slots.begin() + group_size_);
+}
+
+void SlotAllocator::allocate_slots(std::span<const std::uint32_t> sorted_slots) {
+  const auto is_allocated = [&](std::uint32_t slot) { return std::ranges::binary_search(sorted_slots, slot); };
+  std::size_t missing_count = sorted_slots.size();
+  for (Cache& cache : caches_) missing_count -= std::erase_if(cache.slots, is_allocated);
+  // The stack can have millions of slots, and the rest are near its top.
+  std::uint32_t first = stack_size_;
+  for (; missing_count > 0; missing_count -= is_allocated(stack_[--first]) ? 1 : 0) FTNAT_ASSERT(first > 0);
+  stack_size_ = std::remove_if(stack_.data() + first, stack_.data() + stack_size_, is_allocated) - stack_.data();
+  caches_[0].used_count.add(sorted_slots.size());
 }
 
 std::uint32_t SlotAllocator::peek(std::size_t writer, std::size_t distance) const {

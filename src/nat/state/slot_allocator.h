@@ -27,6 +27,8 @@ class SlotAllocator {
 
   // For a load, with no writer running: every slot before end_slot is in use, except free_slots.
   void reset(std::uint32_t end_slot, std::span<const std::uint32_t> free_slots);
+  // With no writer running: allocates sorted_slots, which were released recently.
+  void allocate_slots(std::span<const std::uint32_t> sorted_slots);
   // With no writer running: the free slots before end_slot, which is at least get_end_slot().
   [[nodiscard]] std::vector<std::uint32_t> list_free_slots(std::uint32_t end_slot) const;
   void prefault(std::size_t slot_count) const { stack_.prefault(slot_count); }

@@ -31,8 +31,9 @@ std::uint64_t hash_values(const Values&... values) {
 NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomSource& random)
     : layout(std::move(nat_layout)),
       numbering(layout.inside_prefixes),
-      captures{create_capture(layout, writer_count), create_capture(layout, writer_count),
-               create_capture(layout, writer_count)},
+      captures{{create_capture(layout, writer_count), create_capture(layout, writer_count),
+ create_capture(layout, writer_count)}, log::UndoLog(writer_count)},
+      worker_gate(writer_count),
       counters(get_traffic_counter(numbering.get_count(), Side::kInside)),
       subscribers(kSubscriberTable, numbering.get_count(), captures),
       reservations(kReservationTable, numbering.get_count(), captures),
@@ -166,6 +167,8 @@ void NatState::add_open_block_prefetches(std::uint32_t subscriber, PrefetchList&
 }
 
 void NatState::clear() {
+  captures.undo_log.clear();
+  captures.undo_log.set_recording(false);
   if (policy_ == nullptr) return;  // Nothing is stored before a policy.
   counters.clear();
   subscribers.clear(subscribers.get_slot_count());

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "log/worker_gate.h"
 #include "nat/policy/rule_stage.h"
 #include "nat/pool/port_pool.h"
 #include "nat/pool/port_reservations.h"
@@ -80,6 +81,7 @@ class NatState {
   const NatLayout layout;
   const AddressNumbering numbering;
   log::CaptureSet captures;
+  log::WorkerGate worker_gate;
   CounterTable counters;
   SubscriberTable subscribers;
   ReservationTable reservations;
