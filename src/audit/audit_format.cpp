@@ -29,20 +29,6 @@ std::uint64_t compute_checksum(Bytes block) {
   return XXH3_64bits(covered.data(), covered.size());
 }
 
-template <class Element>
-void append_elements(const std::vector<Element>& elements, std::vector<std::uint8_t>& output) {
-  const auto* data = reinterpret_cast<const std::uint8_t*>(elements.data());
-  output.insert(output.end(), data, data + elements.size() * sizeof(Element));
-}
-
-template <class Element>
-std::vector<Element> consume_elements(Bytes& input, std::size_t count) {
-  std::vector<Element> elements(count);
-  std::copy_n(input.data(), count * sizeof(Element), reinterpret_cast<std::uint8_t*>(elements.data()));
-  input = input.subspan(count * sizeof(Element));
-  return elements;
-}
-
 bool is_valid_time(std::int64_t time_ms) { return time_ms > -kMaxTimeMs && time_ms < kMaxTimeMs; }
 
 bool is_valid_span(const AuditSpan& span) {

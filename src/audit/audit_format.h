@@ -6,6 +6,7 @@
 // holds every record of those batches. All integers are little-endian.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -67,6 +68,21 @@ struct AuditBlock {
   std::vector<AuditRecord> records;
   bool is_index = false;  // The first block of a sealed file.
 };
+
+template <class Element>
+void append_elements(const std::vector<Element>& elements, std::vector<std::uint8_t>& output) {
+  const auto* data = reinterpret_cast<const std::uint8_t*>(elements.data());
+  output.insert(output.end(), data, data + elements.size() * sizeof(Element));
+}
+
+// `input` has at least `count` elements.
+template <class Element>
+std::vector<Element> consume_elements(Bytes& input, std::size_t count) {
+  std::vector<Element> elements(count);
+  std::copy_n(input.data(), count * sizeof(Element), reinterpret_cast<std::uint8_t*>(elements.data()));
+  input = input.subspan(count * sizeof(Element));
+  return elements;
+}
 
 // Appends the block to `output`.
 void encode_audit_block(const AuditBlock& block, std::vector<std::uint8_t>& output);

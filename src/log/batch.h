@@ -26,6 +26,7 @@ enum class BatchKind : std::uint8_t {
 struct BatchHeader {
   // The first batch after a recovery: batches that were committed may be missing before it.
   static constexpr std::uint64_t kFollowsRecovery = 1;
+  static constexpr unsigned kBranchIdShift = 8;
 
   std::uint64_t checksum = 0;    // XXH3 of the rest of the batch.
   std::uint32_t size_bytes = 0;  // Header included.
@@ -35,9 +36,25 @@ struct BatchHeader {
   LogPosition position;
   GroupTimeMs group_time_ms = 0;  // Not before the time of any record in the batch.
   WallTimeMs wall_time_ms = 0;
-  std::uint64_t flags = 0;
+  std::uint64_t flags = 0;  // The bits from kBranchIdShift on are the branch ID.
+
+  // A branch is a part of the log in which a committed batch's index identifies it. A recovery or a start
+  // from disk begins a new one, since either may resume before batches that were committed. 0 before release
+  // 0.3.0.
+  [[nodiscard]] std::uint64_t get_branch_id() const { return flags >> kBranchIdShift; }
 };
 static_assert(sizeof(BatchHeader) == 56);
+
+// BatchHeader::flags for a batch that is sealed at wall_time_ms. last_branch_id is BatchLog::get_branch_id().
+// A branch's ID is its start time, plus a bit that puts it above every epoch.
+constexpr std::uint64_t make_batch_flags(std::uint64_t last_branch_id, bool follows_recovery,
+                                         WallTimeMs wall_time_ms) {
+  constexpr std::uint64_t kMinBranchId = std::uint64_t{1} << 48;
+  const std::uint64_t new_branch_id =
+      kMinBranchId + static_cast<std::uint64_t>(wall_time_ms.get_value()) % kMinBranchId;
+  const std::uint64_t branch_id = follows_recovery || last_branch_id == 0 ? new_branch_id : last_branch_id;
+  return branch_id << BatchHeader::kBranchIdShift | (follows_recovery ? BatchHeader::kFollowsRecovery : 0);
+}
 
 struct SegmentHeader {
   std::uint32_t size_bytes = 0;  // Header excluded.

@@ -11,6 +11,29 @@ constexpr std::size_t kMaxIncrementCount = 16;
 constexpr std::size_t kProbeBytes = 4096;
 constexpr const char* kUnfinishedSnapshotName = "snapshot.tmp";
 
+void write_chunk_file(FileSystem& files, const std::string& name, Bytes contents) {
+  std::vector<std::uint8_t> chunk(sizeof(ChunkHeader) + contents.size());
+  std::ranges::copy(contents, chunk.begin() + sizeof(ChunkHeader));
+  finish_chunk(ChunkKind::kEnd, 0, chunk);
+  const auto file = files.create_file(name);
+  file->append(chunk);
+  file->sync();
+}
+
+// Empty if the file is corrupt or unreadable.
+std::vector<std::uint8_t> read_chunk_file(FileSystem& files, const std::string& name) {
+  std::vector<std::uint8_t> contents;
+  try {
+    files.read_file(name, [&](Bytes bytes) {
+      if (const auto chunk = parse_chunk(bytes))
+        contents.assign(chunk->payload.begin(), chunk->payload.end());
+    });
+  } catch (const std::system_error& error) {
+    log_warning("ignoring {}: {}", name, error.what());
+  }
+  return contents;
+}
+
 }  // namespace
 
 DiskStore::DiskStore(FileSystem& files) : files_(files) {
@@ -209,28 +232,24 @@ void DiskStore::remove_files_if(std::unique_lock<std::mutex>& lock,
                 [&](const StoredFile& file) { return std::ranges::count(names, file.name) != 0; });
 }
 
-void DiskStore::save_clean_stop(Bytes contents) {
-  std::vector<std::uint8_t> chunk(sizeof(ChunkHeader) + contents.size());
-  std::ranges::copy(contents, chunk.begin() + sizeof(ChunkHeader));
-  finish_chunk(ChunkKind::kEnd, 0, chunk);
-  const auto file = files_.create_file(kCleanStopName);
-  file->append(chunk);
-  file->sync();
-}
+void DiskStore::save_clean_stop(Bytes contents) { write_chunk_file(files_, kCleanStopName, contents); }
 
 std::vector<std::uint8_t> DiskStore::take_clean_stop() {
-  std::vector<std::uint8_t> contents;
-  if (std::ranges::count(files_.list_files(), kCleanStopName) == 0) return contents;
-  try {
-    files_.read_file(kCleanStopName, [&](Bytes bytes) {
-      if (const auto chunk = parse_chunk(bytes))
-        contents.assign(chunk->payload.begin(), chunk->payload.end());
-    });
-  } catch (const std::system_error& error) {
-    log_warning("ignoring {}: {}", kCleanStopName, error.what());
-  }
+  if (std::ranges::count(files_.list_files(), kCleanStopName) == 0) return {};
+  std::vector<std::uint8_t> contents = read_chunk_file(files_, kCleanStopName);
   files_.remove_files(std::array{std::string(kCleanStopName)});
   return contents;
+}
+
+void DiskStore::save_audit_cursor(Bytes contents) {
+  const std::string temporary_name = std::string(kAuditCursorName) + ".tmp";
+  write_chunk_file(files_, temporary_name, contents);
+  files_.rename_file(temporary_name, kAuditCursorName);
+}
+
+std::vector<std::uint8_t> DiskStore::load_audit_cursor() {
+  if (std::ranges::count(files_.list_files(), kAuditCursorName) == 0) return {};
+  return read_chunk_file(files_, kAuditCursorName);
 }
 
 }  // namespace ftnat::recovery

@@ -56,6 +56,9 @@ class DiskStore {
   void save_clean_stop(Bytes contents);
   // Returns what save_clean_stop() stored, or nothing if it is corrupt or unreadable, and removes it durably.
   std::vector<std::uint8_t> take_clean_stop();
+  // The contents are those of audit::AuditCursor. They are empty if the file is missing or corrupt.
+  void save_audit_cursor(Bytes contents);
+  std::vector<std::uint8_t> load_audit_cursor();
 
  private:
   struct StoredFile : StateFile {

@@ -9,6 +9,7 @@
 namespace ftnat::recovery {
 
 constexpr const char* kCleanStopName = "clean-stop";
+constexpr const char* kAuditCursorName = "audit-cursor";
 
 struct StateFile {
   static StateFile create(std::uint64_t sequence, std::uint64_t log_id, bool is_log);

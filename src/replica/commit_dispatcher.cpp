@@ -36,8 +36,12 @@ MonotonicNs CommitDispatcher::step(MonotonicNs /*now_ns*/) {
 void CommitDispatcher::dispatch_to_end() {
   fold_applied_batches();
   const std::lock_guard guard(mutex_);
-  while (deliver_batches(log_.get_last_batch()) > 0) {
+  const BatchIndex last_batch = log_.get_last_batch();
+  while (deliver_batches(std::min(get_committed_batch(), last_batch)) > 0) {
   }
+  for (BatchIndex batch = get_delivered_batch() + 1; batch <= last_batch; ++batch)
+    recorder_.hold_batch(log_.get_batch(batch));
+  delivered_batch_ = last_batch;
 }
 
 bool CommitDispatcher::try_reset_log(LogPosition position, const std::function<void()>& invalidate_rows) {

@@ -22,8 +22,8 @@ class CommitDispatcher final : public Task {
                    EventRecorder& recorder, const Clock& clock, StoreBatches store_batches);
 
   MonotonicNs step(MonotonicNs now_ns) override;
-  // For a clean stop: treats the whole log as committed. A clean restart may commit its last batches without
-  // reading them again, and the audit trail must have them.
+  // For a clean stop: delivers the committed batches, and has the recorder hold the rest. A clean restart may
+  // commit those without reading them again.
   void dispatch_to_end();
 
   // Only the link task calls it.

@@ -12,16 +12,28 @@ void EventRecorder::record_batch(log::BatchView batch) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kBarrier) last_barrier_batch_ = header.position.batch;
   last_wall_time_ms_.set(header.wall_time_ms);
+  for (const audit::BatchEvents& held : cursor_.advance_to(header)) report_events(held.header, held.events);
   if (audit_sink_ == nullptr && ipfix_exporter_ == nullptr) return;
   events_.clear();
   nat::extract_events(batch, events_);
-  if (audit_sink_ != nullptr) audit_sink_->append(header, events_);
-  if (ipfix_exporter_ != nullptr) ipfix_exporter_->append(header.group_time_ms, events_);
+  report_events(header, events_);
+}
+
+void EventRecorder::report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events) {
+  if (audit_sink_ != nullptr) audit_sink_->append(header, events);
+  if (ipfix_exporter_ != nullptr) ipfix_exporter_->append(header.group_time_ms, events);
+}
+
+void EventRecorder::hold_batch(log::BatchView batch) {
+  audit::BatchEvents held{batch.get_header()};
+  nat::extract_events(batch, held.events);
+  cursor_.hold_batch(std::move(held));
 }
 
 void EventRecorder::skip_to(LogPosition position) {
   last_barrier_batch_ = 0;
-  if (audit_sink_ != nullptr) audit_sink_->skip_to(position);
+  const LogPosition trail_position = cursor_.skip_to(position);
+  if (audit_sink_ != nullptr) audit_sink_->skip_to(trail_position);
 }
 
 void EventRecorder::identify_group(bool is_from_disk) {

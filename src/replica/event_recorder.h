@@ -2,6 +2,7 @@
 // exporter.
 #pragma once
 
+#include "audit/audit_cursor.h"
 #include "audit/audit_sink.h"
 #include "audit/ipfix_exporter.h"
 #include "nat/state/state.h"
@@ -17,6 +18,8 @@ class EventRecorder {
 
   // `batch` is committed, and follows the last one or the position of skip_to().
   void record_batch(log::BatchView batch);
+  // For a clean stop: `batch` is the next one, but may never commit. It is reported once a later batch is.
+  void hold_batch(log::BatchView batch);
   // The next batch follows `position`.
   void skip_to(LogPosition position);
   // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy.
@@ -24,15 +27,20 @@ class EventRecorder {
   // Only the primary exports to the IPFIX collector.
   void set_primary(bool is_primary);
 
+  // To save it with a snapshot, and to restore it before the first skip_to().
+  [[nodiscard]] audit::AuditCursor& get_cursor() { return cursor_; }
   // When the last recorded batch was sealed, or 0.
   [[nodiscard]] WallTimeMs get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
   // The last barrier recorded since skip_to(), or 0.
   [[nodiscard]] BatchIndex get_last_barrier_batch() const { return last_barrier_batch_; }
 
  private:
+  void report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events);
+
   const nat::NatState& rows_;
   audit::AuditSink* const audit_sink_;
   audit::IpfixExporter* const ipfix_exporter_;
+  audit::AuditCursor cursor_;
   std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
   Relaxed<WallTimeMs> last_wall_time_ms_;
   std::atomic<BatchIndex> last_barrier_batch_{0};

@@ -27,6 +27,7 @@ DiskWriter::DiskWriter(const config::ReplicationConfig& config, recovery::DiskSt
       dispatcher_(follower.dispatcher),
       clock_(clock),
       audit_sink_(options.audit_sink),
+      audit_cursor_(options.audit_cursor),
       self_(options.self),
       snapshot_interval_ns_(convert_s_to_ns(config.disk_snapshot_interval_s)),
       log_(store, clock,
@@ -187,7 +188,7 @@ void DiskWriter::write_buffered_chunk() {
     store_.append_snapshot_chunk(buffered_chunks_.front());
     buffered_chunks_.pop_front();
   } else if (is_final_) {
-    store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
+    publish_snapshot();
     phase_ = Phase::kStopped;
   } else {
     phase_ = Phase::kAwaitingCommit;
@@ -204,7 +205,7 @@ bool DiskWriter::await_commit() {
 
 bool DiskWriter::finish_snapshot(MonotonicNs now_ns) {
   if (!poll_audit_flush(now_ns)) return false;
-  store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
+  publish_snapshot();
   // A periodic snapshot may have begun before the required batch. Another one then follows.
   const bool has_required_batch = snapshot_info_.position.batch >= get_required_batch();
   stored_log_id_ = has_required_batch ? snapshot_log_id_ : 0;
@@ -213,6 +214,11 @@ bool DiskWriter::finish_snapshot(MonotonicNs now_ns) {
   store_.reserve_space(kReservedDiskBytes);
   phase_ = Phase::kIdle;
   return true;
+}
+
+void DiskWriter::publish_snapshot() {
+  if (audit_cursor_ != nullptr) store_.save_audit_cursor(audit_cursor_->encode_state());
+  store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
 }
 
 void DiskWriter::check_log_id() const {

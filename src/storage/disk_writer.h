@@ -12,6 +12,7 @@
 
 #include <deque>
 
+#include "audit/audit_cursor.h"
 #include "audit/audit_sink.h"
 #include "storage/disk_log_writer.h"
 #include "transfer/snapshot_source.h"
@@ -22,7 +23,8 @@ class DiskWriter final : public Task {
  public:
   struct Options {
     NodeIndex self = 0;
-    audit::AuditSink* audit_sink = nullptr;  // Null if disabled.
+    audit::AuditSink* audit_sink = nullptr;            // Null if disabled.
+    const audit::AuditCursor* audit_cursor = nullptr;  // Saved with each snapshot.
     // With wait_for_disk, the DiskLogWriter calls it after each sync.
     std::function<void()> wake_link;
     std::size_t max_queued_log_bytes = DiskLogWriter::kDefaultMaxQueuedBytes;
@@ -74,6 +76,7 @@ class DiskWriter final : public Task {
   void write_buffered_chunk();
   bool await_commit();
   bool finish_snapshot(MonotonicNs now_ns);
+  void publish_snapshot();
 
   [[nodiscard]] bool is_snapshot_due(MonotonicNs now_ns) const;
   void probe_disk();
@@ -93,6 +96,7 @@ class DiskWriter final : public Task {
   const replica::CommitDispatcher& dispatcher_;
   const Clock& clock_;
   audit::AuditSink* const audit_sink_;
+  const audit::AuditCursor* const audit_cursor_;
   const NodeIndex self_;
   const MonotonicNs snapshot_interval_ns_;
 

@@ -9,11 +9,16 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
                                          replica::EventRecorder& recorder,
                                          const recovery::ReplayOptions& options,
                                          const std::function<bool()>& can_fetch_state) {
-  bool is_first_batch = true;
+  bool has_started = false;
+  const auto start_at_snapshot = [&](LogPosition position) {
+    if (std::exchange(has_started, true)) return;
+    recorder.get_cursor().restore_state(store.load_audit_cursor(), position);
+    recorder.skip_to(position);
+  };
   recovery::StatePosition loaded;
   try {
     loaded = store.load(rows, options, [&](LogPosition predecessor, log::BatchView batch) {
-      if (std::exchange(is_first_batch, false)) recorder.skip_to(predecessor);
+      start_at_snapshot(predecessor);
       recorder.identify_group(/*is_from_disk=*/true);
       recorder.record_batch(batch);
     });
@@ -23,6 +28,7 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
     loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
   }
   log.reset(loaded.position);
+  start_at_snapshot(loaded.position);
   recorder.skip_to(loaded.position);
   if (loaded.position.batch != 0) recorder.identify_group(/*is_from_disk=*/true);
   if (const auto policy = rows.share_policy()) {

@@ -24,7 +24,7 @@ struct LogFollower {
         replay(rows, log, state, clock, options.replay),
         installer(rows, log, state, replay, dispatcher) {}
 
-  // For a clean stop: brings a ready state to the end of the log and reports every batch as committed.
+  // For a clean stop: brings a ready state to the end of the log, uncommitted batches included.
   void finish() {
     if (replay.replay_to_end()) dispatcher.dispatch_to_end();
   }

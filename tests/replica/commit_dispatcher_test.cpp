@@ -68,12 +68,14 @@ TEST_F(CommitDispatcherTest, DoesNotIdentifyTheAuditGroupBeforeABatchCommits) {
   replica_.step_follower();
   EXPECT_FALSE(replica_.audit_sink.has_group());
   replica_.follower.finish();
-  EXPECT_TRUE(replica_.audit_sink.has_group());
+  EXPECT_FALSE(replica_.audit_sink.has_group());
 }
 
-TEST_F(CommitDispatcherTest, CleanStopReplaysAndDeliversTheUncommittedBatches) {
+TEST_F(CommitDispatcherTest, CleanStopReplaysTheUncommittedBatchesAndHoldsTheirEvents) {
+  dispatcher_.set_committed_batch(1);
   replica_.follower.finish();
-  EXPECT_EQ(replica_.audit_sink.batches, (BatchIndexes{1, 2, 3}));
+  EXPECT_EQ(replica_.audit_sink.batches, (BatchIndexes{1}));
+  EXPECT_EQ(replica_.recorder.get_cursor().advance_to({}).size(), 2U);
   EXPECT_EQ(replica_.get_packet_count(), 2);
   EXPECT_EQ(replica_.rows.compute_digest(), primary_.rows.compute_digest());
 }

@@ -1,0 +1,61 @@
+#include "audit/audit_cursor.h"
+
+#include <utility>
+
+#include "audit/audit_format.h"
+
+namespace ftnat::audit {
+
+std::vector<BatchEvents> AuditCursor::advance_to(const log::BatchHeader& header) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(range_.branch_id, header.get_branch_id()) != header.get_branch_id())
+    range_.first = header.position;
+  range_.last = header.position;
+  return std::exchange(held_batches_, {});
+}
+
+void AuditCursor::hold_batch(BatchEvents batch) {
+  const std::scoped_lock lock(mutex_);
+  held_batches_.push_back(std::move(batch));
+}
+
+LogPosition AuditCursor::skip_to(LogPosition position) {
+  const std::scoped_lock lock(mutex_);
+  if (position != (held_batches_.empty() ? range_.last : held_batches_.back().header.position)) {
+    held_batches_.clear();
+    range_ = {position, position};
+  }
+  return get_trail_position(range_.last, range_.branch_id);
+}
+
+// BranchRange | for each held batch: BatchHeader | event count | NatEvent...
+std::vector<std::uint8_t> AuditCursor::encode_state() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::uint8_t> bytes;
+  append_elements(std::vector{range_}, bytes);
+  for (const BatchEvents& batch : held_batches_) {
+    append_elements(std::vector{batch.header}, bytes);
+    append_elements(std::vector<std::uint64_t>{batch.events.size()}, bytes);
+    append_elements(batch.events, bytes);
+  }
+  return bytes;
+}
+
+void AuditCursor::restore_state(Bytes bytes, LogPosition position) {
+  if (bytes.size() < sizeof(BranchRange)) return;
+  BranchRange range = consume_elements<BranchRange>(bytes, 1)[0];
+  std::vector<BatchEvents> batches;
+  while (bytes.size() >= sizeof(log::BatchHeader) + sizeof(std::uint64_t)) {
+    const log::BatchHeader header = consume_elements<log::BatchHeader>(bytes, 1)[0];
+    const std::uint64_t event_count = consume_elements<std::uint64_t>(bytes, 1)[0];
+    if (event_count > bytes.size() / sizeof(nat::NatEvent) || header.position > position) break;
+    batches.push_back({header, consume_elements<nat::NatEvent>(bytes, event_count)});
+  }
+  // A periodic snapshot is older than the cursor that was saved with it.
+  if (range.first <= position && position <= range.last) range.last = position;
+  const std::scoped_lock lock(mutex_);
+  range_ = range;
+  held_batches_ = std::move(batches);
+}
+
+}  // namespace ftnat::audit

@@ -1,0 +1,51 @@
+// Follows a node's log for the audit trail, also across a restart. A snapshot lacks two things that the trail
+// needs, so the cursor is saved with each one: the branch of its last batch, and the events of the batches
+// that a clean stop did not know to be committed. Any thread may call its functions.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "log/batch.h"
+#include "nat/events.h"
+
+namespace ftnat::audit {
+
+struct BatchEvents {
+  log::BatchHeader header;
+  std::vector<nat::NatEvent> events;
+};
+
+// The trail has the branch ID in place of the epoch. If branch_id is 0, the epoch stands for it.
+constexpr LogPosition get_trail_position(LogPosition position, std::uint64_t branch_id) {
+  return {branch_id != 0 ? Epoch{branch_id} : position.epoch, position.batch};
+}
+
+class AuditCursor {
+ public:
+  // The next batch is committed. Returns the held batches, which precede it and so are committed too.
+  std::vector<BatchEvents> advance_to(const log::BatchHeader& header);
+  // The next batch may never commit.
+  void hold_batch(BatchEvents batch);
+  // The log now ends at `position`. Discards the held batches unless they end there. Returns the argument for
+  // AuditSink::skip_to().
+  LogPosition skip_to(LogPosition position);
+
+  [[nodiscard]] std::vector<std::uint8_t> encode_state() const;
+  // Takes from `bytes` what applies to a snapshot at `position`. Ignores them if they are invalid.
+  void restore_state(Bytes bytes, LogPosition position);
+
+ private:
+  // The committed batches from `first` to `last` have branch_id.
+  struct BranchRange {
+    LogPosition first;
+    LogPosition last;
+    std::uint64_t branch_id = 0;
+  };
+
+  mutable std::mutex mutex_;
+  BranchRange range_;
+  std::vector<BatchEvents> held_batches_;  // They follow range_.last.
+};
+
+}  // namespace ftnat::audit
