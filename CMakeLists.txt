@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(ftnat VERSION 0.2.0 LANGUAGES C CXX)
+project(ftnat VERSION 0.3.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -29,6 +29,9 @@ find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 
+include(cmake/unity.cmake)
+list_mutated_files(FTNAT_MUTATED_FILES)
+
 # Defines the library ftnat_<name> from the sources of one directory and the libraries that it links.
 function(add_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
@@ -52,3 +55,8 @@ if(FTNAT_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
 endif()
+
+list_compiled_targets(targets ${PROJECT_SOURCE_DIR})
+foreach(target ${targets})
+  enable_unity_build(${target} "${FTNAT_MUTATED_FILES}")
+endforeach()

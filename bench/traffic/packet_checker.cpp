@@ -14,7 +14,7 @@ constexpr std::size_t kEthernetHeaderBytes = 14;
 // Whether every byte of `frame` after the first kBuiltBytes is kBufferFillByte.
 [[gnu::always_inline]] inline bool has_intact_fill(Bytes frame) {
   using Block [[gnu::vector_size(kCacheLineBytes)]] = std::uint64_t;
-  constexpr std::uint64_t kFillWord = port::kBufferFillByte * 0x0101010101010101ULL;
+  constexpr std::uint64_t kFillPattern = port::kBufferFillByte * 0x0101010101010101ULL;
   if (frame.size() < kBuiltBytes + sizeof(Block)) {
     return std::ranges::all_of(frame.subspan(std::min(frame.size(), kBuiltBytes)),
                                [](std::uint8_t byte) { return byte == port::kBufferFillByte; });
@@ -23,7 +23,7 @@ constexpr std::size_t kEthernetHeaderBytes = 14;
   const auto add_block = [&](std::size_t offset) __attribute__((always_inline)) {
     Block block;
     std::memcpy(&block, frame.data() + offset, sizeof block);
-    difference |= block ^ kFillWord;
+    difference |= block ^ kFillPattern;
   };
   add_block(kBuiltBytes);
   const std::size_t last_offset = frame.size() - sizeof(Block);

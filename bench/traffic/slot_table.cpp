@@ -44,20 +44,20 @@ void SlotTable::suspect_recent_connections() {
 }
 
 Connection& SlotTable::choose_slot() {
-  constexpr std::size_t kPrefetchDistance = 16;
+  constexpr std::size_t kSlotPrefetchDistance = 16;
   if (!vacancies_.empty()) {
     prefetch_for_write(
-        &slots_[vacancies_[vacancies_.size() - std::min(vacancies_.size(), kPrefetchDistance)]]);
+        &slots_[vacancies_[vacancies_.size() - std::min(vacancies_.size(), kSlotPrefetchDistance)]]);
     const std::uint32_t index = vacancies_.back();
     vacancies_.pop_back();
     return slots_[index];
   }
   // A connection with an unanswered packet may be broken, so it stays for the final probe to judge.
-  constexpr int kMaxAttemptCount = 16;
+  constexpr int kMaxDrawCount = 16;
   for (int attempt = 1;; ++attempt) {
     Connection& slot = replaced_slots_.take(
         [this] { return &slots_[position_to_slot_.apply(position_sampler_.draw(random_))]; });
-    if ((slot.unconfirmed_directions == 0 && !slot.is_pinned) || attempt == kMaxAttemptCount) return slot;
+    if ((slot.unconfirmed_directions == 0 && !slot.is_pinned) || attempt == kMaxDrawCount) return slot;
   }
 }
 

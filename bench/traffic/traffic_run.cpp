@@ -7,7 +7,6 @@
 #include "bench/traffic/generator.h"
 
 namespace ftnat::bench {
-namespace {
 
 constexpr auto kProgressInterval = std::chrono::milliseconds(100);
 constexpr MonotonicNs kPeriodStartDelayNs =
@@ -66,8 +65,6 @@ void add_totals(RunResult& sum, const RunResult& addend) {
     std::ranges::copy(addend.violation_examples, std::back_inserter(sum.violation_examples));
   }
 }
-
-}  // namespace
 
 struct TrafficRun::State {
   State(const Workload& workload, port::NetworkEnd& network, TrafficOptions options)

@@ -8,14 +8,14 @@
 namespace ftnat::cli {
 namespace {
 
-struct Options {
+struct CheckConfigArguments {
   std::string config_path;
   bool should_print = false;
 };
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kCheckConfigCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("check-config", "Validate a configuration file");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CheckConfigArguments>();
   command->add_option("FILE,-c,--config", options->config_path, "The configuration file")->required();
   command->add_flag("--print", options->should_print, "Print every key with its effective value");
   command->callback([options] {

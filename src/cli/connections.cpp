@@ -8,7 +8,7 @@
 namespace ftnat::cli {
 namespace {
 
-struct Options {
+struct ConnectionsArguments {
   OperatorOptions common;
   std::string inside;
   std::string external;
@@ -28,7 +28,7 @@ void print_connection(std::string_view line) {
              format_cell(row["expires_in_s"]));
 }
 
-void list_connections(const Options& options) {
+void list_connections(const ConnectionsArguments& options) {
   const std::string_view protocol =
       options.protocol == packet::Protocol::kNone ? "" : packet::get_name(options.protocol);
   const nlohmann::json request = {{"command", "connections"},     {"inside", options.inside},
@@ -52,9 +52,9 @@ void list_connections(const Options& options) {
              format_cell(reply["count"]));
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kConnectionsCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("connections", "List connections, or end them");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ConnectionsArguments>();
   command->add_option("--inside", options->inside, "The subscriber's end")->type_name("FILTER");
   command->add_option("--external", options->external, "The translated end")->type_name("FILTER");
   command->add_option("--remote", options->remote, "The server's end")->type_name("FILTER");

@@ -175,7 +175,7 @@ void add_fleet_command(CLI::App& app) {
       ->required();
 }
 
-const CommandRegistration kRegistration(add_fleet_command);
+const CommandRegistration kFleetCommand(add_fleet_command);
 
 }  // namespace
 }  // namespace ftnat::cli

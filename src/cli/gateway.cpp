@@ -21,7 +21,7 @@ void run_gateway(const config::Config& config) {
   gateway::log_counters_until_stopped(gateway);
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kGatewayCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("gateway", "Connect a network to a group through the UDP tunnel");
   const CLI::Option* path = command->add_option("--config", "The group's configuration file")->required();
   command->callback([path] { run_gateway(config::load_config(path->as<std::string>())); });

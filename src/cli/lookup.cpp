@@ -18,7 +18,7 @@ constexpr int kUnreadableExitCode = 4;
 // How long a running node may take to write the batches up to a recent time.
 constexpr WallTimeMs kMaxTrailDelayMs = 2500;
 
-struct Options {
+struct LookupArguments {
   OperatorOptions common;
   std::string endpoint;
   std::string time;
@@ -26,7 +26,7 @@ struct Options {
   std::filesystem::path directory;
 };
 
-std::vector<std::filesystem::path> find_directories(const Options& options) {
+std::vector<std::filesystem::path> find_directories(const LookupArguments& options) {
   if (!options.directory.empty()) return {options.directory};
   std::vector<std::filesystem::path> directories;
   for (const config::NodeConfig& node : select_nodes(options.common)) {
@@ -100,7 +100,7 @@ void print_result(const audit::LookupResult& result, const audit::LookupQuery& q
 }
 
 // Returns the exit code.
-int run_lookup(const Options& options) {
+int run_lookup(const LookupArguments& options) {
   const auto endpoint = parse_endpoint(options.endpoint);
   if (!endpoint) throw InputError(fmt::format("expected ADDRESS:PORT, found \"{}\"", options.endpoint));
   const audit::LookupQuery query{*endpoint, options.protocol, audit::parse_wall_time(options.time)};
@@ -119,7 +119,7 @@ int run_lookup(const Options& options) {
 }
 
 // main() would give any other failure the exit code of "no subscriber".
-int run_lookup_and_report_failure(const Options& options) try {
+int run_lookup_and_report_failure(const LookupArguments& options) try {
   return run_lookup(options);
 } catch (const InputError&) {
   throw;
@@ -128,10 +128,10 @@ int run_lookup_and_report_failure(const Options& options) try {
   return kUnreadableExitCode;
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kLookupCommand([](CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("lookup", "Find the subscriber that held an external port at a time");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<LookupArguments>();
   command->add_option("ADDRESS:PORT", options->endpoint, "The external address and port")->required();
   command
       ->add_option("--at", options->time,

@@ -25,7 +25,7 @@ void recover_group(const OperatorOptions& options) {
           : "");
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kRecoverCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("recover", "Resume a group that has lost two nodes' memory");
   const auto options = std::make_shared<OperatorOptions>();
   add_admin_options(*command, *options);

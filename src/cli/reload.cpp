@@ -57,7 +57,7 @@ void reload_nodes(const OperatorOptions& options) {
   check_outcome(options, digest, replies, find_newest_node(nodes).status.value());
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kReloadCommand([](CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("reload", "Apply the configuration file to the running group, all or nothing");
   const auto options = std::make_shared<OperatorOptions>();

@@ -10,7 +10,7 @@ struct RunArguments {
   node::NodeOptions options;
 };
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kRunCommand([](CLI::App& app) {
   const auto arguments = std::make_shared<RunArguments>();
   CLI::App* command = app.add_subcommand("run", "Run one node of a group");
   command->add_option("--config", arguments->config_path, "The group's configuration file")->required();

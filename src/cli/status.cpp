@@ -152,7 +152,7 @@ void show_status(const OperatorOptions& options) {
   print_usage(status, rates);
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kStatusCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("status", "Show roles, protection, rates, pool use and drops");
   const auto options = std::make_shared<OperatorOptions>();
   add_admin_options(*command, *options);

@@ -31,7 +31,7 @@ void show_subscriber(const OperatorOptions& options, const std::string& address)
               {"external_address", "first_port", "last_port", "used_ports", "released_in_s"});
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kSubscriberCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("subscriber", "Show a subscriber's counters, port blocks and quota");
   const auto options = std::make_shared<OperatorOptions>();
   const CLI::Option* address = command->add_option("ADDRESS", "The subscriber's inside address")->required();

@@ -23,7 +23,7 @@ void add_action(CLI::App& parent, const std::string& name, const std::string& de
   command->callback([options, run_action] { run_action(options->group_id, options->interfaces); });
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kSwitchFilterCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("switch-filter", "Fence stale primaries on a Linux switch");
   command->require_subcommand(1);
   add_action(*command, "attach", "Drop frames of old epochs on these ports", attach::attach_switch_filter);

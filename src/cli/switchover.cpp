@@ -16,7 +16,7 @@ void switch_over(const OperatorOptions& options, const CLI::Option& target) {
              format_cell(reply["epoch"]));
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kSwitchoverCommand([](CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("switchover", "Hand the primary's role to a replica without packet loss");
   const auto options = std::make_shared<OperatorOptions>();

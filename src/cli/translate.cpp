@@ -13,7 +13,7 @@
 namespace ftnat::cli {
 namespace {
 
-struct Options {
+struct TranslateArguments {
   std::string config_path;
   std::string input_path;
   std::string output_path;
@@ -36,18 +36,19 @@ struct Summary {
   }
 };
 
-void to_json(nlohmann::json& json, const Summary& summary) {
-  json = {{"read", summary.read},
-          {"emitted_outside", summary.emitted_outside},
-          {"emitted_inside", summary.emitted_inside},
-          {"generated_icmp", summary.generated_icmp},
-          {"dropped", summary.dropped},
-          {"drops", summary.drops}};
+void to_json(nlohmann::json& output, const Summary& summary) {
+  output = {{"read", summary.read},
+            {"emitted_outside", summary.emitted_outside},
+            {"emitted_inside", summary.emitted_inside},
+            {"generated_icmp", summary.generated_icmp},
+            {"dropped", summary.dropped},
+            {"drops", summary.drops}};
 }
 
 class CaptureTranslator {
  public:
-  CaptureTranslator(const Options& options, const config::Config& config, port::CaptureWriter& writer)
+  CaptureTranslator(const TranslateArguments& options, const config::Config& config,
+                    port::CaptureWriter& writer)
       : options_(options),
         writer_(writer),
         nat_(config.layout, config.nat, options.seed),
@@ -131,7 +132,7 @@ class CaptureTranslator {
                                                      packet::PacketEnd::kDestination, decision.translated));
   }
 
-  const Options& options_;
+  const TranslateArguments& options_;
   port::CaptureWriter& writer_;
   nat::StandaloneNat nat_;
   nat::OfflineTranslator translator_;
@@ -151,7 +152,7 @@ void print_summary(const Summary& summary) {
   for (const auto& [reason, count] : summary.drops) print_row("  " + reason, count);
 }
 
-void run_translate(const Options& options) {
+void run_translate(const TranslateArguments& options) {
   const config::Config config = config::load_nat_config(options.config_path);
   port::CaptureReader reader(options.input_path);
   std::error_code error;
@@ -170,7 +171,7 @@ void run_translate(const Options& options) {
 
 const CommandRegistration registration([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("translate", "Run a capture through the NAT offline");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<TranslateArguments>();
   command->add_option("--config", options->config_path, "The configuration file; only [nat] is needed")
       ->required();
   command->add_option("--seed", options->seed, "Chooses the external ports")->capture_default_str();

@@ -107,7 +107,7 @@ class LocalGroup {
   std::list<NodeProcess> processes_;
 };
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kUpCommand([](CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("up", "Run every node of a configuration on this host, each as a process");
   const CLI::Option* path = command->add_option("-c,--config", "The configuration file")->required();

@@ -11,7 +11,7 @@ namespace {
 using nlohmann::json;
 
 constexpr int kFormatVersion = 1;
-constexpr std::size_t kMaxFileBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxDesiredStateBytes = std::size_t{16} << 20;
 
 }  // namespace
 
@@ -56,7 +56,7 @@ void save_desired_state(const std::filesystem::path& path, const DesiredState& d
 DesiredState load_desired_state(const std::filesystem::path& path, const std::filesystem::path& fleet_path) {
   if (!std::filesystem::exists(path)) return {};
   try {
-    const json copy = json::parse(read_input_file(path, kMaxFileBytes));
+    const json copy = json::parse(read_input_file(path, kMaxDesiredStateBytes));
     if (copy.at("version") != kFormatVersion) throw std::runtime_error("it has another format version");
     return {std::make_shared<Fleet>(parse_fleet(copy.at("file"), fleet_path, FileUse::kInUse)),
             copy.value("file_version", std::int64_t{0}), copy.at("placement"),

@@ -9,7 +9,7 @@ namespace ftnat::fleet {
 namespace {
 
 constexpr std::uint32_t kHookTimeoutMs = 5000;
-constexpr MonotonicNs kRetryIntervalNs = kSecondNs;
+constexpr MonotonicNs kHookRetryIntervalNs = kSecondNs;
 
 std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   std::string text;
@@ -31,7 +31,7 @@ void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>&
                     std::to_string(shard.vlan), join_prefixes(shard.config.layout.inside_prefixes),
                     join_prefixes(external_prefixes)});
   const bool is_retry_due =
-      !step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kRetryIntervalNs;
+      !step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kHookRetryIntervalNs;
   if (arguments == last_arguments_ && !is_retry_due) return;
   step_.run([&] {
     const std::optional<int> exit_code = ChildProcess(arguments).wait_for_exit(kHookTimeoutMs);

@@ -4,20 +4,15 @@ find_package(Python3 3.11 REQUIRED)
 find_program(PYTEST pytest-3 REQUIRED)
 
 file(GLOB mutant_files CONFIGURE_DEPENDS *.toml)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${mutant_files})
 foreach(mutant_file ${mutant_files})
   cmake_path(GET mutant_file STEM name)
   string(APPEND mutant_names "\"${name}\",")
-  file(STRINGS ${mutant_file} lines REGEX "^file = ")
-  list(TRANSFORM lines REPLACE "^file = \"(.*)\"$" "\\1")
-  list(APPEND edited_files ${lines})
 endforeach()
-list(REMOVE_DUPLICATES edited_files)
 
 add_library(mutant_objects OBJECT mutant_switch.cpp)
 set_source_files_properties(mutant_switch.cpp PROPERTIES COMPILE_DEFINITIONS "FTNAT_MUTANT_NAMES=${mutant_names}")
 target_include_directories(mutant_objects PUBLIC ${PROJECT_SOURCE_DIR})
-foreach(file ${edited_files})
+foreach(file ${FTNAT_MUTATED_FILES})
   set(copy ${CMAKE_CURRENT_BINARY_DIR}/${file})
   add_custom_command(OUTPUT ${copy}
     COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/apply_mutants.py ${file} ${copy}

@@ -6,7 +6,7 @@
 namespace ftnat::nat {
 namespace {
 
-constexpr std::uint32_t kFirstInside = 0x64400000;
+constexpr std::uint32_t kFirstSubscriber = 0x64400000;
 constexpr std::uint32_t kTimeoutMs = 4000;
 
 class SpareBlocks : public testing::TestWithParam<std::uint32_t> {
@@ -25,14 +25,15 @@ class SpareBlocks : public testing::TestWithParam<std::uint32_t> {
     std::uint32_t passed_count = 0;
     for (std::uint32_t subscriber = 65'536 - count; subscriber < 65'536; ++subscriber) {
       nat_.advance_time(now_);
-      const packet::FlowKey key{{kFirstInside + subscriber}, {0xC6130001}, 1000, 80, packet::Protocol::kUdp};
+      const packet::FlowKey key{
+          {kFirstSubscriber + subscriber}, {0xC6130001}, 1000, 80, packet::Protocol::kUdp};
       passed_count +=
           nat_.get_executor().process({key}, now_, true).drop_reason == packet::DropReason::kNone ? 1 : 0;
     }
     return passed_count;
   }
 
-  StandaloneNat nat_{{{{Ipv4Address{kFirstInside}, 16}}, GetParam(), 100'000},
+  StandaloneNat nat_{{{{Ipv4Address{kFirstSubscriber}, 16}}, GetParam(), 100'000},
                      {.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
                       .timeouts = {kTimeoutMs, 500, 500, kTimeoutMs, 500, 500, 200}},
                      1};
@@ -64,7 +65,7 @@ TEST(ReservedPortsOfACrowdedAddress, LeaveTheBlocksThatTheMappingsDoNotNeed) {
   constexpr GroupTimeMs kRampMs = 200'000;
   for (const std::uint32_t port_count : {40, 100}) {
     const std::uint32_t subscriber_count = kDynamicPortCount / 64 / (port_count / 64 + 1) * 9 / 10;
-    StandaloneNat nat({{{Ipv4Address{kFirstInside}, 22}}, 64, 100'000},
+    StandaloneNat nat({{{Ipv4Address{kFirstSubscriber}, 22}}, 64, 100'000},
                       {.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
                        .timeouts = {.udp_ms = 10'000, .port_block_quarantine_ms = 30'000}},
                       1);
@@ -74,7 +75,7 @@ TEST(ReservedPortsOfACrowdedAddress, LeaveTheBlocksThatTheMappingsDoNotNeed) {
       if (port == (now - kStepMs) * port_count / kLifetimeMs) continue;
       for (std::uint32_t index = 0; index < subscriber_count * std::min(now, kRampMs) / kRampMs; ++index) {
         nat.advance_time(now);
-        const packet::FlowKey key{{kFirstInside + index}, {0xC6130001}, port, 80, packet::Protocol::kUdp};
+        const packet::FlowKey key{{kFirstSubscriber + index}, {0xC6130001}, port, 80, packet::Protocol::kUdp};
         refused_count +=
             nat.get_executor().process({key}, now, true).drop_reason != packet::DropReason::kNone ? 1 : 0;
       }

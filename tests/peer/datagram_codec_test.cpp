@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "tests/peer/handshake_pair.h"
+
 namespace ftnat::peer {
 namespace {
-
-using Buffer = std::vector<std::uint8_t>;
 
 class DatagramCodecTest : public testing::Test {
  protected:
