@@ -36,7 +36,7 @@ struct SegmentPort {
 port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex self) {
   const config::DatapathConfig& datapath = config.datapath;
   if (datapath.port == config::PortKind::kRing)
-    return port::create_ring_port(datapath.ring_file, datapath.worker_count);
+    return port::create_ring_port(datapath.ring_file, datapath.worker_count, self);
   if (datapath.port == config::PortKind::kTunnel)
     return port::create_tunnel_port(gateway::load_tunnel_options(config), self);
   port::XdpSettings settings = datapath.xdp;

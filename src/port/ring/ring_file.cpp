@@ -13,9 +13,9 @@
 namespace ftnat::port {
 namespace {
 
-constexpr std::array<char, 16> kFormat = {"ftnat ring 1"};
+constexpr std::array<char, 16> kFormat = {"ftnat ring 2"};
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
-constexpr std::size_t kWordBytes = sizeof(SharedWord<FencedWord>);
+constexpr std::size_t kWordBytes = sizeof(SharedWord<std::uint32_t>);
 
 std::size_t round_up_to_huge_page(std::size_t size_bytes) {
   return (size_bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
@@ -125,7 +125,7 @@ RingChannel RingFile::get_channel(std::size_t lane, std::size_t queue, std::size
   auto* words = reinterpret_cast<std::uint8_t*>(&get_sleep_flag(lane, queue));
   std::uint8_t* rings =
       get_buffers(lane) + buffer_bytes_ + 2 * ring_bytes_ * (queue * layout_.link_count + link);
-  return {reinterpret_cast<std::atomic<FencedWord>*>(words + (1 + link) * kWordBytes),
+  return {reinterpret_cast<std::atomic<std::uint32_t>*>(words + (1 + link) * kWordBytes),
           reinterpret_cast<std::atomic<RingDescriptor>*>(rings),
           reinterpret_cast<RingDescriptor*>(rings + ring_bytes_)};
 }

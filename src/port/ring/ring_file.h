@@ -6,11 +6,15 @@
 // it back through the completion ring, emitted or freed, so neither ring can overflow.
 #pragma once
 
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
 #include <array>
 #include <atomic>
 #include <filesystem>
 
 #include "base/file_descriptor.h"
+#include "base/threads.h"
 #include "port/network_end.h"
 
 namespace ftnat::port {
@@ -39,20 +43,46 @@ struct RingLayout {
 // An element of a receive ring or of a completion ring.
 struct RingDescriptor {
   static constexpr unsigned kStampBits = 26;
+  static constexpr std::uint32_t kStampMask = (1U << kStampBits) - 1;
+
+  // A fence token counts units of 2^20 ns on the host's monotonic clock, and wraps after 19 hours.
+  static constexpr std::uint32_t convert_to_stamp(MonotonicNs time_ns) {
+    return static_cast<std::uint32_t>(time_ns.get_value() >> 20) & kStampMask;
+  }
 
   std::uint64_t handle : 23;  // The buffer's index in its lane.
-  std::uint64_t length : 12;
+  std::uint64_t length : 11;
   std::uint64_t side : 1;
   std::uint64_t flag : 1;            // Receive: the parity of the ring's lap. Completion: emitted, not freed.
-  std::uint64_t stamp : kStampBits;  // Receive: the lane's generation. Completion: the epoch.
-  std::uint64_t is_link_low : 1;     // Receive: the link had lent three quarters of its buffers.
+  std::uint64_t stamp : kStampBits;  // Receive: the lane's generation. Completion: the fence token.
+  // Receive: 1 if the link had lent three quarters of its buffers. Completion: the node's index.
+  std::uint64_t sender_state : 2;
 };
-static_assert(sizeof(RingDescriptor) == 8);
+static_assert(sizeof(RingDescriptor) == 8 && kNetworkBufferBytes < 1U << 11);
 
-// An epoch and a value that change together in one compare-and-swap.
-struct alignas(8) FencedWord {
-  std::uint32_t epoch;
-  std::uint32_t value;
+// The latest heartbeat in a lane. A reader may combine the fields of two consecutive heartbeats, so a node
+// that stops in store() blocks nobody.
+class alignas(2 * kCacheLineBytes) RingHeartbeat {
+ public:
+  void store(const ReceivedHeartbeat& heartbeat) {
+    health_.set(heartbeat.health);
+    primary_epoch_.set(heartbeat.primary_epoch);
+    timeout_ns_.set(heartbeat.timeout_ns);
+    node_.set(heartbeat.node);
+    arrival_ns_.store(heartbeat.arrival_ns, std::memory_order_release);  // Release: the other fields.
+  }
+  // arrival_ns is 0 before the first store().
+  [[nodiscard]] ReceivedHeartbeat load() const {
+    const MonotonicNs arrival_ns = arrival_ns_.load(std::memory_order_acquire);  // Acquire: the other fields.
+    return {node_.get(), health_.get(), primary_epoch_.get(), timeout_ns_.get(), arrival_ns};
+  }
+
+ private:
+  std::atomic<MonotonicNs> arrival_ns_;
+  Relaxed<NodeIndex> node_;
+  Relaxed<Health> health_;
+  Relaxed<Epoch> primary_epoch_;
+  Relaxed<MonotonicNs> timeout_ns_;
 };
 
 // Keeps a shared word out of the pair of cache lines that the hardware prefetches together with another.
@@ -62,15 +92,15 @@ struct alignas(2 * kCacheLineBytes) SharedWord : std::atomic<Value> {};
 struct RingHeader {
   std::array<char, 16> format;
   RingLayout layout;
-  // The fence's epoch, and 1 + the index of the lane that traffic is steered to, or 0.
-  SharedWord<FencedWord> steering;
+  SharedWord<Epoch> highest_epoch;  // The highest primary_epoch of any heartbeat.
+  std::array<RingHeartbeat, kMaxRingLaneCount> heartbeats;
   // How many incarnations have claimed each lane.
   std::array<std::atomic<std::uint32_t>, kMaxRingLaneCount> generations;
 };
 
 // The shared memory of one channel.
 struct RingChannel {
-  std::atomic<FencedWord>* publication;  // The fence's epoch, and the count of published completions.
+  std::atomic<std::uint32_t>* publication;  // The count of published completions.
   std::atomic<RingDescriptor>* receive_ring;
   RingDescriptor* completion_ring;
 };
@@ -117,6 +147,11 @@ class RingFile {
   std::size_t lane_bytes_ = 0;
   std::uint8_t* data_ = nullptr;
 };
+
+// Ends the wait of the worker that owns sleep_flag, if it is waiting.
+inline void wake_worker(std::atomic<std::uint32_t>& sleep_flag) {
+  if (sleep_flag.load() != 0 && sleep_flag.exchange(0) != 0) syscall(SYS_futex, &sleep_flag, FUTEX_WAKE, 1);
+}
 
 // The last byte of a node's buffer: 1 from its publication until the network end has read the frame.
 inline std::atomic_ref<std::uint8_t> get_in_use_flag(std::uint8_t* buffer) {

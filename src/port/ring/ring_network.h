@@ -12,17 +12,20 @@ namespace ftnat::port {
 // instance whose links nobody calls is an idle network.
 class RingNetwork final : public NetworkEnd {
  public:
-  RingNetwork(std::filesystem::path path, const RingLayout& layout);
+  RingNetwork(std::filesystem::path path, const RingLayout& layout,
+              SteeringMode steering = SteeringMode::kPrimary, const ForwardingLimits& limits = {});
   ~RingNetwork() override;
 
   NetworkLink& get_link(std::size_t link_index) override { return *links_.at(link_index); }
   [[nodiscard]] std::size_t get_queue_count() const override { return file_.get_layout().queue_count; }
-  // 0 until a node has raised the fence.
-  [[nodiscard]] Epoch get_fence_epoch() const { return Epoch{file_.get_header().steering.load().epoch}; }
+  [[nodiscard]] std::optional<ReceivedHeartbeat> get_last_heartbeat(NodeIndex node) const override;
+  [[nodiscard]] Epoch get_fence_epoch() const override { return file_.get_header().highest_epoch.load(); }
+  [[nodiscard]] std::uint64_t get_fenced_frame_count() const override { return fenced_frame_count_; }
 
  private:
   std::filesystem::path path_;
   RingFile file_;
+  std::atomic<std::uint64_t> fenced_frame_count_{0};  // A statistic, which every link increments.
   std::vector<std::unique_ptr<NetworkLink>> links_;
 };
 

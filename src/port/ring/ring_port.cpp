@@ -23,15 +23,12 @@ constexpr std::uint32_t kDescriptorsPerLine = kCacheLineBytes / sizeof(RingDescr
 // Longer than a store stays invisible to other cores. See wait_for_frames.
 constexpr MonotonicNs kSleepAnnouncementNs = 3 * kMicrosecondNs;
 
-std::uint32_t narrow_epoch(Epoch epoch) {
-  FTNAT_ASSERT(epoch.get_value() >> RingDescriptor::kStampBits == 0);
-  return static_cast<std::uint32_t>(epoch.get_value());
-}
-
 class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
  public:
-  RingQueue(const RingFile& file, std::size_t lane, std::size_t queue, std::uint32_t generation)
-      : layout_(file.get_layout()),
+  RingQueue(const RingFile& file, std::size_t lane, std::size_t queue, std::uint32_t generation,
+            NodeIndex self)
+      : self_(self),
+        layout_(file.get_layout()),
         capacity_(file.get_ring_capacity()),
         generation_(generation),
         congested_share_(layout_.get_channel_share() / 4 * 3),
@@ -43,8 +40,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     for (std::size_t link = 0; link < layout_.link_count; ++link) {
       Channel& channel = channels_[link];
       channel.shared = file.get_channel(lane, queue, link);
-      channel.published = channel.shared.publication->load();
-      channel.completion_count = channel.published.value;
+      channel.completion_count = channel.shared.publication->load();
     }
   }
 
@@ -64,11 +60,17 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     return count;
   }
 
-  std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
-    return complete(frames, true, narrow_epoch(epoch));
+  // Both ends are on one host, so now_ns is also a time of the network end's clock.
+  FenceToken take_fence_token(MonotonicNs now_ns) override {
+    return FenceToken{RingDescriptor::convert_to_stamp(now_ns)};
   }
 
-  void release(std::span<const Frame> frames) override { complete(frames, false, 0); }
+  std::size_t transmit(std::span<const Frame> frames, FenceToken token) override {
+    complete_frames(frames, true, token);
+    return frames.size();
+  }
+
+  void release(std::span<const Frame> frames) override { complete_frames(frames, false, {}); }
 
   std::optional<Frame> allocate() override {
     for (std::uint32_t attempt = 0; attempt < layout_.node_buffer_count; ++attempt) {
@@ -90,19 +92,26 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   void wait_for_frames(std::uint32_t timeout_us) override {
     sleep_flag_.store(1);
     const MonotonicNs deadline_ns = get_monotonic_ns() + kSleepAnnouncementNs;
-    while (!has_frames() && get_monotonic_ns() < deadline_ns) _mm_pause();
-    if (!has_frames()) {
+    const auto should_sleep = [this] { return !is_woken_ && !has_frames(); };
+    while (should_sleep() && get_monotonic_ns() < deadline_ns) _mm_pause();
+    if (should_sleep()) {
       const timespec timeout{timeout_us / 1'000'000, timeout_us % 1'000'000 * 1000L};
       syscall(SYS_futex, &sleep_flag_, FUTEX_WAIT, 1, &timeout);
     }
     sleep_flag_.store(0);
+    is_woken_.exchange(false);
+  }
+
+  void wake() override {
+    is_woken_ = true;
+    wake_worker(sleep_flag_);
   }
 
   // A channel's capacity is its limit, or only its share when the other queues need theirs too.
   [[nodiscard]] bool is_congested() const override {
     const Channel* channel = backlogged_channel_;
     return channel != nullptr && has_more_than(*channel, congested_share_) &&
-           (get_receive_slot(*channel, congested_share_)->load().is_link_low != 0 ||
+           (get_receive_slot(*channel, congested_share_)->load().sender_state != 0 ||
             has_more_than(*channel, congested_limit_));
   }
 
@@ -115,7 +124,6 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     RingChannel shared{};
     std::uint32_t receive_count = 0;
     std::uint32_t completion_count = 0;
-    FencedWord published{};  // The last known value of shared.publication.
   };
 
   [[nodiscard]] std::atomic<RingDescriptor>* get_receive_slot(const Channel& channel,
@@ -176,8 +184,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     }
   }
 
-  // Returns how many frames were published as emitted.
-  std::size_t complete(std::span<const Frame> frames, bool is_emitted, std::uint32_t epoch) {
+  void complete_frames(std::span<const Frame> frames, bool is_emitted, FenceToken token) {
     const std::uint32_t index_mask = capacity_ - 1;
     const std::uint32_t link_buffer_count = layout_.buffer_count;
     std::uint64_t link_mask = 0;
@@ -196,36 +203,23 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
           // Relaxed: the publication orders it.
           get_in_use_flag(frame->data).store(1, std::memory_order_relaxed);
         }
-        ring[count++ & index_mask] = {index, frame->length, static_cast<std::uint64_t>(frame->side),
-                                      is_emitted, epoch};
+        ring[count++ & index_mask] = {index,
+                                      frame->length,
+                                      static_cast<std::uint64_t>(frame->side),
+                                      is_emitted,
+                                      static_cast<std::uint64_t>(token),
+                                      self_};
       }
       channel.completion_count = count;
     }
-    std::size_t emitted_count = 0;
     for (; link_mask != 0; link_mask &= link_mask - 1) {
-      emitted_count += publish(channels_[std::countr_zero(link_mask)], is_emitted, epoch);
+      const Channel& channel = channels_[std::countr_zero(link_mask)];
+      // Release: the descriptors and the frames' bytes.
+      channel.shared.publication->store(channel.completion_count, std::memory_order_release);
     }
-    return emitted_count;
   }
 
-  // The egress fence (P6): the compare-and-swap fails if raise_fence has changed the word's epoch, however
-  // long this thread was paused before it. Fenced frames are published as freed.
-  std::size_t publish(Channel& channel, bool is_emitted, std::uint32_t epoch) const {
-    const std::uint32_t first = channel.published.value;
-    FencedWord desired{};
-    do {
-      if (is_emitted && channel.published.epoch > epoch) {
-        is_emitted = false;
-        for (std::uint32_t count = first; count != channel.completion_count; ++count) {
-          channel.shared.completion_ring[count & (capacity_ - 1)].flag = 0;
-        }
-      }
-      desired = {channel.published.epoch, channel.completion_count};
-    } while (!channel.shared.publication->compare_exchange_strong(channel.published, desired));
-    channel.published = desired;
-    return is_emitted ? desired.value - first : 0;
-  }
-
+  const NodeIndex self_;
   const RingLayout layout_;
   const std::uint32_t capacity_;
   const std::uint32_t generation_;
@@ -239,11 +233,15 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   const Channel* backlogged_channel_ = nullptr;  // The channel that filled the last burst.
   std::vector<bool> is_allocated_;
   std::array<Channel, kMaxRingLinkCount> channels_;
+  // Sequentially consistent, like sleep_flag_: either the worker sees this, or wake() sees the flag.
+  alignas(kCacheLineBytes) std::atomic<bool> is_woken_{false};
 };
 
-class RingPort final : public QueueSet, public Steering, public Fence {
+class RingPort final : public QueueSet, public Steering {
  public:
-  RingPort(const std::filesystem::path& path, std::size_t worker_count) : file_(path) {
+  RingPort(const std::filesystem::path& path, std::size_t worker_count, NodeIndex self)
+      : self_(self), file_(path) {
+    FTNAT_ASSERT(self < kGroupSize);
     const RingLayout& layout = file_.get_layout();
     if (layout.queue_count != worker_count) {
       throw InputError(fmt::format("ring_file {} has {} queues, but worker_count is {}", path.string(),
@@ -256,56 +254,28 @@ class RingPort final : public QueueSet, public Steering, public Fence {
     file_.prefault_lane(lane_);
     const std::uint32_t generation = ++file_.get_header().generations[lane_];
     for (std::size_t queue = 0; queue < worker_count; ++queue) {
-      queues_.push_back(std::make_unique<RingQueue>(file_, lane_, queue, generation));
+      queues_.push_back(std::make_unique<RingQueue>(file_, lane_, queue, generation, self));
     }
   }
 
   PortQueue& get_queue(std::size_t worker_index) override { return *queues_.at(worker_index); }
 
-  // The steering word takes an epoch only after every publication word has it.
-  bool raise_fence(Epoch epoch) override {
-    const std::uint32_t new_epoch = narrow_epoch(epoch);
-    if (get_fence_epoch() < epoch) fence_all_channels(new_epoch);
-    return update_unless_fenced(file_.get_header().steering, new_epoch, [&](FencedWord) {
-      return FencedWord{new_epoch, lane_ + 1};
-    });
+  void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override {
+    const ForwarderState& state = heartbeat.nodes[self_];
+    RingHeader& header = file_.get_header();
+    Epoch epoch = header.highest_epoch.load();
+    while (epoch < state.primary_epoch &&
+           !header.highest_epoch.compare_exchange_weak(epoch, state.primary_epoch))
+      continue;
+    header.heartbeats[lane_].store({self_, state.health, state.primary_epoch, heartbeat.timeout_ns, now_ns});
   }
 
-  bool advertise_next_hop(Epoch epoch) override {
-    return update_unless_fenced(file_.get_header().steering, narrow_epoch(epoch), [&](FencedWord word) {
-      return FencedWord{word.epoch, lane_ + 1};
-    });
-  }
-
-  void withdraw() override {}
-  void maintain(Epoch /*adopted_epoch*/) override {}
-  Epoch get_fence_epoch() override { return Epoch{file_.get_header().steering.load().epoch}; }
+  // Shared memory has no path that could fail.
+  std::string_view get_path_fault(MonotonicNs /*now_ns*/) override { return {}; }
+  Epoch get_fence_epoch() override { return file_.get_header().highest_epoch.load(); }
 
  private:
-  // Replaces `word` with update(word). Returns false, with no change, if its epoch is above `epoch`.
-  template <class Update>
-  static bool update_unless_fenced(std::atomic<FencedWord>& word, std::uint32_t epoch, const Update& update) {
-    FencedWord current = word.load();
-    while (current.epoch <= epoch) {
-      if (word.compare_exchange_weak(current, update(current))) return true;
-    }
-    return false;
-  }
-
-  void fence_all_channels(std::uint32_t epoch) {
-    const RingLayout& layout = file_.get_layout();
-    for (std::size_t lane = 0; lane < layout.lane_count; ++lane) {
-      for (std::size_t queue = 0; queue < layout.queue_count; ++queue) {
-        for (std::size_t link = 0; link < layout.link_count; ++link) {
-          update_unless_fenced(*file_.get_channel(lane, queue, link).publication, epoch,
-                               [&](FencedWord word) {
-                                 return FencedWord{epoch, word.value};
-                               });
-        }
-      }
-    }
-  }
-
+  const NodeIndex self_;
   RingFile file_;
   std::uint32_t lane_ = 0;
   std::vector<std::unique_ptr<RingQueue>> queues_;
@@ -313,9 +283,10 @@ class RingPort final : public QueueSet, public Steering, public Fence {
 
 }  // namespace
 
-TrafficPort create_ring_port(const std::filesystem::path& ring_file, std::size_t worker_count) {
-  const auto port = std::make_shared<RingPort>(ring_file, worker_count);
-  return {port, port, port};
+TrafficPort create_ring_port(const std::filesystem::path& ring_file, std::size_t worker_count,
+                             NodeIndex self) {
+  const auto port = std::make_shared<RingPort>(ring_file, worker_count, self);
+  return {port, port};
 }
 
 }  // namespace ftnat::port
