@@ -48,12 +48,11 @@ void add_shard(PeriodResult& period, RunResult& totals, const std::string& name,
   add_figure(period.connections_per_second, shard.at("connections_per_second"));
   add_figure(period.live_connections, shard.at("live_connections"));
   add_figure(period.lost_packets, shard.at("lost_packets"));
-  // A report from version 0.1.0 lacks these keys.
-  totals.is_probe_complete &= shard.value("is_probe_complete", true);
-  period.lost_first_packets += shard.value("lost_first_packets", std::uint64_t{0});
-  period.valid_packets += shard.value("valid_packets", std::uint64_t{0});
-  period.refusal_packets += shard.value("refused_packets", std::uint64_t{0});
-  period.slow_threshold_us = std::max(period.slow_threshold_us, shard.value("slow_threshold_us", 0.0));
+  totals.is_probe_complete &= shard.at("is_probe_complete") == true;
+  add_figure(period.lost_first_packets, shard.at("lost_first_packets"));
+  add_figure(period.valid_packets, shard.at("valid_packets"));
+  add_figure(period.refusal_packets, shard.at("refused_packets"));
+  period.slow_threshold_us = std::max(period.slow_threshold_us, shard.at("slow_threshold_us").get<double>());
   add_figure(totals.checked_packets, shard.at("checked_packets"));
   add_figure(totals.probed_connections, shard.at("probed_connections"));
   add_figure(totals.refused_connections, shard.at("refused_connections"));

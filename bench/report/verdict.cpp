@@ -26,20 +26,18 @@ void check_outages(Failures& failures, const Report& figures, const ServiceRules
                                                     : std::min(optional_limit_ms, kMaxOutageMs);
   for (const Report& fault : figures.at("faults"))
     check_outage(failures, fault, fault.at("is_single_failure") == true ? limit_ms : INFINITY, rules.subject);
-  const bool is_overloaded = figures.value("is_overloaded_on_purpose", false);
+  const bool is_overloaded = figures.at("is_overloaded_on_purpose") == true;
   for (const Report& outage : figures.at("unplanned_outages"))
     check_outage(failures, outage, is_overloaded ? optional_limit_ms : limit_ms, rules.subject);
 }
 
 void check_losses(Failures& failures, const Report& figures, const ServiceRules& rules) {
-  // A shard's report from version 0.1.0 has no valid_packets.
-  const double valid_count = figures.value(
-      "valid_packets", figures.at("offered_pps").get<double>() * figures.at("duration_s").get<double>());
+  const double valid_count = figures.at("valid_packets");
   double lost_count = figures.at("lost_packets");
   for (const Report& outage : figures.at("unplanned_outages")) {
     if (rules.has_external_faults) lost_count -= outage.at("lost_packets").get<double>();
   }
-  if (figures.value("is_overloaded_on_purpose", false) || lost_count <= valid_count * kMaxLossShare) return;
+  if (figures.at("is_overloaded_on_purpose") == true || lost_count <= valid_count * kMaxLossShare) return;
   failures.emplace_back("loss",
                         fmt::format("{} lost {} of {} packets outside {}outages, above {:g}%", rules.subject,
                                     format_count(lost_count), format_count(valid_count),
@@ -51,7 +49,7 @@ void check_losses(Failures& failures, const Report& figures, const ServiceRules&
 void check_service(Report& report, const Report& figures, const ServiceRules& rules) {
   Failures failures;
   check_outages(failures, figures, rules);
-  if (!figures.value("is_probe_complete", true))
+  if (figures.at("is_probe_complete") != true)
     failures.emplace_back("resumption", rules.subject + " was down during the final probe");
   check_losses(failures, figures, rules);
   for (const auto& [check, reason] : failures) add_failure(report, check, reason);
