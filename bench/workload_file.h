@@ -1,4 +1,4 @@
-// Reads and scales workload files. docs/bench.md describes each key.
+// Reads and scales workload files. bench/README.md describes each key.
 #pragma once
 
 #include <span>

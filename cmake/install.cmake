@@ -18,6 +18,13 @@ install(FILES packaging/ftnat.sysusers DESTINATION lib/sysusers.d RENAME ftnat.c
 install(FILES packaging/ftnat.toml packaging/alerts.yml DESTINATION ${data_directory})
 install(DIRECTORY workloads DESTINATION ${data_directory})
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
+# The tools' pages keep their paths, so that the manual's links to them work.
+file(GLOB_RECURSE pages CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} bench/*.md src/*.md tests/*.md)
+list(FILTER pages EXCLUDE REGEX "/\\.")  # pytest's cache has a README.md.
+foreach(page ${pages})
+  cmake_path(GET page PARENT_PATH directory)
+  install(FILES ${page} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${directory})
+endforeach()
 install(DIRECTORY docs TYPE DOC)
 install(FILES packaging/debian/copyright TYPE DOC)
 

@@ -1,5 +1,5 @@
 // The report of a fleet: one bench report for each shard under "shards", and totals that follow from them.
-// docs/fleet-bench.md describes each key.
+// bench/fleet/README.md describes each key.
 #pragma once
 
 #include "bench/report/report.h"

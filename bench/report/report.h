@@ -1,5 +1,5 @@
 // The bench report. The JSON form is the source of the summary table and of the HTML page.
-// docs/bench.md describes each key.
+// bench/README.md describes each key.
 #pragma once
 
 #include <nlohmann/json.hpp>

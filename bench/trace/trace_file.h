@@ -1,4 +1,4 @@
-// Flow traces: ftnat's CSV of connections, and nfdump's CSV of flow records. docs/bench-traces.md has both.
+// Flow traces: ftnat's CSV of connections, and nfdump's CSV of flow records. bench/trace/README.md has both.
 #pragma once
 
 #include <ostream>

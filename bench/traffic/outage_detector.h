@@ -1,4 +1,4 @@
-// Finds outages in a period's bins. docs/bench-checker.md states the rules.
+// Finds outages in a period's bins. bench/traffic/README.md states the rules.
 //
 // A bin is *disturbed* if a valid packet scheduled in it was lost or slow. A *disturbance* is a run of
 // disturbed bins with no long undisturbed gap. Bins go by scheduled time, so a disturbance ends when a newly

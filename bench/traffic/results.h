@@ -1,4 +1,4 @@
-// What the checker measures, all of it from packets. docs/bench-checker.md has the exact definitions.
+// What the checker measures, all of it from packets. bench/traffic/README.md has the exact definitions.
 #pragma once
 
 #include <optional>

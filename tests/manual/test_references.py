@@ -6,7 +6,9 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
-MANUAL_PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("tests/*/README.md")])
+TOOL_PAGES = [page for directory in ("bench", "src", "tests") for page in (ROOT / directory).rglob("*.md")
+              if not page.parent.name.startswith(".")]
+MANUAL_PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *TOOL_PAGES])
 # A journal entry names the files and classes of its time, so only its links are checked.
 JOURNAL_PAGES = sorted(ROOT.glob("journal/*.md"))
 
@@ -88,6 +90,12 @@ def test_class_and_test_names_exist(page: Path, source_names: set[str]) -> None:
 def test_readme_links_every_page() -> None:
     links = list_links(ROOT / "README.md")
     assert [page.name for page in ROOT.glob("docs/*.md") if format_page_id(page) not in links] == []
+
+
+@pytest.mark.parametrize("page", TOOL_PAGES, ids=format_page_id)
+def test_another_page_links_each_tool_page(page: Path) -> None:
+    assert page in {(other_page.parent / link.partition("#")[0]).resolve()
+                    for other_page in MANUAL_PAGES for link in list_links(other_page)}
 
 
 def test_each_kind_of_stale_reference_is_found(tmp_path: Path) -> None:

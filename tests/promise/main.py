@@ -1,4 +1,4 @@
-"""Records a group's traffic under faults and checks it against the promises (docs/promise-check.md)."""
+"""Records a group's traffic under faults and checks it against the promises (tests/promise/README.md)."""
 import argparse
 import json
 import os

@@ -78,7 +78,7 @@ TEST_P(MutantTest, BreaksAPromiseThatTheRuleKeeps) {
   FAIL() << "no seed breaks " << promise << " with the mutation " << name;
 }
 
-// docs/guarantees.md states each rule.
+// tests/mutants/README.md states each rule.
 std::vector<Mutant> list_mutants() {
   const SeedSequence overlapping = get_schedule_seeds(Schedule::kOverlappingFaults);
   const SeedSequence power_losses = get_schedule_seeds(Schedule::kPowerLosses);

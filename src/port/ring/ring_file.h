@@ -1,4 +1,4 @@
-// The format of the ring file, and its mapping. docs/ring-port.md describes the protocol.
+// The format of the ring file, and its mapping. src/port/ring/README.md describes the protocol.
 //
 // A *lane* is one node incarnation's private set of queues and buffers. A *link* is one thread of the network
 // end. A *channel* joins one link to one queue of one lane: a receive ring toward the node and a completion
