@@ -49,8 +49,7 @@ fragments in reverse order.
 - When full, it evicts the oldest datagram. Refusing new ones would let 3,300 orphan fragments a second block all
   fragmented traffic. With eviction a real datagram only has to finish before its shard's next 32 arrivals.
 - A server can reuse an identification toward one external address for another subscriber. So a complete datagram is
-  forgotten at once, and an overlapping fragment starts a new one. What remains is IP's own ambiguity: if a fragment
-  is lost, and within 5 s the same identification arrives starting with exactly that fragment, it takes the old route.
+  forgotten at once, and an overlapping fragment starts a new one. That was [not enough](fragment-identity.md).
 
 ## Checks
 

@@ -2,8 +2,10 @@
 
 namespace ftnat::datapath {
 
-WorkerPool::WorkerPool(const WorkerEnvironment& environment, std::size_t fragment_shard_count)
-    : link_feedback_(environment.network), fragments_(environment.random(), fragment_shard_count) {
+WorkerPool::WorkerPool(const WorkerEnvironment& environment, NodeIndex node_index,
+                       std::size_t fragment_shard_count)
+    : link_feedback_(environment.network),
+      fragments_(environment.random(), node_index, fragment_shard_count) {
   const MonotonicNs stall_timeout_ns =
       convert_ms_to_ns(environment.config.replication.worker_stall_timeout_ms);
   for (std::size_t index = 0; index < environment.config.datapath.worker_count; ++index) {

@@ -17,7 +17,7 @@ struct PacketStatistics {
 
 class WorkerPool {
  public:
-  explicit WorkerPool(const WorkerEnvironment& environment,
+  explicit WorkerPool(const WorkerEnvironment& environment, NodeIndex node_index = 0,
                       std::size_t fragment_shard_count = nat::FragmentCache::kShardCount);
 
   [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }

@@ -80,7 +80,7 @@ class NodeComponents {
   datapath::EmitController emit_controller{config.replication};
   datapath::GroupClock group_clock;
   const datapath::WorkerEnvironment worker_environment;
-  datapath::WorkerPool workers{worker_environment, environment.sizes.fragment_shard_count};
+  datapath::WorkerPool workers{worker_environment, self, environment.sizes.fragment_shard_count};
   transfer::LogFollower follower;
   primary::LogWriter writer{worker_environment,  log,           follower, group_clock,
                             environment.network, initial_policy};

@@ -28,6 +28,26 @@ FragmentRange get_fragment_range(const Frame& frame, const Packet& packet) {
           !(field & kIpMoreFragments)};
 }
 
+std::optional<std::uint16_t> sum_fragment(const Frame& frame, const Packet& packet) {
+  const Bytes payload(frame.data + packet.transport_offset, packet.get_transport_length());
+  const Protocol protocol = packet.flow.key.protocol;
+  std::uint64_t sum = compute_checksum(payload) ^ 0xFFFFU;
+  if (protocol == Protocol::kIcmp) return sum;
+  sum += __builtin_bswap16(payload.size());  // The pseudo-header's length is the sum of the fragments'.
+  if (packet.kind != PacketKind::kLaterFragment) {
+    if (protocol == Protocol::kUdp && load_be16(&payload[kUdpChecksumOffset]) == 0) return std::nullopt;
+    const Bytes addresses(frame.data + packet.ip_offset + kIpSourceOffset, 2 * sizeof(Ipv4Address));
+    sum += (compute_checksum(addresses) ^ 0xFFFFU) + __builtin_bswap16(static_cast<std::uint8_t>(protocol));
+  }
+  return fold_sum(sum);
+}
+
+DatagramLabel read_datagram_label(const std::uint8_t* ip) {
+  const bool is_udp = static_cast<Protocol>(ip[kIpProtocolOffset]) == Protocol::kUdp;
+  return {load_be16(ip + kIpIdentificationOffset),
+          load_be16(ip + get_ip_header_length(ip) + (is_udp ? kUdpLengthOffset : kTcpSequenceOffset + 2))};
+}
+
 std::size_t build_fragment(const Frame& frame, const Packet& packet, std::size_t payload_offset,
                            std::size_t mtu, Frame& fragment) {
   const std::size_t header_length = packet.transport_offset - packet.ip_offset;

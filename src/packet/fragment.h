@@ -14,6 +14,20 @@ struct FragmentRange {
 
 FragmentRange get_fragment_range(const Frame& frame, const Packet& packet);
 
+// A fragment's share of the sum that the transport checksum covers. The first fragment's includes the
+// pseudo-header, and is empty for UDP without a checksum. A valid datagram's shares fold to 0xFFFF.
+std::optional<std::uint16_t> sum_fragment(const Frame& frame, const Packet& packet);
+
+// Tells the datagrams of one flow apart, by fields that every ICMP error quotes.
+struct DatagramLabel {
+  std::uint16_t identification = 0;
+  // UDP's length, or the low half of the sequence number of TCP or ICMP. Translation does not change it.
+  std::uint16_t fingerprint = 0;
+};
+
+// `ip` is the header of a whole datagram or a first fragment, followed by at least 8 bytes.
+DatagramLabel read_datagram_label(const std::uint8_t* ip);
+
 // Writes the fragment of `frame` that starts payload_offset bytes into its IP payload into `fragment`, whose
 // length is its capacity, and sets its length and side. `frame` may itself be a fragment. Returns the offset
 // of the next fragment. `mtu` and the capacity must leave room for the headers and 8 bytes.

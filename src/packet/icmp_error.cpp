@@ -63,6 +63,17 @@ void rewrite_icmp_error(const Frame& frame, const Packet& packet, Side side, End
   fill_checksum(icmp, kIcmpChecksumOffset);
 }
 
+DatagramLabel read_quoted_label(const Frame& frame, const Packet& packet) {
+  return read_datagram_label(&get_icmp_bytes(frame, packet)[kIcmpHeaderBytes]);
+}
+
+void replace_quoted_identification(const Frame& frame, const Packet& packet, std::uint16_t identification) {
+  // The quoted header's sum stays the same, and so does the ICMP checksum.
+  std::uint8_t* quoted_ip = &get_icmp_bytes(frame, packet)[kIcmpHeaderBytes];
+  adjust_checksum(quoted_ip + kIpChecksumOffset,
+                  replace_be16(quoted_ip + kIpIdentificationOffset, identification));
+}
+
 bool may_cause_icmp_error(const Frame& frame, const Packet& packet) {
   const bool is_link_multicast = frame.data[0] & 1;
   return packet.kind != PacketKind::kIcmpError && packet.kind != PacketKind::kLaterFragment &&

@@ -5,6 +5,7 @@
 // local 203.0.113.1:2000, remote 192.0.2.9:53.
 #pragma once
 
+#include "packet/fragment.h"
 #include "packet/icmp_type.h"
 #include "packet/parse.h"
 
@@ -17,6 +18,10 @@ DropReason parse_icmp_error(const Frame& frame, const Packet& packet, FlowKey& k
 // Replaces the local endpoint, as seen from `side`, in the quoted packet and in the outer header of an error
 // that parse_icmp_error() accepted (RFC 5508 REQ-4, REQ-5). Leaves the TTL alone.
 void rewrite_icmp_error(const Frame& frame, const Packet& packet, Side side, Endpoint translated);
+
+// These two also take an error that parse_icmp_error() accepted.
+DatagramLabel read_quoted_label(const Frame& frame, const Packet& packet);
+void replace_quoted_identification(const Frame& frame, const Packet& packet, std::uint16_t identification);
 
 struct IcmpMessage {
   std::uint8_t type = 0;

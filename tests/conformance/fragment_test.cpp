@@ -186,6 +186,76 @@ TEST_P(Conformance, ReusedIdentificationDoesNotReachThePreviousSubscriber) {
   }
 }
 
+// Each case leaves part of A's datagram in the cache. The server then reuses the identification for B.
+TEST_P(Conformance, LeftoverFragmentsNeverMixWithAnotherSubscribersDatagram) {
+  struct Case {
+    std::size_t fragment_count;
+    bool has_checksum;
+    std::vector<std::size_t> order_to_a;
+  };
+  settings.external_prefixes = {make_prefix("203.0.113.0/32")};
+  std::array replies = {make_reply(deliver(make_udp(kSubscriberA, kServer))),
+                        make_reply(deliver(make_udp(kSubscriberB, kServer)))};
+  for (const Case& test : {Case{2, true, {0, 1, 1}},
+                           {2, false, {0, 1, 1}},
+                           {3, true, {0, 1, 2, 1}},
+                           {3, false, {0, 1, 2, 0}},
+                           {2, true, {0}},
+                           {2, true, {1}},
+                           {3, true, {1, 2}},
+                           {3, true, {0, 2}}}) {
+    std::vector<std::size_t> order_to_b(test.fragment_count);
+    std::iota(order_to_b.begin(), order_to_b.end(), 0);
+    do {
+      SCOPED_TRACE(testing::PrintToString(std::pair(test.order_to_a, order_to_b)));
+      std::size_t count_at_b = 0;
+      for (const std::uint8_t subscriber : {0, 1}) {
+        PacketSpec& reply = replies[subscriber];
+        ++reply.identification;
+        reply.has_udp_checksum = test.has_checksum;
+        reply.payload.assign(test.fragment_count * kFragmentBytes - 100, subscriber);
+        for (const std::size_t index : subscriber == 0 ? test.order_to_a : order_to_b) {
+          send_frame(build_nth_fragment(reply, index), Side::kOutside);
+          for (const nat::EmittedFrame& frame : result.frames) {
+            ASSERT_EQ(read_be(frame.bytes, 30, 4), kSubscriberA.address.value + frame.bytes.back());
+            count_at_b += frame.bytes.back();
+          }
+        }
+      }
+      EXPECT_EQ(count_at_b, test.fragment_count);
+    } while (std::ranges::next_permutation(order_to_b).found);
+  }
+}
+
+TEST_P(Conformance, ErrorQuotesTheSubscribersOwnIdentification) {
+  layout.filtering = nat::Filtering::kEndpointIndependent;
+  const Endpoint external_b = deliver(make_udp(kSubscriberB, kServer)).source;
+  for (const auto& [protocol, destination] : {std::pair(packet::Protocol::kUdp, kServer),
+                                              {packet::Protocol::kTcp, kServer},
+                                              {packet::Protocol::kIcmp, kServer},
+                                              {packet::Protocol::kUdp, external_b}}) {
+    const PacketSpec request = make_request(protocol, kSubscriberA, destination);
+    PacketSpec sent = enlarge(deliver(request));
+    send_frame(build_nth_fragment(enlarge(request), 0), Side::kInside);
+    sent.identification = get_identification(result.frames.at(0));
+    ASSERT_NE(sent.identification, request.identification);
+    PacketSpec expected = enlarge(request).with(&PacketSpec::ttl, sent.ttl);
+    const auto is_quote_translated = [&] {
+      return is_translated_to(make_icmp_error(sent.destination.address, 3, 3, sent),
+                              make_icmp_error(destination.address, 3, 3, expected));
+    };
+    EXPECT_TRUE(is_quote_translated());
+    // Another datagram, which left whole and by chance has the allocated identification, keeps it.
+    for (PacketSpec* spec : {&sent, &expected}) {
+      spec->identification = sent.identification;
+      spec->payload.clear();
+      ++spec->sequence;
+      ++spec->icmp_sequence_or_mtu;
+    }
+    EXPECT_TRUE(is_quote_translated());
+  }
+}
+
 TEST_P(Conformance, FragmentWithoutItsFirstTimesOut) {
   const PacketSpec request = enlarge(make_udp(kSubscriberA, kServer));
   send_frame(build_nth_fragment(request, 1), Side::kInside);

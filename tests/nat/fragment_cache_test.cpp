@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/threads.h"
 #include "tests/packet/packet_builder.h"
 
@@ -10,7 +12,7 @@ namespace {
 
 // A first fragment gets a route whose required_batch is the datagram's identification.
 nat::FragmentCache::Result add_fragment(nat::FragmentCache& cache, ByteVector bytes,
-                                        std::uint16_t identification) {
+                                        std::uint16_t identification, GroupTimeMs now_ms = 0) {
   write_be16(bytes, 18, identification);
   const Frame frame = {bytes.data(), 0, static_cast<std::uint16_t>(bytes.size())};
   packet::Packet packet;
@@ -18,7 +20,8 @@ nat::FragmentCache::Result add_fragment(nat::FragmentCache& cache, ByteVector by
   const bool is_first = packet.kind == packet::PacketKind::kFirstFragment;
   return cache.add_fragment(
       frame, packet,
-      is_first ? std::optional(nat::Route{.required_batch = BatchIndex{identification}}) : std::nullopt, 0);
+      is_first ? std::optional(nat::Route{.required_batch = BatchIndex{identification}}) : std::nullopt,
+      now_ms);
 }
 
 TEST(FragmentCache, FragmentsOnDifferentThreadsEachGetTheirRouteOnce) {
@@ -39,6 +42,43 @@ TEST(FragmentCache, FragmentsOnDifferentThreadsEachGetTheirRouteOnce) {
   });
   EXPECT_EQ(routed_count, kThreadCount * kDatagramCount);
   EXPECT_EQ(cache.clear(), 0U);
+}
+
+// Without a checksum, only the distance tells a leftover from the datagram 65,536 identifications later.
+TEST(FragmentCache, WrappingIdentificationsSpliceNoDatagrams) {
+  constexpr std::uint32_t kDatagramsPerMs = 15;
+  // Every datagram is fragmented, or one in 32.
+  for (const std::uint32_t stride : {1, 32}) {
+    const PacketSpec spec =
+        PacketSpec{.payload = make_payload(24)}.with(&PacketSpec::has_udp_checksum, false);
+    const ByteVector first = build_fragment_frame(spec, 0, 16);
+    ByteVector last = build_fragment_frame(spec, 16, 32);
+    constexpr std::size_t kPayloadOffset = 34;
+    nat::FragmentCache cache(1);
+    std::mt19937 random(1);
+    for (std::uint32_t number = 0; number < 3 * 65'536; number += stride) {
+      const GroupTimeMs now_ms{number / kDatagramsPerMs};
+      write_be16(last, kPayloadOffset, number >> 16);
+      const bool has_first = random() % 200 != 0;
+      const bool has_last = random() % 200 != 0;
+      const bool is_reversed = random() % 2 == 0;
+      std::size_t routed_count = 0;  // Of last fragments.
+      if (has_last && is_reversed) routed_count += add_fragment(cache, last, number, now_ms).route ? 1 : 0;
+      if (has_first) routed_count += add_fragment(cache, first, number, now_ms).released.size();
+      if (has_last && !is_reversed) routed_count += add_fragment(cache, last, number, now_ms).route ? 1 : 0;
+      ASSERT_EQ(routed_count, has_first && has_last ? 1U : 0U) << "datagram " << number;
+    }
+  }
+}
+
+TEST(IdentificationTable, NodesNeverAllocateTheSameValue) {
+  std::set<std::uint16_t> values;
+  for (NodeIndex node_index = 0; node_index < kGroupSize; ++node_index) {
+    nat::IdentificationTable table(node_index, node_index, 1);
+    for (std::uint32_t count = 0; count < nat::IdentificationTable::kValuesPerNode; ++count)
+      values.insert(table.allocate_identification({{1}, static_cast<std::uint16_t>(count)}, {2}, {}));
+  }
+  EXPECT_EQ(values.size(), 65'535U);
 }
 
 TEST(FragmentCache, HeldBytesAreBoundedAndEveryEvictionIsCounted) {

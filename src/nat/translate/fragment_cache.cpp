@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "packet/checksum.h"
+
 namespace ftnat::nat {
 
 bool FragmentCache::Datagram::add_range(packet::FragmentRange range) {
@@ -26,13 +28,30 @@ bool FragmentCache::Datagram::add_range(packet::FragmentRange range) {
   return true;
 }
 
-bool FragmentCache::Datagram::add_fragment(packet::FragmentRange range, std::uint32_t digest) {
-  if (!add_range(range)) {
+bool FragmentCache::Datagram::add_fragment(const Fragment& fragment) {
+  if (!add_range(fragment.range)) {
     const auto seen = std::span(digests).first(std::min(fragment_count, kDigestCount));
-    return std::ranges::find(seen, digest) != seen.end();
+    return std::ranges::find(seen, fragment.digest) != seen.end();
   }
-  digests[fragment_count++ % kDigestCount] = digest;
-  return true;
+  if (fragment_count == 0) has_only_duplicates = fragment.is_duplicate;
+  digests[fragment_count++ % kDigestCount] = fragment.digest;
+  sum = sum && fragment.sum ? std::optional(*sum + *fragment.sum) : std::nullopt;
+  if (sum && received_bytes == total_bytes) return packet::fold_sum(*sum) == 0xFFFF;
+  return fragment.is_duplicate || !has_only_duplicates;
+}
+
+bool FragmentCache::Arrival::is_close_to(Arrival earlier) const {
+  const std::uint32_t max_distance =
+      time_ms < earlier.time_ms + kReorderingTimeoutMs ? kMaxDistance : kMaxDistanceAfterReordering;
+  return time_ms < earlier.time_ms + kTimeoutMs && host_pair_count - earlier.host_pair_count <= max_distance;
+}
+
+bool FragmentCache::Shard::record_digest(std::uint32_t digest, Arrival arrival) {
+  const bool is_recent = std::ranges::any_of(recent_digests, [&](const auto& recent) {
+    return recent.first == digest && arrival.is_close_to(recent.second);
+  });
+  recent_digests[digest_count++ % kDigestCount] = {digest, arrival};
+  return is_recent;
 }
 
 FragmentCache::Shard::Shard() {
@@ -70,33 +89,37 @@ std::size_t FragmentCache::evict_datagram(Shard& shard, bool needs_bytes) {
   return remove_slot(shard, victim);
 }
 
-FragmentCache::FragmentCache(std::uint64_t seed, std::size_t shard_count)
-    : seed_(seed), shards_(shard_count) {
-  // Random starts make it unlikely that a new primary repeats its predecessor's identifications.
-  std::mt19937_64 random(seed);
-  for (auto& counter : identifications_) counter = random();
-}
+FragmentCache::FragmentCache(std::uint64_t seed, NodeIndex node_index, std::size_t shard_count)
+    : seed_(seed),
+      shards_(shard_count),
+      host_pair_counts_(shard_count * kHostPairCountersPerShard),
+      identifications_(seed, node_index, shard_count * kOriginalIdentificationsPerShard) {}
 
 FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const packet::Packet& packet,
-                                                  const std::optional<Route>& first_route, GroupTimeMs now) {
+                                                  const std::optional<Route>& first_route,
+                                                  GroupTimeMs now_ms) {
   packet::FlowKey key = packet.flow.key;
+  key.local_port = key.remote_port = 0;
+  auto& host_pair_count =
+      host_pair_counts_[XXH3_64bits_withSeed(&key, sizeof key, seed_) % host_pair_counts_.size()];
   key.local_port = packet::load_be16(frame.data + packet.ip_offset + packet::kIpIdentificationOffset);
-  key.remote_port = 0;
-  const packet::FragmentRange range = packet::get_fragment_range(frame, packet);
-  const std::uint32_t digest =
-      XXH3_64bits_withSeed(frame.data + packet.transport_offset, packet.get_transport_length(),
-                           seed_ + range.begin + range.is_last);
-  Shard& shard = shards_[XXH3_64bits_withSeed(&key, sizeof key, seed_) % shards_.size()];
+  const std::uint64_t key_hash = XXH3_64bits_withSeed(&key, sizeof key, seed_);
+  Fragment fragment{.range = packet::get_fragment_range(frame, packet),
+                    .sum = packet::sum_fragment(frame, packet)};
+  fragment.digest = XXH3_64bits_withSeed(frame.data + packet.transport_offset, packet.get_transport_length(),
+                                         key_hash + fragment.range.begin + fragment.range.is_last);
+  Shard& shard = shards_[key_hash % shards_.size()];
   Result result;
 
   const std::scoped_lock lock(shard.mutex);
-  while (shard.used_count > 0 && shard.slots[0].deadline <= now)
+  const Arrival arrival{now_ms, host_pair_count.load(std::memory_order_relaxed)};
+  fragment.is_duplicate = shard.record_digest(fragment.digest, arrival);
+  while (shard.used_count > 0 && shard.slots[0].first_arrival.time_ms + kTimeoutMs <= now_ms)
     result.expired_count += remove_slot(shard, 0);
   const auto used_slots = std::span(shard.slots).first(shard.used_count);
   std::size_t position = std::ranges::find(used_slots, key, &Slot::key) - used_slots.begin();
-  // An overlap with other bytes may mean that the sender has reused the identification for another
-  // subscriber, so the fragment starts a new datagram and does not take the old route.
-  if (position < shard.used_count && !shard.get_datagram(position).add_fragment(range, digest)) {
+  if (position < shard.used_count && (!arrival.is_close_to(shard.slots[position].first_arrival) ||
+                                      !shard.get_datagram(position).add_fragment(fragment))) {
     result.evicted_count += remove_slot(shard, position);
     position = shard.used_count;
   }
@@ -104,9 +127,10 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
     if (shard.used_count == kDatagramsPerShard) result.evicted_count += evict_datagram(shard, false);
     position = shard.used_count++;
     Slot& slot = shard.slots[position];
-    slot = {key, now + kTimeoutMs, slot.datagram_index, usage_->find_account(key)};
+    host_pair_count.fetch_add(1, std::memory_order_relaxed);
+    slot = {key, arrival, slot.datagram_index, usage_->find_account(key)};
     usage_->add_bytes(slot.account, FragmentUsage::kDatagramBytes);
-    shard.get_datagram(position).add_fragment(range, digest);
+    shard.get_datagram(position).add_fragment(fragment);
   }
 
   Datagram& datagram = shard.get_datagram(position);
@@ -132,12 +156,6 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
     remove_slot(shard, position);
   }
   return result;
-}
-
-std::uint16_t FragmentCache::allocate_identification(Ipv4Address source, Ipv4Address destination) {
-  const std::array addresses = {source, destination};
-  const std::size_t index = XXH3_64bits_withSeed(&addresses, sizeof addresses, seed_) % kCounterCount;
-  return identifications_[index].fetch_add(1, std::memory_order_relaxed);  // Only uniqueness matters.
 }
 
 std::size_t FragmentCache::clear() {

@@ -1,8 +1,15 @@
 // Matches later IP fragments, which have no ports, with the route of their first fragment.
 //
 // With the order 2, 3, 1 the cache copies 2 and 3, returns them when 1 arrives, and forgets the datagram.
-// A duplicate has the offset and the bytes of an earlier fragment, and is handled like it. Any other overlap
-// starts a new datagram.
+// A duplicate has the offset and the bytes of an earlier fragment, and is handled like it.
+//
+// A sender reuses identifications, also toward another subscriber, while a loss or a duplicate may have left
+// part of the earlier datagram here. So a fragment deletes the cached datagram and starts a new one if
+//   - it overlaps other bytes;
+//   - it would complete the datagram with a wrong transport checksum;
+//   - it is no duplicate, the datagram consists of duplicates of a forgotten one, and no checksum shows that
+//     they belong together;
+//   - the two hosts have exchanged too many datagrams since (RFC 4963).
 //
 // The cache is the only unlogged state: losing it drops fragments and misdelivers none. It is bounded, and a
 // full shard evicts a datagram of whoever uses most of the cache, the oldest among equals. So real datagrams
@@ -17,6 +24,7 @@
 #include <vector>
 
 #include "nat/translate/fragment_usage.h"
+#include "nat/translate/identification_table.h"
 #include "nat/translate/route.h"
 #include "packet/fragment.h"
 
@@ -43,37 +51,59 @@ class FragmentCache {
   };
 
   // `seed` keys the hash and the identifications. Each shard takes about 40 KB at once.
-  explicit FragmentCache(std::uint64_t seed = std::random_device{}(), std::size_t shard_count = kShardCount);
+  explicit FragmentCache(std::uint64_t seed = std::random_device{}(), NodeIndex node_index = 0,
+                         std::size_t shard_count = kShardCount);
 
   // Records an untranslated fragment. `first_route` is set exactly for a first fragment.
   Result add_fragment(const Frame& frame, const packet::Packet& packet,
-                      const std::optional<Route>& first_route, GroupTimeMs now);
+                      const std::optional<Route>& first_route, GroupTimeMs now_ms);
 
-  // The next IP identification for fragments from the external address `source`. All subscribers draw from
-  // one counter, so it repeats only after 65,536 datagrams that hash alike (RFC 7857, section 10).
-  std::uint16_t allocate_identification(Ipv4Address source, Ipv4Address destination);
+  IdentificationTable& get_identifications() { return identifications_; }
 
   // Forgets every datagram and returns the number of held fragments deleted. Call it when the epoch changes.
   std::size_t clear();
 
  private:
-  static constexpr std::size_t kCounterCount = 4096;
+  // A datagram's *distance* is the number of later fragmented datagrams from its sender to its destination.
+  // Whole datagrams use up identifications too, so the limit is low once reordering is no longer plausible.
+  static constexpr std::uint32_t kMaxDistance = 4096;
+  static constexpr std::uint32_t kMaxDistanceAfterReordering = 64;
+  static constexpr GroupTimeMs kReorderingTimeoutMs = 1000;
+  static constexpr std::size_t kHostPairCountersPerShard = 128;
+  static constexpr std::size_t kOriginalIdentificationsPerShard = 1024;
   // 64 KiB at MTU 576 are 119 fragments. Adjacent ones share a range, so any order needs at most 60.
   static constexpr std::size_t kMaxRangeCount = 64;
   static constexpr std::size_t kDigestCount = 128;
+
+  struct Arrival {
+    // Whether two fragments with one key can belong to one datagram.
+    [[nodiscard]] bool is_close_to(Arrival earlier) const;
+
+    GroupTimeMs time_ms;
+    std::uint32_t host_pair_count;  // Of host_pair_counts_.
+  };
+
+  struct Fragment {
+    packet::FragmentRange range;
+    std::uint32_t digest = 0;          // Of the datagram's key, the range and its bytes.
+    std::optional<std::uint16_t> sum;  // See packet::sum_fragment().
+    bool is_duplicate = false;         // Of a fragment of any datagram.
+  };
 
   struct Datagram {
     // Returns false, and changes nothing, if `range` contradicts the fragments seen or needs a range too
     // many.
     bool add_range(packet::FragmentRange range);
-    // Like add_range(), but also accepts a duplicate. `digest` covers the range and its bytes.
-    bool add_fragment(packet::FragmentRange range, std::uint32_t digest);
+    // Returns false if `fragment` belongs to another datagram. This one must then be deleted.
+    bool add_fragment(const Fragment& fragment);
 
     std::optional<Route> route;
     std::vector<HeldFragment> held;
     std::size_t held_bytes = 0;
     std::uint32_t received_bytes = 0;
-    std::uint32_t total_bytes = 0;  // 0 until the last fragment arrives.
+    std::uint32_t total_bytes = 0;         // 0 until the last fragment arrives.
+    std::optional<std::uint64_t> sum = 0;  // Empty if the datagram has no checksum.
+    bool has_only_duplicates = false;
     std::size_t range_count = 0;
     std::array<packet::FragmentRange, kMaxRangeCount> ranges;
     std::size_t fragment_count = 0;
@@ -82,7 +112,7 @@ class FragmentCache {
 
   struct Slot {
     packet::FlowKey key;  // The identification is its local port.
-    GroupTimeMs deadline = 0;
+    Arrival first_arrival;
     std::uint16_t datagram_index = 0;
     FragmentUsage::Account account;
     bool is_admitted = false;  // Its first fragment has passed.
@@ -92,12 +122,17 @@ class FragmentCache {
   struct alignas(kCacheLineBytes) Shard {
     Shard();
     Datagram& get_datagram(std::size_t position) { return datagrams[slots[position].datagram_index]; }
+    // Returns whether `digest` is among the shard's latest, with an arrival that `arrival` is close to.
+    bool record_digest(std::uint32_t digest, Arrival arrival);
 
     std::mutex mutex;
     std::size_t used_count = 0;
     std::size_t held_bytes = 0;
     std::array<Slot, kDatagramsPerShard> slots;
     std::array<Datagram, kDatagramsPerShard> datagrams;
+    std::size_t digest_count = 0;
+    // A ring, which outlives the datagrams.
+    std::array<std::pair<std::uint32_t, Arrival>, kDigestCount> recent_digests;
   };
 
   // These two return the number of held fragments deleted.
@@ -109,7 +144,9 @@ class FragmentCache {
   std::uint64_t seed_;
   std::unique_ptr<FragmentUsage> usage_ = std::make_unique<FragmentUsage>(seed_);
   std::vector<Shard> shards_;
-  std::array<std::atomic<std::uint16_t>, kCounterCount> identifications_;
+  // Datagrams by the hash of their addresses and protocol. Relaxed: the counts order nothing.
+  std::vector<std::atomic<std::uint32_t>> host_pair_counts_;
+  IdentificationTable identifications_;
 };
 
 }  // namespace ftnat::nat

@@ -20,6 +20,8 @@ struct Route {
   std::optional<Leg> inbound;   // Replaces the destination.
   // Replaces the IP identification.
   std::optional<std::uint16_t> identification;
+  // Replaces the IP identification in the quote of an ICMP error.
+  std::optional<std::uint16_t> quoted_identification;
   packet::DropReason drop_reason = packet::DropReason::kNone;
   BatchIndex required_batch = 0;
 };

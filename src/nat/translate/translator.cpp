@@ -97,8 +97,9 @@ void Translator::translate(Frame frame, const packet::Packet& packet, GroupTimeM
   } else if (is_fragment(frame, packet) || packet.ip_length > get_mtu(route.get_egress())) {
     // Subscribers choose their identifications independently, so they collide behind one external address.
     if (route.outbound && route.outbound->translated.address != key.local_address) {
-      route.identification =
-          fragments_.allocate_identification(route.outbound->translated.address, key.remote_address);
+      route.identification = fragments_.get_identifications().allocate_identification(
+          route.outbound->translated, key.remote_address,
+          packet::read_datagram_label(frame.data + packet.ip_offset));
     }
   }
   if (is_fragment(frame, packet)) return translate_fragment(frame, packet, route, now);
@@ -187,8 +188,17 @@ Route Translator::route_icmp_error(const Frame& frame, const packet::Packet& pac
       reason != packet::DropReason::kNone)
     return refuse(reason);
   if (is_forged_hairpin(executor_.get_policy(), key)) return refuse(packet::DropReason::kIcmpNoState);
-  Route route = find_route(key, [&](const packet::FlowKey& leg_key) { return executor_.find(leg_key, now); });
+  packet::FlowKey last_key;
+  Route route = find_route(key, [&](const packet::FlowKey& leg_key) {
+    last_key = leg_key;
+    return executor_.find(leg_key, now);
+  });
   if (route.drop_reason != packet::DropReason::kNone) route.drop_reason = packet::DropReason::kIcmpNoState;
+  if (route.inbound) {
+    route.quoted_identification = fragments_.get_identifications().find_original(
+        {last_key.local_address, last_key.local_port}, last_key.remote_address,
+        packet::read_quoted_label(frame, packet));
+  }
   return route;
 }
 
@@ -232,6 +242,8 @@ void Translator::forward(Frame frame, const packet::Packet& packet, const Route&
   }
   if (packet.kind == packet::PacketKind::kIcmpError && !route.outbound)
     delta += replace_invalid_reporter(executor_.get_policy(), ip, packet.flow.key);
+  if (route.quoted_identification)
+    packet::replace_quoted_identification(frame, packet, *route.quoted_identification);
   if (route.identification)
     delta += packet::replace_be16(ip + packet::kIpIdentificationOffset, *route.identification);
   packet::adjust_checksum(ip + packet::kIpChecksumOffset, delta);
