@@ -19,8 +19,9 @@ struct BlockHeader {
   std::uint32_t span_count = 0;
   std::uint32_t page_count = 0;
   std::uint32_t record_count = 0;
-  // Readers accept every revision of their version. Revision 1 adds AuditSpan::kFollowsRecovery.
-  std::uint32_t revision = 1;
+  // Readers accept every revision of their version. Revision 1 adds AuditSpan::kFollowsRecovery, and
+  // revision 2 the records of spare blocks.
+  std::uint32_t revision = 2;
 };
 static_assert(sizeof(BlockHeader) == kAuditBlockHeaderBytes);
 
@@ -47,9 +48,8 @@ void infer_recovery_flag(AuditSpan& span) {
 
 bool is_valid_record(const AuditRecord& record) {
   const nat::NatEvent& event = record.event;
-  return (event.kind == nat::NatEventKind::kPortsAllocated ||
-          event.kind == nat::NatEventKind::kPortsReleased) &&
-         event.first_port <= event.last_port && is_valid_time(event.wall_time_ms.get_value());
+  return nat::is_port_event(event.kind) && event.first_port <= event.last_port &&
+         is_valid_time(event.wall_time_ms.get_value());
 }
 
 }  // namespace

@@ -2,8 +2,8 @@
 //
 //   header | AuditSpan... | page address... | AuditRecord...
 //
-// A record is one allocation or release. A span states that a range of log batches is covered: the same file
-// holds every record of those batches. All integers are little-endian.
+// A record is one reservation, allocation or release. A span states that a range of log batches is covered:
+// the same file holds every record of those batches. All integers are little-endian.
 #pragma once
 
 #include <algorithm>

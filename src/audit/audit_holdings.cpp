@@ -18,8 +18,8 @@ class HoldingBuilder {
 
   void apply_event(const PositionedEvent& entry) {
     const nat::NatEvent& event = entry.event;
-    const bool is_allocation_known =
-        is_held_ && holdings_.back().allocation.inside_address == event.inside_address;
+    const bool is_allocation_known = is_held_ && !holdings_.back().is_reserved() &&
+                                     holdings_.back().allocation.inside_address == event.inside_address;
     if (event.kind == nat::NatEventKind::kPortsReleased && !is_allocation_known)
       begin_unrecorded_holding(entry);
     change_holder(entry);
@@ -56,7 +56,8 @@ class HoldingBuilder {
       holdings_.back().end = entry.position;
       holdings_.back().end_ms = entry.event.wall_time_ms;
     }
-    is_held_ = entry.event.kind == nat::NatEventKind::kPortsAllocated;
+    is_held_ = entry.event.kind == nat::NatEventKind::kPortsAllocated ||
+               entry.event.kind == nat::NatEventKind::kPortsReserved;
     if (is_held_)
       holdings_.push_back(
           {.allocation = entry.event, .start_ms = entry.event.wall_time_ms, .start = entry.position});

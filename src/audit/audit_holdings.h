@@ -16,6 +16,9 @@ struct Holding {
   WallTimeMs end_ms{INT64_MAX};  // INT64_MAX while it is in force.
   LogPosition start;             // Of the allocation, or else of the last gap before the release.
   LogPosition end{Epoch{UINT64_MAX}, 0};
+
+  // A spare block: no mapping on record used it in this period.
+  [[nodiscard]] bool is_reserved() const { return allocation.kind == nat::NatEventKind::kPortsReserved; }
 };
 
 // The records of `files` without duplicates and without those that the baseline replaces. They are grouped by

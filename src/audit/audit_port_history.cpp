@@ -38,7 +38,8 @@ PortHistory::PortHistory(const std::vector<AuditFile>& files, const AuditGroup& 
            protocol == query.protocol;
   };
   std::erase_if(events_, [&](const PositionedEvent& entry) { return !is_queried(entry.event.protocol); });
-  holdings_ = build_holdings(events_, coverage_);
+  for (const Holding& holding : build_holdings(events_, coverage_))
+    (holding.is_reserved() ? reserved_holdings_ : holdings_).push_back(holding);
   for (const PositionedEvent& entry : events_) static_protocols_.insert(entry.event.protocol);
   static_protocols_.erase(packet::Protocol::kNone);
   for (const auto& [endpoint, protocol] : group.static_ports) {
@@ -172,9 +173,28 @@ void PortHistory::check_recoveries(LookupResult& result) const {
     if (!spans[index].has_flag(AuditSpan::kFollowsRecovery)) continue;
     const WallTimeMs start_ms = timeline_.get_last_bounds(spans[index - 1]).first_ms;
     const WallTimeMs end_ms = timeline_.get_first_bounds(spans[index]).last_ms;
+    check_reservations({start_ms, end_ms + nat::kRecoveryOverlapMs}, result);
     if (query_.time.last_ms < start_ms || query_.time.first_ms >= end_ms) continue;
     result.warnings.push_back(fmt::format("records from {} until the recovery at {} may be lost",
                                           format_wall_time(start_ms), format_wall_time(end_ms)));
+  }
+}
+
+// A lost tail, whose packets left during `tail`, may have given a spare block its first mapping.
+void PortHistory::check_reservations(const WallTimeRange& tail, LookupResult& result) const {
+  if (!tail.overlaps(query_.time)) return;
+  for (Holding holding : reserved_holdings_) {
+    const WallTimeRange period{timeline_.get_bounds(holding.start, holding.start_ms).first_ms,
+                               timeline_.get_bounds(holding.end, holding.end_ms).last_ms};
+    const Ipv4Address subscriber = holding.allocation.inside_address;
+    if (!period.overlaps(tail) || !period.overlaps(query_.time) ||
+        get_subscribers(result.holdings).contains(subscriber))
+      continue;
+    holding.allocation.wall_time_ms = WallTimeMs{INT64_MIN};
+    result.holdings.push_back(holding);
+    result.warnings.push_back(
+        fmt::format("{} had reserved the port, and a recovery may have lost the record of its use",
+                    to_string(subscriber)));
   }
 }
 

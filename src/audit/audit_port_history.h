@@ -43,6 +43,7 @@ class PortHistory {
   void check_baseline(LookupResult& result) const;
   void check_gaps(LookupResult& result) const;
   void check_recoveries(LookupResult& result) const;
+  void check_reservations(const WallTimeRange& tail, LookupResult& result) const;
   void check_clock_errors(LookupResult& result) const;
   void check_clock_steps(LookupResult& result) const;
 
@@ -50,7 +51,8 @@ class PortHistory {
   const AuditCoverage coverage_;
   const AuditTimeline timeline_;
   std::vector<PositionedEvent> events_;
-  std::vector<Holding> holdings_;
+  std::vector<Holding> holdings_;  // Without reserved_holdings_.
+  std::vector<Holding> reserved_holdings_;
   std::set<packet::Protocol>
       static_protocols_;  // Those of the query that have had a static mapping on the port.
 };

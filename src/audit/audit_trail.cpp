@@ -76,8 +76,7 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
   if (!can_extend || !try_merge_spans(queue_.back().block.spans[0], span))
     queue_.push_back({{.spans = {span}}, group_});
   for (const nat::NatEvent& event : events) {
-    if (event.kind != nat::NatEventKind::kPortsAllocated && event.kind != nat::NatEventKind::kPortsReleased)
-      continue;
+    if (!nat::is_port_event(event.kind)) continue;
     queue_.back().block.records.push_back({position.batch, event});
     ++queued_record_count_;
   }

@@ -88,9 +88,10 @@ EventType get_event_type(const nat::NatEvent& event) {
     case nat::NatEventKind::kPortQuotaExceeded:
     case nat::NatEventKind::kConnectionQuotaExceeded:
       return {kSubscriberQuota, kQuotaExceeded, kMaxEntriesPerUser};
-    case nat::NatEventKind::kTableFull:
+    default:
       break;
   }
+  FTNAT_ASSERT(event.kind == nat::NatEventKind::kTableFull);
   return {kTableQuota, kQuotaExceeded, kMaxSessionEntries};
 }
 

@@ -69,7 +69,9 @@ IpfixExporter::IpfixExporter(config::TelemetryConfig config)
 
 void IpfixExporter::append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events) {
   const std::scoped_lock lock(mutex_);
-  for (const nat::NatEvent& event : events) window_.push_back({time_ms, event});
+  for (const nat::NatEvent& event : events) {
+    if (!nat::is_reservation_event(event.kind)) window_.push_back({time_ms, event});
+  }
   for (; !window_.empty(); window_.pop_front(), ++first_number_) {
     const bool is_due = first_number_ >= next_number_ && first_number_ < end_number_;
     if (window_.size() <= kMaxWindowEventCount && (is_due || window_.front().time_ms + kWindowMs > time_ms))

@@ -10,14 +10,31 @@
 namespace ftnat::nat {
 
 enum class NatEventKind : std::uint8_t {
-  kPortsAllocated = 1,  // A port block, or the single port of a static mapping.
+  kPortsAllocated = 1,  // A port block at its first mapping, or the single port of a static mapping.
   kPortsReleased = 2,   // For a block: at the end of its quarantine.
-  kPoolExhausted = 3,   // This and the following are rate-limited at their source.
+  kPoolExhausted = 3,   // This and the next four are rate-limited at their source.
   kAddressExhausted = 4,
   kPortQuotaExceeded = 5,
   kConnectionQuotaExceeded = 6,
   kTableFull = 7,
+  kPortsReserved = 8,     // A spare block. Only a lost log tail can have used it without kPortsAllocated.
+  kReservationEnded = 9,  // A spare block was returned without a mapping.
 };
+
+// How long after a recovery an absent node can still emit packets of the lost tail: two read leases and the
+// hold limit.
+constexpr std::uint32_t kRecoveryOverlapMs = 1750;
+
+// IPFIX omits these.
+constexpr bool is_reservation_event(NatEventKind kind) {
+  return kind == NatEventKind::kPortsReserved || kind == NatEventKind::kReservationEnded;
+}
+
+// The audit trail stores these.
+constexpr bool is_port_event(NatEventKind kind) {
+  return kind == NatEventKind::kPortsAllocated || kind == NatEventKind::kPortsReleased ||
+         is_reservation_event(kind);
+}
 
 // The event of the limit that `reason` stands for. Empty if it is no limit.
 constexpr std::optional<NatEventKind> get_limit_event(packet::DropReason reason) {

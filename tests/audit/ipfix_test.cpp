@@ -87,6 +87,19 @@ TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
               testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
 }
 
+TEST_F(IpfixTest, SpareBlocksAreNotExported) {
+  {
+    IpfixExporter exporter(config_);
+    exporter.append(0, std::array{make_event(nat::NatEventKind::kPortsReserved, 1111),
+                                  make_event(nat::NatEventKind::kReservationEnded, 1111),
+                                  make_event(nat::NatEventKind::kPortsAllocated, 2222)});
+    exporter.set_primary(true);
+    ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() != 0; }));
+  }
+  EXPECT_THAT(decode_connection(),
+              testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
+}
+
 TEST_F(IpfixTest, BurstOfABootstrapIsSentWhole) {
   constexpr std::size_t kBatchCount = 400;
   const std::vector<nat::NatEvent> events(10'000, make_event(nat::NatEventKind::kPortsAllocated, 1024));

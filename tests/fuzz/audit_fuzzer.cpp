@@ -40,7 +40,7 @@ void process_block(Bytes bytes) {
   for (const audit::AuditSpan& span : block->spans) FTNAT_ASSERT(coverage.contains(span.last));
   for (const audit::Holding& holding :
        audit::build_holdings(audit::collect_events(files, coverage), coverage)) {
-    FTNAT_ASSERT(holding.allocation.kind == nat::NatEventKind::kPortsAllocated);
+    FTNAT_ASSERT(holding.allocation.kind == nat::NatEventKind::kPortsAllocated || holding.is_reserved());
   }
   const audit::PortHistory history(files, {}, {.time = {100, 1099}});
   if (history.is_empty()) return;
