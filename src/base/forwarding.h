@@ -52,6 +52,7 @@ struct ForwarderState {
   Health health = Health::kWithdrawn;
   bool is_suspected = false;  // Its heartbeats are late.
   Epoch primary_epoch = 0;    // Not 0: it is the primary, and a batch of this epoch is committed.
+  bool operator==(const ForwarderState&) const = default;
 };
 
 // What a node tells the network in each heartbeat.

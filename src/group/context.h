@@ -22,10 +22,13 @@ struct GroupContext {
 
   const NodeIndex self = options.self;
   const std::array<NodeIndex, 2> peers = {(self + 1) % kGroupSize, (self + 2) % kGroupSize};
-  const MonotonicNs lease_ns = options.lease_ms * kMillisecondNs;
-  const MonotonicNs heartbeat_interval_ns = lease_ns / 8;
-  // Bounds a switchover's drain, and a message connection that makes no progress.
-  const MonotonicNs stall_timeout_ns = std::max(500 * kMillisecondNs, 4 * lease_ns);
+
+  // Set by the FailureDetector.
+  MonotonicNs election_timeout_ns = 0;
+  MonotonicNs heartbeat_interval_ns = 0;
+  // As of the latest control step.
+  HostCondition condition;
+  Health health = Health::kWithdrawn;
 
   // The thread may be paused between any two statements, so each step reads the clock twice.
   // Read before the network poll, so every message that had arrived by then has been handled. Timeouts
@@ -40,13 +43,22 @@ struct GroupContext {
   BatchIndex committed_batch = 0;
   std::uint64_t last_id = options.nonce;
 
+  // A read barrier, a request or a worker is late beyond this. An election ends sooner, or all traffic would
+  // stay at a dead primary while its replicas are degraded.
+  [[nodiscard]] MonotonicNs get_delay_limit_ns() const {
+    return std::max(20 * kMillisecondNs, 2 * election_timeout_ns);
+  }
+  // A peer whose answers take longer counts as unreachable, for the status and for admission.
+  [[nodiscard]] MonotonicNs get_peer_timeout_ns() const {
+    return std::max(50 * kMillisecondNs, 2 * election_timeout_ns);
+  }
   // Whether `deadline` has passed. If not, the control timer fires when it does.
-  bool has_passed(MonotonicNs deadline) {
+  bool check_deadline(MonotonicNs deadline) {
     if (deadline > polled_ns) control_timer_ns = std::min(control_timer_ns, deadline);
     return deadline <= polled_ns;
   }
   // Returns is_done, the result of a StateHost call that must be repeated, and schedules the repetition.
-  bool repeat_unless(bool is_done) {
+  bool schedule_retry_unless(bool is_done) {
     if (!is_done) control_timer_ns = std::min(control_timer_ns, now_ns + 100 * kMicrosecondNs);
     return is_done;
   }

@@ -7,9 +7,14 @@
 namespace ftnat::group {
 namespace {
 
+// The log may take this long to commit, plus three election timeouts.
+constexpr MonotonicNs kCommitTimeoutNs = 10 * kMillisecondNs;
+// A new primary makes a fetch start again, so a fetching node waits longer for one that may only be late.
+constexpr MonotonicNs kFetchingVoteDelayNs = 500 * kMillisecondNs;
+
 // Among equal logs, the node that wrote the last batch is preferred: it has nothing to replay.
-auto get_rank(NodeIndex node, LogPosition position) {
-  return std::tuple(position, get_epoch_owner(position.epoch) == node, kGroupSize - node);
+auto get_rank(NodeIndex node, LogPosition position, bool has_fault) {
+  return std::tuple(position, !has_fault, get_epoch_owner(position.epoch) == node, kGroupSize - node);
 }
 
 bool is_electing(const Announcement& state) {
@@ -22,58 +27,55 @@ bool is_electing(const Announcement& state) {
 std::optional<Epoch> Election::advance(bool is_recovering) {
   if (stalled_replay_progress_ && stalled_replay_progress_ != context_.host.get_replay_progress())
     stalled_replay_progress_.reset();
-  is_eligible_ = receiver_.is_ready() && context_.host.is_healthy() && !stalled_replay_progress_ &&
+  is_eligible_ = receiver_.is_ready() && context_.condition.can_promote && !stalled_replay_progress_ &&
                  !has_other_successor();
   if (election_state_ == ElectionState::kCandidate && is_eligible_ && has_vote()) return win_election();
-  release_grant();
   follow_primary();
+  update_commit_lag();
   const AdmissionState admission_state = membership_.get_admission_state();
-  // While this node fetches a snapshot it cannot acknowledge a new primary's batches, and a deposed primary
-  // would need a snapshot too. A takeover would stop service for a whole transfer, so this node waits longer
-  // for a primary that may only be late.
+  const bool is_alive = is_primary_alive();
+  if (is_alive) primary_alive_ns_ = context_.now_ns;
   const bool has_discarded_log = receiver_.is_fetching() && receiver_.get_vote_position() != LogPosition();
-  const MonotonicNs delay_ns = has_discarded_log && grant_.end_ns != 0 ? context_.stall_timeout_ns : 0;
-  if (!context_.has_passed(grant_.end_ns + delay_ns)) {
-    election_state_ = ElectionState::kGranting;
-  } else if ((admission_state != AdmissionState::kVoter && !is_recovering) ||
-             !context_.has_passed(membership_.get_first_vote_ns())) {
+  if (is_alive || (has_discarded_log && primary_alive_ns_ &&
+                   !context_.check_deadline(*primary_alive_ns_ + kFetchingVoteDelayNs))) {
+    election_state_ = ElectionState::kFollowing;
+  } else if (admission_state != AdmissionState::kVoter && !is_recovering) {
     election_state_ = ElectionState::kIdle;
   } else {
     if (election_state_ != ElectionState::kCandidate) election_state_ = ElectionState::kPreVoting;
     cast_vote(is_recovering);
-    if (election_state_ != ElectionState::kGranting) update_candidacy(is_recovering);
+    if (election_state_ != ElectionState::kFollowing) update_candidacy(is_recovering);
   }
-  // A candidate that fetched a snapshot would no longer have the log that its voter compared.
+  // A candidate that truncated its log or fetched a snapshot would no longer have the log that its voter compared.
   if (election_state_ != ElectionState::kCandidate) receiver_.advance_session();
   prepare_switchover();
   return std::nullopt;
 }
 
-void Election::grant_lease(NodeIndex peer) {
-  const Heartbeat& request = membership_.get_heartbeat(peer);
-  FTNAT_ASSERT(request.state.claimed_epoch == membership_.get_adopted_epoch());
-  grant_ = {.holder = peer,
-            .nonce = request.state.incarnations[peer].nonce,
-            .epoch = request.state.claimed_epoch,
-            .request_sequence = request.sequence,
-            .request_ns = request.sent_ns,
-            .end_ns = context_.now_ns + context_.lease_ns};
+bool Election::is_responsive(NodeIndex peer) const {
+  return membership_.is_accepted(peer) && !detector_.is_suspected(peer);
 }
 
-// A holder that no longer claims the epoch has stopped emitting.
-void Election::release_grant() {
-  if (grant_.holder == kNoNode) return;
-  const Heartbeat& heartbeat = membership_.get_heartbeat(grant_.holder);
-  if (heartbeat.state.incarnations[grant_.holder].nonce == grant_.nonce &&
-      heartbeat.sequence > grant_.request_sequence && heartbeat.state.claimed_epoch != grant_.epoch) {
-    grant_.end_ns = 0;
-  }
+// The owner of the adopted epoch is the primary, or the candidate for which this node has voted.
+bool Election::is_primary_alive() const {
+  const Epoch epoch = membership_.get_adopted_epoch();
+  const NodeIndex owner = get_epoch_owner(epoch);
+  if (epoch == 0 || owner == context_.self || !is_responsive(owner)) return false;
+  const Announcement& state = membership_.get_heartbeat(owner).state;
+  return state.claimed_epoch == epoch && !state.is_resigning && !commit_lag_.is_lagging();
 }
 
-void Election::handle_pause(MonotonicNs start_ns) {
-  if (grant_.end_ns > start_ns && !std::exchange(grant_.is_extended, true)) {
-    grant_.end_ns = std::max(grant_.end_ns, context_.now_ns + context_.lease_ns / 2);
-  }
+// A node that would not store a batch itself cannot blame the primary for a log that does not commit.
+void Election::update_commit_lag() {
+  const Epoch epoch = membership_.get_adopted_epoch();
+  const NodeIndex owner = get_epoch_owner(epoch);
+  const Heartbeat& heartbeat = membership_.get_heartbeat(owner);
+  const bool expects_commit = std::exchange(commit_lag_epoch_, epoch) == epoch && receiver_.awaits_log(owner) &&
+                              !heartbeat.has_flag(Heartbeat::kReportsProgress);
+  const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
+  commit_lag_.set_timeout(kCommitTimeoutNs + 3 * context_.election_timeout_ns);
+  commit_lag_.update(std::max(context_.committed_batch, heartbeat.committed_batch),
+                     expects_commit ? expected_batch : 0, detector_.get_listening_ns());
 }
 
 void Election::follow_primary() {
@@ -91,48 +93,35 @@ void Election::follow_primary() {
     primary = peer;
   }
   receiver_.follow_primary(primary);
-  if (!primary) return;
-  successor_ = kNoNode;
-  const Heartbeat& request = membership_.get_heartbeat(*primary);
-  const bool is_answered =
-      grant_.epoch == request.state.claimed_epoch && grant_.request_sequence >= request.sequence;
-  // A candidate grants no lease: a vote that is in flight could elect it before the lease ends.
-  if (request.state.requests_lease && !is_answered && election_state_ != ElectionState::kCandidate)
-    grant_lease(*primary);
+  if (primary) successor_ = kNoNode;
 }
 
 void Election::prepare_switchover() {
   const std::optional<NodeIndex> primary = receiver_.get_primary();
   if (!primary) return;
-  const Announcement& state = membership_.get_heartbeat(*primary).state;
-  if (state.switchover_id != announced_switchover_id_) {
-    if (!context_.repeat_unless(context_.host.discard_traffic())) return;
-    announced_switchover_id_ = state.switchover_id;
-  }
-  if (state.switchover_id != 0 && state.switchover_id != switchover_id_ &&
-      membership_.has_recent_echo(*primary) &&
-      context_.repeat_unless(context_.host.advertise_next_hop(state.claimed_epoch))) {
-    switchover_id_ = state.switchover_id;
-  }
+  const std::uint64_t switchover_id = membership_.get_heartbeat(*primary).state.switchover_id;
+  if (switchover_id == 0) return;
+  context_.host.prepare_takeover();
+  if (context_.health > Health::kDegraded) switchover_id_ = switchover_id;
 }
 
 void Election::name_successor(NodeIndex successor) {
   successor_ = successor;
-  successor_end_ns_ = context_.now_ns + context_.lease_ns;
+  successor_end_ns_ = context_.now_ns + context_.get_delay_limit_ns();
 }
 
 bool Election::has_other_successor() {
-  if (successor_ != kNoNode && context_.has_passed(successor_end_ns_)) successor_ = kNoNode;
+  if (successor_ != kNoNode && context_.check_deadline(successor_end_ns_)) successor_ = kNoNode;
   return successor_ != kNoNode || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
            const NodeIndex successor = membership_.get_heartbeat(peer).state.successor;
-           return successor != kNoNode && successor != context_.self && membership_.is_live_member(peer);
+           return successor != kNoNode && successor != context_.self && is_responsive(peer);
          });
 }
 
 bool Election::has_vote() const {
   return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
     return membership_.is_accepted(peer) &&
-           membership_.get_heartbeat(peer).state.granted_epoch == candidate_epoch_;
+           membership_.get_heartbeat(peer).state.voted_epoch == candidate_epoch_;
   });
 }
 
@@ -150,11 +139,9 @@ Epoch Election::win_election() {
 }
 
 void Election::cast_vote(bool is_recovering) {
-  FTNAT_ASSERT(context_.polled_ns >= grant_.end_ns);
-  FTNAT_ASSERT(context_.polled_ns >= membership_.get_first_vote_ns());
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& request = membership_.get_heartbeat(peer);
-    if (!membership_.is_live_member(peer) || request.state.election_state != ElectionState::kCandidate ||
+    if (!is_responsive(peer) || request.state.election_state != ElectionState::kCandidate ||
         request.state.claimed_epoch <= membership_.get_adopted_epoch() ||
         (election_state_ == ElectionState::kCandidate && !is_outranked_by(peer))) {
       continue;
@@ -168,8 +155,8 @@ void Election::cast_vote(bool is_recovering) {
     if (!is_voter || !is_complete) membership_.set_admission_state(AdmissionState::kJoining);
     membership_.adopt_epoch(request.state.claimed_epoch);
     receiver_.follow_primary(std::nullopt);
-    grant_lease(peer);
-    election_state_ = ElectionState::kGranting;
+    vote_ = {request.state.claimed_epoch, request.state.incarnations[peer].nonce};
+    election_state_ = ElectionState::kFollowing;
     return;
   }
 }
@@ -177,7 +164,7 @@ void Election::cast_vote(bool is_recovering) {
 bool Election::is_outranked_by(NodeIndex peer) const {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
   return heartbeat.state.is_eligible &&
-         get_rank(peer, heartbeat.position) > get_rank(context_.self, receiver_.get_vote_position());
+         get_rank(peer, heartbeat.position, heartbeat.state.has_fault) > get_rank(context_.self, receiver_.get_vote_position(), !context_.condition.fault.empty());
 }
 
 bool Election::should_be_candidate(bool is_forced) const {
@@ -187,7 +174,7 @@ bool Election::should_be_candidate(bool is_forced) const {
   std::size_t voter_count = 0;
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    if (!membership_.is_live_member(peer) || !is_electing(heartbeat.state)) {
+    if (!is_responsive(peer) || !is_electing(heartbeat.state)) {
       if (is_forced && membership_.has_recent_echo(peer))
         return false;  // A recovery compares every reachable log.
     } else if (is_forced || heartbeat.state.admission_state == AdmissionState::kVoter) {
@@ -232,10 +219,8 @@ void Election::fill_announcement(NodeIndex peer, Announcement& state) const {
     state.claimed_epoch = candidate_epoch_;
     state.is_forced = is_forced_;
   }
-  if (grant_.holder == peer && membership_.is_current_incarnation(peer, grant_.nonce)) {
-    state.granted_epoch = grant_.epoch;
-    state.granted_request_ns = grant_.request_ns;
-  }
+  if (get_epoch_owner(vote_.epoch) == peer && membership_.is_current_incarnation(peer, vote_.nonce))
+    state.voted_epoch = vote_.epoch;
 }
 
 }  // namespace ftnat::group

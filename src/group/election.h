@@ -1,46 +1,44 @@
-// What a node does while it is not the primary: it grants leases, votes, and becomes a candidate.
+// What a node does while it is not the primary: it follows the primary, votes, and becomes a candidate.
 //
-// A node whose last grant has ended announces kPreVoting. Among the nodes that see each other in that state,
+// A primary is alive while it answers heartbeats and its log commits. Each node judges that for itself, and
+// otherwise announces kPreVoting. Among the nodes that see each other in that state,
 // the one with the newest log becomes a candidate, and one vote elects it. A candidate adopts its epoch only
 // when it wins, so a failed candidacy does not depose the current primary. In a forced election, which is a
 // bootstrap or a recovery, nodes that are not voters take part too.
 #pragma once
 
+#include "group/failure_detector.h"
+#include "group/lag_detector.h"
 #include "group/log_receiver.h"
 
 namespace ftnat::group {
 
 class Election {
  public:
-  Election(GroupContext& context, Membership& membership, LogReceiver& receiver)
-      : context_(context), membership_(membership), receiver_(receiver) {}
+  Election(GroupContext& context, Membership& membership, LogReceiver& receiver, const FailureDetector& detector)
+      : context_(context), membership_(membership), receiver_(receiver), detector_(detector) {}
 
   // Returns the epoch if this node has just won it.
   std::optional<Epoch> advance(bool is_recovering);
-  // This node's thread did not run for a long time, perhaps because the whole machine did not.
-  void handle_pause(MonotonicNs start_ns);
-  // For one lease, only `successor` may become a candidate.
+  // For a moment, only `successor` may become a candidate.
   void name_successor(NodeIndex successor);
   // This node is not eligible until its replay makes progress.
   void wait_for_replay_progress() { stalled_replay_progress_ = context_.host.get_replay_progress(); }
   void fill_announcement(NodeIndex peer, Announcement& state) const;
 
+  [[nodiscard]] bool has_stalled_replay() const { return stalled_replay_progress_.has_value(); }
   [[nodiscard]] ElectionState get_election_state() const { return election_state_; }
 
  private:
-  struct Grant {
-    NodeIndex holder = kNoNode;
-    std::uint64_t nonce = 0;
+  struct Vote {
     Epoch epoch = 0;
-    std::uint64_t request_sequence = 0;
-    MonotonicNs request_ns = 0;  // On the holder's clock.
-    MonotonicNs end_ns = 0;
-    bool is_extended = false;  // By handle_pause(), which extends each grant at most once.
+    std::uint64_t nonce = 0;  // Of the candidate's incarnation.
   };
 
-  void grant_lease(NodeIndex peer);
-  void release_grant();
   void follow_primary();
+  void update_commit_lag();
+  [[nodiscard]] bool is_responsive(NodeIndex peer) const;
+  [[nodiscard]] bool is_primary_alive() const;
   void prepare_switchover();
   [[nodiscard]] bool has_other_successor();
   [[nodiscard]] bool has_vote() const;
@@ -53,8 +51,12 @@ class Election {
   GroupContext& context_;
   Membership& membership_;
   LogReceiver& receiver_;
+  const FailureDetector& detector_;
   ElectionState election_state_ = ElectionState::kIdle;
-  Grant grant_;
+  Vote vote_;
+  LagDetector commit_lag_{0, 0};  // Of the primary's commit index behind its log.
+  Epoch commit_lag_epoch_ = 0;
+  std::optional<MonotonicNs> primary_alive_ns_;  // When a primary was last alive.
   bool is_eligible_ = false;
   std::optional<std::uint64_t> stalled_replay_progress_;
   Epoch candidate_epoch_ = 0;  // Of the last candidacy.

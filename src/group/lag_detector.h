@@ -24,6 +24,7 @@ class LagDetector {
     probe_batch_ = leader;
     probe_start_ns_ = now_ns;
   }
+  void set_timeout(MonotonicNs timeout_ns) { timeout_ns_ = recovery_ns_ = timeout_ns; }
   [[nodiscard]] bool is_lagging() const { return is_lagging_; }
 
  private:

@@ -1,6 +1,13 @@
 #include "group/log_receiver.h"
 
 namespace ftnat::group {
+namespace {
+
+// A suspended session is requested again after this long, even if its batch still does not fit.
+constexpr MonotonicNs kSuspensionTimeoutNs = 500 * kMillisecondNs;
+constexpr MonotonicNs kMinFetchIntervalNs = 25 * kMillisecondNs;
+
+}  // namespace
 
 void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
   const Epoch epoch = primary ? membership_.get_adopted_epoch() : 0;
@@ -9,6 +16,7 @@ void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
   epoch_ = epoch;
   if (primary) context_.host.follow_primary(*primary);
   catch_up_position_.reset();
+  is_log_unusable_ = false;
   start_session();
 }
 
@@ -29,19 +37,19 @@ void LogReceiver::suspend_session(std::size_t refused_bytes) {
 }
 
 void LogReceiver::repeat_request() {
-  if (!context_.has_passed(next_request_ns_)) return;
+  if (!context_.check_deadline(next_request_ns_)) return;
   if (session_ != 0) {
     is_ack_due_ = true;
     next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
   } else if (!context_.log.reserve(refused_bytes_).empty() ||
-             context_.now_ns - next_request_ns_ > context_.stall_timeout_ns) {
+             context_.now_ns - next_request_ns_ > kSuspensionTimeoutNs) {
     start_session();
   }
 }
 
 bool LogReceiver::needs_snapshot() const {
   // A snapshot from an earlier primary may hold batches that this one does not have.
-  return !membership_.is_log_trusted() || context_.host.get_state_status() == StateStatus::kMissing ||
+  return is_log_unusable_ || !membership_.is_log_trusted() || context_.host.get_state_status() == StateStatus::kMissing ||
          (is_fetching() && fetch_epoch_ != epoch_);
 }
 
@@ -59,10 +67,11 @@ void LogReceiver::advance_session() {
   if (state == SessionState::kNeedsSnapshot) return fetch_snapshot(primary);
   if (needs_snapshot() != is_snapshot_requested_) return start_session();
   if (state == SessionState::kNone) return repeat_request();
+  const Heartbeat& heartbeat = membership_.get_heartbeat(primary);
+  if (state == SessionState::kNeedsTruncation) return truncate_log(heartbeat.state.shared_limit);
 
   // This heartbeat answers this incarnation's session, so its position includes every batch that earlier
   // incarnations acknowledged. A joining node that has stored that much may vote.
-  const Heartbeat& heartbeat = membership_.get_heartbeat(primary);
   if (!catch_up_position_) catch_up_position_ = heartbeat.position;
   const LogPosition position = context_.log.get_position();
   if (membership_.get_admission_state() == AdmissionState::kJoining && position >= *catch_up_position_ &&
@@ -73,16 +82,26 @@ void LogReceiver::advance_session() {
   is_ack_due_ |= is_storing() != was_storing_;
 }
 
+// The batches up to the limit may differ too. The next session's answer then has a lower limit. The log is
+// never cut back further than that: a batch that this node has acknowledged may be committed.
+void LogReceiver::truncate_log(LogPosition shared_limit) {
+  const std::optional<LogPosition> end = context_.log.find_shared_limit(shared_limit);
+  // Only a recovery loses committed batches.
+  is_log_unusable_ = !end || end->batch < context_.committed_batch;
+  if (is_log_unusable_ || context_.schedule_retry_unless(context_.host.truncate_log(end->batch))) start_session();
+}
+
 void LogReceiver::fetch_snapshot(NodeIndex primary) {
-  if (!context_.has_passed(next_fetch_ns_)) return;
+  if (!context_.check_deadline(next_fetch_ns_)) return;
   const LogPosition position = get_vote_position();
-  if (!context_.repeat_unless(
+  if (!context_.schedule_retry_unless(
           context_.host.fetch_state(primary, membership_.get_heartbeat(primary).position))) {
     return;
   }
   discarded_position_ = position;
   fetch_epoch_ = epoch_;
-  next_fetch_ns_ = context_.now_ns + context_.lease_ns;
+  next_fetch_ns_ = context_.now_ns + kMinFetchIntervalNs;
+  is_log_unusable_ = false;
   context_.committed_batch = 0;
   membership_.trust_log();
   start_session();
@@ -106,7 +125,10 @@ void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, By
     has_stored_batches_ = true;
     batches = batches.subspan(batch->get_bytes().size());
   }
-  context_.commit_batch(std::min(header.committed_batch, context_.log.get_position().batch));
+  // Two nodes have a batch of this epoch now, so every later primary has it.
+  const LogPosition end = context_.log.get_position();
+  const bool is_end_committed = is_storing() && end.epoch == epoch_;
+  context_.commit_batch(is_end_committed ? end.batch : std::min(header.committed_batch, end.batch));
 }
 
 bool LogReceiver::is_storing() const {

@@ -1,5 +1,5 @@
-// The replica's end of log replication: stores and acknowledges batches, and fetches a snapshot if the
-// primary cannot extend the log.
+// The replica's end of log replication: stores and acknowledges batches. If the primary cannot extend
+// the log, it truncates the log or fetches a snapshot.
 //
 // A session is one unbroken run of batches. The replica starts one whenever it has a new primary or has
 // missed a batch. The primary's heartbeat answers whether it streams from the replica's position.
@@ -32,7 +32,6 @@ class LogReceiver {
   [[nodiscard]] bool awaits_log(NodeIndex peer) const {
     return primary_ == peer && session_ != 0 && is_storing();
   }
-  [[nodiscard]] bool is_suspended() const { return primary_ && session_ == 0; }
   // The primary's answer to the current session.
   [[nodiscard]] SessionState get_session_state() const;
 
@@ -40,6 +39,7 @@ class LogReceiver {
   void start_session();
   void suspend_session(std::size_t refused_bytes);
   void repeat_request();
+  void truncate_log(LogPosition shared_limit);
   void fetch_snapshot(NodeIndex primary);
   [[nodiscard]] bool needs_snapshot() const;
   [[nodiscard]] bool is_storing() const;
@@ -51,6 +51,7 @@ class LogReceiver {
   std::uint64_t session_ = 0;  // 0: suspended, after a batch that was missing, malformed or did not fit.
   bool is_snapshot_requested_ = false;  // In this session.
   std::size_t refused_bytes_ = 0;       // Of the batch that did not fit.
+  bool is_log_unusable_ = false;  // It diverges from the primary's before any batch that can be truncated.
   bool is_ack_due_ = false;
   bool has_stored_batches_ = false;
   bool was_storing_ = false;         // As of the last Ack.

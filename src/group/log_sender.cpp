@@ -13,38 +13,39 @@ constexpr MonotonicNs kCoalesceIntervalNs = 100 * kMicrosecondNs;
 constexpr MonotonicNs kBlockedRetryNs = kMillisecondNs;
 // Bounds the time that a lagging replica takes from one step. A larger batch is sent by itself.
 constexpr std::size_t kMaxCoalescedBytes = std::size_t{256} << 10;
-// A barrier can have tens of megabytes. It gets the time that it takes at 200 Mbit/s.
-constexpr MonotonicNs kBarrierByteNs = 40;
+// A policy batch can have tens of megabytes. It gets the time that it takes at 200 Mbit/s.
+constexpr MonotonicNs kPolicyByteNs = 40;
+constexpr MonotonicNs kConnectionStallTimeoutNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kPaddingIntervalNs = 100 * kMillisecondNs;
 // A lossy link stalls again and again, so it counts as slow for this long after each stall.
 constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 
 }  // namespace
 
-bool LogSender::can_extend(const Ack& ack) const {
-  return ack.needs_snapshot == 0 && context_.log.can_extend(ack.position);
+void LogSender::start_session(ReplicaProgress& replica, const Ack& ack) {
+  replica = {.session = ack.session, .nonce = ack.nonce, .state = SessionState::kNeedsSnapshot};
+  context_.request_control_step();
+  const std::optional<LogPosition> limit = context_.log.find_shared_limit(ack.position);
+  if (ack.needs_snapshot != 0 || !limit) return;
+  replica.state = limit == ack.position ? SessionState::kStreaming : SessionState::kNeedsTruncation;
+  replica.shared_limit = *limit;
+  replica.sent_batch = limit->batch;
 }
 
 void LogSender::handle_ack(NodeIndex peer, const Ack& ack) {
   if (ack.epoch != epoch_ || !membership_.is_current_incarnation(peer, ack.nonce)) return;
-  Stream& stream = streams_[peer];
+  ReplicaProgress& replica = replicas_[peer];
   if (ack.session == 0) return end_session(peer);
-  if (ack.session != stream.session) {
-    stream = {.session = ack.session, .nonce = ack.nonce, .state = SessionState::kNeedsSnapshot};
-    context_.request_control_step();
-    if (!can_extend(ack)) return;
-    stream.state = SessionState::kStreaming;
-    stream.sent_batch = ack.position.batch;
-  }
-  if (stream.state != SessionState::kStreaming) return;
+  if (ack.session != replica.session) start_session(replica, ack);
+  if (replica.state != SessionState::kStreaming) return;
   // Batches that were sent on an earlier connection may arrive after the session was requested again.
-  if (ack.position.batch > stream.sent_batch && !context_.log.can_extend(ack.position)) return;
-  stream.sent_batch = std::max(stream.sent_batch, ack.position.batch);
-  stream.received_batch = ack.position.batch;
-  stream.stalled_since_ns = 0;
+  if (ack.position.batch > replica.sent_batch && !context_.log.can_extend(ack.position)) return;
+  replica.sent_batch = std::max(replica.sent_batch, ack.position.batch);
+  replica.received_batch = ack.position.batch;
+  replica.stalled_since_ns = 0;
   // A batch of an earlier epoch can still lose an election, even if two nodes have it (Raft, section 5.4.2).
-  stream.is_stored = ack.is_stored != 0 && ack.position.epoch == epoch_;
-  if (!stream.is_stored) return;
+  replica.is_stored = ack.is_stored != 0 && ack.position.epoch == epoch_;
+  if (!replica.is_stored) return;
   if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
   if (context_.commit_batch(ack.position.batch)) fastest_peer_index_ = peer == context_.peers[0] ? 0 : 1;
 }
@@ -69,7 +70,7 @@ bool LogSender::seal_batch_if_due() {
   }
   FTNAT_ASSERT(context_.log.get_position().epoch == epoch_);
   sealed_ns_ = context_.now_ns;
-  record_barrier();
+  record_policy_batch();
   if (!context_.options.is_replicated) {
     if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
     context_.commit_batch(context_.log.get_position().batch);
@@ -77,11 +78,11 @@ bool LogSender::seal_batch_if_due() {
   return true;
 }
 
-void LogSender::record_barrier() {
+void LogSender::record_policy_batch() {
   const log::BatchHeader header = context_.log.get_batch(context_.log.get_position().batch).get_header();
   if (header.kind != log::BatchKind::kBarrier) return;
-  barrier_batch_ = header.position.batch;
-  barrier_end_ns_ = std::max(barrier_end_ns_, context_.running_ns) + header.size_bytes * kBarrierByteNs;
+  policy_batch_ = header.position.batch;
+  policy_transit_end_ns_ = std::max(policy_transit_end_ns_, context_.running_ns) + header.size_bytes * kPolicyByteNs;
 }
 
 bool LogSender::send_batches() {
@@ -90,32 +91,32 @@ bool LogSender::send_batches() {
 }
 
 bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
-  Stream& stream = streams_[peer];
+  ReplicaProgress& replica = replicas_[peer];
   const BatchIndex end_batch = context_.log.get_position().batch;
-  if (stream.state != SessionState::kStreaming || stream.sent_batch == end_batch) return false;
-  FTNAT_ASSERT(stream.received_batch <= stream.sent_batch && stream.sent_batch < end_batch);
-  if (stream.sent_batch + 1 < context_.log.get_first_batch()) {
-    stream = {.session = stream.session, .nonce = stream.nonce, .state = SessionState::kNeedsSnapshot};
+  if (replica.state != SessionState::kStreaming || replica.sent_batch == end_batch) return false;
+  FTNAT_ASSERT(replica.received_batch <= replica.sent_batch && replica.sent_batch < end_batch);
+  if (replica.sent_batch + 1 < context_.log.get_first_batch()) {
+    replica = {.session = replica.session, .nonce = replica.nonce, .state = SessionState::kNeedsSnapshot};
     return false;
   }
-  const bool may_skip_wait = !stream.is_blocked && (is_urgent || stream.received_batch == stream.sent_batch);
-  if (!may_skip_wait && context_.now_ns < stream.next_send_ns) {
-    context_.set_log_timer(stream.next_send_ns);
+  const bool may_skip_wait = !replica.is_blocked && (is_urgent || replica.received_batch == replica.sent_batch);
+  if (!may_skip_wait && context_.now_ns < replica.next_send_ns) {
+    context_.set_log_timer(replica.next_send_ns);
     return false;
   }
-  BatchIndex last_batch = stream.sent_batch + 1;
+  BatchIndex last_batch = replica.sent_batch + 1;
   const Bytes batches = get_adjacent_batches(last_batch);
-  const BatchesHeader header{.session = stream.session, .committed_batch = context_.committed_batch};
-  stream.is_blocked = !context_.network.send_message(peer, get_object_bytes(header), batches);
-  if (stream.is_blocked) {
-    stream.next_send_ns = context_.now_ns + kBlockedRetryNs;
+  const BatchesHeader header{.session = replica.session, .committed_batch = context_.committed_batch};
+  replica.is_blocked = !context_.network.send_message(peer, get_object_bytes(header), batches);
+  if (replica.is_blocked) {
+    replica.next_send_ns = context_.now_ns + kBlockedRetryNs;
   } else {
-    stream.sent_batch = last_batch;
-    if (batches.size() >= sizeof(Padding)) stream.long_message_ns = context_.now_ns;
-    stream.next_send_ns = context_.now_ns + (last_batch == end_batch ? kCoalesceIntervalNs : 0);
+    replica.sent_batch = last_batch;
+    if (batches.size() >= sizeof(Padding)) replica.long_message_ns = context_.now_ns;
+    replica.next_send_ns = context_.now_ns + (last_batch == end_batch ? kCoalesceIntervalNs : 0);
   }
-  if (stream.sent_batch != end_batch) context_.set_log_timer(stream.next_send_ns);
-  return !stream.is_blocked;
+  if (replica.sent_batch != end_batch) context_.set_log_timer(replica.next_send_ns);
+  return !replica.is_blocked;
 }
 
 // The batch `last_batch` and those that follow it in memory. Advances last_batch to the last of them.
@@ -130,38 +131,38 @@ Bytes LogSender::get_adjacent_batches(BatchIndex& last_batch) const {
   return batches;
 }
 
-void LogSender::check_streams() {
+void LogSender::check_replicas() {
   if (context_.now_ns >= next_sample_ns_) {
     overdue_batch_ = std::exchange(sampled_batch_, context_.log.get_position().batch);
-    next_sample_ns_ = context_.now_ns + context_.lease_ns;
+    next_sample_ns_ = context_.now_ns + context_.get_peer_timeout_ns() / 2;
   }
   for (const NodeIndex peer : context_.peers) {
-    Stream& stream = streams_[peer];
-    if (stream.session != 0 && !membership_.is_current_incarnation(peer, stream.nonce)) stream = {};
+    ReplicaProgress& replica = replicas_[peer];
+    if (replica.session != 0 && !membership_.is_current_incarnation(peer, replica.nonce)) replica = {};
     update_link_health(peer);
     send_padding_if_due(peer);
-    if (stream.state != SessionState::kStreaming || count_missing_batches(peer) == 0 ||
-        is_barrier_in_transit(stream.received_batch)) {
-      stream.stalled_since_ns = 0;
-    } else if (stream.stalled_since_ns == 0) {
-      stream.stalled_since_ns = context_.now_ns;
-    } else if (context_.now_ns - stream.stalled_since_ns > context_.stall_timeout_ns &&
+    if (replica.state != SessionState::kStreaming || count_missing_batches(peer) == 0 ||
+        is_policy_in_transit(replica.received_batch)) {
+      replica.stalled_since_ns = 0;
+    } else if (replica.stalled_since_ns == 0) {
+      replica.stalled_since_ns = context_.now_ns;
+    } else if (context_.now_ns - replica.stalled_since_ns > std::max(kConnectionStallTimeoutNs, 2 * context_.get_peer_timeout_ns()) &&
                membership_.is_live_member(peer)) {
       // Datagrams pass but messages do not: TCP is backing off after an outage, or a message was lost.
       context_.network.reset_connection(peer);
-      stream = {};
+      replica = {};
     }
   }
 }
 
 void LogSender::send_padding_if_due(NodeIndex peer) {
-  Stream& stream = streams_[peer];
-  if (stream.state != SessionState::kStreaming ||
-      context_.now_ns - stream.long_message_ns < kPaddingIntervalNs)
+  ReplicaProgress& replica = replicas_[peer];
+  if (replica.state != SessionState::kStreaming ||
+      context_.now_ns - replica.long_message_ns < kPaddingIntervalNs)
     return;
   static constexpr Padding kPadding;
   context_.network.send_message(peer, get_object_bytes(kPadding), {});
-  stream.long_message_ns = context_.now_ns;
+  replica.long_message_ns = context_.now_ns;
 }
 
 // A link is slow if its replica falls behind while it still answers heartbeats. A replica that is paused, cut
@@ -174,7 +175,7 @@ void LogSender::update_link_health(NodeIndex peer) {
   const bool is_peer_up_to_date = is_up_to_date(peer);
   const bool was_up_to_date = std::exchange(link.was_up_to_date, is_peer_up_to_date);
   if (is_peer_up_to_date || !heartbeat.has_flag(Heartbeat::kAwaitsLog) ||
-      is_barrier_in_transit(streams_[peer].received_batch))
+      is_policy_in_transit(replicas_[peer].received_batch))
     return;
   // A lossy link loses heartbeats too, so a link that is already slow stays slow without a recent answer.
   if (has_slow_link(peer) || (was_up_to_date && membership_.is_live_member(peer)))
@@ -182,19 +183,20 @@ void LogSender::update_link_health(NodeIndex peer) {
 }
 
 void LogSender::fill_announcement(NodeIndex peer, Announcement& state) const {
-  state.session = streams_[peer].session;
-  state.session_state = is_caught_up(peer) ? SessionState::kCaughtUp : streams_[peer].state;
+  state.session = replicas_[peer].session;
+  state.shared_limit = replicas_[peer].shared_limit;
+  state.session_state = is_caught_up(peer) ? SessionState::kCaughtUp : replicas_[peer].state;
 }
 
 bool LogSender::is_caught_up(NodeIndex peer) const { return is_up_to_date(peer) && !has_slow_link(peer); }
 
 bool LogSender::is_up_to_date(NodeIndex peer) const {
-  return streams_[peer].is_stored && streams_[peer].received_batch >= overdue_batch_ &&
+  return replicas_[peer].is_stored && replicas_[peer].received_batch >= overdue_batch_ &&
          membership_.is_live_member(peer);
 }
 
 bool LogSender::has_stored_log(NodeIndex peer) const {
-  return streams_[peer].is_stored && count_missing_batches(peer) == 0;
+  return replicas_[peer].is_stored && count_missing_batches(peer) == 0;
 }
 
 }  // namespace ftnat::group

@@ -12,37 +12,38 @@ class LogSender {
       : context_(context), membership_(membership), epoch_(epoch) {}
 
   void handle_ack(NodeIndex peer, const Ack& ack);
-  void end_session(NodeIndex peer) { streams_[peer] = {}; }
+  void end_session(NodeIndex peer) { replicas_[peer] = {}; }
   // Each returns whether it did anything.
   bool seal_batch_if_due();
   bool send_batches();
   // Finds the replicas that lag, and resets the connections that are stalled.
-  void check_streams();
+  void check_replicas();
   void fill_announcement(NodeIndex peer, Announcement& state) const;
 
   // Whether a batch of this epoch is committed.
   [[nodiscard]] bool is_epoch_committed() const { return is_epoch_committed_; }
-  // Whether `peer` is reachable, has stored all that was sealed a lease or two ago, and has no slow link.
+  // Whether `peer` is reachable, has stored all that was sealed a peer timeout ago, and has no slow link.
   [[nodiscard]] bool is_caught_up(NodeIndex peer) const;
   // Whether `peer` has recently fallen behind although it answered heartbeats and could store batches.
   [[nodiscard]] bool has_slow_link(NodeIndex peer) const {
     return context_.now_ns < link_health_[peer].slow_end_ns;
   }
-  // Whether a barrier that `batch` does not include may still be in transit on a link that works.
-  [[nodiscard]] bool is_barrier_in_transit(BatchIndex batch) const {
-    return batch < barrier_batch_ && context_.running_ns < barrier_end_ns_;
+  // Whether a policy batch that `batch` does not include may still be in transit on a link that works.
+  [[nodiscard]] bool is_policy_in_transit(BatchIndex batch) const {
+    return batch < policy_batch_ && context_.running_ns < policy_transit_end_ns_;
   }
   [[nodiscard]] bool has_stored_log(NodeIndex peer) const;
   [[nodiscard]] std::uint64_t count_missing_batches(NodeIndex peer) const {
-    return (context_.log.get_position().batch - streams_[peer].received_batch).get_value();
+    return (context_.log.get_position().batch - replicas_[peer].received_batch).get_value();
   }
 
  private:
-  struct Stream {
+  struct ReplicaProgress {
     std::uint64_t session = 0;
     std::uint64_t nonce = 0;
     SessionState state = SessionState::kNone;
     bool is_stored = false;  // The last Ack counts toward commit.
+    LogPosition shared_limit;  // With kNeedsTruncation.
     BatchIndex sent_batch = 0;
     BatchIndex received_batch = 0;
     MonotonicNs next_send_ns = 0;
@@ -51,33 +52,33 @@ class LogSender {
     MonotonicNs long_message_ns = 0;   // When it last sent a message that fills a packet.
   };
 
-  // The health of the link to one replica. Unlike its Stream, it is kept when the connection is reset.
+  // The health of the link to one replica. Unlike its ReplicaProgress, it is kept when the connection is reset.
   struct LinkHealth {
     std::uint64_t nonce = 0;
     bool was_up_to_date = false;  // At the last check.
     MonotonicNs slow_end_ns = 0;
   };
 
-  void record_barrier();
+  void record_policy_batch();
   void update_link_health(NodeIndex peer);
   void send_padding_if_due(NodeIndex peer);
   [[nodiscard]] bool is_up_to_date(NodeIndex peer) const;
-  [[nodiscard]] bool can_extend(const Ack& ack) const;
+  void start_session(ReplicaProgress& replica, const Ack& ack);
   bool send_batches(NodeIndex peer, bool is_urgent);
   [[nodiscard]] Bytes get_adjacent_batches(BatchIndex& last_batch) const;
 
   GroupContext& context_;
   const Membership& membership_;
   const Epoch epoch_;
-  std::array<Stream, kGroupSize> streams_;
+  std::array<ReplicaProgress, kGroupSize> replicas_;
   std::array<LinkHealth, kGroupSize> link_health_;
-  BatchIndex barrier_batch_ = 0;
-  MonotonicNs barrier_end_ns_ = 0;      // In GroupContext::running_ns.
+  BatchIndex policy_batch_ = 0;
+  MonotonicNs policy_transit_end_ns_ = 0;      // In GroupContext::running_ns.
   std::size_t fastest_peer_index_ = 0;  // In context_.peers: the replica whose Ack committed last.
   bool is_epoch_committed_ = false;
   MonotonicNs sealed_ns_ = 0;
   MonotonicNs next_sample_ns_ = 0;
-  BatchIndex sampled_batch_ = 0;  // The log's last batch at the latest sample. Samples are one lease apart.
+  BatchIndex sampled_batch_ = 0;  // The log's last batch at the latest sample.
   BatchIndex overdue_batch_ = 0;  // The previous sample. A replica that lacks this batch is not up to date.
 };
 

@@ -4,6 +4,14 @@
 #include "group/protocol.h"
 
 namespace ftnat::group {
+namespace {
+
+// A longer time between two steps is a pause of this thread.
+constexpr MonotonicNs kMaxStepIntervalNs = 10 * kMillisecondNs;
+// Without a primary, a stopping node's last requests are never answered.
+constexpr MonotonicNs kDrainTimeoutNs = 400 * kMillisecondNs;
+
+}  // namespace
 
 Member::Protocol::Protocol(MemberOptions options, PeerNetwork& network, log::BatchLog& log, StateHost& host)
     : context_{std::move(options), network, log, host} {
@@ -17,14 +25,16 @@ void Member::Protocol::handle_datagram(NodeIndex peer, Bytes payload) {
 void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
   if (primary_) {
     if (const auto ack = parse_ack(payload)) primary_->get_sender().handle_ack(peer, *ack);
+    if (parse_requests_header(payload)) context_.host.handle_requests(peer, payload.subspan(sizeof(RequestsHeader)));
   } else if (const auto header = parse_batches_header(payload)) {
     receiver_.handle_batches(peer, *header, payload.subspan(sizeof *header));
   }
 }
 
-// A replica needs no action: it repeats its Ack when the primary's heartbeat no longer names its session.
+// A replica repeats its Ack when the primary's heartbeat no longer names its session.
 void Member::Protocol::handle_connection_reset(NodeIndex peer) {
   if (primary_) primary_->get_sender().end_session(peer);
+  context_.host.handle_connection_reset(peer);
   context_.request_control_step();
 }
 
@@ -37,11 +47,7 @@ bool Member::Protocol::step(std::uint32_t max_wait_us) {
   context_.network.poll(
       *this, std::clamp<std::int64_t>(convert_to_whole_us(wait_ns + kMicrosecondNs - 1), 0, max_wait_us));
   context_.now_ns = context_.options.read_clock();
-  context_.running_ns += std::min(context_.now_ns - previous_ns, context_.lease_ns / 2);
-  if (context_.now_ns - previous_ns > context_.lease_ns / 2) {
-    election_.handle_pause(previous_ns);
-    if (primary_) primary_->handle_pause();
-  }
+  context_.running_ns += std::min(context_.now_ns - previous_ns, kMaxStepIntervalNs);
   // Batches go first, since packets wait for them.
   bool has_worked = advance_log();
   if (context_.now_ns >= context_.control_timer_ns) {
@@ -58,15 +64,26 @@ bool Member::Protocol::advance_log() {
 
 void Member::Protocol::advance_control() {
   context_.control_timer_ns = context_.now_ns + context_.heartbeat_interval_ns;
+  context_.condition = context_.host.check_condition(context_.now_ns);
+  if (stop_request_ns_ != kNeverNs) context_.condition.fault = "it is stopping";
+  detector_.update_suspicions();
   const bool is_in_recovery = is_recovering();
-  membership_.advance(is_in_recovery);
+  membership_.advance_admission(is_in_recovery);
   // A peer that has only just failed must count as down when the witness is chosen.
-  is_stopping_ |= stop_request_ns_ != kNeverNs && membership_.has_polled_peers(stop_request_ns_);
+  is_stopping_ |= stop_request_ns_ != kNeverNs && (context_.host.drain_traffic() || context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs)) && membership_.has_polled_peers(stop_request_ns_);
   if (primary_) advance_primary(*primary_, is_in_recovery);
-  if (!primary_) advance_follower(is_in_recovery);
+  if (!primary_) advance_replica(is_in_recovery);
   durability_.advance();
+  advance_lease();
   advance_operation();
   if (context_.options.is_replicated) send_heartbeats();
+  send_steering_heartbeat();
+}
+
+void Member::Protocol::advance_lease() {
+  const bool has_committed_epoch = primary_ && primary_->get_sender().is_epoch_committed();
+  lease_.renew_lease(has_committed_epoch ? context_.self : receiver_.get_primary());
+  health_monitor_.update_health();
 }
 
 void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
@@ -74,13 +91,13 @@ void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
   if (is_stopping_) primary.request_stop();
   primary.advance_term(is_recovering);
   if (!primary.is_finished()) return;
-  FTNAT_ASSERT(!primary.is_serving());  // The next heartbeat releases the lease.
+  FTNAT_ASSERT(!primary.is_serving());
   if (const auto successor = primary.get_successor()) election_.name_successor(*successor);
   if (primary.has_stalled_promotion()) election_.wait_for_replay_progress();
   primary_.reset();
 }
 
-void Member::Protocol::advance_follower(bool is_recovering) {
+void Member::Protocol::advance_replica(bool is_recovering) {
   if (is_stopping_ || membership_.is_superseded()) {
     if (!receiver_.is_fetching() && context_.host.get_state_status() != StateStatus::kMissing) {
       clean_stop_state_ = membership_.get_clean_stop_state();
@@ -129,34 +146,56 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   return Heartbeat::kHasState | (backlog.has_replay_lag ? Heartbeat::kHasReplayLag : 0) |
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
          (membership_.has_recent_echo(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
-         (receiver_.is_suspended() ? Heartbeat::kRefusesLog : 0) |
+         (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |
          (receiver_.awaits_log(peer) ? Heartbeat::kAwaitsLog : 0) |
-         (primary_ && primary_->is_yielding() ? Heartbeat::kIsYielding : 0);
+         (primary_ && explain_primary(*primary_).empty() ? Heartbeat::kIsProtected : 0);
 }
 
 void Member::Protocol::send_heartbeats() {
   for (const NodeIndex peer : context_.peers) {
-    Heartbeat heartbeat{.state_flags = get_state_flags(peer),
-                        .sent_ns = context_.now_ns,
+    Heartbeat heartbeat{.sent_ns = context_.now_ns,
+.required_interval_ns = detector_.get_required_interval_ns(),
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch,
                         .synced_batch = context_.host.get_synced_batch()};
     membership_.fill_heartbeat(peer, heartbeat);
     if (primary_) {
-      primary_->fill_announcement(peer, heartbeat.state);
+      primary_->fill_heartbeat(peer, heartbeat);
     } else {
       election_.fill_announcement(peer, heartbeat.state);
     }
     heartbeat.state.requests_recovery = requests_recovery();
+    heartbeat.state.has_fault = !context_.condition.fault.empty();
+    heartbeat.state.health = context_.health;
     SentHeartbeat& sent = sent_heartbeats_[peer];
-    if (heartbeat.state != sent.state || context_.now_ns >= sent.due_ns) {
-      heartbeat_sequence_ += 1 + LeaseRepeater::kMaxCopyCount;
-      heartbeat.sequence = heartbeat_sequence_;
+    // The primary echoes a replica's read barrier at once, so it rarely needs a timer of its own.
+    const bool owes_echo = primary_ && heartbeat.echo_sent_ns != sent.echo_sent_ns &&
+                           membership_.get_heartbeat(peer).state.election_state != ElectionState::kPrimary;
+    if (heartbeat.state != sent.state || owes_echo || context_.now_ns >= sent.due_ns) {
+      heartbeat.sequence = ++heartbeat_sequence_;
+      heartbeat.state_flags |= get_state_flags(peer);
       context_.network.send_datagram(peer, get_object_bytes(heartbeat));
-      lease_repeater_.record_heartbeat(peer, heartbeat);
-      sent = {heartbeat.state, context_.now_ns + context_.heartbeat_interval_ns};
+      sent = {heartbeat.state, heartbeat.echo_sent_ns,
+              context_.now_ns + context_.heartbeat_interval_ns * (primary_ ? 3 : 2) / 2};
     }
-    context_.has_passed(sent.due_ns);
+    context_.check_deadline(sent.due_ns);
+  }
+}
+
+void Member::Protocol::send_steering_heartbeat() {
+  const Epoch epoch = membership_.get_adopted_epoch();
+  // Traffic moves a heartbeat sooner than the role, since a wrong guess costs even less.
+  SteeringHeartbeat heartbeat{.adopted_epoch = epoch, .timeout_ns = context_.election_timeout_ns / 4 * 3};
+  heartbeat.nodes[context_.self] = {context_.health, false, primary_ && primary_->is_serving() ? epoch : 0};
+  for (const NodeIndex peer : context_.peers) {
+    const Announcement& state = membership_.get_heartbeat(peer).state;
+    heartbeat.nodes[peer] = {state.health, detector_.is_suspected(peer), state.is_serving ? state.claimed_epoch : 0};
+  }
+  if (heartbeat.nodes != steering_heartbeat_.nodes || context_.now_ns >= steering_due_ns_) {
+    context_.host.send_steering_heartbeat(heartbeat, context_.now_ns);
+    steering_heartbeat_ = heartbeat;
+    // Early, so that the step for the peers' heartbeats sends it too.
+    steering_due_ns_ = context_.now_ns + context_.heartbeat_interval_ns / 2;
   }
 }
 
@@ -166,10 +205,6 @@ Member::Member(MemberOptions options, PeerNetwork& network, log::BatchLog& log, 
 Member::~Member() = default;
 
 bool Member::step(std::uint32_t max_wait_us) { return protocol_->step(max_wait_us); }
-
-MonotonicNs Member::repeat_lease_requests() {
-  return protocol_->lease_repeater_.send_due_copies(protocol_->context_.options.read_clock());
-}
 
 std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> target) {
   return protocol_->request_switchover(target);

@@ -3,14 +3,13 @@
 //
 // Terms used throughout this directory:
 //   - Epoch: the term of one primary. A node that adopts an epoch, by voting for it or by following its
-//     primary, refuses batches, lease requests and candidates of every lower epoch.
-//   - Lease: the time for which the primary may emit packets. A grant is the same lease as seen by the
-//     replica that gave it, which neither votes nor becomes a candidate until the grant ends.
+//     primary, refuses batches and candidates of every lower epoch.
+//   - Read lease: the time for which a node may emit packets. See group/read_lease.h.
 //   - Incarnation: one run of a node's process. See group/membership.h.
 //   - Recovery: an election that the operator forces after the quorum is lost. It may lose committed batches.
 //   - Link: the network path between two nodes. The link thread is the one that serves a node's links.
 //
-// The link thread makes every call but repeat_lease_requests():
+// The link thread makes every call:
 //
 //   while (!member.has_stopped()) member.step(is_busy ? 0 : 10'000);
 #pragma once
@@ -37,18 +36,14 @@ class Member {
   // the wait, and the primary then calls StateHost::seal_batch() as soon as group commit allows.
   bool step(std::uint32_t max_wait_us);
 
-  // Another thread calls this several times in each lease. See group/lease_repeater.h.
-  // Returns when the next repetition is due.
-  MonotonicNs repeat_lease_requests();
-
   // Each of these two returns why it refuses. If it accepts, MemberStatus::operation reports the outcome.
   // On the primary: hands the group to `target`, or to any caught-up replica, without losing a packet.
   std::optional<std::string> request_switchover(std::optional<NodeIndex> target);
   // On any node: resumes a group that has lost its quorum from the newest state among the reachable nodes.
   std::optional<std::string> request_recover();
 
-  // Leaves the group. A primary ships its last batches and releases its lease, so that a replica takes over
-  // at once. The caller repeats step() until has_stopped().
+  // Leaves the group. The node withdraws and serves what still arrives. A primary then ships its last batches, so
+  // that a replica takes over at once. The caller repeats step() until has_stopped().
   void request_stop();
   // True in the roles kStopped and kSuperseded.
   [[nodiscard]] bool has_stopped() const;

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "base/types.h"
+#include "base/forwarding.h"
 
 namespace ftnat::group {
 
@@ -29,9 +29,9 @@ static_assert(sizeof(CleanStopState) == 80);
 
 struct MemberOptions {
   NodeIndex self = 0;
-  std::uint32_t lease_ms = 25;
+  std::uint32_t election_timeout_ms = 0;  // 0: it follows the measured delays.
+  ForwardingLimits limits;
   std::uint32_t disk_sync_interval_ms = 0;  // A disk that lags by this long is not slow.
-  bool waits_for_disk = false;  // The host emits nothing that is not synced. Only the status reads it.
   bool is_replicated = true;    // False: this node is the primary alone, and every sealed batch is committed.
   bool bootstrap = false;       // Starts a new group if all three nodes are empty.
   std::uint64_t nonce = 0;      // Random, and different at every start.

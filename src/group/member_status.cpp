@@ -9,15 +9,14 @@
 namespace ftnat::group {
 namespace {
 
-constexpr std::string_view kHealthFaults =
-    "a stalled worker or replay, a traffic link that is down or a failing disk";
-
-constexpr std::string_view kNoDiskState = "no snapshot on disk yet, which wait_for_disk needs";
+constexpr MonotonicNs kOperationTimeoutNs = kSecondNs;
+constexpr std::string_view kNoLease = "it has no read lease";
+constexpr std::string_view kNoDiskState = "no snapshot on disk yet";
 
 // Why the caught-up replica `name` could not take over within a second. Empty if it could.
-std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_lag,
+std::string explain_unready_replica(std::string_view name, std::string_view fault, bool has_replay_lag,
                                     bool lacks_disk_state) {
-  if (!is_healthy) return fmt::format("{} has {}", name, kHealthFaults);
+  if (!fault.empty()) return fmt::format("{} cannot forward: {}", name, fault);
   if (lacks_disk_state) return fmt::format("{} has {}", name, kNoDiskState);
   return has_replay_lag ? fmt::format("{} has too much log to replay at a takeover", name) : "";
 }
@@ -47,18 +46,19 @@ std::optional<std::string> Member::Protocol::request_switchover(std::optional<No
 std::optional<std::string> Member::Protocol::request_recover() {
   if (!context_.options.is_replicated) return "replication is disabled";
   if (operation_.state == OperationStatus::State::kRunning) return "a switchover or a recovery is running";
-  bool has_lease =
-      primary_ ? primary_->has_lease() : election_.get_election_state() == ElectionState::kGranting;
+  bool has_primary =
+      primary_ ? primary_->has_quorum() : election_.get_election_state() == ElectionState::kFollowing;
   bool has_state = receiver_.is_ready() && receiver_.get_vote_position() != LogPosition();
   bool has_peer = false;
   for (const NodeIndex peer : context_.peers) {
     if (!membership_.has_recent_echo(peer)) continue;
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     has_peer = true;
-    has_lease |= heartbeat.state.election_state == ElectionState::kGranting;
+    has_primary |= heartbeat.state.election_state == ElectionState::kFollowing ||
+ (heartbeat.state.is_serving && peer == receiver_.get_primary());
     has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }
-  if (has_lease) return "the group has a primary with a lease, so there is nothing to recover";
+  if (has_primary) return "the group has a primary with a quorum, so there is nothing to recover";
   if (!has_peer) return "no peer is reachable; a recovery needs two running nodes";
   if (!has_state && !is_group_empty()) {
     return "no reachable node has a complete state in memory; start all three nodes, and restart those that "
@@ -71,21 +71,21 @@ std::optional<std::string> Member::Protocol::request_recover() {
 void Member::Protocol::start_operation(std::optional<NodeIndex> switchover_target) {
   operation_ = {.state = OperationStatus::State::kRunning};
   switchover_target_ = switchover_target;
-  operation_deadline_ns_ = context_.now_ns + 2 * context_.stall_timeout_ns;
+  operation_deadline_ns_ = context_.now_ns + std::max(kOperationTimeoutNs, 4 * context_.get_peer_timeout_ns()) + (switchover_target ? Primary::kPreparationTimeoutNs : 0);
   context_.request_control_step();
 }
 
 void Member::Protocol::advance_operation() {
   if (operation_.state != OperationStatus::State::kRunning) return;
-  const bool is_overdue = context_.has_passed(operation_deadline_ns_);
+  const bool is_overdue = context_.check_deadline(operation_deadline_ns_);
   const auto followed_primary =
-      election_.get_election_state() == ElectionState::kGranting ? receiver_.get_primary() : std::nullopt;
+      election_.get_election_state() == ElectionState::kFollowing ? receiver_.get_primary() : std::nullopt;
   const auto finish_operation = [&](bool has_succeeded, const char* error) {
     operation_ = has_succeeded ? OperationStatus{OperationStatus::State::kSucceeded}
                                : OperationStatus{OperationStatus::State::kFailed, error};
   };
   if (!switchover_target_) {
-    const bool has_primary = followed_primary || (primary_ && primary_->has_lease());
+    const bool has_primary = followed_primary || (primary_ && primary_->has_quorum());
     if (has_primary || is_overdue) {
       finish_operation(has_primary, "no reachable node with a usable state was elected in time");
     }
@@ -104,7 +104,7 @@ Role Member::Protocol::get_role() const {
   }
   if (primary_) return Role::kPrimary;
   if (election_.get_election_state() == ElectionState::kCandidate) return Role::kCandidate;
-  if (!receiver_.get_primary() || election_.get_election_state() != ElectionState::kGranting)
+  if (!receiver_.get_primary() || !membership_.has_recent_echo(*receiver_.get_primary()))
     return Role::kWaiting;
   return membership_.get_admission_state() == AdmissionState::kVoter && receiver_.is_ready() ? Role::kReplica
                                                                                              : Role::kJoining;
@@ -122,6 +122,8 @@ MemberStatus Member::Protocol::get_status() const {
                       .position = context_.log.get_position(),
                       .committed_batch = context_.committed_batch,
                       .is_serving = primary_ && primary_->is_serving(),
+.health = context_.health,
+.election_timeout_ns = context_.election_timeout_ns,
                       .takeover_count = takeover_count_,
                       .operation = operation_};
   for (const NodeIndex peer : context_.peers) {
@@ -148,6 +150,8 @@ MemberStatus Member::Protocol::get_status() const {
   } else {
     const bool is_following = status.role == Role::kReplica || status.role == Role::kJoining;
     status.reason = followed_primary && is_following ? explain_replica(*followed_primary) : explain_waiting();
+    status.can_take_over = status.reason.empty();
+    if (followed_primary && status.can_take_over) status.reason = explain_group(*followed_primary);
   }
   status.is_protected = status.reason.empty();
   return status;
@@ -157,18 +161,24 @@ std::string Member::Protocol::explain_unreachable(NodeIndex peer) const {
   const std::string& name = context_.options.node_names[peer];
   if (const auto refusal = context_.network.get_refusal(peer))
     return fmt::format("{} is refused: {}", name, *refusal);
-  return fmt::format("{} does not answer within the lease of {} ms", name, context_.options.lease_ms);
+  return fmt::format("{} does not answer within {} ms", name, convert_to_whole_ms(context_.get_peer_timeout_ns()));
+}
+
+// A delay is no fault: it comes and goes too fast for the status. Nor is a cold replica's lack of a lease.
+std::string_view Member::Protocol::get_forwarding_fault() const {
+  const HostCondition& condition = context_.condition;
+  if (!condition.fault.empty()) return condition.fault;
+  if (election_.has_stalled_replay()) return "its replay is stalled";
+  return context_.health == Health::kWithdrawn && !condition.is_cold_replica ? kNoLease : "";
 }
 
 std::string Member::Protocol::explain_primary(const Primary& primary) const {
   std::vector<std::string> reasons;
-  if (!context_.host.is_healthy()) {
-    reasons.push_back(fmt::format("the primary has {}", kHealthFaults));
-  } else if (primary.is_yielding()) {
-    reasons.emplace_back("the primary's log commits too slowly, so it lets a replica take over");
-  } else if (!primary.has_lease()) {
-    reasons.emplace_back("the primary has no lease");
-  } else if (context_.options.waits_for_disk && context_.host.get_synced_batch() == 0) {
+  if (!primary.has_quorum()) {
+    reasons.emplace_back("the primary has no quorum");
+  } else if (const std::string_view fault = get_forwarding_fault(); !fault.empty()) {
+    reasons.push_back(fmt::format("the primary cannot forward: {}", fault));
+  } else if (context_.host.get_synced_batch() == 0) {
     reasons.push_back(fmt::format("the primary has {}", kNoDiskState));
   }
   int audit_copy_count = context_.host.get_backlog().lacks_audit_records ? 0 : 1;
@@ -186,7 +196,7 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
     reasons.push_back(std::move(reason));
   if (audit_copy_count < 2)
     reasons.emplace_back("part of the audit trail is not yet copied to a second node");
-  if (!primary.has_lease() && !primary.is_yielding() &&
+  if (!primary.has_quorum() &&
       membership_.has_recent_echo(context_.peers[0]) + membership_.has_recent_echo(context_.peers[1]) > 0) {
     reasons.emplace_back("if two nodes have lost their memory, run `ftnat recover`");
   }
@@ -200,9 +210,8 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
       heartbeat.state.claimed_epoch > membership_.get_adopted_epoch())
     return name + " has taken over";
   if (primary.get_sender().is_caught_up(peer))
-    return explain_unready_replica(name, heartbeat.state.is_eligible,
-                                   heartbeat.has_flag(Heartbeat::kHasReplayLag),
-                                   context_.options.waits_for_disk && heartbeat.synced_batch == 0);
+    return explain_unready_replica(name, heartbeat.has_flag(Heartbeat::kCanForward) ? "" : "its status has the cause",
+                                   heartbeat.has_flag(Heartbeat::kHasReplayLag), heartbeat.synced_batch == 0);
   if (!membership_.has_recent_echo(peer)) return explain_unreachable(peer);
   if (primary.get_sender().has_slow_link(peer)) return fmt::format("the log reaches {} too slowly", name);
   const bool has_restarted = heartbeat.state.admission_state < AdmissionState::kJoining;
@@ -212,12 +221,20 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
 std::string Member::Protocol::explain_replica(NodeIndex primary) const {
   if (!membership_.has_recent_echo(primary)) return explain_unreachable(primary);
   if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) {
-    return explain_unready_replica("this node", context_.host.is_healthy(),
+    return explain_unready_replica("this node", get_forwarding_fault(),
                                    context_.host.get_backlog().has_replay_lag,
-                                   context_.options.waits_for_disk && context_.host.get_synced_batch() == 0);
+                                   context_.host.get_synced_batch() == 0);
   }
   return fmt::format("{} from {}", receiver_.is_fetching() ? "fetching a snapshot" : "catching up",
                      context_.options.node_names[primary]);
+}
+
+// Only the primary knows the state of both replicas.
+std::string Member::Protocol::explain_group(NodeIndex primary) const {
+  const NodeIndex other_replica = kGroupSize - context_.self - primary;
+  if (!membership_.has_recent_echo(other_replica)) return explain_unreachable(other_replica);
+  if (membership_.get_heartbeat(primary).has_flag(Heartbeat::kIsProtected)) return "";
+  return fmt::format("the primary, {}, reports a degraded group", context_.options.node_names[primary]);
 }
 
 std::string Member::Protocol::explain_waiting() const {
@@ -240,7 +257,10 @@ std::string Member::Protocol::explain_waiting() const {
       reasons.push_back(explain_unreachable(peer));
     }
   }
-  if (voter_count < 2 && reachable_count >= 2) {
+  // A refused peer may have the state in a later format, and a recovery would discard that.
+  const bool has_refused_peer = std::ranges::any_of(
+      context_.peers, [&](NodeIndex peer) { return context_.network.get_refusal(peer).has_value(); });
+  if (voter_count < 2 && reachable_count >= 2 && !has_refused_peer) {
     reasons.emplace_back(
         "fewer than two reachable nodes can prove that they have every committed record; if that lasts, run "
         "`ftnat recover` to resume from the newest state");

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/types.h"
+#include "base/forwarding.h"
 
 namespace ftnat::group {
 
@@ -32,7 +32,7 @@ struct OperationStatus {
 };
 
 struct PeerStatus {
-  bool is_reachable = false;  // A round trip to it completed within the last lease.
+  bool is_reachable = false;  // A round trip to it completed within the peer timeout.
   bool is_caught_up = false;
   std::uint64_t lag_batches = 0;
   LogPosition position;  // From its last heartbeat.
@@ -46,9 +46,12 @@ struct MemberStatus {
   std::uint64_t incarnation = 0;
   LogPosition position;
   BatchIndex committed_batch = 0;
-  bool is_serving = false;    // This node may emit.
-  bool is_protected = false;  // On the primary: any one node may fail. On a replica: it could take over.
-  std::string reason;         // Why is_protected is false.
+  bool is_serving = false;                   // This node is the primary, has a quorum and runs requests.
+  Health health = Health::kWithdrawn;
+  MonotonicNs election_timeout_ns = 0;
+  bool can_take_over = false;                // This node is a replica that could serve within a second.
+  bool is_protected = false;                 // Any one node of the group may fail.
+  std::string reason;                        // Why is_protected is false.
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
   std::uint64_t takeover_count = 0;          // The epochs that this process started as the primary.
   OperationStatus operation;

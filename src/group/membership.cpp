@@ -9,7 +9,8 @@ constexpr int kIncarnationEpochShift = 20;
 // The nonce of the placeholder incarnation that a recovery records for an absent node.
 constexpr std::uint64_t kRetiredNonce = 0;
 // How long a node that has a witness still waits for the other peer, which may know more.
-constexpr int kSecondAnswerLeaseCount = 4;
+constexpr MonotonicNs kSecondAnswerTimeoutNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kRetirementTimeoutNs = 500 * kMillisecondNs;
 
 bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
   return reported.number >= incarnation.number && reported != incarnation;
@@ -46,20 +47,20 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
   }
   last = heartbeat;
   refused_retirements_[peer].reset();
-  heard_epoch_ = std::max({heard_epoch_, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
+  max_received_epoch_ = std::max({max_received_epoch_, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
   has_seen_log_ |= heartbeat.has_flag(Heartbeat::kHasSeenLog) || heartbeat.position != LogPosition();
   context_.request_control_step();
 }
 
 // If both peers lose their state and then recover without this node, their new incarnation numbers can be
 // below those that this node knows, so it refuses them. Once both have reported its retirement for
-// stall_timeout_ns, with no accepted heartbeat between, it forgets the old numbers and rejoins.
+// kRetirementTimeoutNs, with no accepted heartbeat between, it forgets the old numbers and rejoins.
 void Membership::handle_refused_retirement(NodeIndex peer) {
   std::optional<Retirement>& retirement = refused_retirements_[peer];
   retirement = {retirement ? retirement->first_ns : context_.running_ns, context_.running_ns};
   const bool is_retired_by_both = std::ranges::all_of(context_.peers, [&](NodeIndex node) {
     const std::optional<Retirement>& run = refused_retirements_[node];
-    return run && run->last_ns - run->first_ns >= context_.stall_timeout_ns;
+    return run && run->last_ns - run->first_ns >= kRetirementTimeoutNs;
   });
   if (!is_retired_by_both) return;
   for (const NodeIndex node : context_.peers) incarnations_[node] = {};
@@ -83,7 +84,7 @@ void Membership::handle_conflict(const Incarnation& reported) {
   }
 }
 
-void Membership::advance(bool is_recovering) {
+void Membership::advance_admission(bool is_recovering) {
   // If every node of an epoch has lost its state, only the egress fence still records that epoch. Adopting it
   // tells a candidate that cannot read the fence.
   if (is_recovering) adopt_epoch(context_.host.get_fence_epoch());
@@ -113,7 +114,6 @@ void Membership::choose_incarnation_number(bool is_recovering) {
   }
   incarnations_[context_.self].number = number + 1;
   admission_state_ = AdmissionState::kAwaitingAcceptance;
-  first_vote_ns_ = context_.now_ns + context_.lease_ns;
 }
 
 bool Membership::is_clean_disk_current() const {
@@ -153,7 +153,7 @@ bool Membership::has_unknown_fence_epoch(NodeIndex peer) const {
 }
 
 bool Membership::is_confirmed_by_witness() const {
-  if (!clean_disk_ || context_.running_ns < kSecondAnswerLeaseCount * context_.lease_ns) return false;
+  if (!clean_disk_ || context_.running_ns < std::max(kSecondAnswerTimeoutNs, context_.get_peer_timeout_ns())) return false;
   return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
     const Announcement& state = get_heartbeat(peer).state;
     // The disk of a witness that is not admitted may be stale too, and then only the fence can expose both.
@@ -185,7 +185,6 @@ void Membership::complete_admission() {
   if (!clean_disk_) adopt_epoch(highest_epoch);
   admission_state_ = clean_disk_ ? AdmissionState::kVoter : AdmissionState::kJoining;
   clean_disk_.reset();
-  first_vote_ns_ = context_.now_ns + context_.lease_ns;
 }
 
 void Membership::adopt_epoch(Epoch epoch) {
@@ -213,15 +212,23 @@ bool Membership::is_accepted(NodeIndex peer) const {
          known[context_.self] == get_incarnation();
 }
 
+bool Membership::has_echo(NodeIndex peer) const {
+  const Announcement& state = get_heartbeat(peer).state;
+  return state.echo_nonce == get_incarnation().nonce && state.admission_state != AdmissionState::kStopped;
+}
+
+bool Membership::is_in_same_epoch(NodeIndex peer) const {
+  const Announcement& state = get_heartbeat(peer).state;
+  return is_accepted(peer) && has_echo(peer) && is_admitted(state.admission_state) &&
+         state.adopted_epoch == adopted_epoch_;
+}
+
 bool Membership::has_recent_echo(NodeIndex peer) const {
-  const Heartbeat& heartbeat = get_heartbeat(peer);
-  return heartbeat.state.echo_nonce == get_incarnation().nonce &&
-         heartbeat.state.admission_state != AdmissionState::kStopped &&
-         context_.polled_ns - heartbeat.echo_sent_ns < context_.lease_ns / 4 * 3;
+  return has_echo(peer) && context_.polled_ns - get_heartbeat(peer).echo_sent_ns < context_.get_peer_timeout_ns();
 }
 
 Epoch Membership::get_highest_epoch() const {
-  return std::max({adopted_epoch_, heard_epoch_, clean_disk_ ? clean_disk_->adopted_epoch : 0,
+  return std::max({adopted_epoch_, max_received_epoch_, clean_disk_ ? clean_disk_->adopted_epoch : 0,
                    context_.log.get_position().epoch, context_.host.get_fence_epoch()});
 }
 
@@ -259,7 +266,6 @@ void Membership::retire_absent_peers(Epoch epoch) {
 void Membership::restart_incarnation() {
   incarnations_[context_.self] = {0, context_.create_id()};
   admission_state_ = AdmissionState::kQueryingPeers;
-  first_vote_ns_ = kNeverNs;
   is_retired_ = false;
   forget_clean_disk();
 }

@@ -26,14 +26,18 @@ class Membership {
 
   void handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat);
   // In a recovery, one peer's answer is enough to choose an incarnation number.
-  void advance(bool is_recovering);
+  void advance_admission(bool is_recovering);
   void fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const;
 
   // The last heartbeat from any incarnation of `peer` that was not refused. Zeroes if there was none.
   [[nodiscard]] const Heartbeat& get_heartbeat(NodeIndex peer) const { return heartbeats_[peer]; }
   // Whether that heartbeat's sender and this node have accepted each other's incarnation.
   [[nodiscard]] bool is_accepted(NodeIndex peer) const;
-  // Whether that heartbeat answers one that this node sent less than three quarters of a lease ago.
+  // Whether that heartbeat answers one of this incarnation's, and its sender has not stopped.
+  [[nodiscard]] bool has_echo(NodeIndex peer) const;
+  // Whether its sender is admitted too, and has adopted the same epoch as this node.
+  [[nodiscard]] bool is_in_same_epoch(NodeIndex peer) const;
+  // Whether it answers one that this node sent within the peer timeout.
   [[nodiscard]] bool has_recent_echo(NodeIndex peer) const;
   [[nodiscard]] bool is_live_member(NodeIndex peer) const {
     return is_accepted(peer) && has_recent_echo(peer);
@@ -54,8 +58,6 @@ class Membership {
   [[nodiscard]] Epoch get_adopted_epoch() const { return adopted_epoch_; }
   // Does nothing unless `epoch` is above the adopted epoch.
   void adopt_epoch(Epoch epoch);
-  // By this time every lease that an earlier incarnation granted or held has ended.
-  [[nodiscard]] MonotonicNs get_first_vote_ns() const { return first_vote_ns_; }
   [[nodiscard]] const Incarnation& get_incarnation() const { return incarnations_[context_.self]; }
   [[nodiscard]] bool is_superseded() const { return is_superseded_; }
 
@@ -105,8 +107,7 @@ class Membership {
   std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.
   AdmissionState admission_state_ = AdmissionState::kQueryingPeers;
   Epoch adopted_epoch_ = 0;
-  Epoch heard_epoch_ = 0;  // The highest in any heartbeat so far. Its sender may since have forgotten it.
-  MonotonicNs first_vote_ns_ = kNeverNs;
+  Epoch max_received_epoch_ = 0;  // The highest in any heartbeat so far. Its sender may since have forgotten it.
   bool is_log_trusted_ = true;
   bool has_seen_log_ = false;
   bool is_superseded_ = false;

@@ -10,14 +10,9 @@ constexpr Epoch kMaxEpoch{std::uint64_t{1} << 40};
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
 
 // The greatest value of each one-byte field of an Announcement, in order.
-constexpr std::array<std::uint8_t, 8> kMaxByteValues = {static_cast<std::uint8_t>(AdmissionState::kStopped),
-                                                        static_cast<std::uint8_t>(ElectionState::kPrimary),
-                                                        static_cast<std::uint8_t>(SessionState::kCaughtUp),
-                                                        kNoNode,
-                                                        1,
-                                                        1,
-                                                        1,
-                                                        1};
+constexpr std::array<std::uint8_t, 16> kMaxByteValues = {static_cast<std::uint8_t>(AdmissionState::kStopped),
+    static_cast<std::uint8_t>(ElectionState::kPrimary), static_cast<std::uint8_t>(SessionState::kCaughtUp), kNoNode, 1, 1,
+    static_cast<std::uint8_t>(Health::kHealthy), 1, 1, 1, 1};
 static_assert(offsetof(Announcement, admission_state) + kMaxByteValues.size() == sizeof(Announcement));
 
 bool is_in_range(const Heartbeat& heartbeat) {
@@ -25,9 +20,9 @@ bool is_in_range(const Heartbeat& heartbeat) {
   const auto counter = std::max<std::uint64_t>(
       {static_cast<std::uint64_t>(heartbeat.sent_ns.get_value()),
        static_cast<std::uint64_t>(heartbeat.echo_sent_ns.get_value()),
-       static_cast<std::uint64_t>(state.granted_request_ns.get_value()), heartbeat.position.batch.get_value(),
+       static_cast<std::uint64_t>(heartbeat.group_clock_ns.get_value()), heartbeat.position.batch.get_value(),
        std::ranges::max(state.incarnations, {}, &Incarnation::number).number});
-  return counter < kMaxCounter &&
+  return counter < kMaxCounter && heartbeat.required_interval_ns >= kMinHeartbeatIntervalNs &&
          std::max({state.adopted_epoch, state.claimed_epoch, heartbeat.position.epoch}) < kMaxEpoch;
 }
 
@@ -57,6 +52,10 @@ std::optional<BatchesHeader> parse_batches_header(Bytes payload) {
 
 std::optional<Ack> parse_ack(Bytes payload) {
   return payload.size() == sizeof(Ack) ? parse_message<Ack>(payload) : std::nullopt;
+}
+
+std::optional<RequestsHeader> parse_requests_header(Bytes payload) {
+  return parse_message<RequestsHeader>(payload);
 }
 
 }  // namespace ftnat::group

@@ -3,6 +3,7 @@
 // Every control decision is made from one datagram, the Heartbeat, which holds the sender's whole state as it
 // concerns the receiver. A lost, repeated or late heartbeat therefore needs no handling of its own. The log
 // travels on the message connection: a BatchesHeader and batches one way, an Ack the other.
+// The workers' requests to the primary share that connection.
 #pragma once
 
 #include <optional>
@@ -11,8 +12,11 @@
 
 namespace ftnat::group {
 
-constexpr std::uint32_t kGroupProtocolVersion = 2;
+constexpr std::uint32_t kGroupProtocolVersion = 3;
 constexpr std::uint8_t kNoNode = kGroupSize;
+constexpr MonotonicNs kMinHeartbeatIntervalNs = 250 * kMicrosecondNs;
+// An inbound packet without a connection waits for a read barrier, which takes up to two intervals.
+constexpr MonotonicNs kMaxHeartbeatIntervalNs = 2 * kMillisecondNs;
 
 // How far a restarted node is from being trusted to vote. It passes through these in order.
 enum class AdmissionState : std::uint8_t {
@@ -29,14 +33,14 @@ constexpr bool is_admitted(AdmissionState admission_state) {
 
 enum class ElectionState : std::uint8_t {
   kIdle,       // May not vote.
-  kGranting,   // Has granted a lease that has not ended.
+  kFollowing,   // Takes the primary of its adopted epoch to be alive.
   kPreVoting,  // Would vote for a candidate now.
-  kCandidate,  // Asks for a vote for claimed_epoch. The vote is also its first lease.
+  kCandidate,  // Asks for a vote for claimed_epoch.
   kPrimary,    // Owns claimed_epoch.
 };
 
 // The primary's answer to the first Ack of a session.
-enum class SessionState : std::uint8_t { kNone, kStreaming, kNeedsSnapshot, kCaughtUp };
+enum class SessionState : std::uint8_t { kNone, kStreaming, kNeedsTruncation, kNeedsSnapshot, kCaughtUp };
 
 // The part of a heartbeat whose change is sent at once.
 struct Announcement {
@@ -45,20 +49,23 @@ struct Announcement {
   Epoch adopted_epoch = 0;
   Epoch claimed_epoch = 0;       // 0 unless the sender is a candidate or the primary.
   std::uint64_t echo_nonce = 0;  // Of the last heartbeat from the receiver.
-  Epoch granted_epoch = 0;  // The epoch of the sender's last vote or lease, if that went to the receiver.
-  MonotonicNs granted_request_ns = 0;  // The sent_ns of the heartbeat that requested it.
+  Epoch voted_epoch = 0;  // The epoch of the sender's last vote, if that went to the receiver.
   std::uint64_t session = 0;           // From the primary: the session that session_state answers.
-  // From the primary: asks the switchover's target to advertise itself as the next hop. The target echoes it
-  // once it has.
+  LogPosition shared_limit;  // With kNeedsTruncation: see BatchLog::find_shared_limit().
+  // From the primary: asks the switchover's target to prepare. The target echoes it once it could forward.
   std::uint64_t switchover_id = 0;
   AdmissionState admission_state = AdmissionState::kQueryingPeers;
   ElectionState election_state = ElectionState::kIdle;
   SessionState session_state = SessionState::kNone;
   std::uint8_t successor = kNoNode;  // After a switchover: the only node that may become a candidate.
-  bool is_eligible = false;          // The sender is healthy and ready, so it may become a candidate.
-  bool requests_lease = false;
+  bool is_eligible = false;          // The sender could be promoted, so it may become a candidate.
+  bool has_fault = false;  // See HostCondition::fault.
+  Health health = Health::kWithdrawn;
+  bool is_serving = false;    // The sender is the primary, and runs requests.
+  bool is_resigning = false;  // The sender is the primary, and asks to be replaced.
   bool requests_recovery = false;  // A bootstrap or `ftnat recover`.
   bool is_forced = false;          // The candidacy is part of a bootstrap or a recovery.
+  std::array<std::uint8_t, 5> reserved{};
   bool operator==(const Announcement&) const = default;
 };
 
@@ -70,13 +77,14 @@ struct Heartbeat {
   static constexpr std::uint16_t kLacksAuditRecords = 4;
   // The sender is a replica of the receiver, and would store and acknowledge a batch that arrived now.
   static constexpr std::uint16_t kAwaitsLog = 8;
-  // The sender is the primary, and lets its lease end because its log commits too slowly.
-  static constexpr std::uint16_t kIsYielding = 16;
+  // The sender is the primary, and commits nothing because its promotion or a policy's transfer is under way.
+  static constexpr std::uint16_t kReportsProgress = 16;
   // The sender is not admitted yet, and its incarnations are those that it saved at a clean stop.
   static constexpr std::uint16_t kHasCleanDisk = 32;
   static constexpr std::uint16_t kHasSeenLog = 64;  // The sender has heard of a log that was not empty.
   static constexpr std::uint16_t kReachesThirdNode = 128;  // That node answers the sender in time.
-  static constexpr std::uint16_t kRefusesLog = 256;  // The sender has suspended its session: its log is full.
+  static constexpr std::uint16_t kCanForward = 256;  // Now or, as a cold replica, after a takeover.
+  static constexpr std::uint16_t kIsProtected = 512;  // The sender is the primary, and any one node may fail.
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
   std::uint32_t version = kGroupProtocolVersion;
@@ -85,14 +93,16 @@ struct Heartbeat {
   std::uint64_t sequence = 0;
   MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
   MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.
+  MonotonicNs required_interval_ns = kMaxHeartbeatIntervalNs;  // Between the receiver's heartbeats.
+  MonotonicNs group_clock_ns = 0;  // From a primary whose position is in its epoch.
   LogPosition position;          // The position that the sender votes by.
   BatchIndex committed_batch = 0;
   BatchIndex synced_batch = 0;  // See StateHost::get_synced_batch.
   Announcement state;
 };
-static_assert(sizeof(Heartbeat) == 176 && std::has_unique_object_representations_v<Heartbeat>);
+static_assert(sizeof(Heartbeat) == 208 && std::has_unique_object_representations_v<Heartbeat>);
 
-enum class MessageKind : std::uint32_t { kBatches = 1, kAck = 2, kPadding = 3 };
+enum class MessageKind : std::uint32_t { kBatches = 1, kAck = 2, kPadding = 3, kRequests = 4 };
 
 // From the primary. Whole batches with consecutive indexes follow.
 struct BatchesHeader {
@@ -117,6 +127,12 @@ struct Ack {
 };
 static_assert(sizeof(Ack) == 56);
 
+// From a replica. The host defines what follows.
+struct RequestsHeader {
+  std::uint32_t version = kGroupProtocolVersion;
+  MessageKind kind = MessageKind::kRequests;
+};
+
 // From the primary, and ignored. It fills a packet, so that a link with a too small MTU stalls at once and
 // not at the first burst of traffic.
 struct Padding {
@@ -129,5 +145,6 @@ struct Padding {
 std::optional<Heartbeat> parse_heartbeat(Bytes payload);
 std::optional<BatchesHeader> parse_batches_header(Bytes payload);
 std::optional<Ack> parse_ack(Bytes payload);
+std::optional<RequestsHeader> parse_requests_header(Bytes payload);
 
 }  // namespace ftnat::group

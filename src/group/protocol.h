@@ -4,7 +4,7 @@
 
 #include "group/durability_tracker.h"
 #include "group/election.h"
-#include "group/lease_repeater.h"
+#include "group/health_monitor.h"
 #include "group/member.h"
 #include "group/primary.h"
 
@@ -23,6 +23,7 @@ class Member::Protocol final : public PeerListener {
 
   struct SentHeartbeat {
     Announcement state;
+    MonotonicNs echo_sent_ns = 0;
     MonotonicNs due_ns = 0;
   };
 
@@ -30,9 +31,11 @@ class Member::Protocol final : public PeerListener {
   bool advance_log();
   void advance_control();
   void advance_primary(Primary& primary, bool is_recovering);
-  void advance_follower(bool is_recovering);
+  void advance_replica(bool is_recovering);
   void advance_operation();
   void send_heartbeats();
+  void send_steering_heartbeat();
+  void advance_lease();
   [[nodiscard]] std::uint16_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;
   [[nodiscard]] bool is_recovering() const;
@@ -43,20 +46,26 @@ class Member::Protocol final : public PeerListener {
   void start_operation(std::optional<NodeIndex> switchover_target);
   [[nodiscard]] MemberStatus get_status() const;
   [[nodiscard]] Role get_role() const;
+  [[nodiscard]] std::string_view get_forwarding_fault() const;
   [[nodiscard]] std::string explain_primary(const Primary& primary) const;
   [[nodiscard]] std::string explain_peer(const Primary& primary, NodeIndex peer) const;
   [[nodiscard]] std::string explain_replica(NodeIndex primary) const;
+  [[nodiscard]] std::string explain_group(NodeIndex primary) const;
   [[nodiscard]] std::string explain_waiting() const;
   [[nodiscard]] std::string explain_unreachable(NodeIndex peer) const;
 
   GroupContext context_;
   Membership membership_{context_};
   LogReceiver receiver_{context_, membership_};
-  Election election_{context_, membership_, receiver_};
+  FailureDetector detector_{context_, membership_};
+  Election election_{context_, membership_, receiver_, detector_};
+  ReadLease lease_{context_, membership_};
+  HealthMonitor health_monitor_{context_, lease_};
   DurabilityTracker durability_{context_, membership_};
   std::optional<Primary> primary_;
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;
-  LeaseRepeater lease_repeater_{context_.network, context_.lease_ns};
+  SteeringHeartbeat steering_heartbeat_;  // The last one sent.
+  MonotonicNs steering_due_ns_ = 0;
   std::uint64_t heartbeat_sequence_ = 0;
   std::uint64_t takeover_count_ = 0;
 

@@ -2,7 +2,9 @@
 // blocks: the host does slow work on its own threads.
 #pragma once
 
-#include "base/types.h"
+#include <optional>
+
+#include "base/forwarding.h"
 
 namespace ftnat::group {
 
@@ -20,23 +22,41 @@ struct HostBacklog {
   bool lacks_audit_records = false;
 };
 
+// The host's part of the answer to "could this node forward now?".
+struct HostCondition {
+  // What keeps it from forwarding, such as "a worker is stalled". Empty if nothing does.
+  std::string_view fault;
+  MonotonicNs delay_ns = 0;      // Of the worker, or the request to the primary, that is the most overdue.
+  bool is_cold_replica = false;  // Its rows do not follow the log.
+  bool can_promote = true;       // False while it undoes a lost tail.
+};
+
+// See group/read_lease.h.
+struct ReadBarrier {
+  MonotonicNs start_ns = 0;
+  MonotonicNs group_clock_ns = 0;  // Not before the group clock's value at start_ns.
+};
+
 class StateHost {
  public:
   virtual ~StateHost() = default;
 
   [[nodiscard]] virtual StateStatus get_state_status() const = 0;
+  [[nodiscard]] virtual HostCondition check_condition(MonotonicNs now_ns) = 0;
+  [[nodiscard]] virtual HostBacklog get_backlog() const = 0;
   // This node now follows `primary`. Called before any batch from it is appended, and before fetch_state().
   virtual void follow_primary(NodeIndex primary) = 0;
   // Discards the state, resets the log to end at `position`, and starts to fetch a snapshot at or after
   // `position` from `primary`. The caller then appends the batches after `position` as they arrive.
   // Returns false, and must be repeated, while earlier work still uses the state or the log.
   virtual bool fetch_state(NodeIndex primary, LogPosition position) = 0;
-  // False while a worker is stalled or a traffic interface has no carrier. Such a node neither renews a lease
-  // nor becomes a candidate.
-  [[nodiscard]] virtual bool is_healthy() const = 0;
-  [[nodiscard]] virtual HostBacklog get_backlog() const = 0;
-  // The log is committed up to `batch`. Called in every role; releases held packets and audit records.
+  // Removes the uncommitted batches after last_batch from the log and the state, or else makes the status
+  // kMissing. Must be repeated until it returns true.
+  virtual bool truncate_log(BatchIndex last_batch) = 0;
+  // The log is committed up to `batch`. Called in every role.
   virtual void set_committed_batch(BatchIndex batch) = 0;
+  // The last batch of the log that the rows contain.
+  [[nodiscard]] virtual BatchIndex get_applied_batch() const = 0;
   // The last batch of the current log that this node would load after a power loss. 0 while its disk fails.
   [[nodiscard]] virtual BatchIndex get_synced_batch() const = 0;
   // The current log is on two nodes' disks up to `batch`, or on as many as work. Called in every role.
@@ -44,6 +64,18 @@ class StateHost {
   // newest_synced_batch is committed too, and is on at least one disk.
   virtual void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) = 0;
 
+  // The workers may emit for one read lease from the start of `barrier`. Empty: they must stop.
+  virtual void set_read_barrier(std::optional<ReadBarrier> barrier) = 0;
+  // See port::Steering.
+  virtual void send_steering_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) = 0;
+  // The highest epoch that the network knows, or 0. A bootstrap or a recovery chooses an epoch above it.
+  [[nodiscard]] virtual Epoch get_fence_epoch() const = 0;
+  // Before a clean stop, once the node has withdrawn. Repeated until it returns true: the workers have served
+  // what still arrived, and their counts are in the log.
+  virtual bool drain_traffic() = 0;
+
+  // This node is the target of a switchover. Repeated until the switchover ends.
+  virtual void prepare_takeover() = 0;
   // This node won `epoch` with a ready state. The host replays to the end of the log; only after that does
   // seal_batch() append the epoch's first batch. The caller appends nothing until stop_primary() is true.
   // is_recovery: the log may lack batches that were committed, so ports that it shows as free may be in use.
@@ -51,30 +83,20 @@ class StateHost {
   // A value that keeps changing unless the thread that replays is blocked.
   [[nodiscard]] virtual std::uint64_t get_replay_progress() const = 0;
   // Appends one batch to the log if there is anything to append, and returns whether it did. While the
-  // workers are stopped and nothing commits, the host appends only what a snapshot or the epoch's start
+  // workers do not write and nothing commits, the host appends only what a snapshot or the epoch's start
   // needs.
   virtual bool seal_batch() = 0;
-  // Workers may emit until `deadline` on the caller's clock; 0 stops them. The caller first calls it when
-  // the epoch's first batch is committed. The host then raises the egress fence and starts the workers.
-  virtual void set_emit_deadline(MonotonicNs deadline) = 0;
-  // Stops the workers and appends their last records. Must be repeated until it returns true.
+  // After the epoch's first batch: the group clock's value at time_ns.
+  [[nodiscard]] virtual MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const = 0;
+  // Whether the workers may run requests and change the state. Not before the epoch's first batch commits.
+  virtual void set_writable(bool is_writable) = 0;
+  // On the primary: `body` follows the RequestsHeader of a message from `peer`.
+  virtual void handle_requests(NodeIndex peer, Bytes body) = 0;
+  // In every role: requests that were sent to `peer` may be lost.
+  virtual void handle_connection_reset(NodeIndex peer) = 0;
+  // Ends the epoch. It waits for no worker: records that are not sealed yet are undone. Must be repeated until
+  // it returns true.
   virtual bool stop_primary() = 0;
-
-  // Switchover, on the primary, before the target advertises itself: stop steering traffic to this node.
-  virtual void begin_switchover() = 0;
-  // Switchover, on the target, before and after each attempt: discards the frames that an abandoned attempt
-  // queued, since the primary has emitted later ones. Repeated until it returns true.
-  virtual bool discard_traffic() = 0;
-  // Switchover, on the target: asks the network to send the traffic to this node, while the primary of
-  // `epoch` may still emit. Repeated until it returns true.
-  virtual bool advertise_next_hop(Epoch epoch) = 0;
-  // Switchover, on the primary. Repeated until it returns true: the receive queues are empty, every held
-  // packet has left, and the workers have stopped with all of their records in the log.
-  virtual bool drain_traffic() = 0;
-  // Switchover abandoned: steers traffic back to this primary and resumes the workers.
-  virtual void cancel_drain() = 0;
-  // The egress fence's epoch, or 0 if it is unknown. A bootstrap or a recovery chooses an epoch above it.
-  [[nodiscard]] virtual Epoch get_fence_epoch() const = 0;
 };
 
 }  // namespace ftnat::group

@@ -1,0 +1,66 @@
+#include "group/failure_detector.h"
+
+namespace ftnat::group {
+namespace {
+
+constexpr MonotonicNs kMinGapTimeoutNs = 2 * kMillisecondNs;
+constexpr MonotonicNs kMaxGapTimeoutNs = 20 * kMillisecondNs;
+// A raise by an eighth and this time constant balance at about two long gaps a second.
+constexpr MonotonicNs kTimeoutDecayNs = 4 * kSecondNs;
+constexpr int kHeartbeatsPerTimeout = 4;
+
+}  // namespace
+
+FailureDetector::FailureDetector(GroupContext& context, const Membership& membership)
+    : context_(context), membership_(membership), gap_timeout_ns_(kMinGapTimeoutNs) {
+  update_timeout();
+}
+
+void FailureDetector::update_suspicions() {
+  const MonotonicNs elapsed_ns = std::min(context_.now_ns - std::exchange(updated_ns_, context_.now_ns),
+                                          context_.heartbeat_interval_ns * 3 / 2);
+  listening_ns_ += elapsed_ns;
+  gap_timeout_ns_ -= gap_timeout_ns_ * elapsed_ns.get_value() / kTimeoutDecayNs.get_value();
+  for (const NodeIndex index : context_.peers) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(index);
+    if (membership_.has_echo(index) && heartbeat.echo_sent_ns > peers_[index].echo_sent_ns)
+      handle_answer(peers_[index], heartbeat.echo_sent_ns);
+  }
+  update_timeout();
+  for (const NodeIndex index : context_.peers) {
+    Peer& peer = peers_[index];
+    const MonotonicNs remaining_ns =
+        peer.answer_ns ? *peer.answer_ns + context_.election_timeout_ns - listening_ns_ : 0;
+    peer.is_suspected = remaining_ns <= 0 || !membership_.has_echo(index);
+    if (!peer.is_suspected) context_.check_deadline(context_.now_ns + remaining_ns);
+  }
+}
+
+void FailureDetector::handle_answer(Peer& peer, MonotonicNs echo_sent_ns) {
+  const MonotonicNs gap_ns = listening_ns_ - peer.answer_ns.value_or(listening_ns_);
+  // A much longer gap is a fault, from which the timeout has nothing to learn.
+  if (gap_ns > gap_timeout_ns_ && gap_ns < 3 * gap_timeout_ns_) gap_timeout_ns_ += gap_timeout_ns_ / 8;
+  const MonotonicNs step_ns = peer.round_trip_ns / 16;
+  peer.round_trip_ns += context_.now_ns - echo_sent_ns > peer.round_trip_ns ? step_ns + kMicrosecondNs : -step_ns;
+  peer.echo_sent_ns = echo_sent_ns;
+  peer.answer_ns = listening_ns_;
+}
+
+void FailureDetector::update_timeout() {
+  gap_timeout_ns_ = std::clamp(gap_timeout_ns_, kMinGapTimeoutNs, kMaxGapTimeoutNs);
+  const auto [first, second] = context_.peers;
+  context_.election_timeout_ns =
+      context_.options.election_timeout_ms != 0
+          ? convert_ms_to_ns(context_.options.election_timeout_ms)
+          : gap_timeout_ns_ + std::min(peers_[first].round_trip_ns, peers_[second].round_trip_ns);
+  context_.heartbeat_interval_ns =
+      std::min({get_required_interval_ns(), membership_.get_heartbeat(first).required_interval_ns,
+                membership_.get_heartbeat(second).required_interval_ns});
+}
+
+MonotonicNs FailureDetector::get_required_interval_ns() const {
+  return std::clamp(context_.election_timeout_ns / kHeartbeatsPerTimeout, kMinHeartbeatIntervalNs,
+                    kMaxHeartbeatIntervalNs);
+}
+
+}  // namespace ftnat::group

@@ -1,0 +1,43 @@
+// Suspects a peer that has answered no heartbeat for the election timeout, and chooses that timeout.
+//
+// The timeout is for liveness alone, and a wrong suspicion costs one election. So by default it is as short
+// as the measured gaps between answers allow: it grows with each gap that a somewhat longer timeout would
+// have covered, and otherwise decays (journal/election-timeout.md).
+#pragma once
+
+#include "group/membership.h"
+
+namespace ftnat::group {
+
+class FailureDetector {
+ public:
+  FailureDetector(GroupContext& context, const Membership& membership);
+
+  // Reads the latest heartbeats, and sets the context's election timeout and heartbeat interval.
+  void update_suspicions();
+  [[nodiscard]] bool is_suspected(NodeIndex peer) const { return peers_[peer].is_suspected; }
+  // The time since the start, without the time in which this thread was late and could have heard nothing.
+  [[nodiscard]] MonotonicNs get_listening_ns() const { return listening_ns_; }
+  // The heartbeat interval that this node needs from its peers.
+  [[nodiscard]] MonotonicNs get_required_interval_ns() const;
+
+ private:
+  struct Peer {
+    MonotonicNs echo_sent_ns = 0;
+    std::optional<MonotonicNs> answer_ns;  // When echo_sent_ns last rose, in listening time.
+    MonotonicNs round_trip_ns = 100 * kMicrosecondNs;  // A running median.
+    bool is_suspected = true;
+  };
+
+  void handle_answer(Peer& peer, MonotonicNs echo_sent_ns);
+  void update_timeout();
+
+  GroupContext& context_;
+  const Membership& membership_;
+  std::array<Peer, kGroupSize> peers_;
+  MonotonicNs updated_ns_ = 0;
+  MonotonicNs listening_ns_ = 0;
+  MonotonicNs gap_timeout_ns_;  // The adaptive timeout, without the round trip.
+};
+
+}  // namespace ftnat::group
