@@ -27,7 +27,7 @@ std::vector<std::string> find_restart_keys(const config::Config& running, config
   }
   std::vector<std::string> keys = config::find_changed_keys(current, next);
   for (const std::string& key : keys) {
-    if (key.starts_with("nat.") || key == "replication.enabled" || key == "replication.lease_ms" ||
+    if (key.starts_with("nat.") || key == "replication.enabled" ||
         key == "node" || key.ends_with("].name")) {
       config::TomlDocument(running.path)
           .reject(key, "cannot change while the group runs; nothing was applied");

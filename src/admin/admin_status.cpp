@@ -16,14 +16,10 @@ std::uint64_t read_resident_bytes() {
   return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
-// Why the node is not protected. A primary that emits nothing never is, though it may have a lease.
-std::string explain_status(const group::MemberStatus& member, bool is_fenced) {
-  if (member.role != group::Role::kPrimary) return member.reason;
-  if (!member.is_serving)
-    return member.reason.empty() ? "the primary is taking or handing over" : member.reason;
-  if (is_fenced) return member.reason;
-  return fmt::format("the gateway, the switch filter or the ring has not accepted epoch {}{}{}", member.epoch,
-                     member.reason.empty() ? "" : "; ", member.reason);
+// Why the node is not protected. A primary that runs no request never is.
+std::string explain_status(const group::MemberStatus& member) {
+  const bool is_changing_role = member.role == group::Role::kPrimary && !member.is_serving;
+  return is_changing_role && member.reason.empty() ? "the primary is taking or handing over" : member.reason;
 }
 
 std::vector<metrics::PeerStatus> describe_peers(const NodeControl& node, const group::MemberStatus& member) {
@@ -50,13 +46,13 @@ metrics::NamedCounts describe_drops(const datapath::PacketStatistics& packets) {
 metrics::CommonStatus describe_node(const NodeControl& node, const group::MemberStatus& member,
                                     const NodeStatistics& statistics) {
   const config::Config& config = node.get_config();
-  const std::string explanation = explain_status(member, statistics.is_fenced);
+  const std::string explanation = explain_status(member);
   return {.node = config.nodes[node.get_index()].name,
           .pid = getpid(),
           .version = FTNAT_VERSION,
           .role = member.role,
           .epoch = member.epoch,
-          .is_serving = member.is_serving && statistics.is_fenced,
+          .is_serving = member.is_serving,
           .is_protected = member.is_protected && explanation.empty(),
           .reason = explanation,
           .peers = describe_peers(node, member),

@@ -12,7 +12,6 @@ namespace ftnat::admin {
 
 struct NodeStatistics {
   datapath::PacketStatistics packets;
-  bool is_fenced = false;  // The port's far end has accepted this node's last epoch.
   std::uint64_t table_entry_count = 0;
   std::uint64_t log_bytes = 0;
   std::uint64_t replay_lag_bytes = 0;

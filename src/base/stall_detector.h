@@ -10,29 +10,21 @@ namespace ftnat {
 
 class StallDetector {
  public:
-  StallDetector(const Counter& counter, MonotonicNs timeout_ns)
-      : counter_(counter), timeout_ns_(timeout_ns) {}
+  explicit StallDetector(const Counter& counter) : counter_(counter) {}
 
-  // Whether the counter has advanced within timeout_ns. A gap between two calls counts for at most 20 ms,
-  // since the whole process may have been paused.
-  bool check_progress(MonotonicNs now_ns) {
-    if (now_ns - sample_ns_ >= kSampleIntervalNs) {
-      const MonotonicNs elapsed_ns =
-          std::min(now_ns - std::exchange(sample_ns_, now_ns), 4 * kSampleIntervalNs);
-      const std::uint64_t count = counter_.get();
-      stalled_ns_ = std::exchange(sampled_count_, count) == count ? stalled_ns_ + elapsed_ns : 0;
-    }
-    return stalled_ns_ < timeout_ns_;
+  // For how long the counter has had its value. A gap between two calls counts for at most 5 ms, since the
+  // whole process may have been paused.
+  MonotonicNs measure_stall_ns(MonotonicNs now_ns) {
+    const MonotonicNs elapsed_ns = std::min(now_ns - std::exchange(sample_ns_, now_ns), 5 * kMillisecondNs);
+    const std::uint64_t count = counter_.get();
+    stall_ns_ = std::exchange(sampled_count_, count) == count ? stall_ns_ + elapsed_ns : 0;
+    return stall_ns_;
   }
 
  private:
-  // Each sample takes the counter's cache line from its writer.
-  static constexpr MonotonicNs kSampleIntervalNs = 5 * kMillisecondNs;
-
   const Counter& counter_;
-  MonotonicNs timeout_ns_;
   MonotonicNs sample_ns_ = 0;
-  MonotonicNs stalled_ns_ = 0;
+  MonotonicNs stall_ns_ = 0;
   std::uint64_t sampled_count_ = 0;
 };
 

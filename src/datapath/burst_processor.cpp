@@ -4,40 +4,51 @@
 
 namespace ftnat::datapath {
 
-BurstProcessor::BurstProcessor(nat::Executor& executor, nat::FragmentCache& fragments, OutputQueue& output,
-                               std::uint64_t seed)
-    : executor_(executor),
-      state_(executor.get_state()),
+using VerdictKind = nat::LocalVerdict::Kind;
+
+BurstProcessor::BurstProcessor(const nat::NatState& state, const EmitPermission& permission,
+                               nat::FragmentCache& fragments, HoldQueue& held_frames, RequestClient& client,
+                               OutputQueue& output, std::uint64_t seed)
+    : state_(state),
+      permission_(permission),
+      held_frames_(held_frames),
+      client_(client),
       output_(output),
-      translator_(executor, fragments, output, seed) {
-  deferred_indexes_.reserve(kMaxBurstSize);
+      translator_(state, fragments, output, seed) {}
+
+bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
+  const nat::Policy& policy = state_.get_policy();
+  const MonotonicNs barrier_ns = permission_.get_barrier_ns();
+  if (std::exchange(barrier_ns_, barrier_ns) != barrier_ns || policy.get_batch() > readable_batch_)
+    readable_batch_ = permission_.get_readable_batch();
+  now_ns_ = now_ns;
+  now_ms_ = permission_.estimate_group_time(now_ns);
+  timeouts_ = policy.get_timeouts();
+  egress_mtus_ = {policy.get_settings().outside_mtu, policy.get_settings().inside_mtu};
+  return policy.get_batch() <= readable_batch_;
 }
 
-[[gnu::always_inline]] inline bool BurstProcessor::forward_item(Frame frame, const Item& item,
-                                                                GroupTimeMs now) {
+[[gnu::always_inline]] inline bool BurstProcessor::forward_item(Frame frame, const Item& item) {
   const packet::Packet& packet = item.packet;
   const Side side = frame.side;
   const auto [connection, batch] = state_.connections.load(item.slot);
-  const bool is_plain = (item.parse_error == packet::DropReason::kNone) &
-                        (packet.kind == packet::PacketKind::kFlow) & (packet.ttl > 1) &
-                        (packet.ip_length <= egress_mtus_[to_index(side)]) &
-                        !deferred_flows_[item.hash % deferred_flows_.size()];
-  if (!is_plain || !connection.has_key(packet.flow.key) || connection.has_flag(nat::Connection::kHairpin) ||
-      !connection.is_steady(packet.flow, now, timeouts_)) [[unlikely]] {
+  const bool is_fast_path_packet = (item.parse_error == packet::DropReason::kNone) &
+                                   (packet.kind == packet::PacketKind::kFlow) & (packet.ttl > 1) &
+                                   (packet.ip_length <= egress_mtus_[to_index(side)]) &
+                                   !held_frames_.may_have_flow(item.hash) & (batch <= readable_batch_);
+  if (!is_fast_path_packet || !connection.has_key(packet.flow.key) || connection.has_flag(nat::Connection::kHairpin) ||
+      !connection.is_steady(packet.flow, now_ms_, timeouts_)) [[unlikely]] {
     return false;
   }
   frame.side = get_opposite(side);
   packet::rewrite_local_endpoint(frame, packet, connection.get_local_endpoint(frame.side));
-  executor_.count_traffic(connection.subscriber, side, packet.ip_length);
-  output_.emit(frame, get_later_batch(batch, policy_batch_));
+  output_.emit(frame);
+  output_.count_traffic(connection.subscriber, side, packet.ip_length);
   return true;
 }
 
-void BurstProcessor::process_burst(std::span<const Frame> frames, GroupTimeMs now, bool may_create) {
-  const nat::Policy& policy = state_.get_policy();
-  timeouts_ = policy.get_timeouts();
-  egress_mtus_ = {policy.get_settings().outside_mtu, policy.get_settings().inside_mtu};
-  policy_batch_ = policy.get_batch();
+void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create) {
+  FTNAT_ASSERT(frames.size() <= items_.size());
   const auto items = std::span(items_).first(frames.size());
   const nat::FlowIndex& index = state_.flow_index;
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
@@ -50,35 +61,98 @@ void BurstProcessor::process_burst(std::span<const Frame> frames, GroupTimeMs no
   for (const Item& item : items) prefetch_for_read(item.bucket);
   for (Item& item : items) item.slot = index.predict_slot(item.hash);
   for (const Item& item : items) prefetch_for_read(state_.connections.locate(item.slot));
+  output_.record_arrival(now_ns_);
   for (std::size_t position = 0; position < frames.size(); ++position) {
-    if (!forward_item(frames[position], items[position], now)) defer_item(position, frames[position]);
+    if (!forward_item(frames[position], items[position])) judge_item(frames[position], items[position], may_create);
   }
-  if (!deferred_indexes_.empty()) translate_deferred_items(frames, now, may_create);
 }
 
-void BurstProcessor::defer_item(std::uint32_t index, Frame frame) {
-  const Item& item = items_[index];
+[[gnu::noinline]] void BurstProcessor::judge_item(Frame frame, const Item& item, bool may_create) {
   if (item.parse_error != packet::DropReason::kNone) return output_.drop(frame, item.parse_error);
-  const packet::FlowKey& key = item.packet.flow.key;
-  std::uint32_t subscriber = nat::kNoIndex;
-  if (key.side == Side::kInside) {
-    subscriber = state_.numbering.find_index(key.local_address).value_or(nat::kNoIndex);
-  } else if (item.slot != nat::kNoSlot) {
-    subscriber = state_.connections.load(item.slot).row.subscriber;
-  }
-  deferred_flows_.set(item.hash % deferred_flows_.size());
-  deferred_indexes_.push_back(index);
-  prefetcher_.add_input(key, subscriber);
+  const packet::Packet& packet = item.packet;
+  nat::RouteRequest request{.flags = may_create ? nat::RouteRequest::kMayCreate : 0};
+  const packet::DropReason reason = translator_.prepare_request(frame, packet, request);
+  const bool is_later_fragment = packet.kind == packet::PacketKind::kLaterFragment;
+  if (state_.connections.get_batch(item.slot) > readable_batch_) readable_batch_ = permission_.get_readable_batch();
+  const nat::LocalVerdict verdict =
+      reason != packet::DropReason::kNone || is_later_fragment
+          ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .route = {.drop_reason = reason}}
+          : nat::judge_locally(state_, request, now_ms_, readable_batch_);
+  if (packet.kind == packet::PacketKind::kFirstFragment) get_datagram_flow_hash(frame, packet) = item.hash;
+  const std::uint64_t flow_hash = is_later_fragment ? get_datagram_flow_hash(frame, packet) : item.hash;
+  if (verdict.kind == VerdictKind::kDecided && !held_frames_.has_flow(flow_hash))
+    return release_frame(frame, packet, verdict.route);
+
+  // A scan must leave room for the requests.
+  const bool awaits_barrier = verdict.kind == VerdictKind::kRefusedUnlessStale;
+  const bool has_room = !awaits_barrier || barrier_waits_.size() < held_frames_.get_capacity() / 2;
+  HeldFrame* const held = has_room ? held_frames_.add_frame(flow_hash) : nullptr;
+  if (held == nullptr) return output_.drop(frame, packet::DropReason::kHoldQueueFull);
+  held->frame = frame;
+  held->packet = packet;
+  held->arrival_ns = now_ns_;
+  held->request = {.route_request = request, .subscriber = verdict.subscriber};
+  held->route = verdict.route;
+  if (awaits_barrier) return barrier_waits_.push_back(held);
+  if (verdict.kind == VerdictKind::kNeedsPrimary) return client_.add_request(*held);
+  held_frames_.mark_decided(*held);
 }
 
-void BurstProcessor::translate_deferred_items(std::span<const Frame> frames, GroupTimeMs now,
-                                              bool may_create) {
-  executor_.get_stream().prefetch();
-  prefetcher_.prefetch_inputs();
-  for (const std::uint32_t index : deferred_indexes_)
-    translator_.translate(frames[index], items_[index].packet, now, may_create);
-  deferred_indexes_.clear();
-  deferred_flows_.reset();
+// A collision only sends a later fragment to the FragmentCache before the first one.
+std::uint64_t& BurstProcessor::get_datagram_flow_hash(const Frame& frame, const packet::Packet& packet) {
+  packet::FlowKey key = packet.flow.key;
+  key.local_port = packet::load_be16(frame.data + packet.ip_offset + packet::kIpIdentificationOffset);
+  key.remote_port = 0;
+  return datagram_flow_hashes_[state_.flow_index.compute_hash(key) % datagram_flow_hashes_.size()];
+}
+
+void BurstProcessor::judge_barrier_waits() {
+  for (std::size_t count = 0;
+       count < 2 * kMaxBurstSize && !barrier_waits_.empty() && barrier_waits_.front()->arrival_ns <= barrier_ns_; ++count) {
+    HeldFrame& held = *barrier_waits_.front();
+    barrier_waits_.pop_front();
+    const nat::LocalVerdict verdict = nat::judge_locally(state_, held.request.route_request, now_ms_, readable_batch_);
+    held.route = verdict.route;
+    held.request.subscriber = verdict.subscriber;
+    if (verdict.kind == VerdictKind::kNeedsPrimary) {
+      client_.add_request(held);
+    } else {
+      held_frames_.mark_decided(held);
+    }
+  }
+}
+
+bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
+  judge_barrier_waits();
+  std::size_t count = 0;
+  // More than a burst can add, so that a backlog shrinks.
+  for (; count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr; ++count) {
+    const HeldFrame& held = *held_frames_.get_releasable();
+    if (held.arrival_ns < min_arrival_ns) {
+      output_.drop(held.frame, packet::DropReason::kHoldTimeout);
+    } else {
+      output_.record_arrival(held.arrival_ns);
+      release_frame(held.frame, held.packet, held.route);
+    }
+    held_frames_.pop_releasable();
+  }
+  return count > 0;
+}
+
+// The Translator's state is not logged, so it takes this node's clock, which never steps back.
+void BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route) {
+  translator_.apply_route(frame, packet, route, GroupTimeMs{convert_to_whole_ms(now_ns_)});
+}
+
+void BurstProcessor::expire_frames(MonotonicNs min_arrival_ns) {
+  client_.expire_requests(min_arrival_ns);
+  for (; !barrier_waits_.empty() && barrier_waits_.front()->arrival_ns < min_arrival_ns; barrier_waits_.pop_front())
+    held_frames_.refuse_frame(*barrier_waits_.front(), packet::DropReason::kHoldTimeout);
+  while (const HeldFrame* const held = held_frames_.get_releasable()) {
+    if (held->arrival_ns >= min_arrival_ns) break;
+    output_.drop(held->frame, packet::DropReason::kHoldTimeout);
+    held_frames_.pop_releasable();
+  }
 }
 
 }  // namespace ftnat::datapath

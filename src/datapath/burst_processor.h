@@ -1,17 +1,14 @@
-// The packet path for one burst.
+// The packet path of one worker, on any node: judges each frame on arrival, holds those that this node cannot
+// decide yet, and translates them at their release.
 //
 // A packet needs three cache lines that each depend on the one before: its header, its index bucket and its
 // connection. The whole burst passes through one stage after another, with the prefetches for a stage in a
-// tight loop before it (base/prefetch_list.h). A packet that only reads its connection is rewritten at the
-// last stage, with no lock and no shared write. Any other is deferred to the Translator at the end of the
-// burst.
+// tight loop before it (base/prefetch_list.h). A steady packet, which only reads a released connection, is
+// rewritten at the last stage, with no lock and no shared write.
 #pragma once
 
-#include <bitset>
-
+#include "datapath/emit_permission.h"
 #include "datapath/output_queue.h"
-#include "nat/translate/executor.h"
-#include "nat/translate/prefetch.h"
 
 namespace ftnat::datapath {
 
@@ -20,11 +17,19 @@ constexpr std::size_t kMaxBurstSize = 256;
 class BurstProcessor {
  public:
   // `seed` is that of the Translator.
-  BurstProcessor(nat::Executor& executor, nat::FragmentCache& fragments, OutputQueue& output,
-                 std::uint64_t seed);
+  BurstProcessor(const nat::NatState& state, const EmitPermission& permission, nat::FragmentCache& fragments,
+                 HoldQueue& held_frames, RequestClient& client, OutputQueue& output, std::uint64_t seed);
 
-  // Passes each of at most kMaxBurstSize frames to the output queue.
-  void process_burst(std::span<const Frame> frames, GroupTimeMs now, bool may_create);
+  // Precedes the next two in each burst of the WorkerGate. The node has a lease at now_ns, which is after the
+  // frames' arrival. Returns false if the policy is not released yet, so that no frame can be judged.
+  bool begin_burst(MonotonicNs now_ns);
+  // Takes at most kMaxBurstSize frames.
+  void judge_frames(std::span<const Frame> frames, bool may_create);
+  // Translates or drops held frames that are decided. Returns whether there were any.
+  bool release_frames(MonotonicNs min_arrival_ns);
+
+  // Drops the held frames that arrived before min_arrival_ns. It does not use the state.
+  void expire_frames(MonotonicNs min_arrival_ns);
 
  private:
   struct Item {
@@ -35,25 +40,32 @@ class BurstProcessor {
     packet::DropReason parse_error;
   };
 
-  // Returns false if the packet needs the Translator.
-  bool forward_item(Frame frame, const Item& item, GroupTimeMs now);
-  void defer_item(std::uint32_t index, Frame frame);
-  void translate_deferred_items(std::span<const Frame> frames, GroupTimeMs now, bool may_create);
+  // Returns false unless the packet is steady and needs nothing but a rewrite.
+  bool forward_item(Frame frame, const Item& item);
+  void judge_item(Frame frame, const Item& item, bool may_create);
+  void release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route);
+  // Judges the frames again that were refused by rows older than themselves.
+  void judge_barrier_waits();
+  // A later fragment follows the flow of its datagram's first one.
+  std::uint64_t& get_datagram_flow_hash(const Frame& frame, const packet::Packet& packet);
 
-  nat::Executor& executor_;
-  nat::NatState& state_;
+  const nat::NatState& state_;
+  const EmitPermission& permission_;
+  HoldQueue& held_frames_;
+  RequestClient& client_;
   OutputQueue& output_;
   nat::Translator translator_;
-  // From the policy, for the current burst.
+
+  // For the current burst.
+  MonotonicNs now_ns_ = 0;
+  GroupTimeMs now_ms_ = 0;
+  MonotonicNs barrier_ns_ = 0;
+  BatchIndex readable_batch_ = 0;  // Read after barrier_ns_, and before the rows that it is compared with.
   nat::TimeoutTable timeouts_{};
   std::array<std::uint16_t, 2> egress_mtus_{};  // By the side that a packet arrived on.
-  BatchIndex policy_batch_ = 0;
 
-  // The hashes of the deferred packets, so that later packets of their flows are deferred too and stay in
-  // order.
-  std::bitset<2048> deferred_flows_;
-  std::vector<std::uint32_t> deferred_indexes_;
-  nat::TransactionPrefetcher prefetcher_{state_, executor_.get_writer()};
+  std::deque<HeldFrame*> barrier_waits_;  // Oldest first.
+  std::array<std::uint64_t, 512> datagram_flow_hashes_{};
   std::array<Item, kMaxBurstSize> items_{};
 };
 

@@ -1,41 +1,56 @@
 #include "datapath/emit_controller.h"
 
-#include "base/errors.h"
-
 namespace ftnat::datapath {
 
-EmitController::EmitController(const config::ReplicationConfig& config)
-    : waits_for_commit_(config.enabled || config.wait_for_disk), waits_for_disk_(config.wait_for_disk) {}
+EmitController::EmitController(const config::ReplicationConfig& config, ForwardingLimits limits,
+                               const log::BatchLog& log)
+    : limits_(limits), log_(log), is_replicated_(config.enabled), waits_for_disk_(config.wait_for_disk) {}
 
-void EmitController::begin_epoch(Epoch epoch) {
-  FTNAT_ASSERT(!is_primary_ && epoch != 0);
-  is_primary_ = true;
-  committed_batch_ = synced_batch_ = 0;
-  permission_.released_batch_ = BatchIndex{waits_for_commit_ ? 0 : UINT64_MAX};
-  permission_.epoch_ = epoch;
+void EmitController::set_read_barrier(std::optional<group::ReadBarrier> barrier) {
+  if (!barrier) return EmitPermission::store(permission_.lease_end_ns_, 0);
+  EmitPermission::store(permission_.clock_offset_ns_,
+                        barrier->group_clock_ns - EmitPermission::add_drift(barrier->start_ns));
+  // The rows of a node that runs alone are never stale.
+  constexpr MonotonicNs kEndOfTimeNs = std::numeric_limits<MonotonicNs>::max();
+  EmitPermission::store(permission_.barrier_ns_, is_replicated_ ? barrier->start_ns : kEndOfTimeNs);
+  EmitPermission::store(permission_.lease_end_ns_,
+                        is_replicated_ ? barrier->start_ns + limits_.get_usable_lease_ns() : kEndOfTimeNs);
 }
 
-void EmitController::end_epoch() {
-  is_primary_ = false;
-  set_lease_deadline(0);
+void EmitController::set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) {
+  EmitPermission::store(permission_.durable_batch_, batch);
+  synced_batch_ = newest_synced_batch;
 }
 
-void EmitController::set_committed_batch(BatchIndex batch) {
-  committed_batch_ = batch;
-  release_batches();
+void EmitController::release_batches(BatchIndex applied_batch) {
+  const BatchIndex batch = get_released_batch();
+  if (batch == 0) return;
+  const bool waits = is_replicated_ || waits_for_disk_;
+  EmitPermission::store(permission_.released_epoch_, log_.find_position(batch).epoch);
+  EmitPermission::store(permission_.released_batch_, waits ? batch : kMaxBatchIndex);
+  // The rows of a lost tail keep their batch indexes until the undo, and applied_batch stays below those.
+  EmitPermission::store(permission_.readable_batch_, waits ? std::min(batch, applied_batch) : kMaxBatchIndex);
 }
 
-void EmitController::set_synced_batch(BatchIndex batch) {
-  // `batch` falls when another disk starts to count, but a released batch stays released.
-  synced_batch_ = std::max(batch, permission_.get_released_batch());
-  release_batches();
+// One read lease after a batch's commit, every node that still has a lease has applied it. That holds across
+// epochs, so frequent elections do not keep ports from being freed.
+void EmitController::age_commits(MonotonicNs now_ns) {
+  const MonotonicNs min_age_ns = limits_.read_lease_ns + limits_.get_max_emit_delay_ns();
+  if (commit_samples_.empty() || now_ns - commit_samples_.back().time_ns >= min_age_ns / 64)
+    commit_samples_.push_back({now_ns, committed_batch_});
+  for (; now_ns - commit_samples_.front().time_ns >= min_age_ns; commit_samples_.pop_front())
+    EmitPermission::store(permission_.reclaimable_batch_, commit_samples_.front().batch);
 }
 
-void EmitController::release_batches() {
-  if (!is_primary_ || !waits_for_commit_) return;
-  const BatchIndex batch = waits_for_disk_ ? std::min(committed_batch_, synced_batch_) : committed_batch_;
-  // A store of the same value would still take the cache line from the workers.
-  if (batch != permission_.get_released_batch()) permission_.released_batch_ = batch;
+void EmitController::revoke_all() {
+  FTNAT_ASSERT(permission_.get_writable_epoch() == 0);
+  set_read_barrier(std::nullopt);
+  set_durable_batch(0, 0);
+  committed_batch_ = 0;
+  commit_samples_.clear();
+  EmitPermission::store(permission_.released_batch_, 0);
+  EmitPermission::store(permission_.readable_batch_, 0);
+  EmitPermission::store(permission_.reclaimable_batch_, 0);
 }
 
 }  // namespace ftnat::datapath

@@ -1,48 +1,57 @@
-// The owner of the EmitPermission. It is told of leases, commits, disk syncs and the fence, and decides which
-// batches are released:
+// The owner of the EmitPermission. The link task tells it of read barriers, commits, replay and disk syncs,
+// and it decides which batches are released:
 //
 //   replication.enabled   wait_for_disk   A batch is released
 //   false                 false           at once
-//   true                  false           when it is committed in this node's epoch
+//   true                  false           when it is committed
 //   either                true            when it is also on a disk
 #pragma once
 
-#include "attach/port_controller.h"
+#include <deque>
+
 #include "config/config.h"
 #include "datapath/emit_permission.h"
+#include "group/state_host.h"
+#include "log/batch_log.h"
 
 namespace ftnat::datapath {
 
-// The link task makes every call but those of FenceClient. The port controller makes those directly, so that
-// a takeover does not wait for another step of the link task.
-class EmitController final : public attach::FenceClient {
+class EmitController {
  public:
-  explicit EmitController(const config::ReplicationConfig& config);
+  EmitController(const config::ReplicationConfig& config, ForwardingLimits limits, const log::BatchLog& log);
 
   [[nodiscard]] const EmitPermission& get_permission() const { return permission_; }
+  // The last released batch of the log.
+  [[nodiscard]] BatchIndex get_released_batch() const {
+    return waits_for_disk_ ? std::min(committed_batch_, synced_batch_) : committed_batch_;
+  }
 
-  // This node has won `epoch`. Nothing is emitted before it has a lease and the fence is confirmed.
-  void begin_epoch(Epoch epoch);
-  // Gives up the lease, and releases no further batch: later commits may be of another primary's log.
-  void end_epoch();
-  void set_lease_deadline(MonotonicNs deadline_ns) { permission_.lease_deadline_ns_ = deadline_ns; }
-  void set_committed_batch(BatchIndex batch);
-  // Only wait_for_disk needs it: a disk has the log up to `batch`.
-  void set_synced_batch(BatchIndex batch);
-  void set_durable_batch(BatchIndex batch) { permission_.durable_batch_ = batch; }
-
-  [[nodiscard]] bool has_lease(MonotonicNs now_ns) const override { return permission_.has_lease(now_ns); }
-  void confirm_fence(Epoch epoch) override { permission_.fenced_epoch_ = epoch; }
+  // See group::StateHost for these four.
+  void set_read_barrier(std::optional<group::ReadBarrier> barrier);
+  void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
+  void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch);
+  void set_writable_epoch(Epoch epoch) { permission_.writable_epoch_ = epoch; }
+  // Publishes the released and the readable batch. The rows contain the log up to applied_batch.
+  void release_batches(BatchIndex applied_batch);
+  // Advances the reclaimable batch. Call it at least every few milliseconds.
+  void age_commits(MonotonicNs now_ns);
+  // The log and the state are being replaced.
+  void revoke_all();
 
  private:
-  void release_batches();
+  struct CommitSample {
+    MonotonicNs time_ns;
+    BatchIndex batch;  // Was committed by then.
+  };
 
   EmitPermission permission_;
-  const bool waits_for_commit_;
+  const ForwardingLimits limits_;
+  const log::BatchLog& log_;
+  const bool is_replicated_;
   const bool waits_for_disk_;
-  bool is_primary_ = false;
-  BatchIndex committed_batch_ = 0;  // 0 until a batch commits in this epoch.
+  BatchIndex committed_batch_ = 0;
   BatchIndex synced_batch_ = 0;
+  std::deque<CommitSample> commit_samples_;
 };
 
 }  // namespace ftnat::datapath

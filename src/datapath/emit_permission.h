@@ -1,10 +1,5 @@
-// What a node's workers may emit. A frame leaves only if all of these hold:
-//
-//   the lease has not expired                  may_emit()
-//   the far end has fenced this node's epoch   may_emit()
-//   the batch that it depends on is released   get_released_batch()
-//
-// Only the EmitController that contains it can change it. Any thread may read it.
+// What a node's workers may read, write and emit. Only the EmitController that contains it can change it.
+// Any thread may read it.
 #pragma once
 
 #include <atomic>
@@ -15,28 +10,57 @@ namespace ftnat::datapath {
 
 class EmitPermission {
  public:
-  [[nodiscard]] bool may_emit(MonotonicNs now_ns) const { return has_lease(now_ns) && is_fenced(); }
-  [[nodiscard]] bool has_lease(MonotonicNs now_ns) const { return now_ns < lease_deadline_ns_; }
-  // Whether the port's far end has confirmed the fence at get_epoch().
-  [[nodiscard]] bool is_fenced() const { return fenced_epoch_ == epoch_; }
-  // The last epoch in which this node was the primary, or 0.
-  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
-  // Output commit: frames that depend on no later batch may leave.
-  [[nodiscard]] BatchIndex get_released_batch() const { return released_batch_; }
+  [[nodiscard]] bool has_lease(MonotonicNs now_ns) const { return now_ns < load(lease_end_ns_); }
+  // The readable rows contain every change that was committed before this time.
+  [[nodiscard]] MonotonicNs get_barrier_ns() const { return load(barrier_ns_); }
+  // With a lease: a time that is not before the group clock, although the two machines' clocks drift.
+  [[nodiscard]] GroupTimeMs estimate_group_time(MonotonicNs now_ns) const {
+    return GroupTimeMs{std::max<std::int64_t>(convert_to_whole_ms(add_drift(now_ns) + load(clock_offset_ns_)), 0)};
+  }
+  // A row or a policy of no later batch is released, and may decide a packet without the primary.
+  [[nodiscard]] BatchIndex get_readable_batch() const { return load(readable_batch_); }
+  // The last batch of `epoch` that is released. 0 once a batch of another epoch is.
+  [[nodiscard]] BatchIndex get_released_batch(Epoch epoch) const {
+    const BatchIndex batch = load(released_batch_);  // First: the controller stores the epoch first.
+    return load(released_epoch_) == epoch ? batch : 0;
+  }
+
+  // The epoch in which the workers may change the state, or 0. Sequentially consistent, like the WorkerGate:
+  // a burst that a later pause does not wait for sees the 0.
+  [[nodiscard]] Epoch get_writable_epoch() const { return writable_epoch_; }
   // A port that was reserved up to this batch may be used. See StateHost::set_durable_batch.
-  [[nodiscard]] BatchIndex get_durable_batch() const { return durable_batch_; }
+  [[nodiscard]] BatchIndex get_durable_batch() const { return load(durable_batch_); }
+  // No node can still emit a packet that it judged by a row's value from before this batch.
+  [[nodiscard]] BatchIndex get_reclaimable_batch() const { return load(reclaimable_batch_); }
 
  private:
   friend class EmitController;
   EmitPermission() = default;
 
-  // Each cache line has fields that change at a similar rate. Sequentially consistent: a worker that sees a
-  // command sees the permission that was set before it, and on x86 only the stores cost more.
-  alignas(kCacheLineBytes) std::atomic<Epoch> epoch_{0};
-  std::atomic<Epoch> fenced_epoch_{0};
-  std::atomic<MonotonicNs> lease_deadline_ns_{0};
-  alignas(kCacheLineBytes) std::atomic<BatchIndex> released_batch_{0};
-  alignas(kCacheLineBytes) std::atomic<BatchIndex> durable_batch_{0};
+  static MonotonicNs add_drift(MonotonicNs time_ns) { return time_ns + time_ns / 49; }
+  // Acquire and release: a worker that sees one value sees those stored before it, and the rows that replay
+  // had written by then.
+  template <class Value>
+  static Value load(const std::atomic<Value>& field) {
+    return field.load(std::memory_order_acquire);
+  }
+  // A store of the same value would still take the cache line from the workers.
+  template <class Value>
+  static void store(std::atomic<Value>& field, std::type_identity_t<Value> value) {
+    if (load(field) != value) field.store(value, std::memory_order_release);
+  }
+
+  // These change with each heartbeat, and are read for each burst.
+  alignas(kCacheLineBytes) std::atomic<MonotonicNs> lease_end_ns_{0};
+  std::atomic<MonotonicNs> barrier_ns_{0};
+  std::atomic<MonotonicNs> clock_offset_ns_{0};
+  std::atomic<Epoch> writable_epoch_{0};
+  std::atomic<BatchIndex> durable_batch_{0};
+  std::atomic<BatchIndex> reclaimable_batch_{0};
+  // These change with each batch, and are read only when a frame needs them.
+  alignas(2 * kCacheLineBytes) std::atomic<Epoch> released_epoch_{0};
+  std::atomic<BatchIndex> released_batch_{0};
+  std::atomic<BatchIndex> readable_batch_{0};
 };
 
 }  // namespace ftnat::datapath

@@ -12,16 +12,17 @@ namespace ftnat::datapath {
 // worker reads it for every burst.
 class alignas(kCacheLineBytes) GroupClock {
  public:
+  [[nodiscard]] MonotonicNs get_time_ns(MonotonicNs now_ns) const { return now_ns + offset_ns_; }
   [[nodiscard]] GroupTimeMs get_time(MonotonicNs now_ns) const {
-    return GroupTimeMs{convert_to_whole_ms(now_ns + offset_ns_)};
+    return GroupTimeMs{convert_to_whole_ms(get_time_ns(now_ns))};
   }
-  // Makes get_time(now_ns) the millisecond after last_time_ms. The workers have stopped.
+  // Makes get_time(now_ns) the millisecond after last_time_ms. No worker is writing.
   void continue_after(GroupTimeMs last_time_ms, MonotonicNs now_ns) {
     offset_ns_ = convert_ms_to_ns(last_time_ms.get_value() + 1) - now_ns;
   }
 
  private:
-  // Sequentially consistent: a worker that sees the command to run sees its epoch's offset.
+  // Sequentially consistent: a worker that sees an epoch sees its offset.
   std::atomic<MonotonicNs> offset_ns_{0};
 };
 

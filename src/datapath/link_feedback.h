@@ -1,4 +1,5 @@
-// What the workers tell the link task, which seals their records into batches: that there are new records,
+// What the workers tell the link task, which seals their records into batches: that there are new records
+// or requests,
 // and that packets are queueing up.
 #pragma once
 
@@ -13,7 +14,7 @@ class LinkFeedback {
   explicit LinkFeedback(group::PeerNetwork& network) : network_(network) {}
 
   // Workers call these two.
-  void report_records() {
+  void report_work() {
     if (is_link_asleep_ && is_link_asleep_.exchange(false)) network_.wake();
   }
   void report_backlog(MonotonicNs now_ns) {

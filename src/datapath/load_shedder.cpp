@@ -28,24 +28,24 @@ void prefetch_connections(const nat::NatState& state, std::span<const packet::Fl
 
 }  // namespace
 
-LoadShedder::LoadShedder(const port::PortQueue& port, nat::Executor& executor, OutputQueue& output,
-                         const EmitPermission& permission, bool holds_all, const RandomSource& random)
+LoadShedder::LoadShedder(const port::PortQueue& port, nat::Executor& executor, const HoldQueue& held_frames, OutputQueue& output,
+                         const EmitPermission& permission, const RandomSource& random)
     : port_(port),
       stream_(executor.get_stream()),
       state_(executor.get_state()),
+      held_frames_(held_frames),
       output_(output),
       permission_(permission),
-      holds_all_(holds_all),
       work_sources_(state_.layout.port_block_size, random),
       held_sources_(state_.layout.port_block_size, random),
       random_(static_cast<std::uint32_t>(random())) {}
 
 bool LoadShedder::is_held_above(std::size_t eighth_count) const {
-  return !holds_all_ && output_.get_held_count() >= output_.get_hold_capacity() * eighth_count / 8;
+  return held_frames_.get_frame_count() >= held_frames_.get_capacity() * eighth_count / 8;
 }
 
 bool LoadShedder::is_stream_above(std::size_t eighth_count) const {
-  return !stream_.has_space(stream_.get_capacity_bytes() / 8 * (8 - eighth_count));
+  return permission_.get_writable_epoch() != 0 && !stream_.has_space(stream_.get_capacity_bytes() / 8 * (8 - eighth_count));
 }
 
 LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, GroupTimeMs now) {
@@ -118,7 +118,7 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, b
     if (slot == nat::kNoSlot) continue;
     const bool is_steady = version.row.is_steady({sample.key, segments_[index]}, now, policy.get_timeouts());
     sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
-    is_held[index] = !is_steady || (samples_held && version.batch > permission_.get_released_batch());
+    is_held[index] = !is_steady || (samples_held && version.batch > permission_.get_readable_batch());
   }
   work_sources_.add_samples(samples);
   if (!samples_held) return;

@@ -24,9 +24,8 @@ class LoadShedder {
     bool may_create = true;
   };
 
-  // With holds_all the hold queue is full by design, and the receive queue takes the excess.
-  LoadShedder(const port::PortQueue& port, nat::Executor& executor, OutputQueue& output,
-              const EmitPermission& permission, bool holds_all, const RandomSource& random);
+  LoadShedder(const port::PortQueue& port, nat::Executor& executor, const HoldQueue& held_frames, OutputQueue& output,
+              const EmitPermission& permission, const RandomSource& random);
 
   // Drops some of at most kMaxBurstSize frames that were just received, and moves the rest to the front.
   Admission admit_burst(std::span<Frame> frames, GroupTimeMs now);
@@ -45,9 +44,9 @@ class LoadShedder {
   const port::PortQueue& port_;
   log::Stream& stream_;
   const nat::NatState& state_;
+  const HoldQueue& held_frames_;
   OutputQueue& output_;
   const EmitPermission& permission_;
-  const bool holds_all_;
 
   LoadSources work_sources_;  // Of the worker's time and of the stream's bytes.
   LoadSources held_sources_;  // Of the frames that wait for output commit.

@@ -1,19 +1,15 @@
-// Output commit for one worker: holds each translated frame until the batch that it depends on is committed.
+// One worker's translated frames, from their release until they are transmitted and counted.
 //
-// Frames of one flow leave in order. A later frame never needs an earlier batch than the one before it, and
-// every frame whose batch is committed is released before a new frame may pass.
+// A frame is counted when it leaves. With output_commit = "all" it is counted first, and leaves when that
+// count is answered.
 #pragma once
 
-#include <vector>
-
 #include "base/threads.h"
-#include "datapath/disk_wait_queue.h"
+#include "datapath/request_client.h"
+#include "nat/translate/translator.h"
 #include "port/port_queue.h"
 
 namespace ftnat::datapath {
-
-// A frame that has waited this long is dropped. A port is freed no sooner than this after its last packet.
-constexpr GroupTimeMs kHoldLimitMs = 250;
 
 struct PacketCounters {
   Counter received;
@@ -23,77 +19,66 @@ struct PacketCounters {
 
 class OutputQueue final : public nat::FrameSink {
  public:
-  OutputQueue(port::PortQueue& port, PacketCounters& counters, const RandomSource& random);
+  OutputQueue(port::PortQueue& port, PacketCounters& counters, RequestClient& client, bool waits_for_counts);
 
-  void emit(Frame frame, BatchIndex required_batch) override {
-    if (required_batch <= passing_batch_) [[likely]] {
-      ready_.push_back(frame);
-    } else {
-      hold(frame, required_batch);
-    }
+  void emit(Frame frame) override { translated_.frames.push_back(frame); }
+  void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) override {
+    counts_.push_back({nat::get_traffic_counter(subscriber, side), ip_length,
+                       static_cast<std::uint32_t>(translated_.frames.size())});
   }
   void drop(Frame frame, packet::DropReason reason) override {
     count_drop(reason);
     discard(frame);
   }
-  void wait_for_disk(Frame frame, Ipv4Address local_address, BatchIndex batch) override {
-    disk_waits_.push(frame, local_address, batch, burst_time_ms_);
-  }
   void discard(Frame frame) override { discarded_.push_back(frame); }
-  void count_drop(packet::DropReason reason) override {
-    counters_.drops[static_cast<std::size_t>(reason)].add();
-  }
+  void count_drop(packet::DropReason reason) override { counters_.drops[static_cast<std::size_t>(reason)].add(); }
   std::optional<Frame> allocate() override { return port_.allocate(); }
 
-  // `now` is the time at which the burst's packets are judged. With holds_all, none passes before
-  // raise_burst_dependency(). No frame may be ready.
-  void begin_burst(GroupTimeMs now, bool holds_all);
-  // The latest batch that a frame of this burst waits for.
-  [[nodiscard]] BatchIndex get_burst_dependency() const;
-  // Makes every held frame of this burst wait for `batch`.
-  void raise_burst_dependency(BatchIndex batch);
-  // Makes the held frames up to committed_batch ready.
-  void release_committed(BatchIndex committed_batch, GroupTimeMs now);
-  // Drops what has reached the hold limit. Call it with a fresh time before transmit().
-  void drop_expired(GroupTimeMs now);
-  void transmit(Epoch epoch);
-  // Drops every frame and forgets what was committed.
-  void drop_all(packet::DropReason reason);
+  // Precedes the emit() of a frame that arrived at arrival_ns.
+  void record_arrival(MonotonicNs arrival_ns) { translated_.record_arrival(arrival_ns); }
+  // Makes the frames ready that may leave, and frees the dropped ones. Returns whether any is ready.
+  bool prepare_frames(MonotonicNs now_ns);
+  // Drops the frames that arrived before min_arrival_ns. The ready ones expire together, with their oldest.
+  void expire_frames(MonotonicNs min_arrival_ns);
+  void transmit_frames(port::FenceToken token, MonotonicNs now_ns);
 
-  [[nodiscard]] DiskWaitQueue& get_disk_waits() { return disk_waits_; }
-  [[nodiscard]] bool is_empty() const {
-    return disk_waits_.is_empty() && ready_.empty() && held_.empty() && discarded_.empty();
-  }
-  [[nodiscard]] bool has_ready_frames() const { return !ready_.empty(); }
-  [[nodiscard]] std::size_t get_held_count() const { return held_.size(); }
-  // A frame must be held.
-  [[nodiscard]] GroupTimeMs get_oldest_hold_time() const { return held_.front().time_ms; }
-  [[nodiscard]] std::size_t get_hold_capacity() const { return hold_capacity_; }
+  [[nodiscard]] bool has_ready_frames() const { return !ready_.frames.empty(); }
+  // The frames that wait for the answer to their count.
+  [[nodiscard]] std::size_t get_counted_frame_count() const { return counted_frames_.size(); }
 
  private:
-  struct HeldFrame {
+  struct FrameGroup {
+    void record_arrival(MonotonicNs arrival_ns) {
+      oldest_arrival_ns = frames.empty() ? arrival_ns : std::min(oldest_arrival_ns, arrival_ns);
+    }
+
+    std::vector<Frame> frames;
+    MonotonicNs oldest_arrival_ns = 0;
+  };
+  struct Count {
+    std::uint32_t counter;
+    std::uint32_t ip_length;
+    std::uint32_t frame_count;  // The count is valid if this many of the translated frames leave.
+  };
+  struct CountedFrame {
     Frame frame;
-    BatchIndex required_batch;
-    GroupTimeMs time_ms;
+    MonotonicNs arrival_ns;
+    RequestSequence sequence;
   };
 
-  void hold(Frame frame, BatchIndex required_batch);
-  void drop_expired_held(GroupTimeMs now);
-  void drop_ready(packet::DropReason reason);
-  void release_discarded();
+  void submit_counts(std::size_t frame_count, MonotonicNs now_ns);
+  void hold_until_counted(MonotonicNs now_ns);
 
   port::PortQueue& port_;
   PacketCounters& counters_;
-  std::size_t hold_capacity_;
-  BatchIndex committed_batch_ = 0;
-  BatchIndex passing_batch_ = 0;
-  GroupTimeMs burst_time_ms_ = 0;
-  GroupTimeMs ready_time_ms_ = 0;  // Of the oldest ready frame.
-  std::size_t burst_start_ = 0;    // Index into held_.
-  std::vector<Frame> ready_;
+  RequestClient& client_;
+  const bool waits_for_counts_;
+  FrameGroup translated_;
+  std::vector<Count> counts_;  // Of translated_.
+  std::deque<CountedFrame> counted_frames_;
+  FrameGroup answered_;
+  FrameGroup& ready_ = waits_for_counts_ ? answered_ : translated_;
   std::vector<Frame> discarded_;
-  std::vector<HeldFrame> held_;  // Oldest first.
-  DiskWaitQueue disk_waits_;
 };
 
 }  // namespace ftnat::datapath

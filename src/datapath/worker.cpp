@@ -1,153 +1,134 @@
 #include "datapath/worker.h"
 
-#include "config/log_size.h"
 #include "log/stall_timer.h"
 
 namespace ftnat::datapath {
 namespace {
 
-constexpr MonotonicNs kStandbyWaitNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kIdleWaitNs = 5 * kMillisecondNs;
 constexpr MonotonicNs kShortWaitNs = 50 * kMicrosecondNs;
-// A switchover has steered the traffic away. Frames that were in flight then have arrived after this long.
-constexpr MonotonicNs kDrainQuietNs = 3 * kMillisecondNs;
-constexpr GroupTimeMs kMaxHoldWaitMs = 20;
+// The node has withdrawn. Frames that were in flight then have arrived after this long.
+constexpr MonotonicNs kDrainIdleTimeoutNs = 20 * kMillisecondNs;
+// If no other node takes the traffic, the queue is never idle.
+constexpr MonotonicNs kMaxDrainNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kMaxHoldWaitNs = 20 * kMillisecondNs;
 constexpr double kBacklogBurstSize = 48;
 constexpr double kBurstSizeWindow = 64;  // Bursts.
-// A burst of hairpins that each open two connections, with their counts.
-constexpr std::size_t kMaxBurstLogBytes =
-    kMaxBurstSize * 2 * (nat::kTypicalStateRecordBytes + 2 * nat::kTrafficEntryBytes) + log::kMaxRecordBytes;
-static_assert(kMaxBurstLogBytes < config::kMinStreamBytes);
 
 }  // namespace
 
-Worker::Worker(const WorkerEnvironment& environment, const WorkerControl& control,
-               LinkFeedback& link_feedback, nat::FragmentCache& fragments, std::size_t index)
-    : control_(control),
+Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback, nat::FragmentCache& fragments,
+               std::uint64_t node_id, std::size_t index)
+    : index_(index),
+      gate_(environment.state.worker_gate),
       permission_(environment.permission),
       clock_(environment.clock),
-      group_clock_(environment.group_clock),
       link_feedback_(link_feedback),
       port_(environment.queues.get_queue(index)),
-      holds_all_(environment.config.replication.enabled &&
-                 environment.config.replication.output_commit == config::OutputCommit::kAll),
+      waits_for_counts_(environment.config.replication.enabled &&
+                        environment.config.replication.output_commit == config::OutputCommit::kAll),
       busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)),
-      executor_(environment.state, environment.sequencer.get_stream(index), index),
-      sweeper_(executor_, index, environment.config.datapath.worker_count, kHoldLimitMs, true),
-      reserver_(executor_, index, environment.config.datapath.worker_count),
-      output_(port_, counters_, environment.random),
-      shedder_(port_, executor_, output_, permission_, holds_all_, environment.random),
-      processor_(executor_, fragments, output_, environment.random()) {}
+      hold_limit_ns_(environment.limits.get_usable_hold_ns()),
+      held_frames_(port_.get_buffer_count() / 2),
+      server_(environment, fragments.get_identifications(), index),
+      client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)}, held_frames_,
+              server_.get_backlog(), outbox_.get_unpublished()),
+      output_(port_, counters_, client_, waits_for_counts_),
+      shedder_(port_, server_.get_executor(), held_frames_, output_, permission_, environment.random),
+      processor_(environment.state, permission_, fragments, held_frames_, client_, output_, environment.random()) {}
 
+// The port is called outside of the gate, so that a port that blocks keeps no pause waiting.
 MonotonicNs Worker::step(MonotonicNs now_ns) {
   step_count_.add();
-  const WorkerCommand command = control_.command;
-  const bool is_new_command = std::exchange(command_number_, command.number) != command.number;
-  // now_ns may be from before a new command, and so from before the start of its epoch's group clock.
-  if (is_new_command) last_frame_ns_ = clock_.get_monotonic_ns();
-  const bool is_serving = command.mode == WorkerMode::kRun ||
-                          (command.mode == WorkerMode::kDrain && stopped_command_ != command.number);
-  const Wait wait = is_serving ? serve(command, is_new_command ? last_frame_ns_ : now_ns) : stand_by(command);
+  if (wait_reason_ >= WaitReason::kFrames) is_asleep_ = false;
+  const bool has_messages = read_inbox();
+  bool has_worked = receive_frames(now_ns) || has_messages;
+  // A frame or a request is judged at a time after its arrival, however long this thread was descheduled.
+  if (has_worked) last_input_ns_ = now_ns = clock_.get_monotonic_ns();
+  has_worked |= server_.deliver_own_answers(client_);
+  if (permission_.has_lease(now_ns) || server_.is_active()) {
+    if (!gate_.run_burst(index_, [&] { has_worked |= run_burst(now_ns); })) last_pause_ns_ = now_ns;
+  }
+  notify_link_task();
+  flush_output(now_ns);
+  // A pause of this node's workers is no delay of the primary's.
+  request_delay_ns_.set(std::min(client_.get_delay_ns(now_ns), now_ns - last_pause_ns_));
+  const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
   wait_reason_ = wait.reason;
   return now_ns + wait.timeout_ns;
 }
 
-std::optional<std::uint64_t> Worker::get_running_burst() const {
-  const std::uint64_t sequence = burst_sequence_;
-  return sequence % 2 == 1 ? std::optional(sequence) : std::nullopt;
-}
-
-template <class Function>
-bool Worker::run_burst(const Function& function) {
-  const std::uint64_t sequence = ++burst_sequence_;
-  const bool may_run = control_.pause_count == 0;
-  if (may_run) function();
-  // Release: what the burst wrote, for the pause or the snapshot that waits for it.
-  burst_sequence_.store(sequence + 1, std::memory_order_release);
-  return may_run;
-}
-
-Worker::Wait Worker::stand_by(WorkerCommand command) {
-  output_.drop_all(packet::DropReason::kNotPrimary);
-  // A barrier resets the streams, also during a switchover's drain.
-  if (executor_.has_unflushed_traffic() && !run_burst([this] { executor_.flush_traffic(); }))
-    return {WaitReason::kPause, kShortWaitNs};
-  sweeper_.return_due_slots();
-  report_records();
-  if (command.mode != WorkerMode::kDiscard) stopped_command_ = command.number;
-  if (command.mode == WorkerMode::kStandby || command.mode == WorkerMode::kDiscard) {
-    const std::size_t count = port_.receive(frames_);
-    counters_.received.add(count);
-    for (const Frame frame : std::span(frames_).first(count))
-      output_.drop(frame, packet::DropReason::kNotPrimary);
-    if (count > 0) return {};
-    stopped_command_ = command.number;
-  }
-  return {WaitReason::kCommand, kStandbyWaitNs};
-}
-
-Worker::Wait Worker::serve(WorkerCommand command, MonotonicNs now_ns) {
-  const bool is_active = permission_.may_emit(now_ns);
-  bool has_worked = false;
-  const bool has_run = run_burst([&] {
-    has_worked = is_active && process_input(now_ns);
-    report_records();
+bool Worker::read_inbox() {
+  return inbox_.take_messages([this](const MessageQueue::Message& message) {
+    const auto& [header, body] = message;
+    if (header.kind == MessageKind::kAnswers) {
+      visit_array<Answer>(body, [this](const Answer& answer) { client_.handle_answer(answer); });
+    } else if (header.kind == MessageKind::kEpoch) {
+      const auto notice = load_unaligned<EpochNotice>(body.data());
+      server_.handle_epoch(header.epoch, notice, client_);
+      client_.handle_epoch(header, notice);
+    } else {
+      server_.get_backlog().push_message(header, body);
+    }
   });
-  if (!has_run) return {WaitReason::kPause, kShortWaitNs};
-  flush_output();
-  const bool is_draining = command.mode == WorkerMode::kDrain;
-  // A drain waits only for frames: on a slow CPU, expiry and idle reservations are due in every step.
-  if (has_worked && !is_draining) return {};
-  const bool is_waiting = !is_active || output_.has_ready_frames() || output_.get_held_count() > 0 ||
-                          !output_.get_disk_waits().is_empty();
-  const MonotonicNs quiet_ns = now_ns - last_frame_ns_;
-  if (is_draining && !is_waiting && quiet_ns >= kDrainQuietNs) return stand_by(command);
-  if (has_worked) return {};
-  if (quiet_ns < busy_poll_ns_) return {WaitReason::kBusyPoll};
-  if (!is_active || !may_receive(now_ns)) return {WaitReason::kCommand, kShortWaitNs};
-  return {WaitReason::kFrames, is_waiting || is_draining ? kShortWaitNs : kIdleWaitNs};
 }
 
-// Frames wait in the port while they could be neither logged nor held. If the commit that would make room is
-// overdue, the packets that need none go on, and the others are dropped.
-bool Worker::may_receive(MonotonicNs now_ns) {
-  if (output_.has_ready_frames() || !executor_.get_stream().has_space(kMaxBurstLogBytes)) return false;
-  return output_.get_held_count() + kMaxBurstSize <= std::max(output_.get_hold_capacity(), kMaxBurstSize) ||
-         (!holds_all_ && group_clock_.get_time(now_ns) >= output_.get_oldest_hold_time() + kMaxHoldWaitMs);
+std::size_t Worker::count_waiting_frames() const {
+  return held_frames_.get_frame_count() + output_.get_counted_frame_count();
 }
 
-bool Worker::process_input(MonotonicNs now_ns) {
-  if (!may_receive(now_ns)) {
-    last_frame_ns_ = std::max(last_frame_ns_, now_ns - busy_poll_ns_);  // Frames may be waiting.
+bool Worker::has_stopped_receiving(MonotonicNs now_ns) const {
+  const MonotonicNs start_ns = drain_start_ns_.get();
+  return start_ns != 0 && (queue_served_ns_ - std::max(start_ns, last_frame_ns_) >= kDrainIdleTimeoutNs ||
+                           now_ns - start_ns >= kMaxDrainNs);
+}
+
+// Frames wait in the port while they could be neither judged nor held. If the answers that would make room
+// are overdue, the packets that need none go on, and the others are dropped.
+bool Worker::may_receive(MonotonicNs now_ns) const {
+  if (unjudged_count_ > 0 || output_.has_ready_frames() || has_stopped_receiving(now_ns))
     return false;
+  return count_waiting_frames() + kMaxBurstSize <= std::max(held_frames_.get_capacity(), kMaxBurstSize) ||
+         (!waits_for_counts_ && client_.has_request_before(now_ns - kMaxHoldWaitNs));
+}
+
+bool Worker::receive_frames(MonotonicNs now_ns) {
+  // Frames that have waited in the port for so long are of no use to their endpoints.
+  const bool is_queue_stale = now_ns - queue_served_ns_ >= hold_limit_ns_;
+  if (!is_queue_stale && !may_receive(now_ns)) return false;
+  if (unjudged_count_ == 0) {
+    unjudged_count_ = port_.receive(frames_);
+    counters_.received.add(unjudged_count_);
   }
-  const GroupTimeMs now = group_clock_.get_time(now_ns);
-  const std::size_t count = receive_frames();
-  if (count == 0 && !sweeper_.is_due(now) && !reserver_.is_due(now)) return false;
-  if (sweeper_.is_due(now)) sweeper_.sweep_step(now);
-  if (reserver_.is_due(now)) reserver_.run_step(now);
-  if (count > 0) {
-    last_frame_ns_ = now_ns;
-    if (!holds_all_) report_backlog(count, now_ns);
-    const auto [frames, may_create] = shedder_.admit_burst(std::span(frames_).first(count), now);
-    output_.begin_burst(now, holds_all_);
-    processor_.process_burst(frames, now, may_create);
-    if (holds_all_) output_.raise_burst_dependency(executor_.flush_traffic(output_.get_burst_dependency()));
+  if (is_queue_stale && unjudged_count_ > 0) {
+    for (const Frame frame : std::span(frames_).first(unjudged_count_)) output_.drop(frame, packet::DropReason::kNotPrimary);
+    if (std::exchange(unjudged_count_, 0) < frames_.size()) queue_served_ns_ = now_ns;
+    return true;
   }
-  if (std::exchange(traffic_flush_ms_, now) != now) executor_.flush_traffic();
+  queue_served_ns_ = now_ns;
+  if (unjudged_count_ > 0) last_frame_ns_ = now_ns;
+  return unjudged_count_ > 0;
+}
+
+bool Worker::run_burst(MonotonicNs now_ns) {
+  bool has_worked = false;
+  // The lease is read again inside the gate: without one, the state may be incomplete.
+  if (permission_.has_lease(now_ns) && (unjudged_count_ > 0 || held_frames_.get_frame_count() > 0) &&
+      processor_.begin_burst(now_ns)) {
+    has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
+    if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
+      if (!waits_for_counts_) report_backlog(frame_count, now_ns);
+      const auto [frames, may_create] =
+          shedder_.admit_burst(std::span(frames_).first(frame_count), GroupTimeMs{convert_to_whole_ms(now_ns)});
+      processor_.judge_frames(frames, may_create);
+      has_worked = true;
+    }
+  }
+  client_.send_requests(now_ns);
+  if (!server_.is_active() || !server_.run_step(now_ns)) return has_worked;
   if (const MonotonicNs stall_ns = log::StallTimer::take_total_ns(); stall_ns > max_snapshot_stall_ns_.get())
     max_snapshot_stall_ns_.set(stall_ns);
   return true;
-}
-
-std::size_t Worker::receive_frames() {
-  const BatchIndex durable_batch = permission_.get_durable_batch();
-  executor_.set_durable_batch(durable_batch);
-  DiskWaitQueue& disk_waits = output_.get_disk_waits();
-  if (disk_waits.has_synced_frames(durable_batch)) return disk_waits.pop_synced(durable_batch, frames_);
-  const std::size_t count = port_.receive(frames_);
-  counters_.received.add(count);
-  return count;
 }
 
 // One long burst follows any scheduling gap, so only a high average counts.
@@ -156,23 +137,40 @@ void Worker::report_backlog(std::size_t burst_size, MonotonicNs now_ns) {
   if (mean_burst_size_ >= kBacklogBurstSize) link_feedback_.report_backlog(now_ns);
 }
 
-void Worker::report_records() {
-  const std::uint64_t appended_bytes = executor_.get_stream().get_appended_bytes();
-  if (std::exchange(reported_bytes_, appended_bytes) != appended_bytes) link_feedback_.report_records();
+void Worker::notify_link_task() {
+  const std::uint64_t appended_bytes = server_.get_executor().get_stream().get_appended_bytes();
+  const bool has_records = std::exchange(reported_bytes_, appended_bytes) != appended_bytes;
+  if (outbox_.publish_messages() || has_records) link_feedback_.report_work();
 }
 
-void Worker::flush_output() {
-  if (output_.is_empty()) return;
-  // Read only if a frame waits for it: this line changes with every batch.
-  const BatchIndex released_batch = output_.get_held_count() > 0 ? permission_.get_released_batch() : 0;
-  // The lease and the hold limit need the current time: the thread may have been descheduled during the
-  // burst.
-  const MonotonicNs now_ns = clock_.get_monotonic_ns();
-  const GroupTimeMs now = group_clock_.get_time(now_ns);
-  output_.release_committed(released_batch, now);
-  output_.drop_expired(now);
-  // The thread can be paused after this check. The port's fence refuses what it transmits then.
-  if (output_.has_ready_frames() && permission_.may_emit(now_ns)) output_.transmit(permission_.get_epoch());
+void Worker::flush_output(MonotonicNs now_ns) {
+  if (held_frames_.get_frame_count() > 0) processor_.expire_frames(now_ns - hold_limit_ns_);
+  if (!output_.prepare_frames(now_ns)) return output_.expire_frames(now_ns - hold_limit_ns_);
+  // If the thread is paused after the checks below, the fence refuses what it transmits with this token.
+  const port::FenceToken token = port_.take_fence_token(now_ns);
+  // The thread may have been descheduled during the burst.
+  const MonotonicNs check_ns = clock_.get_monotonic_ns();
+  output_.expire_frames(check_ns - hold_limit_ns_);
+  if (output_.has_ready_frames() && permission_.has_lease(check_ns)) output_.transmit_frames(token, check_ns);
+}
+
+Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
+  const bool has_frames = unjudged_count_ + count_waiting_frames() > 0 || output_.has_ready_frames();
+  is_drained_.set(has_stopped_receiving(now_ns) && !has_frames && !client_.has_counts());
+  if (now_ns - last_input_ns_ < busy_poll_ns_) return {WaitReason::kBusyPoll};
+  is_asleep_ = true;
+  if (inbox_.has_messages()) return {};
+  const bool is_waiting = has_frames || server_.has_waiting_requests() || !outbox_.get_unpublished().is_empty();
+  return {may_receive(now_ns) ? WaitReason::kFrames : WaitReason::kCommand,
+          is_waiting             ? kShortWaitNs
+          : client_.has_counts() ? kMillisecondNs
+                                 : kIdleWaitNs};
+}
+
+void Worker::wake_if_asleep() {
+  if (!is_asleep_ || !is_asleep_.exchange(false)) return;
+  wake();
+  port_.wake();
 }
 
 }  // namespace ftnat::datapath

@@ -1,43 +1,33 @@
-// One worker. A step receives a burst, translates it, and transmits what the EmitPermission allows.
+// One worker, on any node. A step receives a burst, judges it, runs requests if the node is the primary, and
+// transmits what the EmitPermission allows.
+//
+//   port --> LoadShedder --> BurstProcessor --steady--> OutputQueue --> port
+//                              |        ^
+//                            HoldQueue  answers
+//                              |        |
+//                            RequestClient <--> RequestServer, here or through the link task
 #pragma once
 
-#include "base/clock.h"
 #include "base/task.h"
-#include "config/config.h"
-#include "datapath/group_clock.h"
 #include "datapath/link_feedback.h"
 #include "datapath/load_shedder.h"
-#include "datapath/worker_control.h"
-#include "nat/pool/idle_reserver.h"
-#include "nat/state/sweeper.h"
+#include "datapath/request_server.h"
 
 namespace ftnat::datapath {
-
-struct WorkerEnvironment {
-  const config::Config& config;
-  nat::NatState& state;
-  log::Sequencer& sequencer;
-  port::QueueSet& queues;
-  group::PeerNetwork& network;
-  const Clock& clock;
-  RandomSource random;
-  const EmitPermission& permission;
-  const GroupClock& group_clock;
-};
 
 // What a worker waits for until its next step. Its thread chooses by this how to spend the time.
 enum class WaitReason : std::uint8_t {
   kNone,      // There may be more work.
-  kBusyPoll,  // Frames, which arrived less than datapath.busy_poll_us ago.
-  kPause,     // The end of a WorkerPause.
-  kFrames,    // Frames; a step should follow their arrival at once.
+  kBusyPoll,  // Frames or requests, which arrived less than datapath.busy_poll_us ago.
+  kFrames,    // Frames, or PortQueue::wake(); a step should follow either at once.
   kCommand,   // Task::wake(), or the time of the next step.
 };
 
 class Worker final : public Task {
  public:
-  Worker(const WorkerEnvironment& environment, const WorkerControl& control, LinkFeedback& link_feedback,
-         nat::FragmentCache& fragments, std::size_t index);
+  // node_id is that of the Holder.
+  Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback, nat::FragmentCache& fragments,
+         std::uint64_t node_id, std::size_t index);
 
   // Never blocks.
   MonotonicNs step(MonotonicNs now_ns) override;
@@ -45,18 +35,24 @@ class Worker final : public Task {
   [[nodiscard]] WaitReason get_wait_reason() const { return wait_reason_; }
   [[nodiscard]] port::PortQueue& get_queue() { return port_; }
 
-  // Any thread may call the rest.
+  // For the link task.
+  [[nodiscard]] Mailbox& get_inbox() { return inbox_; }
+  [[nodiscard]] Mailbox& get_outbox() { return outbox_; }
+  void wake_if_asleep();
+  // The worker stops receiving once its queue has been idle for a moment, or soon in any case.
+  void request_drain(MonotonicNs now_ns) { drain_start_ns_.set(now_ns); }
+
+  // For any thread.
   [[nodiscard]] const PacketCounters& get_counters() const { return counters_; }
-  [[nodiscard]] std::uint64_t get_created_count() const { return executor_.get_created_count(); }
-  [[nodiscard]] std::uint64_t get_disk_wait_count() const { return executor_.get_disk_wait_count(); }
+  [[nodiscard]] const RequestServer& get_server() const { return server_; }
   // The most time that one burst, with its expiry step, has spent on the pre-images of snapshots.
   [[nodiscard]] MonotonicNs get_max_snapshot_stall_ns() const { return max_snapshot_stall_ns_.get(); }
-  // The last command under which this worker has stopped, with all of its records in its stream.
-  [[nodiscard]] std::uint32_t get_stopped_command() const { return stopped_command_; }
-  // Advances at least every 20 ms unless the worker is stalled.
+  // Advances at least every 5 ms unless the worker is late.
   [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
-  // Identifies the burst for which the worker is using the state or its stream now, if any.
-  [[nodiscard]] std::optional<std::uint64_t> get_running_burst() const;
+  // See RequestClient::get_delay_ns().
+  [[nodiscard]] MonotonicNs get_request_delay_ns() const { return request_delay_ns_.get(); }
+  // After request_drain(): whether no frame and no count is left.
+  [[nodiscard]] bool is_drained() const { return is_drained_.get(); }
 
  private:
   struct Wait {
@@ -64,50 +60,55 @@ class Worker final : public Task {
     MonotonicNs timeout_ns = 0;
   };
 
-  // Calls function(), which may use the state and the stream. Returns false instead during a WorkerPause.
-  template <class Function>
-  bool run_burst(const Function& function);
-  Wait stand_by(WorkerCommand command);
-  // One step as the primary.
-  Wait serve(WorkerCommand command, MonotonicNs now_ns);
-  [[nodiscard]] bool may_receive(MonotonicNs now_ns);
-  // Returns whether there was work.
-  bool process_input(MonotonicNs now_ns);
-  std::size_t receive_frames();
-  void report_backlog(std::size_t burst_size, MonotonicNs now_ns);
-  void report_records();
-  void flush_output();
+  // Each of these returns whether there was work.
+  bool read_inbox();
+  bool receive_frames(MonotonicNs now_ns);
+  bool run_burst(MonotonicNs now_ns);
 
-  const WorkerControl& control_;
+  [[nodiscard]] bool may_receive(MonotonicNs now_ns) const;
+  [[nodiscard]] bool has_stopped_receiving(MonotonicNs now_ns) const;
+  [[nodiscard]] std::size_t count_waiting_frames() const;
+  void report_backlog(std::size_t burst_size, MonotonicNs now_ns);
+  void notify_link_task();
+  void flush_output(MonotonicNs now_ns);
+  Wait choose_wait(MonotonicNs now_ns);
+
+  const std::size_t index_;
+  log::WorkerGate& gate_;
   const EmitPermission& permission_;
   const Clock& clock_;
-  const GroupClock& group_clock_;
   LinkFeedback& link_feedback_;
   port::PortQueue& port_;
-  const bool holds_all_;
-  WaitReason wait_reason_ = WaitReason::kNone;
-  std::uint32_t command_number_ = 0;
+  const bool waits_for_counts_;
   const MonotonicNs busy_poll_ns_;
+  const MonotonicNs hold_limit_ns_;
   PacketCounters counters_;
   Relaxed<MonotonicNs> max_snapshot_stall_ns_;
-  nat::Executor executor_;
-  nat::Sweeper sweeper_;
-  nat::IdleReserver reserver_;
+  Mailbox inbox_;
+  Mailbox outbox_;
+  HoldQueue held_frames_;
+  RequestServer server_;
+  RequestClient client_;
   OutputQueue output_;
   LoadShedder shedder_;
   BurstProcessor processor_;
+
   std::array<Frame, kMaxBurstSize> frames_;
+  std::size_t unjudged_count_ = 0;  // Of frames_.
+  WaitReason wait_reason_ = WaitReason::kNone;
   double mean_burst_size_ = 0;
+  MonotonicNs last_input_ns_ = 0;  // Of a frame or a message.
   MonotonicNs last_frame_ns_ = 0;
-  GroupTimeMs traffic_flush_ms_ = 0;
+  MonotonicNs queue_served_ns_ = 0;  // When the worker last took frames to judge, or found none.
+  MonotonicNs last_pause_ns_ = 0;
   std::uint64_t reported_bytes_ = 0;
 
-  // Sequentially consistent: it publishes the worker's last records.
-  alignas(kCacheLineBytes) std::atomic<std::uint32_t> stopped_command_{0};
-  // Odd during a burst. The store that begins one is sequentially consistent, like pause_count: either the
-  // worker sees a new pause, or the pause sees the burst.
-  std::atomic<std::uint64_t> burst_sequence_{0};
-  Counter step_count_;
+  // Sequentially consistent: see Mailbox.
+  alignas(kCacheLineBytes) std::atomic<bool> is_asleep_{false};
+  Relaxed<MonotonicNs> drain_start_ns_;
+  alignas(kCacheLineBytes) Counter step_count_;
+  Relaxed<MonotonicNs> request_delay_ns_;
+  Relaxed<bool> is_drained_;
 };
 
 }  // namespace ftnat::datapath

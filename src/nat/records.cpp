@@ -113,6 +113,19 @@ bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, 
   return true;
 }
 
+void TrafficRecord::set_entries(Bytes entries) {
+  entry_count_ = std::min(entries.size() / kTrafficEntryBytes, kMaxTrafficEntryCount);
+  std::ranges::copy(entries.first(entry_count_ * kTrafficEntryBytes), &bytes_[sizeof(TrafficHeader)]);
+}
+
+Bytes TrafficRecord::finish_record() {
+  const TrafficHeader header{
+      .word_count = static_cast<std::uint8_t>(pad_to_word(bytes_.data(), sizeof header + get_entries().size())),
+      .entry_count = static_cast<std::uint16_t>(entry_count_)};
+  std::memcpy(bytes_.data(), &header, sizeof header);
+  return Bytes(bytes_).first(header.word_count * log::kLogWordBytes);
+}
+
 void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
@@ -172,7 +185,7 @@ bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, 
         is_awaited |= get_trailer(record).waits_for_disk != 0;
         buffered_bytes +=
             copy_row_record(record, bytes.data() + bytes.size() - record.data(), &buffer[buffered_bytes]);
-      } else if (keeps_counts || type == static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
+      } else if ((keeps_counts && type != static_cast<std::uint8_t>(RecordType::kAnswers)) || type == static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
         std::ranges::copy(record, &buffer[buffered_bytes]);
         buffered_bytes += record.size();
       }

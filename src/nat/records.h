@@ -28,6 +28,7 @@ enum class RecordType : std::uint8_t {
   kTraffic = 6,    // A TrafficHeader and its entries.
   kNotice = 7,     // A NoticeRecord.
   kRuleBytes = 8,  // Part of the next barrier's firewall rules, in the order of its stream. See rule_stage.h.
+  kAnswers = 32,  // To the requests of a worker. See datapath/messages.h. They never reach a disk.
 };
 
 constexpr bool is_state_record(std::uint8_t type) {
@@ -75,6 +76,31 @@ struct TrafficHeader {
 constexpr std::size_t kTrafficEntryBytes = 6;
 constexpr std::size_t kMaxTrafficEntryCount =
     (log::kMaxRecordBytes - sizeof(TrafficHeader)) / kTrafficEntryBytes;
+
+// A traffic record that is being filled.
+class TrafficRecord {
+ public:
+  [[nodiscard]] bool is_empty() const { return entry_count_ == 0; }
+  [[nodiscard]] bool is_full() const { return entry_count_ == kMaxTrafficEntryCount; }
+  // The record is not full.
+  void add_entry(std::uint32_t counter, std::uint16_t ip_length) {
+    std::uint8_t* entry = &bytes_[sizeof(TrafficHeader) + entry_count_++ * kTrafficEntryBytes];
+    std::memcpy(entry, &counter, sizeof counter);
+    std::memcpy(entry + sizeof counter, &ip_length, sizeof ip_length);
+  }
+  [[nodiscard]] Bytes get_entries() const {
+    return Bytes(bytes_).subspan(sizeof(TrafficHeader), entry_count_ * kTrafficEntryBytes);
+  }
+  // `entries` is from get_entries() of another record.
+  void set_entries(Bytes entries);
+  // Returns the record, as the log stores it.
+  Bytes finish_record();
+  void clear() { entry_count_ = 0; }
+
+ private:
+  std::size_t entry_count_ = 0;
+  std::array<std::uint8_t, log::kMaxRecordBytes + log::kLogWordBytes> bytes_;
+};
 
 // Counter i counts the hits of firewall rule i. The subscribers' counters follow.
 constexpr std::uint32_t get_traffic_counter(std::uint32_t subscriber, Side side) {

@@ -5,7 +5,6 @@ namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
 constexpr MonotonicNs kBacklogBatchIntervalNs = 150 * kMicrosecondNs;
-constexpr int kRepeaterChecksPerLease = 6;
 
 }  // namespace
 
@@ -20,12 +19,13 @@ LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& env
 
 MonotonicNs LinkTask::step(MonotonicNs now_ns) {
   measure_iteration(now_ns);
-  host_.maintain(now_ns, member_.get_adopted_epoch());
   if (has_posted_functions_) run_posted_functions();
   // A worker wakes this task only if the flag is set, so one step after setting it must not wait.
   const bool is_idle = now_ns - last_work_ns_ >= busy_poll_ns_;
   const bool was_asleep = feedback_.set_link_asleep(is_idle);
-  if (member_.step(is_idle && was_asleep ? kIdleWaitUs : 0)) last_work_ns_ = clock_.get_monotonic_ns();
+  const bool has_log_work = member_.step(is_idle && was_asleep && !has_relayed_ ? kIdleWaitUs : 0);
+  has_relayed_ = host_.relay_messages();
+  if (has_log_work || has_relayed_) last_work_ns_ = clock_.get_monotonic_ns();
   if (member_.has_stopped()) return now_ns + convert_us_to_ns(kIdleWaitUs);
   return feedback_.has_backlog(now_ns) ? clock_.get_monotonic_ns() + kBacklogBatchIntervalNs : now_ns;
 }
@@ -53,13 +53,6 @@ void LinkTask::run_posted_functions() {
   has_posted_functions_ = false;
   lock.unlock();
   for (const auto& function : functions) function(member_);
-}
-
-LeaseTask::LeaseTask(group::Member& member, std::uint32_t lease_ms)
-    : member_(member), interval_ns_(convert_ms_to_ns(lease_ms) / kRepeaterChecksPerLease) {}
-
-MonotonicNs LeaseTask::step(MonotonicNs now_ns) {
-  return std::min(member_.repeat_lease_requests(), now_ns + interval_ns_);
 }
 
 }  // namespace ftnat::node

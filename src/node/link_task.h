@@ -1,4 +1,4 @@
-// The tasks that run the group protocol.
+// The task that runs the group protocol.
 #pragma once
 
 #include "group/member.h"
@@ -6,7 +6,7 @@
 
 namespace ftnat::node {
 
-// Seals and ships batches, and keeps the lease. An idle step blocks in PeerNetwork::poll().
+// Seals and ships batches, relays requests, and keeps the read lease. An idle step blocks in PeerNetwork::poll().
 class LinkTask final : public Task {
  public:
   LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, primary::Host& host,
@@ -17,7 +17,7 @@ class LinkTask final : public Task {
   // Any thread calls the rest.
   // Has a later step call `function`.
   void post(std::function<void(group::Member&)> function);
-  // The longest time between two steps since the last call. One that exceeds the lease interrupts service.
+  // The longest time between two steps since the last call.
   MonotonicNs take_longest_iteration_ns() { return longest_iteration_ns_.exchange(0); }
 
  private:
@@ -30,6 +30,7 @@ class LinkTask final : public Task {
   primary::Host& host_;
   datapath::LinkFeedback& feedback_;
   const MonotonicNs busy_poll_ns_;
+  bool has_relayed_ = false;  // In the last step, which may have left more to relay.
   MonotonicNs last_work_ns_ = 0;
   MonotonicNs last_step_ns_ = 0;
   std::atomic<MonotonicNs> longest_iteration_ns_{0};
@@ -37,18 +38,6 @@ class LinkTask final : public Task {
   std::vector<std::function<void(group::Member&)>> posted_functions_ GUARDED_BY(mutex_);
   // Written under mutex_. Sequentially consistent: a step that PeerNetwork::wake() causes sees it.
   std::atomic<bool> has_posted_functions_{false};
-};
-
-// Repeats the last lease request while the link task is late. See group/lease_repeater.h.
-class LeaseTask final : public Task {
- public:
-  LeaseTask(group::Member& member, std::uint32_t lease_ms);
-
-  MonotonicNs step(MonotonicNs now_ns) override;
-
- private:
-  group::Member& member_;
-  const MonotonicNs interval_ns_;
 };
 
 }  // namespace ftnat::node

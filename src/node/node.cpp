@@ -46,8 +46,9 @@ recovery::ReplayOptions get_takeover_replay(const config::Config& config, const 
   return {std::min<std::size_t>(config.datapath.worker_count, cpu_count), node.worker_cpus};
 }
 
-recovery::ReplayOptions get_background_replay() {
-  return {std::min(kMaxBackgroundThreadCount, count_available_cpus())};
+recovery::ReplayOptions get_background_replay(const config::NodeConfig& node) {
+  const std::size_t cpu_count = node.replay_cpus.empty() ? count_available_cpus() : node.replay_cpus.size();
+  return {std::min(kMaxBackgroundThreadCount, cpu_count), node.replay_cpus};
 }
 
 std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,
@@ -103,9 +104,9 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .serve_audit_request = std::bind_front(&audit::BackfillServer::start_transfer, &backfill_server_),
       // Before the tables are committed, so that a migration has their memory.
       .migrated_wall_time_ms = storage::migrate_node_state(
-          *files_, config.layout, get_background_replay().thread_count, audit_trail_.get()),
+          *files_, config.layout, get_background_replay(config.nodes[self]).thread_count, audit_trail_.get()),
       .takeover_replay = get_takeover_replay(config, config.nodes[self]),
-      .background_replay = get_background_replay(),
+      .background_replay = get_background_replay(config.nodes[self]),
       .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },
       .run_task_until = run_task_until,
       .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
@@ -115,14 +116,6 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
 }
 
 void Node::stop() {
-  if (const group::MemberStatus status = get_member_status();
-      status.is_serving && std::ranges::count(status.peers, true, &group::PeerStatus::is_caught_up) == 2) {
-    try {
-      switch_over(std::nullopt);
-    } catch (const std::runtime_error& error) {
-      log_warning("stopping without a switchover: {}", error.what());
-    }
-  }
   call_member(*components_.link_task, [](group::Member& member) { member.request_stop(); });
   while (!call_member(*components_.link_task, [](group::Member& member) { return member.has_stopped(); })) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -142,7 +135,6 @@ group::MemberStatus Node::get_member_status() {
 admin::NodeStatistics Node::get_statistics() const {
   admin::NodeStatistics statistics{
       .packets = components_.workers.get_statistics(),
-      .is_fenced = components_.emit_controller.get_permission().is_fenced(),
       .table_entry_count = components_.state.slots.get_used_count(),
       .log_bytes = components_.log.get_appended_bytes(),
       .replay_lag_bytes = components_.follower.replay.get_lag_bytes(),

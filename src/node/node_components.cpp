@@ -17,7 +17,7 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
       log(environment.sizes.log_bytes),
       sequencer(config.datapath.worker_count + 1, environment.sizes.stream_bytes),
       recorder(state, environment.audit_sink, environment.ipfix_exporter, environment.migrated_wall_time_ms),
-      worker_environment{config,
+      worker_environment{config, self, environment.limits,
                          state,
                          sequencer,
                          *environment.port.queues,
@@ -38,10 +38,10 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
                .rebuild_thread_count = environment.background_replay.thread_count,
                .get_required_batch = [this] { return disk_writer.get_required_batch(); },
                .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
-      host(config.replication, environment.clock, log, follower, workers, emit_controller, writer,
-           port_controller, fetcher, disk_writer.get_log(), environment.audit_sink) {}
+      host(worker_environment, log, follower, workers, emit_controller, writer,
+           *environment.port.steering, fetcher, disk_writer.get_log(), environment.audit_sink) {}
 
-std::shared_ptr<nat::Policy> NodeComponents::commit_memory() {
+std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
   auto policy = nat::derive_policy(state, config.nat, environment.hash_key);
   state.prefault();
   state.pool.prefault(*policy);
@@ -63,7 +63,7 @@ transfer::LogFollower::Options NodeComponents::load_state() {
                      .background_replay = environment.background_replay,
                      .read_cpu_time_ns = environment.read_replay_cpu_ns,
                      .prepare_promotion = [this](recovery::StatePosition end) { writer.prepare_epoch(end); },
-                     .on_promotion = [this] { environment.network.wake(); }},
+                     .on_role_change = [this] { environment.network.wake(); }},
           .store_batches = [this](std::span<const log::BatchView> batches, std::uint64_t log_id) {
             disk_writer.get_log().queue_batches(batches, log_id);
           }};
@@ -79,9 +79,9 @@ bool NodeComponents::can_fetch_state() {
 void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
   group::MemberOptions options{
       .self = self,
-      .lease_ms = config.replication.lease_ms,
+      .election_timeout_ms = config.replication.lease_ms,
+.limits = environment.limits,
       .disk_sync_interval_ms = config.replication.disk_sync_interval_ms,
-      .waits_for_disk = config.replication.wait_for_disk,
       .is_replicated = config.replication.enabled,
       .bootstrap = bootstrap,
       .nonce = environment.random(),
@@ -92,7 +92,6 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
     options.clean_stop = load_unaligned<group::CleanStopState>(saved.data());
   member.emplace(std::move(options), environment.network, log, member_host);
   link_task.emplace(*member, worker_environment, host, workers.get_link_feedback());
-  lease_task.emplace(*member, config.replication.lease_ms);
 }
 
 std::vector<NamedTask> NodeComponents::list_tasks() {
@@ -100,8 +99,7 @@ std::vector<NamedTask> NodeComponents::list_tasks() {
   std::vector<NamedTask> tasks;
   for (std::size_t index = 0; index < workers.get_worker_count(); ++index)
     tasks.push_back({"worker-" + std::to_string(index), workers.get_worker(index), Kind::kWorker});
-  tasks.push_back({"port-control", port_controller});
-  tasks.push_back({"follower", follower.replay, Kind::kReplay});
+  tasks.push_back({"replay", follower.replay, Kind::kReplay});
   tasks.push_back({"dispatch", follower.dispatcher});
   tasks.push_back({"operator", operator_task});
   tasks.push_back({"disk-log", disk_writer.get_log(), Kind::kDiskLog});
@@ -110,7 +108,6 @@ std::vector<NamedTask> NodeComponents::list_tasks() {
   tasks.push_back({"bulk", bulk_server});
   for (transfer::SnapshotSender& sender : bulk_server.get_senders()) tasks.push_back({"bulk", sender});
   tasks.push_back({"link", link_task.value(), Kind::kLink});
-  tasks.push_back({"lease", lease_task.value()});
   return tasks;
 }
 

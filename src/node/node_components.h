@@ -43,6 +43,7 @@ struct NodeEnvironment {
   // Steps a task on the calling thread until the predicate is true.
   std::function<void(Task&, const std::function<bool()>&)> run_task_until;
   BufferSizes sizes;
+  ForwardingLimits limits;
 };
 
 struct NamedTask {
@@ -74,35 +75,32 @@ class NodeComponents {
   nat::NatState state;
   log::BatchLog log;
   log::Sequencer sequencer;
-  const std::shared_ptr<nat::Policy> initial_policy = commit_memory();
+  const std::shared_ptr<nat::Policy> initial_policy = prefault_memory();
   replica::EventRecorder recorder;
   recovery::DiskStore disk_store{environment.files};
-  datapath::EmitController emit_controller{config.replication};
+  datapath::EmitController emit_controller{config.replication, environment.limits, log};
   datapath::GroupClock group_clock;
   const datapath::WorkerEnvironment worker_environment;
-  datapath::WorkerPool workers{worker_environment, self, environment.sizes.fragment_shard_count};
+  datapath::WorkerPool workers{worker_environment, environment.sizes.fragment_shard_count};
   transfer::LogFollower follower;
   primary::LogWriter writer{worker_environment,  log,           follower, group_clock,
                             environment.network, initial_policy};
-  primary::OperatorTask operator_task{state, follower.state, writer, workers};
-  primary::WriterCuts cuts{writer, workers};
+  primary::OperatorTask operator_task{state, follower.state, writer, environment.limits};
+  primary::WriterCuts cuts{writer, state.worker_gate};
   transfer::SnapshotSource snapshot_source{state, follower, cuts,
                                            environment.sizes.snapshot_chunk_entry_count};
   storage::DiskWriter disk_writer;
   transfer::SnapshotFetcher fetcher;
   transfer::BulkServer bulk_server{environment.network, snapshot_source, self,
                                    environment.serve_audit_request};
-  attach::PortController port_controller{*environment.port.steering, *environment.port.fence,
-                                         emit_controller};
   primary::Host host;
   // Empty until join_group().
   std::optional<group::Member> member;
   std::optional<LinkTask> link_task;
-  std::optional<LeaseTask> lease_task;
 
  private:
   // Returns the policy of a new group.
-  std::shared_ptr<nat::Policy> commit_memory();
+  std::shared_ptr<nat::Policy> prefault_memory();
   transfer::LogFollower::Options load_state();
   bool can_fetch_state();
 };

@@ -3,12 +3,11 @@
 namespace ftnat::node {
 namespace {
 
-// An idle worker offers its CPU this often, to the replay of a node on the same machine
-// (journal/replay-cpus.md).
+// An idle worker offers its CPU this often, to the workers of another node on the same machine.
 constexpr MonotonicNs kIdleYieldIntervalNs = 50'000;
 
 void run_worker(datapath::Worker& worker, const std::stop_token& stop_token) {
-  const std::stop_callback on_stop(stop_token, [&worker] { worker.wake(); });
+  const std::stop_callback on_stop(stop_token, [&worker] { worker.wake(); worker.get_queue().wake(); });
   MonotonicNs next_yield_ns = 0;
   while (!stop_token.stop_requested()) {
     const MonotonicNs now_ns = get_monotonic_ns();
@@ -23,9 +22,6 @@ void run_worker(datapath::Worker& worker, const std::stop_token& stop_token) {
           std::this_thread::yield();
           next_yield_ns = now_ns + kIdleYieldIntervalNs;
         }
-        break;
-      case datapath::WaitReason::kPause:
-        std::this_thread::yield();
         break;
       case datapath::WaitReason::kFrames:
         worker.get_queue().wait_for_frames(delay_us);
@@ -62,7 +58,7 @@ NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_
       prepare_thread = [&replay_cpu_clock] { replay_cpu_clock.bind_calling_thread(); };
     if (kind == Kind::kDiskSnapshot) prepare_thread = lower_thread_priority;
     threads_.emplace(kind,
-                     start_task_thread(task, name, kind == Kind::kLink ? node.link_cpus : std::vector<int>(),
+                     start_task_thread(task, name, kind == Kind::kLink ? node.link_cpus : kind == Kind::kReplay ? node.replay_cpus : std::vector<int>(),
                                        prepare_thread));
   }
 }

@@ -12,6 +12,7 @@
 namespace ftnat::node {
 namespace {
 
+constexpr std::int64_t kMinLoggedLinkDelayMs = 20;
 constexpr std::uint32_t kSupervisionIntervalMs = 100;
 
 // Commits the memory of the addresses that a replayed reload has added. That can take seconds, so replay,
@@ -36,9 +37,9 @@ void supervise_node(Node& node) {
                     status.is_protected ? "protected" : "not protected: " + status.reason);
     if (std::exchange(last_description, description) != description) log_info("{}", description);
     const std::int64_t delay_ms = convert_to_whole_ms(node.take_longest_link_iteration_ns());
-    if (delay_ms > node.get_config().replication.lease_ms / 2) {
+    if (delay_ms > kMinLoggedLinkDelayMs) {
       log_warning(
-          "the link thread was delayed for {} ms; give it a CPU of its own or raise replication.lease_ms",
+          "the link thread was delayed for {} ms; give it a CPU of its own",
           delay_ms);
     }
     prefault_added_addresses(node, prefaulted_count);

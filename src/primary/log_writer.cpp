@@ -102,12 +102,7 @@ bool LogWriter::stop() {
   const std::unique_lock seal_lock(seal_mutex_, std::try_to_lock);
   if (!operator_lock || !seal_lock) return false;
   barrier_.reset();
-  while (has_begun_epoch_ && !is_flushed()) {
-    if (append_batch(clock_.get_monotonic_ns())) continue;
-    log_error("discarding the state: the log has no space for its last records");
-    follower_.state.mark_missing();
-    break;
-  }
+  if (has_begun_epoch_ && !is_flushed()) append_batch(clock_.get_monotonic_ns());
   follower_.replay.demote(has_begun_epoch_ ? std::optional(end_) : std::nullopt);
   has_begun_epoch_ = false;
   needs_batch_ = false;
@@ -145,7 +140,9 @@ bool LogWriter::run_in_epoch(Epoch epoch, const std::function<void()>& function)
 bool LogWriter::run_operator_inputs(Epoch epoch,
                                     const std::function<void(nat::Executor&, GroupTimeMs)>& function) {
   return run_in_epoch(
-      epoch, [&] { function(operator_executor_, group_clock_.get_time(clock_.get_monotonic_ns())); });
+      epoch, [&] {
+ rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(), follower_.dispatcher.get_committed_batch());
+ function(operator_executor_, group_clock_.get_time(clock_.get_monotonic_ns())); });
 }
 
 std::optional<BatchIndex> LogWriter::stage_rules(Epoch epoch, const nat::StagedRules& rules) {

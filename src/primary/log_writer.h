@@ -5,7 +5,8 @@
 // inputs. Atomics are sequentially consistent.
 #pragma once
 
-#include "datapath/worker.h"
+#include "datapath/worker_environment.h"
+#include "nat/translate/executor.h"
 #include "peer/clock_exchange.h"
 #include "transfer/log_follower.h"
 
@@ -30,12 +31,12 @@ class LogWriter {
   bool seal_batch();
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
-  // The workers have stopped. Returns false, and must be repeated, while another task is in one of the
+  // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated, while another task is in one of the
   // functions below.
   bool stop();
 
   // For ReplayDriver. Builds the barrier, if any, with which the epoch starts after `end`. A large policy
-  // takes longer than a lease, so the link task cannot.
+  // takes longer than an election timeout, so the link task cannot.
   void prepare_epoch(recovery::StatePosition end);
 
   // For snapshots. Calls arm(cut) so that no record after the cut exists yet, and has the cut sealed. Returns

@@ -15,7 +15,7 @@ constexpr MonotonicNs kNoStepNs{INT64_MAX};
 
 std::future<void> OperatorTask::change_settings(nat::NatSettings settings) {
   return submit_request([this, settings = std::move(settings)]() mutable {
-    return std::make_unique<SettingsChange>(writer_, rows_, workers_, std::move(settings));
+    return std::make_unique<SettingsChange>(writer_, rows_, std::move(settings));
   });
 }
 
@@ -51,24 +51,29 @@ MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
     const auto policy = rows_.share_policy();
     if (!policy || !nat::has_drained_address(rows_, *policy)) return;
     retirement_ = submit_request(
-        [this] { return std::make_unique<SettingsChange>(writer_, rows_, workers_, std::nullopt); });
+        [this] { return std::make_unique<SettingsChange>(writer_, rows_, std::nullopt); });
   });
   return next_retirement_ns_;
 }
 
 MonotonicNs OperatorTask::poll_commits(MonotonicNs now_ns) {
+  MonotonicNs next_step_ns = kNoStepNs;
   for (PendingCommit& commit : std::exchange(pending_commits_, {})) {
     try {
-      if (commit.wait.poll_commit(writer_, now_ns)) {
+      // now_ns precedes this step, so it may precede a commit that this step sees.
+      if (commit.is_committed && !commit.visible_ns) commit.visible_ns = now_ns + limits_.read_lease_ns;
+      commit.is_committed = commit.is_committed || commit.wait.poll_commit(writer_, now_ns);
+      if (commit.visible_ns && now_ns >= *commit.visible_ns) {
         commit.result.set_value();
-      } else {
-        pending_commits_.push_back(std::move(commit));
+        continue;
       }
+      next_step_ns = std::min(next_step_ns, commit.visible_ns.value_or(now_ns + kCommitPollIntervalNs));
+      pending_commits_.push_back(std::move(commit));
     } catch (const std::runtime_error&) {
       commit.result.set_exception(std::current_exception());
     }
   }
-  return pending_commits_.empty() ? kNoStepNs : now_ns + kCommitPollIntervalNs;
+  return next_step_ns;
 }
 
 MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {

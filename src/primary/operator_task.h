@@ -1,11 +1,10 @@
 // The task that applies the operator's changes on the primary, one at a time in the order of submission, and
-// reports when each is committed. It also retires the external addresses that have drained.
+// reports when each is visible: one read lease after its commit, when no node can emit without it. It also retires the external addresses that have drained.
 #pragma once
 
 #include <deque>
 #include <future>
 
-#include "datapath/worker_pool.h"
 #include "primary/operator_change.h"
 
 namespace ftnat::primary {
@@ -13,12 +12,12 @@ namespace ftnat::primary {
 class OperatorTask final : public Task {
  public:
   OperatorTask(nat::NatState& rows, const replica::ReplicaState& state, LogWriter& writer,
-               datapath::WorkerPool& workers)
-      : rows_(rows), state_(state), writer_(writer), workers_(workers) {}
+               ForwardingLimits limits)
+      : rows_(rows), state_(state), writer_(writer), limits_(limits) {}
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
-  // Any thread may submit a request. Its future becomes ready once the change is committed. It holds a
+  // Any thread may submit a request. Its future becomes ready once the change is visible. It holds a
   // std::runtime_error if this node is not the primary, stops being it, or gets no commit in time.
   // Changes the policy, all or nothing. The error is an InputError on a conflict with the state.
   std::future<void> change_settings(nat::NatSettings settings);
@@ -35,6 +34,8 @@ class OperatorTask final : public Task {
   struct PendingCommit {
     CommitWait wait;
     std::promise<void> result;
+    std::optional<MonotonicNs> visible_ns;  // Set in the step after the one that saw the commit.
+    bool is_committed = false;
   };
 
   std::future<void> submit_request(ChangeFactory create_change);
@@ -46,7 +47,7 @@ class OperatorTask final : public Task {
   nat::NatState& rows_;
   const replica::ReplicaState& state_;
   LogWriter& writer_;
-  datapath::WorkerPool& workers_;
+  const ForwardingLimits limits_;
 
   std::mutex mutex_;
   std::deque<Request> queued_requests_ GUARDED_BY(mutex_);

@@ -20,9 +20,9 @@ constexpr const char* kRulesNotStoredMessage =
 
 }  // namespace
 
-SettingsChange::SettingsChange(LogWriter& writer, nat::NatState& rows, datapath::WorkerPool& workers,
+SettingsChange::SettingsChange(LogWriter& writer, nat::NatState& rows,
                                std::optional<nat::NatSettings> settings)
-    : OperatorChange(writer), rows_(rows), workers_(workers), previous_policy_(rows.share_policy()) {
+    : OperatorChange(writer), rows_(rows), previous_policy_(rows.share_policy()) {
   if (previous_policy_ == nullptr) throw std::runtime_error(kEpochEndedMessage);
   settings_ = std::move(settings).value_or(previous_policy_->get_settings());
   if (settings_.firewall_rules == previous_policy_->get_settings().firewall_rules) return;
@@ -45,7 +45,7 @@ std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
       return enter_phase(Phase::kReleaseBlocks, now_ns);
     case Phase::kReleaseBlocks:
       if (!release_conflicting_blocks(now_ns)) break;
-      pause_.emplace(workers_);
+      pause_.emplace(rows_.worker_gate);
       return enter_phase(Phase::kPauseWorkers, now_ns);
     case Phase::kPauseWorkers:
       if (!writer_.is_epoch_open(epoch_)) throw std::runtime_error(kEpochEndedMessage);

@@ -4,7 +4,6 @@
 // workers run. The workers pause only for the last check for conflicts and the barrier itself.
 #pragma once
 
-#include "datapath/worker_pool.h"
 #include "primary/operator_change.h"
 
 namespace ftnat::primary {
@@ -12,7 +11,7 @@ namespace ftnat::primary {
 class SettingsChange final : public OperatorChange {
  public:
   // Without `settings` it keeps the current ones. It always retires the addresses that have drained.
-  SettingsChange(LogWriter& writer, nat::NatState& rows, datapath::WorkerPool& workers,
+  SettingsChange(LogWriter& writer, nat::NatState& rows,
                  std::optional<nat::NatSettings> settings);
   ~SettingsChange() override;
 
@@ -42,7 +41,6 @@ class SettingsChange final : public OperatorChange {
   bool has_timed_out(MonotonicNs now_ns, MonotonicNs timeout_ns);
 
   nat::NatState& rows_;
-  datapath::WorkerPool& workers_;
   const std::shared_ptr<const nat::Policy> previous_policy_;  // Also keeps its destruction off the link task.
   nat::NatSettings settings_;
   Phase phase_ = Phase::kDerivePolicy;
@@ -50,7 +48,7 @@ class SettingsChange final : public OperatorChange {
   nat::StagedRules rules_;  // Empty unless the firewall rules change.
   std::size_t logged_rule_bytes_ = 0;
   LogWriter::Barrier barrier_;
-  std::optional<datapath::WorkerPause> pause_;
+  std::optional<log::WorkerPause> pause_;
 };
 
 }  // namespace ftnat::primary

@@ -113,24 +113,24 @@ void Sweeper::process_due_slots(GroupTimeMs now) {
 }
 
 void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now) {
-  const auto is_expired = [&](const Connection& connection) {
-    return connection.protocol != packet::Protocol::kNone && connection.deadline_ms + grace_ms_ <= now;
+  const auto is_expired = [&](const Connection& connection, BatchIndex batch) {
+ return connection.protocol != packet::Protocol::kNone && connection.deadline_ms + grace_ms_ <= now && batch <= reclaimable_batch_;
   };
   for (const DueSlot due : due_slots) prefetch_for_read(state_.connections.locate(due.slot));
   PrefetchList list;
   for (const DueSlot due : due_slots) {
-    const Connection connection = state_.connections.load(due.slot).row;
-    if (!is_expired(connection)) continue;
+    const auto [connection, batch] = state_.connections.load(due.slot);
+    if (!is_expired(connection, batch)) continue;
     list.add_write(state_.connections.locate(due.slot));
     state_.add_link_prefetches(connection, list);
   }
   list.issue();
   for (const DueSlot due : due_slots) {
-    const Connection connection = state_.connections.load(due.slot).row;
+    const auto [connection, batch] = state_.connections.load(due.slot);
     Tick tick = connection.protocol == packet::Protocol::kNone
                     ? kNoTick
                     : get_tick_after(GroupTimeMs{connection.deadline_ms});
-    if (is_expired(connection)) {
+    if (is_expired(connection, batch)) {
       // The transaction checks the deadline again, under the lock, against this earlier time.
       const bool is_removed = executor_.execute({.type = RecordType::kExpiry,
                                                  .subscriber = connection.subscriber,

@@ -14,6 +14,8 @@ class Sweeper {
   Sweeper(Executor& executor, std::size_t share_index, std::size_t share_count, GroupTimeMs grace_ms,
           bool renews_reservations = false);
 
+  // A connection whose last change is in a later batch stays, since another node may still pass its packets.
+  void set_reclaimable_batch(BatchIndex batch) { reclaimable_batch_ = batch; }
   // Does some microseconds of work, paced to visit each page once a second. It takes longer if that would
   // exceed the rate of new connections by more than a replica's one replay thread absorbs.
   void sweep_step(GroupTimeMs now);
@@ -48,6 +50,7 @@ class Sweeper {
   std::size_t share_count_;
   GroupTimeMs grace_ms_;
   bool renews_reservations_;
+  BatchIndex reclaimable_batch_ = kMaxBatchIndex;
   GroupTimeMs paced_time_ms_ = 0;
   double page_credit_ = 0;
   double record_credit_ = 0;

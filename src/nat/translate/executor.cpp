@@ -25,7 +25,7 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
   const Policy& policy = get_policy();
   const auto [slot, version] = state_.find_connection(input.key);
   if (slot == kNoSlot) {
-    const Decision located = locate_subscriber(input.key);
+    const Decision located = locate_subscriber(state_, input.key);
     if (located.drop_reason != packet::DropReason::kNone) return located;
     return process_locked({.subscriber = located.subscriber, .input = input, .time_ms = now}, may_create);
   }
@@ -42,10 +42,8 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
   return process_locked({.subscriber = version.row.subscriber, .input = input, .time_ms = now}, may_create);
 }
 
-// A drop here gets no reply, so it needs no lock and waits for nothing. A packet cannot be a valid answer to
-// a connection that is still being inserted, since none of that connection's packets has left.
-Decision Executor::locate_subscriber(const packet::FlowKey& key) const {
-  const Policy& policy = get_policy();
+Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
+  const Policy& policy = state.get_policy();
   Ipv4Address inside_address = key.local_address;
   if (key.side == Side::kOutside) {
     // RFC 6598 section 4.
@@ -56,15 +54,15 @@ Decision Executor::locate_subscriber(const packet::FlowKey& key) const {
     if (mapping == nullptr) {
       if (!policy.is_external(external.address))
         return {.drop_reason = packet::DropReason::kInvalidDestination};
-      const bool has_permissions = state_.layout.filtering != Filtering::kAddressAndPortDependent;
-      const std::uint32_t block = has_permissions ? state_.pool.find_block(policy, external) : kNoIndex;
-      const std::uint32_t owner = block == kNoIndex ? kNoIndex : state_.pool.get_owner(block);
+      const bool has_permissions = state.layout.filtering != Filtering::kAddressAndPortDependent;
+      const std::uint32_t block = has_permissions ? state.pool.find_block(policy, external) : kNoIndex;
+      const std::uint32_t owner = block == kNoIndex ? kNoIndex : state.pool.get_owner(block);
       return {.drop_reason = owner == kNoIndex ? packet::DropReason::kUnsolicited : packet::DropReason::kNone,
               .subscriber = owner};
     }
     inside_address = mapping->inside.address;
   }
-  const auto subscriber = state_.numbering.find_index(inside_address);
+  const auto subscriber = state.numbering.find_index(inside_address);
   if (!subscriber) return {.drop_reason = packet::DropReason::kSourceNotInside};
   return {.subscriber = *subscriber};
 }
@@ -152,18 +150,11 @@ void Executor::report_refusal(packet::DropReason reason, const StateRecord& reco
                  0);
 }
 
-BatchIndex Executor::flush_traffic(BatchIndex dependency) {
-  const std::size_t entry_count = std::exchange(traffic_entry_count_, 0);
-  const std::size_t word_count =
-      (sizeof(TrafficHeader) + entry_count * kTrafficEntryBytes + log::kLogWordBytes - 1) /
-      log::kLogWordBytes;
-  if (entry_count > 0 && stream_.has_space(word_count * log::kLogWordBytes)) {
-    const TrafficHeader header{.word_count = static_cast<std::uint8_t>(word_count),
-                               .entry_count = static_cast<std::uint16_t>(entry_count)};
-    std::memcpy(traffic_record_.data(), &header, sizeof header);
-    return stream_.append(Bytes(traffic_record_).first(word_count * log::kLogWordBytes), dependency);
-  }
-  return get_later_batch(dependency, stream_.get_last_batch());
+void Executor::flush_traffic() {
+  if (traffic_record_.is_empty()) return;
+  const Bytes record = traffic_record_.finish_record();
+  if (stream_.has_space(record.size())) stream_.append(record, 0);
+  traffic_record_.clear();
 }
 
 }  // namespace ftnat::nat

@@ -8,6 +8,9 @@
 
 namespace ftnat::nat {
 
+// The subscriber that could own the connection of a key that has none, or a reason to drop. Takes no lock.
+Decision locate_subscriber(const NatState& state, const packet::FlowKey& key);
+
 class Executor {
  public:
   Executor(NatState& state, log::Stream& stream, std::size_t writer)
@@ -22,6 +25,7 @@ class Executor {
   [[nodiscard]] std::uint64_t get_disk_wait_count() const { return disk_wait_count_.get(); }
   // Two disks have the log up to `batch`. Nothing waits for them before the first call.
   void set_durable_batch(BatchIndex batch) { durable_batch_ = batch; }
+  [[nodiscard]] BatchIndex get_durable_batch() const { return durable_batch_; }
   // New connections leave half of the stream to the established ones.
   [[nodiscard]] bool has_space_for_creation() { return stream_.has_space(stream_.get_capacity_bytes() / 2); }
 
@@ -40,20 +44,15 @@ class Executor {
   void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) {
     add_traffic_entry(get_traffic_counter(subscriber, side), ip_length);
   }
-  // Logs the counts since the last call in a batch at or after `dependency`, and returns a batch that is at
-  // or after both. Counts for which the stream has no space are lost.
-  BatchIndex flush_traffic(BatchIndex dependency = 0);
-  [[nodiscard]] bool has_unflushed_traffic() const { return traffic_entry_count_ != 0; }
+  // Logs the counts since the last call. Those for which the stream has no space are lost.
+  void flush_traffic();
+  void discard_traffic() { traffic_record_.clear(); }
 
  private:
   void add_traffic_entry(std::uint32_t counter, std::uint16_t ip_length) {
-    std::uint8_t* entry = &traffic_record_[sizeof(TrafficHeader) + traffic_entry_count_ * kTrafficEntryBytes];
-    std::memcpy(entry, &counter, sizeof counter);
-    std::memcpy(entry + sizeof counter, &ip_length, sizeof ip_length);
-    if (++traffic_entry_count_ == kMaxTrafficEntryCount) flush_traffic();
+    traffic_record_.add_entry(counter, ip_length);
+    if (traffic_record_.is_full()) flush_traffic();
   }
-  // The subscriber that could own the connection of a key that has none, or a reason to drop.
-  [[nodiscard]] Decision locate_subscriber(const packet::FlowKey& key) const;
   Decision process_locked(StateRecord record, bool may_create);
   Decision decide(Transaction& transaction, const StateRecord& record, bool may_create);
   BatchIndex commit(Transaction& transaction);
@@ -62,12 +61,11 @@ class Executor {
   NatState& state_;
   log::Stream& stream_;
   std::size_t writer_;
-  std::size_t traffic_entry_count_ = 0;
   GroupTimeMs next_notice_ms_ = 0;
   BatchIndex durable_batch_ = kMaxBatchIndex;
   Counter created_count_;
   Counter disk_wait_count_;
-  std::array<std::uint8_t, log::kMaxRecordBytes> traffic_record_{};
+  TrafficRecord traffic_record_;
 };
 
 }  // namespace ftnat::nat

@@ -10,7 +10,7 @@ constexpr std::uint32_t kInputHandle = 0;
 }  // namespace
 
 OfflineTranslator::OfflineTranslator(StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms)
-    : nat_(nat), now_(start_ms), fragments_(seed), translator_(nat.get_executor(), fragments_, *this, seed) {}
+    : nat_(nat), now_(start_ms), fragments_(seed), translator_(nat.get_state(), fragments_, *this, seed) {}
 
 // A block's quarantine starts when its last connection is removed, so a long gap is crossed in steps.
 void OfflineTranslator::advance_time(GroupTimeMs duration_ms) {
@@ -34,7 +34,11 @@ TranslationResult OfflineTranslator::translate(Bytes bytes, Side side) {
       reason != packet::DropReason::kNone) {
     drop(frame, reason);
   } else {
-    translator_.translate(frame, packet, now_, true);
+    RouteRequest request{.flags = RouteRequest::kMayCreate};
+    Route route{.drop_reason = translator_.prepare_request(frame, packet, request)};
+    if (route.drop_reason == packet::DropReason::kNone && packet.kind != packet::PacketKind::kLaterFragment)
+      route = decide_route(nat_.get_executor(), fragments_.get_identifications(), request, now_);
+    translator_.apply_route(frame, packet, route, now_);
   }
   FTNAT_ASSERT(std::ranges::all_of(buffers_, [](const auto& buffer) { return buffer == nullptr; }));
   return std::exchange(result_, {});
@@ -45,8 +49,8 @@ Frame OfflineTranslator::create_frame(std::uint16_t length) {
   return {buffers_.back().get(), static_cast<std::uint32_t>(buffers_.size() - 1), length};
 }
 
-void OfflineTranslator::emit(Frame frame, BatchIndex required_batch) {
-  result_.frames.push_back({{frame.data, frame.data + frame.length}, frame.side, required_batch});
+void OfflineTranslator::emit(Frame frame) {
+  result_.frames.push_back({{frame.data, frame.data + frame.length}, frame.side});
   discard(frame);
 }
 

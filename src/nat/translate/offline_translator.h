@@ -9,7 +9,6 @@ namespace ftnat::nat {
 struct EmittedFrame {
   std::vector<std::uint8_t> bytes;
   Side side = Side::kInside;  // The side that it leaves by.
-  BatchIndex required_batch = 0;
   bool is_generated = false;  // An ICMP error about the input packet.
 };
 
@@ -34,11 +33,10 @@ class OfflineTranslator : private FrameSink {
   std::size_t flush_fragments() { return fragments_.clear(); }
 
  private:
-  void emit(Frame frame, BatchIndex required_batch) override;
+  void emit(Frame frame) override;
+  void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) override {
+ nat_.get_executor().count_traffic(subscriber, side, ip_length); }
   void drop(Frame frame, packet::DropReason reason) override;
-  void wait_for_disk(Frame frame, Ipv4Address /*local_address*/, BatchIndex /*batch*/) override {
-    drop(frame, packet::DropReason::kDiskWait);
-  }
   void discard(Frame frame) override;
   void count_drop(packet::DropReason reason) override { result_.drops.push_back(reason); }
   std::optional<Frame> allocate() override { return create_frame(UINT16_MAX); }

@@ -1,6 +1,5 @@
 #include "nat/translate/translator.h"
 
-#include "nat/translate/executor.h"
 #include "packet/rewrite.h"
 
 namespace ftnat::nat {
@@ -66,43 +65,53 @@ packet::ChecksumDelta replace_invalid_reporter(const Policy& policy, std::uint8_
 
 }  // namespace
 
-Translator::Translator(Executor& executor, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed)
-    : executor_(executor), fragments_(fragments), sink_(sink), icmp_limiter_(seed) {}
+Translator::Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed)
+    : state_(state), fragments_(fragments), sink_(sink), icmp_limiter_(seed) {}
 
-void Translator::translate(Frame frame, const packet::Packet& packet, GroupTimeMs now, bool may_create) {
-  const Policy& policy = executor_.get_policy();
+packet::DropReason Translator::prepare_request(const Frame& frame, const packet::Packet& packet,
+                                               RouteRequest& request) const {
+  const Policy& policy = state_.get_policy();
   const packet::FlowKey& key = packet.flow.key;
-  if (packet.kind != packet::PacketKind::kIcmpError && is_forged_hairpin(policy, key)) {
-    return sink_.drop(frame, packet::DropReason::kExternalSourceFromOutside);
+  if (packet.kind == packet::PacketKind::kIcmpError) {
+    const packet::DropReason reason = packet::parse_icmp_error(frame, packet, request.input.key);
+    if (reason != packet::DropReason::kNone) return reason;
+    request.flags |= RouteRequest::kIsIcmpError;
+    request.label = packet::read_quoted_label(frame, packet);
+    return is_forged_hairpin(policy, request.input.key) ? packet::DropReason::kIcmpNoState : reason;
   }
-  if (packet.kind == packet::PacketKind::kLaterFragment) {
-    const packet::DropReason reason = check_addresses(policy, key);
-    return reason != packet::DropReason::kNone ? sink_.drop(frame, reason)
-                                               : translate_fragment(frame, packet, std::nullopt, now);
-  }
+  if (is_forged_hairpin(policy, key)) return packet::DropReason::kExternalSourceFromOutside;
+  if (packet.kind == packet::PacketKind::kLaterFragment) return check_addresses(policy, key);
   // No subscriber is behind an external address alone, so no query comes in and no reply goes out.
-  const packet::DropReason query_reason =
-      key.side == Side::kInside ? packet::DropReason::kIcmpNoState : packet::DropReason::kUnsolicited;
-  Route route = packet.kind == packet::PacketKind::kIcmpError ? route_icmp_error(frame, packet, now)
-                : packet.kind == packet::PacketKind::kReverseQuery
-                    ? refuse(get_first_reason(check_addresses(policy, key), query_reason))
-                    : route_flow(frame, packet, now, may_create);
-  if (route.drop_reason == packet::DropReason::kDiskWait)
-    return sink_.wait_for_disk(frame, key.local_address, route.required_batch);
-  if (route.drop_reason == packet::DropReason::kNone) {
+  if (packet.kind == packet::PacketKind::kReverseQuery) {
+    return get_first_reason(check_addresses(policy, key),
+        key.side == Side::kInside ? packet::DropReason::kIcmpNoState : packet::DropReason::kUnsolicited);
+  }
+  request.input = packet.flow;
+  // An outbound packet that cannot be forwarded opens no connection. An inbound one is judged first,
+  // because an unsolicited packet gets no answer (RFC 5382 REQ-4).
+  if (key.side == Side::kOutside) return packet::DropReason::kNone;
+  const Side egress = get_egress(key);
+  if (is_fragment(frame, packet) || packet.ip_length > get_mtu(egress)) {
+    request.flags |= RouteRequest::kLeavesAsFragments;
+    request.label = packet::read_datagram_label(frame.data + packet.ip_offset);
+  }
+  const bool is_query_to_pool = egress == Side::kInside && key.protocol == packet::Protocol::kIcmp;
+  const packet::DropReason reason =
+      is_query_to_pool ? packet::DropReason::kUnsolicited : check_ttl_and_mtu(frame, packet, egress);
+  return reason == packet::DropReason::kNone ? reason : get_first_reason(check_addresses(policy, key), reason);
+}
+
+void Translator::apply_route(Frame frame, const packet::Packet& packet, Route route, GroupTimeMs now_ms) {
+  // A forged first fragment must not reach the cache, where it would decide for a hairpin's later ones.
+  if (route.drop_reason == packet::DropReason::kExternalSourceFromOutside) return sink_.drop(frame, route.drop_reason);
+  if (packet.kind == packet::PacketKind::kLaterFragment) {
+    return route.drop_reason != packet::DropReason::kNone ? sink_.drop(frame, route.drop_reason)
+                                               : translate_fragment(frame, packet, std::nullopt, now_ms);
+  }
+  if (route.drop_reason == packet::DropReason::kNone)
     route.drop_reason = check_ttl_and_mtu(frame, packet, route.get_egress());
-  }
-  if (route.drop_reason != packet::DropReason::kNone) {
-    send_icmp_error(frame, packet, route, now);
-  } else if (is_fragment(frame, packet) || packet.ip_length > get_mtu(route.get_egress())) {
-    // Subscribers choose their identifications independently, so they collide behind one external address.
-    if (route.outbound && route.outbound->translated.address != key.local_address) {
-      route.identification = fragments_.get_identifications().allocate_identification(
-          route.outbound->translated, key.remote_address,
-          packet::read_datagram_label(frame.data + packet.ip_offset));
-    }
-  }
-  if (is_fragment(frame, packet)) return translate_fragment(frame, packet, route, now);
+  if (route.drop_reason != packet::DropReason::kNone) send_icmp_error(frame, packet, route, now_ms);
+  if (is_fragment(frame, packet)) return translate_fragment(frame, packet, route, now_ms);
   forward(frame, packet, route);
 }
 
@@ -116,90 +125,13 @@ packet::DropReason Translator::check_ttl_and_mtu(const Frame& frame, const packe
 }
 
 std::uint16_t Translator::get_mtu(Side egress) const {
-  const NatSettings& settings = executor_.get_policy().get_settings();
+  const NatSettings& settings = state_.get_policy().get_settings();
   return egress == Side::kInside ? settings.inside_mtu : settings.outside_mtu;
 }
 
 Side Translator::get_egress(const packet::FlowKey& key) const {
-  const bool is_hairpin = key.side == Side::kInside && executor_.get_policy().is_external(key.remote_address);
+  const bool is_hairpin = key.side == Side::kInside && state_.get_policy().is_external(key.remote_address);
   return is_hairpin ? Side::kInside : get_opposite(key.side);
-}
-
-bool Translator::is_opened_to_own_address(const packet::FlowKey& key, GroupTimeMs now) const {
-  return std::ranges::binary_search(executor_.get_state().layout.own_addresses, key.remote_address) &&
-         executor_.find(key, now).drop_reason != packet::DropReason::kNone;
-}
-
-Route Translator::refuse(packet::DropReason reason) const {
-  return {.drop_reason = reason, .required_batch = executor_.get_policy().get_batch()};
-}
-
-template <class Decide>
-Route Translator::find_route(packet::FlowKey key, Decide decide) {
-  Route route = refuse(packet::DropReason::kNone);
-  const auto run_leg = [&](std::optional<Route::Leg>& leg) {
-    const Decision decision = decide(key);
-    route.drop_reason = decision.drop_reason;
-    // A packet that waited for a later batch than its connection does would be overtaken by the next one.
-    route.required_batch = decision.drop_reason == packet::DropReason::kDiskWait
-                               ? decision.required_batch
-                               : get_later_batch(route.required_batch, decision.required_batch);
-    if (decision.drop_reason == packet::DropReason::kNone) leg = {decision.translated, decision.subscriber};
-  };
-  if (key.side == Side::kInside) {
-    run_leg(route.outbound);
-    if (!route.outbound || get_egress(key) == Side::kOutside) return route;
-    key = {.local_address = key.remote_address,
-           .remote_address = route.outbound->translated.address,
-           .local_port = key.remote_port,
-           .remote_port = route.outbound->translated.port,
-           .protocol = key.protocol,
-           .side = Side::kOutside};
-  }
-  run_leg(route.inbound);
-  return route;
-}
-
-Route Translator::route_flow(const Frame& frame, const packet::Packet& packet, GroupTimeMs now,
-                             bool may_create) {
-  const packet::FlowKey& key = packet.flow.key;
-  // An outbound packet that cannot be forwarded opens no connection. An inbound one is judged first,
-  // because an unsolicited packet gets no answer (RFC 5382 REQ-4).
-  if (key.side == Side::kInside) {
-    const Side egress = get_egress(key);
-    const bool is_query_to_pool = egress == Side::kInside && key.protocol == packet::Protocol::kIcmp;
-    const packet::DropReason reason = is_query_to_pool ? packet::DropReason::kUnsolicited
-                                      : egress == Side::kOutside && is_opened_to_own_address(key, now)
-                                          ? packet::DropReason::kInvalidDestination
-                                          : check_ttl_and_mtu(frame, packet, egress);
-    if (reason != packet::DropReason::kNone)
-      return refuse(get_first_reason(check_addresses(executor_.get_policy(), key), reason));
-  }
-  return find_route(key, [&](const packet::FlowKey& leg_key) {
-    return executor_.process({leg_key, packet.flow.tcp}, now, may_create);
-  });
-}
-
-// An error changes no state (RFC 5508 REQ-6). Only its quote is judged (RFC 4787 REQ-12a), since a router on
-// either side may have any address.
-Route Translator::route_icmp_error(const Frame& frame, const packet::Packet& packet, GroupTimeMs now) {
-  packet::FlowKey key;
-  if (const packet::DropReason reason = packet::parse_icmp_error(frame, packet, key);
-      reason != packet::DropReason::kNone)
-    return refuse(reason);
-  if (is_forged_hairpin(executor_.get_policy(), key)) return refuse(packet::DropReason::kIcmpNoState);
-  packet::FlowKey last_key;
-  Route route = find_route(key, [&](const packet::FlowKey& leg_key) {
-    last_key = leg_key;
-    return executor_.find(leg_key, now);
-  });
-  if (route.drop_reason != packet::DropReason::kNone) route.drop_reason = packet::DropReason::kIcmpNoState;
-  if (route.inbound) {
-    route.quoted_identification = fragments_.get_identifications().find_original(
-        {last_key.local_address, last_key.local_port}, last_key.remote_address,
-        packet::read_quoted_label(frame, packet));
-  }
-  return route;
 }
 
 void Translator::translate_fragment(Frame frame, const packet::Packet& packet,
@@ -236,30 +168,34 @@ void Translator::forward(Frame frame, const packet::Packet& packet, const Route&
   packet::ChecksumDelta delta = packet::decrement_ttl(ip);
   for (const auto& [side, leg] :
        {std::pair(Side::kInside, route.outbound), std::pair(Side::kOutside, route.inbound)}) {
-    if (!leg) continue;
-    delta += rewrite_leg(frame, packet, side, leg->translated);
-    executor_.count_traffic(leg->subscriber, side, packet.ip_length);
+    if (leg) delta += rewrite_leg(frame, packet, side, leg->translated);
   }
   if (packet.kind == packet::PacketKind::kIcmpError && !route.outbound)
-    delta += replace_invalid_reporter(executor_.get_policy(), ip, packet.flow.key);
+    delta += replace_invalid_reporter(state_.get_policy(), ip, packet.flow.key);
   if (route.quoted_identification)
     packet::replace_quoted_identification(frame, packet, *route.quoted_identification);
   if (route.identification)
     delta += packet::replace_be16(ip + packet::kIpIdentificationOffset, *route.identification);
   packet::adjust_checksum(ip + packet::kIpChecksumOffset, delta);
-  if (packet.ip_length > get_mtu(frame.side)) return emit_fragments(frame, packet, route.required_batch);
-  sink_.emit(frame, route.required_batch);
+  if (packet.ip_length <= get_mtu(frame.side)) {
+    sink_.emit(frame);
+  } else if (!emit_fragments(frame, packet)) {
+    return sink_.drop(frame, packet::DropReason::kNoBuffer);
+  }
+  if (route.outbound) sink_.count_traffic(route.outbound->subscriber, Side::kInside, packet.ip_length);
+  if (route.inbound) sink_.count_traffic(route.inbound->subscriber, Side::kOutside, packet.ip_length);
 }
 
 // RFC 4787 REQ-13a: in order.
-void Translator::emit_fragments(Frame frame, const packet::Packet& packet, BatchIndex required_batch) {
+bool Translator::emit_fragments(Frame frame, const packet::Packet& packet) {
   for (std::size_t offset = 0; offset < packet.get_transport_length();) {
     std::optional<Frame> fragment = sink_.allocate();
-    if (!fragment) return sink_.drop(frame, packet::DropReason::kNoBuffer);
+    if (!fragment) return false;
     offset = packet::build_fragment(frame, packet, offset, get_mtu(frame.side), *fragment);
-    sink_.emit(*fragment, required_batch);
+    sink_.emit(*fragment);
   }
   sink_.discard(frame);
+  return true;
 }
 
 void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packet, const Route& route,
@@ -281,7 +217,7 @@ void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packe
     return;
   std::optional<Frame> reply = sink_.allocate();
   if (!reply) return;
-  const Policy& policy = executor_.get_policy();
+  const Policy& policy = state_.get_policy();
   const bool is_addressed_to_pool = !is_outbound && policy.is_external(key.local_address);
   packet::build_icmp_error(frame, packet, message,
                            is_addressed_to_pool ? key.local_address : policy.get_first_external_address(),

@@ -1,0 +1,50 @@
+#include "datapath/hold_queue.h"
+
+namespace ftnat::datapath {
+
+HeldFrame** HoldQueue::find_last(std::uint64_t flow_hash) {
+  HeldFrame** link = &buckets_[flow_hash % kBucketCount];
+  while (*link != nullptr && (*link)->flow_hash_ != flow_hash) link = &(*link)->next_in_bucket_;
+  return link;
+}
+
+HeldFrame* HoldQueue::add_frame(std::uint64_t flow_hash) {
+  if (free_frames_.empty()) {
+    if (frames_.size() == capacity_) return nullptr;
+    free_frames_.push_back(&frames_.emplace_back());
+  }
+  HeldFrame* const held = free_frames_.back();
+  free_frames_.pop_back();
+  HeldFrame* const previous = std::exchange(*find_last(flow_hash), held);
+  held->flow_hash_ = flow_hash;
+  held->next_of_flow_ = nullptr;
+  held->next_in_bucket_ = previous != nullptr ? previous->next_in_bucket_ : nullptr;
+  held->is_first_of_flow_ = previous == nullptr;
+  held->is_decided_ = false;
+  if (previous != nullptr) previous->next_of_flow_ = held;
+  used_buckets_[flow_hash % kBucketCount] = true;
+  return held;
+}
+
+void HoldQueue::mark_decided(HeldFrame& held) {
+  FTNAT_ASSERT(!held.is_decided_);
+  held.is_decided_ = true;
+  if (held.is_first_of_flow_) releasable_.push_back(&held);
+}
+
+void HoldQueue::pop_releasable() {
+  HeldFrame* const held = releasable_.front();
+  FTNAT_ASSERT(held->is_decided_ && held->is_first_of_flow_);
+  releasable_.pop_front();
+  free_frames_.push_back(held);
+  if (HeldFrame* const next = held->next_of_flow_) {
+    next->is_first_of_flow_ = true;
+    if (next->is_decided_) releasable_.push_back(next);
+    return;
+  }
+  *find_last(held->flow_hash_) = held->next_in_bucket_;
+  const std::size_t bucket = held->flow_hash_ % kBucketCount;
+  used_buckets_[bucket] = buckets_[bucket] != nullptr;
+}
+
+}  // namespace ftnat::datapath

@@ -1,0 +1,70 @@
+// One worker's frames that wait, unmodified: for the primary's answer, for a read barrier, or behind an
+// earlier frame of their flow and direction. No frame waits for one of another flow.
+//
+// The frames of a flow form a chain in the order of their arrival, and a hash table finds each chain's end.
+#pragma once
+
+#include <bitset>
+#include <deque>
+
+#include "datapath/messages.h"
+#include "packet/parse.h"
+
+namespace ftnat::datapath {
+
+class HeldFrame {
+ public:
+  Frame frame;
+  packet::Packet packet;
+  MonotonicNs arrival_ns = 0;
+  Request request;
+  nat::Route route;  // Complete once the frame is decided.
+
+ private:
+  friend class HoldQueue;
+
+  std::uint64_t flow_hash_ = 0;
+  HeldFrame* next_of_flow_ = nullptr;
+  HeldFrame* next_in_bucket_ = nullptr;  // While this frame is the last of its flow.
+  bool is_first_of_flow_ = false;
+  bool is_decided_ = false;
+};
+
+class HoldQueue {
+ public:
+  explicit HoldQueue(std::size_t capacity) : capacity_(capacity) {}
+
+  [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
+  [[nodiscard]] std::size_t get_frame_count() const { return frames_.size() - free_frames_.size(); }
+  // A flow's keyed 64-bit hash identifies it. A collision would only order two flows with each other.
+  // False only if no frame of the flow is held. It reads one bit.
+  [[nodiscard]] bool may_have_flow(std::uint64_t flow_hash) const { return used_buckets_[flow_hash % kBucketCount]; }
+  [[nodiscard]] bool has_flow(std::uint64_t flow_hash) { return may_have_flow(flow_hash) && *find_last(flow_hash) != nullptr; }
+
+  // Appends a frame to its flow, for the caller to fill in. Null if the queue is full.
+  HeldFrame* add_frame(std::uint64_t flow_hash);
+  // Each held frame is decided exactly once.
+  void mark_decided(HeldFrame& held);
+  void refuse_frame(HeldFrame& held, packet::DropReason reason) {
+    held.route = {.drop_reason = reason};
+    mark_decided(held);
+  }
+  // A decided frame that is the first of its flow, or null.
+  [[nodiscard]] const HeldFrame* get_releasable() const { return releasable_.empty() ? nullptr : releasable_.front(); }
+  void pop_releasable();
+
+ private:
+  static constexpr std::size_t kBucketCount = 4096;
+
+  // The link to the flow's last frame, or the null link at the end of its bucket.
+  HeldFrame** find_last(std::uint64_t flow_hash);
+
+  const std::size_t capacity_;
+  std::bitset<kBucketCount> used_buckets_;
+  std::deque<HeldFrame> frames_;         // Grows to the most that were held at once.
+  std::vector<HeldFrame*> free_frames_;  // A stack: the one freed last is still in the cache.
+  std::deque<HeldFrame*> releasable_;
+  std::array<HeldFrame*, kBucketCount> buckets_{};
+};
+
+}  // namespace ftnat::datapath

@@ -1,0 +1,108 @@
+#include "datapath/request_client.h"
+
+#include "group/epoch.h"
+
+namespace ftnat::datapath {
+
+RequestClient::RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server, MessageQueue& outbox)
+    : held_frames_(held_frames), own_server_(own_server), outbox_(outbox), header_{.holder = holder} {
+  unsent_requests_.reserve(kMaxRequestsPerMessage);
+}
+
+void RequestClient::add_request(HeldFrame& held) {
+  held.request.sequence = first_request_sequence_ + requests_.size();
+  requests_.push_back(&held);
+  queue_request(held.request);
+}
+
+void RequestClient::queue_request(const Request& request) {
+  if (unsent_requests_.size() == kMaxRequestsPerMessage) send_packets();
+  unsent_requests_.push_back(request);
+}
+
+void RequestClient::send_requests(MonotonicNs now_ns) {
+  send_packets();
+  const bool needs_probe = !requests_.empty() && count_times_ns_.empty();
+  if (now_ns >= next_counts_ns_ && (!open_counts_.is_empty() || needs_probe)) send_counts(now_ns);
+}
+
+void RequestClient::send_packets() {
+  if (unsent_requests_.empty()) return;
+  send_message(MessageKind::kPackets, 0, get_array_bytes<Request>(unsent_requests_));
+  unsent_requests_.clear();
+}
+
+RequestSequence RequestClient::send_counts(MonotonicNs now_ns) {
+  const RequestSequence sequence = first_count_sequence_ + count_times_ns_.size();
+  if (!has_too_many_counts()) {
+    sent_counts_.push_message({.sequence = sequence}, open_counts_.get_entries());
+    count_times_ns_.push_back(now_ns);
+    send_message(MessageKind::kCounts, sequence, open_counts_.get_entries());
+  }
+  open_counts_.clear();
+  next_counts_ns_ = now_ns + kMillisecondNs;
+  return sequence;
+}
+
+void RequestClient::send_message(MessageKind kind, RequestSequence sequence, Bytes body) {
+  if (header_.epoch == 0) return;
+  header_.kind = kind;
+  header_.sequence = sequence;
+  (group::get_epoch_owner(header_.epoch) == header_.holder.node ? own_server_ : outbox_).push_message(header_, body);
+}
+
+void RequestClient::handle_answer(const Answer& answer) {
+  if (answer.part == Answer::Part::kCounts) {
+    for (; !count_times_ns_.empty() && !are_counts_answered(answer.sequence); ++first_count_sequence_) {
+      sent_counts_.pop_message();
+      count_times_ns_.pop_front();
+    }
+    return;
+  }
+  const RequestSequence index = answer.sequence - first_request_sequence_;
+  if (index >= requests_.size()) return;  // It has expired.
+  HeldFrame*& held = requests_[index];
+  if (held == nullptr) return;
+  nat::Route& route = held->route;
+  const nat::Route::Leg leg{{answer.address, answer.value}, answer.subscriber};
+  if (answer.part == Answer::Part::kOutboundLeg) route.outbound = leg;
+  if (answer.part == Answer::Part::kInboundLeg) route.inbound = leg;
+  if (answer.part == Answer::Part::kIdentification) route.identification = answer.value;
+  if (answer.part == Answer::Part::kQuotedIdentification) route.quoted_identification = answer.value;
+  if (!answer.is_last) return;
+  const bool has_known_reason = static_cast<std::size_t>(answer.drop_reason) < packet::kDropReasonCount;
+  route.drop_reason = has_known_reason ? answer.drop_reason : packet::DropReason::kMalformed;
+  held_frames_.mark_decided(*std::exchange(held, nullptr));
+  pop_answered_requests();
+}
+
+void RequestClient::pop_answered_requests() {
+  for (; !requests_.empty() && requests_.front() == nullptr; ++first_request_sequence_) requests_.pop_front();
+}
+
+void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice& notice) {
+  header_.epoch = header.epoch;
+  header_.generation = header.generation;
+  if (notice.has_skipped_batches != 0) {
+    first_count_sequence_ += count_times_ns_.size();
+    count_times_ns_.clear();
+    sent_counts_.clear();
+  }
+  unsent_requests_.clear();
+  for (const HeldFrame* held : requests_) {
+    if (held != nullptr) queue_request(held->request);
+  }
+  send_packets();
+  Bytes counts = sent_counts_.get_bytes();
+  while (const auto message = MessageQueue::parse_message(counts))
+    send_message(MessageKind::kCounts, message->header.sequence, message->body);
+}
+
+void RequestClient::expire_requests(MonotonicNs min_arrival_ns) {
+  while (has_request_before(min_arrival_ns)) {
+    held_frames_.refuse_frame(*std::exchange(requests_.front(), nullptr), packet::DropReason::kHoldTimeout);
+    pop_answered_requests();
+  }
+}
+
+}  // namespace ftnat::datapath

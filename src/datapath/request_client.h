@@ -1,0 +1,67 @@
+// A holder's end of its requests (datapath/messages.h): numbers them, keeps them until their answers are
+// released, and repeats them to each new primary.
+#pragma once
+
+#include "datapath/hold_queue.h"
+
+namespace ftnat::datapath {
+
+class RequestClient {
+ public:
+  // Requests go to own_server while this node is the primary, and to `outbox` otherwise.
+  RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server, MessageQueue& outbox);
+
+  // `held` is decided when held.request has been answered, or has expired.
+  void add_request(HeldFrame& held);
+  void add_count(std::uint32_t counter, std::uint16_t ip_length, MonotonicNs now_ns) {
+    if (open_counts_.is_full()) [[unlikely]] send_counts(now_ns);
+    open_counts_.add_entry(counter, ip_length);
+  }
+  // Sends the requests that were added, and the counts once a millisecond.
+  void send_requests(MonotonicNs now_ns);
+  // Sends the counts that were added, and returns their sequence number.
+  RequestSequence send_counts(MonotonicNs now_ns);
+
+  // `answer` is released.
+  void handle_answer(const Answer& answer);
+  void handle_epoch(const MessageHeader& header, const EpochNotice& notice);
+  // Refuses the unanswered frames that arrived before min_arrival_ns.
+  void expire_requests(MonotonicNs min_arrival_ns);
+
+  [[nodiscard]] bool are_counts_answered(RequestSequence sequence) const { return is_after(first_count_sequence_, sequence); }
+  [[nodiscard]] bool has_counts() const { return !open_counts_.is_empty() || !count_times_ns_.empty(); }
+  [[nodiscard]] bool has_request_before(MonotonicNs arrival_ns) const {
+ return !requests_.empty() && requests_.front()->arrival_ns < arrival_ns; }
+  // Further counts are lost, since the primary has answered none for seconds.
+  [[nodiscard]] bool has_too_many_counts() const { return sent_counts_.get_bytes().size() > kMaxCountBytes; }
+  // How long the primary has left a request unanswered. Only counts tell that, since a packet's request may
+  // wait for the disks. While packets wait, counts are sent even if there are none.
+  [[nodiscard]] MonotonicNs get_delay_ns(MonotonicNs now_ns) const {
+    return count_times_ns_.empty() ? 0 : now_ns - count_times_ns_.front();
+  }
+
+ private:
+  static constexpr std::size_t kMaxCountBytes = std::size_t{32} << 20;
+
+  void queue_request(const Request& request);
+  void send_packets();
+  void send_message(MessageKind kind, RequestSequence sequence, Bytes body);
+  void pop_answered_requests();
+
+  HoldQueue& held_frames_;
+  MessageQueue& own_server_;
+  MessageQueue& outbox_;
+  MessageHeader header_;  // Of the next message. Its epoch is 0 until the node has read a released batch.
+
+  std::vector<Request> unsent_requests_;
+  std::deque<HeldFrame*> requests_;  // From first_request_sequence_ on. Null once answered.
+  RequestSequence first_request_sequence_ = 0;
+
+  nat::TrafficRecord open_counts_;
+  MonotonicNs next_counts_ns_ = 0;
+  MessageQueue sent_counts_;                // From first_count_sequence_ on. They are answered in order.
+  std::deque<MonotonicNs> count_times_ns_;  // When each of them was first sent.
+  RequestSequence first_count_sequence_ = 0;
+};
+
+}  // namespace ftnat::datapath

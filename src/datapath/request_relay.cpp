@@ -1,0 +1,117 @@
+#include "datapath/request_relay.h"
+
+#include "group/epoch.h"
+#include "group/messages.h"
+
+namespace ftnat::datapath {
+namespace {
+
+// For a worker that is stalled. The holders repeat what is discarded.
+constexpr std::size_t kMaxInboxBytes = std::size_t{64} << 20;
+// Acknowledgements share the connection, and must not wait behind more.
+constexpr std::size_t kMaxSendBytes = std::size_t{128} << 10;
+
+bool is_valid_request(NodeIndex peer, const MessageHeader& header) {
+  const std::size_t max_bytes = header.kind == MessageKind::kPackets
+                                    ? kMaxRequestsPerMessage * sizeof(Request)
+                                    : nat::kMaxTrafficEntryCount * nat::kTrafficEntryBytes;
+  return header.kind <= MessageKind::kCounts && header.holder.node == peer && header.body_bytes <= max_bytes;
+}
+
+}  // namespace
+
+RequestRelay::RequestRelay(const WorkerEnvironment& environment, WorkerPool& workers, const log::BatchLog& log)
+    : self_(environment.self), network_(environment.network), workers_(workers), log_(log), read_position_(log.get_position()) {}
+
+bool RequestRelay::relay_messages(BatchIndex released_batch) {
+  read_answers(released_batch);
+  bool has_relayed = false;
+  for (std::size_t index = 0; index < workers_.get_worker_count(); ++index) {
+    Worker& worker = workers_.get_worker(index);
+    if (worker.get_inbox().publish_messages()) {
+      worker.wake_if_asleep();
+      has_relayed = true;
+    }
+    worker.get_outbox().take_messages([this](const MessageQueue::Message& message) {
+      if (message.header.generation == generation_) unsent_requests_.push_message(message.header, message.body);
+    });
+  }
+  return send_requests() || has_relayed;
+}
+
+bool RequestRelay::send_requests() {
+  if (unsent_requests_.is_empty()) return false;
+  const Bytes bytes = unsent_requests_.get_bytes();
+  Bytes rest = bytes;
+  while (bytes.size() - rest.size() < kMaxSendBytes && MessageQueue::parse_message(rest)) {
+  }
+  const Bytes messages = bytes.first(bytes.size() - rest.size());
+  if (!network_.send_message(group::get_epoch_owner(epoch_), get_object_bytes(group::RequestsHeader()), messages))
+    return false;
+  unsent_requests_.pop_bytes(messages.size());
+  return true;
+}
+
+void RequestRelay::read_answers(BatchIndex released_batch) {
+  if (read_position_.batch + 1 < log_.get_first_batch()) {
+    read_position_ = log_.find_position(0);
+    has_skipped_batches_ = true;
+  }
+  while (read_position_.batch < released_batch) {
+    const log::BatchView batch = log_.get_batch(read_position_.batch + 1);
+    const LogPosition position = batch.get_header().position;
+    if (position.epoch != epoch_ || has_skipped_batches_) restart_requests(position.epoch);
+    read_position_ = position;
+    if (group::get_epoch_owner(epoch_) == self_) continue;
+    batch.visit_segments([this](Bytes segment) {
+      log::visit_records(segment, [this](std::uint8_t type, Bytes record) {
+        if (type == static_cast<std::uint8_t>(nat::RecordType::kAnswers)) read_answer_record(record);
+      });
+    });
+  }
+}
+
+void RequestRelay::read_answer_record(Bytes record) {
+  if (record.size() < sizeof(AnswerRecordHeader)) return;
+  const auto header = load_unaligned<AnswerRecordHeader>(record.data());
+  if (header.node_id == workers_.get_node_id() && header.worker < workers_.get_worker_count())
+    get_inbox(header.worker).push_message({.kind = MessageKind::kAnswers}, record.subspan(sizeof header));
+}
+
+void RequestRelay::restart_requests(Epoch epoch) {
+  epoch_ = epoch;
+  ++generation_;
+  unsent_requests_.clear();
+  const EpochNotice notice{read_position_, std::exchange(has_skipped_batches_, false)};
+  for (std::size_t worker = 0; worker < workers_.get_worker_count(); ++worker) {
+    get_inbox(worker).push_message({.kind = MessageKind::kEpoch, .epoch = epoch_, .generation = generation_},
+                                   get_object_bytes(notice));
+  }
+}
+
+void RequestRelay::handle_requests(NodeIndex peer, Bytes messages) {
+  while (!messages.empty() && !discards_requests_[peer]) {
+    const auto message = MessageQueue::parse_message(messages);
+    MessageQueue& inbox = get_inbox(message ? message->header.holder.worker % workers_.get_worker_count() : 0);
+    if (message && is_valid_request(peer, message->header) && inbox.get_bytes().size() < kMaxInboxBytes) {
+      inbox.push_message(message->header, message->body);
+    } else {
+      discards_requests_[peer] = true;
+      network_.reset_connection(peer);
+    }
+  }
+}
+
+void RequestRelay::handle_connection_reset(NodeIndex peer) {
+  discards_requests_[peer] = false;
+  if (epoch_ != 0 && peer == group::get_epoch_owner(epoch_)) restart_requests(epoch_);
+}
+
+// The workers send nothing in epoch 0, and keep their counts for the next.
+void RequestRelay::skip_to_log_end() {
+  has_skipped_batches_ = true;
+  restart_requests(0);
+  read_position_ = log_.get_position();
+}
+
+}  // namespace ftnat::datapath

@@ -1,0 +1,45 @@
+// The link task's part in requests (datapath/messages.h). It sends the workers' requests to the primary,
+// passes those of other nodes to the workers, and reads the answers from the log. No call blocks.
+//
+// Requests go to the owner of the epoch of the last released batch. A worker thus has every answer of the
+// earlier epochs before it repeats a request to a new primary.
+#pragma once
+
+#include "datapath/worker_pool.h"
+
+namespace ftnat::datapath {
+
+class RequestRelay {
+ public:
+  RequestRelay(const WorkerEnvironment& environment, WorkerPool& workers, const log::BatchLog& log);
+
+  // Does what is due, with the log released up to released_batch. Returns whether it passed a message on.
+  bool relay_messages(BatchIndex released_batch);
+  // See group::StateHost for these two.
+  void handle_requests(NodeIndex peer, Bytes messages);
+  void handle_connection_reset(NodeIndex peer);
+  // The log was emptied.
+  void skip_to_log_end();
+
+ private:
+  void read_answers(BatchIndex released_batch);
+  void read_answer_record(Bytes record);
+  // Makes the workers repeat their requests in `epoch`, and discards what they have sent so far.
+  void restart_requests(Epoch epoch);
+  bool send_requests();
+  MessageQueue& get_inbox(std::size_t worker) { return workers_.get_worker(worker).get_inbox().get_unpublished(); }
+
+  const NodeIndex self_;
+  group::PeerNetwork& network_;
+  WorkerPool& workers_;
+  const log::BatchLog& log_;
+  LogPosition read_position_;  // The workers have been sent the answers up to here.
+  bool has_skipped_batches_ = false;
+  Epoch epoch_ = 0;
+  std::uint32_t generation_ = 0;
+  MessageQueue unsent_requests_;
+  // A later request of the same connection must not overtake one that was discarded.
+  std::array<bool, kGroupSize> discards_requests_{};
+};
+
+}  // namespace ftnat::datapath

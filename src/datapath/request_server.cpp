@@ -1,0 +1,208 @@
+#include "datapath/request_server.h"
+
+#include "config/log_size.h"
+#include "datapath/request_client.h"
+
+namespace ftnat::datapath {
+namespace {
+
+constexpr std::size_t kMaxAnswerPartCount = 3;
+constexpr std::size_t kMaxAnswersPerRecord = (log::kMaxRecordBytes - sizeof(AnswerRecordHeader)) / sizeof(Answer);
+// A message of hairpins that each open two connections, with their answers and the counts of the rules.
+constexpr std::size_t kMaxMessageLogBytes =
+    kMaxRequestsPerMessage * (2 * nat::kTypicalStateRecordBytes + kMaxAnswerPartCount * sizeof(Answer)) +
+    2 * log::kMaxRecordBytes;
+static_assert(kMaxMessageLogBytes < config::kMinStreamBytes);
+// A step serves about one full message from each node, so that a backlog does not delay the steady packets.
+constexpr std::size_t kMaxStepBytes = kGroupSize * kMaxRequestsPerMessage * sizeof(Request);
+
+// A holder repeats its requests after a link reset, in order.
+bool accept_sequence(RequestSequence sequence, std::optional<RequestSequence>& last_sequence) {
+  if (last_sequence && !is_after(sequence, *last_sequence)) return false;
+  last_sequence = sequence;
+  return true;
+}
+
+}  // namespace
+
+RequestServer::RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
+                             std::size_t worker_index)
+    : self_(environment.self),
+      permission_(environment.permission),
+      group_clock_(environment.group_clock),
+      identifications_(identifications),
+      executor_(environment.state, environment.sequencer.get_stream(worker_index), worker_index),
+      sweeper_(executor_, worker_index, environment.config.datapath.worker_count,
+               GroupTimeMs{convert_to_whole_ms(environment.limits.get_max_emit_delay_ns())}, true),
+      reserver_(executor_, worker_index, environment.config.datapath.worker_count) {
+  requests_.reserve(kMaxRequestsPerMessage);
+  answers_.reserve(kMaxAnswersPerRecord);
+}
+
+bool RequestServer::run_step(MonotonicNs now_ns) {
+  is_writing_ = epoch_ != 0 && permission_.get_writable_epoch() == epoch_;
+  if (!is_writing_) {
+    sweeper_.return_due_slots();
+    executor_.discard_traffic();
+    return false;
+  }
+  const GroupTimeMs now_ms = group_clock_.get_time(now_ns);
+  executor_.set_durable_batch(permission_.get_durable_batch());
+  const bool has_worked = run_disk_waits(now_ms) || run_backlog(now_ms);
+  return run_background_work(now_ms) || has_worked;
+}
+
+bool RequestServer::has_space() {
+  return executor_.get_stream().has_space(kMaxMessageLogBytes) &&
+         !executor_.get_state().captures.undo_log.is_full(executor_.get_writer());
+}
+
+bool RequestServer::run_background_work(GroupTimeMs now_ms) {
+  if (std::exchange(trimmed_ms_, now_ms) != now_ms) {
+    executor_.get_state().captures.undo_log.trim_entries(executor_.get_writer(), permission_.get_readable_batch());
+    executor_.flush_traffic();
+  }
+  if ((!sweeper_.is_due(now_ms) && !reserver_.is_due(now_ms)) || !has_space()) return false;
+  sweeper_.set_reclaimable_batch(permission_.get_reclaimable_batch());
+  if (sweeper_.is_due(now_ms)) sweeper_.sweep_step(now_ms);
+  if (reserver_.is_due(now_ms)) reserver_.run_step(now_ms);
+  return true;
+}
+
+// These go before the backlog, which may have later packets of their connections.
+bool RequestServer::run_disk_waits(GroupTimeMs now_ms) {
+  std::size_t request_count = 0;
+  for (; request_count < kMaxRequestsPerMessage && !disk_waits_.empty() &&
+         disk_waits_.begin()->first <= executor_.get_durable_batch() && has_space();
+       ++request_count) {
+    const DiskWait wait = disk_waits_.extract(disk_waits_.begin()).mapped();
+    requests_ = {wait.request};
+    run_requests(wait.holder, now_ms);
+  }
+  return request_count > 0;
+}
+
+bool RequestServer::run_backlog(GroupTimeMs now_ms) {
+  std::size_t size_bytes = 0;
+  for (; !backlog_.is_empty() && size_bytes < kMaxStepBytes && has_space(); backlog_.pop_message()) {
+    const auto [header, body] = backlog_.get_first();
+    if (header.epoch > epoch_) break;
+    size_bytes += sizeof header + body.size();
+    if (header.epoch < epoch_) continue;
+    std::optional<RequestSequence>& last_sequence =
+        last_sequences_[{header.holder.node_id, header.holder.worker}].at(static_cast<std::size_t>(header.kind));
+    if (header.kind == MessageKind::kPackets) {
+      run_packets(header.holder, body, last_sequence, now_ms);
+    } else if (accept_sequence(header.sequence, last_sequence)) {
+      run_counts(header, body);
+    }
+  }
+  return size_bytes > 0;
+}
+
+void RequestServer::run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence,
+                                GroupTimeMs now_ms) {
+  const std::uint32_t subscriber_count = executor_.get_state().numbering.get_count();
+  requests_.clear();
+  visit_array<Request>(body, [&](const Request& request) {
+    if (!request.route_request.is_valid() || !accept_sequence(request.sequence, last_sequence)) return;
+    requests_.push_back(request);
+    prefetcher_.add_input(request.route_request.input.key,
+                          request.subscriber < subscriber_count ? request.subscriber : nat::kNoIndex);
+  });
+  executor_.get_stream().prefetch();
+  prefetcher_.prefetch_inputs();
+  if (holder.node != self_) remote_request_count_.add(requests_.size());
+  run_requests(holder, now_ms);
+}
+
+void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
+  const log::Stream& stream = executor_.get_stream();
+  const std::uint64_t start_bytes = stream.get_appended_bytes();
+  BatchIndex dependency = 0;
+  for (const Request& request : requests_) {
+    const nat::Route route = nat::decide_route(executor_, identifications_, request.route_request, now_ms);
+    if (route.drop_reason == packet::DropReason::kDiskWait) {
+      disk_waits_.emplace(route.required_batch, DiskWait{holder, request});
+      continue;
+    }
+    if (answers_.size() + kMaxAnswerPartCount > kMaxAnswersPerRecord) log_answers(holder, {}, dependency);
+    dependency = get_later_batch(dependency, route.required_batch);
+    add_answer(request.sequence, route);
+  }
+  const bool has_own_batch =
+      holder.node == self_ && stream.get_appended_bytes() != start_bytes && stream.get_last_batch() >= dependency;
+  if (has_own_batch) return keep_own_answers(stream.get_last_batch());
+  if (!answers_.empty()) log_answers(holder, {}, dependency);
+}
+
+void RequestServer::run_counts(const MessageHeader& header, Bytes entries) {
+  nat::TrafficRecord record;
+  record.set_entries(entries);
+  answers_.push_back({.sequence = header.sequence, .part = Answer::Part::kCounts});
+  log_answers(header.holder, record.finish_record(), 0);
+}
+
+void RequestServer::add_answer(RequestSequence sequence, const nat::Route& route) {
+  const auto add_part = [&](Answer::Part part, nat::Route::Leg leg) {
+    answers_.push_back(
+        {sequence, leg.translated.address, leg.subscriber, leg.translated.port, route.drop_reason, part, false});
+  };
+  if (route.outbound) add_part(Answer::Part::kOutboundLeg, *route.outbound);
+  if (route.inbound) add_part(Answer::Part::kInboundLeg, *route.inbound);
+  if (route.identification) add_part(Answer::Part::kIdentification, {{{}, *route.identification}});
+  if (route.quoted_identification) add_part(Answer::Part::kQuotedIdentification, {{{}, *route.quoted_identification}});
+  if (!route.outbound && !route.inbound) add_part(Answer::Part::kNone, {});
+  answers_.back().is_last = true;
+}
+
+void RequestServer::log_answers(const Holder& holder, Bytes record, BatchIndex dependency) {
+  const bool is_own = holder.node == self_;
+  const Bytes answers = is_own ? Bytes() : get_array_bytes<Answer>(answers_);
+  const AnswerRecordHeader header{
+      .word_count = static_cast<std::uint8_t>((sizeof header + answers.size()) / log::kLogWordBytes),
+      .worker = holder.worker,
+      .node_id = holder.node_id};
+  std::array<std::uint8_t, 2 * log::kMaxRecordBytes> buffer;
+  std::uint8_t* end = std::ranges::copy(record, buffer.data()).out;
+  if (!is_own || record.empty())
+    end = std::ranges::copy(answers, std::ranges::copy(get_object_bytes(header), end).out).out;
+  const Bytes records(buffer.data(), end);
+  // Only an unusually large burst of records leaves no space. Its frames then expire at their holder.
+  if (executor_.get_stream().has_space(records.size())) {
+    const BatchIndex batch = executor_.get_stream().append(records, dependency);
+    if (is_own) keep_own_answers(batch);
+  }
+  answers_.clear();
+}
+
+void RequestServer::keep_own_answers(BatchIndex batch) {
+  FTNAT_ASSERT(own_answers_.empty() || own_answers_.back().batch <= batch);
+  for (const Answer& answer : answers_) own_answers_.push_back({batch, answer});
+  answers_.clear();
+}
+
+bool RequestServer::deliver_own_answers(RequestClient& client) {
+  return !own_answers_.empty() && deliver_answers_up_to(permission_.get_released_batch(epoch_), client);
+}
+
+bool RequestServer::deliver_answers_up_to(BatchIndex batch, RequestClient& client) {
+  bool has_delivered = false;
+  for (; !own_answers_.empty() && own_answers_.front().batch <= batch; own_answers_.pop_front()) {
+    client.handle_answer(own_answers_.front().answer);
+    has_delivered = true;
+  }
+  return has_delivered;
+}
+
+void RequestServer::handle_epoch(Epoch epoch, const EpochNotice& notice, RequestClient& client) {
+  if (epoch == epoch_) return;
+  if (notice.previous_end.epoch == epoch_) deliver_answers_up_to(notice.previous_end.batch, client);
+  own_answers_.clear();
+  disk_waits_.clear();
+  last_sequences_.clear();
+  while (!backlog_.is_empty() && backlog_.get_first().header.epoch < epoch) backlog_.pop_message();
+  epoch_ = epoch;
+}
+
+}  // namespace ftnat::datapath

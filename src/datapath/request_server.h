@@ -1,0 +1,93 @@
+// The part of a worker that changes the state, and so runs only on the primary: its own requests and those of
+// the other nodes' workers (datapath/messages.h), expiry, and the reservations of idle subscribers.
+//
+// An answer takes effect when its batch is released. That includes a refusal, so a primary that was deposed
+// without knowing it refuses nothing. An answer to another node is a log record. One to this worker stays in
+// memory, since the two cannot fail apart.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "datapath/messages.h"
+#include "datapath/worker_environment.h"
+#include "nat/pool/idle_reserver.h"
+#include "nat/state/sweeper.h"
+#include "nat/translate/prefetch.h"
+
+namespace ftnat::datapath {
+
+class RequestClient;
+
+class RequestServer {
+ public:
+  RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
+                std::size_t worker_index);
+
+  // The kPackets and kCounts messages that have not run yet.
+  [[nodiscard]] MessageQueue& get_backlog() { return backlog_; }
+  // Whether run_step() could have anything to do.
+  [[nodiscard]] bool is_active() const { return is_writing_ || permission_.get_writable_epoch() != 0; }
+  // Call it within a burst of the WorkerGate. Returns whether there was work.
+  bool run_step(MonotonicNs now_ns);
+  // Passes the released answers to this worker's own requests to `client`. Returns whether there were any.
+  bool deliver_own_answers(RequestClient& client);
+  // `epoch` has begun, or its link was reset. Settles what earlier epochs have left.
+  void handle_epoch(Epoch epoch, const EpochNotice& notice, RequestClient& client);
+  [[nodiscard]] bool has_waiting_requests() const { return !backlog_.is_empty() || !disk_waits_.empty(); }
+
+  [[nodiscard]] nat::Executor& get_executor() { return executor_; }
+  // Any thread may read the counters of these two.
+  [[nodiscard]] const nat::Executor& get_executor() const { return executor_; }
+  [[nodiscard]] std::uint64_t get_remote_request_count() const { return remote_request_count_.get(); }
+
+ private:
+  struct OwnAnswer {
+    BatchIndex batch;
+    Answer answer;
+  };
+  struct DiskWait {
+    Holder holder;
+    Request request;
+  };
+  // What a holder has had run in this epoch, by MessageKind.
+  using LastSequences = std::array<std::optional<RequestSequence>, 2>;
+
+  [[nodiscard]] bool has_space();
+  // Each of these three returns whether there was work.
+  bool run_background_work(GroupTimeMs now_ms);
+  bool run_disk_waits(GroupTimeMs now_ms);
+  bool run_backlog(GroupTimeMs now_ms);
+  void run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence, GroupTimeMs now_ms);
+  // Runs and answers requests_.
+  void run_requests(const Holder& holder, GroupTimeMs now_ms);
+  void run_counts(const MessageHeader& header, Bytes entries);
+  void add_answer(RequestSequence sequence, const nat::Route& route);
+  // Gives answers_ a batch at or after `dependency` that was open after their requests arrived. `record`, if
+  // it is not empty, enters the same batch.
+  void log_answers(const Holder& holder, Bytes record, BatchIndex dependency);
+  void keep_own_answers(BatchIndex batch);
+  bool deliver_answers_up_to(BatchIndex batch, RequestClient& client);
+
+  const NodeIndex self_;
+  const EmitPermission& permission_;
+  const GroupClock& group_clock_;
+  nat::IdentificationTable& identifications_;
+  nat::Executor executor_;
+  nat::Sweeper sweeper_;
+  nat::IdleReserver reserver_;
+  nat::TransactionPrefetcher prefetcher_{executor_.get_state(), executor_.get_writer()};
+  Counter remote_request_count_;
+
+  Epoch epoch_ = 0;
+  bool is_writing_ = false;  // As of the last run_step().
+  GroupTimeMs trimmed_ms_ = 0;
+  MessageQueue backlog_;
+  std::map<std::pair<std::uint64_t, std::uint16_t>, LastSequences> last_sequences_;  // By node ID and worker.
+  std::multimap<BatchIndex, DiskWait> disk_waits_;  // By the batch that must be durable, then by arrival.
+  std::deque<OwnAnswer> own_answers_;
+  std::vector<Request> requests_;
+  std::vector<Answer> answers_;
+};
+
+}  // namespace ftnat::datapath

@@ -1,0 +1,101 @@
+#include "nat/translate/route_request.h"
+
+namespace ftnat::nat {
+namespace {
+
+LocalVerdict refuse_unless_stale(packet::DropReason reason) {
+  return {.kind = LocalVerdict::Kind::kRefusedUnlessStale, .route = {.drop_reason = reason}};
+}
+
+LocalVerdict judge_without_connection(const NatState& state, const packet::FlowKey& key,
+                                      BatchIndex readable_batch) {
+  const Decision located = locate_subscriber(state, key);
+  if (located.drop_reason != packet::DropReason::kNone) {
+    if (key.side == Side::kOutside) return refuse_unless_stale(located.drop_reason);
+    return {.kind = LocalVerdict::Kind::kDecided, .route = {.drop_reason = located.drop_reason}};
+  }
+  if (key.side == Side::kOutside &&
+      !state.get_policy().find_static_mapping(key.side, key.protocol, {key.local_address, key.local_port})) {
+    const std::lock_guard guard(state.subscribers.get_derived(located.subscriber).lock);
+    // The lock covers the permissions of a block only while the subscriber owns it.
+    if (locate_subscriber(state, key).subscriber == located.subscriber &&
+        state.subscribers.get_batch(located.subscriber) <= readable_batch &&
+        !state.mappings.find(state.get_permission_key(key)))
+      return refuse_unless_stale(packet::DropReason::kUnsolicited);
+  }
+  return {.subscriber = located.subscriber};
+}
+
+}  // namespace
+
+// An ICMP error changes no state (RFC 5508 REQ-6). Only its quote is judged (RFC 4787 REQ-12a), since a
+// router on either side may have any address.
+Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,
+                   GroupTimeMs now_ms) {
+  const Policy& policy = executor.get_policy();
+  const bool is_icmp_error = request.has_flag(RouteRequest::kIsIcmpError);
+  packet::FlowInput input = request.input;
+  packet::FlowKey& key = input.key;
+  Route route{.required_batch = policy.get_batch()};
+  const auto run_leg = [&](std::optional<Route::Leg>& leg) {
+    const Decision decision = is_icmp_error
+                                  ? executor.find(key, now_ms)
+                                  : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate));
+    // A packet that waited for a later batch than its connection does would run after the next one.
+    route.required_batch = decision.drop_reason == packet::DropReason::kDiskWait
+                               ? decision.required_batch
+                               : get_later_batch(route.required_batch, decision.required_batch);
+    if (decision.drop_reason == packet::DropReason::kNone) {
+      leg = {decision.translated, decision.subscriber};
+    } else {
+      route.drop_reason = is_icmp_error ? packet::DropReason::kIcmpNoState : decision.drop_reason;
+    }
+  };
+  if (key.side == Side::kInside) {
+    const bool is_hairpin = policy.is_external(key.remote_address);
+    // No connection is opened to the group, a node or the gateway.
+    if (!is_icmp_error && !is_hairpin &&
+        std::ranges::binary_search(executor.get_state().layout.own_addresses, key.remote_address) &&
+        executor.find(key, now_ms).drop_reason != packet::DropReason::kNone) {
+      route.drop_reason = packet::DropReason::kInvalidDestination;
+      return route;
+    }
+    run_leg(route.outbound);
+    if (!route.outbound) return route;
+    const Endpoint external = route.outbound->translated;
+    if (request.has_flag(RouteRequest::kLeavesAsFragments) && external.address != key.local_address)
+      route.identification = identifications.allocate_identification(external, key.remote_address, request.label);
+    if (!is_hairpin) return route;
+    key = {key.remote_address, external.address, key.remote_port, external.port, key.protocol, Side::kOutside};
+  }
+  run_leg(route.inbound);
+  if (is_icmp_error && route.inbound) {
+    route.quoted_identification =
+        identifications.find_original({key.local_address, key.local_port}, key.remote_address, request.label);
+  }
+  return route;
+}
+
+LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, GroupTimeMs now_ms,
+                           BatchIndex readable_batch) {
+  if (request.has_flag(RouteRequest::kIsIcmpError | RouteRequest::kLeavesAsFragments)) return {};
+  const packet::FlowInput& input = request.input;
+  const Side side = input.key.side;
+  const auto [slot, version] = state.find_connection(input.key);
+  if (slot == kNoSlot) return judge_without_connection(state, input.key, readable_batch);
+  Connection connection = version.row;
+  LocalVerdict verdict{.subscriber = connection.subscriber};
+  if (version.batch > readable_batch || connection.has_flag(Connection::kHairpin)) return verdict;
+  const TimeoutTable& timeouts = state.get_policy().get_timeouts();
+  if (connection.is_steady(input, now_ms, timeouts)) {
+    verdict.kind = LocalVerdict::Kind::kDecided;
+    (side == Side::kInside ? verdict.route.outbound : verdict.route.inbound) = {
+        connection.get_local_endpoint(get_opposite(side)), connection.subscriber};
+  } else if (side == Side::kOutside && (input.tcp.flags & packet::kTcpSyn) == 0 && connection.is_live(now_ms) &&
+             connection.advance(input, now_ms, timeouts) == packet::DropReason::kTcpOutOfWindow) {
+    return refuse_unless_stale(packet::DropReason::kTcpOutOfWindow);
+  }
+  return verdict;
+}
+
+}  // namespace ftnat::nat

@@ -1,0 +1,52 @@
+// Judging a packet from its header fields alone, on the node that has it or on the primary.
+//
+// A hairpin from A to B's external endpoint has two legs: the outbound one replaces its source with A's
+// external endpoint, and the inbound one, judged like any packet from the outside, replaces its destination
+// with B's inside endpoint.
+#pragma once
+
+#include "nat/translate/executor.h"
+#include "nat/translate/identification_table.h"
+#include "nat/translate/route.h"
+
+namespace ftnat::nat {
+
+struct RouteRequest {
+  static constexpr std::uint32_t kMayCreate = 1;    // Without it, no connection is opened.
+  static constexpr std::uint32_t kIsIcmpError = 2;  // `input` and `label` are those of the quoted packet.
+  static constexpr std::uint32_t kLeavesAsFragments = 4;  // Set only for an outbound packet.
+
+  [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (flags & flag) != 0; }
+  // For a request from a peer.
+  [[nodiscard]] bool is_valid() const {
+    return packet::is_translated_protocol(input.key.protocol) && to_index(input.key.side) <= 1 &&
+           input.key.reserved == 0;
+  }
+
+  packet::FlowInput input;
+  packet::DatagramLabel label;
+  std::uint32_t flags = 0;
+};
+
+// On the primary. After DropReason::kDiskWait, it can be repeated once the route's required_batch is durable.
+Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,
+                   GroupTimeMs now_ms);
+
+// What a node can tell from its own rows, which may be up to one read lease old.
+struct LocalVerdict {
+  enum class Kind : std::uint8_t {
+    kDecided,
+    kRefusedUnlessStale,  // The route's refusal is final only if the rows are newer than the packet.
+    kNeedsPrimary,
+  };
+
+  Kind kind = Kind::kNeedsPrimary;
+  std::uint32_t subscriber = kNoIndex;  // With kNeedsPrimary, if it is known.
+  Route route;
+};
+
+// Changes nothing, and uses no row of a batch after readable_batch. now_ms is not before the group clock.
+LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, GroupTimeMs now_ms,
+                           BatchIndex readable_batch);
+
+}  // namespace ftnat::nat
