@@ -51,7 +51,7 @@ std::size_t SimulatedQueue::receive(std::span<Frame> frames) {
     world_.packet_checker.record_receipt(id);
     frame = lend_buffer(std::move(waiting_frames_.front()), packet.side);
     waiting_frames_.pop_front();
-    const auto found = components.state.find_connection(packet.flow.get_outbound_key());
+    const auto found = components.state.find_connection(packet.get_key());
     if (found.slot != nat::kNoSlot) buffers_[frame.handle].required_batch = found.version.batch;
   }
   return count;
@@ -69,25 +69,26 @@ const Packet* SimulatedQueue::find_packet(const Buffer& buffer) const {
 
 void SimulatedQueue::observe_verdicts() {
   if (untranslated_handles_.empty() || process_.has_exited()) return;
-  std::map<Flow, std::size_t> frame_counts;
+  const auto find_slot = [&](const Packet& packet) {
+    return process_.get_components().state.find_connection(packet.get_key()).slot;
+  };
+  std::map<std::uint32_t, std::size_t> frame_counts;  // By slot.
   for (const std::uint32_t handle : untranslated_handles_) {
-    if (const Packet* packet = find_packet(buffers_[handle])) ++frame_counts[packet->flow];
+    if (const Packet* packet = find_packet(buffers_[handle])) ++frame_counts[find_slot(*packet)];
   }
   std::erase_if(untranslated_handles_, [&](std::uint32_t handle) {
     Buffer& buffer = buffers_[handle];
     if (const Packet* packet = find_packet(buffer))
-      observe_verdict(buffer, *packet, frame_counts[packet->flow] == 1);
+      observe_verdict(buffer, *packet, frame_counts[find_slot(*packet)] == 1);
     return buffer.is_translated;
   });
 }
 
 void SimulatedQueue::observe_verdict(Buffer& buffer, const Packet& packet, bool is_alone) {
   const node::NodeComponents& components = process_.get_components();
-  const auto [slot, version] = components.state.find_connection(packet.flow.get_outbound_key());
+  const auto [slot, version] = components.state.find_connection(packet.get_key());
   if (buffer.bytes[kTtlOffset] == packet.spec.ttl) {
-    buffer.waits_for_disk |= slot != nat::kNoSlot && version.row.has_flag(nat::Connection::kWaitsForDisk) &&
-                             (packet.side == Side::kInside ||
-                              packet.spec.destination == version.row.get_local_endpoint(Side::kOutside));
+    buffer.waits_for_disk |= slot != nat::kNoSlot && version.row.has_flag(nat::Connection::kWaitsForDisk);
     return;
   }
   buffer.is_translated = true;

@@ -15,8 +15,9 @@ Packet address_packet(const Flow& flow, Side side, Endpoint external) {
 
 }  // namespace
 
-packet::FlowKey Flow::get_outbound_key() const {
-  return {inside.address, kServerAddress, inside.port, remote_port, protocol};
+packet::FlowKey Packet::get_key() const {
+  const Endpoint local = side == Side::kInside ? spec.source : spec.destination;
+  return {local.address, kServerAddress, local.port, flow.remote_port, flow.protocol, side};
 }
 
 Packet Traffic::create_packet(std::uint16_t denied_port_count) {

@@ -18,15 +18,15 @@ struct Flow {
   Endpoint inside;
   std::uint16_t remote_port = 0;
   auto operator<=>(const Flow&) const = default;
-
-  [[nodiscard]] packet::FlowKey get_outbound_key() const;
 };
 
 struct Packet {
-  Flow flow;
+  Flow flow;  // As the sender knows it. An inbound packet's destination may belong to another flow by now.
   Side side = Side::kInside;  // On which it arrives.
   test::PacketSpec spec;
   bool ends_flow = false;  // A RST, or the second FIN.
+
+  [[nodiscard]] packet::FlowKey get_key() const;
 };
 
 class Traffic {
