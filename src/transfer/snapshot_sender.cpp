@@ -5,7 +5,7 @@
 namespace ftnat::transfer {
 namespace {
 
-// A new primary may still be replaying, and the receiver's previous transfer may not have timed out yet.
+// A new primary may still be replaying.
 constexpr MonotonicNs kStartTimeoutNs = 5 * kSecondNs;
 constexpr MonotonicNs kKeepaliveIntervalNs = 5 * kMillisecondNs;
 
@@ -15,29 +15,26 @@ void SnapshotSender::queue_request(std::unique_ptr<group::BulkChannel> channel,
                                    const SnapshotRequest& request, MonotonicNs now_ns) {
   FTNAT_ASSERT(request.receiver == receiver_);
   const std::lock_guard guard(mutex_);
-  new_transfers_.clear();
-  new_transfers_.push_back({std::move(channel), request, now_ns + kStartTimeoutNs});
+  new_transfer_ = Transfer{std::move(channel), request, now_ns + kStartTimeoutNs};
   wake();
 }
 
 MonotonicNs SnapshotSender::step(MonotonicNs now_ns) {
-  {
-    const std::lock_guard guard(mutex_);
-    transfers_.splice(transfers_.end(), new_transfers_);
+  std::unique_lock lock(mutex_);
+  std::optional<Transfer> new_transfer = std::exchange(new_transfer_, std::nullopt);
+  lock.unlock();
+  if (new_transfer) transfer_ = std::move(new_transfer);
+  outcome_ = transfer_ ? advance_transfer(*transfer_, now_ns) : Outcome::kEnded;
+  if (outcome_ == Outcome::kEnded) {
+    transfer_.reset();
+    return MonotonicNs{INT64_MAX};
   }
-  if (transfers_.size() > 2) transfers_.erase(std::next(transfers_.begin()));
-  for (auto transfer = transfers_.begin(); transfer != transfers_.end();) {
-    const Outcome outcome = advance_transfer(*transfer, now_ns);
-    if (transfer == transfers_.begin()) first_outcome_ = outcome;
-    transfer = outcome == Outcome::kEnded ? transfers_.erase(transfer) : std::next(transfer);
-  }
-  if (transfers_.empty()) return MonotonicNs{INT64_MAX};
-  return first_outcome_ == Outcome::kSentChunk ? now_ns : now_ns + kTransferPollIntervalNs;
+  return outcome_ == Outcome::kSentChunk ? now_ns : now_ns + kTransferPollIntervalNs;
 }
 
 void SnapshotSender::wait_for_work(MonotonicNs timeout_ns) {
-  if (first_outcome_ != Outcome::kAwaitsChannel) return Task::wait_for_work(timeout_ns);
-  transfers_.front().channel->wait_until_ready(timeout_ns);
+  if (!transfer_ || outcome_ != Outcome::kAwaitsChannel) return Task::wait_for_work(timeout_ns);
+  transfer_->channel->wait_until_ready(timeout_ns);
 }
 
 SnapshotSender::Outcome SnapshotSender::advance_transfer(Transfer& transfer, MonotonicNs now_ns) try {
@@ -61,7 +58,7 @@ SnapshotSender::Outcome SnapshotSender::advance_transfer(Transfer& transfer, Mon
 }
 
 std::optional<Bytes> SnapshotSender::poll_chunk(Transfer& transfer, MonotonicNs now_ns) {
-  if (!transfer.snapshot && &transfer == &transfers_.front()) {
+  if (!transfer.snapshot) {
     const auto get_base = [&](const replica::StateIdentity& identity) {
       return identity.slot_layout_id == transfer.request.slot_layout_id ? transfer.request.base_batch : 0;
     };

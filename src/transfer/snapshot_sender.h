@@ -1,8 +1,6 @@
 // The task that sends snapshots to one peer, one at a time. See snapshot_request.h for the protocol.
 #pragma once
 
-#include <list>
-
 #include "base/task.h"
 #include "group/bulk_channel.h"
 #include "transfer/snapshot_request.h"
@@ -18,8 +16,8 @@ class SnapshotSender final : public Task {
   void wait_for_work(MonotonicNs timeout_ns) override;
 
   [[nodiscard]] NodeIndex get_receiver() const { return receiver_; }
-  // Any thread. Answers `request` after the running transfer. It replaces a request that is still waiting:
-  // the peer has abandoned that one, and if it has crashed since, the transfer would last until its timeout.
+  // Any thread. `request` cancels the previous one: a peer downloads one snapshot at a time, so it has
+  // abandoned that one or has crashed.
   void queue_request(std::unique_ptr<group::BulkChannel> channel, const SnapshotRequest& request,
                      MonotonicNs now_ns);
 
@@ -41,9 +39,9 @@ class SnapshotSender final : public Task {
   SnapshotSource& source_;
   const NodeIndex receiver_;
   std::mutex mutex_;
-  std::list<Transfer> new_transfers_ GUARDED_BY(mutex_);
-  std::list<Transfer> transfers_;            // Only the first has a snapshot.
-  Outcome first_outcome_ = Outcome::kEnded;  // Of the first transfer, in the last step.
+  std::optional<Transfer> new_transfer_ GUARDED_BY(mutex_);
+  std::optional<Transfer> transfer_;
+  Outcome outcome_ = Outcome::kEnded;  // Of the last step.
 };
 
 }  // namespace ftnat::transfer

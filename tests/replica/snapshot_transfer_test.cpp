@@ -234,17 +234,7 @@ TEST_F(SnapshotTransferTest, WaitsTwoSecondsForTheLogToReachTheCut) {
   EXPECT_TRUE(run_until_status(StateStatus::kMissing, 2000 + kTransferMs));
 }
 
-TEST_F(SnapshotTransferTest, ARequestWaitsUntilAnAbandonedTransferTimesOut) {
-  auto abandoned = network_.open_bulk_channel(0);
-  abandoned->try_send(get_object_bytes(transfer::SnapshotRequest{.receiver = 1}));
-  runner_.run_for(100);
-  request_state();
-  EXPECT_TRUE(run_until_status(StateStatus::kReady, 2000 + kTransferMs));
-  abandoned.reset();
-  check_replica_catches_up();
-}
-
-TEST_F(SnapshotTransferTest, TheTimeoutsOfAbandonedRequestsDoNotAddUp) {
+TEST_F(SnapshotTransferTest, ARequestCancelsAbandonedTransfers) {
   std::array<std::unique_ptr<group::BulkChannel>, 3> abandoned_channels;
   for (auto& channel : abandoned_channels) {
     channel = network_.open_bulk_channel(0);
@@ -252,18 +242,9 @@ TEST_F(SnapshotTransferTest, TheTimeoutsOfAbandonedRequestsDoNotAddUp) {
     runner_.run_for(100);
   }
   request_state();
-  const auto is_ready = [&] {
-    // Keepalives do not fill a real socket buffer, so only a transfer that has begun times out.
-    const bool has_first_transfer = base_batches_.size() == 1;
-    for (const auto& channel : std::span(abandoned_channels).subspan(1)) {
-      try {
-        if (has_first_transfer) channel->try_receive();
-      } catch (const std::runtime_error&) {  // The sender has closed it.
-      }
-    }
-    return replica_.follower.state.get_status() == StateStatus::kReady;
-  };
-  EXPECT_TRUE(runner_.run_until(is_ready, 2000 + kTransferMs));
+  EXPECT_TRUE(run_until_status(StateStatus::kReady, kTransferMs));
+  abandoned_channels = {};
+  check_replica_catches_up();
 }
 
 TEST_F(SnapshotTransferTest, OnlyAPrimaryAnswersAProbe) {
