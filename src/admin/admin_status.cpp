@@ -57,6 +57,7 @@ metrics::CommonStatus describe_node(const NodeControl& node, const group::Member
           .role = member.role,
           .epoch = member.epoch,
           .is_serving = member.is_serving && statistics.is_fenced,
+          .can_take_over = member.can_take_over,
           .is_protected = member.is_protected && explanation.empty(),
           .reason = explanation,
           .peers = describe_peers(node, member),

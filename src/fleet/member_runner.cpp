@@ -141,7 +141,7 @@ void MemberRunner::read_status() {
   report_.role = reply ? group::get_role_name(status.role) : process_ ? "unresponsive" : "stopped";
   report_.epoch = status.epoch;
   report_.is_serving = status.is_serving;
-  report_.is_protected = status.is_protected;
+  report_.is_protected = status.is_protected || status.can_take_over;
   report_.is_peer_caught_up = {};
   for (const metrics::PeerStatus& peer : status.peers)
     report_.is_peer_caught_up[config::find_node(config_, peer.name)] = peer.is_caught_up;

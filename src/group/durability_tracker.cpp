@@ -56,9 +56,8 @@ std::string DurabilityTracker::explain_lagging_disks() const {
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     if (disk_lags_[node].is_lagging()) names.push_back(context_.options.node_names[node]);
   }
-  if (kGroupSize - names.size() >= kRequiredDiskCount) return "";
-  return fmt::format("the log is not being synced on two disks: those of {} are behind",
-                     fmt::join(names, " and "));
+  if (names.empty()) return "";
+  return fmt::format("the log is not being synced on the disk of {}", fmt::join(names, " and "));
 }
 
 }  // namespace ftnat::group

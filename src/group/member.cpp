@@ -131,7 +131,8 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
          (membership_.has_recent_echo(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
          (receiver_.is_suspended() ? Heartbeat::kRefusesLog : 0) |
          (receiver_.awaits_log(peer) ? Heartbeat::kAwaitsLog : 0) |
-         (primary_ && primary_->is_yielding() ? Heartbeat::kIsYielding : 0);
+         (primary_ && primary_->is_yielding() ? Heartbeat::kIsYielding : 0) |
+         (primary_ && explain_primary(*primary_).empty() ? Heartbeat::kIsProtected : 0);
 }
 
 void Member::Protocol::send_heartbeats() {

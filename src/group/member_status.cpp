@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view kHealthFaults =
     "a stalled worker or replay, a traffic link that is down or a failing disk";
 
-constexpr std::string_view kNoDiskState = "no snapshot on disk yet, which wait_for_disk needs";
+constexpr std::string_view kNoDiskState = "no snapshot on disk yet";
 
 // Why the caught-up replica `name` could not take over within a second. Empty if it could.
 std::string explain_unready_replica(std::string_view name, bool is_healthy, bool has_replay_lag,
@@ -148,6 +148,8 @@ MemberStatus Member::Protocol::get_status() const {
   } else {
     const bool is_following = status.role == Role::kReplica || status.role == Role::kJoining;
     status.reason = followed_primary && is_following ? explain_replica(*followed_primary) : explain_waiting();
+    status.can_take_over = status.reason.empty();
+    if (followed_primary && status.can_take_over) status.reason = explain_group(*followed_primary);
   }
   status.is_protected = status.reason.empty();
   return status;
@@ -168,7 +170,7 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
     reasons.emplace_back("the primary's log commits too slowly, so it lets a replica take over");
   } else if (!primary.has_lease()) {
     reasons.emplace_back("the primary has no lease");
-  } else if (context_.options.waits_for_disk && context_.host.get_synced_batch() == 0) {
+  } else if (context_.host.get_synced_batch() == 0) {
     reasons.push_back(fmt::format("the primary has {}", kNoDiskState));
   }
   int audit_copy_count = context_.host.get_backlog().lacks_audit_records ? 0 : 1;
@@ -201,8 +203,7 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
     return name + " has taken over";
   if (primary.get_sender().is_caught_up(peer))
     return explain_unready_replica(name, heartbeat.state.is_eligible,
-                                   heartbeat.has_flag(Heartbeat::kHasReplayLag),
-                                   context_.options.waits_for_disk && heartbeat.synced_batch == 0);
+                                   heartbeat.has_flag(Heartbeat::kHasReplayLag), heartbeat.synced_batch == 0);
   if (!membership_.has_recent_echo(peer)) return explain_unreachable(peer);
   if (primary.get_sender().has_slow_link(peer)) return fmt::format("the log reaches {} too slowly", name);
   const bool has_restarted = heartbeat.state.admission_state < AdmissionState::kJoining;
@@ -214,10 +215,18 @@ std::string Member::Protocol::explain_replica(NodeIndex primary) const {
   if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) {
     return explain_unready_replica("this node", context_.host.is_healthy(),
                                    context_.host.get_backlog().has_replay_lag,
-                                   context_.options.waits_for_disk && context_.host.get_synced_batch() == 0);
+                                   context_.host.get_synced_batch() == 0);
   }
   return fmt::format("{} from {}", receiver_.is_fetching() ? "fetching a snapshot" : "catching up",
                      context_.options.node_names[primary]);
+}
+
+// Only the primary knows the state of both replicas.
+std::string Member::Protocol::explain_group(NodeIndex primary) const {
+  const NodeIndex other_replica = kGroupSize - context_.self - primary;
+  if (!membership_.has_recent_echo(other_replica)) return explain_unreachable(other_replica);
+  if (membership_.get_heartbeat(primary).has_flag(Heartbeat::kIsProtected)) return "";
+  return fmt::format("the primary, {}, reports a degraded group", context_.options.node_names[primary]);
 }
 
 std::string Member::Protocol::explain_waiting() const {

@@ -46,9 +46,10 @@ struct MemberStatus {
   std::uint64_t incarnation = 0;
   LogPosition position;
   BatchIndex committed_batch = 0;
-  bool is_serving = false;    // This node may emit.
-  bool is_protected = false;  // On the primary: any one node may fail. On a replica: it could take over.
-  std::string reason;         // Why is_protected is false.
+  bool is_serving = false;                   // This node may emit.
+  bool can_take_over = false;                // This node is a replica that could serve within a second.
+  bool is_protected = false;                 // Any one node of the group may fail.
+  std::string reason;                        // Why is_protected is false.
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
   std::uint64_t takeover_count = 0;          // The epochs that this process started as the primary.
   OperationStatus operation;

@@ -77,6 +77,7 @@ struct Heartbeat {
   static constexpr std::uint16_t kHasSeenLog = 64;  // The sender has heard of a log that was not empty.
   static constexpr std::uint16_t kReachesThirdNode = 128;  // That node answers the sender in time.
   static constexpr std::uint16_t kRefusesLog = 256;  // The sender has suspended its session: its log is full.
+  static constexpr std::uint16_t kIsProtected = 512;  // The sender is the primary, and any one node may fail.
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
   std::uint32_t version = kGroupProtocolVersion;

@@ -46,6 +46,7 @@ class Member::Protocol final : public PeerListener {
   [[nodiscard]] std::string explain_primary(const Primary& primary) const;
   [[nodiscard]] std::string explain_peer(const Primary& primary, NodeIndex peer) const;
   [[nodiscard]] std::string explain_replica(NodeIndex primary) const;
+  [[nodiscard]] std::string explain_group(NodeIndex primary) const;
   [[nodiscard]] std::string explain_waiting() const;
   [[nodiscard]] std::string explain_unreachable(NodeIndex peer) const;
 

@@ -47,8 +47,8 @@ void add_role_metrics(MetricList& list, const NodeStatus& status) {
                   {"version", status.version}});
   list.add_value("epoch", status.epoch.get_value(), "The newest epoch that the node knows.");
   list.add_value("serving", status.is_serving, "1 if the node emits packets.");
-  list.add_value("protected", status.is_protected,
-                 "1 if any one node may fail (primary), or this one could take over (replica).");
+  list.add_value("protected", status.is_protected, "1 if any one node of the group may fail.");
+  list.add_value("can_take_over", status.can_take_over, "1 if this node is a replica that could take over.");
   list.add_value("takeovers_total", status.takeover_count, "Epochs that this process started as primary.");
 }
 

@@ -20,12 +20,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, addresses, total_blocks, used_blo
                                    draining_addresses, draining_blocks, recovery_quarantine_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditStatus, written_records, dropped_records, write_errors, gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IpfixStatus, sent_events, dropped_events, errors)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch, is_serving, is_protected,
-                                   reason, peers, takeover_count, last_batch, table_entries, table_capacity,
-                                   resident_bytes, log_bytes, replay_debt_bytes, replayed_records,
-                                   state_divergences, snapshot_fetches, max_snapshot_stall_us, disk_error,
-                                   dropped_log_messages, received_packets, emitted_packets,
-                                   created_connections, disk_waits, drops, wall_clock_offset_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch, is_serving, can_take_over,
+                                   is_protected, reason, peers, takeover_count, last_batch, table_entries,
+                                   table_capacity, resident_bytes, log_bytes, replay_debt_bytes,
+                                   replayed_records, state_divergences, snapshot_fetches,
+                                   max_snapshot_stall_us, disk_error, dropped_log_messages, received_packets,
+                                   emitted_packets, created_connections, disk_waits, drops,
+                                   wall_clock_offset_ms)
 
 namespace {
 

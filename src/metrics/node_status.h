@@ -56,9 +56,10 @@ struct CommonStatus {
   std::string version;
   group::Role role = group::Role::kWaiting;
   Epoch epoch = 0;
-  bool is_serving = false;    // The node may emit, and the fence has accepted its epoch.
-  bool is_protected = false;  // On the primary: any one node may fail. On a replica: it could take over.
-  std::string reason;         // Why is_protected is false.
+  bool is_serving = false;     // The node may emit, and the fence has accepted its epoch.
+  bool can_take_over = false;  // This node is a replica that could serve within a second.
+  bool is_protected = false;   // Any one node of the group may fail.
+  std::string reason;          // Why is_protected is false.
   std::vector<PeerStatus> peers;
   std::uint64_t takeover_count = 0;
   BatchIndex last_batch = 0;
@@ -83,7 +84,7 @@ struct CommonStatus {
   [[nodiscard]] bool is_primary() const { return role == group::Role::kPrimary; }
   [[nodiscard]] bool is_disk_failing() const { return !disk_error.empty(); }
   // A primary is healthy if it serves, and another node if it could take over.
-  [[nodiscard]] bool is_healthy() const { return is_primary() ? is_serving : is_protected; }
+  [[nodiscard]] bool is_healthy() const { return is_primary() ? is_serving : can_take_over; }
 };
 
 // In JSON, an empty snapshot_age_s is null, and any other empty member has no key.

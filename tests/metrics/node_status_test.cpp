@@ -13,7 +13,7 @@ using testing::HasSubstr;
 // Every key that users' scripts may read. The values differ, so that two exchanged members are noticed.
 const json kPrimaryStatus = R"({
   "node": "a", "pid": 1, "version": "1.2.3", "role": "primary", "epoch": 3, "is_serving": true,
-  "is_protected": false, "reason": "c is down", "takeover_count": 4, "last_batch": 5,
+  "can_take_over": false, "is_protected": false, "reason": "c is down", "takeover_count": 4, "last_batch": 5,
   "peers": [{"name": "b", "is_reachable": true, "is_caught_up": false, "lag_batches": 6, "refusal": "key"}],
   "table_entries": 7, "table_capacity": 8, "resident_bytes": 9, "log_bytes": 10, "replay_debt_bytes": 11,
   "replayed_records": 12, "state_divergences": 13, "snapshot_fetches": 14, "snapshot_age_s": 1.5,
@@ -66,6 +66,7 @@ TEST(Metrics, EachHasTheValueOfItsStatusMember) {
 ftnat_epoch 3
 ftnat_serving 1
 ftnat_protected 0
+ftnat_can_take_over 0
 ftnat_takeovers_total 4
 ftnat_table_entries 7
 ftnat_table_capacity 8

@@ -26,11 +26,12 @@ class DurabilityTest : public MemberTest {
   }
 };
 
-TEST_F(DurabilityTest, OneStalledDiskChangesNothing) {
+TEST_F(DurabilityTest, OneStalledDiskDelaysNothingAndIsReported) {
   start_group();
   get_process(0).stall_disk(2000 * kMillisecondNs);
   for (NodeIndex node = 0; node < kGroupSize; ++node) expect_progress(node, 400, 2);
-  EXPECT_TRUE(world_.is_protected());
+  EXPECT_EQ(get_status(0).reason, "the log is not being synced on the disk of node 0");
+  EXPECT_FALSE(get_status(1).is_protected);
 }
 
 TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
@@ -40,7 +41,7 @@ TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
   run_ms(360);
   EXPECT_EQ(get_host(0).get_durable_batch(), durable_batch);
   run_ms(150);
-  EXPECT_THAT(get_status(0).reason, HasSubstr("disks: those of node 0 and node 2 are behind"));
+  EXPECT_THAT(get_status(0).reason, HasSubstr("the disk of node 0 and node 2"));
   expect_progress(0, 300, 1);
 
   get_process(1).stall_disk(1200 * kMillisecondNs);

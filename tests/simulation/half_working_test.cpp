@@ -132,7 +132,7 @@ TEST_F(CommitWatchdogTest, LargeBarrierGetsTheTimeThatItNeeds) {
 }
 
 TEST_F(CommitWatchdogTest, LongPromotionIsNotInterrupted) {
-  start_group({.max_replay_ns = 20 * kSecondNs, .log_bytes = 4 << 20});
+  start_group({.min_replay_ns = 10 * kSecondNs, .max_replay_ns = 20 * kSecondNs, .log_bytes = 4 << 20});
   get_process(0).crash();
   run_leases(40);
   ASSERT_EQ(world_.find_primary(), nullptr);

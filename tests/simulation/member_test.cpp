@@ -48,7 +48,8 @@ TEST_F(MemberTest, ReplicaThatCannotTakeOverInTimeIsNoProtection) {
   run_leases(2);
   EXPECT_EQ(get_status(0).reason, "node 1 has too much log to replay at a takeover");
   EXPECT_FALSE(get_status(1).is_protected);
-  EXPECT_TRUE(get_status(2).is_protected);
+  EXPECT_TRUE(get_status(2).can_take_over);
+  EXPECT_FALSE(get_status(2).is_protected);
   host.set_replay_lag(false);
   run_leases(1);
   EXPECT_TRUE(world_.is_protected());

@@ -79,8 +79,9 @@ void ObservedHost::start_primary(Epoch epoch, bool is_recovery) {
   epoch_ = epoch;
   const node::NodeComponents& components = process_.get_components();
   if (components.follower.state.get_applied_batch() != components.log.get_last_batch())
-    process_.get_runner().stall_threads("follower",
-                                        world_.scheduler.draw_between(0, world_.settings.max_replay_ns));
+    process_.get_runner().stall_threads(
+        "follower",
+        world_.scheduler.draw_between(world_.settings.min_replay_ns, world_.settings.max_replay_ns));
   if (!process_.has_exited()) world_.handle_transition(process_.get_node());
   host_.start_primary(epoch, is_recovery);
 }

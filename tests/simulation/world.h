@@ -28,6 +28,7 @@ nat::NatSettings create_nat_settings(std::uint16_t denied_port_count);
 struct WorldSettings {
   MonotonicNs delay_ns = 20 * kMicrosecondNs;  // One way.
   MonotonicNs packet_interval_ns = 2 * kMillisecondNs;
+  MonotonicNs min_replay_ns = 0;
   MonotonicNs max_replay_ns = 0;  // The CPU time of a cold standby's promotion. 0: a hot standby.
   std::size_t log_bytes = 64 << 10;
   bool has_drift = false;

@@ -1,0 +1,57 @@
+// What `protected` promises: any one node may fail.
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+using ProtectionTest = MemberTest;
+
+TEST_F(ProtectionTest, NoNodeIsProtectedWhileAReplicaIsDown) {
+  start_group();
+  get_process(2).crash();
+  run_leases(2);
+  EXPECT_TRUE(get_status(1).can_take_over);
+  for (const NodeIndex node : {0, 1}) {
+    EXPECT_FALSE(get_status(node).is_protected);
+    EXPECT_THAT(get_status(node).reason, testing::HasSubstr("node 2 does not answer"));
+  }
+}
+
+TEST_F(ProtectionTest, AReplicaReportsAFaultThatOnlyThePrimarySees) {
+  start_group();
+  world_.links[0][2].is_stream_stalled = true;
+  run_leases(4);
+  EXPECT_TRUE(get_status(1).can_take_over);
+  EXPECT_FALSE(get_status(1).is_protected);
+}
+
+// A cold standby's disk is usable only after its first snapshot.
+TEST_F(ProtectionTest, NeedsThreeUsableDisks) {
+  world_.start({.max_replay_ns = 16 * kMillisecondNs});
+  bootstrap_group(world_);
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    EXPECT_GT(get_process(node).get_host().get_synced_batch(), 0);
+}
+
+TEST_F(ProtectionTest, ReturnsSoonAfterACrashDuringAFetch) {
+  start_group();
+  // Only a crash with a power loss leaves the primary's transfer open.
+  for (bool has_lost_power = false; !has_lost_power;) {
+    get_process(2).get_host().lose_state();
+    const auto is_fetching = [&] { return get_status(2).reason.starts_with("fetching"); };
+    ASSERT_TRUE(world_.run_until(is_fetching, kSecondNs, 100 * kMicrosecondNs));
+    world_.links[0][2].is_stream_stalled = true;
+    run_leases(3);
+    const std::shared_ptr<Process> crashed = world_.machines[2].process;
+    crashed->crash();
+    has_lost_power = crashed->has_lost_power();
+    world_.links = {};
+    world_.machines[2].disk.clear();
+    world_.start_process(2);
+    ASSERT_TRUE(world_.run_until([&] { return get_status(2).role == group::Role::kReplica; }, kSecondNs / 2));
+    wait_for_protection(world_);
+  }
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
