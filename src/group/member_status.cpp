@@ -249,7 +249,10 @@ std::string Member::Protocol::explain_waiting() const {
       reasons.push_back(explain_unreachable(peer));
     }
   }
-  if (voter_count < 2 && reachable_count >= 2) {
+  // A refused peer may have the state in a later format, and a recovery would discard that.
+  const bool has_refused_peer = std::ranges::any_of(
+      context_.peers, [&](NodeIndex peer) { return context_.network.get_refusal(peer).has_value(); });
+  if (voter_count < 2 && reachable_count >= 2 && !has_refused_peer) {
     reasons.emplace_back(
         "fewer than two reachable nodes can prove that they have every committed record; if that lasts, run "
         "`ftnat recover` to resume from the newest state");

@@ -34,7 +34,12 @@ TEST_F(ProtectionTest, NeedsThreeUsableDisks) {
 }
 
 TEST_F(ProtectionTest, ReturnsSoonAfterACrashDuringAFetch) {
-  start_group();
+  start_group({.compares_digests = false});
+  // The snapshot must exceed the connection's window.
+  nat::NatSettings settings = create_nat_settings(0);
+  settings.exempt_destinations.assign(1000, {Ipv4Address{0xC0000200}, 24});
+  get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+  run_leases(120);  // Until the log no longer has its first batch.
   // Only a crash with a power loss leaves the primary's transfer open.
   for (bool has_lost_power = false; !has_lost_power;) {
     get_process(2).get_host().lose_state();
@@ -51,6 +56,17 @@ TEST_F(ProtectionTest, ReturnsSoonAfterACrashDuringAFetch) {
     ASSERT_TRUE(world_.run_until([&] { return get_status(2).role == group::Role::kReplica; }, kSecondNs / 2));
     wait_for_protection(world_);
   }
+}
+
+TEST_F(ProtectionTest, NoRecoveryIsAdvisedWhileAPeerOfALaterFormatIsRefused) {
+  start_group();
+  get_process(2).crash();
+  for (const NodeIndex node : {0, 1}) restart_node(node);
+  run_leases(4);
+  ASSERT_THAT(get_status(0).reason, testing::HasSubstr("ftnat recover"));
+  get_process(0).get_network().set_refusal(2, "log format version is 99 on the peer");
+  EXPECT_THAT(get_status(0).reason,
+              testing::EndsWith("node 2 is refused: log format version is 99 on the peer"));
 }
 
 }  // namespace

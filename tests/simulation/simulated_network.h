@@ -23,7 +23,10 @@ class SimulatedNetwork final : public group::PeerNetwork {
   void wake() override;
   std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override;
   std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override;
-  [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex) const override { return std::nullopt; }
+  [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex peer) const override {
+    return refusals_[peer];
+  }
+  void set_refusal(NodeIndex peer, std::string refusal) { refusals_[peer] = std::move(refusal); }
 
  private:
   class Channel;
@@ -49,6 +52,7 @@ class SimulatedNetwork final : public group::PeerNetwork {
   std::array<Connection, kGroupSize> connections_;
   std::vector<Arrival> arrivals_;
   std::deque<std::unique_ptr<group::BulkChannel>> accepted_channels_;
+  std::array<std::optional<std::string>, kGroupSize> refusals_;
   bool is_woken_ = false;
 };
 
