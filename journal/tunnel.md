@@ -40,7 +40,8 @@ No library makes it free. For 1,440 B at one end, against 25 ns for the header's
 | AES-128-OCB from libgcrypt | 330 ns |
 | AES-128-GCM from intel-ipsec-mb 1.3 | 230 ns |
 
-So encryption is the switch `tunnel.encrypt_frames`, off by default. If it comes into common use, intel-ipsec-mb
+So encryption became the switch `tunnel.encrypt_frames`, off by default. That default was wrong: frames crossed an IP
+network readable and alterable, each before and after its translation. Since 0.3.0 it is on. For speed, intel-ipsec-mb
 is the next step: it changes only `DatagramCipher`, not the wire format.
 
 ## Sessions from TLS

@@ -49,7 +49,7 @@ struct DatapathConfig {
 struct TunnelConfig {
   std::string gateway = "127.0.0.1:7470";  // "host:port"
   std::uint16_t max_mtu = UINT16_MAX;
-  bool encrypt_frames = false;  // See port::TunnelOptions.
+  bool encrypt_frames = true;  // See port::TunnelOptions.
 };
 
 // [gateway], for `ftnat gateway`.
