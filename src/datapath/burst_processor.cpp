@@ -36,7 +36,8 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
                                    (packet.kind == packet::PacketKind::kFlow) & (packet.ttl > 1) &
                                    (packet.ip_length <= egress_mtus_[to_index(side)]) &
                                    !held_frames_.may_have_flow(item.hash) & (batch <= readable_batch_);
-  if (!is_fast_path_packet || !connection.has_key(packet.flow.key) || connection.has_flag(nat::Connection::kHairpin) ||
+  if (!is_fast_path_packet || !connection.has_key(packet.flow.key) ||
+      connection.has_flag(nat::Connection::kHairpin) ||
       !connection.is_steady(packet.flow, now_ms_, timeouts_)) [[unlikely]] {
     return false;
   }
@@ -63,7 +64,8 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
   for (const Item& item : items) prefetch_for_read(state_.connections.locate(item.slot));
   output_.record_arrival(now_ns_);
   for (std::size_t position = 0; position < frames.size(); ++position) {
-    if (!forward_item(frames[position], items[position])) judge_item(frames[position], items[position], may_create);
+    if (!forward_item(frames[position], items[position]))
+      judge_item(frames[position], items[position], may_create);
   }
 }
 
@@ -73,7 +75,8 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
   nat::RouteRequest request{.flags = may_create ? nat::RouteRequest::kMayCreate : 0};
   const packet::DropReason reason = translator_.prepare_request(frame, packet, request);
   const bool is_later_fragment = packet.kind == packet::PacketKind::kLaterFragment;
-  if (state_.connections.get_batch(item.slot) > readable_batch_) readable_batch_ = permission_.get_readable_batch();
+  if (state_.connections.get_batch(item.slot) > readable_batch_)
+    readable_batch_ = permission_.get_readable_batch();
   const nat::LocalVerdict verdict =
       reason != packet::DropReason::kNone || is_later_fragment
           ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .route = {.drop_reason = reason}}
@@ -107,11 +110,13 @@ std::uint64_t& BurstProcessor::get_datagram_flow_hash(const Frame& frame, const 
 }
 
 void BurstProcessor::judge_barrier_waits() {
-  for (std::size_t count = 0;
-       count < 2 * kMaxBurstSize && !barrier_waits_.empty() && barrier_waits_.front()->arrival_ns <= barrier_ns_; ++count) {
+  for (std::size_t count = 0; count < 2 * kMaxBurstSize && !barrier_waits_.empty() &&
+                              barrier_waits_.front()->arrival_ns <= barrier_ns_;
+       ++count) {
     HeldFrame& held = *barrier_waits_.front();
     barrier_waits_.pop_front();
-    const nat::LocalVerdict verdict = nat::judge_locally(state_, held.request.route_request, now_ms_, readable_batch_);
+    const nat::LocalVerdict verdict =
+        nat::judge_locally(state_, held.request.route_request, now_ms_, readable_batch_);
     held.route = verdict.route;
     held.request.subscriber = verdict.subscriber;
     if (verdict.kind == VerdictKind::kNeedsPrimary) {
@@ -146,7 +151,8 @@ void BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, co
 
 void BurstProcessor::expire_frames(MonotonicNs min_arrival_ns) {
   client_.expire_requests(min_arrival_ns);
-  for (; !barrier_waits_.empty() && barrier_waits_.front()->arrival_ns < min_arrival_ns; barrier_waits_.pop_front())
+  for (; !barrier_waits_.empty() && barrier_waits_.front()->arrival_ns < min_arrival_ns;
+       barrier_waits_.pop_front())
     held_frames_.refuse_frame(*barrier_waits_.front(), packet::DropReason::kHoldTimeout);
   while (const HeldFrame* const held = held_frames_.get_releasable()) {
     if (held->arrival_ns >= min_arrival_ns) break;

@@ -15,7 +15,8 @@ class EmitPermission {
   [[nodiscard]] MonotonicNs get_barrier_ns() const { return load(barrier_ns_); }
   // With a lease: a time that is not before the group clock, although the two machines' clocks drift.
   [[nodiscard]] GroupTimeMs estimate_group_time(MonotonicNs now_ns) const {
-    return GroupTimeMs{std::max<std::int64_t>(convert_to_whole_ms(add_drift(now_ns) + load(clock_offset_ns_)), 0)};
+    return GroupTimeMs{
+        std::max<std::int64_t>(convert_to_whole_ms(add_drift(now_ns) + load(clock_offset_ns_)), 0)};
   }
   // A row or a policy of no later batch is released, and may decide a packet without the primary.
   [[nodiscard]] BatchIndex get_readable_batch() const { return load(readable_batch_); }

@@ -38,8 +38,12 @@ class HoldQueue {
   [[nodiscard]] std::size_t get_frame_count() const { return frames_.size() - free_frames_.size(); }
   // A flow's keyed 64-bit hash identifies it. A collision would only order two flows with each other.
   // False only if no frame of the flow is held. It reads one bit.
-  [[nodiscard]] bool may_have_flow(std::uint64_t flow_hash) const { return used_buckets_[flow_hash % kBucketCount]; }
-  [[nodiscard]] bool has_flow(std::uint64_t flow_hash) { return may_have_flow(flow_hash) && *find_last(flow_hash) != nullptr; }
+  [[nodiscard]] bool may_have_flow(std::uint64_t flow_hash) const {
+    return used_buckets_[flow_hash % kBucketCount];
+  }
+  [[nodiscard]] bool has_flow(std::uint64_t flow_hash) {
+    return may_have_flow(flow_hash) && *find_last(flow_hash) != nullptr;
+  }
 
   // Appends a frame to its flow, for the caller to fill in. Null if the queue is full.
   HeldFrame* add_frame(std::uint64_t flow_hash);
@@ -50,7 +54,9 @@ class HoldQueue {
     mark_decided(held);
   }
   // A decided frame that is the first of its flow, or null.
-  [[nodiscard]] const HeldFrame* get_releasable() const { return releasable_.empty() ? nullptr : releasable_.front(); }
+  [[nodiscard]] const HeldFrame* get_releasable() const {
+    return releasable_.empty() ? nullptr : releasable_.front();
+  }
   void pop_releasable();
 
  private:

@@ -28,8 +28,8 @@ void prefetch_connections(const nat::NatState& state, std::span<const packet::Fl
 
 }  // namespace
 
-LoadShedder::LoadShedder(const port::PortQueue& port, nat::Executor& executor, const HoldQueue& held_frames, OutputQueue& output,
-                         const EmitPermission& permission, const RandomSource& random)
+LoadShedder::LoadShedder(const port::PortQueue& port, nat::Executor& executor, const HoldQueue& held_frames,
+                         OutputQueue& output, const EmitPermission& permission, const RandomSource& random)
     : port_(port),
       stream_(executor.get_stream()),
       state_(executor.get_state()),
@@ -45,7 +45,8 @@ bool LoadShedder::is_held_above(std::size_t eighth_count) const {
 }
 
 bool LoadShedder::is_stream_above(std::size_t eighth_count) const {
-  return permission_.get_writable_epoch() != 0 && !stream_.has_space(stream_.get_capacity_bytes() / 8 * (8 - eighth_count));
+  return permission_.get_writable_epoch() != 0 &&
+         !stream_.has_space(stream_.get_capacity_bytes() / 8 * (8 - eighth_count));
 }
 
 LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, GroupTimeMs now) {

@@ -24,8 +24,8 @@ class LoadShedder {
     bool may_create = true;
   };
 
-  LoadShedder(const port::PortQueue& port, nat::Executor& executor, const HoldQueue& held_frames, OutputQueue& output,
-              const EmitPermission& permission, const RandomSource& random);
+  LoadShedder(const port::PortQueue& port, nat::Executor& executor, const HoldQueue& held_frames,
+              OutputQueue& output, const EmitPermission& permission, const RandomSource& random);
 
   // Drops some of at most kMaxBurstSize frames that were just received, and moves the rest to the front.
   Admission admit_burst(std::span<Frame> frames, GroupTimeMs now);

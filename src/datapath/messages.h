@@ -50,7 +50,14 @@ constexpr std::size_t kMaxRequestsPerMessage = 256;
 
 // A part of the answer to a request. Most answers have one.
 struct Answer {
-  enum class Part : std::uint8_t { kNone, kOutboundLeg, kInboundLeg, kIdentification, kQuotedIdentification, kCounts };
+  enum class Part : std::uint8_t {
+    kNone,
+    kOutboundLeg,
+    kInboundLeg,
+    kIdentification,
+    kQuotedIdentification,
+    kCounts
+  };
 
   RequestSequence sequence = 0;
   Ipv4Address address;
@@ -98,9 +105,11 @@ class MessageQueue {
 
   void push_message(MessageHeader header, Bytes body) {
     if (first_byte_ > bytes_.size() / 2)
-      bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<std::ptrdiff_t>(std::exchange(first_byte_, 0)));
+      bytes_.erase(bytes_.begin(),
+                   bytes_.begin() + static_cast<std::ptrdiff_t>(std::exchange(first_byte_, 0)));
     header.body_bytes = body.size();
-    for (const Bytes part : {get_object_bytes(header), body}) bytes_.insert(bytes_.end(), part.begin(), part.end());
+    for (const Bytes part : {get_object_bytes(header), body})
+      bytes_.insert(bytes_.end(), part.begin(), part.end());
   }
   // The queue is not empty. The body is valid until the next push_message().
   [[nodiscard]] Message get_first() const {
@@ -143,7 +152,8 @@ class Mailbox {
 
  private:
   alignas(kCacheLineBytes) MessageQueue unpublished_;
-  // Set with sequential consistency: either the sender sees that the receiver sleeps, or the receiver sees this.
+  // Set with sequential consistency: either the sender sees that the receiver sleeps, or the receiver sees
+  // this.
   alignas(kCacheLineBytes) std::atomic<bool> has_messages_{false};
   MessageQueue published_;  // The receiver's while has_messages_.
 };
@@ -156,7 +166,8 @@ Bytes get_array_bytes(std::span<const Value> values) {
 // Calls visit(value) for each whole Value in `bytes`.
 template <class Value, class Visitor>
 void visit_array(Bytes bytes, Visitor visit) {
-  for (; bytes.size() >= sizeof(Value); bytes = bytes.subspan(sizeof(Value))) visit(load_unaligned<Value>(bytes.data()));
+  for (; bytes.size() >= sizeof(Value); bytes = bytes.subspan(sizeof(Value)))
+    visit(load_unaligned<Value>(bytes.data()));
 }
 
 }  // namespace ftnat::datapath

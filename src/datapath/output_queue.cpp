@@ -2,7 +2,8 @@
 
 namespace ftnat::datapath {
 
-OutputQueue::OutputQueue(port::PortQueue& port, PacketCounters& counters, RequestClient& client, bool waits_for_counts)
+OutputQueue::OutputQueue(port::PortQueue& port, PacketCounters& counters, RequestClient& client,
+                         bool waits_for_counts)
     : port_(port), counters_(counters), client_(client), waits_for_counts_(waits_for_counts) {
   translated_.frames.reserve(port.get_buffer_count());
   counts_.reserve(port.get_buffer_count());
@@ -38,7 +39,8 @@ void OutputQueue::hold_until_counted(MonotonicNs now_ns) {
 }
 
 void OutputQueue::expire_frames(MonotonicNs min_arrival_ns) {
-  for (; !counted_frames_.empty() && counted_frames_.front().arrival_ns < min_arrival_ns; counted_frames_.pop_front())
+  for (; !counted_frames_.empty() && counted_frames_.front().arrival_ns < min_arrival_ns;
+       counted_frames_.pop_front())
     drop(counted_frames_.front().frame, packet::DropReason::kHoldTimeout);
   if (!has_ready_frames() || ready_.oldest_arrival_ns >= min_arrival_ns) return;
   for (const Frame frame : ready_.frames) drop(frame, packet::DropReason::kHoldTimeout);
@@ -50,7 +52,8 @@ void OutputQueue::transmit_frames(port::FenceToken token, MonotonicNs now_ns) {
   const std::size_t emitted_count = port_.transmit(ready_.frames, token);
   FTNAT_ASSERT(emitted_count <= ready_.frames.size());
   counters_.emitted.add(emitted_count);
-  counters_.drops[static_cast<std::size_t>(packet::DropReason::kTransmitFailed)].add(ready_.frames.size() - emitted_count);
+  counters_.drops[static_cast<std::size_t>(packet::DropReason::kTransmitFailed)].add(ready_.frames.size() -
+                                                                                     emitted_count);
   ready_.frames.clear();
   submit_counts(emitted_count, now_ns);
 }

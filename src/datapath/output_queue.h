@@ -31,7 +31,9 @@ class OutputQueue final : public nat::FrameSink {
     discard(frame);
   }
   void discard(Frame frame) override { discarded_.push_back(frame); }
-  void count_drop(packet::DropReason reason) override { counters_.drops[static_cast<std::size_t>(reason)].add(); }
+  void count_drop(packet::DropReason reason) override {
+    counters_.drops[static_cast<std::size_t>(reason)].add();
+  }
   std::optional<Frame> allocate() override { return port_.allocate(); }
 
   // Precedes the emit() of a frame that arrived at arrival_ns.

@@ -4,7 +4,8 @@
 
 namespace ftnat::datapath {
 
-RequestClient::RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server, MessageQueue& outbox)
+RequestClient::RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server,
+                             MessageQueue& outbox)
     : held_frames_(held_frames), own_server_(own_server), outbox_(outbox), header_{.holder = holder} {
   unsent_requests_.reserve(kMaxRequestsPerMessage);
 }
@@ -48,7 +49,8 @@ void RequestClient::send_message(MessageKind kind, RequestSequence sequence, Byt
   if (header_.epoch == 0) return;
   header_.kind = kind;
   header_.sequence = sequence;
-  (group::get_epoch_owner(header_.epoch) == header_.holder.node ? own_server_ : outbox_).push_message(header_, body);
+  (group::get_epoch_owner(header_.epoch) == header_.holder.node ? own_server_ : outbox_)
+      .push_message(header_, body);
 }
 
 void RequestClient::handle_answer(const Answer& answer) {

@@ -14,7 +14,8 @@ class RequestClient {
   // `held` is decided when held.request has been answered, or has expired.
   void add_request(HeldFrame& held);
   void add_count(std::uint32_t counter, std::uint16_t ip_length, MonotonicNs now_ns) {
-    if (open_counts_.is_full()) [[unlikely]] send_counts(now_ns);
+    if (open_counts_.is_full()) [[unlikely]]
+      send_counts(now_ns);
     open_counts_.add_entry(counter, ip_length);
   }
   // Sends the requests that were added, and the counts once a millisecond.
@@ -28,10 +29,13 @@ class RequestClient {
   // Refuses the unanswered frames that arrived before min_arrival_ns.
   void expire_requests(MonotonicNs min_arrival_ns);
 
-  [[nodiscard]] bool are_counts_answered(RequestSequence sequence) const { return is_after(first_count_sequence_, sequence); }
+  [[nodiscard]] bool are_counts_answered(RequestSequence sequence) const {
+    return is_after(first_count_sequence_, sequence);
+  }
   [[nodiscard]] bool has_counts() const { return !open_counts_.is_empty() || !count_times_ns_.empty(); }
   [[nodiscard]] bool has_request_before(MonotonicNs arrival_ns) const {
- return !requests_.empty() && requests_.front()->arrival_ns < arrival_ns; }
+    return !requests_.empty() && requests_.front()->arrival_ns < arrival_ns;
+  }
   // Further counts are lost, since the primary has answered none for seconds.
   [[nodiscard]] bool has_too_many_counts() const { return sent_counts_.get_bytes().size() > kMaxCountBytes; }
   // How long the primary has left a request unanswered. Only counts tell that, since a packet's request may

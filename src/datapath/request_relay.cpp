@@ -20,8 +20,13 @@ bool is_valid_request(NodeIndex peer, const MessageHeader& header) {
 
 }  // namespace
 
-RequestRelay::RequestRelay(const WorkerEnvironment& environment, WorkerPool& workers, const log::BatchLog& log)
-    : self_(environment.self), network_(environment.network), workers_(workers), log_(log), read_position_(log.get_position()) {}
+RequestRelay::RequestRelay(const WorkerEnvironment& environment, WorkerPool& workers,
+                           const log::BatchLog& log)
+    : self_(environment.self),
+      network_(environment.network),
+      workers_(workers),
+      log_(log),
+      read_position_(log.get_position()) {}
 
 bool RequestRelay::relay_messages(BatchIndex released_batch) {
   read_answers(released_batch);
@@ -33,7 +38,8 @@ bool RequestRelay::relay_messages(BatchIndex released_batch) {
       has_relayed = true;
     }
     worker.get_outbox().take_messages([this](const MessageQueue::Message& message) {
-      if (message.header.generation == generation_) unsent_requests_.push_message(message.header, message.body);
+      if (message.header.generation == generation_)
+        unsent_requests_.push_message(message.header, message.body);
     });
   }
   return send_requests() || has_relayed;
@@ -46,7 +52,8 @@ bool RequestRelay::send_requests() {
   while (bytes.size() - rest.size() < kMaxSendBytes && MessageQueue::parse_message(rest)) {
   }
   const Bytes messages = bytes.first(bytes.size() - rest.size());
-  if (!network_.send_message(group::get_epoch_owner(epoch_), get_object_bytes(group::RequestsHeader()), messages))
+  if (!network_.send_message(group::get_epoch_owner(epoch_), get_object_bytes(group::RequestsHeader()),
+                             messages))
     return false;
   unsent_requests_.pop_bytes(messages.size());
   return true;
@@ -92,7 +99,8 @@ void RequestRelay::restart_requests(Epoch epoch) {
 void RequestRelay::handle_requests(NodeIndex peer, Bytes messages) {
   while (!messages.empty() && !discards_requests_[peer]) {
     const auto message = MessageQueue::parse_message(messages);
-    MessageQueue& inbox = get_inbox(message ? message->header.holder.worker % workers_.get_worker_count() : 0);
+    MessageQueue& inbox =
+        get_inbox(message ? message->header.holder.worker % workers_.get_worker_count() : 0);
     if (message && is_valid_request(peer, message->header) && inbox.get_bytes().size() < kMaxInboxBytes) {
       inbox.push_message(message->header, message->body);
     } else {

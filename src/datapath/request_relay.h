@@ -27,7 +27,9 @@ class RequestRelay {
   // Makes the workers repeat their requests in `epoch`, and discards what they have sent so far.
   void restart_requests(Epoch epoch);
   bool send_requests();
-  MessageQueue& get_inbox(std::size_t worker) { return workers_.get_worker(worker).get_inbox().get_unpublished(); }
+  MessageQueue& get_inbox(std::size_t worker) {
+    return workers_.get_worker(worker).get_inbox().get_unpublished();
+  }
 
   const NodeIndex self_;
   group::PeerNetwork& network_;

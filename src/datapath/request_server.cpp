@@ -7,7 +7,8 @@ namespace ftnat::datapath {
 namespace {
 
 constexpr std::size_t kMaxAnswerPartCount = 3;
-constexpr std::size_t kMaxAnswersPerRecord = (log::kMaxRecordBytes - sizeof(AnswerRecordHeader)) / sizeof(Answer);
+constexpr std::size_t kMaxAnswersPerRecord =
+    (log::kMaxRecordBytes - sizeof(AnswerRecordHeader)) / sizeof(Answer);
 // A message of hairpins that each open two connections, with their answers and the counts of the rules.
 constexpr std::size_t kMaxMessageLogBytes =
     kMaxRequestsPerMessage * (2 * nat::kTypicalStateRecordBytes + kMaxAnswerPartCount * sizeof(Answer)) +
@@ -59,7 +60,8 @@ bool RequestServer::has_space() {
 
 bool RequestServer::run_background_work(GroupTimeMs now_ms) {
   if (std::exchange(trimmed_ms_, now_ms) != now_ms) {
-    executor_.get_state().captures.undo_log.trim_entries(executor_.get_writer(), permission_.get_readable_batch());
+    executor_.get_state().captures.undo_log.trim_entries(executor_.get_writer(),
+                                                         permission_.get_readable_batch());
     executor_.flush_traffic();
   }
   if ((!sweeper_.is_due(now_ms) && !reserver_.is_due(now_ms)) || !has_space()) return false;
@@ -90,7 +92,8 @@ bool RequestServer::run_backlog(GroupTimeMs now_ms) {
     size_bytes += sizeof header + body.size();
     if (header.epoch < epoch_) continue;
     std::optional<RequestSequence>& last_sequence =
-        last_sequences_[{header.holder.node_id, header.holder.worker}].at(static_cast<std::size_t>(header.kind));
+        last_sequences_[{header.holder.node_id, header.holder.worker}].at(
+            static_cast<std::size_t>(header.kind));
     if (header.kind == MessageKind::kPackets) {
       run_packets(header.holder, body, last_sequence, now_ms);
     } else if (accept_sequence(header.sequence, last_sequence)) {
@@ -100,8 +103,8 @@ bool RequestServer::run_backlog(GroupTimeMs now_ms) {
   return size_bytes > 0;
 }
 
-void RequestServer::run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence,
-                                GroupTimeMs now_ms) {
+void RequestServer::run_packets(const Holder& holder, Bytes body,
+                                std::optional<RequestSequence>& last_sequence, GroupTimeMs now_ms) {
   const std::uint32_t subscriber_count = executor_.get_state().numbering.get_count();
   requests_.clear();
   visit_array<Request>(body, [&](const Request& request) {
@@ -130,8 +133,8 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
     dependency = get_later_batch(dependency, route.required_batch);
     add_answer(request.sequence, route);
   }
-  const bool has_own_batch =
-      holder.node == self_ && stream.get_appended_bytes() != start_bytes && stream.get_last_batch() >= dependency;
+  const bool has_own_batch = holder.node == self_ && stream.get_appended_bytes() != start_bytes &&
+                             stream.get_last_batch() >= dependency;
   if (has_own_batch) return keep_own_answers(stream.get_last_batch());
   if (!answers_.empty()) log_answers(holder, {}, dependency);
 }
@@ -145,13 +148,14 @@ void RequestServer::run_counts(const MessageHeader& header, Bytes entries) {
 
 void RequestServer::add_answer(RequestSequence sequence, const nat::Route& route) {
   const auto add_part = [&](Answer::Part part, nat::Route::Leg leg) {
-    answers_.push_back(
-        {sequence, leg.translated.address, leg.subscriber, leg.translated.port, route.drop_reason, part, false});
+    answers_.push_back({sequence, leg.translated.address, leg.subscriber, leg.translated.port,
+                        route.drop_reason, part, false});
   };
   if (route.outbound) add_part(Answer::Part::kOutboundLeg, *route.outbound);
   if (route.inbound) add_part(Answer::Part::kInboundLeg, *route.inbound);
   if (route.identification) add_part(Answer::Part::kIdentification, {{{}, *route.identification}});
-  if (route.quoted_identification) add_part(Answer::Part::kQuotedIdentification, {{{}, *route.quoted_identification}});
+  if (route.quoted_identification)
+    add_part(Answer::Part::kQuotedIdentification, {{{}, *route.quoted_identification}});
   if (!route.outbound && !route.inbound) add_part(Answer::Part::kNone, {});
   answers_.back().is_last = true;
 }

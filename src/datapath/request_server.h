@@ -58,7 +58,8 @@ class RequestServer {
   bool run_background_work(GroupTimeMs now_ms);
   bool run_disk_waits(GroupTimeMs now_ms);
   bool run_backlog(GroupTimeMs now_ms);
-  void run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence, GroupTimeMs now_ms);
+  void run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence,
+                   GroupTimeMs now_ms);
   // Runs and answers requests_.
   void run_requests(const Holder& holder, GroupTimeMs now_ms);
   void run_counts(const MessageHeader& header, Bytes entries);

@@ -17,8 +17,8 @@ constexpr double kBurstSizeWindow = 64;  // Bursts.
 
 }  // namespace
 
-Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback, nat::FragmentCache& fragments,
-               std::uint64_t node_id, std::size_t index)
+Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback,
+               nat::FragmentCache& fragments, std::uint64_t node_id, std::size_t index)
     : index_(index),
       gate_(environment.state.worker_gate),
       permission_(environment.permission),
@@ -31,11 +31,12 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       hold_limit_ns_(environment.limits.get_usable_hold_ns()),
       held_frames_(port_.get_buffer_count() / 2),
       server_(environment, fragments.get_identifications(), index),
-      client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)}, held_frames_,
-              server_.get_backlog(), outbox_.get_unpublished()),
+      client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
+              held_frames_, server_.get_backlog(), outbox_.get_unpublished()),
       output_(port_, counters_, client_, waits_for_counts_),
       shedder_(port_, server_.get_executor(), held_frames_, output_, permission_, environment.random),
-      processor_(environment.state, permission_, fragments, held_frames_, client_, output_, environment.random()) {}
+      processor_(environment.state, permission_, fragments, held_frames_, client_, output_,
+                 environment.random()) {}
 
 // The port is called outside of the gate, so that a port that blocks keeps no pause waiting.
 MonotonicNs Worker::step(MonotonicNs now_ns) {
@@ -86,8 +87,7 @@ bool Worker::has_stopped_receiving(MonotonicNs now_ns) const {
 // Frames wait in the port while they could be neither judged nor held. If the answers that would make room
 // are overdue, the packets that need none go on, and the others are dropped.
 bool Worker::may_receive(MonotonicNs now_ns) const {
-  if (unjudged_count_ > 0 || output_.has_ready_frames() || has_stopped_receiving(now_ns))
-    return false;
+  if (unjudged_count_ > 0 || output_.has_ready_frames() || has_stopped_receiving(now_ns)) return false;
   return count_waiting_frames() + kMaxBurstSize <= std::max(held_frames_.get_capacity(), kMaxBurstSize) ||
          (!waits_for_counts_ && client_.has_request_before(now_ns - kMaxHoldWaitNs));
 }
@@ -101,7 +101,8 @@ bool Worker::receive_frames(MonotonicNs now_ns) {
     counters_.received.add(unjudged_count_);
   }
   if (is_queue_stale && unjudged_count_ > 0) {
-    for (const Frame frame : std::span(frames_).first(unjudged_count_)) output_.drop(frame, packet::DropReason::kNotPrimary);
+    for (const Frame frame : std::span(frames_).first(unjudged_count_))
+      output_.drop(frame, packet::DropReason::kNotPrimary);
     if (std::exchange(unjudged_count_, 0) < frames_.size()) queue_served_ns_ = now_ns;
     return true;
   }
@@ -118,8 +119,8 @@ bool Worker::run_burst(MonotonicNs now_ns) {
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
       if (!waits_for_counts_) report_backlog(frame_count, now_ns);
-      const auto [frames, may_create] =
-          shedder_.admit_burst(std::span(frames_).first(frame_count), GroupTimeMs{convert_to_whole_ms(now_ns)});
+      const auto [frames, may_create] = shedder_.admit_burst(std::span(frames_).first(frame_count),
+                                                             GroupTimeMs{convert_to_whole_ms(now_ns)});
       processor_.judge_frames(frames, may_create);
       has_worked = true;
     }
@@ -160,11 +161,12 @@ Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
   if (now_ns - last_input_ns_ < busy_poll_ns_) return {WaitReason::kBusyPoll};
   is_asleep_ = true;
   if (inbox_.has_messages()) return {};
-  const bool is_waiting = has_frames || server_.has_waiting_requests() || !outbox_.get_unpublished().is_empty();
-  return {may_receive(now_ns) ? WaitReason::kFrames : WaitReason::kCommand,
-          is_waiting             ? kShortWaitNs
-          : client_.has_counts() ? kMillisecondNs
-                                 : kIdleWaitNs};
+  const bool is_waiting =
+      has_frames || server_.has_waiting_requests() || !outbox_.get_unpublished().is_empty();
+  return {may_receive(now_ns) ? WaitReason::kFrames : WaitReason::kCommand, is_waiting ? kShortWaitNs
+                                                                            : client_.has_counts()
+                                                                                ? kMillisecondNs
+                                                                                : kIdleWaitNs};
 }
 
 void Worker::wake_if_asleep() {

@@ -3,7 +3,8 @@
 namespace ftnat::datapath {
 
 WorkerPool::WorkerPool(const WorkerEnvironment& environment, std::size_t fragment_shard_count)
-    : node_id_(environment.random()), link_feedback_(environment.network),
+    : node_id_(environment.random()),
+      link_feedback_(environment.network),
       fragments_(environment.random(), environment.self, fragment_shard_count) {
   for (std::size_t index = 0; index < environment.config.datapath.worker_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(environment, link_feedback_, fragments_, node_id_, index));

@@ -46,7 +46,8 @@ std::optional<Epoch> Election::advance(bool is_recovering) {
     cast_vote(is_recovering);
     if (election_state_ != ElectionState::kFollowing) update_candidacy(is_recovering);
   }
-  // A candidate that truncated its log or fetched a snapshot would no longer have the log that its voter compared.
+  // A candidate that truncated its log or fetched a snapshot would no longer have the log that its voter
+  // compared.
   if (election_state_ != ElectionState::kCandidate) receiver_.advance_session();
   prepare_switchover();
   return std::nullopt;
@@ -70,8 +71,8 @@ void Election::update_commit_lag() {
   const Epoch epoch = membership_.get_adopted_epoch();
   const NodeIndex owner = get_epoch_owner(epoch);
   const Heartbeat& heartbeat = membership_.get_heartbeat(owner);
-  const bool expects_commit = std::exchange(commit_lag_epoch_, epoch) == epoch && receiver_.awaits_log(owner) &&
-                              !heartbeat.has_flag(Heartbeat::kReportsProgress);
+  const bool expects_commit = std::exchange(commit_lag_epoch_, epoch) == epoch &&
+                              receiver_.awaits_log(owner) && !heartbeat.has_flag(Heartbeat::kReportsProgress);
   const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
   commit_lag_.set_timeout(kCommitTimeoutNs + 3 * context_.election_timeout_ns);
   commit_lag_.update(std::max(context_.committed_batch, heartbeat.committed_batch),
@@ -164,7 +165,8 @@ void Election::cast_vote(bool is_recovering) {
 bool Election::is_outranked_by(NodeIndex peer) const {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
   return heartbeat.state.is_eligible &&
-         get_rank(peer, heartbeat.position, heartbeat.state.has_fault) > get_rank(context_.self, receiver_.get_vote_position(), !context_.condition.fault.empty());
+         get_rank(peer, heartbeat.position, heartbeat.state.has_fault) >
+             get_rank(context_.self, receiver_.get_vote_position(), !context_.condition.fault.empty());
 }
 
 bool Election::should_be_candidate(bool is_forced) const {

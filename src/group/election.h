@@ -15,7 +15,8 @@ namespace ftnat::group {
 
 class Election {
  public:
-  Election(GroupContext& context, Membership& membership, LogReceiver& receiver, const FailureDetector& detector)
+  Election(GroupContext& context, Membership& membership, LogReceiver& receiver,
+           const FailureDetector& detector)
       : context_(context), membership_(membership), receiver_(receiver), detector_(detector) {}
 
   // Returns the epoch if this node has just won it.

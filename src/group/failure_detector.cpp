@@ -41,7 +41,8 @@ void FailureDetector::handle_answer(Peer& peer, MonotonicNs echo_sent_ns) {
   // A much longer gap is a fault, from which the timeout has nothing to learn.
   if (gap_ns > gap_timeout_ns_ && gap_ns < 3 * gap_timeout_ns_) gap_timeout_ns_ += gap_timeout_ns_ / 8;
   const MonotonicNs step_ns = peer.round_trip_ns / 16;
-  peer.round_trip_ns += context_.now_ns - echo_sent_ns > peer.round_trip_ns ? step_ns + kMicrosecondNs : -step_ns;
+  peer.round_trip_ns +=
+      context_.now_ns - echo_sent_ns > peer.round_trip_ns ? step_ns + kMicrosecondNs : -step_ns;
   peer.echo_sent_ns = echo_sent_ns;
   peer.answer_ns = listening_ns_;
 }

@@ -24,7 +24,7 @@ class FailureDetector {
  private:
   struct Peer {
     MonotonicNs echo_sent_ns = 0;
-    std::optional<MonotonicNs> answer_ns;  // When echo_sent_ns last rose, in listening time.
+    std::optional<MonotonicNs> answer_ns;              // When echo_sent_ns last rose, in listening time.
     MonotonicNs round_trip_ns = 100 * kMicrosecondNs;  // A running median.
     bool is_suspected = true;
   };

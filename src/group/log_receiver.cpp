@@ -49,7 +49,8 @@ void LogReceiver::repeat_request() {
 
 bool LogReceiver::needs_snapshot() const {
   // A snapshot from an earlier primary may hold batches that this one does not have.
-  return is_log_unusable_ || !membership_.is_log_trusted() || context_.host.get_state_status() == StateStatus::kMissing ||
+  return is_log_unusable_ || !membership_.is_log_trusted() ||
+         context_.host.get_state_status() == StateStatus::kMissing ||
          (is_fetching() && fetch_epoch_ != epoch_);
 }
 
@@ -88,7 +89,8 @@ void LogReceiver::truncate_log(LogPosition shared_limit) {
   const std::optional<LogPosition> end = context_.log.find_shared_limit(shared_limit);
   // Only a recovery loses committed batches.
   is_log_unusable_ = !end || end->batch < context_.committed_batch;
-  if (is_log_unusable_ || context_.schedule_retry_unless(context_.host.truncate_log(end->batch))) start_session();
+  if (is_log_unusable_ || context_.schedule_retry_unless(context_.host.truncate_log(end->batch)))
+    start_session();
 }
 
 void LogReceiver::fetch_snapshot(NodeIndex primary) {

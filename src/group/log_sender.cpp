@@ -82,7 +82,8 @@ void LogSender::record_policy_batch() {
   const log::BatchHeader header = context_.log.get_batch(context_.log.get_position().batch).get_header();
   if (header.kind != log::BatchKind::kBarrier) return;
   policy_batch_ = header.position.batch;
-  policy_transit_end_ns_ = std::max(policy_transit_end_ns_, context_.running_ns) + header.size_bytes * kPolicyByteNs;
+  policy_transit_end_ns_ =
+      std::max(policy_transit_end_ns_, context_.running_ns) + header.size_bytes * kPolicyByteNs;
 }
 
 bool LogSender::send_batches() {
@@ -99,7 +100,8 @@ bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
     replica = {.session = replica.session, .nonce = replica.nonce, .state = SessionState::kNeedsSnapshot};
     return false;
   }
-  const bool may_skip_wait = !replica.is_blocked && (is_urgent || replica.received_batch == replica.sent_batch);
+  const bool may_skip_wait =
+      !replica.is_blocked && (is_urgent || replica.received_batch == replica.sent_batch);
   if (!may_skip_wait && context_.now_ns < replica.next_send_ns) {
     context_.set_log_timer(replica.next_send_ns);
     return false;
@@ -146,7 +148,8 @@ void LogSender::check_replicas() {
       replica.stalled_since_ns = 0;
     } else if (replica.stalled_since_ns == 0) {
       replica.stalled_since_ns = context_.now_ns;
-    } else if (context_.now_ns - replica.stalled_since_ns > std::max(kConnectionStallTimeoutNs, 2 * context_.get_peer_timeout_ns()) &&
+    } else if (context_.now_ns - replica.stalled_since_ns >
+                   std::max(kConnectionStallTimeoutNs, 2 * context_.get_peer_timeout_ns()) &&
                membership_.is_live_member(peer)) {
       // Datagrams pass but messages do not: TCP is backing off after an outage, or a message was lost.
       context_.network.reset_connection(peer);

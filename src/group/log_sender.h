@@ -42,7 +42,7 @@ class LogSender {
     std::uint64_t session = 0;
     std::uint64_t nonce = 0;
     SessionState state = SessionState::kNone;
-    bool is_stored = false;  // The last Ack counts toward commit.
+    bool is_stored = false;    // The last Ack counts toward commit.
     LogPosition shared_limit;  // With kNeedsTruncation.
     BatchIndex sent_batch = 0;
     BatchIndex received_batch = 0;
@@ -52,7 +52,8 @@ class LogSender {
     MonotonicNs long_message_ns = 0;   // When it last sent a message that fills a packet.
   };
 
-  // The health of the link to one replica. Unlike its ReplicaProgress, it is kept when the connection is reset.
+  // The health of the link to one replica. Unlike its ReplicaProgress, it is kept when the connection is
+  // reset.
   struct LinkHealth {
     std::uint64_t nonce = 0;
     bool was_up_to_date = false;  // At the last check.
@@ -73,8 +74,8 @@ class LogSender {
   std::array<ReplicaProgress, kGroupSize> replicas_;
   std::array<LinkHealth, kGroupSize> link_health_;
   BatchIndex policy_batch_ = 0;
-  MonotonicNs policy_transit_end_ns_ = 0;      // In GroupContext::running_ns.
-  std::size_t fastest_peer_index_ = 0;  // In context_.peers: the replica whose Ack committed last.
+  MonotonicNs policy_transit_end_ns_ = 0;  // In GroupContext::running_ns.
+  std::size_t fastest_peer_index_ = 0;     // In context_.peers: the replica whose Ack committed last.
   bool is_epoch_committed_ = false;
   MonotonicNs sealed_ns_ = 0;
   MonotonicNs next_sample_ns_ = 0;

@@ -25,7 +25,8 @@ void Member::Protocol::handle_datagram(NodeIndex peer, Bytes payload) {
 void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
   if (primary_) {
     if (const auto ack = parse_ack(payload)) primary_->get_sender().handle_ack(peer, *ack);
-    if (parse_requests_header(payload)) context_.host.handle_requests(peer, payload.subspan(sizeof(RequestsHeader)));
+    if (parse_requests_header(payload))
+      context_.host.handle_requests(peer, payload.subspan(sizeof(RequestsHeader)));
   } else if (const auto header = parse_batches_header(payload)) {
     receiver_.handle_batches(peer, *header, payload.subspan(sizeof *header));
   }
@@ -70,7 +71,10 @@ void Member::Protocol::advance_control() {
   const bool is_in_recovery = is_recovering();
   membership_.advance_admission(is_in_recovery);
   // A peer that has only just failed must count as down when the witness is chosen.
-  is_stopping_ |= stop_request_ns_ != kNeverNs && (context_.host.drain_traffic() || context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs)) && membership_.has_polled_peers(stop_request_ns_);
+  is_stopping_ |=
+      stop_request_ns_ != kNeverNs &&
+      (context_.host.drain_traffic() || context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs)) &&
+      membership_.has_polled_peers(stop_request_ns_);
   if (primary_) advance_primary(*primary_, is_in_recovery);
   if (!primary_) advance_replica(is_in_recovery);
   durability_.advance();
@@ -154,7 +158,7 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
 void Member::Protocol::send_heartbeats() {
   for (const NodeIndex peer : context_.peers) {
     Heartbeat heartbeat{.sent_ns = context_.now_ns,
-.required_interval_ns = detector_.get_required_interval_ns(),
+                        .required_interval_ns = detector_.get_required_interval_ns(),
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch,
                         .synced_batch = context_.host.get_synced_batch()};
@@ -189,7 +193,8 @@ void Member::Protocol::send_steering_heartbeat() {
   heartbeat.nodes[context_.self] = {context_.health, false, primary_ && primary_->is_serving() ? epoch : 0};
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = membership_.get_heartbeat(peer).state;
-    heartbeat.nodes[peer] = {state.health, detector_.is_suspected(peer), state.is_serving ? state.claimed_epoch : 0};
+    heartbeat.nodes[peer] = {state.health, detector_.is_suspected(peer),
+                             state.is_serving ? state.claimed_epoch : 0};
   }
   if (heartbeat.nodes != steering_heartbeat_.nodes || context_.now_ns >= steering_due_ns_) {
     context_.host.send_steering_heartbeat(heartbeat, context_.now_ns);

@@ -42,8 +42,8 @@ class Member {
   // On any node: resumes a group that has lost its quorum from the newest state among the reachable nodes.
   std::optional<std::string> request_recover();
 
-  // Leaves the group. The node withdraws and serves what still arrives. A primary then ships its last batches, so
-  // that a replica takes over at once. The caller repeats step() until has_stopped().
+  // Leaves the group. The node withdraws and serves what still arrives. A primary then ships its last
+  // batches, so that a replica takes over at once. The caller repeats step() until has_stopped().
   void request_stop();
   // True in the roles kStopped and kSuperseded.
   [[nodiscard]] bool has_stopped() const;

@@ -55,7 +55,7 @@ std::optional<std::string> Member::Protocol::request_recover() {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     has_peer = true;
     has_primary |= heartbeat.state.election_state == ElectionState::kFollowing ||
- (heartbeat.state.is_serving && peer == receiver_.get_primary());
+                   (heartbeat.state.is_serving && peer == receiver_.get_primary());
     has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }
   if (has_primary) return "the group has a primary with a quorum, so there is nothing to recover";
@@ -71,7 +71,9 @@ std::optional<std::string> Member::Protocol::request_recover() {
 void Member::Protocol::start_operation(std::optional<NodeIndex> switchover_target) {
   operation_ = {.state = OperationStatus::State::kRunning};
   switchover_target_ = switchover_target;
-  operation_deadline_ns_ = context_.now_ns + std::max(kOperationTimeoutNs, 4 * context_.get_peer_timeout_ns()) + (switchover_target ? Primary::kPreparationTimeoutNs : 0);
+  operation_deadline_ns_ = context_.now_ns +
+                           std::max(kOperationTimeoutNs, 4 * context_.get_peer_timeout_ns()) +
+                           (switchover_target ? Primary::kPreparationTimeoutNs : 0);
   context_.request_control_step();
 }
 
@@ -122,8 +124,8 @@ MemberStatus Member::Protocol::get_status() const {
                       .position = context_.log.get_position(),
                       .committed_batch = context_.committed_batch,
                       .is_serving = primary_ && primary_->is_serving(),
-.health = context_.health,
-.election_timeout_ns = context_.election_timeout_ns,
+                      .health = context_.health,
+                      .election_timeout_ns = context_.election_timeout_ns,
                       .takeover_count = takeover_count_,
                       .operation = operation_};
   for (const NodeIndex peer : context_.peers) {
@@ -161,7 +163,8 @@ std::string Member::Protocol::explain_unreachable(NodeIndex peer) const {
   const std::string& name = context_.options.node_names[peer];
   if (const auto refusal = context_.network.get_refusal(peer))
     return fmt::format("{} is refused: {}", name, *refusal);
-  return fmt::format("{} does not answer within {} ms", name, convert_to_whole_ms(context_.get_peer_timeout_ns()));
+  return fmt::format("{} does not answer within {} ms", name,
+                     convert_to_whole_ms(context_.get_peer_timeout_ns()));
 }
 
 // A delay is no fault: it comes and goes too fast for the status. Nor is a cold replica's lack of a lease.
@@ -210,8 +213,9 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
       heartbeat.state.claimed_epoch > membership_.get_adopted_epoch())
     return name + " has taken over";
   if (primary.get_sender().is_caught_up(peer))
-    return explain_unready_replica(name, heartbeat.has_flag(Heartbeat::kCanForward) ? "" : "its status has the cause",
-                                   heartbeat.has_flag(Heartbeat::kHasReplayLag), heartbeat.synced_batch == 0);
+    return explain_unready_replica(
+        name, heartbeat.has_flag(Heartbeat::kCanForward) ? "" : "its status has the cause",
+        heartbeat.has_flag(Heartbeat::kHasReplayLag), heartbeat.synced_batch == 0);
   if (!membership_.has_recent_echo(peer)) return explain_unreachable(peer);
   if (primary.get_sender().has_slow_link(peer)) return fmt::format("the log reaches {} too slowly", name);
   const bool has_restarted = heartbeat.state.admission_state < AdmissionState::kJoining;

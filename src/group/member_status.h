@@ -46,7 +46,7 @@ struct MemberStatus {
   std::uint64_t incarnation = 0;
   LogPosition position;
   BatchIndex committed_batch = 0;
-  bool is_serving = false;                   // This node is the primary, has a quorum and runs requests.
+  bool is_serving = false;  // This node is the primary, has a quorum and runs requests.
   Health health = Health::kWithdrawn;
   MonotonicNs election_timeout_ns = 0;
   bool can_take_over = false;                // This node is a replica that could serve within a second.

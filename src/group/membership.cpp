@@ -47,7 +47,8 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
   }
   last = heartbeat;
   refused_retirements_[peer].reset();
-  max_received_epoch_ = std::max({max_received_epoch_, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
+  max_received_epoch_ =
+      std::max({max_received_epoch_, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
   has_seen_log_ |= heartbeat.has_flag(Heartbeat::kHasSeenLog) || heartbeat.position != LogPosition();
   context_.request_control_step();
 }
@@ -153,7 +154,8 @@ bool Membership::has_unknown_fence_epoch(NodeIndex peer) const {
 }
 
 bool Membership::is_confirmed_by_witness() const {
-  if (!clean_disk_ || context_.running_ns < std::max(kSecondAnswerTimeoutNs, context_.get_peer_timeout_ns())) return false;
+  if (!clean_disk_ || context_.running_ns < std::max(kSecondAnswerTimeoutNs, context_.get_peer_timeout_ns()))
+    return false;
   return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
     const Announcement& state = get_heartbeat(peer).state;
     // The disk of a witness that is not admitted may be stale too, and then only the fence can expose both.
@@ -224,7 +226,8 @@ bool Membership::is_in_same_epoch(NodeIndex peer) const {
 }
 
 bool Membership::has_recent_echo(NodeIndex peer) const {
-  return has_echo(peer) && context_.polled_ns - get_heartbeat(peer).echo_sent_ns < context_.get_peer_timeout_ns();
+  return has_echo(peer) &&
+         context_.polled_ns - get_heartbeat(peer).echo_sent_ns < context_.get_peer_timeout_ns();
 }
 
 Epoch Membership::get_highest_epoch() const {

@@ -107,7 +107,8 @@ class Membership {
   std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.
   AdmissionState admission_state_ = AdmissionState::kQueryingPeers;
   Epoch adopted_epoch_ = 0;
-  Epoch max_received_epoch_ = 0;  // The highest in any heartbeat so far. Its sender may since have forgotten it.
+  Epoch max_received_epoch_ =
+      0;  // The highest in any heartbeat so far. Its sender may since have forgotten it.
   bool is_log_trusted_ = true;
   bool has_seen_log_ = false;
   bool is_superseded_ = false;

@@ -11,8 +11,16 @@ constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
 
 // The greatest value of each one-byte field of an Announcement, in order.
 constexpr std::array<std::uint8_t, 16> kMaxByteValues = {static_cast<std::uint8_t>(AdmissionState::kStopped),
-    static_cast<std::uint8_t>(ElectionState::kPrimary), static_cast<std::uint8_t>(SessionState::kCaughtUp), kNoNode, 1, 1,
-    static_cast<std::uint8_t>(Health::kHealthy), 1, 1, 1, 1};
+                                                         static_cast<std::uint8_t>(ElectionState::kPrimary),
+                                                         static_cast<std::uint8_t>(SessionState::kCaughtUp),
+                                                         kNoNode,
+                                                         1,
+                                                         1,
+                                                         static_cast<std::uint8_t>(Health::kHealthy),
+                                                         1,
+                                                         1,
+                                                         1,
+                                                         1};
 static_assert(offsetof(Announcement, admission_state) + kMaxByteValues.size() == sizeof(Announcement));
 
 bool is_in_range(const Heartbeat& heartbeat) {

@@ -33,7 +33,7 @@ constexpr bool is_admitted(AdmissionState admission_state) {
 
 enum class ElectionState : std::uint8_t {
   kIdle,       // May not vote.
-  kFollowing,   // Takes the primary of its adopted epoch to be alive.
+  kFollowing,  // Takes the primary of its adopted epoch to be alive.
   kPreVoting,  // Would vote for a candidate now.
   kCandidate,  // Asks for a vote for claimed_epoch.
   kPrimary,    // Owns claimed_epoch.
@@ -49,9 +49,9 @@ struct Announcement {
   Epoch adopted_epoch = 0;
   Epoch claimed_epoch = 0;       // 0 unless the sender is a candidate or the primary.
   std::uint64_t echo_nonce = 0;  // Of the last heartbeat from the receiver.
-  Epoch voted_epoch = 0;  // The epoch of the sender's last vote, if that went to the receiver.
-  std::uint64_t session = 0;           // From the primary: the session that session_state answers.
-  LogPosition shared_limit;  // With kNeedsTruncation: see BatchLog::find_shared_limit().
+  Epoch voted_epoch = 0;         // The epoch of the sender's last vote, if that went to the receiver.
+  std::uint64_t session = 0;     // From the primary: the session that session_state answers.
+  LogPosition shared_limit;      // With kNeedsTruncation: see BatchLog::find_shared_limit().
   // From the primary: asks the switchover's target to prepare. The target echoes it once it could forward.
   std::uint64_t switchover_id = 0;
   AdmissionState admission_state = AdmissionState::kQueryingPeers;
@@ -59,10 +59,10 @@ struct Announcement {
   SessionState session_state = SessionState::kNone;
   std::uint8_t successor = kNoNode;  // After a switchover: the only node that may become a candidate.
   bool is_eligible = false;          // The sender could be promoted, so it may become a candidate.
-  bool has_fault = false;  // See HostCondition::fault.
+  bool has_fault = false;            // See HostCondition::fault.
   Health health = Health::kWithdrawn;
-  bool is_serving = false;    // The sender is the primary, and runs requests.
-  bool is_resigning = false;  // The sender is the primary, and asks to be replaced.
+  bool is_serving = false;         // The sender is the primary, and runs requests.
+  bool is_resigning = false;       // The sender is the primary, and asks to be replaced.
   bool requests_recovery = false;  // A bootstrap or `ftnat recover`.
   bool is_forced = false;          // The candidacy is part of a bootstrap or a recovery.
   std::array<std::uint8_t, 5> reserved{};
@@ -83,7 +83,7 @@ struct Heartbeat {
   static constexpr std::uint16_t kHasCleanDisk = 32;
   static constexpr std::uint16_t kHasSeenLog = 64;  // The sender has heard of a log that was not empty.
   static constexpr std::uint16_t kReachesThirdNode = 128;  // That node answers the sender in time.
-  static constexpr std::uint16_t kCanForward = 256;  // Now or, as a cold replica, after a takeover.
+  static constexpr std::uint16_t kCanForward = 256;        // Now or, as a cold replica, after a takeover.
   static constexpr std::uint16_t kIsProtected = 512;  // The sender is the primary, and any one node may fail.
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
@@ -91,11 +91,11 @@ struct Heartbeat {
   std::uint16_t state_flags = 0;
   std::uint16_t reserved = 0;
   std::uint64_t sequence = 0;
-  MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
-  MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.
+  MonotonicNs sent_ns = 0;                                     // On the sender's clock, not after the send.
+  MonotonicNs echo_sent_ns = 0;                                // Of the last heartbeat from the receiver.
   MonotonicNs required_interval_ns = kMaxHeartbeatIntervalNs;  // Between the receiver's heartbeats.
   MonotonicNs group_clock_ns = 0;  // From a primary whose position is in its epoch.
-  LogPosition position;          // The position that the sender votes by.
+  LogPosition position;            // The position that the sender votes by.
   BatchIndex committed_batch = 0;
   BatchIndex synced_batch = 0;  // See StateHost::get_synced_batch.
   Announcement state;

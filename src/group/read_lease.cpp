@@ -4,7 +4,7 @@ namespace ftnat::group {
 
 void ReadLease::renew_lease(std::optional<NodeIndex> primary) {
   const bool has_state = context_.host.get_state_status() == StateStatus::kReady &&
- membership_.get_admission_state() != AdmissionState::kStopped;
+                         membership_.get_admission_state() != AdmissionState::kStopped;
   if (!has_state && std::exchange(barrier_, std::nullopt)) context_.host.set_read_barrier(std::nullopt);
   const bool may_renew =
       has_state && membership_.is_log_trusted() && primary && !context_.condition.is_cold_replica;
@@ -30,7 +30,8 @@ void ReadLease::collect_grants() {
   };
   if (!context_.options.is_replicated) return complete_own_barrier(context_.now_ns);
   for (const NodeIndex peer : context_.peers) {
-    if (membership_.is_in_same_epoch(peer)) complete_own_barrier(membership_.get_heartbeat(peer).echo_sent_ns);
+    if (membership_.is_in_same_epoch(peer))
+      complete_own_barrier(membership_.get_heartbeat(peer).echo_sent_ns);
   }
 }
 

@@ -3,8 +3,9 @@
 // A read barrier is a heartbeat that this node sent at time t, and its echo. Once the rows contain every
 // batch that was committed anywhere before t, the barrier is complete, and the node may emit until t + R.
 //
-//   On a replica:    the primary's echo names its last sealed batch, which must be committed and applied here.
-//   On the primary:  an echo from a peer that is still in its epoch shows that no later epoch had begun at t.
+//   On a replica:    the primary's echo names its last sealed batch, which must be committed and applied
+//   here. On the primary:  an echo from a peer that is still in its epoch shows that no later epoch had begun
+//   at t.
 #pragma once
 
 #include <deque>

@@ -94,8 +94,8 @@ class StateHost {
   virtual void handle_requests(NodeIndex peer, Bytes body) = 0;
   // In every role: requests that were sent to `peer` may be lost.
   virtual void handle_connection_reset(NodeIndex peer) = 0;
-  // Ends the epoch. It waits for no worker: records that are not sealed yet are undone. Must be repeated until
-  // it returns true.
+  // Ends the epoch. It waits for no worker: records that are not sealed yet are undone. Must be repeated
+  // until it returns true.
   virtual bool stop_primary() = 0;
 };
 

@@ -40,8 +40,8 @@ class BatchLog {
   [[nodiscard]] LogPosition find_position(BatchIndex index) const {
     return index < get_first_batch() ? evicted_position_ : get_batch(index).get_header().position;
   }
-  // Link thread only. The last position whose epoch and index are both at most those of `end`. A log that ends
-  // at `end` shares no later batch with this one. Empty if that position precedes the last one evicted.
+  // Link thread only. The last position whose epoch and index are both at most those of `end`. A log that
+  // ends at `end` shares no later batch with this one. Empty if that position precedes the last one evicted.
   [[nodiscard]] std::optional<LogPosition> find_shared_limit(LogPosition end) const;
 
   // Acquire: makes the batch's bytes visible.

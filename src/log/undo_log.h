@@ -37,7 +37,9 @@ class UndoLog {
   // Frees entries that no truncation can need.
   void trim_entries(std::size_t writer, BatchIndex committed_batch);
   // Whether the writer must wait for a commit before it changes more rows.
-  [[nodiscard]] bool is_full(std::size_t writer) const { return writers_[writer].newer.size() >= kMaxEntryCount; }
+  [[nodiscard]] bool is_full(std::size_t writer) const {
+    return writers_[writer].newer.size() >= kMaxEntryCount;
+  }
 
   // No writer may run during the rest.
   void set_recording(bool is_recording) { is_recording_ = is_recording; }

@@ -119,9 +119,9 @@ void TrafficRecord::set_entries(Bytes entries) {
 }
 
 Bytes TrafficRecord::finish_record() {
-  const TrafficHeader header{
-      .word_count = static_cast<std::uint8_t>(pad_to_word(bytes_.data(), sizeof header + get_entries().size())),
-      .entry_count = static_cast<std::uint16_t>(entry_count_)};
+  const TrafficHeader header{.word_count = static_cast<std::uint8_t>(
+                                 pad_to_word(bytes_.data(), sizeof header + get_entries().size())),
+                             .entry_count = static_cast<std::uint16_t>(entry_count_)};
   std::memcpy(bytes_.data(), &header, sizeof header);
   return Bytes(bytes_).first(header.word_count * log::kLogWordBytes);
 }
@@ -185,7 +185,8 @@ bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, 
         is_awaited |= get_trailer(record).waits_for_disk != 0;
         buffered_bytes +=
             copy_row_record(record, bytes.data() + bytes.size() - record.data(), &buffer[buffered_bytes]);
-      } else if ((keeps_counts && type != static_cast<std::uint8_t>(RecordType::kAnswers)) || type == static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
+      } else if ((keeps_counts && type != static_cast<std::uint8_t>(RecordType::kAnswers)) ||
+                 type == static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
         std::ranges::copy(record, &buffer[buffered_bytes]);
         buffered_bytes += record.size();
       }

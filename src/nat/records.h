@@ -28,7 +28,7 @@ enum class RecordType : std::uint8_t {
   kTraffic = 6,    // A TrafficHeader and its entries.
   kNotice = 7,     // A NoticeRecord.
   kRuleBytes = 8,  // Part of the next barrier's firewall rules, in the order of its stream. See rule_stage.h.
-  kAnswers = 32,  // To the requests of a worker. See datapath/messages.h. They never reach a disk.
+  kAnswers = 32,   // To the requests of a worker. See datapath/messages.h. They never reach a disk.
 };
 
 constexpr bool is_state_record(std::uint8_t type) {

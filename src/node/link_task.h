@@ -6,7 +6,8 @@
 
 namespace ftnat::node {
 
-// Seals and ships batches, relays requests, and keeps the read lease. An idle step blocks in PeerNetwork::poll().
+// Seals and ships batches, relays requests, and keeps the read lease. An idle step blocks in
+// PeerNetwork::poll().
 class LinkTask final : public Task {
  public:
   LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, primary::Host& host,

@@ -17,7 +17,9 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
       log(environment.sizes.log_bytes),
       sequencer(config.datapath.worker_count + 1, environment.sizes.stream_bytes),
       recorder(state, environment.audit_sink, environment.ipfix_exporter, environment.migrated_wall_time_ms),
-      worker_environment{config, self, environment.limits,
+      worker_environment{config,
+                         self,
+                         environment.limits,
                          state,
                          sequencer,
                          *environment.port.queues,
@@ -38,8 +40,8 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
                .rebuild_thread_count = environment.background_replay.thread_count,
                .get_required_batch = [this] { return disk_writer.get_required_batch(); },
                .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
-      host(worker_environment, log, follower, workers, emit_controller, writer,
-           *environment.port.steering, fetcher, disk_writer.get_log(), environment.audit_sink) {}
+      host(worker_environment, log, follower, workers, emit_controller, writer, *environment.port.steering,
+           fetcher, disk_writer.get_log(), environment.audit_sink) {}
 
 std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
   auto policy = nat::derive_policy(state, config.nat, environment.hash_key);
@@ -80,7 +82,7 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
   group::MemberOptions options{
       .self = self,
       .election_timeout_ms = config.replication.lease_ms,
-.limits = environment.limits,
+      .limits = environment.limits,
       .disk_sync_interval_ms = config.replication.disk_sync_interval_ms,
       .is_replicated = config.replication.enabled,
       .bootstrap = bootstrap,

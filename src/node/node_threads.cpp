@@ -7,7 +7,10 @@ namespace {
 constexpr MonotonicNs kIdleYieldIntervalNs = 50'000;
 
 void run_worker(datapath::Worker& worker, const std::stop_token& stop_token) {
-  const std::stop_callback on_stop(stop_token, [&worker] { worker.wake(); worker.get_queue().wake(); });
+  const std::stop_callback on_stop(stop_token, [&worker] {
+    worker.wake();
+    worker.get_queue().wake();
+  });
   MonotonicNs next_yield_ns = 0;
   while (!stop_token.stop_requested()) {
     const MonotonicNs now_ns = get_monotonic_ns();
@@ -57,9 +60,11 @@ NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_
     if (kind == Kind::kReplay)
       prepare_thread = [&replay_cpu_clock] { replay_cpu_clock.bind_calling_thread(); };
     if (kind == Kind::kDiskSnapshot) prepare_thread = lower_thread_priority;
-    threads_.emplace(kind,
-                     start_task_thread(task, name, kind == Kind::kLink ? node.link_cpus : kind == Kind::kReplay ? node.replay_cpus : std::vector<int>(),
-                                       prepare_thread));
+    threads_.emplace(kind, start_task_thread(task, name,
+                                             kind == Kind::kLink     ? node.link_cpus
+                                             : kind == Kind::kReplay ? node.replay_cpus
+                                                                     : std::vector<int>(),
+                                             prepare_thread));
   }
 }
 

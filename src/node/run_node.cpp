@@ -38,9 +38,7 @@ void supervise_node(Node& node) {
     if (std::exchange(last_description, description) != description) log_info("{}", description);
     const std::int64_t delay_ms = convert_to_whole_ms(node.take_longest_link_iteration_ns());
     if (delay_ms > kMinLoggedLinkDelayMs) {
-      log_warning(
-          "the link thread was delayed for {} ms; give it a CPU of its own",
-          delay_ms);
+      log_warning("the link thread was delayed for {} ms; give it a CPU of its own", delay_ms);
     }
     prefault_added_addresses(node, prefaulted_count);
   }

@@ -5,9 +5,10 @@
 
 namespace ftnat::primary {
 
-Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log, transfer::LogFollower& follower,
-           datapath::WorkerPool& workers, datapath::EmitController& emit_controller, LogWriter& writer,
-           port::Steering& steering, transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
+Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
+           transfer::LogFollower& follower, datapath::WorkerPool& workers,
+           datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
+           transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
            const audit::AuditSink* audit_sink)
     : clock_(environment.clock),
       group_clock_(environment.group_clock),

@@ -16,9 +16,10 @@ namespace ftnat::primary {
 class Host final : public group::StateHost {
  public:
   // audit_sink is null if it is disabled.
-  Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log, transfer::LogFollower& follower,
-       datapath::WorkerPool& workers, datapath::EmitController& emit_controller, LogWriter& writer,
-       port::Steering& steering, transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
+  Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
+       transfer::LogFollower& follower, datapath::WorkerPool& workers,
+       datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
+       transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
        const audit::AuditSink* audit_sink);
 
   // The link task calls it after each step of the protocol. Returns whether there was work.

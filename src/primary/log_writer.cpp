@@ -139,10 +139,11 @@ bool LogWriter::run_in_epoch(Epoch epoch, const std::function<void()>& function)
 
 bool LogWriter::run_operator_inputs(Epoch epoch,
                                     const std::function<void(nat::Executor&, GroupTimeMs)>& function) {
-  return run_in_epoch(
-      epoch, [&] {
- rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(), follower_.dispatcher.get_committed_batch());
- function(operator_executor_, group_clock_.get_time(clock_.get_monotonic_ns())); });
+  return run_in_epoch(epoch, [&] {
+    rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(),
+                                         follower_.dispatcher.get_committed_batch());
+    function(operator_executor_, group_clock_.get_time(clock_.get_monotonic_ns()));
+  });
 }
 
 std::optional<BatchIndex> LogWriter::stage_rules(Epoch epoch, const nat::StagedRules& rules) {

@@ -31,8 +31,8 @@ class LogWriter {
   bool seal_batch();
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
-  // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated, while another task is in one of the
-  // functions below.
+  // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated,
+  // while another task is in one of the functions below.
   bool stop();
 
   // For ReplayDriver. Builds the barrier, if any, with which the epoch starts after `end`. A large policy

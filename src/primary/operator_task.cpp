@@ -50,8 +50,8 @@ MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
   state_.read_rows(state_.get_identity(), [this] {
     const auto policy = rows_.share_policy();
     if (!policy || !nat::has_drained_address(rows_, *policy)) return;
-    retirement_ = submit_request(
-        [this] { return std::make_unique<SettingsChange>(writer_, rows_, std::nullopt); });
+    retirement_ =
+        submit_request([this] { return std::make_unique<SettingsChange>(writer_, rows_, std::nullopt); });
   });
   return next_retirement_ns_;
 }

@@ -1,5 +1,6 @@
 // The task that applies the operator's changes on the primary, one at a time in the order of submission, and
-// reports when each is visible: one read lease after its commit, when no node can emit without it. It also retires the external addresses that have drained.
+// reports when each is visible: one read lease after its commit, when no node can emit without it. It also
+// retires the external addresses that have drained.
 #pragma once
 
 #include <deque>

@@ -11,8 +11,7 @@ namespace ftnat::primary {
 class SettingsChange final : public OperatorChange {
  public:
   // Without `settings` it keeps the current ones. It always retires the addresses that have drained.
-  SettingsChange(LogWriter& writer, nat::NatState& rows,
-                 std::optional<nat::NatSettings> settings);
+  SettingsChange(LogWriter& writer, nat::NatState& rows, std::optional<nat::NatSettings> settings);
   ~SettingsChange() override;
 
   // Throws InputError if the settings conflict with the state.

@@ -74,7 +74,8 @@ class LogApplier {
   nat::StagedRules compiled_rules_;
   std::future<std::unique_ptr<nat::Policy>> staged_policy_;  // Of compiled_rules_. Null if they are invalid.
   LogPosition compiled_position_;
-  std::shared_ptr<nat::Policy> compiled_policy_;  // Of the batch at compiled_position_. Null if it is invalid.
+  std::shared_ptr<nat::Policy>
+      compiled_policy_;                  // Of the batch at compiled_position_. Null if it is invalid.
   std::atomic<bool> has_failed_{false};  // Ends the waits of the other lanes. It orders no data.
   std::size_t round_thread_count_ = 1;
   std::uint64_t record_count_ = 0;

@@ -28,13 +28,15 @@ bool undo_batches_after(nat::NatState& state, BatchIndex last_batch) {
   bool is_valid = true;
   const auto unlink_row = [&]<class Table>(Table&, [[maybe_unused]] std::uint32_t slot, const auto& present,
                                            const auto& restored, BatchIndex) {
-    if constexpr (nat::LinkedTable<Table>) is_valid = is_valid && nat::unlink_row(state, slot, present, restored);
+    if constexpr (nat::LinkedTable<Table>)
+      is_valid = is_valid && nat::unlink_row(state, slot, present, restored);
   };
   std::vector<std::uint32_t> refilled_slots;
   const auto restore_row = [&]<class Table>(Table& table, std::uint32_t slot, const auto& present,
                                             const auto& restored, BatchIndex batch) {
     table.restore(slot, restored, batch);
-    if constexpr (nat::LinkedTable<Table>) is_valid = is_valid && nat::link_row(state, slot, present, restored);
+    if constexpr (nat::LinkedTable<Table>)
+      is_valid = is_valid && nat::link_row(state, slot, present, restored);
     if constexpr (std::same_as<typename Table::RowType, nat::Connection>) {
       if (log::is_unused_row(present) && !log::is_unused_row(restored)) refilled_slots.push_back(slot);
       if (!log::is_unused_row(present) && log::is_unused_row(restored)) state.slots.release(0, slot);

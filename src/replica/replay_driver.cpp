@@ -65,10 +65,12 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
   if (!state_.has_valid_rows()) return now_ns + kIdlePollDelayNs;
   const bool has_backlog = state_.get_applied_batch() < committed_batch;
   if (!is_hot(now_ns) || !has_backlog || get_lag_bytes() < kReadyLagBytes) state_.mark_ready();
-  if (has_replayed && state_.get_step_mutex().has_waiters()) return clock_.get_monotonic_ns() + kFairnessDelayNs;
+  if (has_replayed && state_.get_step_mutex().has_waiters())
+    return clock_.get_monotonic_ns() + kFairnessDelayNs;
   if (has_replayed) return has_backlog ? now_ns : now_ns + kCollectionIntervalNs;
   is_idle_ = is_hot(now_ns);
-  return is_idle_ && dispatcher_.get_committed_batch() != committed_batch ? now_ns : now_ns + kIdlePollDelayNs;
+  return is_idle_ && dispatcher_.get_committed_batch() != committed_batch ? now_ns
+                                                                          : now_ns + kIdlePollDelayNs;
 }
 
 bool ReplayDriver::replay_to_end() {
@@ -128,7 +130,8 @@ bool ReplayDriver::catch_up() {
   while (replay_batches(log_.get_last_batch(), SIZE_MAX, {})) {
   }
   rows_.captures.undo_log.set_recording(false);
-  if (const MonotonicNs duration_ns = clock_.get_monotonic_ns() - start_ns; duration_ns >= kMinLoggedCatchUpNs) {
+  if (const MonotonicNs duration_ns = clock_.get_monotonic_ns() - start_ns;
+      duration_ns >= kMinLoggedCatchUpNs) {
     log_info("caught up: {} records replayed in {} ms", replayer_.get_record_count() - start_count,
              convert_to_whole_ms(duration_ns));
   }
@@ -143,7 +146,8 @@ bool ReplayDriver::replay_hot() {
   recovery::ReplayOptions options = options_.background_replay;
   options.thread_count = std::min({options.thread_count, 1 + lag_records / kLagRecordsPerThread,
                                    1 + rows_.pool.get_address_count() / kAddressesPerThread});
-  return replay_batches(dispatcher_.get_committed_batch(), options.thread_count * kStepBytesPerThread, options);
+  return replay_batches(dispatcher_.get_committed_batch(), options.thread_count * kStepBytesPerThread,
+                        options);
 }
 
 bool ReplayDriver::replay_cold() {

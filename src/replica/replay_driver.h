@@ -1,8 +1,8 @@
 // The task that decides when a node replays its log, and on which CPUs.
 //
 // The replay lag is the part of the log that the rows do not contain yet. A hot replica replays each batch
-// once it is committed. A cold replica leaves its lag to SnapshotInstaller, and replays only if snapshots fail
-// to bound it. A promotion replays all of the log, and then gives the rows to the workers.
+// once it is committed. A cold replica leaves its lag to SnapshotInstaller, and replays only if snapshots
+// fail to bound it. A promotion replays all of the log, and then gives the rows to the workers.
 #pragma once
 
 #include "base/clock.h"

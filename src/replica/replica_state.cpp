@@ -23,7 +23,8 @@ BatchIndex ReplicaState::get_applied_batch() const {
 void ReplicaState::run_between_steps(
     const std::function<void(std::optional<recovery::StatePosition>)>& function) {
   const std::lock_guard guard(step_mutex_);
-  const bool has_position = is_following() && has_valid_rows_ && !has_lost_tail_ && position_.position.batch > 0;
+  const bool has_position =
+      is_following() && has_valid_rows_ && !has_lost_tail_ && position_.position.batch > 0;
   function(has_position ? std::optional(position_) : std::nullopt);
 }
 

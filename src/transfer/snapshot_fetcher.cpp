@@ -74,8 +74,7 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   // An increment cannot be undone. The cut of a whole state may commit only once this node is ready.
   const BatchIndex reached_batch =
       job_.is_increment ? follower_.dispatcher.get_committed_batch() : log_.get_last_batch();
-  if (reached_batch < info_.position.batch && now_ns < deadline_ns_)
-    return now_ns + kTransferPollIntervalNs;
+  if (reached_batch < info_.position.batch && now_ns < deadline_ns_) return now_ns + kTransferPollIntervalNs;
   install_snapshot();
   return end_job();
 } catch (const std::runtime_error& error) {

@@ -21,9 +21,9 @@ class SnapshotInstaller {
   // Invalidates the rows and empties the log, so that it ends at `position`. Returns the new log ID; or
   // nothing, without blocking, if another task is reading the log.
   std::optional<std::uint64_t> try_reset(LogPosition position);
-  // Removes the uncommitted batches after last_batch from the log, and has their changes undone. If they cannot
-  // be, it marks the state as missing instead. Returns false, without blocking, if another task is reading the
-  // log.
+  // Removes the uncommitted batches after last_batch from the log, and has their changes undone. If they
+  // cannot be, it marks the state as missing instead. Returns false, without blocking, if another task is
+  // reading the log.
   bool try_truncate(BatchIndex last_batch);
   // Validates the rows that write_rows() has loaded and linked, once the log has reached their cut. Returns
   // false if the snapshot does not fit the log or the node's role any more.

@@ -114,7 +114,8 @@ void Sweeper::process_due_slots(GroupTimeMs now) {
 
 void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now) {
   const auto is_expired = [&](const Connection& connection, BatchIndex batch) {
- return connection.protocol != packet::Protocol::kNone && connection.deadline_ms + grace_ms_ <= now && batch <= reclaimable_batch_;
+    return connection.protocol != packet::Protocol::kNone && connection.deadline_ms + grace_ms_ <= now &&
+           batch <= reclaimable_batch_;
   };
   for (const DueSlot due : due_slots) prefetch_for_read(state_.connections.locate(due.slot));
   PrefetchList list;

@@ -35,7 +35,8 @@ class OfflineTranslator : private FrameSink {
  private:
   void emit(Frame frame) override;
   void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) override {
- nat_.get_executor().count_traffic(subscriber, side, ip_length); }
+    nat_.get_executor().count_traffic(subscriber, side, ip_length);
+  }
   void drop(Frame frame, packet::DropReason reason) override;
   void discard(Frame frame) override;
   void count_drop(packet::DropReason reason) override { result_.drops.push_back(reason); }

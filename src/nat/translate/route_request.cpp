@@ -38,9 +38,9 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
   packet::FlowKey& key = input.key;
   Route route{.required_batch = policy.get_batch()};
   const auto run_leg = [&](std::optional<Route::Leg>& leg) {
-    const Decision decision = is_icmp_error
-                                  ? executor.find(key, now_ms)
-                                  : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate));
+    const Decision decision =
+        is_icmp_error ? executor.find(key, now_ms)
+                      : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate));
     // A packet that waited for a later batch than its connection does would run after the next one.
     route.required_batch = decision.drop_reason == packet::DropReason::kDiskWait
                                ? decision.required_batch
@@ -64,9 +64,11 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
     if (!route.outbound) return route;
     const Endpoint external = route.outbound->translated;
     if (request.has_flag(RouteRequest::kLeavesAsFragments) && external.address != key.local_address)
-      route.identification = identifications.allocate_identification(external, key.remote_address, request.label);
+      route.identification =
+          identifications.allocate_identification(external, key.remote_address, request.label);
     if (!is_hairpin) return route;
-    key = {key.remote_address, external.address, key.remote_port, external.port, key.protocol, Side::kOutside};
+    key = {key.remote_address, external.address, key.remote_port,
+           external.port,      key.protocol,     Side::kOutside};
   }
   run_leg(route.inbound);
   if (is_icmp_error && route.inbound) {
@@ -91,7 +93,8 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
     verdict.kind = LocalVerdict::Kind::kDecided;
     (side == Side::kInside ? verdict.route.outbound : verdict.route.inbound) = {
         connection.get_local_endpoint(get_opposite(side)), connection.subscriber};
-  } else if (side == Side::kOutside && (input.tcp.flags & packet::kTcpSyn) == 0 && connection.is_live(now_ms) &&
+  } else if (side == Side::kOutside && (input.tcp.flags & packet::kTcpSyn) == 0 &&
+             connection.is_live(now_ms) &&
              connection.advance(input, now_ms, timeouts) == packet::DropReason::kTcpOutOfWindow) {
     return refuse_unless_stale(packet::DropReason::kTcpOutOfWindow);
   }

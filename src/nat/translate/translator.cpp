@@ -83,8 +83,9 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
   if (packet.kind == packet::PacketKind::kLaterFragment) return check_addresses(policy, key);
   // No subscriber is behind an external address alone, so no query comes in and no reply goes out.
   if (packet.kind == packet::PacketKind::kReverseQuery) {
-    return get_first_reason(check_addresses(policy, key),
-        key.side == Side::kInside ? packet::DropReason::kIcmpNoState : packet::DropReason::kUnsolicited);
+    return get_first_reason(check_addresses(policy, key), key.side == Side::kInside
+                                                              ? packet::DropReason::kIcmpNoState
+                                                              : packet::DropReason::kUnsolicited);
   }
   request.input = packet.flow;
   // An outbound packet that cannot be forwarded opens no connection. An inbound one is judged first,
@@ -98,15 +99,18 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
   const bool is_query_to_pool = egress == Side::kInside && key.protocol == packet::Protocol::kIcmp;
   const packet::DropReason reason =
       is_query_to_pool ? packet::DropReason::kUnsolicited : check_ttl_and_mtu(frame, packet, egress);
-  return reason == packet::DropReason::kNone ? reason : get_first_reason(check_addresses(policy, key), reason);
+  return reason == packet::DropReason::kNone ? reason
+                                             : get_first_reason(check_addresses(policy, key), reason);
 }
 
 void Translator::apply_route(Frame frame, const packet::Packet& packet, Route route, GroupTimeMs now_ms) {
   // A forged first fragment must not reach the cache, where it would decide for a hairpin's later ones.
-  if (route.drop_reason == packet::DropReason::kExternalSourceFromOutside) return sink_.drop(frame, route.drop_reason);
+  if (route.drop_reason == packet::DropReason::kExternalSourceFromOutside)
+    return sink_.drop(frame, route.drop_reason);
   if (packet.kind == packet::PacketKind::kLaterFragment) {
-    return route.drop_reason != packet::DropReason::kNone ? sink_.drop(frame, route.drop_reason)
-                                               : translate_fragment(frame, packet, std::nullopt, now_ms);
+    return route.drop_reason != packet::DropReason::kNone
+               ? sink_.drop(frame, route.drop_reason)
+               : translate_fragment(frame, packet, std::nullopt, now_ms);
   }
   if (route.drop_reason == packet::DropReason::kNone)
     route.drop_reason = check_ttl_and_mtu(frame, packet, route.get_egress());

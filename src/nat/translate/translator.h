@@ -36,9 +36,10 @@ class Translator {
  public:
   Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed);
 
-  // `packet` is what parse_packet() made of `frame`. Returns why the policy refuses it. Otherwise it completes
-  // `request`, except for a later fragment, which has no route of its own.
-  packet::DropReason prepare_request(const Frame& frame, const packet::Packet& packet, RouteRequest& request) const;
+  // `packet` is what parse_packet() made of `frame`. Returns why the policy refuses it. Otherwise it
+  // completes `request`, except for a later fragment, which has no route of its own.
+  packet::DropReason prepare_request(const Frame& frame, const packet::Packet& packet,
+                                     RouteRequest& request) const;
   // Consumes `frame`. `route` is the released answer to the request, or has only prepare_request()'s reason.
   // now_ms times the fragment cache and the ICMP limits, so any clock serves that does not step back.
   void apply_route(Frame frame, const packet::Packet& packet, Route route, GroupTimeMs now_ms);
