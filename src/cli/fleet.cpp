@@ -26,6 +26,7 @@ struct FleetArguments {
   std::filesystem::path path;
   std::string machine;
   std::string shard;
+  std::string gateway_address;
   bool is_json = false;
   bool is_forced = false;
   std::uint32_t wait_s = 0;
@@ -132,7 +133,8 @@ void run_shard_gateway(const fleet::Fleet& fleet, const FleetArguments& argument
   block_stop_signals();
   install_service_logger("gateway");
   gateway::log_counters_until_stopped(
-      fleet::ShardGateway(fleet, arguments.shard, node::create_gateway_port).get_gateway());
+      fleet::ShardGateway(fleet, arguments.shard, node::create_gateway_port, arguments.gateway_address)
+          .get_gateway());
 }
 
 void add_fleet_command(CLI::App& app) {
@@ -156,9 +158,11 @@ void add_fleet_command(CLI::App& app) {
       [](const fleet::Fleet& fleet, const FleetArguments& given) { fleet::run_agent(fleet, given.machine); })
       ->add_option("--machine", arguments->machine, "This machine's name")
       ->required();
-  add_command("gateway", "Run one shard's gateway, following its members", run_shard_gateway)
-      ->add_option("--shard", arguments->shard, "The shard's name")
-      ->required();
+  CLI::App* gateway =
+      add_command("gateway", "Run one shard's gateway, following its members", run_shard_gateway);
+  gateway->add_option("--shard", arguments->shard, "The shard's name")->required();
+  gateway->add_option("--address", arguments->gateway_address,
+                      "This gateway's element of tunnel.gateway, if there are several");
   add_command("apply", "Store the fleet file in etcd: add or remove machines and shards, change settings",
               apply_fleet, fleet::FileUse::kNew);
   CLI::App* status = add_command("status", "Show the machines and the shards", show_status);

@@ -33,7 +33,8 @@ class LocalGroup {
       peer::create_shared_key_file(config_.replication.key_file);
     if (config_.datapath.port == config::PortKind::kRing) {
       ring_.emplace(config_.datapath.ring_file,
-                    port::RingLayout{.queue_count = config_.datapath.worker_count});
+                    port::RingLayout{.queue_count = config_.datapath.worker_count},
+                    config_.datapath.steering);
     }
     for (const config::NodeConfig& node : config_.nodes) {
       std::vector<std::string> arguments = {

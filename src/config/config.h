@@ -49,7 +49,7 @@ struct DatapathConfig {
 
 // [tunnel], with PortKind::kTunnel.
 struct TunnelConfig {
-  std::string gateway = "127.0.0.1:7470";  // "host:port"
+  std::vector<std::string> gateways = {"127.0.0.1:7470"};  // Each is "host:port".
   std::uint16_t max_mtu = UINT16_MAX;
   bool encrypt_frames = false;  // See port::TunnelOptions.
 };

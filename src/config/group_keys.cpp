@@ -40,7 +40,10 @@ void bind_datapath(TomlTable& table, DatapathConfig& datapath, PortKind gateway_
 }
 
 void bind_tunnel(TomlTable& table, TunnelConfig& tunnel) {
-  table.bind("gateway", tunnel.gateway, make_host_port_type(false));
+  table.bind_list("gateway", tunnel.gateways, make_host_port_type(false));
+  const std::size_t distinct_count = std::set(tunnel.gateways.begin(), tunnel.gateways.end()).size();
+  if (distinct_count == 0 || distinct_count > kGroupSize || distinct_count != tunnel.gateways.size())
+    table.reject("gateway", fmt::format("expected 1 to {} different addresses", kGroupSize));
   table.bind_integer("max_mtu", tunnel.max_mtu, 576, UINT16_MAX);
   table.bind_bool("encrypt_frames", tunnel.encrypt_frames);
 }

@@ -12,7 +12,7 @@ std::vector<Ipv4Address> collect_own_addresses(const Config& config) {
       addresses.insert(*address);
   };
   for (const port::SegmentSettings& segment : config.datapath.xdp.segments) addresses.insert(segment.address);
-  if (config.datapath.port == PortKind::kTunnel) add_host(config.tunnel.gateway);
+  if (config.datapath.port == PortKind::kTunnel) std::ranges::for_each(config.tunnel.gateways, add_host);
   for (const NodeConfig& node : config.nodes) {
     add_host(node.host);
     add_host(node.metrics_address);

@@ -77,10 +77,12 @@ void check_node(const TomlTable& root, const Config& config, std::size_t index) 
   const NodeConfig& node = config.nodes[index];
   const std::string path = fmt::format("node[{}]", index);
   if (config.datapath.port == PortKind::kXdp) check_interfaces(root, config, &node, path);
-  const auto [gateway_host, gateway_port] = parse_host_port(config.tunnel.gateway).value();
-  if (config.datapath.port == PortKind::kTunnel && config.replication.enabled &&
-      is_same_endpoint({node.host, node.port}, {gateway_host, gateway_port})) {
-    root.reject("tunnel.gateway", fmt::format("expected a value that differs from {}.address", path));
+  for (const std::string& gateway : config.tunnel.gateways) {
+    const auto [gateway_host, gateway_port] = parse_host_port(gateway).value();
+    if (config.datapath.port == PortKind::kTunnel && config.replication.enabled &&
+        is_same_endpoint({node.host, node.port}, {gateway_host, gateway_port})) {
+      root.reject("tunnel.gateway", fmt::format("expected a value that differs from {}.address", path));
+    }
   }
   const std::size_t name_length = node.admin_socket.filename().string().size();
   const std::filesystem::path relative_directory = node.data_directory.lexically_relative(node.admin_socket);

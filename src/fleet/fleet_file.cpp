@@ -152,7 +152,8 @@ void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
     }
     for (const auto& prefix : config.nat.external_prefixes) external.push_back(make_prefix_range("", prefix));
     if (config.datapath.port == config::PortKind::kTunnel) {
-      gateways.push_back(make_range(config.tunnel.gateway, 0, 1, config.tunnel.gateway));
+      for (const std::string& gateway : config.tunnel.gateways)
+        gateways.push_back(make_range(gateway, 0, 1, gateway));
     }
     if (uses_xdp(config)) {
       group_ids.push_back(make_range("", xdp.group_id, 1, xdp.group_id));

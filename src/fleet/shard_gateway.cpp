@@ -7,7 +7,8 @@
 
 namespace ftnat::fleet {
 
-ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port)
+ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port,
+                           const std::string& address)
     : local_(local_fleet.local),
       shard_(shard),
       copy_path_(local_.data_directory / ".gateways" / (shard + ".json")),
@@ -20,7 +21,10 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
     if (wait_for_stop_signal(local_.poll_interval_ms)) throw std::runtime_error("stopped by a signal");
   }
   const config::Config config = make_config();
-  threads_ = gateway_.emplace(gateway::make_gateway_options(config, key), create_port(config))
+  const NodeIndex gateway_index = gateway::find_gateway_index(config, address);
+  threads_ = gateway_
+                 .emplace(gateway::make_gateway_options(config, key, gateway_index),
+                          create_port(config, gateway_index))
                  .start_threads(config.gateway.cpus);
   threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(); }));
 }

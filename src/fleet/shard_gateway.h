@@ -9,12 +9,13 @@ namespace ftnat::fleet {
 
 class ShardGateway {
  public:
-  // Returns the gateway's network port for the shard's configuration.
-  using CreatePort = std::function<port::TrafficPort(const config::Config&)>;
+  // Returns the gateway's network port for the shard's configuration and the gateway's index.
+  using CreatePort = std::function<port::TrafficPort(const config::Config&, NodeIndex)>;
 
   // Polls etcd until the shard is placed, unless the copy on disk has it. Throws std::runtime_error if
-  // SIGTERM or SIGINT arrives first.
-  ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port);
+  // SIGTERM or SIGINT arrives first. `address` is for gateway::find_gateway_index.
+  ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port,
+               const std::string& address = {});
 
   [[nodiscard]] const port::Gateway& get_gateway() const { return *gateway_; }
 

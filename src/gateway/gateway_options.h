@@ -6,8 +6,12 @@
 
 namespace ftnat::gateway {
 
+// The index of `address` in tunnel.gateway. An empty address selects the only gateway. Throws InputError.
+NodeIndex find_gateway_index(const config::Config& config, const std::string& address);
+
 port::TunnelOptions load_tunnel_options(const config::Config& config);
-port::GatewayOptions load_gateway_options(const config::Config& config);
-port::GatewayOptions make_gateway_options(const config::Config& config, const peer::SharedKey& key);
+port::GatewayOptions load_gateway_options(const config::Config& config, NodeIndex gateway_index);
+port::GatewayOptions make_gateway_options(const config::Config& config, const peer::SharedKey& key,
+                                          NodeIndex gateway_index);
 
 }  // namespace ftnat::gateway

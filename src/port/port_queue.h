@@ -38,6 +38,8 @@ class PortQueue {
   // Whether the receive backlog was above three quarters of its capacity at the last receive().
   [[nodiscard]] virtual bool is_congested() const = 0;
   [[nodiscard]] virtual std::size_t get_buffer_count() const = 0;
+  // Any thread. Frames that transmit() accepted, and that were then dropped for lack of a next hop.
+  [[nodiscard]] virtual std::uint64_t get_unresolved_frame_count() const { return 0; }
 };
 
 // One queue for each worker.

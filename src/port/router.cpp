@@ -44,19 +44,18 @@ void Router::handle_heartbeat(NodeIndex node, const ForwarderState& state, Monot
                               MonotonicNs arrival_ns) {
   states_.at(node) = {.health = state.health, .primary_epoch = state.primary_epoch};
   timers_[node] = {.arrival_ns = arrival_ns, .timeout_ns = timeout_ns};
+  timers_[node].silence.restart(arrival_ns);
   highest_epoch_ = std::max(highest_epoch_, state.primary_epoch);
 }
 
 ForwarderSet Router::update_forwarders(MonotonicNs now_ns) {
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     HeartbeatTimer& timer = timers_[node];
-    const MonotonicNs elapsed_ns = now_ns - std::max(update_ns_, timer.arrival_ns);
-    if (elapsed_ns > 0) timer.silence_ns += std::min(elapsed_ns, timer.timeout_ns / 3 + 1);
-    if (timer.silence_ns > timer.timeout_ns) states_[node].is_suspected = true;
+    if (timer.silence.advance_to(now_ns, timer.timeout_ns / 3 + 1) > timer.timeout_ns)
+      states_[node].is_suspected = true;
     if (now_ns - timer.arrival_ns > std::max(read_lease_ns_, timer.timeout_ns))
       states_[node] = kAbsentForwarder;
   }
-  update_ns_ = now_ns;
   forwarders_ = choose_forwarders(states_, mode_, forwarders_);
   return forwarders_;
 }

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "base/forwarding.h"
+#include "port/silence_timer.h"
 
 namespace ftnat::port {
 
@@ -73,14 +74,13 @@ class Router {
   struct HeartbeatTimer {
     MonotonicNs arrival_ns = 0;
     MonotonicNs timeout_ns = 0;
-    MonotonicNs silence_ns = 0;  // The part of the time since arrival_ns that counts.
+    SilenceTimer silence;
   };
 
   SteeringMode mode_;
   MonotonicNs read_lease_ns_;
   ForwarderStates states_ = {kAbsentForwarder, kAbsentForwarder, kAbsentForwarder};
   std::array<HeartbeatTimer, kGroupSize> timers_;
-  MonotonicNs update_ns_ = 0;
   ForwarderSet forwarders_;
   Epoch highest_epoch_ = 0;
 };

@@ -13,7 +13,7 @@ using testing::Not;
 // A lease without a fence: the gateway accepts no epoch.
 TEST_F(OperationsHealth, APrimaryThatEmitsNothingIsUnhealthyAndSaysWhy) {
   config_.datapath.port = config::PortKind::kTunnel;
-  config_.tunnel.gateway = to_string(find_free_address());
+  config_.tunnel.gateways = {to_string(find_free_address())};
   write_config();
   peer::create_shared_key_file(config_.replication.key_file);
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);

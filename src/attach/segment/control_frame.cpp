@@ -10,6 +10,9 @@
 namespace ftnat::attach {
 namespace {
 
+// Probes are not authenticated, and a node counts its epochs on from the fence's. This leaves it room.
+constexpr Epoch kMaxProbeEpoch{UINT32_MAX};
+
 arphdr make_arp_header(bool is_request) {
   return {htons(ARPHRD_ETHER), htons(ETHERTYPE_IP), sizeof(port::MacAddress), sizeof(Ipv4Address),
           htons(is_request ? ARPOP_REQUEST : ARPOP_REPLY)};
@@ -20,6 +23,17 @@ Ipv4Address load_address(const std::uint8_t* data) { return {ntohl(load_unaligne
 template <class Value>
 std::uint8_t* append_value(std::uint8_t* output, const Value& value) {
   return std::ranges::copy(get_object_bytes(value), output).out;
+}
+
+template <class Probe>
+std::optional<Probe> parse_probe(const port::EthernetFrame& frame, std::uint8_t operation,
+                                 std::uint8_t group_id) {
+  if (frame.header.ether_type != kEtherTypeProbe || frame.payload.size() < sizeof(Probe)) return std::nullopt;
+  const auto probe = load_unaligned<Probe>(frame.payload.data());
+  const ProbeHeader& header = probe.header;
+  if (header.version != kProbeVersion || header.operation != operation || header.group_id != group_id)
+    return std::nullopt;
+  return probe;
 }
 
 }  // namespace
@@ -53,6 +67,30 @@ ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packe
   append_value(append_value(output, packet.target_mac), htonl(packet.target_address.value));
   header.ether_type = ETHERTYPE_ARP;
   return build_control_frame(header, payload);
+}
+
+std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFrame& frame,
+                                                        std::uint8_t group_id) {
+  constexpr MonotonicNs kMaxTimeoutNs = 3600 * kSecondNs;
+  const auto heartbeat = parse_probe<SegmentHeartbeat>(frame, kSegmentHeartbeat, group_id);
+  const bool is_valid = heartbeat && heartbeat->header.node < kGroupSize &&
+                        heartbeat->health <= Health::kHealthy && heartbeat->primary_epoch <= kMaxProbeEpoch &&
+                        heartbeat->timeout_ns >= 0 && heartbeat->timeout_ns <= kMaxTimeoutNs;
+  return is_valid ? heartbeat : std::nullopt;
+}
+
+ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch) {
+  // IEEE 802.1Q's "nearest bridge" address, which a switch without the filter does not forward.
+  constexpr port::MacAddress kNearestBridgeMac = {0x01, 0x80, 0xC2, 0x00, 0x00, 0x0E};
+  const FenceProbe probe{{kProbeVersion, kFenceRequest, group_id}, 0, htobe64(primary_epoch.get_value())};
+  return build_control_frame({kNearestBridgeMac, source, {}, kEtherTypeProbe}, get_object_bytes(probe));
+}
+
+std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, std::uint8_t group_id) {
+  const auto probe = parse_probe<FenceProbe>(frame, kFenceReply, group_id);
+  if (!probe) return std::nullopt;
+  const FenceReply reply{ntohl(probe->token), Epoch{be64toh(probe->epoch)}};
+  return reply.epoch <= kMaxProbeEpoch ? std::optional(reply) : std::nullopt;
 }
 
 }  // namespace ftnat::attach

@@ -1,22 +1,43 @@
 #include "attach/segment/control_socket.h"
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/errors.h"
-#include "base/socket.h"
+#include "port/xdp/wire_format.h"
 
 namespace ftnat::attach {
+namespace {
 
-ControlSocket::ControlSocket(const port::Interface& interface)
+// The kernel has removed the outer VLAN tag, so the EtherType is at offset 12, or at 16 behind an inner tag.
+void attach_class_filter(const FileDescriptor& socket, FrameClass frame_class) {
+  const std::uint32_t probe_bytes = frame_class == FrameClass::kProbes ? UINT32_MAX : 0;
+  std::array<sock_filter, 7> instructions = {{
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_8021AD, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_8021Q, 0, 1),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 16),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypeProbe, 0, 1),
+      BPF_STMT(BPF_RET, probe_bytes),
+      BPF_STMT(BPF_RET, ~probe_bytes),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  check_system_call(setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program),
+                    "attaching a filter to a packet socket");
+}
+
+}  // namespace
+
+ControlSocket::ControlSocket(const port::Interface& interface, FrameClass frame_class)
     : interface_name_(interface.name),
       descriptor_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                     "opening a packet socket, which needs CAP_NET_RAW")) {
+  attach_class_filter(descriptor_, frame_class);
   const int enabled = 1;
   for (const int option : {PACKET_AUXDATA, PACKET_IGNORE_OUTGOING}) {
     check_system_call(setsockopt(descriptor_.get(), SOL_PACKET, option, &enabled, sizeof enabled),
@@ -29,11 +50,6 @@ ControlSocket::ControlSocket(const port::Interface& interface)
 }
 
 void ControlSocket::send(Bytes frame) const { ::send(descriptor_.get(), frame.data(), frame.size(), 0); }
-
-void ControlSocket::wait_for_frame(MonotonicNs timeout_ns) const {
-  pollfd event{descriptor_.get(), POLLIN, 0};
-  wait_for_events({&event, 1}, timeout_ns);
-}
 
 std::optional<port::EthernetFrame> ControlSocket::receive() {
   iovec vector{buffer_.data(), buffer_.size()};

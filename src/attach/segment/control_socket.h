@@ -1,19 +1,22 @@
-// A packet socket for the frames that the steering program passes to the kernel: ARP and fence probes.
+// A packet socket for the frames that the steering program passes to the kernel: ARP and probes.
 #pragma once
 
-#include "base/file_descriptor.h"
+#include "base/socket.h"
 #include "port/xdp/interface.h"
 
 namespace ftnat::attach {
 
+// kProbes are the frames with kEtherTypeProbe.
+enum class FrameClass { kProbes, kOther };
+
 class ControlSocket {
  public:
-  explicit ControlSocket(const port::Interface& interface);
+  // Receives only frames of frame_class.
+  ControlSocket(const port::Interface& interface, FrameClass frame_class);
 
   // Never blocks. A frame that the interface refuses is lost, as on the wire. Any thread may call it.
   void send(Bytes frame) const;
-  // Blocks until a frame is waiting, or for timeout_ns.
-  void wait_for_frame(MonotonicNs timeout_ns) const;
+  [[nodiscard]] pollfd create_poll_entry() const { return {descriptor_.get(), POLLIN, 0}; }
   // The next frame; empty if none is waiting or it is malformed. Valid until the next call.
   std::optional<port::EthernetFrame> receive();
 

@@ -26,11 +26,6 @@ void NeighbourTable::learn(const port::NextHop& hop, const port::MacAddress& mac
   ++version_;
 }
 
-bool NeighbourTable::has_answered_since(const port::NextHop& hop, MonotonicNs time) const {
-  const auto entry = entries_.find(hop);
-  return entry != entries_.end() && entry->second.answer_time >= time;
-}
-
 std::vector<port::NextHop> NeighbourTable::run_timers(MonotonicNs now) {
   const std::size_t expired_count =
       std::erase_if(unresolved_, [now](const auto& item) { return now - item.second > kResolveTimeoutNs; }) +

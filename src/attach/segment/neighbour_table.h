@@ -28,7 +28,6 @@ class NeighbourTable {
   Lookup look_up(const port::NextHop& hop, MonotonicNs now);
   // Records the sender of an ARP packet. Without `may_create`, only updates an entry that exists (RFC 826).
   void learn(const port::NextHop& hop, const port::MacAddress& mac, bool may_create, MonotonicNs now);
-  [[nodiscard]] bool has_answered_since(const port::NextHop& hop, MonotonicNs time) const;
   // Expires entries, and returns those to request again. Call it every kRetryIntervalNs.
   std::vector<port::NextHop> run_timers(MonotonicNs now);
 

@@ -5,46 +5,76 @@
 namespace ftnat::attach {
 namespace {
 
-constexpr std::chrono::milliseconds kFenceReplyTimeout(1);
-constexpr std::chrono::milliseconds kFirstReplyTimeout(300);
+constexpr MonotonicNs kFirstReplyTimeoutNs = 300 * kMillisecondNs;
+// A node whose link thread has stalled stops answering ARP after this, while its successor still repeats its
+// announcements.
+constexpr MonotonicNs kClaimLifetimeNs = 100 * kMillisecondNs;
 
 }  // namespace
 
 SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& interfaces,
                                      const port::XdpSettings& settings, std::span<const Ipv4Prefix> pool,
-                                     const Clock& clock)
-    : requires_switch_filter_(settings.requires_switch_filter),
-      segments_{Segment(interfaces[0], settings, Side::kInside, {}, clock),
-                Segment(interfaces[1], settings, Side::kOutside, pool, clock)} {}
+                                     NodeIndex self, const Clock& clock)
+    : clock_(clock),
+      self_(self),
+      segments_{Segment(interfaces[0], settings, Side::kInside, {}, self, clock),
+                Segment(interfaces[1], settings, Side::kOutside, pool, self, clock)},
+      probers_{SegmentProber(interfaces[0], settings, self, segments_[0]),
+               SegmentProber(interfaces[1], settings, self, segments_[1])} {}
 
-void SegmentAttachment::wait_for_fence_epoch() { wait_for_filters(0, kFirstReplyTimeout); }
-
-bool SegmentAttachment::advertise_next_hop(Epoch epoch) {
-  bool is_confirmed = true;
-  for (Segment& segment : segments_) is_confirmed &= segment.advertise_next_hop(epoch);
-  return is_confirmed;
+void SegmentAttachment::wait_for_fence_epoch() {
+  MonotonicNs now_ns = clock_.get_monotonic_ns();
+  for (const MonotonicNs deadline_ns = now_ns + kFirstReplyTimeoutNs;
+       now_ns < deadline_ns && !get_path_fault(now_ns).empty(); now_ns = clock_.get_monotonic_ns()) {
+    send_heartbeat({}, now_ns);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
-void SegmentAttachment::maintain(Epoch adopted_epoch) {
-  for (Segment& segment : segments_) segment.withdraw_below(adopted_epoch);
+void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+  for (SegmentProber& prober : probers_) prober.receive_frames(segment_router_, now_ns);
+  segment_router_.update_forwarders(now_ns);
+  port::ForwarderStates states = segment_router_.get_states();
+  bool is_echo_expected = false;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    ForwarderState& state = states[node];
+    if (state.is_suspected && !heartbeat.nodes[node].is_suspected) state = heartbeat.nodes[node];
+    is_echo_expected |= node != self_ && !state.is_suspected && state.health != Health::kWithdrawn;
+  }
+  for (SegmentProber& prober : probers_) prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
+  if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
+  update_claim(states, now_ns);
+  for (SegmentProber& prober : probers_) {
+    prober.send_frames({.health = states[self_].health,
+                        .is_claiming = is_claiming_,
+                        .primary_epoch = states[self_].primary_epoch,
+                        .timeout_ns = heartbeat.timeout_ns},
+                       now_ns);
+  }
 }
 
-bool SegmentAttachment::has_carrier() { return std::ranges::all_of(segments_, &Segment::check_carrier); }
+void SegmentAttachment::update_claim(const port::ForwarderStates& states, MonotonicNs now_ns) {
+  // A node that has just started is withdrawn, and may not have heard the others yet.
+  if (!is_claiming_ && states[self_].health == Health::kWithdrawn) return;
+  port::ForwarderSet claimants;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (node == self_ ? is_claiming_ : probers_[0].is_claiming(node) && probers_[1].is_claiming(node))
+      claimants.insert(node);
+  }
+  is_claiming_ = port::choose_forwarders(states, SteeringMode::kPrimary, claimants).contains(self_);
+  for (Segment& segment : segments_)
+    segment.set_claim_expiry(is_claiming_ ? now_ns + kClaimLifetimeNs : 0, now_ns);
+}
 
-bool SegmentAttachment::raise_fence(Epoch epoch) {
-  if (epoch > port::kMaxMacEpoch) return false;
-  for (Segment& segment : segments_) segment.claim_addresses(epoch);
-  return wait_for_filters(epoch, kFenceReplyTimeout) && get_fence_epoch() <= epoch;
+std::string_view SegmentAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
+  return probers_[0].get_fault().empty() ? probers_[1].get_fault() : probers_[0].get_fault();
 }
 
 Epoch SegmentAttachment::get_fence_epoch() {
-  return std::max(segments_[0].get_fence_epoch(), segments_[1].get_fence_epoch());
-}
-
-bool SegmentAttachment::wait_for_filters(Epoch epoch, std::chrono::milliseconds timeout) {
-  return !requires_switch_filter_ || std::ranges::all_of(segments_, [&](Segment& segment) {
-    return segment.wait_for_fence(epoch, timeout);
-  });
+  Epoch epoch = segment_router_.get_highest_epoch();
+  for (const SegmentProber& prober : probers_)
+    epoch = std::max(epoch, prober.get_filter_epoch().value_or(Epoch{0}));
+  return epoch;
 }
 
 }  // namespace ftnat::attach

@@ -1,6 +1,7 @@
-// The egress fence, on the ingress hook of each switch port that faces a node. Every frame from an epoch MAC
-// raises the fence to its epoch, and a frame below the fence is dropped before the switch learns from it.
+// The fence (P6), on the ingress hook of each switch port that faces a node. A frame whose token is older
+// than the read lease is dropped before the switch learns from it. wire_format.h describes the frames.
 #include <linux/bpf.h>
+#include <linux/if_ether.h>
 #include <linux/pkt_cls.h>
 // These need the types above.
 #include <bpf/bpf_endian.h>
@@ -10,48 +11,62 @@
 
 const volatile __u8 group_id = 0;  // Set before the program is loaded.
 
-struct Fence {
-  struct bpf_spin_lock lock;  // Orders the writers of `epoch`.
-  __u32 epoch;
+struct EpochRecord {
+  struct bpf_spin_lock lock;
+  __u64 highest_epoch;
 };
 
-// One fence for all the ports that this instance is attached to.
+// One record for all the ports that this instance is attached to.
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __uint(max_entries, 1);
   __type(key, __u32);
-  __type(value, struct Fence);
-} fences SEC(".maps");
+  __type(value, struct EpochRecord);
+} epochs SEC(".maps");
 
-// Returns the fence's epoch after raising it to at least `epoch`.
-static __always_inline __u32 raise_fence(struct Fence* fence, __u32 epoch) {
-  __u32 fence_epoch = *(volatile __u32*)&fence->epoch;
-  if (epoch <= fence_epoch) return fence_epoch;
-  bpf_spin_lock(&fence->lock);
-  if (epoch > fence->epoch) fence->epoch = epoch;
-  fence_epoch = fence->epoch;
-  bpf_spin_unlock(&fence->lock);
-  return fence_epoch;
+static __always_inline __u32 get_current_tick(void) {
+  return (bpf_ktime_get_ns() >> kTickShift) & kTokenMask;
+}
+
+static __always_inline int answer_probe(struct __sk_buff* frame, struct ethhdr* header) {
+  struct FenceProbe probe;
+  if (bpf_skb_load_bytes(frame, ETH_HLEN, &probe, sizeof probe) < 0 ||
+      probe.header.version != kProbeVersion || probe.header.operation != kFenceRequest ||
+      probe.header.group_id != group_id) {
+    return TC_ACT_UNSPEC;
+  }
+  const __u32 key = 0;
+  struct EpochRecord* record = bpf_map_lookup_elem(&epochs, &key);
+  if (!record) return TC_ACT_SHOT;
+  __u64 epoch = bpf_be64_to_cpu(probe.epoch);
+  bpf_spin_lock(&record->lock);
+  if (epoch > record->highest_epoch) record->highest_epoch = epoch;
+  epoch = record->highest_epoch;
+  bpf_spin_unlock(&record->lock);
+
+  probe.header.operation = kFenceReply;
+  probe.token = bpf_htonl(get_current_tick());
+  probe.epoch = bpf_cpu_to_be64(epoch);
+  const struct TokenMac filter_mac = {kTokenMacMarker, group_id, ~0U};
+  __builtin_memcpy(header->h_dest, header->h_source, ETH_ALEN);
+  __builtin_memcpy(header->h_source, &filter_mac, ETH_ALEN);
+  if (bpf_skb_store_bytes(frame, 0, header, ETH_HLEN, 0) < 0 ||
+      bpf_skb_store_bytes(frame, ETH_HLEN, &probe, sizeof probe, 0) < 0) {
+    return TC_ACT_SHOT;
+  }
+  return bpf_redirect(frame->ifindex, 0);
 }
 
 // TC_ACT_UNSPEC passes the frame to the port's next filter, which may be another group's.
 SEC("tc")
 int filter_frame(struct __sk_buff* frame) {
-  struct FenceProbe header;
+  struct ethhdr header;
   if (bpf_skb_load_bytes(frame, 0, &header, sizeof header) < 0) return TC_ACT_UNSPEC;
-  if (header.source.marker != kEpochMacMarker || header.source.group_id != group_id) return TC_ACT_UNSPEC;
-  const __u32 key = 0;
-  struct Fence* fence = bpf_map_lookup_elem(&fences, &key);
-  if (!fence) return TC_ACT_SHOT;
-
-  const __u32 epoch = bpf_ntohl(header.source.epoch);
-  const __u32 fence_epoch = raise_fence(fence, epoch);
-  if (header.ether_type != bpf_htons(kEtherTypeFenceProbe)) {
-    return epoch < fence_epoch ? TC_ACT_SHOT : TC_ACT_UNSPEC;
-  }
-  if (header.version != kFenceProbeVersion || header.operation != kFenceRequest) return TC_ACT_SHOT;
-  header.source.epoch = bpf_htonl(fence_epoch);
-  header.operation = kFenceReply;
-  if (bpf_skb_store_bytes(frame, 0, &header, sizeof header, 0) < 0) return TC_ACT_SHOT;
-  return bpf_redirect(frame->ifindex, 0);
+  if (header.h_proto == bpf_htons(kEtherTypeProbe)) return answer_probe(frame, &header);
+  struct TokenMac* source = (struct TokenMac*)header.h_source;
+  if (source->marker != kTokenMacMarker || source->group_id != group_id) return TC_ACT_UNSPEC;
+  const __u32 age_ticks = (get_current_tick() - bpf_ntohl(source->node_and_token)) & kTokenMask;
+  if (age_ticks >= kTokenLifetimeTicks) return TC_ACT_SHOT;
+  source->node_and_token &= ~bpf_htonl(kTokenMask);
+  return bpf_skb_store_bytes(frame, ETH_ALEN, source, ETH_ALEN, 0) < 0 ? TC_ACT_SHOT : TC_ACT_UNSPEC;
 }

@@ -1,4 +1,4 @@
-// Installs the egress fence of switch_filter.bpf.c on a Linux switch. It stays after the process exits.
+// Installs the fence of switch_filter.bpf.c on a Linux switch. It stays after the process exits.
 #pragma once
 
 #include <string>
@@ -8,7 +8,8 @@
 
 namespace ftnat::attach {
 
-// Attaches one fence, at epoch 0, to all of `interfaces`. It replaces the group's earlier filter on them.
+// Attaches one filter, whose highest epoch is 0, to all of `interfaces`. It replaces the group's earlier
+// filter on them.
 void attach_switch_filter(std::uint8_t group_id, const std::vector<std::string>& interfaces);
 void detach_switch_filter(std::uint8_t group_id, const std::vector<std::string>& interfaces);
 

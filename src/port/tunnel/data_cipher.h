@@ -1,5 +1,5 @@
 // Protects the data datagrams of one queue in one session. With tunnel.encrypt_frames it encrypts the frames.
-// Without, a SipHash-2-4 tag covers only the header: nobody can forge an epoch or inject from off the path,
+// Without, a SipHash-2-4 tag covers only the header: nobody can forge a token or inject from off the path,
 // but whoever is on the path can read and alter frames.
 #pragma once
 
@@ -23,15 +23,6 @@ class DataCipher {
   std::optional<peer::DatagramCipher> receive_cipher_;
   std::uint64_t send_sequence_ = 0;
   peer::ReplayWindow window_;
-};
-
-// A DataPath in use by its queue. A path must be opened only once, or its nonces would repeat.
-struct DataChannel {
-  DataChannel(const DataPath& data_path, bool encrypt_frames)
-      : path(data_path), cipher(path.keys, encrypt_frames) {}
-
-  DataPath path;
-  DataCipher cipher;
 };
 
 }  // namespace ftnat::port

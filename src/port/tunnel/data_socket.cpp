@@ -3,6 +3,8 @@
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
+#include <bit>
+
 #include "base/clock.h"
 #include "base/logging.h"
 
@@ -10,13 +12,13 @@ namespace ftnat::port {
 namespace {
 
 constexpr std::size_t kSlotBytes = std::size_t{64} << 10;
-// Holds the traffic that a switchover's target attracts until it serves.
+// Holds the traffic that arrives while a thread is descheduled.
 constexpr int kSocketBufferBytes = 16 << 20;
 
 }  // namespace
 
-DataSocket::DataSocket(const TunnelOptions& options, PortQueue& buffers, DatagramFilter filter)
-    : socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(options.gateway).address, 0})),
+DataSocket::DataSocket(const HostPort& gateway, PortQueue& buffers, DatagramFilter filter)
+    : socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(gateway).address, 0})),
       filter_(std::move(filter)),
       decoder_(buffers),
       slot_memory_(kSlotCount * kSlotBytes) {
@@ -37,35 +39,45 @@ DataSocket::DataSocket(const TunnelOptions& options, PortQueue& buffers, Datagra
 }
 
 void DataSocket::send_frames(std::span<const Frame> frames, DataChannel& channel, const DataHeader& header) {
-  if (encoder_.is_empty()) encoder_.set_mtu(channel.path.mtu);
   for (const Frame& frame : frames) prefetch_for_read(frame.data);
   for (const Frame& frame : frames) {
-    while (!encoder_.append_frame(frame)) send_train(channel, header);
-    ++pending_frame_count_;
+    while (!channel.encoder.append_frame(frame)) send_train(channel, header);
+    ++channel.pending_frame_count;
   }
 }
 
 std::size_t DataSocket::flush_frames(DataChannel& channel, const DataHeader& header) {
-  if (has_pending_frames()) send_train(channel, header);
-  return std::exchange(refused_frame_count_, 0);
+  if (channel.has_pending_frames()) send_train(channel, header);
+  return std::exchange(channel.refused_frame_count, 0);
+}
+
+void DataSocket::send_header(DataChannel& channel, const DataHeader& header) const {
+  auto datagram = std::bit_cast<std::array<std::uint8_t, sizeof header>>(header);
+  channel.cipher.seal_datagram(datagram);
+  send_datagram_to(socket_, datagram, channel.path.destination);
 }
 
 void DataSocket::send_train(DataChannel& channel, const DataHeader& header) {
-  const Bytes train = encoder_.finish_train(channel.cipher, header);
+  const Bytes train = channel.encoder.finish_train(channel.cipher, header);
+  const std::size_t frame_count = std::exchange(channel.pending_frame_count, 0);
+  if (channel.refused_frame_count != 0) {
+    channel.refused_frame_count += frame_count;
+    return;
+  }
   sockaddr_in address = to_socket_address(channel.path.destination);
   iovec vector{const_cast<std::uint8_t*>(train.data()), train.size()};
   msghdr message{.msg_name = &address, .msg_namelen = sizeof address, .msg_iov = &vector, .msg_iovlen = 1};
   alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> control{};
-  if (const std::uint16_t segment_bytes = encoder_.get_datagram_bytes(); train.size() > segment_bytes) {
+  if (const std::uint16_t segment_bytes = channel.encoder.get_datagram_bytes();
+      train.size() > segment_bytes) {
     message.msg_control = control.data();
     message.msg_controllen = control.size();
     const cmsghdr segmentation{CMSG_LEN(sizeof segment_bytes), SOL_UDP, UDP_SEGMENT};
     std::memcpy(control.data(), &segmentation, sizeof segmentation);
     std::memcpy(&control[CMSG_LEN(0)], &segment_bytes, sizeof segment_bytes);
   }
-  const std::size_t frame_count = std::exchange(pending_frame_count_, 0);
   if (sendmsg(socket_.get(), &message, 0) >= 0) return;
-  refused_frame_count_ += frame_count;
+  channel.refused_frame_count += frame_count;
   if (const int error = errno; get_monotonic_ns() >= next_log_ns_) {
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
     log_warning("tunnel: cannot send to {} with tunnel MTU {}: {}", to_string(channel.path.destination),

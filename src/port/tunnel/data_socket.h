@@ -8,29 +8,43 @@
 
 namespace ftnat::port {
 
+// A DataPath in use by its queue. A path must be opened only once, or its nonces would repeat.
+struct DataChannel {
+  DataChannel(const DataPath& data_path, bool encrypt_frames)
+      : path(data_path), cipher(path.keys, encrypt_frames) {
+    encoder.set_mtu(path.mtu);
+  }
+  [[nodiscard]] bool has_pending_frames() const { return pending_frame_count != 0; }
+
+  DataPath path;
+  DataCipher cipher;
+  FrameEncoder encoder;  // The pending train.
+  std::size_t pending_frame_count = 0;
+  std::size_t refused_frame_count = 0;  // Since the last flush.
+};
+
 class DataSocket {
  public:
   // Opens each datagram in place, and decides whether its frames are decoded.
   using DatagramFilter = std::function<bool(const DataHeader& header, MutableBytes datagram)>;
 
   // Received frames are copied into buffers of `buffers`.
-  DataSocket(const TunnelOptions& options, PortQueue& buffers, DatagramFilter filter);
+  DataSocket(const HostPort& gateway, PortQueue& buffers, DatagramFilter filter);
 
   [[nodiscard]] std::uint16_t get_port() const { return get_local_endpoint(socket_).port; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
-  // Adds frames to the pending train, and sends the train whenever it is full. `channel` and `header` must
-  // not change until flush_frames(), which returns how many frames the kernel refused since its last call.
+  // Adds frames to the channel's pending train, and sends the train whenever it is full.
   void send_frames(std::span<const Frame> frames, DataChannel& channel, const DataHeader& header);
+  // Returns how many frames since the previous flush were refused. They are the last ones.
   std::size_t flush_frames(DataChannel& channel, const DataHeader& header);
-  [[nodiscard]] bool has_pending_frames() const { return !encoder_.is_empty(); }
+  // Sends a datagram without frames.
+  void send_header(DataChannel& channel, const DataHeader& header) const;
 
   // Makes at most one system call.
   std::size_t receive_frames(std::span<Frame> frames);
   // Whether receive_frames() has more to do even if the socket is not readable.
   [[nodiscard]] bool has_buffered_input() const { return decoder_.has_input() || slot_index_ < slot_count_; }
-  // Drops the rest of the datagram that the filter accepted last.
-  void discard_accepted_input() { decoder_.discard_input(); }
   [[nodiscard]] bool is_congested() const { return is_congested_; }
   [[nodiscard]] std::uint64_t get_incomplete_frame_count() const {
     return decoder_.get_dropped_frame_count();
@@ -50,9 +64,6 @@ class DataSocket {
 
   FileDescriptor socket_;
   DatagramFilter filter_;
-  FrameEncoder encoder_;
-  std::size_t pending_frame_count_ = 0;
-  std::size_t refused_frame_count_ = 0;
   MonotonicNs next_log_ns_ = 0;
   FrameDecoder decoder_;
   MemoryRegion slot_memory_;

@@ -1,6 +1,7 @@
 #include "port/tunnel/frame_codec.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -62,58 +63,53 @@ Bytes FrameEncoder::finish_train(DataCipher& cipher, const DataHeader& header) {
 }
 
 void FrameDecoder::start_datagram(const DataHeader& header, Bytes payload) {
-  if (header.sequence != header_.sequence + 1 || header.node != header_.node ||
-      header.epoch != header_.epoch) {
-    drop_partial_frame();
-  }
-  header_ = header;
+  if (header.node >= kGroupSize) return;
+  node_ = header.node;
+  Reassembly& partial = reassemblies_[node_];
+  if (std::exchange(partial.sequence, header.sequence) + 1 != header.sequence) drop_partial_frame(partial);
   payload_ = payload;
 }
 
 std::size_t FrameDecoder::decode_frames(std::span<Frame> frames) {
+  Reassembly& partial = reassemblies_[node_];
   std::size_t count = 0;
   while (payload_.size() > sizeof(ChunkHeader)) {
     if (count == frames.size()) return count;
     const auto chunk = load_unaligned<ChunkHeader>(payload_.data());
     if (sizeof chunk + chunk.size > payload_.size()) {
-      drop_partial_frame();
+      drop_partial_frame(partial);
       break;
     }
     if (chunk.is_first) {
-      drop_partial_frame();
-      partial_frame_ = buffers_.allocate();
-      if (!partial_frame_) return count;
-      partial_size_ = 0;
+      drop_partial_frame(partial);
+      partial.frame = buffers_.allocate();
+      if (!partial.frame) return count;
+      partial.size = 0;
     }
     const Bytes bytes = payload_.subspan(sizeof chunk, chunk.size);
     payload_ = payload_.subspan(sizeof chunk + chunk.size);
-    if (!partial_frame_) continue;
-    Frame& frame = *partial_frame_;  // Its length is the buffer's capacity until the last chunk.
-    if (partial_size_ + bytes.size() > frame.length) {
-      drop_partial_frame();
+    if (!partial.frame) continue;
+    Frame& frame = *partial.frame;  // Its length is the buffer's capacity until the last chunk.
+    if (partial.size + bytes.size() > frame.length) {
+      drop_partial_frame(partial);
       continue;
     }
-    std::memcpy(frame.data + partial_size_, bytes.data(), bytes.size());
-    partial_size_ += bytes.size();
+    std::memcpy(frame.data + partial.size, bytes.data(), bytes.size());
+    partial.size += bytes.size();
     if (!chunk.is_last) continue;
-    frame.length = partial_size_;
+    frame.length = partial.size;
     frame.side = chunk.is_outside ? Side::kOutside : Side::kInside;
     frames[count++] = frame;
-    partial_frame_.reset();
+    partial.frame.reset();
   }
   payload_ = {};
   return count;
 }
 
-void FrameDecoder::discard_input() {
-  payload_ = {};
-  drop_partial_frame();
-}
-
-void FrameDecoder::drop_partial_frame() {
-  if (!partial_frame_) return;
-  buffers_.release({&*partial_frame_, 1});
-  partial_frame_.reset();
+void FrameDecoder::drop_partial_frame(Reassembly& partial) {
+  if (!partial.frame) return;
+  buffers_.release({&*partial.frame, 1});
+  partial.frame.reset();
   ++dropped_frame_count_;
 }
 

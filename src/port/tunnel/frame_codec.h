@@ -33,6 +33,7 @@ class FrameEncoder {
 };
 
 // Copies frames into buffers from a PortQueue. Drops a frame that is malformed, incomplete or too long.
+// The datagrams of different nodes may alternate.
 class FrameDecoder {
  public:
   explicit FrameDecoder(PortQueue& buffers) : buffers_(buffers) {}
@@ -42,17 +43,21 @@ class FrameDecoder {
   // Stops when `frames` is full, the datagram ends or no buffer is free.
   std::size_t decode_frames(std::span<Frame> frames);
   [[nodiscard]] bool has_input() const { return !payload_.empty(); }
-  void discard_input();
   [[nodiscard]] std::uint64_t get_dropped_frame_count() const { return dropped_frame_count_; }
 
  private:
-  void drop_partial_frame();
+  struct Reassembly {
+    std::uint64_t sequence = 0;  // Of the node's last datagram.
+    std::optional<Frame> frame;
+    std::size_t size = 0;
+  };
+
+  void drop_partial_frame(Reassembly& partial);
 
   PortQueue& buffers_;
-  DataHeader header_;
+  std::array<Reassembly, kGroupSize> reassemblies_;
+  NodeIndex node_ = 0;  // Of the current datagram.
   Bytes payload_;
-  std::optional<Frame> partial_frame_;
-  std::size_t partial_size_ = 0;
   std::uint64_t dropped_frame_count_ = 0;
 };
 

@@ -8,32 +8,30 @@
 namespace ftnat::port {
 namespace {
 
-// The intervals that Steering and Fence ask for.
-constexpr MonotonicNs kMaintenanceIntervalNs = 10 * kMillisecondNs;
-constexpr MonotonicNs kAnnouncementIntervalNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kGatewayHeartbeatIntervalNs = 2 * kMillisecondNs;
+constexpr MonotonicNs kGatewayHeartbeatTimeoutNs = 15 * kMillisecondNs;
+constexpr MonotonicNs kSteeringLogIntervalNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kLongSleepDelayNs = 100 * kMillisecondNs;
 
 // The sleep of a thread without traffic, which is also the delay of the network port's next frame.
 std::uint32_t get_sleep_us(MonotonicNs idle_ns, std::uint32_t busy_poll_us) {
   if (idle_ns < convert_us_to_ns(busy_poll_us)) return 0;
-  return idle_ns < kAnnouncementIntervalNs ? 50 : 1000;
+  return idle_ns < kLongSleepDelayNs ? 50 : 1000;
 }
 
 }  // namespace
 
 Gateway::Gateway(const GatewayOptions& options, const TrafficPort& network)
-    : busy_poll_us_(options.busy_poll_us),
+    : gateway_index_(options.gateway_index),
+      busy_poll_us_(options.busy_poll_us),
       network_(network),
       tls_options_{options.tunnel.key, kTunnelService, kGatewayIndex},
-      control_socket_(create_bound_socket(SOCK_DGRAM, get_listen_endpoint(options.tunnel.gateway))),
+      control_socket_(create_bound_socket(SOCK_DGRAM, get_listen_endpoint(options.get_address()))),
       threads_(std::min(options.thread_count, options.tunnel.queue_count)),
-      options_(options.tunnel),
-      control_(options.tunnel.nodes.size()),
-      routings_(options.tunnel.queue_count) {
+      router_(options.steering, options.limits),
+      options_(options.tunnel) {
   for (std::size_t index = 0; index < options.tunnel.queue_count; ++index) {
-    const DataSocket& socket = queues_
-                                   .emplace_back(options.tunnel, network.queues->get_queue(index),
-                                                 convert_us_to_ns(options.batch_us))
-                                   .get_socket();
+    const DataSocket& socket = queues_.emplace_back(options, network.queues->get_queue(index)).get_socket();
     parameters_.data_ports.at(index) = socket.get_port();
     Thread& thread = threads_[index % threads_.size()];
     thread.queue_indexes.push_back(index);
@@ -41,8 +39,8 @@ Gateway::Gateway(const GatewayOptions& options, const TrafficPort& network)
   }
   threads_[0].descriptors.push_back({control_socket_.get(), POLLIN});
   parameters_.mtu = options_.max_mtu;
-  parameters_.control_port = options_.gateway.port;
-  acceptor_.emplace(get_listen_endpoint(options_.gateway), tls_options_,
+  parameters_.control_port = options.get_address().port;
+  acceptor_.emplace(get_listen_endpoint(options.get_address()), tls_options_,
                     std::bind_front(&Gateway::create_hello, this),
                     std::bind_front(&Gateway::handle_connection, this));
 }
@@ -58,17 +56,15 @@ bool Gateway::poll(std::size_t thread_index, std::uint32_t timeout_us) {
   const MonotonicNs now_ns = get_monotonic_ns();
   if (thread_index == 0 && thread.descriptors.back().revents != 0) {
     const std::lock_guard lock(mutex_);
-    receive_reports();
+    receive_reports(now_ns);
   }
-  if (thread.applied_version != version_) apply_routing(thread);
-  if (thread_index == 0 && (confirmed_version_ != version_ || now_ns >= next_maintenance_ns_)) {
-    const std::lock_guard lock(mutex_);
-    confirm_routing(now_ns);
-  }
+  if (thread_index == 0) update_steering(now_ns);
+  const ForwarderSet forwarders = forwarders_;
+  if (thread.session_version != session_version_) apply_sessions(thread);
   std::uint64_t frame_count = 0;
   for (std::size_t index = 0; index < thread.queue_indexes.size(); ++index) {
     GatewayQueue& queue = queues_[thread.queue_indexes[index]];
-    for (int burst = 0; burst < kMaxBurstCount && queue.forward_to_node(now_ns);) ++burst;
+    for (int burst = 0; burst < kMaxBurstCount && queue.forward_to_nodes(forwarders, now_ns);) ++burst;
     bool is_readable = thread.descriptors[index].revents != 0;
     for (int burst = 0; burst < kMaxBurstCount && (is_readable || queue.get_socket().has_buffered_input());
          ++burst) {
@@ -105,18 +101,13 @@ void Gateway::set_node_address(NodeIndex node, const HostPort& address) {
   if (std::exchange(options_.nodes[node], address) != address) replace_session(node, std::nullopt);
 }
 
-SteeringState Gateway::get_steering() const {
-  const std::lock_guard lock(mutex_);
-  return confirmed_steering_;
-}
-
 std::map<std::string, std::uint64_t> Gateway::get_counters() const {
   std::map<std::string, std::uint64_t> totals;
   for (const GatewayQueue& queue : queues_) {
     const GatewayCounters& counters = queue.get_counters();
     totals["frames_to_nodes"] += counters.frames_to_nodes.get();
     totals["frames_from_nodes"] += counters.frames_from_nodes.get();
-    totals["frames_without_primary"] += counters.frames_without_primary.get();
+    totals["frames_without_node"] += counters.frames_without_node.get();
     totals["frames_refused_by_socket"] += counters.frames_refused_by_socket.get();
     totals["frames_refused_by_network"] += counters.frames_refused_by_network.get();
     totals["incomplete_frames"] += counters.incomplete_frames.get();
@@ -126,13 +117,16 @@ std::map<std::string, std::uint64_t> Gateway::get_counters() const {
   return totals;
 }
 
-void Gateway::apply_routing(Thread& thread) {
-  std::unique_lock lock(mutex_);
-  const std::vector<QueueRouting> routings = routings_;
-  const std::uint64_t version = version_;
-  lock.unlock();
-  for (const std::size_t index : thread.queue_indexes) queues_[index].set_routing(routings[index]);
-  thread.applied_version = version;
+void Gateway::apply_sessions(Thread& thread) {
+  const std::lock_guard lock(mutex_);
+  thread.session_version = session_version_;
+  for (const std::size_t queue_index : thread.queue_indexes) {
+    NodePaths paths;
+    for (NodeIndex node = 0; node < kGroupSize; ++node) {
+      if (const auto& session = sessions_[node]) paths[node] = session->paths[queue_index];
+    }
+    queues_[queue_index].set_paths(paths);
+  }
 }
 
 peer::Hello Gateway::create_hello(NodeIndex node, const Endpoint& remote) const {
@@ -140,6 +134,8 @@ peer::Hello Gateway::create_hello(NodeIndex node, const Endpoint& remote) const 
   parameters.mtu = find_route_mtu(remote, parameters.mtu);
   const std::lock_guard lock(mutex_);
   parameters.current_session_id = get_session_id(node);
+  const std::optional<TunnelSession>& session = sessions_[node];
+  parameters.has_peer_moved = session && session->control_endpoint.address != remote.address;
   return create_tunnel_hello(options_, node, parameters);
 }
 
@@ -167,76 +163,63 @@ SessionId Gateway::get_session_id(NodeIndex node) const {
 
 void Gateway::replace_session(NodeIndex node, std::optional<TunnelSession> session) {
   sessions_[node] = std::move(session);
-  control_.end_session(node);
-  publish_routing();
+  report_counters_[node] = 0;
+  ++session_version_;
 }
 
-void Gateway::receive_reports() {
+void Gateway::receive_reports(MonotonicNs now_ns) {
   constexpr int kMaxReportCount = 32;
   std::array<std::uint8_t, kControlDatagramBytes + 1> buffer;
   for (int index = 0; index < kMaxReportCount; ++index) {
     const auto datagram = receive_datagram(control_socket_, buffer);
     if (!datagram) return;
-    handle_report(MutableBytes(buffer).first(datagram->bytes.size()));
+    handle_report(MutableBytes(buffer).first(datagram->bytes.size()), now_ns);
   }
 }
 
-void Gateway::handle_report(MutableBytes datagram) {
+void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   const std::optional<NodeIndex> node = peer::find_datagram_source(datagram);
   if (!node) return;
   std::optional<TunnelSession>& session = sessions_[*node];
   const auto report = session ? session->open_message<NodeReport>(datagram) : std::nullopt;
-  if (!report) return;
-  control_.handle_report(*node, *report);
-  if (control_.get_steering() != routings_[0].steering) publish_routing();
-  if (confirmed_version_ == version_) send_status(*node);  // Otherwise confirm_routing() replies.
-}
-
-void Gateway::publish_routing() {
-  for (std::size_t index = 0; index < routings_.size(); ++index) {
-    routings_[index] = {control_.get_steering()};
-    for (NodeIndex node = 0; node < kGroupSize; ++node) {
-      if (const auto& session = sessions_[node]) routings_[index].paths[node] = session->paths[index];
-    }
-  }
-  ++version_;
-}
-
-// A node hears of a new fence only when no thread can forward an older epoch any more.
-void Gateway::confirm_routing(MonotonicNs now_ns) {
-  const SteeringState steering = routings_[0].steering;
-  if (now_ns >= next_maintenance_ns_) {
-    next_maintenance_ns_ = now_ns + kMaintenanceIntervalNs;
-    network_.steering->maintain(steering.fence_epoch);
-  }
-  if (!std::ranges::all_of(threads_,
-                           [this](const Thread& thread) { return thread.applied_version == version_; }))
-    return;
-  if (steering.forwarded_epoch != 0 &&
-      (steering.forwarded_epoch != confirmed_steering_.forwarded_epoch || now_ns >= next_announcement_ns_)) {
-    if (!network_.fence->raise_fence(steering.forwarded_epoch)) return;
-    next_announcement_ns_ = now_ns + kAnnouncementIntervalNs;
-  }
-  if (confirmed_version_ == version_) return;
-  confirmed_version_ = version_;
-  if (std::exchange(confirmed_steering_, steering) != steering && steering.steered_node != kNoNode) {
-    log_info("forwarding epoch {}, steering to node {}", steering.forwarded_epoch, steering.steered_node);
-  }
-  for (NodeIndex node = 0; node < kGroupSize; ++node) send_status(node);
-}
-
-void Gateway::send_status(NodeIndex node) {
-  std::optional<TunnelSession>& session = sessions_[node];
-  if (!session) return;
-  GatewayStatus status{
-      .counter = control_.get_report_counter(node),
-      .fence_epoch = std::max(confirmed_steering_.fence_epoch, network_.fence->get_fence_epoch()),
-      .time_ms = static_cast<std::uint32_t>(convert_to_whole_ms(get_monotonic_ns()))};
-  if (confirmed_steering_.steered_node == node) {
-    status.forwarded_epoch = confirmed_steering_.forwarded_epoch;
-    status.steered_node = node;
-  }
+  if (!report || report->counter <= report_counters_[*node] || report->health > Health::kHealthy) return;
+  report_counters_[*node] = report->counter;
+  router_.handle_heartbeat(*node, {.health = report->health, .primary_epoch = report->primary_epoch},
+                           report->timeout_ns, now_ns);
+  const GatewayStatus status{report->counter,
+                             std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch())};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
+}
+
+void Gateway::update_steering(MonotonicNs now_ns) {
+  const ForwarderSet forwarders = router_.update_forwarders(now_ns);
+  if (forwarders != forwarders_) forwarders_ = forwarders;
+  send_network_heartbeat(now_ns);
+  if (forwarders == logged_forwarders_ || now_ns < next_steering_log_ns_) return;
+  logged_forwarders_ = forwarders;
+  next_steering_log_ns_ = now_ns + kSteeringLogIntervalNs;
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (forwarders.contains(node)) nodes.push_back(node);
+  }
+  log_info("steering to node {} in epoch {}", fmt::join(nodes, " and "), router_.get_highest_epoch());
+}
+
+// The gateway is as healthy as its best node, so that the network prefers a gateway that reaches one.
+void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
+  ForwarderState state{.primary_epoch = router_.get_highest_epoch()};
+  for (const ForwarderState& node : router_.get_states())
+    state.health =
+        std::max(state.health, node.is_suspected ? std::min(node.health, Health::kDegraded) : node.health);
+  if (!network_.steering->get_path_fault(now_ns).empty()) state.health = Health::kWithdrawn;
+  if (now_ns < next_heartbeat_ns_ && state.health == reported_state_.health &&
+      state.primary_epoch == reported_state_.primary_epoch)
+    return;
+  next_heartbeat_ns_ = now_ns + kGatewayHeartbeatIntervalNs;
+  SteeringHeartbeat heartbeat{.timeout_ns = kGatewayHeartbeatTimeoutNs};
+  heartbeat.nodes.fill(kAbsentForwarder);
+  heartbeat.nodes[gateway_index_] = reported_state_ = state;
+  network_.steering->send_heartbeat(heartbeat, now_ns);
 }
 
 }  // namespace ftnat::port

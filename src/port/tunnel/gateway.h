@@ -1,5 +1,5 @@
-// The stateless gateway: sends a network port's frames to the primary through the tunnel, and emits the
-// frames of the newest epoch only. It keeps nothing that it cannot learn again from the nodes.
+// The stateless gateway: steers a network port's frames to the nodes through the tunnel, and emits those that
+// return with a recent fence token. It keeps nothing that it cannot learn again from the nodes.
 #pragma once
 
 #include <deque>
@@ -12,17 +12,9 @@
 
 namespace ftnat::port {
 
-struct GatewayOptions {
-  TunnelOptions tunnel;
-  std::size_t thread_count = 1;  // Thread t serves the queues q with q % thread_count == t.
-  std::uint32_t batch_us = 300;
-  std::uint32_t busy_poll_us = 200;
-};
-
 class Gateway {
  public:
-  // `network` has tunnel.queue_count queues. Throws std::system_error if the port of
-  // tunnel.gateway is in use.
+  // `network` has tunnel.queue_count queues. Throws std::system_error if the gateway's port is in use.
   Gateway(const GatewayOptions& options, const TrafficPort& network);
 
   // One bounded step of one thread's work; thread 0 also answers the nodes. Waits up to timeout_us for a
@@ -34,8 +26,7 @@ class Gateway {
   // Any thread calls the rest.
   // Machine replacement: only a node that is configured with `address` counts as `node` from now on.
   void set_node_address(NodeIndex node, const HostPort& address);
-  // What every thread and the network port have applied.
-  [[nodiscard]] SteeringState get_steering() const;
+  [[nodiscard]] ForwarderSet get_forwarders() const { return forwarders_; }
   [[nodiscard]] std::map<std::string, std::uint64_t> get_counters() const;
 
  private:
@@ -43,22 +34,23 @@ class Gateway {
     std::vector<std::size_t> queue_indexes;
     std::vector<pollfd> descriptors;  // The queues' sockets, and for thread 0 the control socket.
     std::uint64_t frame_count = 0;
-    std::atomic<std::uint64_t> applied_version{0};
+    std::uint64_t session_version = 0;  // The last that its queues have applied.
   };
 
-  void apply_routing(Thread& thread);
+  void apply_sessions(Thread& thread);
   // The acceptor's thread calls these.
   [[nodiscard]] peer::Hello create_hello(NodeIndex node, const Endpoint& remote) const;
   void handle_connection(const peer::PendingConnection& connection);
   // These need mutex_.
   [[nodiscard]] SessionId get_session_id(NodeIndex node) const;
   void replace_session(NodeIndex node, std::optional<TunnelSession> session);
-  void receive_reports();
-  void handle_report(MutableBytes datagram);
-  void publish_routing();
-  void confirm_routing(MonotonicNs now_ns);
-  void send_status(NodeIndex node);
+  void receive_reports(MonotonicNs now_ns);
+  void handle_report(MutableBytes datagram, MonotonicNs now_ns);
+  // Thread 0 calls these.
+  void update_steering(MonotonicNs now_ns);
+  void send_network_heartbeat(MonotonicNs now_ns);
 
+  const NodeIndex gateway_index_;
   const std::uint32_t busy_poll_us_;
   const TrafficPort network_;
   const peer::TlsOptions tls_options_;
@@ -66,22 +58,23 @@ class Gateway {
   std::deque<GatewayQueue> queues_;
   TunnelParameters parameters_;  // create_hello() adapts a copy to each node.
   std::deque<Thread> threads_;
-  // Of routings_; changes under mutex_. Sequentially consistent, like applied_version: a thread's last frame
-  // of the old epoch happens before the confirmation of the new one.
-  std::atomic<std::uint64_t> version_{0};
+  // Sequentially consistent: a thread that sees a node among the forwarders also sees its session.
+  std::atomic<std::uint64_t> session_version_{0};  // Counts the changes of sessions_.
+  std::atomic<ForwarderSet> forwarders_;
   // Thread 0 only.
-  std::uint64_t confirmed_version_ = 0;
-  MonotonicNs next_maintenance_ns_ = 0;
-  MonotonicNs next_announcement_ns_ = 0;
+  Router router_;
+  ForwarderState reported_state_;  // In the last heartbeat to the network port.
+  MonotonicNs next_heartbeat_ns_ = 0;
+  ForwarderSet logged_forwarders_;
+  MonotonicNs next_steering_log_ns_ = 0;
   // The acceptor's thread only.
   MonotonicNs next_log_ns_ = 0;
 
   mutable std::mutex mutex_;
   TunnelOptions options_ GUARDED_BY(mutex_);  // With the nodes' current addresses.
   std::array<std::optional<TunnelSession>, kGroupSize> sessions_ GUARDED_BY(mutex_);
-  GatewayControl control_ GUARDED_BY(mutex_);
-  std::vector<QueueRouting> routings_ GUARDED_BY(mutex_);
-  SteeringState confirmed_steering_ GUARDED_BY(mutex_);
+  std::array<std::uint64_t, kGroupSize> report_counters_
+      GUARDED_BY(mutex_) = {};              // The highest in each session.
   std::optional<peer::Acceptor> acceptor_;  // Last: its thread uses the members above.
 };
 

@@ -13,9 +13,10 @@ constexpr std::chrono::milliseconds kHandshakeInterval(20);
 
 }  // namespace
 
-GatewayDialer::GatewayDialer(const TunnelOptions& options, NodeIndex self, const Endpoint& gateway,
-                             const TunnelParameters& parameters)
+GatewayDialer::GatewayDialer(const TunnelOptions& options, NodeIndex self, HostPort address,
+                             const Endpoint& gateway, const TunnelParameters& parameters)
     : options_(options),
+      address_(std::move(address)),
       gateway_(gateway),
       tls_options_{options.key, kTunnelService, self},
       parameters_(parameters),
@@ -48,7 +49,7 @@ void GatewayDialer::dial_gateway(const std::stop_token& stop_token) {
     return create_tunnel_hello(options_, tls_options_.self, parameters_);
   };
   peer::dial_until(
-      get_listen_endpoint(options_.gateway).address, gateway_, kDialIntervalNs,
+      get_listen_endpoint(address_).address, gateway_, kDialIntervalNs,
       [&] { return peer::Handshake(tls_options_, create_hello, kGatewayIndex); },
       [&](std::optional<peer::PendingConnection> connection) {
         if (connection) handle_connection(*connection);
@@ -61,7 +62,7 @@ void GatewayDialer::handle_connection(const peer::PendingConnection& connection)
   if (const std::optional<std::string> refusal = find_tunnel_refusal(connection.handshake)) {
     if (get_monotonic_ns() < next_log_ns_) return;
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
-    log_warning("tunnel: the gateway at {} refuses this node: {}", to_string(options_.gateway), *refusal);
+    log_warning("tunnel: the gateway at {} refuses this node: {}", to_string(address_), *refusal);
   } else if (std::optional<TunnelSession> session = create_tunnel_session(connection)) {
     parameters_.current_session_id = session->id;
     const std::lock_guard lock(mutex_);

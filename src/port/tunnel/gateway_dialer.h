@@ -1,5 +1,5 @@
-// Obtains a node's tunnel sessions on a thread of its own, so that the thread that raises the fence never
-// waits for a handshake.
+// Obtains a node's tunnel sessions on a thread of its own, so that the link thread never waits for a
+// handshake.
 #pragma once
 
 #include <condition_variable>
@@ -13,7 +13,7 @@ namespace ftnat::port {
 class GatewayDialer {
  public:
   // Starts to dial at once.
-  GatewayDialer(const TunnelOptions& options, NodeIndex self, const Endpoint& gateway,
+  GatewayDialer(const TunnelOptions& options, NodeIndex self, HostPort address, const Endpoint& gateway,
                 const TunnelParameters& parameters);
 
   // The dialer asks for a session while the gateway is silent.
@@ -28,7 +28,8 @@ class GatewayDialer {
   void handle_connection(const peer::PendingConnection& connection);
 
   const TunnelOptions options_;
-  const Endpoint gateway_;
+  const HostPort address_;
+  const Endpoint gateway_;  // address_, resolved.
   const peer::TlsOptions tls_options_;
   // Only the dialer's thread uses these.
   TunnelParameters parameters_;

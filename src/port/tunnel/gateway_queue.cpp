@@ -1,78 +1,110 @@
 #include "port/tunnel/gateway_queue.h"
 
+#include <netinet/ip.h>
+
 #include "base/clock.h"
+#include "port/xdp/ethernet.h"
 
 namespace ftnat::port {
+namespace {
 
-GatewayQueue::GatewayQueue(const TunnelOptions& options, PortQueue& network, MonotonicNs batch_ns)
+// Covers only the addresses, so that a datagram's fragments go to one node.
+std::uint32_t compute_flow_hash(const Frame& frame) {
+  const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
+  if (!parsed || parsed->payload.size() < sizeof(iphdr)) return 0;
+  const auto header = load_unaligned<iphdr>(parsed->payload.data());
+  return header.saddr * 0x9E3779B1U + header.daddr;
+}
+
+}  // namespace
+
+GatewayQueue::GatewayQueue(const GatewayOptions& options, PortQueue& network)
     : network_(network),
-      batch_ns_(batch_ns),
-      encrypt_frames_(options.encrypt_frames),
-      socket_(options, network, std::bind_front(&GatewayQueue::accept_datagram, this)) {}
+      batch_ns_(convert_us_to_ns(options.batch_us)),
+      read_lease_ns_(options.limits.read_lease_ns),
+      encrypt_frames_(options.tunnel.encrypt_frames),
+      steering_(options.steering),
+      socket_(options.get_address(), network, std::bind_front(&GatewayQueue::accept_datagram, this)) {}
 
-void GatewayQueue::set_routing(const QueueRouting& routing) {
-  constexpr MonotonicNs kMaxDrainNs = 5 * kMillisecondNs;
-  flush_frames();
-  if (routing.steering.forwarded_epoch != steering_.forwarded_epoch) {
-    const MonotonicNs deadline_ns = get_monotonic_ns() + kMaxDrainNs;
-    while (forward_to_network() && get_monotonic_ns() < deadline_ns) continue;
-    socket_.discard_accepted_input();
-  }
+void GatewayQueue::set_paths(const NodePaths& paths) {
+  flush_frames(get_monotonic_ns());
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    const std::optional<DataPath>& path = routing.paths[node];
+    const std::optional<DataPath>& path = paths[node];
     if (!path) {
       channels_[node].reset();
     } else if (!channels_[node] || channels_[node]->path.keys != path->keys) {
       channels_[node] = std::make_unique<DataChannel>(*path, encrypt_frames_);
+      received_sequences_[node] = 0;
     }
   }
-  steering_ = routing.steering;
-  header_.node = routing.steering.steered_node;
 }
 
-bool GatewayQueue::forward_to_node(MonotonicNs now_ns) {
+bool GatewayQueue::forward_to_nodes(ForwarderSet forwarders, MonotonicNs now_ns) {
   const std::span<const Frame> frames(frames_.data(), network_.receive(frames_));
-  if (!frames.empty() && steering_.steered_node == kNoNode) {
-    counters_.frames_without_primary.add(frames.size());
-  } else if (!frames.empty()) {
-    header_.time_ms = convert_to_whole_ms(now_ns);
-    socket_.send_frames(frames, *channels_[header_.node], header_);
-    counters_.frames_to_nodes.add(frames.size());
+  if (!frames.empty()) {
+    if (forwarders.is_empty()) {
+      counters_.frames_without_node.add(frames.size());
+    } else if (steering_ == SteeringMode::kPrimary) {
+      send_frames(frames, forwarders.select_node(0), now_ns);
+    } else {
+      for (const Frame& frame : frames) prefetch_for_read(frame.data);
+      for (const Frame& frame : frames)
+        send_frames({&frame, 1}, forwarders.select_node(compute_flow_hash(frame)), now_ns);
+    }
+    network_.release(frames);
   }
-  if (!frames.empty()) network_.release(frames);
-  if (socket_.has_pending_frames() && frames.size() < frames_.size() && now_ns >= next_flush_ns_) {
-    flush_frames();
-    next_flush_ns_ = now_ns + batch_ns_;
-  }
+  if (frames.size() < frames_.size() && now_ns >= next_flush_ns_) flush_frames(now_ns);
   return frames.size() == frames_.size();
 }
 
-void GatewayQueue::flush_frames() {
-  if (!socket_.has_pending_frames()) return;
-  counters_.frames_refused_by_socket.add(socket_.flush_frames(*channels_[header_.node], header_));
+void GatewayQueue::send_frames(std::span<const Frame> frames, NodeIndex node, MonotonicNs now_ns) {
+  if (!channels_[node]) return counters_.frames_without_node.add(frames.size());
+  socket_.send_frames(frames, *channels_[node], create_header(node, now_ns));
+  counters_.frames_to_nodes.add(frames.size());
 }
 
-bool GatewayQueue::forward_to_network() {
+void GatewayQueue::flush_frames(MonotonicNs now_ns) {
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (!channels_[node] || !channels_[node]->has_pending_frames()) continue;
+    counters_.frames_refused_by_socket.add(
+        socket_.flush_frames(*channels_[node], create_header(node, now_ns)));
+    next_flush_ns_ = now_ns + batch_ns_;
+  }
+}
+
+DataHeader GatewayQueue::create_header(NodeIndex node, MonotonicNs now_ns) const {
+  return {.time_ns = now_ns, .acknowledged_sequence = received_sequences_[node], .node = node};
+}
+
+void GatewayQueue::forward_to_network() {
+  if (!socket_.has_buffered_input()) oldest_token_ns_ = std::numeric_limits<MonotonicNs>::max();
   const std::span<const Frame> frames(frames_.data(), socket_.receive_frames(frames_));
   counters_.incomplete_frames.set(socket_.get_incomplete_frame_count());
-  if (frames.empty()) return socket_.has_buffered_input();
-  const std::size_t emitted_count = network_.transmit(frames, steering_.forwarded_epoch);
+  if (frames.empty()) return;
+  // The nodes' tokens are passed on, since this thread too may be paused after its check.
+  const std::size_t emitted_count = network_.transmit(frames, network_.take_fence_token(oldest_token_ns_));
   counters_.frames_from_nodes.add(emitted_count);
   counters_.frames_refused_by_network.add(frames.size() - emitted_count);
-  return true;
 }
 
 bool GatewayQueue::accept_datagram(const DataHeader& header, MutableBytes datagram) {
-  if (header.node >= kGroupSize || !channels_[header.node] ||
-      !channels_[header.node]->cipher.open_datagram(datagram)) {
+  const NodeIndex node = header.node;
+  if (node >= kGroupSize || !channels_[node] || !channels_[node]->cipher.open_datagram(datagram)) {
     counters_.unauthenticated_datagrams.add();
     return false;
   }
-  // The egress fence (P6).
-  if (header.epoch == 0 || header.epoch != steering_.forwarded_epoch) {
+  received_sequences_[node] = static_cast<std::uint32_t>(header.sequence);
+  const MonotonicNs now_ns = get_monotonic_ns();
+  if (datagram.size() == sizeof header) {  // A probe.
+    socket_.send_header(*channels_[node], create_header(node, now_ns));
+    return false;
+  }
+  // The fence (P6).
+  if (header.time_ns < now_ns - read_lease_ns_) {
     counters_.fenced_datagrams.add();
     return false;
   }
+  oldest_token_ns_ = std::min({oldest_token_ns_, header.time_ns, now_ns});
   return true;
 }
 

@@ -2,21 +2,32 @@
 #pragma once
 
 #include "base/threads.h"
+#include "port/router.h"
 #include "port/tunnel/data_socket.h"
-#include "port/tunnel/gateway_control.h"
 
 namespace ftnat::port {
 
-struct QueueRouting {
-  SteeringState steering;
-  std::array<std::optional<DataPath>, kGroupSize> paths;
+struct GatewayOptions {
+  TunnelOptions tunnel;
+  std::size_t thread_count = 1;  // Thread t serves the queues q with q % thread_count == t.
+  std::uint32_t batch_us =
+      300;  // Frames wait this long after the previous train, so that they share datagrams.
+  std::uint32_t busy_poll_us = 200;
+  SteeringMode steering = SteeringMode::kPrimary;
+  NodeIndex gateway_index = 0;  // In tunnel.gateways.
+  ForwardingLimits limits;
+
+  [[nodiscard]] const HostPort& get_address() const { return tunnel.gateways.at(gateway_index); }
 };
+
+// One queue's path to each node that has a session.
+using NodePaths = std::array<std::optional<DataPath>, kGroupSize>;
 
 // Each counts what its name says; any thread reads them.
 struct GatewayCounters {
   Counter frames_to_nodes;
   Counter frames_from_nodes;
-  Counter frames_without_primary;
+  Counter frames_without_node;
   Counter frames_refused_by_socket;
   Counter frames_refused_by_network;
   Counter incomplete_frames;
@@ -27,29 +38,31 @@ struct GatewayCounters {
 // One thread uses a queue.
 class GatewayQueue {
  public:
-  // Frames for a node wait up to batch_ns after the previous train, so that they share datagrams.
-  GatewayQueue(const TunnelOptions& options, PortQueue& network, MonotonicNs batch_ns);
+  GatewayQueue(const GatewayOptions& options, PortQueue& network);
 
-  // First forwards, under the old routing, what the nodes have already sent: a switchover loses nothing.
-  void set_routing(const QueueRouting& routing);
-  // Bounded work. Each returns whether it should be called again without waiting.
-  bool forward_to_node(MonotonicNs now_ns);
-  bool forward_to_network();
+  void set_paths(const NodePaths& paths);
+  // Forwards one burst. Returns whether it was a full one.
+  bool forward_to_nodes(ForwarderSet forwarders, MonotonicNs now_ns);
+  void forward_to_network();
 
   [[nodiscard]] const DataSocket& get_socket() const { return socket_; }
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
 
  private:
   bool accept_datagram(const DataHeader& header, MutableBytes datagram);
-  void flush_frames();
+  void send_frames(std::span<const Frame> frames, NodeIndex node, MonotonicNs now_ns);
+  void flush_frames(MonotonicNs now_ns);
+  [[nodiscard]] DataHeader create_header(NodeIndex node, MonotonicNs now_ns) const;
 
   PortQueue& network_;
   const MonotonicNs batch_ns_;
+  const MonotonicNs read_lease_ns_;
   const bool encrypt_frames_;
+  const SteeringMode steering_;
   DataSocket socket_;
-  SteeringState steering_;
   std::array<std::unique_ptr<DataChannel>, kGroupSize> channels_;  // Null for a node without a session.
-  DataHeader header_;                                              // For the pending train.
+  std::array<std::uint32_t, kGroupSize> received_sequences_{};
+  MonotonicNs oldest_token_ns_ = 0;  // Of the accepted datagrams of the socket's last read.
   MonotonicNs next_flush_ns_ = 0;
   std::array<Frame, 128> frames_;
   GatewayCounters counters_;

@@ -1,73 +1,63 @@
 // The wire format between a node and the gateway. docs/tunnel.md describes the protocol.
 //
-// A node sends a NodeReport about every 10 ms and gets a GatewayStatus back. Both are encrypted
+// A node sends a NodeReport with each heartbeat and gets a GatewayStatus back. Both are encrypted
 // under the keys of its session (session.h), so nothing from an earlier process of either end is valid.
 #pragma once
 
 #include <optional>
 #include <vector>
 
+#include "base/forwarding.h"
 #include "base/socket.h"
 #include "peer/datagram_codec.h"
 
 namespace ftnat::port {
 
 constexpr std::size_t kMaxTunnelQueueCount = 64;
-constexpr std::uint8_t kNoNode = 0xFF;
 
 // The settings of one group's tunnel. The gateway and the nodes use the same values.
 struct TunnelOptions {
-  HostPort gateway;
+  std::vector<HostPort> gateways;  // At most kGroupSize: to its network port, a gateway is a node.
   peer::SharedKey key;
   // The nodes' peer addresses. They identify the nodes; the tunnel sends nothing to them.
   std::vector<HostPort> nodes;
   std::size_t queue_count = 1;
-  std::uint16_t max_mtu = UINT16_MAX;  // The smaller of this and the route's MTU is used.
-  std::uint32_t silence_timeout_ms =
-      200;  // A primary that the gateway does not answer steps down after this.
+  std::uint16_t max_mtu = UINT16_MAX;      // The smaller of this and the route's MTU is used.
+  std::uint32_t silence_timeout_ms = 200;  // Unanswered reports or probes are a path fault after this.
   // Hides the frames from the path, and protects them from changes. Off because a hop then takes 1.4 to 3.6
   // times as long (journal/tunnel.md, "Encrypting the frames"). Turn it on if the path is less trusted than
   // the gateway's own networks. The gateway refuses a node with the other value, and both log that.
   bool encrypt_frames = false;
 };
 
-enum class Request : std::uint8_t {
-  kNone,
-  kHold,     // As kRaise, but only if the gateway has not seen `epoch` raised: it has restarted.
-  kRaise,    // Reject epochs below `epoch` and steer to this node.
-  kAttract,  // Steer to this node, unless the fence is above `epoch`.
-};
-
 struct NodeReport {
   std::uint64_t counter = 0;  // Counts the reports of a node process.
-  Epoch adopted_epoch = 0;
-  Epoch epoch = 0;  // Of the request.
-  Request request = Request::kNone;
+  Epoch primary_epoch = 0;
+  MonotonicNs timeout_ns = 0;
+  Health health = Health::kWithdrawn;
   std::array<std::uint8_t, 7> reserved{};
 };
 
 struct GatewayStatus {
-  std::uint64_t counter = 0;  // Of the node's latest report in this session, or 0.
-  Epoch fence_epoch = 0;
-  Epoch forwarded_epoch = 0;  // The only epoch whose frames pass, or 0.
-  std::uint32_t time_ms = 0;  // The gateway's monotonic clock.
-  std::uint8_t steered_node = kNoNode;
-  std::array<std::uint8_t, 3> reserved{};
+  std::uint64_t counter = 0;  // Of the report that it answers.
+  Epoch fence_epoch = 0;      // See Steering::get_fence_epoch.
 };
 static_assert(std::has_unique_object_representations_v<NodeReport> &&
               std::has_unique_object_representations_v<GatewayStatus>);
 
-// The size of the encrypted datagram with either message.
+// The size of the encrypted datagram with the larger message.
 constexpr std::size_t kControlDatagramBytes = sizeof(peer::DatagramHeader) + sizeof(NodeReport);
-static_assert(sizeof(GatewayStatus) == sizeof(NodeReport));
+static_assert(sizeof(GatewayStatus) <= sizeof(NodeReport));
 
 // Starts each data datagram.
 struct DataHeader {
   peer::Tag tag{};             // See DataCipher.
   std::uint64_t sequence = 0;  // Counts the datagrams of one direction of one DataPath.
-  Epoch epoch = 0;             // From a node.
-  std::uint32_t time_ms = 0;   // From the gateway: its monotonic clock.
-  std::uint32_t node = 0;      // The node at either end.
+  // On the gateway's clock. From the gateway: the current time. From a node: the fence token.
+  MonotonicNs time_ns = 0;
+  std::uint32_t acknowledged_sequence =
+      0;                   // From the gateway: the low bits of the last `sequence` it received.
+  std::uint32_t node = 0;  // The node at either end.
 };
 static_assert(sizeof(DataHeader) == 40);
 

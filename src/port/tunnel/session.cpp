@@ -36,7 +36,8 @@ std::optional<TunnelSession> create_tunnel_session(const peer::PendingConnection
   }
   const auto local = load_unaligned<TunnelParameters>(handshake.get_local_hello().parameters.data());
   const auto remote = load_unaligned<TunnelParameters>(handshake.get_peer_hello().parameters.data());
-  if (local.current_session_id != kNoSession && local.current_session_id == remote.current_session_id) {
+  if (local.current_session_id != kNoSession && local.current_session_id == remote.current_session_id &&
+      local.has_peer_moved == 0 && remote.has_peer_moved == 0) {
     return std::nullopt;
   }
   const peer::TlsSession& tls = handshake.get_tls_session();

@@ -3,7 +3,8 @@
 // The node dials the gateway's TCP port, both ends export keys from the TLS handshake, and the connection is
 // closed. Everything else uses UDP. The node dials again whenever its reports go unanswered, since the
 // gateway may have restarted. Each hello names the sender's current session; if both name the same, it
-// continues, so a gateway that was only slow loses no frame to a change of keys.
+// continues, so a gateway that was only slow loses no frame to a change of keys. A node that dials from
+// another address than before always gets a new session.
 #pragma once
 
 #include "peer/handshake_set.h"
@@ -23,8 +24,8 @@ struct TunnelParameters {
   SessionId current_session_id = kNoSession;
   std::array<std::uint16_t, kMaxTunnelQueueCount> data_ports{};  // Of each queue.
   std::uint16_t control_port = 0;
-  std::uint16_t mtu = 0;  // Of its route to the other end, at most tunnel.max_mtu.
-  std::uint32_t reserved = 0;
+  std::uint16_t mtu = 0;             // Of its route to the other end, at most tunnel.max_mtu.
+  std::uint32_t has_peer_moved = 0;  // Not 0: the current session has another address for the other end.
 };
 static_assert(std::has_unique_object_representations_v<TunnelParameters>);
 

@@ -1,4 +1,4 @@
-// A node's end of the UDP tunnel. The gateway at the other end is the egress fence.
+// A node's end of the UDP tunnel. The gateways at the other end steer and fence.
 #pragma once
 
 #include <memory>
@@ -8,7 +8,7 @@
 
 namespace ftnat::port {
 
-// Frames of up to max_frame_bytes pass. Throws InputError if the gateway's host name does not resolve.
+// Frames of up to max_frame_bytes pass. Throws InputError if a gateway's host name does not resolve.
 TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self,
                                std::size_t max_frame_bytes = 2048);
 

@@ -2,11 +2,6 @@
 
 #include <arpa/inet.h>
 
-#include <bit>
-
-#include "base/errors.h"
-#include "port/xdp/wire_format.h"
-
 namespace ftnat::port {
 namespace {
 
@@ -16,17 +11,6 @@ constexpr std::uint32_t kVlanIdMask = 0x0FFF;
 constexpr std::uint32_t kVlanPriorityMask = 0xF000;
 
 }  // namespace
-
-MacAddress make_epoch_mac(std::uint8_t group_id, Epoch epoch) {
-  FTNAT_ASSERT(epoch <= kMaxMacEpoch);
-  return std::bit_cast<MacAddress>(EpochMac{kEpochMacMarker, group_id, htonl(epoch.get_value())});
-}
-
-std::optional<Epoch> parse_epoch_mac(std::uint8_t group_id, const MacAddress& mac) {
-  const auto fields = std::bit_cast<EpochMac>(mac);
-  if (fields.marker != kEpochMacMarker || fields.group_id != group_id) return std::nullopt;
-  return Epoch{ntohl(fields.epoch)};
-}
 
 std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_tag) {
   EthernetHeader header;

@@ -8,12 +8,6 @@ namespace ftnat::port {
 using MacAddress = std::array<std::uint8_t, 6>;
 
 constexpr std::size_t kMaxEthernetHeaderBytes = 22;  // With two VLAN tags.
-constexpr Epoch kMaxMacEpoch{UINT32_MAX};
-
-// See wire_format.h. `epoch` is at most kMaxMacEpoch.
-MacAddress make_epoch_mac(std::uint8_t group_id, Epoch epoch);
-// Empty unless `mac` is an epoch MAC of this group.
-std::optional<Epoch> parse_epoch_mac(std::uint8_t group_id, const MacAddress& mac);
 
 struct EthernetHeader {
   MacAddress destination{};

@@ -1,7 +1,7 @@
-// How an XDP queue learns the destination MAC address of a frame.
+// How an XDP queue learns the MAC addresses of a frame.
 #pragma once
 
-#include "port/xdp/ethernet.h"
+#include "port/xdp/source_mac.h"
 
 namespace ftnat::port {
 
@@ -20,6 +20,7 @@ class NextHopResolver {
   virtual std::optional<MacAddress> resolve(const NextHop& hop) = 0;
   // A result of resolve() may be cached while this is unchanged. It is never 0.
   [[nodiscard]] virtual std::uint64_t get_neighbour_version() const = 0;
+  [[nodiscard]] virtual SourceMac& get_source_mac() = 0;
 };
 
 }  // namespace ftnat::port

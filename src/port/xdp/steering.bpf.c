@@ -1,5 +1,5 @@
 // The XDP program on a node's interfaces. Traffic for the node's MAC address goes to the AF_XDP socket of its
-// receive queue. ARP, fence probes and multicast go to the kernel, where the control socket reads them.
+// receive queue. ARP, probes and multicast go to the kernel, where the control socket reads them.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 // These need the types above.
@@ -30,6 +30,6 @@ int steer_frame(struct xdp_md* context) {
   for (int depth = 0; depth < 2; ++depth) {
     if (*ether_type == bpf_htons(ETH_P_8021Q) || *ether_type == bpf_htons(ETH_P_8021AD)) ether_type += 2;
   }
-  if (*ether_type == bpf_htons(ETH_P_ARP) || *ether_type == bpf_htons(kEtherTypeFenceProbe)) return XDP_PASS;
+  if (*ether_type == bpf_htons(ETH_P_ARP) || *ether_type == bpf_htons(kEtherTypeProbe)) return XDP_PASS;
   return bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP);
 }

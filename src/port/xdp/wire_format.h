@@ -1,33 +1,48 @@
 // The frame formats that the port shares with its BPF programs. Valid as C and as C++.
 //
-// An epoch MAC is the source address of every frame that a primary emits:
-//   0e : group ID : epoch (4 bytes, big-endian)
-// The first byte marks a locally administered unicast address. Another layout needs another first byte.
+// With the switch filter, a token MAC is the source address of every frame that a node forwards, and of every
+// ARP packet that can steer traffic:
+//   0e : group ID : node index (2 bits) and fence token (30 bits), big-endian
+// The token is the switch's clock, in ticks, from the filter's latest reply. The filter clears it in the
+// frames that it passes, so the switch learns one address for each node. The first byte marks a locally
+// administered unicast address.
 #pragma once
 
 #include <linux/types.h>
 
 enum {
-  kEpochMacMarker = 0x0E,
-  kEtherTypeFenceProbe = 0x88B5,  // IEEE 802 local experimental EtherType 1.
-  kFenceProbeVersion = 1,
+  kTokenMacMarker = 0x0E,
+  kTokenBits = 30,
+  kTokenMask = (1 << kTokenBits) - 1,
+  kTickShift = 24,           // A tick has 2^24 ns.
+  kTokenLifetimeTicks = 29,  // The read lease, rounded down.
+  kEtherTypeProbe = 0x88B5,  // IEEE 802 local experimental EtherType 1.
+  kProbeVersion = 2,
+  // The operations of a probe.
   kFenceRequest = 1,
   kFenceReply = 2,
+  kSegmentHeartbeat = 3,
   kMaxQueueCount = 256,
 };
 
-struct __attribute__((packed)) EpochMac {
+struct __attribute__((packed)) TokenMac {
   __u8 marker;
   __u8 group_id;
-  __be32 epoch;
+  __be32 node_and_token;
 };
 
-// A node addresses a request to itself, so that a switch without the filter discards it. The filter raises
-// its fence to the epoch in `source`, and returns the frame as a reply with the fence's epoch in `source`.
-struct __attribute__((packed)) FenceProbe {
-  __u8 destination[6];
-  struct EpochMac source;
-  __be16 ether_type;
+// Starts the payload of every frame with kEtherTypeProbe.
+struct ProbeHeader {
   __u8 version;
   __u8 operation;
+  __u8 group_id;
+  __u8 node;
+};
+
+// The payload of an untagged frame. The filter records a request's epoch, and returns the frame as a reply
+// with the highest epoch and a new token.
+struct FenceProbe {
+  struct ProbeHeader header;
+  __be32 token;
+  __be64 epoch;
 };

@@ -15,11 +15,14 @@ constexpr std::size_t kMaxWaitingFrameCount = 512;
 constexpr MonotonicNs kWaitTimeoutNs = 50 * kMillisecondNs;
 constexpr std::uint32_t kWaitingPollIntervalUs = 200;
 
+// A FenceToken, by Side: each side may have another switch.
+using SideTokens = std::array<std::uint32_t, 2>;
+
 }  // namespace
 
 XdpQueue::XdpQueue(std::span<const QueueBinding> bindings, const XdpSettings& settings,
                    const std::array<NextHopResolver*, 2>& resolvers)
-    : group_id_(settings.group_id),
+    : sources_{&resolvers[0]->get_source_mac(), &resolvers[1]->get_source_mac()},
       segments_(settings.segments),
       sockets_(bindings, settings.allows_zero_copy),
       caches_{{{resolvers[0]}, {resolvers[1]}}} {
@@ -31,23 +34,30 @@ std::size_t XdpQueue::receive(std::span<Frame> frames) {
   return sockets_.receive(frames);
 }
 
-std::size_t XdpQueue::transmit(std::span<const Frame> frames, Epoch epoch) {
+FenceToken XdpQueue::take_fence_token(MonotonicNs /*now_ns*/) {
+  return std::bit_cast<FenceToken>(SideTokens{sources_[0]->get_token(), sources_[1]->get_token()});
+}
+
+std::size_t XdpQueue::transmit(std::span<const Frame> frames, FenceToken token) {
   retry_waiting_frames();  // First, so that no frame overtakes an earlier one to the same next hop.
-  const MacAddress source = make_epoch_mac(group_id_, epoch);
+  const auto tokens = std::bit_cast<SideTokens>(token);
+  const std::array sources = {sources_[0]->make_address(tokens[0]), sources_[1]->make_address(tokens[1])};
+  std::size_t accepted_count = 0;
   for (const Frame& frame : frames) {
     const std::optional<NextHop> hop = find_next_hop(frame);
-    if (hop) std::ranges::copy(source, frame.data + sizeof(MacAddress));
-    if (hop && send_if_resolved(frame, *hop)) continue;
-    if (hop && waiting_frames_.size() < kMaxWaitingFrameCount) {
+    if (hop) std::ranges::copy(sources[to_index(frame.side)], frame.data + sizeof(MacAddress));
+    if (hop && set_destination(frame, *hop)) {
+      if (!sockets_.enqueue(frame)) break;
+    } else if (hop && waiting_frames_.size() < kMaxWaitingFrameCount) {
       waiting_frames_.push_back({frame, *hop, get_monotonic_ns() + kWaitTimeoutNs});
     } else {
       drop_frame(frame);
     }
+    ++accepted_count;
   }
+  release(frames.subspan(accepted_count));
   sockets_.flush();
-  const std::size_t drop_count = std::min(unreported_drop_count_, frames.size());
-  unreported_drop_count_ -= drop_count;
-  return frames.size() - drop_count;
+  return accepted_count;
 }
 
 void XdpQueue::release(std::span<const Frame> frames) {
@@ -69,7 +79,7 @@ std::optional<NextHop> XdpQueue::find_next_hop(const Frame& frame) const {
   return NextHop{*address, parsed->header.tags};
 }
 
-bool XdpQueue::send_if_resolved(const Frame& frame, const NextHop& hop) {
+bool XdpQueue::set_destination(const Frame& frame, const NextHop& hop) {
   NeighbourCache& cache = caches_[static_cast<std::size_t>(frame.side)];
   CacheEntry& entry =
       cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
@@ -77,13 +87,12 @@ bool XdpQueue::send_if_resolved(const Frame& frame, const NextHop& hop) {
     entry = {hop, cache.resolver->resolve(hop), cache.version};
   if (!entry.mac) return false;
   std::ranges::copy(*entry.mac, frame.data);
-  if (!sockets_.enqueue(frame)) ++unreported_drop_count_;
   return true;
 }
 
 void XdpQueue::drop_frame(const Frame& frame) {
   sockets_.release(frame);
-  ++unreported_drop_count_;
+  unresolved_frame_count_.add();
 }
 
 void XdpQueue::retry_waiting_frames() {
@@ -96,7 +105,8 @@ void XdpQueue::retry_waiting_frames() {
   const MonotonicNs now = get_monotonic_ns();
   if (!has_new_version && now < waiting_frames_.front().deadline) return;
   std::erase_if(waiting_frames_, [&](const WaitingFrame& waiting) {
-    if (now < waiting.deadline) return send_if_resolved(waiting.frame, waiting.hop);
+    if (now < waiting.deadline)
+      return set_destination(waiting.frame, waiting.hop) && sockets_.enqueue(waiting.frame);
     drop_frame(waiting.frame);
     return true;
   });

@@ -1,5 +1,5 @@
 // One worker's queue of the XDP port. It gives each frame its next hop's MAC address as the destination and
-// the epoch MAC as the source, and leaves the VLAN tags as they are.
+// a SourceMac as the source, and leaves the VLAN tags as they are.
 #pragma once
 
 #include "port/port_queue.h"
@@ -8,8 +8,7 @@
 
 namespace ftnat::port {
 
-// A frame whose next hop is unresolved waits for a bounded time. transmit() counts it as emitted; if it then
-// times out, a later transmit() reports one frame less.
+// A frame whose next hop is unresolved waits for a bounded time. It keeps its fence token.
 class XdpQueue final : public PortQueue {
  public:
   // `resolvers` is indexed by Side.
@@ -17,12 +16,17 @@ class XdpQueue final : public PortQueue {
            const std::array<NextHopResolver*, 2>& resolvers);
 
   std::size_t receive(std::span<Frame> frames) override;
-  std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override;
+  FenceToken take_fence_token(MonotonicNs now_ns) override;
+  std::size_t transmit(std::span<const Frame> frames, FenceToken token) override;
   void release(std::span<const Frame> frames) override;
   std::optional<Frame> allocate() override { return sockets_.allocate(); }
   void wait_for_frames(std::uint32_t timeout_us) override;
+  void wake() override { sockets_.wake(); }
   [[nodiscard]] bool is_congested() const override { return sockets_.is_congested(); }
   [[nodiscard]] std::size_t get_buffer_count() const override { return sockets_.get_buffer_count(); }
+  [[nodiscard]] std::uint64_t get_unresolved_frame_count() const override {
+    return unresolved_frame_count_.get();
+  }
   [[nodiscard]] bool is_zero_copy() const { return sockets_.is_zero_copy(); }
 
  private:
@@ -44,17 +48,17 @@ class XdpQueue final : public PortQueue {
   };
 
   [[nodiscard]] std::optional<NextHop> find_next_hop(const Frame& frame) const;
-  // Returns false, and keeps the frame, if `hop` is unresolved.
-  bool send_if_resolved(const Frame& frame, const NextHop& hop);
+  // Returns false if `hop` is unresolved.
+  bool set_destination(const Frame& frame, const NextHop& hop);
   void drop_frame(const Frame& frame);
   void retry_waiting_frames();
 
-  const std::uint8_t group_id_;
+  const std::array<const SourceMac*, 2> sources_;
   const std::array<SegmentSettings, 2> segments_;
   XdpSockets sockets_;
   std::array<NeighbourCache, 2> caches_;
   std::vector<WaitingFrame> waiting_frames_;  // Oldest first.
-  std::size_t unreported_drop_count_ = 0;
+  Counter unresolved_frame_count_;
 };
 
 }  // namespace ftnat::port

@@ -23,7 +23,7 @@ constexpr std::uint32_t make_vlan_tag(std::uint16_t ether_type, std::uint16_t vl
 // The Ethernet segment on one side of the group.
 struct SegmentSettings {
   std::string interface;
-  Ipv4Address address;                 // The group's virtual address. It moves with the primary.
+  Ipv4Address address;                 // The group's virtual address. One node claims it.
   Ipv4Prefix subnet;                   // Contains `address` and `gateway`. Its addresses are on-link.
   std::optional<Ipv4Address> gateway;  // The next hop for every other destination.
 };
@@ -32,7 +32,7 @@ struct XdpSettings {
   std::array<SegmentSettings, 2> segments;  // Indexed by Side.
   std::vector<VlanTags> vlans = {{}};       // Where the group takes part in ARP. The default is untagged.
   std::uint8_t group_id = 1;                // Unique among the groups on a segment.
-  bool requires_switch_filter = true;       // A primary serves only after the filter has confirmed its epoch.
+  bool requires_switch_filter = true;       // A node forwards only while the filter answers.
   bool allows_zero_copy = true;
 };
 

@@ -59,6 +59,7 @@ XdpSockets::XdpSockets(std::span<const QueueBinding> bindings, bool allows_zero_
     bind_socket(sockets_[index], bindings[index], allows_zero_copy);
     poll_events_.push_back({xsk_socket__fd(sockets_[index].handle.get()), POLLIN, 0});
   }
+  poll_events_.push_back(waker_.create_poll_entry());
   xdp_options options{};
   socklen_t length = sizeof options;
   check_system_call(getsockopt(poll_events_[0].fd, SOL_XDP, XDP_OPTIONS, &options, &length), "XDP_OPTIONS");
@@ -143,7 +144,6 @@ bool XdpSockets::enqueue(const Frame& frame) {
   std::uint32_t position = 0;
   if (socket.transmit_count == kTransmitRingSize ||
       xsk_ring_prod__reserve(&socket.transmit_ring, 1, &position) == 0) {
-    release(frame);
     return false;
   }
   *xsk_ring_prod__tx_desc(&socket.transmit_ring, position) = {
@@ -186,11 +186,6 @@ std::optional<Frame> XdpSockets::allocate() {
   free_buffers_.pop_back();
   return Frame{memory_.data() + get_buffer_offset(handle) + kXdpHeadroomBytes, handle,
                static_cast<std::uint16_t>((1U << buffer_shift_) - kXdpHeadroomBytes)};
-}
-
-void XdpSockets::wait_for_frames(std::uint32_t timeout_us) {
-  const timespec timeout{timeout_us / 1'000'000, timeout_us % 1'000'000 * 1000L};
-  ppoll(poll_events_.data(), poll_events_.size(), &timeout, nullptr);
 }
 
 }  // namespace ftnat::port

@@ -2,13 +2,13 @@
 // interface is transmitted on the other in place.
 #pragma once
 
-#include <poll.h>
 #include <xdp/xsk.h>
 
 #include <memory>
 
 #include "base/frame.h"
 #include "base/memory.h"
+#include "base/poll_waker.h"
 #include "port/xdp/interface.h"
 
 namespace ftnat::port {
@@ -28,13 +28,14 @@ class XdpSockets {
   XdpSockets(std::span<const QueueBinding> bindings, bool allows_zero_copy);
 
   std::size_t receive(std::span<Frame> frames);
-  // Queues the frame for flush(). Frees it and returns false if the transmit ring is full.
+  // Queues the frame for flush(). Returns false if the transmit ring is full.
   bool enqueue(const Frame& frame);
   // Hands the queued frames to the drivers, and reclaims the buffers of frames that have left.
   void flush();
   void release(const Frame& frame) { free_buffers_.push_back(frame.handle); }
   std::optional<Frame> allocate();
-  void wait_for_frames(std::uint32_t timeout_us);
+  void wait_for_frames(std::uint32_t timeout_us) { waker_.wait(poll_events_, convert_us_to_ns(timeout_us)); }
+  void wake() { waker_.wake(); }
   [[nodiscard]] bool is_congested() const { return is_congested_; }
   [[nodiscard]] std::size_t get_buffer_count() const { return buffer_count_; }
   [[nodiscard]] bool is_zero_copy() const { return is_zero_copy_; }
@@ -63,6 +64,7 @@ class XdpSockets {
   const MemoryRegion memory_;
   std::unique_ptr<xsk_umem, int (*)(xsk_umem*)> umem_{nullptr, xsk_umem__delete};
   std::vector<Socket> sockets_;  // Never resized: libxdp keeps pointers to the rings.
+  PollWaker waker_;
   std::vector<pollfd> poll_events_;
   std::vector<std::uint32_t> free_buffers_;
   std::size_t first_socket_index_ = 0;  // Rotates, so that no socket starves.

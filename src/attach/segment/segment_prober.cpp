@@ -1,0 +1,130 @@
+#include "attach/segment/segment_prober.h"
+
+#include "base/logging.h"
+
+namespace ftnat::attach {
+namespace {
+
+// Every neighbour must handle a broadcast, so broadcasts only let the nodes find each other.
+constexpr MonotonicNs kBroadcastIntervalNs = 250 * kMillisecondNs;
+// The switch floods frames for an address that it has forgotten, so a silent node soon gets only broadcasts.
+constexpr MonotonicNs kPeerLifetimeNs = 4 * kBroadcastIntervalNs;
+constexpr MonotonicNs kPortProbeIntervalNs = 5 * kMillisecondNs;  // Of the carrier and the switch filter.
+constexpr MonotonicNs kFilterTimeoutNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kMinEchoTimeoutNs = 30 * kMillisecondNs;
+constexpr MonotonicNs kArpProbeIntervalNs = 250 * kMillisecondNs;
+constexpr MonotonicNs kMaxHeartbeatIntervalNs = 5 * kMillisecondNs;
+constexpr MonotonicNs kWarningDelayNs = kSecondNs;
+constexpr MonotonicNs kWarningIntervalNs = 30 * kSecondNs;
+
+}  // namespace
+
+SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSettings& settings,
+                             NodeIndex self, Segment& segment)
+    : interface_(interface),
+      tags_(settings.vlans.at(0)),
+      group_id_(settings.group_id),
+      requires_filter_(settings.requires_switch_filter),
+      self_(self),
+      segment_(segment),
+      socket_(interface, FrameClass::kProbes),
+      fault_(find_fault()) {}
+
+void SegmentProber::receive_frames(port::Router& router, MonotonicNs now_ns) {
+  constexpr int kMaxFrameCount = 512;  // More than the socket holds by default.
+  for (int index = 0; index < kMaxFrameCount; ++index) {
+    const std::optional<port::EthernetFrame> frame = socket_.receive();
+    if (!frame) return;
+    if (const std::optional<FenceReply> reply = parse_fence_reply(*frame, group_id_)) {
+      segment_.get_source_mac().set_token(reply->token);
+      filter_epoch_ = std::max(filter_epoch_.value_or(Epoch{0}), reply->epoch);
+      filter_silence_.restart(now_ns);
+    } else if (const auto heartbeat = parse_segment_heartbeat(*frame, group_id_);
+               heartbeat && heartbeat->header.node != self_) {
+      handle_heartbeat(frame->header.source, *heartbeat, now_ns);
+      router.handle_heartbeat(heartbeat->header.node,
+                              {.health = heartbeat->health, .primary_epoch = heartbeat->primary_epoch},
+                              heartbeat->timeout_ns, now_ns);
+    }
+  }
+}
+
+void SegmentProber::handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
+                                     MonotonicNs now_ns) {
+  Peer& peer = peers_[heartbeat.header.node];
+  if (heartbeat.sequences[self_] != peer.heartbeat.sequences[self_]) {
+    echo_silence_.restart(now_ns);
+    is_port_silent_ = false;
+  }
+  // The other node's ARP packet may have followed this node's last announcement.
+  if (heartbeat.steering_packet_count != peer.heartbeat.steering_packet_count)
+    segment_.repeat_announcements();
+  peer = {heartbeat, source, now_ns + kPeerLifetimeNs};
+}
+
+void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) {
+  heartbeat.header = {kProbeVersion, kSegmentHeartbeat, group_id_, self_};
+  heartbeat.steering_packet_count = segment_.get_steering_packet_count();
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    heartbeat.sequences[node] = peers_[node].heartbeat.sequences[node];
+  heartbeat.sequences[self_] = ++sequence_;
+  const auto send_heartbeat = [&](const port::MacAddress& destination) {
+    socket_.send(build_control_frame({destination, interface_.mac, tags_, kEtherTypeProbe},
+                                     get_object_bytes(heartbeat)));
+  };
+  if (now_ns >= next_broadcast_ns_) {
+    next_broadcast_ns_ = now_ns + kBroadcastIntervalNs;
+    send_heartbeat(kBroadcastMac);
+  }
+  for (const Peer& peer : peers_) {
+    if (now_ns < peer.expiry_ns) send_heartbeat(peer.mac);
+  }
+  if (std::exchange(probed_epoch_, heartbeat.primary_epoch) == heartbeat.primary_epoch &&
+      now_ns < next_port_probe_ns_)
+    return;
+  next_port_probe_ns_ = now_ns + kPortProbeIntervalNs;
+  has_carrier_ = socket_.has_carrier();
+  if (requires_filter_) socket_.send(build_fence_request(interface_.mac, group_id_, probed_epoch_));
+}
+
+void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns,
+                                 MonotonicNs now_ns) {
+  for (const Peer& peer : peers_) {
+    if (now_ns < peer.expiry_ns)
+      suspicion_timeout_ns = std::max(suspicion_timeout_ns, peer.heartbeat.timeout_ns);
+  }
+  update_echo_timer(is_echo_expected, std::max(kMinEchoTimeoutNs, 2 * suspicion_timeout_ns), now_ns);
+  filter_silence_.advance_to(now_ns, kMaxHeartbeatIntervalNs);
+  fault_ = find_fault();
+  if (fault_.empty() || next_warning_ns_ == 0) next_warning_ns_ = now_ns + kWarningDelayNs;
+  if (now_ns < next_warning_ns_) return;
+  next_warning_ns_ = now_ns + kWarningIntervalNs;
+  log_warning("interface {} of group_id {}: {}", interface_.name, group_id_, fault_);
+}
+
+void SegmentProber::update_echo_timer(bool is_echo_expected, MonotonicNs timeout_ns, MonotonicNs now_ns) {
+  if (const std::uint64_t count = segment_.get_arp_reply_count();
+      std::exchange(arp_reply_count_, count) != count) {
+    arp_reply_expiry_ns_ = now_ns + kArpProbeIntervalNs;
+    is_port_silent_ = false;
+  }
+  if (!is_echo_expected || now_ns < arp_reply_expiry_ns_) echo_silence_.restart(now_ns);
+  const MonotonicNs silence_ns = echo_silence_.advance_to(now_ns, kMaxHeartbeatIntervalNs);
+  if (silence_ns > timeout_ns) is_port_silent_ = true;
+  if ((is_port_silent_ || silence_ns > timeout_ns / 2) && now_ns >= next_arp_probe_ns_) {
+    next_arp_probe_ns_ = now_ns + kArpProbeIntervalNs;
+    segment_.probe_neighbour();
+  }
+}
+
+std::string_view SegmentProber::find_fault() const {
+  if (!has_carrier_) return "a traffic interface has no carrier";
+  if (is_port_silent_) return "a traffic interface has carrier, but exchanges no frame with the other nodes";
+  if (requires_filter_ && (!filter_epoch_ || filter_silence_.get_silence_ns() > kFilterTimeoutNs)) {
+    return "no switch filter answers; run `ftnat switch-filter attach` on the switch, or set "
+           "datapath.xdp.switch_filter = false";
+  }
+  return {};
+}
+
+}  // namespace ftnat::attach

@@ -1,0 +1,67 @@
+// Exchanges heartbeats with the other nodes on one Ethernet segment, and probes with the switch filter. From
+// them it judges whether the node's port passes frames. Only the link thread uses it.
+//
+// The port works if another node echoes this node's heartbeats. If none does although one forwards, either
+// port may be at fault, and a neighbour's ARP reply decides.
+#pragma once
+
+#include "attach/segment/segment.h"
+#include "port/router.h"
+
+namespace ftnat::attach {
+
+class SegmentProber {
+ public:
+  SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, NodeIndex self,
+                Segment& segment);
+
+  // Passes the other nodes' heartbeats to `router`.
+  void receive_frames(port::Router& router, MonotonicNs now_ns);
+  // `heartbeat` has the node's state; this fills in the other fields.
+  void send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns);
+  // is_echo_expected: another node is alive and not withdrawn. It may have been dead for
+  // suspicion_timeout_ns.
+  void update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns, MonotonicNs now_ns);
+
+  [[nodiscard]] std::string_view get_fault() const { return fault_; }
+  [[nodiscard]] bool is_claiming(NodeIndex node) const { return peers_[node].heartbeat.is_claiming != 0; }
+  // Empty until the switch filter has replied.
+  [[nodiscard]] std::optional<Epoch> get_filter_epoch() const { return filter_epoch_; }
+
+ private:
+  struct Peer {
+    SegmentHeartbeat heartbeat;  // The latest.
+    port::MacAddress mac{};
+    MonotonicNs expiry_ns = 0;  // It gets every heartbeat until then.
+  };
+
+  void handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
+                        MonotonicNs now_ns);
+  void update_echo_timer(bool is_echo_expected, MonotonicNs timeout_ns, MonotonicNs now_ns);
+  [[nodiscard]] std::string_view find_fault() const;
+
+  const port::Interface interface_;
+  const port::VlanTags tags_;
+  const std::uint8_t group_id_;
+  const bool requires_filter_;
+  const std::uint8_t self_;
+  Segment& segment_;
+  ControlSocket socket_;
+  std::array<Peer, kGroupSize> peers_;
+  std::uint16_t sequence_ = 0;
+  MonotonicNs next_broadcast_ns_ = 0;
+  MonotonicNs next_port_probe_ns_ = 0;
+  Epoch probed_epoch_ = 0;
+  bool has_carrier_ = true;
+  std::optional<Epoch> filter_epoch_;
+  port::SilenceTimer filter_silence_;
+  port::SilenceTimer echo_silence_;
+  bool is_port_silent_ = false;
+  std::uint64_t arp_reply_count_ = 0;
+  MonotonicNs arp_reply_expiry_ns_ = 0;
+  MonotonicNs next_arp_probe_ns_ = 0;
+  std::string_view fault_;
+  MonotonicNs next_warning_ns_ = 0;
+};
+
+}  // namespace ftnat::attach

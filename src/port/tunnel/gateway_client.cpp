@@ -1,0 +1,111 @@
+#include "port/tunnel/gateway_client.h"
+
+#include "base/errors.h"
+#include "base/logging.h"
+
+namespace ftnat::port {
+namespace {
+
+// A gateway that leaves a report unanswered for this long may have restarted, and is asked for a session.
+constexpr MonotonicNs kRedialSilenceNs = 10 * kMillisecondNs;
+// A path that is silent for this long is degraded, so the gateway prefers another node.
+constexpr MonotonicNs kDegradedSilenceNs = 25 * kMillisecondNs;
+constexpr MonotonicNs kMaxReportIntervalNs = 5 * kMillisecondNs;
+constexpr MonotonicNs kFaultWarningDelayNs = kSecondNs;
+
+Endpoint resolve_gateway(const HostPort& address) {
+  if (const auto endpoint = resolve_endpoint(address)) return *endpoint;
+  throw InputError(fmt::format("tunnel.gateway: cannot resolve the host name {}", address.host));
+}
+
+}  // namespace
+
+GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_index, NodeIndex self,
+                             std::vector<QueueConnection*> connections)
+    : address_(options.gateways.at(gateway_index)),
+      endpoint_(resolve_gateway(address_)),
+      self_(self),
+      silence_timeout_ns_(convert_ms_to_ns(options.silence_timeout_ms)),
+      connections_(std::move(connections)),
+      socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(address_).address, 0})),
+      dialer_(options, self, address_, endpoint_, create_parameters(options.max_mtu)) {}
+
+void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+  update_session(now_ns);
+  receive_statuses();
+  if (!std::exchange(is_report_pending_, true)) silence_.restart(now_ns);
+  const MonotonicNs silence_ns = silence_.advance_to(now_ns, kMaxReportIntervalNs);
+  const ForwarderState& state = heartbeat.nodes[self_];
+  const NodeReport report{.counter = ++report_count_,
+                          .primary_epoch = state.primary_epoch,
+                          .timeout_ns = heartbeat.timeout_ns,
+                          .health = std::min(state.health, get_path_health())};
+  if (session_) session_->send_message(socket_, self_, get_object_bytes(report));
+  dialer_.set_gateway_silent(!session_ ||
+                             std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs);
+  log_lasting_fault(now_ns);
+}
+
+std::string_view GatewayClient::get_path_fault() const {
+  if (!session_) return "this node has no session with the gateway";
+  if (!was_answered_ || silence_.get_silence_ns() >= silence_timeout_ns_)
+    return "the gateway does not answer";
+  if (get_data_silence_ns() >= silence_timeout_ns_)
+    return "a data socket exchanges no datagram with the gateway";
+  return {};
+}
+
+TunnelParameters GatewayClient::create_parameters(std::uint16_t max_mtu) const {
+  TunnelParameters parameters{.control_port = get_local_endpoint(socket_).port,
+                              .mtu = find_route_mtu(endpoint_, max_mtu)};
+  for (std::size_t index = 0; index < connections_.size(); ++index)
+    parameters.data_ports.at(index) = connections_[index]->get_port();
+  return parameters;
+}
+
+void GatewayClient::update_session(MonotonicNs now_ns) {
+  std::optional<TunnelSession> session = dialer_.take_session();
+  if (!session) return;
+  for (std::size_t index = 0; index < connections_.size(); ++index)
+    connections_[index]->set_path(session->paths[index]);
+  session_ = std::move(session);
+  session_start_ns_ = now_ns;
+}
+
+void GatewayClient::receive_statuses() {
+  constexpr int kMaxStatusCount = 64;
+  std::array<std::uint8_t, kControlDatagramBytes + 1> buffer;
+  for (int index = 0; index < kMaxStatusCount && session_; ++index) {
+    const auto datagram = receive_datagram(socket_, buffer);
+    if (!datagram) return;
+    const auto status =
+        session_->open_message<GatewayStatus>(MutableBytes(buffer).first(datagram->bytes.size()));
+    if (!status) continue;
+    was_answered_ = true;
+    is_report_pending_ = false;
+    fence_epoch_ = std::max(fence_epoch_, status->fence_epoch);
+  }
+}
+
+MonotonicNs GatewayClient::get_data_silence_ns() const {
+  MonotonicNs silence_ns = 0;
+  for (const QueueConnection* connection : connections_)
+    silence_ns = std::max(silence_ns, connection->get_silence_ns());
+  return silence_ns;
+}
+
+Health GatewayClient::get_path_health() const {
+  if (!get_path_fault().empty()) return Health::kWithdrawn;
+  const bool is_late = std::max(silence_.get_silence_ns(), get_data_silence_ns()) > kDegradedSilenceNs;
+  return is_late ? Health::kDegraded : Health::kHealthy;
+}
+
+void GatewayClient::log_lasting_fault(MonotonicNs now_ns) {
+  const std::string_view fault = get_path_fault();
+  if (fault.empty() || next_log_ns_ == 0) next_log_ns_ = now_ns + kFaultWarningDelayNs;
+  if (now_ns < next_log_ns_) return;
+  next_log_ns_ = now_ns + kSocketLogIntervalNs;
+  log_warning("tunnel to {}: {}", to_string(address_), fault);
+}
+
+}  // namespace ftnat::port

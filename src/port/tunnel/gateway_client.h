@@ -1,0 +1,48 @@
+// A node's session with one gateway: its heartbeats, and what their answers and the queues' probes show. Only
+// the link thread uses it.
+#pragma once
+
+#include "port/tunnel/gateway_dialer.h"
+#include "port/tunnel/tunnel_queue.h"
+
+namespace ftnat::port {
+
+class GatewayClient {
+ public:
+  // `connections` has each queue's connection to that gateway. Throws InputError if the gateway's host name
+  // does not resolve.
+  GatewayClient(const TunnelOptions& options, std::size_t gateway_index, NodeIndex self,
+                std::vector<QueueConnection*> connections);
+
+  // Reports a lower health than `heartbeat` has if the path to this gateway is late or faulty.
+  void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  // These have the contracts of Steering.
+  [[nodiscard]] std::string_view get_path_fault() const;
+  [[nodiscard]] Epoch get_fence_epoch() const { return fence_epoch_; }
+
+ private:
+  [[nodiscard]] TunnelParameters create_parameters(std::uint16_t max_mtu) const;
+  void update_session(MonotonicNs now_ns);
+  void receive_statuses();
+  [[nodiscard]] MonotonicNs get_data_silence_ns() const;
+  [[nodiscard]] Health get_path_health() const;
+  void log_lasting_fault(MonotonicNs now_ns);
+
+  const HostPort address_;
+  const Endpoint endpoint_;
+  const NodeIndex self_;
+  const MonotonicNs silence_timeout_ns_;
+  const std::vector<QueueConnection*> connections_;
+  const FileDescriptor socket_;
+  std::optional<TunnelSession> session_;
+  MonotonicNs session_start_ns_ = 0;
+  std::uint64_t report_count_ = 0;
+  bool was_answered_ = false;
+  bool is_report_pending_ = false;
+  SilenceTimer silence_;  // Since the first unanswered report.
+  Epoch fence_epoch_ = 0;
+  MonotonicNs next_log_ns_ = 0;
+  GatewayDialer dialer_;  // After socket_, whose port it announces.
+};
+
+}  // namespace ftnat::port

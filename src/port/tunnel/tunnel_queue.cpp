@@ -1,0 +1,157 @@
+#include "port/tunnel/tunnel_queue.h"
+
+#include <numeric>
+
+#include "base/clock.h"
+
+namespace ftnat::port {
+namespace {
+
+constexpr MonotonicNs kDataProbeIntervalNs = 10 * kMillisecondNs;
+// Frames that waited longer in the socket, as a paused node's do, are dropped.
+constexpr MonotonicNs kMaxFrameAgeNs = kSecondNs;
+
+}  // namespace
+
+void GatewayClock::add_sample(MonotonicNs gateway_ns, MonotonicNs local_ns) {
+  if (has_sample_ && gateway_ns < convert_time(local_ns)) return;
+  has_sample_ = true;
+  gateway_ns_ = gateway_ns;
+  local_ns_ = local_ns;
+}
+
+MonotonicNs GatewayClock::convert_time(MonotonicNs local_ns) const {
+  const MonotonicNs elapsed_ns = local_ns - local_ns_;
+  const MonotonicNs max_drift_ns =
+      std::max(elapsed_ns, -elapsed_ns) / 100 * (100 - ForwardingLimits::kUsablePercent);
+  return gateway_ns_ + elapsed_ns - max_drift_ns;
+}
+
+QueueConnection::QueueConnection(const HostPort& gateway, bool encrypt_frames, NodeIndex self,
+                                 PortQueue& buffers)
+    : self_(self),
+      encrypt_frames_(encrypt_frames),
+      socket_(gateway, buffers, std::bind_front(&QueueConnection::accept_datagram, this)) {}
+
+void QueueConnection::set_path(const DataPath& path) {
+  auto channel = std::make_unique<DataChannel>(path, encrypt_frames_);
+  const std::lock_guard lock(mutex_);
+  next_channel_ = std::move(channel);
+  has_next_channel_ = true;
+}
+
+void QueueConnection::run_probe(MonotonicNs now_ns) {
+  update_channel();
+  if (!channel_ || now_ns < next_probe_ns_) return;
+  next_probe_ns_ = now_ns + kDataProbeIntervalNs;
+  if (!std::exchange(is_probe_pending_, true)) silence_.restart(now_ns);
+  silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * kDataProbeIntervalNs) : kNeverAnsweredNs);
+  socket_.send_header(*channel_, {.node = self_});
+}
+
+std::size_t QueueConnection::send_frames(std::span<const Frame> frames, MonotonicNs token_ns) {
+  if (!can_send()) return 0;
+  const DataHeader header{.time_ns = clock_.convert_time(token_ns), .node = self_};
+  socket_.send_frames(frames, *channel_, header);
+  return frames.size() - socket_.flush_frames(*channel_, header);
+}
+
+void QueueConnection::update_channel() {
+  if (!has_next_channel_) return;
+  const std::lock_guard lock(mutex_);
+  has_next_channel_ = false;
+  channel_ = std::move(next_channel_);
+  clock_ = {};  // The gateway's machine may have restarted.
+  acknowledged_sequence_ = 0;
+  next_probe_ns_ = 0;
+}
+
+bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes datagram) {
+  update_channel();
+  if (!channel_ || !channel_->cipher.open_datagram(datagram)) return false;
+  const MonotonicNs now_ns = get_monotonic_ns();  // After the arrival, or the sample would be no lower bound.
+  clock_.add_sample(header.time_ns, now_ns);
+  if (std::exchange(acknowledged_sequence_, header.acknowledged_sequence) != header.acknowledged_sequence) {
+    was_answered_ = true;
+    is_probe_pending_ = false;
+    silence_ns_.set(0);
+  }
+  return clock_.convert_time(now_ns) - header.time_ns <= kMaxFrameAgeNs;
+}
+
+TunnelQueue::TunnelQueue(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes)
+    : silence_timeout_ns_(convert_ms_to_ns(options.silence_timeout_ms)),
+      max_frame_bytes_(max_frame_bytes),
+      // An odd number of lines spreads the frames' headers over all cache sets.
+      buffer_bytes_(((max_frame_bytes / kCacheLineBytes + 1) | 1) * kCacheLineBytes),
+      memory_(kBufferCount * buffer_bytes_),
+      free_handles_(kBufferCount) {
+  memory_.prefault(memory_.size());
+  std::iota(free_handles_.begin(), free_handles_.end(), 0);
+  for (const HostPort& gateway : options.gateways) {
+    connections_.emplace_back(gateway, options.encrypt_frames, self, *this);
+    descriptors_.push_back({connections_.back().get_socket().get_descriptor(), POLLIN});
+  }
+  descriptors_.push_back(waker_.create_poll_entry());
+}
+
+std::size_t TunnelQueue::receive(std::span<Frame> frames) {
+  const MonotonicNs now_ns = get_monotonic_ns();
+  std::size_t frame_count = 0;
+  ++receive_count_;  // Rotates the first gateway, so that none starves.
+  for (std::size_t offset = 0; offset < connections_.size(); ++offset) {
+    const std::size_t gateway_index = (receive_count_ + offset) % connections_.size();
+    QueueConnection& connection = connections_[gateway_index];
+    const std::size_t count = connection.receive_frames(frames.subspan(frame_count));
+    for (const Frame& frame : frames.subspan(frame_count, count))
+      gateway_indexes_[frame.handle] = last_gateway_index_ = gateway_index;
+    frame_count += count;
+    connection.run_probe(now_ns);
+  }
+  return frame_count;
+}
+
+std::size_t TunnelQueue::transmit(std::span<const Frame> frames, FenceToken token) {
+  const MonotonicNs token_ns{static_cast<std::uint64_t>(token)};
+  std::size_t sent_count = 0;
+  // Each iteration takes a run of frames of one gateway.
+  for (std::size_t end = 0; end < frames.size() && sent_count == end;) {
+    const std::uint8_t gateway_index = gateway_indexes_[frames[end].handle];
+    while (end < frames.size() && gateway_indexes_[frames[end].handle] == gateway_index) ++end;
+    sent_count +=
+        select_connection(gateway_index).send_frames(frames.first(end).subspan(sent_count), token_ns);
+  }
+  release(frames);
+  return sent_count;
+}
+
+QueueConnection& TunnelQueue::select_connection(std::size_t gateway_index) {
+  for (std::size_t offset = 0; offset < connections_.size(); ++offset) {
+    QueueConnection& connection = connections_[(gateway_index + offset) % connections_.size()];
+    if (connection.can_send() && connection.get_silence_ns() < silence_timeout_ns_) return connection;
+  }
+  return connections_[gateway_index];
+}
+
+void TunnelQueue::release(std::span<const Frame> frames) {
+  for (const Frame& frame : frames) free_handles_.push_back(frame.handle);
+}
+
+std::optional<Frame> TunnelQueue::allocate() {
+  if (free_handles_.empty()) return std::nullopt;
+  const std::uint32_t handle = free_handles_.back();
+  free_handles_.pop_back();
+  gateway_indexes_[handle] = last_gateway_index_;
+  return Frame{memory_.data() + handle * buffer_bytes_, handle, max_frame_bytes_};
+}
+
+void TunnelQueue::wait_for_frames(std::uint32_t timeout_us) {
+  if (std::ranges::none_of(connections_, &DataSocket::has_buffered_input, &QueueConnection::get_socket))
+    waker_.wait(descriptors_, convert_us_to_ns(timeout_us));
+}
+
+bool TunnelQueue::is_congested() const {
+  return std::ranges::any_of(connections_, &DataSocket::is_congested, &QueueConnection::get_socket);
+}
+
+}  // namespace ftnat::port

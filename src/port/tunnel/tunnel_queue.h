@@ -1,0 +1,113 @@
+// One worker's end of the tunnel: a data socket for each gateway, and the probes of those sockets.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "base/poll_waker.h"
+#include "base/threads.h"
+#include "port/silence_timer.h"
+#include "port/tunnel/data_socket.h"
+
+namespace ftnat::port {
+
+// A lower bound of a gateway's clock, from the times in its datagrams.
+class GatewayClock {
+ public:
+  // The gateway's clock had reached gateway_ns by local_ns.
+  void add_sample(MonotonicNs gateway_ns, MonotonicNs local_ns);
+  [[nodiscard]] bool has_sample() const { return has_sample_; }
+  // Needs a sample, which may be later than local_ns.
+  [[nodiscard]] MonotonicNs convert_time(MonotonicNs local_ns) const;
+
+ private:
+  bool has_sample_ = false;
+  MonotonicNs gateway_ns_ = 0;
+  MonotonicNs local_ns_ = 0;
+};
+
+// Joins one queue to one gateway. A probe is a datagram without frames, which the gateway answers. Any
+// datagram that acknowledges a new sequence number is an answer, so a congested path passes the probe.
+class QueueConnection {
+ public:
+  static constexpr MonotonicNs kNeverAnsweredNs = std::numeric_limits<MonotonicNs>::max();
+
+  QueueConnection(const HostPort& gateway, bool encrypt_frames, NodeIndex self, PortQueue& buffers);
+
+  // The link thread's methods.
+  [[nodiscard]] std::uint16_t get_port() const { return socket_.get_port(); }
+  void set_path(const DataPath& path);
+  // For how long the worker has probed without an answer. It does not grow while the worker does not run.
+  [[nodiscard]] MonotonicNs get_silence_ns() const { return silence_ns_.get(); }
+
+  // The worker's methods.
+  std::size_t receive_frames(std::span<Frame> frames) { return socket_.receive_frames(frames); }
+  void run_probe(MonotonicNs now_ns);
+  // Returns how many of `frames`, from the first on, were sent. token_ns is a local time.
+  std::size_t send_frames(std::span<const Frame> frames, MonotonicNs token_ns);
+  [[nodiscard]] bool can_send() const { return clock_.has_sample(); }
+  [[nodiscard]] const DataSocket& get_socket() const { return socket_; }
+
+ private:
+  void update_channel();
+  bool accept_datagram(const DataHeader& header, MutableBytes datagram);
+
+  const NodeIndex self_;
+  const bool encrypt_frames_;
+  DataSocket socket_;
+  std::unique_ptr<DataChannel> channel_;
+  GatewayClock clock_;
+  std::uint32_t acknowledged_sequence_ = 0;
+  bool was_answered_ = false;
+  bool is_probe_pending_ = false;
+  MonotonicNs next_probe_ns_ = 0;
+  SilenceTimer silence_;
+  Relaxed<MonotonicNs> silence_ns_;
+  std::mutex mutex_;
+  std::unique_ptr<DataChannel> next_channel_ GUARDED_BY(mutex_);
+  // Sequentially consistent: a worker that receives a new session's datagram also sees its channel.
+  std::atomic<bool> has_next_channel_{false};
+};
+
+class TunnelQueue final : public PortQueue {
+ public:
+  TunnelQueue(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes);
+
+  [[nodiscard]] QueueConnection& get_connection(std::size_t gateway_index) {
+    return connections_.at(gateway_index);
+  }
+
+  std::size_t receive(std::span<Frame> frames) override;
+  // transmit() converts the token to the clock of each frame's gateway.
+  FenceToken take_fence_token(MonotonicNs now_ns) override {
+    return static_cast<FenceToken>(now_ns.get_value());
+  }
+  std::size_t transmit(std::span<const Frame> frames, FenceToken token) override;
+  void release(std::span<const Frame> frames) override;
+  std::optional<Frame> allocate() override;
+  void wait_for_frames(std::uint32_t timeout_us) override;
+  void wake() override { waker_.wake(); }
+  [[nodiscard]] bool is_congested() const override;
+  [[nodiscard]] std::size_t get_buffer_count() const override { return kBufferCount; }
+
+ private:
+  static constexpr std::size_t kBufferCount = 8192;
+
+  // The connection to that gateway if it answers, otherwise the next one that does.
+  QueueConnection& select_connection(std::size_t gateway_index);
+
+  const MonotonicNs silence_timeout_ns_;
+  const std::uint16_t max_frame_bytes_;
+  const std::size_t buffer_bytes_;
+  MemoryRegion memory_;
+  std::vector<std::uint32_t> free_handles_;
+  // By handle: the gateway that sent the frame. A generated frame has last_gateway_index_.
+  std::array<std::uint8_t, kBufferCount> gateway_indexes_{};
+  std::uint8_t last_gateway_index_ = 0;  // Of the last received frame.
+  std::size_t receive_count_ = 0;
+  std::deque<QueueConnection> connections_;
+  PollWaker waker_;
+  std::vector<pollfd> descriptors_;
+};
+
+}  // namespace ftnat::port

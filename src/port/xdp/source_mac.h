@@ -1,0 +1,43 @@
+#pragma once
+
+#include <arpa/inet.h>
+
+#include <bit>
+
+#include "base/forwarding.h"
+#include "base/threads.h"
+#include "port/xdp/ethernet.h"
+#include "port/xdp/wire_format.h"
+
+namespace ftnat::port {
+
+static_assert(ForwardingLimits().read_lease_ns.get_value() >> kTickShift == kTokenLifetimeTicks);
+
+// The source address of the frames that a node emits on one interface: a token MAC (wire_format.h), or
+// without the switch filter the interface's own address. The link thread sets the token, and any thread reads
+// it.
+class alignas(kCacheLineBytes) SourceMac {
+ public:
+  SourceMac(const MacAddress& own_mac, const XdpSettings& settings, NodeIndex self)
+      : own_mac_(own_mac),
+        has_filter_(settings.requires_switch_filter),
+        group_id_(settings.group_id),
+        self_(self) {}
+
+  void set_token(std::uint32_t token) { token_.set(token & kTokenMask); }
+  [[nodiscard]] std::uint32_t get_token() const { return token_.get(); }
+  [[nodiscard]] MacAddress make_address(std::uint32_t token) const {
+    if (!has_filter_) return own_mac_;
+    return std::bit_cast<MacAddress>(
+        TokenMac{kTokenMacMarker, group_id_, htonl(self_ << kTokenBits | token)});
+  }
+
+ private:
+  const MacAddress own_mac_;
+  const bool has_filter_;
+  const std::uint8_t group_id_;
+  const NodeIndex self_;
+  Relaxed<std::uint32_t> token_;
+};
+
+}  // namespace ftnat::port
