@@ -226,7 +226,7 @@ void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packe
   packet::build_icmp_error(frame, packet, message,
                            is_addressed_to_pool ? key.local_address : policy.get_first_external_address(),
                            *reply);
-  sink_.emit(*reply, route.required_batch);
+  sink_.emit(*reply);
 }
 
 }  // namespace ftnat::nat
