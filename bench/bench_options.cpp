@@ -34,7 +34,7 @@ void prepare_search(TrafficPlan& plan) {
   workload.faults.clear();
   workload.fault_sequence.clear();
   workload.random_faults = {};
-  workload.duration_s = kTrialDurationS * kMaxTrialCount;
+  workload.duration_s = kMaxSearchDurationS;
 }
 
 }  // namespace
@@ -67,8 +67,8 @@ TrafficPlan load_traffic_plan(const BenchOptions& options) {
   if (options.finds_max_rate) prepare_search(plan);
   plan.min_duration_s = workload.duration_s;
   for (const Fault& fault : list_sequential_faults(workload)) {
-    workload.duration_s +=
-        workload.fault_interval_s + fault.duration_s.value_or(0) + kMaxSequentialFaultDurationS;
+    workload.duration_s += fault.after_s.value_or(workload.fault_interval_s) + fault.duration_s.value_or(0) +
+                           kMaxSequentialFaultDurationS;
   }
   workload.duration_s = std::min(workload.duration_s, kMaxWorkloadDurationS);
   return plan;

@@ -18,6 +18,7 @@ struct BenchOptions {
   bool is_pinning_disabled = false;
   bool is_headers_only = false;
   std::uint32_t generator_thread_count = 0;  // 0: as many as there are CPUs for.
+  std::uint32_t replay_cpu_count = 0;        // For each node. 0: the nodes share the CPUs that are left.
   std::filesystem::path directory;           // Empty: a temporary one.
   bool keeps_directory = false;
   std::filesystem::path report_path;

@@ -64,19 +64,22 @@ Measurement PeriodRunner::run_load() {
 MaxRateResult PeriodRunner::find_max_rate(bool holds_connection_rate,
                                           const std::function<void()>& wait_until_settled) {
   const Workload& workload = plan_.workload;
-  return search_max_rate(std::max(workload.packets_per_second, kMinSearchRatePps), [&](double rate_pps) {
+  const auto run_trial = [&](double rate_pps, double duration_s) {
     wait_until_settled();
     const double factor = holds_connection_rate ? 1 : rate_pps / workload.packets_per_second;
-    wait_while(start_period({kTrialDurationS, rate_pps, workload.connections_per_second * factor,
+    wait_while(start_period({duration_s, rate_pps, workload.connections_per_second * factor,
                              /*has_bursts=*/false}),
-               [](double elapsed_s) { return elapsed_s < kTrialDurationS; });
+               [&](double elapsed_s) { return elapsed_s < duration_s; });
     Measurement measurement = finish_period();
-    const RateLimit limit = find_rate_limit(measurement);
+    const RateLimit limit = find_rate_limit(measurement, workload.is_strict);
     print_progress(
-        fmt::format("{} packets/s: {}", format_count(rate_pps),
-                    limit == RateLimit::kNone ? "sustained" : "too high for the " + get_name(limit)));
+        fmt::format("{} packets/s for {} s: {}, p99 {:.0f} us", format_count(rate_pps), duration_s,
+                    limit == RateLimit::kNone ? "sustained" : "too high for the " + get_name(limit),
+                    measurement.period.latency_all.get_quantile_us(0.99)));
     return measurement;
-  });
+  };
+  return search_max_rate(std::max(workload.packets_per_second, kMinSearchRatePps), run_trial,
+                         workload.is_strict);
 }
 
 MonotonicNs PeriodRunner::start_period(const PeriodSpec& spec) {

@@ -17,9 +17,11 @@ constexpr double kSearchEntryLifetimeS = 15;
 
 // Trials send no bursts. These two only make the rings, the checker and the table large enough for the rate
 // that the search is likely to reach, within half of the available memory.
-void add_search_capacity(Workload& workload, bool holds_connection_rate) {
+void add_search_capacity(Workload& workload, std::uint32_t forwarding_node_count,
+                         bool holds_connection_rate) {
   const std::size_t cpu_count = std::max<std::size_t>(get_allowed_cpus().size() / 2, 1);
-  const double rate_pps = kExpectedWorkerRatePps * std::min<double>(workload.nat.worker_count, cpu_count);
+  const double rate_pps =
+      kExpectedWorkerRatePps * std::min<double>(workload.nat.worker_count * forwarding_node_count, cpu_count);
   workload.bursts = {{.duration_s = kTrialDurationS, .kind = BurstKind::kPackets, .rate = rate_pps}};
   if (holds_connection_rate) return;
   const double entry_count =
@@ -33,6 +35,46 @@ void add_search_capacity(Workload& workload, bool holds_connection_rate) {
        .rate = std::max(0.0, std::min(entry_count, affordable_count)) / kSearchEntryLifetimeS});
 }
 
+double estimate_peak_connection_rate(const Workload& workload) {
+  double burst_rate = 0;
+  for (const Burst& burst : workload.bursts) {
+    if (burst.kind == BurstKind::kConnections) burst_rate = std::max(burst_rate, burst.rate);
+  }
+  return workload.connections_per_second + burst_rate;
+}
+
+// Also sets the workload's worker_count, which an override may change, to that of each node.
+CpuPlan divide_cpus(const BenchOptions& options, TrafficPlan& plan, const config::Config& config) {
+  Workload& workload = plan.workload;
+  const auto plan_demand = [&](const CpuDemand& demand) {
+    return (config.datapath.port == config::PortKind::kTunnel ? plan_tunnel_cpus : plan_cpus)(
+        get_allowed_cpus(), demand);
+  };
+  CpuDemand demand{.worker_count = config.datapath.worker_count,
+                   .generator_thread_count = options.generator_thread_count,
+                   .peak_connection_rate = estimate_peak_connection_rate(workload),
+                   .forwarding_node_count = count_forwarding_nodes(config),
+                   .replay_cpu_count = options.replay_cpu_count};
+  if (!options.finds_max_rate) demand.peak_rate_pps = estimate_peak_packet_rate(workload, plan.traffic);
+  const bool is_count_explicit =
+      options.worker_count || std::ranges::any_of(options.overrides, [](const std::string& text) {
+        return text.starts_with("datapath.worker_count");
+      });
+  const std::size_t divided_count =
+      std::max<std::size_t>(demand.worker_count / demand.forwarding_node_count, 1);
+  if (!is_count_explicit && divided_count != demand.worker_count && !plan_demand(demand).is_pinned()) {
+    print_progress(fmt::format("{} workers on each node do not fit this host, so each node gets {}",
+                               demand.worker_count, divided_count));
+    demand.worker_count = divided_count;
+  }
+  workload.nat.worker_count = demand.worker_count;
+  demand.allows_pinning = !options.is_pinning_disabled;
+  CpuPlan cpus = plan_demand(demand);
+  if (options.replay_cpu_count > 0 && !cpus.is_pinned())
+    throw InputError("--replay-cpus needs a CPU for every busy thread, and excludes --no-pin");
+  return cpus;
+}
+
 }  // namespace
 
 RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDirectory& directory) {
@@ -40,21 +82,14 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
   Workload& workload = setup.plan.workload;
   TrafficOptions& traffic = setup.plan.traffic;
   const std::vector<std::string> overrides = options.get_config_overrides();
-  // The CPU plan and the ring depend on the worker count, which an override may set.
-  const config::DatapathConfig datapath =
-      override_config(build_workload_config(workload, traffic), overrides).datapath;
-  workload.nat.worker_count = datapath.worker_count;
-  const auto divide_cpus = datapath.port == config::PortKind::kTunnel ? plan_tunnel_cpus : plan_cpus;
-  std::optional<double> peak_rate_pps;
-  if (!options.finds_max_rate) peak_rate_pps = estimate_peak_packet_rate(workload, traffic);
-  setup.cpus = divide_cpus(get_allowed_cpus(), {.worker_count = workload.nat.worker_count,
-                                                .generator_thread_count = options.generator_thread_count,
-                                                .allows_pinning = !options.is_pinning_disabled,
-                                                .peak_rate_pps = peak_rate_pps});
+  const config::Config requested = override_config(build_workload_config(workload, traffic), overrides);
+  setup.cpus = divide_cpus(options, setup.plan, requested);
+  traffic.identifies_nodes = requested.datapath.port == config::PortKind::kRing;
   traffic.thread_count = setup.cpus.generator_thread_count;
   traffic.cpus = setup.cpus.generator_cpus;
   traffic.is_busy_polling = setup.cpus.is_pinned();
-  if (options.finds_max_rate) add_search_capacity(workload, options.holds_connection_rate);
+  if (options.finds_max_rate)
+    add_search_capacity(workload, count_forwarding_nodes(requested), options.holds_connection_rate);
 
   config::Config& config = setup.config = build_workload_config(workload, traffic);
   add_local_nodes(config, directory.get_path(), setup.cpus);
@@ -78,6 +113,7 @@ Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
           {"node_count", config.nodes.size()},
           {"output_commit", replication.output_commit == config::OutputCommit::kAll ? "all" : "dependency"},
           {"standby", replication.standby == config::Standby::kCold ? "cold" : "hot"},
+          {"steering", config.datapath.steering == SteeringMode::kSpread ? "spread" : "primary"},
           {"lease_ms", replication.lease_ms},
           {"port", config.datapath.port == config::PortKind::kTunnel ? "tunnel" : "ring"},
           {"is_headers_only", options.is_headers_only},
@@ -102,9 +138,8 @@ void print_setup(const BenchOptions& options, const RunSetup& setup) {
   print_progress("CPUs: " + to_string(setup.cpus));
   if (setup.cpus.is_pinned()) return;
   print_progress(fmt::format(
-      "{}: busy_poll_us = {} and lease_ms = {}, so outages and latencies are longer than on dedicated CPUs",
-      options.is_pinning_disabled ? "--no-pin" : "too few CPUs for one each", config.datapath.busy_poll_us,
-      config.replication.lease_ms));
+      "{}: busy_poll_us = {}, so outages and latencies are longer than on dedicated CPUs",
+      options.is_pinning_disabled ? "--no-pin" : "too few CPUs for one each", config.datapath.busy_poll_us));
 }
 
 }  // namespace ftnat::bench

@@ -15,6 +15,8 @@ namespace {
 BenchResult measure_group(const BenchOptions& options, const TrafficPlan& plan, TrafficRun& traffic,
                           LocalGroup& group) {
   const auto check_processes = [&] { group.check_processes(); };
+  for (NodeIndex node = 0; plan.traffic.identifies_nodes && node < group.get_node_count(); ++node)
+    traffic.watch_silence(node, group.get_control(node).silence_start_ns);
   group.wait_until_protected();
   traffic.warm_up(make_progress_printer("warming up", check_processes));
   group.wait_until_protected();
@@ -26,6 +28,11 @@ BenchResult measure_group(const BenchOptions& options, const TrafficPlan& plan, 
   }
   Measurement measurement = search ? search->measurement : runner.run_workload(group);
   RunResult totals = traffic.finish_run(make_progress_printer("probing", check_processes));
+  // Behind a gateway, only the node's own process can tell which frames it emitted.
+  for (NodeIndex node = 0; !plan.traffic.identifies_nodes && node < group.get_node_count(); ++node) {
+    totals.violations[static_cast<std::size_t>(Violation::kStaleEpochPackets)] +=
+        group.get_control(node).observations.unleased_frame_count;
+  }
 
   Report report = judge_run(options, plan.workload, std::move(measurement), totals, group);
   if (search) add_search_result(report, *search);
@@ -44,7 +51,7 @@ BenchResult run_bench(const BenchOptions& options) {
   check_memory(setup.config, estimate_memory_bytes(plan.workload, plan.traffic), layout);
   print_setup(options, setup);
 
-  port::RingNetwork ring(setup.config.datapath.ring_file, layout);
+  port::RingNetwork ring(setup.config.datapath.ring_file, layout, setup.config.datapath.steering);
   // The generator touches its memory, on any CPU, while the nodes touch theirs.
   auto pending_traffic = std::async(
       std::launch::async, [&] { return std::make_unique<TrafficRun>(plan.workload, ring, plan.traffic); });

@@ -86,7 +86,8 @@ struct Burst {
   bool operator==(const Burst&) const = default;
 };
 
-enum class FaultTarget : std::uint8_t { kPrimary, kReplica, kAll, kGateway };
+// kOther is not the node of the previous fault: the primary if possible, or else a replica.
+enum class FaultTarget : std::uint8_t { kPrimary, kReplica, kAll, kGateway, kOther };
 enum class FaultAction : std::uint8_t {
   kKill,
   kPause,
@@ -104,10 +105,14 @@ enum class FaultAction : std::uint8_t {
   kClockJump,
   kStallWorker,
   kSlowWorkers,
-  kBlockedLog
+  kBlockedLog,
+  kCrash,
+  kForceElection,
+  kBlockedTcp,
+  kIntermittentPause
 };
 enum class FaultDisk : std::uint8_t { kKept, kEmpty, kStale, kCorrupt };
-// What the target is doing at the instant of a kill or a pause.
+// What the target is doing at the instant of a crash, a kill or a pause.
 enum class FaultPhase : std::uint8_t { kAny, kTransmit, kSnapshot, kCatchUp, kTakeover, kBlockedLog };
 
 // [[fault]], or [[fault_sequence]] without at_s
@@ -123,7 +128,12 @@ struct Fault {
   std::uint32_t mtu_bytes = 0;  // With kSmallMtu.
   double rate_mbit_s = 0;       // With kThrottledLink.
   double offset_s = 0;          // With kClockJump.
-  std::uint32_t count = 1;      // In [[fault_sequence]]: how many times in a row.
+  double pause_ms = 0;          // With kIntermittentPause: stopped for this long in every period_ms.
+  double period_ms = 0;
+  bool cuts_one_peer = false;  // With a fault of the links: the link to one peer passes nothing.
+  // In [[fault_sequence]]: starts this long after the previous fault has healed, protected or not.
+  std::optional<double> after_s;
+  std::uint32_t count = 1;  // In [[fault_sequence]]: how many times in a row.
   bool operator==(const Fault&) const = default;
 };
 
@@ -144,6 +154,7 @@ struct Workload {
   double packets_per_second = 5'000'000;
   double connections_per_second = 200'000;
   bool is_overload = false;  // The rates are above the NAT's capacity on purpose.
+  bool is_strict = false;    // Any avoidable loss, refusal or snapshot fetch fails the run.
   double subscriber_skew = 0.7;
   std::uint32_t max_connections_per_subscriber = 1000;
   double flow_skew = 0.9;
@@ -163,6 +174,7 @@ struct Workload {
   std::vector<Fault> faults;
   // These two run one fault after another, each fault_interval_s after the group is protected again.
   std::vector<Fault> fault_sequence;
+  std::uint32_t fault_sequence_count = 1;  // How many times the whole sequence runs.
   RandomFaults random_faults;
   double fault_interval_s = 1;
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "bench/faults/fault_record.h"
 #include "bench/traffic/traffic_run.h"
 #include "config/config.h"
 #include "config/toml_table.h"
@@ -21,15 +22,20 @@ constexpr double kMaxDelayMs = 60'000;
 constexpr double kMaxClockOffsetS = 1e9;
 constexpr double kShareSumTolerance = 0.002;  // Accepts three shares of 0.333.
 constexpr std::size_t kMaxFaultCount = 1000;
+constexpr double kMaxFaultIntervalS = 60;
 
-const config::EnumNames<FaultAction> kActionNames = {{"kill", FaultAction::kKill},
+const config::EnumNames<FaultAction> kActionNames = {{"crash", FaultAction::kCrash},
+                                                     {"kill", FaultAction::kKill},
                                                      {"pause", FaultAction::kPause},
+                                                     {"intermittent_pause", FaultAction::kIntermittentPause},
+                                                     {"force_election", FaultAction::kForceElection},
                                                      {"partition", FaultAction::kPartition},
                                                      {"partition_one_way", FaultAction::kPartitionOneWay},
                                                      {"partition_inbound", FaultAction::kPartitionInbound},
                                                      {"slow_link", FaultAction::kSlowLink},
                                                      {"lossy_link", FaultAction::kLossyLink},
                                                      {"small_mtu", FaultAction::kSmallMtu},
+                                                     {"blocked_tcp", FaultAction::kBlockedTcp},
                                                      {"throttled_link", FaultAction::kThrottledLink},
                                                      {"switchover", FaultAction::kSwitchover},
                                                      {"stop", FaultAction::kStop},
@@ -41,6 +47,7 @@ const config::EnumNames<FaultAction> kActionNames = {{"kill", FaultAction::kKill
                                                      {"slow_workers", FaultAction::kSlowWorkers}};
 const config::EnumNames<FaultTarget> kTargetNames = {{"primary", FaultTarget::kPrimary},
                                                      {"replica", FaultTarget::kReplica},
+                                                     {"other", FaultTarget::kOther},
                                                      {"all", FaultTarget::kAll},
                                                      {"gateway", FaultTarget::kGateway}};
 const config::EnumNames<FaultDisk> kDiskNames = {{"kept", FaultDisk::kKept},
@@ -155,6 +162,48 @@ void bind_burst(config::TomlTable& table, Burst& burst) {
                 config::make_integer_type<std::uint32_t>(1, kMaxWorkloadSubscriberCount));
 }
 
+void check_action_keys(config::TomlTable& table, const Fault& fault) {
+  using enum FaultAction;
+  const auto check_key = [&](const std::string& key, const std::vector<FaultAction>& actions) {
+    const bool is_applicable = std::ranges::count(actions, fault.action) != 0;
+    if (table.has_key(key) && table.has_key("action") && !is_applicable) {
+      table.reject(key, fmt::format("has no meaning with action \"{}\"", get_name(fault.action)));
+    }
+    return is_applicable;
+  };
+  check_key("disk", {kCrash, kKill, kStop});
+  check_key("during", {kCrash, kKill, kPause});
+  check_key("cuts_one_peer", {kSlowLink, kLossyLink, kSmallMtu, kBlockedTcp, kThrottledLink});
+  if (check_key("delay_ms", {kSlowLink, kSlowDisk, kSlowWorkers})) table.require_keys({"delay_ms"});
+  for (const auto& [key, action] :
+       {std::pair("loss_percent", kLossyLink), std::pair("mtu_bytes", kSmallMtu),
+        std::pair("rate_mbit_s", kThrottledLink), std::pair("offset_s", kClockJump),
+        std::pair("pause_ms", kIntermittentPause), std::pair("period_ms", kIntermittentPause)}) {
+    if (check_key(key, {action})) table.require_keys({key});
+  }
+  if (table.has_key("period_ms") && fault.period_ms <= fault.pause_ms) {
+    table.reject("period_ms", fmt::format("expected a time above pause_ms = {}, found {}", fault.pause_ms,
+                                          fault.period_ms));
+  }
+}
+
+void check_target(const config::TomlTable& table, const Fault& fault) {
+  if (fault.target != FaultTarget::kPrimary) {
+    if (fault.during == FaultPhase::kTakeover)
+      table.reject("target", R"(expected "primary" with during = "takeover")");
+    if (fault.action == FaultAction::kForceElection)
+      table.reject("target", R"(expected "primary" with action = "force_election")");
+  }
+  if (fault.target == FaultTarget::kGateway &&
+      (!is_crash(fault.action) || fault.during != FaultPhase::kAny)) {
+    table.reject("action", R"(expected "kill" or "crash", without `during`, with target = "gateway")");
+  }
+  if (fault.target == FaultTarget::kAll &&
+      (fault.during != FaultPhase::kAny || fault.action == FaultAction::kSwitchover)) {
+    table.reject("target", R"(expected "primary" or "replica" with "switchover" or with `during`)");
+  }
+}
+
 void bind_fault(config::TomlTable& table, Fault& fault) {
   table.require_keys({"target", "action"});
   table.bind_enum("target", fault.target, kTargetNames);
@@ -167,37 +216,11 @@ void bind_fault(config::TomlTable& table, Fault& fault) {
   table.bind_integer("mtu_bytes", fault.mtu_bytes, 68, 1500);
   table.bind_number("rate_mbit_s", fault.rate_mbit_s, 0.001, kMaxRate);
   table.bind_number("offset_s", fault.offset_s, -kMaxClockOffsetS, kMaxClockOffsetS);
-
-  const auto check_action = [&](const std::string& key, const std::vector<FaultAction>& actions) {
-    const bool is_applicable = std::ranges::count(actions, fault.action) != 0;
-    if (table.has_key(key) && table.has_key("action") && !is_applicable) {
-      table.reject(key, fmt::format("has no meaning with action \"{}\"", get_name(fault.action)));
-    }
-    return is_applicable;
-  };
-  check_action("disk", {FaultAction::kKill, FaultAction::kStop});
-  check_action("during", {FaultAction::kKill, FaultAction::kPause});
-  if (check_action("delay_ms", {FaultAction::kSlowLink, FaultAction::kSlowDisk, FaultAction::kSlowWorkers})) {
-    table.require_keys({"delay_ms"});
-  }
-  for (const auto& [key, action] :
-       {std::pair("loss_percent", FaultAction::kLossyLink), std::pair("mtu_bytes", FaultAction::kSmallMtu),
-        std::pair("rate_mbit_s", FaultAction::kThrottledLink),
-        std::pair("offset_s", FaultAction::kClockJump)}) {
-    if (check_action(key, {action})) table.require_keys({key});
-  }
-  const bool needs_primary = fault.during == FaultPhase::kTransmit || fault.during == FaultPhase::kTakeover;
-  if (needs_primary && fault.target != FaultTarget::kPrimary) {
-    table.reject("target", fmt::format(R"(expected "primary" with during = "{}")", get_name(fault.during)));
-  }
-  if (fault.target == FaultTarget::kGateway &&
-      (fault.action != FaultAction::kKill || fault.during != FaultPhase::kAny)) {
-    table.reject("action", R"(expected "kill", without `during`, with target = "gateway")");
-  }
-  if (fault.target == FaultTarget::kAll &&
-      (fault.during != FaultPhase::kAny || fault.action == FaultAction::kSwitchover)) {
-    table.reject("target", R"(expected "primary" or "replica" with "switchover" or with `during`)");
-  }
+  table.bind_number("pause_ms", fault.pause_ms, 0.1, kMaxDelayMs);
+  table.bind_number("period_ms", fault.period_ms, 0.1, kMaxDelayMs);
+  table.bind_bool("cuts_one_peer", fault.cuts_one_peer);
+  check_action_keys(table, fault);
+  check_target(table, fault);
 }
 
 void bind_scheduled_fault(config::TomlTable& table, Fault& fault) {
@@ -209,7 +232,8 @@ void bind_scheduled_fault(config::TomlTable& table, Fault& fault) {
 void bind_sequential_fault(config::TomlTable& table, Fault& fault) {
   bind_fault(table, fault);
   table.bind_integer("count", fault.count, 1, kMaxFaultCount);
-  if (fault.action != FaultAction::kSwitchover) table.require_keys({"duration_s"});
+  bind_optional(table, "after_s", fault.after_s, config::make_number_type(0, kMaxFaultIntervalS));
+  if (has_duration(fault.action)) table.require_keys({"duration_s"});
 }
 
 void bind_random_faults(config::TomlTable& table, RandomFaults& faults) {
@@ -227,6 +251,7 @@ void bind_workload(config::TomlTable& root, Workload& workload) {
   root.bind_number("packets_per_second", workload.packets_per_second, 0, kMaxRate);
   root.bind_number("connections_per_second", workload.connections_per_second, 0, kMaxRate);
   root.bind_bool("is_overload", workload.is_overload);
+  root.bind_bool("is_strict", workload.is_strict);
   root.bind_number("subscriber_skew", workload.subscriber_skew, 0, kMaxSkew);
   root.bind_integer("max_connections_per_subscriber", workload.max_connections_per_subscriber, 1,
                     nat::kMaxConnectionsPerSubscriber);
@@ -244,7 +269,8 @@ void bind_workload(config::TomlTable& root, Workload& workload) {
   root.bind_tables("burst", workload.bursts, bind_burst);
   root.bind_tables("fault", workload.faults, bind_scheduled_fault);
   root.bind_tables("fault_sequence", workload.fault_sequence, bind_sequential_fault);
-  root.bind_number("fault_interval_s", workload.fault_interval_s, 0, 60);
+  root.bind_number("fault_interval_s", workload.fault_interval_s, 0, kMaxFaultIntervalS);
+  root.bind_integer("fault_sequence_count", workload.fault_sequence_count, 1, kMaxFaultCount);
   bind_random_faults(root.bind_table("random_faults"), workload.random_faults);
 }
 
@@ -274,6 +300,11 @@ void validate_workload(const config::TomlTable& root, Workload& workload) {
   };
   if (workload.fault_sequence.size() > kMaxFaultCount)
     root.reject("fault_sequence", fmt::format("expected at most {}", kMaxFaultCount));
+  for (const Fault& fault : workload.fault_sequence) {
+    if (std::size_t{fault.count} * workload.fault_sequence_count <= kMaxFaultCount) continue;
+    root.reject("fault_sequence_count", fmt::format("expected at most {} with a fault whose count is {}",
+                                                    kMaxFaultCount / fault.count, fault.count));
+  }
   check_start_times("burst", workload.bursts);
   check_start_times("fault", workload.faults);
   for (Burst& burst : workload.bursts) {

@@ -20,13 +20,14 @@ void run_impaired_node(const config::Config& config, NodeIndex node, bool is_boo
   const OffsetClock clock(control.wall_clock_offset_ms);
   if (control.intercepts_disk) intercept_disk_calls(control);
   intercept_log(control);
-  node::run_node(
-      config, node,
-      {.bootstrap = is_bootstrap,
-       .clock = &clock,
-       .wrap_network = [&](auto network) { return impair_network(std::move(network), control); },
-       .wrap_port =
-           [&](auto port) { return impair_port(std::move(port), config.datapath.worker_count, control); }});
+  node::run_node(config, node,
+                 {.bootstrap = is_bootstrap,
+                  .clock = &clock,
+                  .wrap_network = [&](auto network) { return impair_network(std::move(network), control); },
+                  .wrap_port =
+                      [&](auto port) {
+                        return impair_port(std::move(port), node, config.datapath.worker_count, control);
+                      }});
 }
 
 }  // namespace

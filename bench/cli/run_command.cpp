@@ -10,7 +10,7 @@ namespace {
 void add_workload_options(CLI::App& command, BenchOptions& options) {
   command.add_option("WORKLOAD", options.workload_path, "Workload file (TOML)")->required();
   command.add_option("--scale", options.scale, "Multiplies subscribers, connections, addresses and rates");
-  command.add_option("--workers", options.worker_count, "Overrides the workload's worker_count")
+  command.add_option("--workers", options.worker_count, "The workers of each node. Default: the workload's")
       ->check(CLI::Range(1U, config::kMaxWorkerCount));
   command.add_option("--duration", options.duration_s, "Overrides duration_s and leaves out later faults")
       ->check(CLI::Range(0.001, kMaxWorkloadDurationS));
@@ -50,15 +50,18 @@ void define_run_command(CLI::App& command) {
   command.add_option("--max-outage-ms", options->max_outage_ms,
                      "Fails the run on a longer outage after a single failure (default 1000)");
   CLI::Option* find_max_rate = command.add_flag("--find-max-rate", options->finds_max_rate,
-                                                "Searches for the highest rate that loses under 0.001%");
+                                                "Searches for the highest rate that holds for 20 s");
   command.add_flag("--hold-connection-rate", options->holds_connection_rate, "Raises only the packet rate")
       ->needs(find_max_rate);
   command.add_flag("--no-pin", options->is_pinning_disabled,
-                   "For a machine with other work: no CPU pinning, no busy polling, a longer lease");
+                   "For a machine with other work: no CPU pinning and no busy polling");
   command
       .add_option("--generator-threads", options->generator_thread_count,
                   "Default: from the CPUs left over and the worker count")
       ->check(CLI::Range(std::size_t{1}, std::size_t{port::kMaxRingLinkCount}));
+  command
+      .add_option("--replay-cpus", options->replay_cpu_count, "Confines each node's replay to this many CPUs")
+      ->check(CLI::Range(1, 64));
   command.add_flag("--headers-only", options->is_headers_only, "Sends every data packet at the least size");
   command.add_option("--directory", options->directory,
                      "Keeps the group's files in this new directory; its configuration is ftnat.toml");

@@ -1,5 +1,5 @@
 // The faults that act inside a node's process. The bench sets them in a small shared file, and the node's
-// decorators read them. All-zero bytes mean no fault.
+// decorators read them, and write there what they observe. All-zero bytes mean no fault.
 #pragma once
 
 #include <atomic>
@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/types.h"
+#include "bench/faults/node_observations.h"
 
 namespace ftnat::bench {
 
@@ -14,7 +15,7 @@ namespace ftnat::bench {
 enum class StopPoint : std::uint32_t {
   kNone,
   kBeforeTransmit,  // A worker has checked the lease and is about to transmit.
-  kAfterFence,      // The node has won an epoch and raised the egress fence, but has emitted nothing.
+  kAfterElection,   // The node has just told the network, for the first time, that it is an epoch's primary.
   kCatchUp,         // The node has received part of a snapshot, or of the log that it lacks.
   // The node has sent or received part of a snapshot or, with intercepts_disk, has written one that it has
   // yet to synchronize and rename.
@@ -23,9 +24,11 @@ enum class StopPoint : std::uint32_t {
 
 // Every access is sequentially consistent: a load is a plain load on x86-64, and stores are rare.
 struct FaultControl {
-  std::atomic<bool> is_send_cut;      // The peers do not hear this node.
-  std::atomic<bool> is_receive_cut;   // This node does not hear its peers.
-  std::atomic<bool> intercepts_disk;  // Read when the node starts.
+  std::atomic<bool> is_send_cut;                          // The peers do not hear this node.
+  std::atomic<bool> is_receive_cut;                       // This node does not hear its peers.
+  std::atomic<bool> is_tcp_blocked;                       // Only datagrams pass.
+  std::array<std::atomic<bool>, kGroupSize> is_peer_cut;  // In both directions. Set on both nodes.
+  std::atomic<bool> intercepts_disk;                      // Read when the node starts.
   std::atomic<bool> is_log_blocked;
   std::atomic<bool> has_blocked_log;  // Written by the node, which follows is_log_blocked.
   std::atomic<MonotonicNs> link_delay_ns;
@@ -39,6 +42,10 @@ struct FaultControl {
   std::atomic<std::uint64_t> stalled_worker_mask;
   std::atomic<StopPoint> stop_point;
   std::atomic<MonotonicNs> stopped_at_ns;  // Written by the node when it reaches stop_point.
+  // Not 0: from this time on the node cannot have a read lease (P6). The node clears it before it handles
+  // anything from a peer while its links pass both ways, since that may complete a read barrier.
+  std::atomic<MonotonicNs> silence_start_ns;
+  NodeObservations observations;
 
   // In the node: stops the whole process, once, if `point` is the armed stop_point.
   void stop_if_armed(StopPoint point) {

@@ -3,37 +3,32 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "admin/admin_client.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "bench/faults/fault_plan.h"
-#include "bench/faults/impaired_disk.h"
+#include "bench/faults/impairments.h"
+#include "bench/group/group_config.h"
 #include "bench/workload_file.h"
 
 namespace ftnat::bench {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr std::chrono::milliseconds kPollInterval(1);
 constexpr MonotonicNs kProtectionTimeoutNs = 60 * kSecondNs;
 constexpr MonotonicNs kMinFinalIntervalNs = kSecondNs;  // Shows that service has resumed.
 constexpr std::uint32_t kSwitchoverTimeoutMs = 30'000;
+constexpr MonotonicNs kForcedElectionTimeoutNs = 5 * kSecondNs;
+constexpr MonotonicNs kElectionPollIntervalNs = 50 * kMicrosecondNs;
+// After a pause that outlasts its lease, a node hears no peer for this long, and so may emit nothing.
+constexpr MonotonicNs kLeaseProbeNs = 30 * kMillisecondNs;
 
-fs::path get_stale_directory(const config::NodeConfig& node) {
-  return node.data_directory.string() + ".stale";
-}
-
-// The node may be running, so a file can vanish, or be copied half written, as in a backup.
-void copy_regular_files(const fs::path& source, const fs::path& destination) {
-  fs::create_directories(destination);
-  std::error_code ignored_error;
-  for (const auto& entry : fs::directory_iterator(source, ignored_error)) {
-    const fs::path copy = destination / entry.path().filename();
-    if (entry.is_directory(ignored_error)) copy_regular_files(entry, copy);
-    if (entry.is_regular_file(ignored_error)) fs::copy_file(entry, copy, ignored_error);
-  }
+bool is_pause_beyond_lease(const Fault& fault) {
+  constexpr MonotonicNs kFenceResolutionNs = 10 * kMillisecondNs;
+  return fault.action == FaultAction::kPause &&
+         fault.duration_s.value_or(INFINITY) >
+             convert_to_s(ForwardingLimits().read_lease_ns + kFenceResolutionNs);
 }
 
 bool is_finished(const std::future<void>& task) {
@@ -48,12 +43,17 @@ void prepare_group(const std::vector<Fault>& faults, LocalGroup& group) {
         group.get_config().datapath.port != config::PortKind::kTunnel) {
       throw InputError("the workload's fault on the gateway needs --port tunnel");
     }
-    const bool needs_replica = fault.target == FaultTarget::kReplica ||
+    const bool needs_replica = fault.target == FaultTarget::kReplica || fault.target == FaultTarget::kOther ||
+                               fault.action == FaultAction::kForceElection || fault.cuts_one_peer ||
                                fault.during == FaultPhase::kCatchUp || fault.during == FaultPhase::kTakeover;
     if (needs_replica && group.get_node_count() == 1) {
       throw InputError(
           fmt::format("the workload's fault \"{}\" needs a replica, but replication.enabled is false",
                       get_name(fault.action)));
+    }
+    if (fault.during == FaultPhase::kTransmit && fault.target != FaultTarget::kPrimary &&
+        count_forwarding_nodes(group.get_config()) == 1) {
+      throw InputError(R"(a fault on a replica with during = "transmit" needs datapath.steering = "spread")");
     }
     if (fault.action != FaultAction::kSlowDisk && fault.during != FaultPhase::kSnapshot) continue;
     for (NodeIndex node = 0; node < group.get_node_count(); ++node) {
@@ -68,9 +68,7 @@ FaultInjector::FaultInjector(const Workload& workload, LocalGroup& group, FaultC
       report_fault_(std::move(report_fault)),
       has_sequence_(!list_sequential_faults(workload).empty()) {
   if (std::ranges::count(list_all_faults(workload), FaultDisk::kStale, &Fault::disk) == 0) return;
-  for (const config::NodeConfig& node : group.get_config().nodes) {
-    copy_regular_files(node.data_directory, get_stale_directory(node));
-  }
+  for (const config::NodeConfig& node : group.get_config().nodes) save_stale_disk(node);
 }
 
 void FaultInjector::start(MonotonicNs period_start) {
@@ -79,20 +77,28 @@ void FaultInjector::start(MonotonicNs period_start) {
     launch(scheduled_tasks_.emplace_back(), [this, &fault, period_start, seed = seeds()] {
       std::mt19937_64 random(seed);
       sleep_until(period_start + convert_s_to_ns(fault.at_s));
-      run_fault(fault, random);
+      record_protection({run_fault(fault, random)}, fault.action);
     });
   }
   if (!has_sequence_) return;
   launch(sequence_task_, [this, seed = workload_.random_faults.seed.value_or(seeds())] {
     std::mt19937_64 random(seed);
-    const MonotonicNs interval_ns = convert_s_to_ns(workload_.fault_interval_s);
-    for (const Fault& fault : list_sequential_faults(workload_)) {
-      sleep_until(get_monotonic_ns() + interval_ns);
-      wait_until_protected("before the next fault");
-      run_fault(fault, random);
-    }
-    sleep_until(get_monotonic_ns() + std::max(interval_ns, kMinFinalIntervalNs));
+    run_sequence(random);
   });
+}
+
+void FaultInjector::run_sequence(std::mt19937_64& random) {
+  const std::vector<Fault> faults = list_sequential_faults(workload_);
+  std::vector<std::size_t> healed_indexes;
+  for (auto fault = faults.begin(); fault != faults.end(); ++fault) {
+    sleep_until(get_monotonic_ns() + convert_s_to_ns(fault->after_s.value_or(workload_.fault_interval_s)));
+    if (!fault->after_s) wait_until_protected("before the next fault");
+    healed_indexes.push_back(run_fault(*fault, random));
+    if (fault + 1 == faults.end() || !fault[1].after_s)
+      record_protection(std::exchange(healed_indexes, {}), fault->action);
+  }
+  sleep_until(get_monotonic_ns() +
+              std::max(convert_s_to_ns(workload_.fault_interval_s), kMinFinalIntervalNs));
 }
 
 bool FaultInjector::has_pending_sequence() {
@@ -122,16 +128,17 @@ void FaultInjector::launch(std::future<void>& task, std::function<void()> functi
   });
 }
 
-void FaultInjector::wait_until(const std::function<bool()>& condition) const {
+void FaultInjector::wait_until(const std::function<bool()>& condition, MonotonicNs interval_ns) const {
   while (!is_cancelled_) {
     if (condition()) return;
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(std::chrono::nanoseconds(interval_ns.get_value()));
   }
   throw Cancelled();
 }
 
 void FaultInjector::sleep_until(MonotonicNs time) const {
-  wait_until([time] { return get_monotonic_ns() >= time; });
+  wait_until([time] { return get_monotonic_ns() >= time - 2 * kMillisecondNs; });
+  std::this_thread::sleep_for(std::chrono::nanoseconds((time - get_monotonic_ns()).get_value()));
 }
 
 void FaultInjector::wait_until_protected(const std::string& context) const {
@@ -146,56 +153,72 @@ void FaultInjector::wait_until_protected(const std::string& context) const {
   });
 }
 
-void FaultInjector::run_fault(const Fault& fault, std::mt19937_64& random) {
-  Nodes nodes = fault.target == FaultTarget::kGateway ? Nodes() : choose_nodes(fault.target, random);
-  const Nodes log_nodes =
-      fault.during == FaultPhase::kBlockedLog ? choose_nodes(FaultTarget::kAll, random) : Nodes();
-  set_log_blocked(log_nodes, true);
-  const std::size_t index = inject(fault, nodes, random);
-  if (fault.action != FaultAction::kSwitchover) {
-    if (!fault.duration_s) return;
-    sleep_until(get_monotonic_ns() + convert_s_to_ns(*fault.duration_s));
-    heal(fault, nodes, random);
-    set_log_blocked(log_nodes, false);
-  }
-  update_record(index, [](FaultRecord& record) { record.healed_at = get_monotonic_ns(); });
+void FaultInjector::record_protection(const std::vector<std::size_t>& record_indexes, FaultAction action) {
   // A scheduled fault may overlap one that never heals, so only the period's end limits its wait.
-  wait_until_protected(has_sequence_ ? "after " + get_name(fault.action) : "");
-  update_record(index, [](FaultRecord& record) { record.protected_at = get_monotonic_ns(); });
+  wait_until_protected(has_sequence_ ? "after " + get_name(action) : "");
+  for (const std::size_t index : record_indexes)
+    update_record(index, [](FaultRecord& record) { record.protected_at = get_monotonic_ns(); });
 }
 
-FaultInjector::Nodes FaultInjector::choose_nodes(FaultTarget target, std::mt19937_64& random) const {
-  Nodes nodes;
-  wait_until([&] {
-    const std::optional<NodeIndex> primary = group_.get_monitor().find_primary();
-    Nodes other_nodes;  // Running, but neither the primary nor a replica yet.
-    for (NodeIndex node = 0; node < group_.get_node_count(); ++node) {
-      const auto status = group_.get_monitor().get_status(node);
-      if (target == FaultTarget::kAll || (target == FaultTarget::kPrimary && node == primary)) {
-        nodes.push_back(node);
-      } else if (target == FaultTarget::kReplica && status && node != primary) {
-        (status->role == group::Role::kReplica ? nodes : other_nodes).push_back(node);
-      }
-    }
-    if (nodes.empty()) nodes = other_nodes;
-    return !nodes.empty();
+std::size_t FaultInjector::run_fault(const Fault& fault, std::mt19937_64& random) {
+  const Nodes log_nodes =
+      fault.during == FaultPhase::kBlockedLog ? list_candidates(FaultTarget::kAll) : Nodes();
+  set_log_blocked(group_, log_nodes, true);
+  ActiveFault active{fault, random};
+  inject_fault(active);
+  declare_silence(active);
+  if (fault.action == FaultAction::kSwitchover) request_switchover(active);
+  if (fault.action == FaultAction::kForceElection) wait_for_successor(active);
+  if (has_duration(fault.action)) {
+    wait_for_duration(active, convert_s_to_ns(fault.duration_s.value_or(2 * kMaxWorkloadDurationS)));
+  }
+  heal_fault(active);
+  set_log_blocked(group_, log_nodes, false);
+  update_record(active.record_index, [](FaultRecord& record) { record.healed_at = get_monotonic_ns(); });
+  return active.record_index;
+}
+
+FaultInjector::Nodes FaultInjector::list_candidates(FaultTarget target) const {
+  Nodes nodes(group_.get_node_count());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  if (target == FaultTarget::kAll) return nodes;
+  Nodes protected_nodes;
+  std::erase_if(nodes, [&](NodeIndex node) {
+    const auto status = group_.get_monitor().get_status(node);
+    if (!status || (target == FaultTarget::kOther && node == last_node_)) return true;
+    if (status->is_protected) protected_nodes.push_back(node);
+    return false;
   });
-  return target == FaultTarget::kAll ? nodes : Nodes{nodes[random() % nodes.size()]};
+  // The statuses are up to 50 ms old, so the primary is read last.
+  const std::optional<NodeIndex> primary = group_.find_primary();
+  if (target == FaultTarget::kPrimary || (target == FaultTarget::kOther && primary != last_node_.load()))
+    return primary ? Nodes{*primary} : Nodes();
+  std::erase(nodes, primary);
+  std::erase(protected_nodes, primary);
+  return protected_nodes.empty() ? nodes : protected_nodes;
 }
 
-std::size_t FaultInjector::record_start(const Fault& fault, const Nodes& nodes, MonotonicNs time) {
-  std::vector<std::string> names;
-  for (const NodeIndex node : nodes) names.push_back(group_.get_config().nodes[node].name);
+void FaultInjector::choose_nodes(ActiveFault& active) const {
+  Nodes& nodes = active.nodes;
+  wait_until([&] { return !(nodes = list_candidates(active.fault.target)).empty(); });
+  if (active.fault.target != FaultTarget::kAll) nodes = {nodes[active.random() % nodes.size()]};
+}
+
+void FaultInjector::record_start(ActiveFault& active, MonotonicNs time) {
+  const Fault& fault = active.fault;
+  FaultRecord record{.fault = fault, .started_at = time};
+  for (const NodeIndex node : active.nodes) {
+    record.node += (record.node.empty() ? "" : ",") + group_.get_config().nodes[node].name;
+    record.node_mask.set(node);
+    last_node_ = node;
+  }
   const std::scoped_lock lock(mutex_);
-  const bool is_only_fault = std::ranges::all_of(
-      records_, [](const FaultRecord& record) { return record.protected_at.has_value(); });
-  records_.push_back({.fault = fault,
-                      .node = fmt::to_string(fmt::join(names, ",")),
-                      .started_at = time,
-                      .can_cause_takeover = fault.target != FaultTarget::kReplica ||
-                                            fault.action == FaultAction::kSwitchover || !is_only_fault});
-  report_fault_(records_.back());
-  return records_.size() - 1;
+  const bool is_only_fault =
+      std::ranges::all_of(records_, [](const FaultRecord& other) { return other.protected_at.has_value(); });
+  record.can_cause_takeover =
+      fault.target != FaultTarget::kReplica || fault.action == FaultAction::kSwitchover || !is_only_fault;
+  active.record_index = records_.size();
+  report_fault_(records_.emplace_back(std::move(record)));
 }
 
 void FaultInjector::update_record(std::size_t index, const std::function<void(FaultRecord&)>& update) {
@@ -203,146 +226,186 @@ void FaultInjector::update_record(std::size_t index, const std::function<void(Fa
   update(records_[index]);
 }
 
-std::size_t FaultInjector::inject(const Fault& fault, Nodes& nodes, std::mt19937_64& random) {
+void FaultInjector::inject_fault(ActiveFault& active) {
+  const Fault& fault = active.fault;
+  Nodes& nodes = active.nodes;
   if (fault.target == FaultTarget::kGateway) {
-    const std::size_t index = record_start(fault, nodes, get_monotonic_ns());
-    group_.get_gateway().kill_process();
-    return index;
+    record_start(active, get_monotonic_ns());
+    return group_.get_gateway().kill_process();
   }
-  const NodeIndex first_node = nodes.front();
+  choose_nodes(active);
   if (fault.during == FaultPhase::kTransmit || fault.during == FaultPhase::kSnapshot) {
-    const bool is_transmit = fault.during == FaultPhase::kTransmit;
-    wait_for_stop(nodes, is_transmit ? StopPoint::kBeforeTransmit : StopPoint::kSnapshot, [] {});
-    return record_start(fault, nodes, group_.get_control(first_node).stopped_at_ns);
+    const StopPoint point =
+        fault.during == FaultPhase::kTransmit ? StopPoint::kBeforeTransmit : StopPoint::kSnapshot;
+    const auto has_target_role = [&] {
+      return std::ranges::count(list_candidates(fault.target), nodes.front()) != 0;
+    };
+    while (!wait_for_stop(
+        nodes, point, [] {}, has_target_role))
+      choose_nodes(active);
+    return record_start(active, group_.get_control(nodes.front()).stopped_at_ns);
   }
   const MonotonicNs start = get_monotonic_ns();
+  const NodeIndex first_node = nodes.front();
   const bool is_immediate = fault.during != FaultPhase::kTakeover;
+  const bool suspends =
+      is_immediate && (fault.action == FaultAction::kPause || fault.action == FaultAction::kCrash ||
+                       fault.action == FaultAction::kIntermittentPause);
   for (const NodeIndex node : nodes) {
-    if (fault.action == FaultAction::kPause && is_immediate) group_.suspend_node(node);
-    set_impairment(fault, node, true, random);
+    if (suspends) group_.suspend_node(node);
+    set_impairment(group_, fault, node, true, active.random);
   }
-  const std::size_t index = fault.action == FaultAction::kKill && is_immediate
-                                ? crash_nodes(fault, nodes)
-                                : record_start(fault, nodes, start);
+  if (fault.action == FaultAction::kKill && is_immediate) {
+    cut_and_suspend(active);
+  } else {
+    record_start(active, start);
+  }
+  for (const NodeIndex node : suspends ? nodes : Nodes()) group_.wait_until_suspended(node);
   if (fault.action == FaultAction::kStop) group_.stop_nodes(nodes);
-  if (fault.action == FaultAction::kSwitchover) request_switchover(fault, first_node, index);
   if (fault.during == FaultPhase::kCatchUp) {
     group_.kill_node(first_node);
-    wait_for_stop(nodes, StopPoint::kCatchUp, [&] { replace_process(first_node, fault.disk, random); });
+    wait_for_stop(nodes, StopPoint::kCatchUp, [&] { restart_node(active, first_node); });
   } else if (fault.during == FaultPhase::kTakeover) {
     // The primary is only paused, so that a majority keeps its memory when the successor fails.
     const Nodes replicas = {(first_node + 1) % kGroupSize, (first_node + 2) % kGroupSize};
-    nodes = {wait_for_stop(replicas, StopPoint::kAfterFence, [&] { group_.suspend_node(first_node); })};
+    nodes = {
+        wait_for_stop(replicas, StopPoint::kAfterElection, [&] { group_.suspend_node(first_node); }).value()};
     group_.resume_node(first_node);
+    update_record(active.record_index, [&](FaultRecord& record) { record.node_mask.set(nodes.front()); });
   }
-  return index;
 }
 
-std::size_t FaultInjector::crash_nodes(const Fault& fault, const Nodes& nodes) {
+void FaultInjector::cut_and_suspend(ActiveFault& active) {
   const MonotonicNs start = get_monotonic_ns();
   std::array<bool, kGroupSize> was_cut{};
-  for (const NodeIndex node : nodes) was_cut[node] = group_.get_control(node).is_send_cut.exchange(true);
-  const std::size_t index = record_start(fault, nodes, start);
-  std::this_thread::sleep_for(
-      std::chrono::nanoseconds((start + kCrashWindowNs - get_monotonic_ns()).get_value()));
-  for (const NodeIndex node : nodes) group_.suspend_node(node);
-  for (const NodeIndex node : nodes) {
+  for (const NodeIndex node : active.nodes)
+    was_cut[node] = group_.get_control(node).is_send_cut.exchange(true);
+  record_start(active, start);
+  sleep_until(start + kCrashWindowNs);
+  for (const NodeIndex node : active.nodes) group_.suspend_node(node);
+  for (const NodeIndex node : active.nodes) {
     group_.wait_until_suspended(node);
     if (!was_cut[node]) group_.get_control(node).is_send_cut = false;
   }
-  return index;
 }
 
-NodeIndex FaultInjector::wait_for_stop(const Nodes& nodes, StopPoint point,
-                                       const std::function<void()>& trigger) {
+std::optional<NodeIndex> FaultInjector::wait_for_stop(const Nodes& nodes, StopPoint point,
+                                                      const std::function<void()>& trigger,
+                                                      const std::function<bool()>& should_continue) {
   // Also disarms if the period ends first.
   const std::shared_ptr<void> disarm_guard(nullptr, [&](void*) {
     for (const NodeIndex node : nodes) group_.get_control(node).stop_point = StopPoint::kNone;
   });
-  for (const NodeIndex node : nodes) {
-    group_.get_control(node).stopped_at_ns = 0;
-    group_.get_control(node).stop_point = point;
-  }
+  for (const NodeIndex node : nodes) group_.get_control(node).stop_point = point;
   trigger();
   const MonotonicNs deadline = get_monotonic_ns() + kProtectionTimeoutNs;
-  auto stopped_node = nodes.end();
   wait_until([&] {
     if (get_monotonic_ns() > deadline)
       throw std::runtime_error("no node reached the point that `during` names" +
                                group_.get_monitor().describe_nodes());
-    stopped_node = std::ranges::find_if(
-        nodes, [&](NodeIndex node) { return group_.get_control(node).stopped_at_ns != 0; });
-    return stopped_node != nodes.end();
+    const auto has_reached_point = [&](NodeIndex node) {
+      return group_.get_control(node).stop_point != point;
+    };
+    return std::ranges::any_of(nodes, has_reached_point) || !should_continue();
   });
-  group_.wait_until_suspended(*stopped_node);
-  return *stopped_node;
-}
-
-void FaultInjector::set_log_blocked(const Nodes& nodes, bool is_blocked) {
-  constexpr MonotonicNs kTimeoutNs = 200 * kMillisecondNs;
-  const MonotonicNs deadline = get_monotonic_ns() + kTimeoutNs;
-  for (const NodeIndex node : nodes) group_.get_control(node).is_log_blocked = is_blocked;
+  std::optional<NodeIndex> stopped_node;
   for (const NodeIndex node : nodes) {
-    while (group_.get_control(node).has_blocked_log != is_blocked && get_monotonic_ns() < deadline)
-      std::this_thread::sleep_for(kPollInterval);
+    if (group_.get_control(node).stop_point.exchange(StopPoint::kNone) == point) continue;
+    group_.wait_until_suspended(node);
+    stopped_node = node;
   }
+  return stopped_node;
 }
 
-void FaultInjector::request_switchover(const Fault& fault, NodeIndex node, std::size_t record_index) {
+// An election may depose the primary before the request arrives. The request then goes to its successor.
+void FaultInjector::request_switchover(const ActiveFault& active) {
+  constexpr int kMaxAttemptCount = 5;
+  constexpr MonotonicNs kElectionMarginNs = 100 * kMillisecondNs;
   const std::vector<config::NodeConfig>& nodes = group_.get_config().nodes;
   nlohmann::json request = {{"command", "switchover"}};
-  if (fault.target == FaultTarget::kReplica) request["target"] = nodes[node].name;
-  try {
-    const NodeIndex primary = group_.get_monitor().find_primary().value_or(node);
-    admin::send_admin_request(nodes[primary].admin_socket, request, kSwitchoverTimeoutMs);
-  } catch (const std::runtime_error& error) {
-    update_record(record_index, [&](FaultRecord& record) { record.error = error.what(); });
+  if (active.fault.target == FaultTarget::kReplica) request["target"] = nodes[active.nodes.front()].name;
+  for (int attempt = 1;; ++attempt) {
+    const MonotonicNs start = get_monotonic_ns();
+    try {
+      const NodeIndex primary = group_.find_primary().value_or(active.nodes.front());
+      admin::send_admin_request(nodes[primary].admin_socket, request, kSwitchoverTimeoutMs);
+      return;
+    } catch (const std::runtime_error& error) {
+      sleep_until(get_monotonic_ns() + kElectionMarginNs);
+      const bool has_election = std::ranges::any_of(
+          group_.list_role_changes(),
+          [&](const RoleChange& change) { return change.time_ns > start - kElectionMarginNs; });
+      if (has_election && attempt < kMaxAttemptCount) continue;
+      return update_record(active.record_index, [&](FaultRecord& record) { record.error = error.what(); });
+    }
   }
 }
 
-void FaultInjector::set_impairment(const Fault& fault, NodeIndex node, bool is_active,
-                                   std::mt19937_64& random) {
+void FaultInjector::wait_for_successor(const ActiveFault& active) {
+  const NodeIndex node = active.nodes.front();
+  const MonotonicNs deadline = get_monotonic_ns() + kForcedElectionTimeoutNs;
+  bool has_successor = false;
+  wait_until(
+      [&] {
+        has_successor = group_.find_primary().value_or(node) != node;
+        return has_successor || get_monotonic_ns() > deadline;
+      },
+      kElectionPollIntervalNs);
+  if (has_successor) return;
+  update_record(active.record_index, [](FaultRecord& record) {
+    record.error =
+        fmt::format("no other node became the primary in {} s", kForcedElectionTimeoutNs / kSecondNs);
+  });
+}
+
+void FaultInjector::declare_silence(const ActiveFault& active) {
   using enum FaultAction;
-  FaultControl& control = group_.get_control(node);
-  const FaultAction action = fault.action;
-  const MonotonicNs delay_ns = is_active ? convert_s_to_ns(fault.delay_ms / 1000) : 0;
-  if (action == kPartition || action == kPartitionOneWay) control.is_send_cut = is_active;
-  if (action == kPartition || action == kPartitionInbound) control.is_receive_cut = is_active;
-  if (action == kSlowLink) control.link_delay_ns = delay_ns;
-  if (action == kLossyLink) control.loss_percent = is_active ? fault.loss_percent : 0;
-  if (action == kSmallMtu) control.mtu_bytes = is_active ? fault.mtu_bytes : 0;
-  if (action == kThrottledLink) control.link_bits_per_second = is_active ? fault.rate_mbit_s * 1e6 : 0;
-  if (action == kLossyLink || action == kSmallMtu || action == kThrottledLink) ++control.link_fault_count;
-  if (action == kBlockedLog) set_log_blocked({node}, is_active);
-  if (action == kSlowWorkers) control.frame_delay_ns = delay_ns;
-  if (action == kSlowDisk) control.disk_delay_ns = delay_ns;
-  if (action == kClockJump)
-    control.wall_clock_offset_ms = is_active ? std::llround(fault.offset_s * 1000) : 0;
-  if (const pid_t pid = group_.get_pid(node); action == kFullDisk && pid != 0) set_disk_full(pid, is_active);
-  if (action == kStallWorker) {
-    const std::uint64_t worker_index = random() % group_.get_config().datapath.worker_count;
-    control.stalled_worker_mask = is_active ? std::uint64_t{1} << worker_index : 0;
+  if (group_.get_node_count() == 1) return;  // It needs no lease.
+  const FaultAction action = active.fault.action;
+  for (const NodeIndex node : active.nodes) {
+    FaultControl& control = group_.get_control(node);
+    if (is_crash(action) || action == kStop || is_pause_beyond_lease(active.fault)) {
+      control.silence_start_ns = get_monotonic_ns();
+    } else if (action == kPartition || action == kPartitionOneWay || action == kPartitionInbound) {
+      control.silence_start_ns = get_monotonic_ns() + ForwardingLimits().read_lease_ns;
+    }
   }
 }
 
-void FaultInjector::heal(const Fault& fault, const Nodes& nodes, std::mt19937_64& random) {
+void FaultInjector::wait_for_duration(const ActiveFault& active, MonotonicNs duration_ns) {
+  const Fault& fault = active.fault;
+  const MonotonicNs end = get_monotonic_ns() + duration_ns;
+  while (fault.action == FaultAction::kIntermittentPause && get_monotonic_ns() < end) {
+    sleep_until(std::min(end, get_monotonic_ns() + convert_s_to_ns(fault.pause_ms / 1000)));
+    for (const NodeIndex node : active.nodes) group_.resume_node(node);
+    sleep_until(get_monotonic_ns() + convert_s_to_ns((fault.period_ms - fault.pause_ms) / 1000));
+    for (const NodeIndex node : active.nodes) group_.suspend_node(node);
+  }
+  sleep_until(end);
+}
+
+void FaultInjector::heal_fault(const ActiveFault& active) {
+  const Fault& fault = active.fault;
   if (fault.target == FaultTarget::kGateway) return group_.get_gateway().start_process();
-  if (fault.action == FaultAction::kKill || fault.action == FaultAction::kStop) {
-    for (const NodeIndex node : nodes) group_.kill_node(node);
-    for (const NodeIndex node : nodes) replace_process(node, fault.disk, random);
+  if (is_crash(fault.action) || fault.action == FaultAction::kStop) {
+    for (const NodeIndex node : active.nodes) group_.kill_node(node);
+    for (const NodeIndex node : active.nodes) restart_node(active, node);
     return;
   }
-  for (const NodeIndex node : nodes) {
-    if (fault.action == FaultAction::kPause) group_.resume_node(node);
-    set_impairment(fault, node, false, random);
+  Nodes probed_nodes;
+  for (const NodeIndex node : active.nodes) {
+    if (is_pause_beyond_lease(fault) && !group_.get_control(node).is_receive_cut.exchange(true))
+      probed_nodes.push_back(node);
+    if (fault.action == FaultAction::kPause || fault.action == FaultAction::kIntermittentPause)
+      group_.resume_node(node);
+    set_impairment(group_, fault, node, false, active.random);
   }
+  if (!probed_nodes.empty()) std::this_thread::sleep_for(std::chrono::nanoseconds(kLeaseProbeNs.get_value()));
+  for (const NodeIndex node : probed_nodes) group_.get_control(node).is_receive_cut = false;
 }
 
-void FaultInjector::replace_process(NodeIndex node, FaultDisk disk, std::mt19937_64& random) {
-  const config::NodeConfig& config = group_.get_config().nodes[node];
-  if (disk == FaultDisk::kEmpty || disk == FaultDisk::kStale) fs::remove_all(config.data_directory);
-  if (disk == FaultDisk::kStale) copy_regular_files(get_stale_directory(config), config.data_directory);
-  if (disk == FaultDisk::kCorrupt) corrupt_files(config.data_directory, random);
+void FaultInjector::restart_node(const ActiveFault& active, NodeIndex node) {
+  replace_disk(group_.get_config().nodes[node], active.fault.disk, active.random);
   group_.start_node(node);
 }
 

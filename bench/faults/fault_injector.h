@@ -34,36 +34,53 @@ class FaultInjector {
   struct Cancelled {};
   using Nodes = std::vector<NodeIndex>;
 
+  // One fault, from the choice of its nodes until it has healed.
+  struct ActiveFault {
+    const Fault& fault;
+    std::mt19937_64& random;
+    Nodes nodes;
+    std::size_t record_index = 0;
+  };
+
   void launch(std::future<void>& task, std::function<void()> function);
   // Throws Cancelled once finish() is called.
-  void wait_until(const std::function<bool()>& condition) const;
+  void wait_until(const std::function<bool()>& condition, MonotonicNs interval_ns = kMillisecondNs) const;
   void sleep_until(MonotonicNs time) const;
   void wait_until_protected(const std::string& context) const;
+  // The same, and then sets protected_at in the records with these indexes.
+  void record_protection(const std::vector<std::size_t>& record_indexes, FaultAction action);
 
-  void run_fault(const Fault& fault, std::mt19937_64& random);
-  Nodes choose_nodes(FaultTarget target, std::mt19937_64& random) const;
-  std::size_t record_start(const Fault& fault, const Nodes& nodes, MonotonicNs time);
+  void run_sequence(std::mt19937_64& random);
+  // Returns the index of the fault's record once it has healed.
+  std::size_t run_fault(const Fault& fault, std::mt19937_64& random);
+  // The nodes that `target` could name at this instant.
+  [[nodiscard]] Nodes list_candidates(FaultTarget target) const;
+  void choose_nodes(ActiveFault& active) const;
+  void record_start(ActiveFault& active, MonotonicNs time);
   void update_record(std::size_t index, const std::function<void(FaultRecord&)>& update);
-  // Returns the index of the fault's record. May replace `nodes` with the node that was stopped.
-  std::size_t inject(const Fault& fault, Nodes& nodes, std::mt19937_64& random);
-  // Cuts the nodes' outgoing links, and stops them kCrashWindowNs later. Returns the index of the fault's
-  // record.
-  std::size_t crash_nodes(const Fault& fault, const Nodes& nodes);
-  // Arms `point` on `nodes` and returns the first of them that stops there.
-  NodeIndex wait_for_stop(const Nodes& nodes, StopPoint point, const std::function<void()>& trigger);
-  // Returns once the nodes have followed, or after 200 ms: one may be paused or down.
-  void set_log_blocked(const Nodes& nodes, bool is_blocked);
-  void request_switchover(const Fault& fault, NodeIndex node, std::size_t record_index);
-  void set_impairment(const Fault& fault, NodeIndex node, bool is_active, std::mt19937_64& random);
-  void heal(const Fault& fault, const Nodes& nodes, std::mt19937_64& random);
-  void replace_process(NodeIndex node, FaultDisk disk, std::mt19937_64& random);
+  void inject_fault(ActiveFault& active);
+  // Cuts the nodes' outgoing links, and stops them kCrashWindowNs later.
+  void cut_and_suspend(ActiveFault& active);
+  // Arms `point` on `nodes`, calls trigger() and returns the first node that stops there. Returns nothing if
+  // should_continue() turns false first.
+  std::optional<NodeIndex> wait_for_stop(
+      const Nodes& nodes, StopPoint point, const std::function<void()>& trigger,
+      const std::function<bool()>& should_continue = [] { return true; });
+  void request_switchover(const ActiveFault& active);
+  void wait_for_successor(const ActiveFault& active);
+  // Tells the checker from when the fault's nodes cannot have a read lease.
+  void declare_silence(const ActiveFault& active);
+  void wait_for_duration(const ActiveFault& active, MonotonicNs duration_ns);
+  void heal_fault(const ActiveFault& active);
+  void restart_node(const ActiveFault& active, NodeIndex node);
 
   const Workload& workload_;
   LocalGroup& group_;
   FaultCallback report_fault_;
   bool has_sequence_;
   std::atomic<bool> is_cancelled_ = false;
-  std::mutex mutex_;  // Guards records_ and the calls of report_fault_.
+  std::atomic<NodeIndex> last_node_ = kGroupSize;  // Of the latest fault.
+  std::mutex mutex_;                               // Guards records_ and the calls of report_fault_.
   std::vector<FaultRecord> records_;
   std::vector<std::future<void>> scheduled_tasks_;
   std::future<void> sequence_task_;

@@ -33,9 +33,10 @@ Value draw_one(std::mt19937_64& random, const std::vector<Value>& values) {
 
 Fault draw_fault(std::mt19937_64& random, FaultAction action, const Workload& workload) {
   using enum FaultPhase;
-  const bool needs_primary = action == FaultAction::kSwitchover || action == FaultAction::kStallWorker;
+  const bool needs_primary = action == FaultAction::kSwitchover || action == FaultAction::kStallWorker ||
+                             action == FaultAction::kForceElection;
   const bool is_primary = random() % 3 != 0 || needs_primary;
-  // From well below the default lease to well above the longest one that the bench sets.
+  // From about the election timeout to well above the read lease.
   Fault fault{.target = is_primary ? FaultTarget::kPrimary : FaultTarget::kReplica,
               .action = action,
               .duration_s = draw_one<double>(random, {0.005, 0.02, 0.03, 0.1, 0.25, 0.6, 1.2})};
@@ -56,6 +57,10 @@ Fault draw_fault(std::mt19937_64& random, FaultAction action, const Workload& wo
   if (action == FaultAction::kSlowWorkers) fault.delay_ms = draw_one<double>(random, {0.001, 0.01, 0.1});
   if (action == FaultAction::kSlowDisk) fault.delay_ms = draw_one<double>(random, {50, 500, 2000});
   if (action == FaultAction::kClockJump) fault.offset_s = draw_one<double>(random, {-86'400, -5, 5, 86'400});
+  if (action == FaultAction::kIntermittentPause) {
+    fault.pause_ms = draw_one<double>(random, {1, 5, 15});
+    fault.period_ms = fault.pause_ms + 2;
+  }
   return fault;
 }
 
@@ -65,7 +70,9 @@ std::vector<Fault> list_sequential_faults(const Workload& workload) {
   const RandomFaults& options = workload.random_faults;
   std::mt19937_64 random(options.seed.value_or(workload.seed));
   std::vector<Fault> faults;
-  for (const Fault& fault : workload.fault_sequence) faults.insert(faults.end(), fault.count, fault);
+  for (std::uint32_t round = 0; round < workload.fault_sequence_count; ++round) {
+    for (const Fault& fault : workload.fault_sequence) faults.insert(faults.end(), fault.count, fault);
+  }
   for (std::uint32_t index = 0; index < options.count; ++index) {
     faults.push_back(draw_fault(
         random, draw_one(random, options.actions.empty() ? kDefaultActions : options.actions), workload));

@@ -13,12 +13,14 @@ class ForwardingQueue : public port::PortQueue {
   explicit ForwardingQueue(port::PortQueue& queue) : queue_(queue) {}
 
   std::size_t receive(std::span<Frame> frames) override { return queue_.receive(frames); }
-  std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
-    return queue_.transmit(frames, epoch);
+  port::FenceToken take_fence_token(MonotonicNs now_ns) override { return queue_.take_fence_token(now_ns); }
+  std::size_t transmit(std::span<const Frame> frames, port::FenceToken token) override {
+    return queue_.transmit(frames, token);
   }
   void release(std::span<const Frame> frames) override { queue_.release(frames); }
   std::optional<Frame> allocate() override { return queue_.allocate(); }
   void wait_for_frames(std::uint32_t timeout_us) override { queue_.wait_for_frames(timeout_us); }
+  void wake() override { queue_.wake(); }
   [[nodiscard]] bool is_congested() const override { return queue_.is_congested(); }
   [[nodiscard]] std::size_t get_buffer_count() const override { return queue_.get_buffer_count(); }
 

@@ -22,16 +22,29 @@ constexpr std::size_t kCatchUpLogBytes = 32'768;
 
 // From this node to its peers, or from them to it.
 struct Direction {
+  const FaultControl& control;
   const std::atomic<bool>& is_cut;
-  LinkShaper shaper;
+  LinkShaper shaper{control};
+
+  [[nodiscard]] bool drops_datagram(NodeIndex peer, Bytes payload) {
+    return is_cut || control.is_peer_cut[peer] || shaper.drops_datagram(payload.size());
+  }
+  // The peer of an accepted bulk channel is unknown, and stalls the channel itself.
+  [[nodiscard]] bool is_stream_stalled(std::optional<NodeIndex> peer) const {
+    return is_cut || control.is_tcp_blocked || (peer && control.is_peer_cut[*peer]);
+  }
 };
 
 // Holds each message until it has crossed the impaired link.
 class ImpairedBulkChannel : public group::BulkChannel {
  public:
-  ImpairedBulkChannel(std::unique_ptr<group::BulkChannel> channel, FaultControl& control, Direction& outgoing,
-                      Direction& incoming)
-      : channel_(std::move(channel)), control_(control), outgoing_(outgoing), incoming_(incoming) {}
+  ImpairedBulkChannel(std::unique_ptr<group::BulkChannel> channel, std::optional<NodeIndex> peer,
+                      FaultControl& control, Direction& outgoing, Direction& incoming)
+      : channel_(std::move(channel)),
+        peer_(peer),
+        control_(control),
+        outgoing_(outgoing),
+        incoming_(incoming) {}
 
   bool try_send(Bytes message) override {
     if (!try_flush()) return false;
@@ -90,7 +103,7 @@ class ImpairedBulkChannel : public group::BulkChannel {
 
   bool has_crossed(Direction& direction, Crossing& crossing) {
     const MonotonicNs now_ns = get_monotonic_ns();
-    is_held_ = now_ns < crossing.due_ns || direction.is_cut ||
+    is_held_ = now_ns < crossing.due_ns || direction.is_stream_stalled(peer_) ||
                !direction.shaper.has_passed(crossing.transit, crossing.message.size(), now_ns);
     return !is_held_;
   }
@@ -105,6 +118,7 @@ class ImpairedBulkChannel : public group::BulkChannel {
   }
 
   std::unique_ptr<group::BulkChannel> channel_;
+  std::optional<NodeIndex> peer_;
   FaultControl& control_;
   Direction& outgoing_;
   Direction& incoming_;
@@ -136,9 +150,9 @@ class DelayQueue {
   }
 
   // The same for a stream, whose first message must also pass `direction`.
-  [[nodiscard]] std::optional<Bytes> peek_passed(Direction& direction, MonotonicNs now) {
+  [[nodiscard]] std::optional<Bytes> peek_passed(Direction& direction, NodeIndex peer, MonotonicNs now) {
     const std::optional<Bytes> message = peek_due(now);
-    const bool has_passed = message && !direction.is_cut &&
+    const bool has_passed = message && !direction.is_stream_stalled(peer) &&
                             direction.shaper.has_passed(entries_.front().transit, message->size(), now);
     return has_passed ? message : std::nullopt;
   }
@@ -166,7 +180,7 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
       : network_(std::move(network)), control_(control) {}
 
   void send_datagram(NodeIndex peer, Bytes payload) override {
-    if (control_.is_send_cut || outgoing_.shaper.drops_datagram(payload.size())) return;
+    if (outgoing_.drops_datagram(peer, payload)) return;
     if (control_.link_delay_ns == 0) return network_->send_datagram(peer, payload);
     const std::scoped_lock lock(datagram_mutex_);
     links_[peer].sent_datagrams.push(control_.link_delay_ns, payload);
@@ -174,7 +188,7 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
 
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
     DelayQueue& queue = links_[peer].sent_messages;
-    if (can_bypass(queue, outgoing_)) return network_->send_message(peer, header, body);
+    if (can_bypass(queue, outgoing_, peer)) return network_->send_message(peer, header, body);
     if (queue.is_full()) return false;
     queue.push(control_.link_delay_ns, header, body);
     return true;
@@ -199,13 +213,14 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
   void wake() override { network_->wake(); }
 
   std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override {
-    return std::make_unique<ImpairedBulkChannel>(network_->open_bulk_channel(peer), control_, outgoing_,
+    return std::make_unique<ImpairedBulkChannel>(network_->open_bulk_channel(peer), peer, control_, outgoing_,
                                                  incoming_);
   }
 
   std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
     std::unique_ptr<group::BulkChannel> channel = network_->accept_bulk_channel(timeout_ms);
-    return channel ? std::make_unique<ImpairedBulkChannel>(std::move(channel), control_, outgoing_, incoming_)
+    return channel ? std::make_unique<ImpairedBulkChannel>(std::move(channel), std::nullopt, control_,
+                                                           outgoing_, incoming_)
                    : nullptr;
   }
 
@@ -234,7 +249,7 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
   }
 
   void handle_datagram(NodeIndex peer, Bytes payload) override {
-    if (control_.is_receive_cut || incoming_.shaper.drops_datagram(payload.size())) return;
+    if (incoming_.drops_datagram(peer, payload)) return;
     if (control_.link_delay_ns == 0) return get_listener().handle_datagram(peer, payload);
     links_[peer].received_datagrams.push(control_.link_delay_ns, payload);
   }
@@ -244,7 +259,7 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
     if (link.has_overflowed) return;
     received_bytes_ += payload.size();
     if (received_bytes_ >= kCatchUpLogBytes) control_.stop_if_armed(StopPoint::kCatchUp);
-    if (can_bypass(link.received_messages, incoming_)) {
+    if (can_bypass(link.received_messages, incoming_, peer)) {
       get_listener().handle_message(peer, payload);
     } else if (link.received_messages.is_full()) {
       link.has_overflowed = true;
@@ -261,13 +276,15 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
     get_listener().handle_connection_reset(peer);
   }
 
-  [[nodiscard]] bool can_bypass(const DelayQueue& queue, const Direction& direction) const {
-    return !direction.is_cut && !direction.shaper.is_active() && control_.link_delay_ns == 0 &&
-           queue.is_empty();
+  [[nodiscard]] bool can_bypass(const DelayQueue& queue, const Direction& direction, NodeIndex peer) const {
+    return !direction.is_stream_stalled(peer) && !direction.shaper.is_active() &&
+           control_.link_delay_ns == 0 && queue.is_empty();
   }
 
   // For a delivery, which poll() reports.
   group::PeerListener& get_listener() {
+    if (control_.silence_start_ns.load() != 0 && !control_.is_send_cut && !control_.is_receive_cut)
+      control_.silence_start_ns = 0;
     has_delivered_ = true;
     return *listener_;
   }
@@ -282,22 +299,22 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
     const MonotonicNs now = get_monotonic_ns();
     for (const std::scoped_lock lock(datagram_mutex_); link.sent_datagrams.peek_due(now);)
       network_->send_datagram(peer, link.sent_datagrams.pop());
-    while (const auto message = link.sent_messages.peek_passed(outgoing_, now)) {
+    while (const auto message = link.sent_messages.peek_passed(outgoing_, peer, now)) {
       if (!network_->send_message(peer, {}, *message)) break;
       link.sent_messages.pop();
     }
     while (link.received_datagrams.peek_due(now)) {
       get_listener().handle_datagram(peer, link.received_datagrams.pop());
     }
-    while (link.received_messages.peek_passed(incoming_, now)) {
+    while (link.received_messages.peek_passed(incoming_, peer, now)) {
       get_listener().handle_message(peer, link.received_messages.pop());
     }
   }
 
   std::unique_ptr<group::PeerNetwork> network_;
   FaultControl& control_;
-  Direction outgoing_{control_.is_send_cut, LinkShaper(control_)};
-  Direction incoming_{control_.is_receive_cut, LinkShaper(control_)};
+  Direction outgoing_{control_, control_.is_send_cut};
+  Direction incoming_{control_, control_.is_receive_cut};
   std::array<Link, kGroupSize> links_;
   std::mutex datagram_mutex_;  // Guards sent_datagrams, which any thread fills.
   group::PeerListener* listener_ = nullptr;

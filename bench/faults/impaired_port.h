@@ -1,4 +1,5 @@
 // A decorator on one node's TrafficPort that stalls or slows workers, or stops the process at a StopPoint.
+// It also records the NodeObservations.
 #pragma once
 
 #include "bench/faults/fault_control.h"
@@ -7,6 +8,7 @@
 namespace ftnat::bench {
 
 // `control` must outlive the result.
-port::TrafficPort impair_port(port::TrafficPort port, std::size_t worker_count, FaultControl& control);
+port::TrafficPort impair_port(port::TrafficPort port, NodeIndex self, std::size_t worker_count,
+                              FaultControl& control);
 
 }  // namespace ftnat::bench

@@ -11,6 +11,7 @@ constexpr std::uint32_t kReplyTimeoutMs = 30'000;
 // The delay before each attempt doubles, so the attempts span three seconds.
 constexpr std::chrono::milliseconds kFirstDelay(50);
 constexpr int kAttemptCount = 6;
+constexpr int kMaxRolePollCount = 10;
 
 TrafficTotals read_counters(const config::NodeConfig& node) {
   TrafficTotals totals;
@@ -41,10 +42,16 @@ std::map<std::string, CounterComparison> compare_group_counters(LocalGroup& grou
                                                                 const TrafficTotals& emitted,
                                                                 const CounterAllowance& allowance) {
   const config::Config& config = group.get_config();
-  const std::optional<NodeIndex> primary = group.get_monitor().find_primary();
+  // An election may be under way. A node that is down stays down.
+  std::optional<NodeIndex> primary;
+  bool is_protected = false;
+  for (int attempt = 0; attempt < kMaxRolePollCount && !(primary && is_protected); ++attempt) {
+    if (attempt > 0) std::this_thread::sleep_for(kFirstDelay);
+    if (const std::optional<NodeIndex> node = group.find_primary()) primary = node;
+    is_protected = group.get_monitor().is_protected(0);
+  }
   if (!primary) throw std::runtime_error("no node is the primary");
-  const bool includes_replicas =
-      config.replication.standby == config::Standby::kHot && group.get_monitor().is_protected(0);
+  const bool includes_replicas = config.replication.standby == config::Standby::kHot && is_protected;
   std::map<std::string, std::future<CounterComparison>> tasks;
   for (NodeIndex node = 0; node < group.get_node_count(); ++node) {
     if (node != primary && !includes_replicas) continue;

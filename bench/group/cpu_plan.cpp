@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "base/types.h"
 
 namespace ftnat::bench {
 namespace {
@@ -23,17 +22,44 @@ constexpr std::size_t kMaxGeneratorThreadCount = 20;
 // Enough for a quick warm-up. The nodes' replay gets the CPUs that the workload's rate does not need.
 constexpr std::size_t kWarmUpThreadCount = 6;
 constexpr double kGeneratorThreadRatePps = 0.8e6;  // Leaves a thread the time to send each packet when due.
+constexpr double kMaxGeneratorThreadRatePps = 1.6e6;  // If replay needs the CPUs.
+constexpr double kReplayCpuConnectionRate = 500e3;
 
 std::size_t count_useful_generator_threads(const CpuDemand& demand) {
-  const std::size_t saturating_count = kMaxGeneratorThreadsPerWorker * demand.worker_count + 1;
+  const std::size_t saturating_count = kMaxGeneratorThreadsPerWorker * demand.get_worker_cpu_count() + 1;
   if (!demand.peak_rate_pps) return saturating_count;
   return std::max(std::min(saturating_count, kWarmUpThreadCount),
                   static_cast<std::size_t>(std::ceil(*demand.peak_rate_pps / kGeneratorThreadRatePps)));
 }
 
+std::size_t count_useful_replay_cpus(const CpuDemand& demand) {
+  if (demand.replay_cpu_count > 0) return 0;  // They are counted with the workers' CPUs.
+  return (kGroupSize - 1) * static_cast<std::size_t>(std::max(
+                                1.0, std::ceil(demand.peak_connection_rate / kReplayCpuConnectionRate)));
+}
+
+// spare_count CPUs are for the generator, replay and the service threads.
+std::size_t count_generator_cpus(const CpuDemand& demand, std::size_t spare_count, std::size_t min_count) {
+  const std::size_t service_count = std::clamp(std::min(spare_count / 3, spare_count - min_count),
+                                               kMinServiceCpuCount, kMaxServiceCpuCount);
+  const std::size_t count = std::min(
+      {spare_count - service_count, count_useful_generator_threads(demand), kMaxGeneratorThreadCount});
+  if (!demand.peak_rate_pps) return count;
+  const std::size_t reserved_count =
+      std::min(spare_count, kMaxServiceCpuCount + count_useful_replay_cpus(demand));
+  const auto required_count =
+      static_cast<std::size_t>(std::ceil(*demand.peak_rate_pps / kMaxGeneratorThreadRatePps));
+  return std::min(count, std::max({spare_count - reserved_count, required_count, min_count}));
+}
+
 std::string format_cpus(const std::vector<int>& cpus) {
   const bool is_range = cpus.size() > 2 && cpus.back() - cpus.front() + 1 == std::ssize(cpus);
   return is_range ? fmt::format("{}-{}", cpus.front(), cpus.back()) : fmt::to_string(fmt::join(cpus, ","));
+}
+
+std::string format_node_cpus(const std::array<std::vector<int>, kGroupSize>& cpus) {
+  if (cpus[0] == cpus[1]) return format_cpus(cpus[0]);
+  return fmt::format("{} / {} / {}", format_cpus(cpus[0]), format_cpus(cpus[1]), format_cpus(cpus[2]));
 }
 
 }  // namespace
@@ -51,32 +77,42 @@ std::vector<int> get_allowed_cpus() {
 CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand) {
   const std::size_t requested_count = demand.generator_thread_count;
   const std::size_t min_generator_count =
-      requested_count > 0 ? requested_count : 1 + (demand.worker_count - 1) / kWorkersPerGeneratorThread;
-  const std::size_t node_cpu_count = demand.worker_count + kGroupSize;
+      requested_count > 0 ? requested_count
+                          : 1 + (demand.get_worker_cpu_count() - 1) / kWorkersPerGeneratorThread;
+  const std::size_t node_cpu_count =
+      demand.get_worker_cpu_count() + kGroupSize * (1 + demand.replay_cpu_count);
   if (!demand.allows_pinning ||
       allowed_cpus.size() < node_cpu_count + min_generator_count + kMinServiceCpuCount) {
-    const std::size_t default_count = std::clamp<std::size_t>(
-        std::min(allowed_cpus.size() / 4, demand.worker_count / 2), 1, kMaxUnpinnedGeneratorThreadCount);
+    const std::size_t default_count =
+        std::clamp<std::size_t>(std::min(allowed_cpus.size() / 4, demand.get_worker_cpu_count() / 2), 1,
+                                kMaxUnpinnedGeneratorThreadCount);
     return {.generator_thread_count = requested_count > 0 ? requested_count : default_count};
   }
 
   const std::size_t spare_count = allowed_cpus.size() - node_cpu_count;
-  const std::size_t service_count = std::clamp(std::min(spare_count / 3, spare_count - min_generator_count),
-                                               kMinServiceCpuCount, kMaxServiceCpuCount);
   const std::size_t generator_count =
-      requested_count > 0 ? requested_count
-                          : std::min({spare_count - service_count, count_useful_generator_threads(demand),
-                                      kMaxGeneratorThreadCount});
+      requested_count > 0 ? requested_count : count_generator_cpus(demand, spare_count, min_generator_count);
   auto next_cpu = allowed_cpus.begin();
   const auto take_cpus = [&](std::size_t count) {
     const auto first = std::exchange(next_cpu, next_cpu + static_cast<std::ptrdiff_t>(count));
     return std::vector<int>(first, next_cpu);
   };
-  return {.service_cpus = take_cpus(spare_count - generator_count),
-          .link_cpus = take_cpus(kGroupSize),
-          .worker_cpus = take_cpus(demand.worker_count),
-          .generator_cpus = take_cpus(generator_count),
-          .generator_thread_count = generator_count};
+  // Replay may use the service threads' CPUs too, but they may not use the rest of its CPUs.
+  const std::vector<int> shared_cpus = take_cpus(spare_count - generator_count);
+  CpuPlan plan{.service_cpus = shared_cpus, .generator_thread_count = generator_count};
+  if (demand.replay_cpu_count == 0) {
+    const std::size_t replay_count = std::min(shared_cpus.size(), count_useful_replay_cpus(demand));
+    plan.service_cpus.resize(std::max(shared_cpus.size() - replay_count, kMinServiceCpuCount));
+  }
+  for (std::vector<int>& cpus : plan.replay_cpus)
+    cpus = demand.replay_cpu_count == 0 ? shared_cpus : take_cpus(demand.replay_cpu_count);
+  plan.link_cpus = take_cpus(kGroupSize);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    plan.worker_cpus[node] =
+        node < demand.forwarding_node_count ? take_cpus(demand.worker_count) : plan.worker_cpus[0];
+  }
+  plan.generator_cpus = take_cpus(generator_count);
+  return plan;
 }
 
 CpuPlan plan_tunnel_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand) {
@@ -84,7 +120,9 @@ CpuPlan plan_tunnel_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& 
   const std::size_t count = demand.generator_thread_count > 0
                                 ? demand.generator_thread_count
                                 : std::clamp<std::size_t>(default_count, 1, demand.worker_count);
-  CpuPlan plan = plan_cpus(allowed_cpus, {demand.worker_count, 2 * count, demand.allows_pinning});
+  CpuDemand total_demand = demand;
+  total_demand.generator_thread_count = 2 * count;
+  CpuPlan plan = plan_cpus(allowed_cpus, total_demand);
   plan.generator_thread_count = plan.gateway_thread_count = count;
   if (!plan.is_pinned()) return plan;
   plan.gateway_cpus.assign(plan.generator_cpus.begin() + static_cast<std::ptrdiff_t>(count),
@@ -95,10 +133,11 @@ CpuPlan plan_tunnel_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& 
 
 std::string to_string(const CpuPlan& plan) {
   if (!plan.is_pinned()) return fmt::format("not pinned; generator threads: {}", plan.generator_thread_count);
-  return fmt::format("workers on {}, link threads on {}, other node threads on {}, generator on {}{}",
-                     format_cpus(plan.worker_cpus), format_cpus(plan.link_cpus),
-                     format_cpus(plan.service_cpus), format_cpus(plan.generator_cpus),
-                     plan.gateway_cpus.empty() ? "" : ", gateway on " + format_cpus(plan.gateway_cpus));
+  return fmt::format(
+      "workers on {}, link threads on {}, replay on {}, other node threads on {}, generator on {}{}",
+      format_node_cpus(plan.worker_cpus), format_cpus(plan.link_cpus), format_node_cpus(plan.replay_cpus),
+      format_cpus(plan.service_cpus), format_cpus(plan.generator_cpus),
+      plan.gateway_cpus.empty() ? "" : ", gateway on " + format_cpus(plan.gateway_cpus));
 }
 
 }  // namespace ftnat::bench

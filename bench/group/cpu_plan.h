@@ -1,12 +1,15 @@
 // Divides one machine's CPUs among three nodes and the generator.
 //
-// Only the primary's workers run, so all nodes share worker_cpus. With 16 workers on CPUs 0 to 31:
-//   0-3 every other thread | 4-6 one link thread each | 7-22 workers | 23-31 generator
+// If one node forwards at a time, all nodes share the workers' CPUs. With 16 workers on CPUs 0 to 31:
+//   0-3 other threads and replay | 4-5 replay | 6-8 link threads | 9-24 workers | 25-31 generator
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
+
+#include "base/types.h"
 
 namespace ftnat::bench {
 
@@ -14,20 +17,26 @@ namespace ftnat::bench {
 struct CpuPlan {
   std::vector<int> service_cpus;  // The lowest-numbered CPUs, since CPU 0 takes most interrupts.
   std::vector<int> link_cpus;     // One for each node.
-  std::vector<int> worker_cpus;
+  std::array<std::vector<int>, kGroupSize> worker_cpus;  // By node.
+  std::array<std::vector<int>, kGroupSize> replay_cpus;
   std::vector<int> generator_cpus;
   std::size_t generator_thread_count = 1;
   std::vector<int> gateway_cpus;
   std::size_t gateway_thread_count = 0;
 
-  [[nodiscard]] bool is_pinned() const { return !worker_cpus.empty(); }
+  [[nodiscard]] bool is_pinned() const { return !link_cpus.empty(); }
 };
 
 struct CpuDemand {
-  std::size_t worker_count = 1;
+  std::size_t worker_count = 1;            // Of each node.
   std::size_t generator_thread_count = 0;  // 0: from the CPUs left, worker_count and peak_rate_pps.
   bool allows_pinning = true;
   std::optional<double> peak_rate_pps;  // Empty: enough to saturate the workers.
+  double peak_connection_rate = 0;
+  std::size_t forwarding_node_count = 1;
+  std::size_t replay_cpu_count = 0;  // For each node alone. 0: the nodes share those that are left.
+
+  [[nodiscard]] std::size_t get_worker_cpu_count() const { return worker_count * forwarding_node_count; }
 };
 
 // The CPUs that this process may run on.

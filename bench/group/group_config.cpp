@@ -14,8 +14,6 @@ namespace ftnat::bench {
 namespace {
 
 constexpr const char* kConfigFileName = "ftnat.toml";
-constexpr std::uint32_t kUnpinnedLeaseMs = 200;
-constexpr std::uint32_t kUnpinnedWorkerStallTimeoutMs = 500;
 constexpr Ipv4Address kLoopback{0x7F000001};
 // Below the ephemeral ports, so that no outgoing connection takes the port of a node that is down.
 constexpr std::uint16_t kFirstCandidatePort = 10'000;
@@ -107,17 +105,21 @@ void add_local_nodes(config::Config& config, const std::filesystem::path& direct
     node.port = reserve_port();
     node.metrics_address = to_string(Endpoint{kLoopback, reserve_port()});
     node.data_directory = directory / node.name;
-    node.worker_cpus = cpus.worker_cpus;
+    node.worker_cpus = cpus.worker_cpus[index];
+    node.replay_cpus = cpus.replay_cpus[index];
     node.service_cpus = cpus.service_cpus;
     if (cpus.is_pinned()) node.link_cpus = {cpus.link_cpus[index]};
   }
   config.tunnel.gateway = to_string(Endpoint{kLoopback, reserve_port()});
   config.gateway.thread_count = std::max<std::size_t>(cpus.gateway_thread_count, 1);
   config.gateway.cpus = cpus.gateway_cpus;
-  if (cpus.is_pinned()) return;
-  config.datapath.busy_poll_us = 0;
-  config.replication.lease_ms = kUnpinnedLeaseMs;
-  config.replication.worker_stall_timeout_ms = kUnpinnedWorkerStallTimeoutMs;
+  if (!cpus.is_pinned()) config.datapath.busy_poll_us = 0;
+}
+
+std::uint32_t count_forwarding_nodes(const config::Config& config) {
+  const bool is_spread = config.datapath.steering == SteeringMode::kSpread && config.replication.enabled &&
+                         config.replication.standby == config::Standby::kHot;
+  return is_spread ? kGroupSize : 1;
 }
 
 config::Config override_config(const config::Config& config, std::span<const std::string> overrides) {

@@ -14,8 +14,11 @@ std::vector<Ipv4Prefix> cover_addresses(Ipv4Address first, std::uint32_t count);
 config::Config build_workload_config(const Workload& workload, const TrafficOptions& traffic);
 
 // Adds three nodes on free loopback ports, with their files in `directory`. Without pinning, also turns busy
-// polling off and lengthens the lease, because any thread may then wait for a CPU.
+// polling off, because other threads then need the CPUs.
 void add_local_nodes(config::Config& config, const std::filesystem::path& directory, const CpuPlan& cpus);
+
+// How many nodes get traffic while all are healthy.
+std::uint32_t count_forwarding_nodes(const config::Config& config);
 
 // Applies each "table.key=value" and validates the result. Without replication, keeps only the first node.
 config::Config override_config(const config::Config& config, std::span<const std::string> overrides);

@@ -49,7 +49,11 @@ void GroupMonitor::record_status(Node& node, const ProcessStatus& status, Monoto
     cpu_s = {cpu_s.amount + get_increase(&ProcessStatus::cpu_time_s), cpu_s.duration_s + interval_s};
     node.log_bytes = {node.log_bytes.amount + get_increase(&ProcessStatus::log_bytes),
                       node.log_bytes.duration_s + interval_s};
+    const bool has_run_snapshot = get_increase(&ProcessStatus::snapshot_time_ms) > 0;
+    usage_.burst_durations[has_run_snapshot].merge_increase(previous.burst_durations, status.burst_durations);
   }
+  total_cpu_s_ += get_increase(&ProcessStatus::cpu_time_s);
+  usage_.served_requests += get_increase(&ProcessStatus::served_requests);
   record_drops(previous, status, node.requested_at);
   const std::uint64_t fetch_count = get_increase(&ProcessStatus::snapshot_fetches);
   usage_.snapshot_fetches += fetch_count;
@@ -63,6 +67,17 @@ void GroupMonitor::record_status(Node& node, const ProcessStatus& status, Monoto
       std::max<std::uint64_t>(usage_.max_snapshot_stall_us, status.max_snapshot_stall_us);
   node.status = status;
   node.requested_at = requested_at;
+  record_replay_lag();
+}
+
+void GroupMonitor::record_replay_lag() {
+  std::optional<double> lag_ms;
+  for (const Node& node : nodes_) {
+    // A node that replays nothing, as a primary or a replica without a state, reports 0.
+    const double node_lag_ms = node.is_valid() ? node.status.value().recent_replay_lag_ms : 0;
+    if (node_lag_ms > 0) lag_ms = std::min(lag_ms.value_or(node_lag_ms), node_lag_ms);
+  }
+  usage_.max_replay_lag_ms = std::max(usage_.max_replay_lag_ms, lag_ms.value_or(0));
 }
 
 void GroupMonitor::record_drops(const ProcessStatus& previous, const ProcessStatus& status,
@@ -86,26 +101,17 @@ std::optional<ProcessStatus> GroupMonitor::get_status(NodeIndex node) const {
 void GroupMonitor::invalidate_status(NodeIndex node) {
   const std::scoped_lock lock(mutex_);
   const MonotonicNs requested_at = nodes_[node].requested_at;
-  if (nodes_[node].is_valid() && nodes_[node].status.value().is_primary())
+  if (nodes_[node].is_valid() && nodes_[node].status.value().is_serving)
     history_.refusals.push_back({requested_at, requested_at + kMaxUnobservedNs});
   nodes_[node].invalidated_at = get_monotonic_ns();
 }
 
-std::optional<NodeIndex> GroupMonitor::find_primary() const {
-  std::optional<NodeIndex> primary;
-  Epoch highest_epoch = 0;
-  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-    const auto status = get_status(index);
-    if (!status || !status->is_serving || status->epoch < highest_epoch) continue;
-    highest_epoch = status->epoch;
-    primary = index;
-  }
-  return primary;
-}
-
 bool GroupMonitor::is_protected(MonotonicNs since) const {
-  if (!find_primary()) return false;
   const std::scoped_lock lock(mutex_);
+  const auto is_serving_primary = [](const Node& node) {
+    return node.status && node.status->is_primary() && node.status->is_serving;
+  };
+  if (std::ranges::none_of(nodes_, is_serving_primary)) return false;
   return std::ranges::all_of(nodes_, [&](const Node& node) {
     // A node that runs alone never reports protection.
     return node.is_valid() && node.requested_at > since &&
@@ -143,12 +149,15 @@ void GroupMonitor::reset_usage() {
   const std::scoped_lock lock(mutex_);
   primary_cpu_s_ = replica_cpu_s_ = {};
   usage_ = {};
+  total_cpu_s_ = 0;
+  usage_start_ns_ = get_monotonic_ns();
   for (Node& node : nodes_) node.log_bytes = {};
 }
 
 GroupUsage GroupMonitor::get_usage() const {
   const std::scoped_lock lock(mutex_);
   GroupUsage usage = usage_;
+  usage.total_cores = total_cpu_s_ / convert_to_s(get_monotonic_ns() - usage_start_ns_);
   usage.primary_cores = primary_cpu_s_.get_per_second();
   usage.replica_cores = replica_cpu_s_.get_per_second();
   for (const Node& node : nodes_) {

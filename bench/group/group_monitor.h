@@ -15,6 +15,7 @@ namespace ftnat::bench {
 
 struct ProcessStatus : metrics::NodeStatus {
   double cpu_time_s = 0;
+  LatencyHistogram burst_durations;  // Since the node's first start.
 };
 
 // Gives nothing if the node does not answer. Called on one thread for each node.
@@ -24,14 +25,18 @@ using StatusSource = std::function<std::optional<ProcessStatus>(NodeIndex)>;
 struct GroupUsage {
   double primary_cores = 0;
   double replica_cores = 0;  // The mean of the other nodes.
+  double total_cores = 0;
+  double max_replay_lag_ms = 0;  // Of the faster replica.
   double log_bytes_per_second = 0;
   std::uint64_t table_entries = 0;
   std::uint64_t resident_bytes = 0;
   std::uint64_t max_snapshot_stall_us = 0;
   std::uint64_t snapshot_fetches = 0;  // This and the rest are summed over the nodes.
   std::uint64_t created_connections = 0;
-  std::uint64_t disk_waits = 0;                // Connections whose first packet waited for a disk.
-  std::map<std::string, std::uint64_t> drops;  // By reason.
+  std::uint64_t disk_waits = 0;  // Connections whose first packet waited for a disk.
+  std::uint64_t served_requests = 0;
+  std::array<LatencyHistogram, 2> burst_durations;  // Without and with a snapshot running on the node.
+  std::map<std::string, std::uint64_t> drops;       // By reason.
 };
 
 // What the nodes have reported since they started.
@@ -49,9 +54,7 @@ class GroupMonitor {
   [[nodiscard]] std::optional<ProcessStatus> get_status(NodeIndex node) const;
   // Ignores each status of `node` that was requested before now. For a node that has just been stopped.
   void invalidate_status(NodeIndex node);
-  // The serving node with the highest epoch.
-  [[nodiscard]] std::optional<NodeIndex> find_primary() const;
-  // Whether, by statuses requested after `since`, one node serves and every node reports protection.
+  // Whether, by statuses requested after `since`, a primary serves and every node reports protection.
   [[nodiscard]] bool is_protected(MonotonicNs since) const;
   // One line for each node: its role and why it is not protected.
   [[nodiscard]] std::string describe_nodes() const;
@@ -79,12 +82,15 @@ class GroupMonitor {
 
   void record_status(Node& node, const ProcessStatus& status, MonotonicNs requested_at);
   void record_drops(const ProcessStatus& previous, const ProcessStatus& status, MonotonicNs since);
+  void record_replay_lag();
 
   mutable std::mutex mutex_;
   std::vector<Node> nodes_;
   std::vector<MonotonicNs> epoch_start_times_;
   Rate primary_cpu_s_;
   Rate replica_cpu_s_;
+  double total_cpu_s_ = 0;
+  MonotonicNs usage_start_ns_ = 0;
   GroupUsage usage_;
   GroupHistory history_;
   std::vector<std::jthread> threads_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <ctime>
 #include <deque>
 #include <fstream>
@@ -18,7 +19,7 @@ namespace {
 
 constexpr std::uint32_t kStatusTimeoutMs = 500;
 constexpr std::uint32_t kStopTimeoutMs = 120'000;  // A clean stop writes the whole state to disk.
-constexpr std::uint64_t kMaxSettledDebtBytes = 1 << 20;
+constexpr std::uint64_t kMaxReplayLagBytes = 1 << 20;
 constexpr MonotonicNs kProtectionTimeoutNs = 300 * kSecondNs;
 constexpr std::size_t kQuotedLogLineCount = 20;
 
@@ -39,7 +40,7 @@ std::string read_last_lines(const std::filesystem::path& path) {
 }  // namespace
 
 std::filesystem::path get_fault_control_path(const config::Config& config, NodeIndex node) {
-  return config.path.parent_path() / (config.nodes[node].name + ".faults");
+  return config.datapath.ring_file.parent_path() / (config.nodes[node].name + ".faults");
 }
 
 LocalGroup::LocalGroup(config::Config config)
@@ -64,7 +65,7 @@ void LocalGroup::wait_until_protected() {
     for (NodeIndex node = 0; config_.replication.standby == config::Standby::kHot && node < get_node_count();
          ++node) {
       const auto status = monitor_.get_status(node);
-      if (status && status->replay_debt_bytes > kMaxSettledDebtBytes) return false;
+      if (status && status->replay_debt_bytes > kMaxReplayLagBytes) return false;
     }
     return true;
   };
@@ -83,26 +84,41 @@ void LocalGroup::start_node(NodeIndex node, bool is_bootstrap) {
   if (is_bootstrap) arguments.emplace_back("--bootstrap");
   const std::scoped_lock lock(mutex_);
   processes_[node] = std::make_unique<ChildProcess>(arguments, get_log_path(config_, node));
+  is_running_[node] = true;
 }
 
 void LocalGroup::suspend_node(NodeIndex node) {
+  // A process stops once the thread that got the signal runs. The link thread has the shortest wait for a
+  // CPU.
+  if (const pid_t pid = get_pid(node)) ::tgkill(pid, get_control(node).observations.link_thread_id, SIGSTOP);
   signal_node(node, SIGSTOP);
+  is_running_[node] = false;
   monitor_.invalidate_status(node);
 }
 
 void LocalGroup::wait_until_suspended(NodeIndex node) {
   siginfo_t information;
   ::waitid(P_PID, get_pid(node), &information, WSTOPPED | WEXITED | WNOWAIT);
+  is_running_[node] = false;
   monitor_.invalidate_status(node);
 }
 
-void LocalGroup::resume_node(NodeIndex node) { signal_node(node, SIGCONT); }
+void LocalGroup::resume_node(NodeIndex node) {
+  signal_node(node, SIGCONT);
+  is_running_[node] = true;
+}
 
 void LocalGroup::kill_node(NodeIndex node) {
   // The kernel frees a process's memory on the CPU of its last thread, which may be the new primary's. A
   // machine that crashed would not use it.
   pin_process(get_pid(node), config_.nodes[node].service_cpus);
   take_process(node).reset();
+  record_exit(node);
+}
+
+void LocalGroup::record_exit(NodeIndex node) {
+  is_running_[node] = false;
+  get_control(node).observations.record_primary_epoch(0);
   monitor_.invalidate_status(node);
 }
 
@@ -115,7 +131,7 @@ void LocalGroup::stop_nodes(const std::vector<NodeIndex>& nodes) {
   for (const NodeIndex node : nodes) {
     if (!processes[node]) continue;
     const std::optional<int> exit_code = processes[node]->wait_for_exit(kStopTimeoutMs);
-    monitor_.invalidate_status(node);
+    record_exit(node);
     if (exit_code != 0) throw make_exit_error(node, exit_code ? *exit_code : processes[node]->stop(0));
   }
 }
@@ -127,6 +143,26 @@ void LocalGroup::check_processes() {
     if (!processes_[node]) continue;
     if (const auto exit_code = processes_[node]->wait_for_exit(0)) throw make_exit_error(node, *exit_code);
   }
+}
+
+std::optional<NodeIndex> LocalGroup::find_primary() const {
+  std::optional<NodeIndex> primary;
+  Epoch max_epoch = 0;
+  for (NodeIndex node = 0; node < get_node_count(); ++node) {
+    const Epoch epoch = get_control(node).observations.get_primary_epoch();
+    if (epoch <= max_epoch) continue;
+    max_epoch = epoch;
+    primary = node;
+  }
+  return primary && is_running_[*primary] ? primary : std::nullopt;
+}
+
+std::vector<RoleChange> LocalGroup::list_role_changes() const {
+  std::vector<RoleChange> changes;
+  for (NodeIndex node = 0; node < get_node_count(); ++node)
+    std::ranges::copy(get_control(node).observations.list_role_changes(node), std::back_inserter(changes));
+  std::ranges::stable_sort(changes, {}, &RoleChange::time_ns);
+  return changes;
 }
 
 pid_t LocalGroup::get_pid(NodeIndex node) const {
@@ -144,7 +180,8 @@ std::optional<ProcessStatus> LocalGroup::read_status(NodeIndex node) const {
   auto status = admin::try_get_node_status(config_.nodes[node].admin_socket, kStatusTimeoutMs);
   if (!status || status->pid != pid) return std::nullopt;
   return ProcessStatus{std::move(*status),
-                       static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9};
+                       static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9,
+                       get_control(node).observations.get_burst_durations(config_.datapath.worker_count)};
 }
 
 void LocalGroup::signal_node(NodeIndex node, int signal_number) {

@@ -12,7 +12,8 @@ namespace ftnat::bench {
 // The hidden subcommand that runs a node with fault injection: --config FILE --node NAME [--bootstrap].
 constexpr const char* kNodeCommand = "bench-node";
 
-// Each node's FaultControl and output are in NAME.faults and NAME.log, beside the configuration file.
+// A node's FaultControl is in NAME.faults, beside the ring file, so that a store never waits for a disk. Its
+// output is in NAME.log, beside the configuration file.
 std::filesystem::path get_fault_control_path(const config::Config& config, NodeIndex node);
 
 // Any thread may call any method. The destructor kills the nodes.
@@ -40,6 +41,10 @@ class LocalGroup {
 
   [[nodiscard]] const config::Config& get_config() const { return config_; }
   [[nodiscard]] NodeIndex get_node_count() const { return config_.nodes.size(); }
+  // The primary at this instant, by the nodes' last heartbeats. Empty during an election.
+  [[nodiscard]] std::optional<NodeIndex> find_primary() const;
+  // In order of time.
+  [[nodiscard]] std::vector<RoleChange> list_role_changes() const;
   // 0 if the node is not running.
   [[nodiscard]] pid_t get_pid(NodeIndex node) const;
   [[nodiscard]] FaultControl& get_control(NodeIndex node) const { return *controls_[node]; }
@@ -48,6 +53,7 @@ class LocalGroup {
 
  private:
   [[nodiscard]] std::optional<ProcessStatus> read_status(NodeIndex node) const;
+  void record_exit(NodeIndex node);
   void signal_node(NodeIndex node, int signal_number);
   std::unique_ptr<ChildProcess> take_process(NodeIndex node);
   [[nodiscard]] std::runtime_error make_exit_error(NodeIndex node, int exit_code) const;
@@ -57,6 +63,7 @@ class LocalGroup {
   std::vector<std::shared_ptr<FaultControl>> controls_;
   mutable std::mutex mutex_;  // Guards processes_.
   std::array<std::unique_ptr<ChildProcess>, kGroupSize> processes_;
+  std::array<std::atomic<bool>, kGroupSize> is_running_{};  // Started, and not suspended.
   GroupMonitor monitor_;
 };
 

@@ -10,45 +10,35 @@ namespace {
 // The checker sees an emission up to this long after it happened.
 constexpr MonotonicNs kMaxPollDelayNs = 50 * kMillisecondNs;
 
-// From when the counts of an epoch whose last emission was at end_ns may be lost. Empty: none may be.
-std::optional<MonotonicNs> find_loss_start(MonotonicNs end_ns, const std::vector<FaultRecord>& records) {
-  using enum FaultAction;
-  MonotonicNs crash_ns = end_ns;
-  bool has_handover = false;
-  bool has_failure = false;
+// From when the counts of the nodes that `crash` stopped may be lost.
+MonotonicNs find_loss_start(const FaultRecord& crash, const std::vector<FaultRecord>& records) {
+  MonotonicNs start_ns = crash.started_at;
   for (const FaultRecord& record : records) {
     const Fault& fault = record.fault;
-    if (!record.can_cause_takeover || fault.target == FaultTarget::kGateway ||
-        end_ns < record.started_at - kMaxCountLossNs ||
-        end_ns > record.healed_at.value_or(end_ns) + kMaxPollDelayNs) {
-      continue;
-    }
-    const bool is_handover = fault.action == kSwitchover || fault.action == kStop;
-    (is_handover ? has_handover : has_failure) = true;
-    if (fault.action == kKill) {
-      crash_ns = std::min(crash_ns, record.started_at + kCrashWindowNs);
-    } else if (fault.action == kSlowLink) {
-      crash_ns = std::min(crash_ns, end_ns - convert_s_to_ns(fault.delay_ms / 1000));
-    } else if (is_failure(fault.action) && fault.action != kStallWorker && !is_handover) {
-      crash_ns = std::min(crash_ns, record.started_at);
-    }
+    const bool is_in_force = record.started_at < crash.started_at &&
+                             record.healed_at.value_or(crash.started_at) >= crash.started_at;
+    if (!is_in_force || !is_failure(fault.action) || (record.node_mask & crash.node_mask).none()) continue;
+    start_ns = std::min(start_ns, fault.action == FaultAction::kSlowLink
+                                      ? crash.started_at - convert_s_to_ns(fault.delay_ms / 1000)
+                                      : record.started_at);
   }
-  return has_handover && !has_failure ? std::nullopt : std::optional(crash_ns - kMaxCountLossNs);
+  return start_ns - kMaxCountLossNs;
 }
 
-std::uint64_t count_crash_losses(const std::vector<EpochTail>& tails,
-                                 const std::vector<FaultRecord>& records) {
-  std::map<Epoch, MonotonicNs> end_times;
-  for (const auto& [epoch, milliseconds] : tails) {
-    if (milliseconds.empty()) continue;
-    end_times[epoch] = std::max(end_times[epoch], milliseconds.back().start_ns + kMillisecondNs);
-  }
+std::uint64_t count_crash_losses(const Measurement& measurement, const FaultRecord& crash) {
+  // Behind a gateway the survivors' counts are among them, so only the tunnel's own delay is added.
+  constexpr MonotonicNs kMaxTunnelDelayNs = 5 * kMillisecondNs;
+  const auto& emitted_counts = measurement.period.emitted_counts;
+  const auto get_index = [&](MonotonicNs time_ns) {
+    return std::min<std::size_t>(std::max<MonotonicNs>(time_ns - measurement.start_ns, 0) / kMillisecondNs,
+                                 emitted_counts.size());
+  };
+  const std::size_t end = get_index(crash.started_at + kCrashWindowNs +
+                                    (measurement.identifies_nodes ? kMaxPollDelayNs : kMaxTunnelDelayNs));
   std::uint64_t loss_count = 0;
-  for (const auto& [epoch, milliseconds] : tails) {
-    if (milliseconds.empty() || epoch == end_times.rbegin()->first) continue;
-    const std::optional<MonotonicNs> loss_start_ns = find_loss_start(end_times[epoch], records);
-    for (const auto& [start_ns, count] : milliseconds) {
-      if (loss_start_ns && start_ns >= *loss_start_ns) loss_count += count;
+  for (std::size_t index = get_index(find_loss_start(crash, measurement.faults)); index < end; ++index) {
+    for (NodeIndex node = 0; node < kGroupSize; ++node) {
+      if (crash.node_mask[node] || !measurement.identifies_nodes) loss_count += emitted_counts[index][node];
     }
   }
   return loss_count;
@@ -60,12 +50,22 @@ bool is_at_most(const TrafficCount& difference, std::uint64_t packet_count) {
 
 }  // namespace
 
-CounterAllowance compute_counter_allowance(const RunResult& totals, const std::vector<FaultRecord>& records,
-                                           const std::vector<RefusalWindow>& refusals) {
-  std::uint64_t lost_count = totals.unemitted_count;
-  for (const RefusalWindow& window : refusals) lost_count -= std::min(lost_count, window.count.value_or(0));
-  const std::uint64_t crash_count = count_crash_losses(totals.epoch_tails, records);
-  return {.missing_count = crash_count, .extra_count = crash_count + lost_count};
+CounterAllowance compute_counter_allowance(const Measurement& measurement, const RunResult& totals,
+                                           const std::vector<RefusalWindow>& refusals,
+                                           bool is_counted_first) {
+  CounterAllowance allowance{.extra_count = totals.unemitted_count};
+  for (const RefusalWindow& window : refusals)
+    allowance.extra_count -= std::min(allowance.extra_count, window.count.value_or(0));
+  // A hairpin packet is two counts.
+  if (measurement.identifies_nodes && !is_counted_first) allowance.extra_count = 2 * totals.fenced_packets;
+  for (const FaultRecord& record : measurement.faults) {
+    const Fault& fault = record.fault;
+    const bool loses_memory =
+        is_restart(fault) && fault.action != FaultAction::kStop && record.node_mask.any();
+    if (loses_memory && (!is_counted_first || is_multiple_failure(fault)))
+      allowance.missing_count += count_crash_losses(measurement, record);
+  }
+  return allowance;
 }
 
 bool CounterComparison::is_within(const CounterAllowance& allowance) const {

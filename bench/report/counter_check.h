@@ -5,18 +5,20 @@
 
 namespace ftnat::bench {
 
-// The counts that a primary emits in this time before it crashes may be lost.
-constexpr MonotonicNs kMaxCountLossNs = 10 * kMillisecondNs;
+// The counts that a node emits in this time before it crashes may be lost: it sends them once a millisecond,
+// and they then have to commit.
+constexpr MonotonicNs kMaxCountLossNs = 2 * kMillisecondNs;
 
 struct CounterAllowance {
   std::uint64_t missing_count = 0;  // Of emitted packets.
-  std::uint64_t extra_count = 0;    // A packet is counted when it is translated, and may be lost after that.
+  std::uint64_t extra_count = 0;    // Of packets that the checker never received.
 };
 
-// Each epoch but the last may lose the counts of its last kMaxCountLossNs, unless it ended in a planned
-// handover. A primary that a fault has cut off from its peers has, for them, crashed at that time.
-CounterAllowance compute_counter_allowance(const RunResult& totals, const std::vector<FaultRecord>& records,
-                                           const std::vector<RefusalWindow>& refusals);
+// Only a crash loses counts. A node that a fault had cut off from its peers has, for them, crashed at that
+// time. A count needs an emission, unless is_counted_first (output_commit = "all"), but the fence or a
+// tunnel may drop what a node has emitted.
+CounterAllowance compute_counter_allowance(const Measurement& measurement, const RunResult& totals,
+                                           const std::vector<RefusalWindow>& refusals, bool is_counted_first);
 
 struct CounterComparison {
   TrafficCount missing;

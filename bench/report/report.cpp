@@ -29,7 +29,57 @@ Report describe_outage(const Outage& outage) {
           {"has_service_resumed", outage.has_ended}};
 }
 
-Report describe_fault(const FaultRecord& record, const Outage& outage) {
+// The role changes that started an epoch from start_ns until end_ns.
+std::vector<RoleChange> list_elections(const Measurement& measurement, MonotonicNs start_ns,
+                                       MonotonicNs end_ns) {
+  std::vector<RoleChange> elections;
+  Epoch max_epoch = 0;
+  for (const RoleChange& change : measurement.role_changes) {
+    if (change.epoch <= max_epoch) continue;
+    max_epoch = change.epoch;
+    if (change.time_ns >= start_ns && change.time_ns < end_ns) elections.push_back(change);
+  }
+  return elections;
+}
+
+MonotonicNs get_period_end_ns(const Measurement& measurement) {
+  return measurement.start_ns + convert_s_to_ns(measurement.period.duration_s);
+}
+
+Report describe_elections(const Measurement& measurement) {
+  Report elections = Report::array();
+  for (const RoleChange& election :
+       list_elections(measurement, measurement.start_ns, get_period_end_ns(measurement))) {
+    elections.push_back({{"at_s", get_interval_s(measurement.start_ns, election.time_ns)},
+                         {"epoch", election.epoch.get_value()},
+                         {"node", measurement.node_names.at(election.node)}});
+  }
+  return elections;
+}
+
+Report describe_roles(const Measurement& measurement, const FaultRecord& record) {
+  const std::optional<NodeIndex> primary = find_primary_at(measurement.role_changes, record.started_at);
+  const std::vector<RoleChange> elections = list_elections(
+      measurement, record.started_at, record.protected_at.value_or(get_period_end_ns(measurement)));
+  return {{"was_primary", primary && record.node_mask[*primary]},
+          {"elections", elections.size()},
+          {"election_ms",
+           elections.empty()
+               ? Report()
+               : Report(round_figure(convert_to_s(elections.front().time_ns - record.started_at) * 1000))}};
+}
+
+Report count_survivor_losses(const Measurement& measurement, const FaultRecord& record,
+                             const Outage& outage) {
+  if (!measurement.identifies_nodes) return {};
+  std::uint64_t count = 0;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (!record.node_mask[node]) count += outage.lost_packets_by_node[node];
+  }
+  return count;
+}
+
+Report describe_fault(const Measurement& measurement, const FaultRecord& record, const Outage& outage) {
   const Fault& fault = record.fault;
   Report result = {
       {"action", get_name(fault.action)}, {"target", get_name(fault.target)}, {"node", record.node}};
@@ -38,7 +88,11 @@ Report describe_fault(const FaultRecord& record, const Outage& outage) {
   if (fault.during != FaultPhase::kAny) result["during"] = get_name(fault.during);
   if (fault.delay_ms != 0) result["delay_ms"] = fault.delay_ms;
   if (fault.offset_s != 0) result["offset_s"] = fault.offset_s;
+  if (fault.cuts_one_peer) result["cuts_one_peer"] = true;
+  result.update(describe_roles(measurement, record));
   result.update(describe_outage(outage));
+  result["lost_established_packets"] = outage.lost_established_packets;
+  result["lost_at_survivors"] = count_survivor_losses(measurement, record, outage);
   result["redundancy_restored_s"] = get_interval_s(record.started_at, record.protected_at);
   result["catch_up_s"] = get_interval_s(record.healed_at, record.protected_at);
   if (!record.error.empty()) result["error"] = record.error;
@@ -49,9 +103,13 @@ Report describe_nodes(const Measurement& measurement) {
   const GroupUsage& usage = measurement.usage;
   return {{"takeovers", measurement.takeover_count},
           {"unplanned_takeovers", measurement.unplanned_takeover_count},
+          {"elections", describe_elections(measurement).size()},
           {"snapshot_fetches", usage.snapshot_fetches},
           {"created_connections", usage.created_connections},
           {"disk_waits", usage.disk_waits},
+          {"served_requests", usage.served_requests},
+          {"max_replay_lag_ms", round_figure(usage.max_replay_lag_ms)},
+          {"total_cores", round_figure(usage.total_cores)},
           {"primary_cores", round_figure(usage.primary_cores)},
           {"replica_cores", round_figure(usage.replica_cores)},
           {"table_entries", usage.table_entries},
@@ -83,6 +141,11 @@ Report describe_time_series(const PeriodResult& period) {
 
 }  // namespace
 
+std::uint64_t count_refusals(const Measurement& measurement) {
+  const auto& drops = measurement.usage.drops;
+  return measurement.period.refusal_packets + (drops.contains("overload") ? drops.at("overload") : 0);
+}
+
 Report build_report(const Measurement& measurement, const RunResult& totals) {
   const PeriodResult& period = measurement.period;
   Report report = {{"format_version", kReportFormatVersion},
@@ -104,6 +167,10 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
                    {"valid_packets", period.valid_packets},
                    {"lost_packets", period.lost_packets},
                    {"lost_first_packets", period.lost_first_packets},
+                   {"lost_established_packets", period.lost_established_packets},
+                   {"reordered_packets", period.reordered_packets},
+                   {"fenced_packets", totals.fenced_packets},
+                   {"emitted_packets_by_node", Report::object()},
                    {"refused_packets", period.refusal_packets},
                    {"refused_connections", totals.refused_connections},
                    {"is_overloaded_on_purpose", measurement.is_overloaded_on_purpose},
@@ -112,7 +179,12 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
                    {"max_generator_lag_ms", round_figure(period.max_generator_lag_ms)},
                    {"latency_us",
                     {{"all", describe_latency(period.latency_all)},
-                     {"first_packet", describe_latency(period.latency_first_packet)}}},
+                     {"first_packet", describe_latency(period.latency_first_packet)},
+                     {"established", describe_latency(period.latency_established)}}},
+                   {"burst_us",
+                    {{"without_snapshot", describe_latency(measurement.usage.burst_durations[0])},
+                     {"with_snapshot", describe_latency(measurement.usage.burst_durations[1])}}},
+                   {"elections", describe_elections(measurement)},
                    {"faults", Report::array()},
                    {"unplanned_outages", Report::array()},
                    {"nodes", describe_nodes(measurement)},
@@ -129,8 +201,11 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
                             period.max_generator_lag_ms));
   }
   for (std::size_t index = 0; index < measurement.faults.size(); ++index) {
-    report["faults"].push_back(describe_fault(measurement.faults[index], period.faults.at(index)));
+    report["faults"].push_back(
+        describe_fault(measurement, measurement.faults[index], period.faults.at(index)));
   }
+  for (NodeIndex node = 0; measurement.identifies_nodes && node < measurement.node_names.size(); ++node)
+    report["emitted_packets_by_node"][measurement.node_names[node]] = period.emitted_packets_by_node[node];
   for (const Outage& outage : period.unmarked_outages) {
     report["unplanned_outages"].push_back(describe_outage(outage));
   }

@@ -23,7 +23,13 @@ struct Measurement {
   std::size_t unplanned_takeover_count = 0;
   MonotonicNs start_ns = 0;
   bool is_overloaded_on_purpose = false;
+  std::vector<RoleChange> role_changes;  // Of the whole run, in order.
+  std::vector<std::string> node_names;
+  bool identifies_nodes = false;  // See TrafficOptions.
 };
+
+// The first packets that a quota, the pool or an overload refused.
+std::uint64_t count_refusals(const Measurement& measurement);
 
 // "failures" lists the violations, and a generator that fell behind. verdict.h has the other checks.
 Report build_report(const Measurement& measurement, const RunResult& totals);

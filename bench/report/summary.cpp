@@ -56,7 +56,7 @@ std::string get_outage_label(const std::string& index, const Report& outage) {
   for (const char* key : {"action", "target", "node"}) {
     if (outage.contains(key)) label += " " + format_value(outage[key]);
   }
-  for (const char* key : {"during", "disk", "delay_ms", "offset_s", "duration_s", "error"}) {
+  for (const char* key : {"during", "disk", "delay_ms", "offset_s", "cuts_one_peer", "duration_s", "error"}) {
     if (outage.contains(key)) label += fmt::format(", {} {}", key, format_value(outage[key]));
   }
   return outage["has_service_resumed"] == true ? label : label + " (service did not resume)";
@@ -83,6 +83,46 @@ std::string format_table(const ReportTable& table) {
   return text;
 }
 
+// Of an odd count the middle value, and of an even count the mean of the middle two.
+double get_median(const Report& faults, const char* key) {
+  std::vector<double> values;
+  for (const Report& fault : faults) values.push_back(fault[key]);
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+// Each fault's outage and loss, in order. Of a long list, those with the most losses and the longest outages.
+std::string format_fault_costs(const Report& faults) {
+  constexpr std::size_t kMaxListedFaultCount = 60;
+  std::vector<std::pair<std::uint64_t, double>> costs;
+  double longest_outage_ms = 0;
+  std::uint64_t survivor_count = 0;
+  std::size_t wrong_role_count = 0;
+  for (const Report& fault : faults) {
+    costs.emplace_back(fault["lost_packets"], fault["outage_ms"]);
+    longest_outage_ms = std::max(longest_outage_ms, costs.back().second);
+    if (fault["lost_at_survivors"].is_number())
+      survivor_count += fault["lost_at_survivors"].get<std::uint64_t>();
+    wrong_role_count += fault["target"] == (fault["was_primary"] == true ? "replica" : "primary");
+  }
+  std::string text =
+      fmt::format(", longest outage {:.1f} ms, median {:.1f} ms and {} packets", longest_outage_ms,
+                  get_median(faults, "outage_ms"), format_count(get_median(faults, "lost_packets")));
+  if (faults.front()["lost_at_survivors"].is_number())
+    text += fmt::format(", {} lost at survivors", survivor_count);
+  if (wrong_role_count > 0) text += fmt::format(", {} faults hit another role", wrong_role_count);
+  text += "; ms/packets of ";
+  if (costs.size() > kMaxListedFaultCount) {
+    std::ranges::sort(costs, std::greater());
+    costs.resize(kMaxListedOutageCount);
+    text += fmt::format("the worst of {} faults:", faults.size());
+  } else {
+    text += "each fault:";
+  }
+  for (const auto& [lost_count, outage_ms] : costs) text += fmt::format(" {:.1f}/{}", outage_ms, lost_count);
+  return text;
+}
+
 }  // namespace
 
 std::string format_count(double count) {
@@ -95,14 +135,18 @@ std::vector<ReportTable> build_tables(const Report& report) {
   const auto listed_outage_count = static_cast<int>(std::min(outages.size(), kMaxListedOutageCount));
   std::vector<ReportTable> tables = {
       tabulate_keys("Traffic", report,
-                    {"max_rate_pps", "max_rate_limit", "offered_pps", "delivered_pps", "delivered_gbps",
-                     "connections_per_second", "live_connections", "checked_packets", "probed_connections",
-                     "lost_packets", "refused_packets", "refused_connections", "slow_threshold_us"}),
+                    {"max_rate_pps", "max_trial_rate_pps", "max_rate_limit", "offered_pps", "delivered_pps",
+                     "delivered_gbps", "connections_per_second", "live_connections", "checked_packets",
+                     "probed_connections", "lost_packets", "lost_established_packets", "reordered_packets",
+                     "refused_packets", "refused_connections", "slow_threshold_us"}),
       tabulate_objects("Latency (us)", report["latency_us"], {"p50", "p99", "p999", "max"}, get_key),
+      tabulate_objects("Worker's burst (us)", report["burst_us"], {"p50", "p99", "p999", "max"}, get_key),
+      tabulate_scalars("Emitted packets by node", report["emitted_packets_by_node"]),
       tabulate_scalars("Nodes", report["nodes"]),
       tabulate_scalars("Drops by reason", report["nodes"]["drops"]),
       tabulate_objects("Faults", report["faults"],
-                       {"at_s", "outage_ms", "loss_ms", "lost_packets", "redundancy_restored_s"},
+                       {"at_s", "election_ms", "outage_ms", "loss_ms", "lost_packets", "lost_at_survivors",
+                        "redundancy_restored_s"},
                        get_outage_label),
       tabulate_objects(fmt::format("Outages without a fault: {}", outages.size()),
                        Report(outages.begin(), outages.begin() + listed_outage_count),
@@ -117,11 +161,13 @@ std::string format_verdict(const Report& report) {
   std::string text = fmt::format("{} broken connections of {} probed",
                                  format_value(report["violations"]["broken_connections"]),
                                  format_value(report["probed_connections"]));
-  double longest_outage_ms = 0;
-  for (const Report& fault : report["faults"]) {
-    longest_outage_ms = std::max(longest_outage_ms, fault["outage_ms"].get<double>());
+  if (report.contains("max_rate_pps")) {
+    text += fmt::format(", {} packets/s held ({} for 2 s), {} connections/s on {} cores",
+                        format_value(report["max_rate_pps"]), format_value(report["max_trial_rate_pps"]),
+                        format_value(report["connections_per_second"]),
+                        format_value(report["nodes"].value("total_cores", Report())));
   }
-  if (!report["faults"].empty()) text += fmt::format(", longest outage {:.1f} ms", longest_outage_ms);
+  if (!report["faults"].empty()) text += format_fault_costs(report["faults"]);
   if (report["passed"] == true) return "PASSED: no violations, " + text;
   const std::vector<std::string> failures = report["failures"];
   return fmt::format("FAILED: {} ({})", fmt::join(failures, "; "), text);

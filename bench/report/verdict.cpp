@@ -46,6 +46,13 @@ void check_losses(Failures& failures, const Report& figures, const ServiceRules&
                                     rules.has_external_faults ? "" : "the faults' ", kMaxLossShare * 100));
 }
 
+bool may_lose_packets(const Fault& fault, bool was_primary, const LossRules& rules) {
+  if (fault.action == FaultAction::kSwitchover || fault.action == FaultAction::kStop) return false;
+  if (!rules.is_strict || fault.target == FaultTarget::kGateway) return true;
+  return is_failure(fault.action) && (was_primary || rules.is_spread) &&
+         !(rules.has_hot_standby && is_false_alarm(fault));
+}
+
 }  // namespace
 
 void check_service(Report& report, const Report& figures, const ServiceRules& rules) {
@@ -55,6 +62,34 @@ void check_service(Report& report, const Report& figures, const ServiceRules& ru
     failures.emplace_back("resumption", rules.subject + " was down during the final probe");
   check_losses(failures, figures, rules);
   for (const auto& [check, reason] : failures) add_failure(report, check, reason);
+}
+
+void check_avoidable_losses(Report& report, const Measurement& measurement, const LossRules& rules) {
+  const auto check_count = [&](std::uint64_t count, const std::string& subject, const std::string& object) {
+    if (count > 0)
+      add_failure(report, "loss", fmt::format("{} {} {}", subject, fmt::group_digits(count), object));
+  };
+  const PeriodResult& period = measurement.period;
+  if (measurement.is_overloaded_on_purpose) {
+    if (rules.is_strict)
+      check_count(period.lost_established_packets, "service lost", "packets of established connections");
+    return;
+  }
+  if (rules.is_strict) {
+    check_count(period.lost_packets, "service lost", "packets outside the faults' outages");
+    check_count(count_refusals(measurement), "the nodes refused", "first packets");
+  }
+  for (std::size_t index = 0; index < measurement.faults.size(); ++index) {
+    const Report fault = report["faults"][index];
+    if (fault["is_single_failure"] != true) continue;
+    const std::string subject =
+        fmt::format("the {} at {:.1f} s lost", fault.value("action", ""), fault["at_s"].get<double>());
+    if (!may_lose_packets(measurement.faults[index].fault, fault["was_primary"], rules)) {
+      check_count(fault["lost_packets"], subject, "packets");
+    } else if (rules.is_strict && rules.has_hot_standby && measurement.identifies_nodes) {
+      check_count(fault["lost_at_survivors"], subject, "packets at surviving nodes");
+    }
+  }
 }
 
 }  // namespace ftnat::bench

@@ -20,4 +20,15 @@ struct ServiceRules {
 // lost packets outside outages. `figures` may be `report` itself.
 void check_service(Report& report, const Report& figures, const ServiceRules& rules);
 
+struct LossRules {
+  bool is_strict = false;  // Workload::is_strict
+  bool has_hot_standby = true;
+  bool is_spread = false;
+};
+
+// Adds a failure for each switchover or clean stop that lost a packet. With is_strict also for any refusal,
+// and for any loss other than that of packets steered to a node that really failed. Requires each fault's
+// "is_single_failure" in `report`.
+void check_avoidable_losses(Report& report, const Measurement& measurement, const LossRules& rules);
+
 }  // namespace ftnat::bench

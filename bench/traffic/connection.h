@@ -48,7 +48,11 @@ struct alignas(kCacheLineBytes) Connection {
   std::array<std::uint32_t, 2> delivered_sequences;  // The end of the highest segment that was emitted.
   // The NAT must keep the entry at least until then. Element kInbound is for the peer's entry in a hairpin.
   std::array<WrappingMs, 2> expiry_ms;
-  std::uint32_t target_slot;  // Where it goes once it is established, or kNoSlot for any slot.
+  union {
+    std::uint32_t target_slot;  // While it opens: where it goes once it is established, or kNoSlot for any.
+    // From then on, by direction: the low bits of the highest PacketChecker sequence that was emitted.
+    std::array<std::uint16_t, 2> last_emitted_sequences;
+  };
   ConnectionKind kind;
   Step step;
   Ending ending;

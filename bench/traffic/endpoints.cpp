@@ -245,6 +245,7 @@ void Endpoints::send_step(Connection& connection, MonotonicNs time_ns) {
                                                           : kMinWireBytes;
   PacketRecord& record = stage_packet(connection, direction, frame_bytes, time_ns);
   record.spec.tcp_flags = rule.tcp_flags;
+  record.is_opening = !is_closing(connection.step);
   record.spec.sequence -= is_syn;
   if ((rule.tcp_flags & kTcpAck) == 0) record.spec.acknowledgment = 0;
   if ((rule.tcp_flags & kTcpFin) != 0)
@@ -279,11 +280,11 @@ void Endpoints::close(Connection& slot, MonotonicNs time_ns) {
 
 void Endpoints::process_events(MonotonicNs now_ns) {
   subscribers_.maintain(to_wrapping_ms(now_ns));
-  const std::span<const Delivery> deliveries = checker_.receive();
+  const std::span<const Delivery> deliveries = checker_.receive(now_ns);
   if (!deliveries.empty()) now_ns = get_monotonic_ns();  // No earlier than the NAT's own time for them.
-  if (std::exchange(epoch_, checker_.get_highest_epoch()) != checker_.get_highest_epoch())
+  if (const Epoch epoch = scenario_.network.get_fence_epoch(); std::exchange(epoch_, epoch) != epoch)
     slots_.suspect_recent_connections();
-  for (const auto& [record, source] : deliveries) {
+  for (const auto& [record, source, sequence] : deliveries) {
     if (record->packet_class != PacketClass::kFirst) continue;
     Binding binding = record->connection->get_binding(kOutbound);
     binding.external = source;
@@ -325,6 +326,7 @@ void Endpoints::handle_delivery(const Delivery& delivery, MonotonicNs now_ns) {
     return;
   if (connection == nullptr) return;
   if (connection->step != Step::kEstablished) return advance_step(*connection, record, now_ns);
+  checker_.check_order(delivery, connection->last_emitted_sequences[record.direction]);
   connection->unconfirmed_directions &= ~((1 | 1 << kProbeShift) << record.direction);
   raise_to(connection->delivered_sequences[record.direction],
            record.spec.sequence + record.spec.length - kTcpHeadersBytes);
@@ -421,6 +423,7 @@ void Endpoints::establish(Connection& connection, MonotonicNs now_ns) {
   }
   slot = connection;
   slot.is_burst = false;
+  slot.last_emitted_sequences = {};
   slots_.add_recent(slot);
 }
 

@@ -234,7 +234,7 @@ std::optional<Ipv4Address> parse_host_unreachable(Bytes frame) {
   return is_valid ? std::optional(Ipv4Address{read_32(ip + 16)}) : std::nullopt;
 }
 
-std::uint32_t compute_receive_hash(const PacketSpec& spec) {
+std::uint64_t compute_receive_hash(const PacketSpec& spec) {
   const Tuple& tuple = spec.tuple;
   const std::uint64_t ports =
       spec.form <= PacketForm::kUdp ? tuple.source_port << 16 | tuple.destination_port : 0;

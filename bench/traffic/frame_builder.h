@@ -79,8 +79,8 @@ std::uint16_t read_identification(const std::uint8_t* frame);
 std::optional<Ipv4Address> parse_host_unreachable(Bytes frame);
 
 // What a NIC's receive hashing would compute: of the addresses and ports, or the addresses alone for
-// fragments and ICMP. It is not symmetric.
-std::uint32_t compute_receive_hash(const PacketSpec& spec);
+// fragments and ICMP. It is not symmetric. The low half selects the queue, and the high half the node.
+std::uint64_t compute_receive_hash(const PacketSpec& spec);
 std::string to_string(const PacketSpec& spec);
 
 }  // namespace ftnat::bench

@@ -24,6 +24,12 @@ struct LatencyHistogram {
     return (shift << kMantissaBits) + (value >> shift);
   }
 
+  // The highest latency in bucket `index`.
+  static constexpr std::uint64_t get_bucket_bound_ns(std::size_t index) {
+    const std::size_t shift = std::max<std::size_t>(index >> kMantissaBits, 1) - 1;
+    return ((index - (shift << kMantissaBits) + 1) << shift) - 1;
+  }
+
   void record(std::uint64_t latency_ns) {
     ++counts[get_bucket_index(latency_ns)];
     max_ns = std::max(max_ns, latency_ns);
@@ -32,6 +38,15 @@ struct LatencyHistogram {
   void merge(const LatencyHistogram& other) {
     for (std::size_t index = 0; index < kBucketCount; ++index) counts[index] += other.counts[index];
     max_ns = std::max(max_ns, other.max_ns);
+  }
+
+  // Adds what a histogram has gained from `before` to `after`. max_ns is then a bucket's bound.
+  void merge_increase(const LatencyHistogram& before, const LatencyHistogram& after) {
+    for (std::size_t index = 0; index < kBucketCount; ++index) {
+      if (after.counts[index] == before.counts[index]) continue;
+      counts[index] += after.counts[index] - before.counts[index];
+      max_ns = std::max(max_ns, get_bucket_bound_ns(index));
+    }
   }
 
   [[nodiscard]] std::uint64_t get_count() const {
@@ -45,9 +60,7 @@ struct LatencyHistogram {
     const auto rank = static_cast<std::uint64_t>(std::ceil(quantile * static_cast<double>(get_count())));
     std::size_t index = 0;
     for (std::uint64_t count = counts[0]; count < rank; count += counts[index]) ++index;
-    const std::size_t shift = std::max<std::size_t>(index >> kMantissaBits, 1) - 1;
-    const std::uint64_t bound_ns = ((index - (shift << kMantissaBits) + 1) << shift) - 1;
-    return static_cast<double>(std::min(bound_ns, max_ns)) / 1e3;
+    return static_cast<double>(std::min(get_bucket_bound_ns(index), max_ns)) / 1e3;
   }
 };
 

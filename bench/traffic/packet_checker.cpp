@@ -69,6 +69,11 @@ unsigned count_valid_subscribers(const PacketRecord& record) {
   return record.packet_class < PacketClass::kOptional ? count_subscribers(record) : 0;
 }
 
+PacketSummary summarize_packet(const PacketRecord& record) {
+  return {record.packet_class, record.scheduled_ns, !record.is_opening, record.node,
+          count_subscribers(record)};
+}
+
 }  // namespace
 
 PacketChecker::PacketChecker(Scenario& scenario, std::size_t thread_index, port::NetworkLink& link)
@@ -81,7 +86,6 @@ PacketChecker::PacketChecker(Scenario& scenario, std::size_t thread_index, port:
   records_.prefault();
   overdue_records_.prefault();
   overdue_sequences_.prefault();
-  totals_.epoch_tails.emplace_back();
 }
 
 void PacketChecker::set_period(PeriodRecorder* recorder, MonotonicNs start_ns, MonotonicNs end_ns) {
@@ -119,8 +123,11 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
   });
   for (std::size_t index = 0; index < staged_.size(); ++index) {
     PacketRecord& record = staged_[index];
-    if (index >= hashed_count)
-      record.queue_index = scale_bits(compute_receive_hash(record.spec), scenario_.queue_count);
+    if (index >= hashed_count) {
+      const std::uint64_t hash = compute_receive_hash(record.spec);
+      record.queue_index = scale_bits(static_cast<std::uint32_t>(hash), scenario_.queue_count);
+      offered_[index].flow_hash = hash >> 32;
+    }
     offered_[index].queue_index = record.queue_index;
     offered_[index].can_wait = can_wait;
   }
@@ -131,9 +138,10 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
     Frame& frame = offered_[index].frame;
     if (frame.data == nullptr && now_ns - record.scheduled_ns < max_delay_ns) {
       if (kept_count != index) staged_[kept_count] = record;
-      ++kept_count;
+      offered_[kept_count++].flow_hash = offered_[index].flow_hash;  // Only acquire() reads it.
       continue;
     }
+    record.node = offered_[index].node;
     if (record.scheduled_ns >= period_start_ns_ && record.scheduled_ns < period_end_ns_) {
       record.period_number = period_number_;
       recorder_->record_offered(record.packet_class, record.scheduled_ns);
@@ -176,7 +184,7 @@ void PacketChecker::write_frame(const PacketRecord& staged, Frame& frame) {
 void PacketChecker::retire_oldest_record() {
   PacketRecord& record = get_record(oldest_sequence_);
   if (is_awaited(record)) {
-    if (last_emitted_sequences_[record.queue_index] <= oldest_sequence_) {
+    if (!history_.is_overtaken(record.queue_index, oldest_sequence_)) {
       last_disruption_ns_ = std::max(last_disruption_ns_, record.scheduled_ns + kLossTimeoutNs);
     }
     report_loss(record);
@@ -186,8 +194,7 @@ void PacketChecker::retire_oldest_record() {
 
 void PacketChecker::report_loss(PacketRecord& record) {
   record.was_lost = 1;
-  if (record.period_number == period_number_)
-    recorder_->record_lost(record.packet_class, record.scheduled_ns, 1);
+  if (record.period_number == period_number_) recorder_->record_lost(summarize_packet(record), 1);
   if (record.connection != nullptr) losses_.push_back(record);
 }
 
@@ -224,7 +231,8 @@ bool PacketChecker::is_settled(MonotonicNs time_ns) const {
          get_record(oldest_sequence_).scheduled_ns - kMaxReorderingNs >= time_ns;
 }
 
-std::span<const Delivery> PacketChecker::receive() {
+std::span<const Delivery> PacketChecker::receive(MonotonicNs now_ns) {
+  history_.record_poll(now_ns);
   deliveries_.clear();
   const std::span<const port::EmittedFrame> frames = link_.receive();
   if (!frames.empty()) check_frames(frames, get_monotonic_ns());
@@ -236,6 +244,7 @@ std::span<const Delivery> PacketChecker::receive() {
 
 void PacketChecker::check_frames(std::span<const port::EmittedFrame> frames, MonotonicNs now_ns) {
   totals_.checked_packets += frames.size();
+  check_silence(frames);
   // The buffer is written again soon.
   for (const port::EmittedFrame& emitted : frames.first(std::min(frames.size(), kPrefetchDistance))) {
     prefetch_for_write(emitted.frame.data);
@@ -250,16 +259,21 @@ void PacketChecker::check_frames(std::span<const port::EmittedFrame> frames, Mon
       prefetch_for_read(next.data + next.length - 1);  // It may be on the next page.
     }
     const port::EmittedFrame& emitted = frames[index];
-    if (emitted.epoch < highest_epoch_) {
+    check_frame({emitted.frame.data, emitted.frame.length}, emitted.frame.side, emitted.node, now_ns);
+  }
+}
+
+// The frames were polled first, so a silence that is still in force had not ended when they were emitted.
+void PacketChecker::check_silence(std::span<const port::EmittedFrame> frames) {
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    const std::atomic<MonotonicNs>* variable = scenario_.silence_start_times[node];
+    const MonotonicNs start_ns = variable == nullptr ? 0 : variable->load();
+    if (start_ns == 0 || start_ns > history_.get_min_emission_ns()) continue;
+    for (auto count = std::ranges::count(frames, node, &port::EmittedFrame::node); count != 0; --count) {
       report_violation(Violation::kStaleEpochPackets, [&] {
-        return fmt::format("epoch {} emitted after epoch {}", emitted.epoch, highest_epoch_);
+        return fmt::format("node {} emitted a frame although it cannot have a read lease", node);
       });
     }
-    if (emitted.epoch > highest_epoch_) {
-      highest_epoch_ = emitted.epoch;
-      totals_.epoch_tails.push_back({.epoch = emitted.epoch});
-    }
-    check_frame({emitted.frame.data, emitted.frame.length}, emitted.frame.side, now_ns);
   }
 }
 
@@ -272,16 +286,16 @@ void PacketChecker::check_forwarded_frames() {
     inbox.has_frames = false;
   }
   const MonotonicNs now_ns = get_monotonic_ns();
-  for (ForwardedFrame& frame : frames) check_frame(frame.bytes, frame.side, now_ns);
+  for (ForwardedFrame& frame : frames) check_frame(frame.bytes, frame.side, frame.node, now_ns);
 }
 
-void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_ns) {
+void PacketChecker::check_frame(MutableBytes frame, Side side, NodeIndex node, MonotonicNs now_ns) {
   const std::uint64_t tag = frame.size() < kEthernetHeaderBytes ? kNoTag : read_tag(frame.data());
   const std::size_t owner = tag >> kSequenceBits;
   if (owner != thread_index_ && owner < scenario_.inboxes.size()) {
     Inbox& inbox = scenario_.inboxes[owner];
     const std::lock_guard lock(inbox.mutex);
-    inbox.frames.push_back({{frame.begin(), frame.end()}, side});
+    inbox.frames.push_back({{frame.begin(), frame.end()}, side, node});
     inbox.has_frames = true;
     return;
   }
@@ -294,23 +308,53 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, MonotonicNs now_n
   if (record.packet_class == PacketClass::kForbidden)
     return report_violation(Violation::kWrongVerdicts, describe);
   if (record.is_emitted) return report_violation(Violation::kDuplicatePackets, describe);
+  record.node = node;
   if (record.period_number == period_number_) {
-    if (record.was_lost) recorder_->record_lost(record.packet_class, record.scheduled_ns, -1);
-    recorder_->record_delivered(record.packet_class, record.scheduled_ns, now_ns, frame.size());
+    if (record.was_lost) recorder_->record_lost(summarize_packet(record), -1);
+    recorder_->record_delivered(summarize_packet(record), now_ns, frame.size());
   }
-  last_emitted_sequences_[record.queue_index] = sequence;
-  count_emission(record, now_ns);
+  if (!history_.record_emission(node, record.queue_index, sequence) && scenario_.options.identifies_nodes)
+    report_violation(Violation::kLatePackets, describe);
+  count_emission(record);
   if (verify_frame(record, sequence, frame, side)) {
     if (record.connection != nullptr) prefetch_for_write(record.connection);
     deliveries_.push_back(
-        {&record, read_source(frame.data(), record.spec.form, record.expected.source_port)});
+        {&record, read_source(frame.data(), record.spec.form, record.expected.source_port), sequence});
   } else if (record.connection != nullptr && !record.was_lost) {
     losses_.push_back(record);  // The receiver discards it.
   }
   record.is_emitted = 1;
 }
 
-void PacketChecker::count_emission(const PacketRecord& record, MonotonicNs now_ns) {
+bool PacketChecker::report_if_overtaken(const Delivery& delivery, std::uint16_t distance) {
+  const PacketRecord& record = *delivery.record;
+  const auto is_later_emission = [&](std::uint64_t sequence) {
+    const PacketRecord& other = get_record(sequence);
+    return sequence > delivery.sequence && next_sequence_ - sequence <= records_.size() &&
+           other.connection_id == record.connection_id && other.direction == record.direction &&
+           other.is_order_checked;
+  };
+  std::uint64_t later_sequence = delivery.sequence + distance;
+  while (later_sequence < next_sequence_ && !is_later_emission(later_sequence)) later_sequence += 1 << 16;
+  if (later_sequence >= next_sequence_) return false;
+
+  std::uint64_t& overtaken_sequence =
+      overtaken_sequences_[((record.connection_id * 2 + record.direction) * kGroupSize + record.node) %
+                           overtaken_sequences_.size()];
+  if (is_later_emission(overtaken_sequence)) later_sequence = overtaken_sequence;
+  if (scenario_.options.identifies_nodes && get_record(later_sequence).node == record.node) {
+    report_violation(Violation::kMisorderedPackets, [&] {
+      return fmt::format("node {} emitted {} after a later packet", NodeIndex{record.node},
+                         to_string(record.spec));
+    });
+  } else {
+    overtaken_sequence = delivery.sequence;
+    if (record.period_number == period_number_) recorder_->record_reordered();
+  }
+  return true;
+}
+
+void PacketChecker::count_emission(const PacketRecord& record) {
   const TrafficCount count{1, record.spec.length - kEthernetHeaderBytes};
   // The receiver of an inbound packet, or else the sender; and then the receiver of a hairpin packet.
   totals_.emitted_traffic.add(
@@ -319,7 +363,6 @@ void PacketChecker::count_emission(const PacketRecord& record, MonotonicNs now_n
   if (count_subscribers(record) == 2)
     totals_.emitted_traffic.add(record.expected.destination_address, true, count);
   totals_.unemitted_count -= count_valid_subscribers(record);
-  totals_.epoch_tails.back().add(now_ns, count_subscribers(record));
 }
 
 // The only packet that the NAT itself sends in a workload is the answer to a refused connection.

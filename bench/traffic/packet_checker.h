@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/traffic/emission_history.h"
 #include "bench/traffic/frame_builder.h"
 #include "bench/traffic/period_recorder.h"
 #include "bench/traffic/scenario.h"
@@ -27,10 +28,13 @@ struct alignas(kCacheLineBytes) PacketRecord {
   std::uint8_t is_from_outside : 1 = 0;
   std::uint8_t is_to_outside : 1 = 0;
   std::uint8_t malformation : 3 = 0;  // 0, or 1 + the argument of malform_frame.
+  std::uint8_t is_opening : 1 = 0;    // Its connection is not yet open in both directions.
   // The checker sets the rest.
   std::uint8_t is_emitted : 1 = 0;
-  std::uint8_t was_lost : 1 = 0;   // It timed out, though it may have been emitted since.
-  std::uint8_t period_number = 0;  // 0: outside a measured period.
+  std::uint8_t was_lost : 1 = 0;  // It timed out, though it may have been emitted since.
+  std::uint8_t is_order_checked : 1 = 0;
+  std::uint8_t node : 2 = port::kNoForwarder;  // That it was steered to, or that emitted it.
+  std::uint8_t period_number = 0;              // 0: outside a measured period.
   std::uint8_t queue_index = 0;
   std::uint16_t emitted_identification = 0;  // Of a fragment.
 };
@@ -38,8 +42,9 @@ static_assert(sizeof(PacketRecord) == kCacheLineBytes);
 
 // A valid packet that the NAT has emitted intact, from `source`.
 struct Delivery {
-  const PacketRecord* record;
+  PacketRecord* record;
   Endpoint source;
+  std::uint64_t sequence;
 };
 
 class PacketChecker {
@@ -58,7 +63,14 @@ class PacketChecker {
   // lost. Returns whether any packet left the stage.
   bool send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns);
   // Checks what the NAT has emitted. The result is valid until the next send_staged() or receive().
-  std::span<const Delivery> receive();
+  std::span<const Delivery> receive(MonotonicNs now_ns);
+  // Called, in order, for the deliveries of one connection and direction, which keeps last_sequence.
+  void check_order(const Delivery& delivery, std::uint16_t& last_sequence) {
+    delivery.record->is_order_checked = 1;
+    const std::uint16_t distance = last_sequence - delivery.sequence;
+    if (delivery.sequence + distance >= next_sequence_ || !report_if_overtaken(delivery, distance))
+      last_sequence = delivery.sequence;
+  }
   // The packets that were found lost since the last call.
   std::vector<PacketRecord> take_losses(MonotonicNs now_ns);
 
@@ -87,7 +99,6 @@ class PacketChecker {
   // When a queue was last found full, or found to have stopped.
   [[nodiscard]] MonotonicNs get_last_disruption_ns() const { return last_disruption_ns_; }
   [[nodiscard]] std::uint64_t get_delivered_count() const { return delivered_count_.get(); }
-  [[nodiscard]] Epoch get_highest_epoch() const { return highest_epoch_; }
   RunResult& get_totals() { return totals_; }
 
  private:
@@ -103,8 +114,11 @@ class PacketChecker {
   void report_loss(PacketRecord& record);
   void check_frames(std::span<const port::EmittedFrame> frames, MonotonicNs now_ns);
   void check_forwarded_frames();
-  void check_frame(MutableBytes frame, Side side, MonotonicNs now_ns);
-  void count_emission(const PacketRecord& record, MonotonicNs now_ns);
+  void check_silence(std::span<const port::EmittedFrame> frames);
+  void check_frame(MutableBytes frame, Side side, NodeIndex node, MonotonicNs now_ns);
+  // Returns whether a later packet of the flow has been emitted, at `distance` modulo 2^16 sequences.
+  bool report_if_overtaken(const Delivery& delivery, std::uint16_t distance);
+  void count_emission(const PacketRecord& record);
   void check_untagged_frame(Bytes frame, Side side, MonotonicNs now_ns);
   // Returns whether the frame is a translation of the packet, and reports it as corrupt if not.
   bool verify_frame(PacketRecord& record, std::uint64_t sequence, MutableBytes frame, Side side);
@@ -122,13 +136,14 @@ class PacketChecker {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t oldest_sequence_ = 0;  // No earlier packet is pending.
   std::uint64_t window_sequence_ = 0;  // No earlier packet is both pending and recent.
-  std::array<std::uint64_t, port::kMaxRingQueueCount> last_emitted_sequences_{};
+  EmissionHistory history_;
+  // By a hash of flow and node: the sequence of its last packet that another node had overtaken.
+  std::array<std::uint64_t, 1024> overtaken_sequences_{};
   std::vector<PacketRecord> staged_;
   std::vector<port::OfferedFrame> offered_;
   std::vector<Delivery> deliveries_;
   std::vector<PacketRecord> losses_;
   MonotonicNs optional_delay_ns_ = 0;
-  Epoch highest_epoch_ = 0;
   MonotonicNs last_disruption_ns_ = 0;
 
   PeriodRecorder* recorder_ = nullptr;

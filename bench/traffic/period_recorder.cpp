@@ -7,6 +7,11 @@ namespace {
 
 using Bin = PeriodRecorder::Bin;
 
+template <class Array>
+void add_elements(Array& sums, const Array& addends) {
+  std::ranges::transform(sums, addends, sums.begin(), std::plus());
+}
+
 // `bins` as if the first packets that a quota or the pool refused had not been sent.
 std::vector<Bin> remove_refusals(const std::vector<Bin>& bins, MonotonicNs start_ns,
                                  const std::vector<MarkedFault>& faults,
@@ -77,11 +82,20 @@ void PeriodRecorder::merge(const PeriodRecorder& other) {
     bin.delivered_count += addend.delivered_count;
     bin.max_delivered_latency_us = std::max(bin.max_delivered_latency_us, addend.max_delivered_latency_us);
     bin.latency_sum_us += addend.latency_sum_us;
+    add_elements(bin.emitted_counts, addend.emitted_counts);
   }
   delivered_bytes_ += other.delivered_bytes_;
   hairpin_count_ += other.hairpin_count_;
   full_queue_count_ += other.full_queue_count_;
-  for (const std::size_t selection : {kAllPackets, kFirstPackets}) {
+  reordered_count_ += other.reordered_count_;
+  add_elements(emitted_packets_by_node_, other.emitted_packets_by_node_);
+  for (const auto& [index, addend] : other.loss_details_) {
+    LossDetails& details = loss_details_[index];
+    details.established_count += addend.established_count;
+    for (std::size_t class_index = 0; class_index < details.node_counts.size(); ++class_index)
+      add_elements(details.node_counts[class_index], addend.node_counts[class_index]);
+  }
+  for (std::size_t selection = 0; selection < kSelectionCount; ++selection) {
     fast_latencies_[selection].merge(other.fast_latencies_[selection]);
     for (std::size_t slice = 0; slice < other.slow_latencies_[selection].size(); ++slice) {
       const auto& [counts, max_ns] = other.slow_latencies_[selection][slice];
@@ -112,6 +126,8 @@ PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedF
   result.unmarked_outages = detector.find_unmarked_outages();
   result.slow_threshold_us = detector.get_slow_latency_us();
   result.full_queue_packets = full_queue_count_;
+  result.reordered_packets = reordered_count_;
+  result.emitted_packets_by_node = emitted_packets_by_node_;
   add_unmarked_losses(result.unmarked_outages, bins, detector);
   for (std::size_t index = 0; index < bins.size(); ++index) {
     const Bin& bin = bins[index];
@@ -121,8 +137,11 @@ PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedF
     result.connections_per_second += bin.valid_counts[1] - bin.lost_counts[1];
     result.valid_packets += bin.valid_counts[0] + bin.valid_counts[1] + refused_count;
     result.refusal_packets += refused_count;
-    if (detector.is_in_outage(index)) {
-      add_losses(result.faults[detector.get_fault_index(index)], bin, index);
+    result.emitted_counts.push_back(bin.emitted_counts);
+    Outage* outage = detector.is_in_outage(index) ? &result.faults[detector.get_fault_index(index)] : nullptr;
+    add_loss_details(result, outage, index, refused_count);
+    if (outage != nullptr) {
+      add_losses(*outage, bin, index);
     } else {
       result.lost_first_packets += bin.lost_counts[1];
       result.lost_packets += bin.lost_counts[0] + bin.lost_counts[1];
@@ -133,10 +152,30 @@ PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedF
   result.delivered_pps /= elapsed_s;
   result.connections_per_second /= elapsed_s;
   result.delivered_gbps = static_cast<double>(delivered_bytes_) * 8e-9 / elapsed_s;
-  result.latency_all = collect_latencies(kAllPackets, result.faults);
+  for (std::size_t selection = 0; selection < kSelectionCount; ++selection)
+    result.latency_all.merge(collect_latencies(selection, result.faults));
+  result.latency_established = collect_latencies(kEstablishedPackets, {});
   result.latency_first_packet = collect_latencies(kFirstPackets, result.faults);
   add_time_series(result);
   return result;
+}
+
+void PeriodRecorder::add_loss_details(PeriodResult& result, Outage* outage, std::size_t bin_index,
+                                      std::uint32_t refused_count) const {
+  const auto found = loss_details_.find(bin_index);
+  if (found == loss_details_.end()) return;
+  const auto& [node_counts, established_count] = found->second;
+  (outage == nullptr ? result.lost_established_packets : outage->lost_established_packets) +=
+      established_count;
+  if (outage == nullptr) return;
+  // Only a running node refuses, so the refusals go first to the nodes that lost the fewest other packets.
+  std::array<NodeIndex, kGroupSize> nodes = {0, 1, 2};
+  std::ranges::sort(nodes, {}, [&counts = node_counts[0]](NodeIndex node) { return counts[node]; });
+  for (const NodeIndex node : nodes) {
+    const std::uint32_t node_refused_count = std::min(refused_count, node_counts[1][node]);
+    refused_count -= node_refused_count;
+    outage->lost_packets_by_node[node] += node_counts[0][node] + node_counts[1][node] - node_refused_count;
+  }
 }
 
 LatencyHistogram PeriodRecorder::collect_latencies(std::size_t selection,

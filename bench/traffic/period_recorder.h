@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "bench/traffic/results.h"
 
@@ -11,11 +12,18 @@ enum class PacketClass : std::uint8_t {
   kOrdinary,  // The NAT should emit it.
   kFirst,     // The NAT should emit it, or refuse its connection.
   // The second packet of hole punching. It is filtered if the first was lost, so its loss says nothing about
-  // the
-  // NAT at its own time. The endpoints retry, and count the connection as refused if it never passes.
+  // the NAT at its own time. The endpoints retry, and count the connection as refused if it never passes.
   kPunchReply,
   kOptional,  // The NAT may emit it or not: the first packet of hole punching.
   kForbidden  // Denied, unsolicited or malformed.
+};
+
+struct PacketSummary {
+  PacketClass packet_class = PacketClass::kOrdinary;
+  MonotonicNs scheduled_ns = 0;
+  bool is_established = false;    // Its connection was already open in both directions.
+  NodeIndex node = 0;             // kGroupSize for a lost packet that was steered to no node.
+  unsigned subscriber_count = 1;  // In how many subscribers' counters it counts.
 };
 
 struct MarkedFault {
@@ -34,34 +42,43 @@ class PeriodRecorder {
     if (packet_class <= PacketClass::kFirst) ++bin.valid_counts[static_cast<std::size_t>(packet_class)];
   }
 
-  void record_delivered(PacketClass packet_class, MonotonicNs scheduled_ns, MonotonicNs now_ns,
-                        std::uint32_t frame_bytes) {
+  void record_delivered(const PacketSummary& packet, MonotonicNs now_ns, std::uint32_t frame_bytes) {
+    const auto [packet_class, scheduled_ns, is_established, node, subscriber_count] = packet;
     const MonotonicNs latency_ns = now_ns - scheduled_ns;
     const auto latency_us = static_cast<std::uint32_t>(convert_to_whole_us(latency_ns));
     Bin& delivery_bin = get_bin(now_ns);
     ++delivery_bin.delivered_count;
+    delivery_bin.emitted_counts[node] += subscriber_count;
+    ++emitted_packets_by_node_[node];
     delivery_bin.latency_sum_us += latency_us;
     delivery_bin.max_delivered_latency_us = std::max(delivery_bin.max_delivered_latency_us, latency_us);
     Bin& bin = get_bin(scheduled_ns);
     bin.max_latency_us = std::max(bin.max_latency_us, latency_us);
     delivered_bytes_ += frame_bytes;
     hairpin_count_ += packet_class == PacketClass::kPunchReply;
-    record_latency(kAllPackets, scheduled_ns, latency_ns);
-    if (packet_class == PacketClass::kFirst) record_latency(kFirstPackets, scheduled_ns, latency_ns);
+    const std::size_t selection = is_established                        ? kEstablishedPackets
+                                  : packet_class == PacketClass::kFirst ? kFirstPackets
+                                                                        : kOtherPackets;
+    record_latency(selection, scheduled_ns, latency_ns);
   }
 
   // A count of -1 takes back the loss of a packet that was emitted after its timeout.
-  void record_lost(PacketClass packet_class, MonotonicNs scheduled_ns, int count) {
+  void record_lost(const PacketSummary& packet, int count) {
+    const auto [packet_class, scheduled_ns, is_established, node, subscriber_count] = packet;
     if (packet_class > PacketClass::kFirst) return;
     const auto class_index = static_cast<std::size_t>(packet_class);
     Bin& bin = get_bin(scheduled_ns);
     bin.lost_counts[class_index] += count;
+    LossDetails& details = loss_details_[&bin - bins_.data()];
+    details.node_counts[class_index][node] += count;
+    if (is_established) details.established_count += count;
     const auto offset_us =
         static_cast<std::uint16_t>(convert_to_whole_us((scheduled_ns - start_ns_) % kMillisecondNs));
     bin.last_loss_offsets_us[class_index] = std::max(bin.last_loss_offsets_us[class_index], offset_us);
   }
 
   void record_full_queue() { ++full_queue_count_; }
+  void record_reordered() { ++reordered_count_; }
   // The NAT has answered a refused connection with an ICMP host unreachable.
   void record_unreachable(MonotonicNs now_ns) { get_bin(now_ns).has_unreachable = true; }
 
@@ -77,8 +94,9 @@ class PeriodRecorder {
     std::array<std::uint32_t, 2> lost_counts{};
     std::array<std::uint16_t, 2> last_loss_offsets_us{};  // From the start of the millisecond.
     std::uint32_t max_latency_us = 0;
-    std::uint32_t delivered_count = 0;  // This and the next three are of the packets delivered in it.
+    std::uint32_t delivered_count = 0;  // This and the next four are of the packets delivered in it.
     std::uint32_t max_delivered_latency_us = 0;
+    std::array<std::uint32_t, kGroupSize> emitted_counts{};
     bool has_unreachable = false;
     std::uint64_t latency_sum_us = 0;
   };
@@ -89,8 +107,17 @@ class PeriodRecorder {
 
   static constexpr std::size_t kFirstSlowBucket =
       LatencyHistogram::get_bucket_index(kMillisecondNs.get_value());
-  static constexpr std::size_t kAllPackets = 0;
+  // Each packet is in one selection.
+  static constexpr std::size_t kEstablishedPackets = 0;
   static constexpr std::size_t kFirstPackets = 1;
+  static constexpr std::size_t kOtherPackets = 2;
+  static constexpr std::size_t kSelectionCount = 3;
+
+  // Of the lost packets of one bin. Few bins have any.
+  struct LossDetails {
+    std::array<std::array<std::uint32_t, kGroupSize + 1>, 2> node_counts{};  // By PacketClass and node.
+    std::uint32_t established_count = 0;
+  };
 
   // The buckets of a LatencyHistogram from kFirstSlowBucket to the highest that is used.
   struct SlowLatencies {
@@ -117,6 +144,9 @@ class PeriodRecorder {
 
   [[nodiscard]] LatencyHistogram collect_latencies(std::size_t selection,
                                                    const std::vector<Outage>& outages) const;
+  // `outage` is the fault's that the bin belongs to, or null.
+  void add_loss_details(PeriodResult& result, Outage* outage, std::size_t bin_index,
+                        std::uint32_t refused_count) const;
   void add_time_series(PeriodResult& result) const;
 
   MonotonicNs start_ns_;
@@ -124,9 +154,12 @@ class PeriodRecorder {
   std::uint64_t delivered_bytes_ = 0;
   std::uint64_t hairpin_count_ = 0;
   std::uint64_t full_queue_count_ = 0;
-  // Indexed by kAllPackets or kFirstPackets, and then by slice.
-  std::array<LatencyHistogram, 2> fast_latencies_;
-  std::array<std::deque<SlowLatencies>, 2> slow_latencies_;
+  std::uint64_t reordered_count_ = 0;
+  std::array<std::uint64_t, kGroupSize> emitted_packets_by_node_{};
+  std::unordered_map<std::size_t, LossDetails> loss_details_;  // By bin.
+  // Indexed by selection, and then by slice.
+  std::array<LatencyHistogram, kSelectionCount> fast_latencies_;
+  std::array<std::deque<SlowLatencies>, kSelectionCount> slow_latencies_;
 };
 
 }  // namespace ftnat::bench

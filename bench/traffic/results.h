@@ -17,15 +17,18 @@ enum class Violation : std::uint8_t {
   kWrongVerdicts,
   kDoubleBoundPorts,
   kDuplicatePackets,
-  kStaleEpochPackets,
+  kStaleEpochPackets,  // P6: from a node that cannot have a read lease.
   kCorruptPackets,
-  kQuotaOverruns
+  kQuotaOverruns,
+  kLatePackets,
+  kMisorderedPackets
 };
 
 // The report's keys, indexed by Violation.
 constexpr std::array kViolationNames = {"broken_connections", "changed_translations", "wrong_verdicts",
                                         "double_bound_ports", "duplicate_packets",    "stale_epoch_packets",
-                                        "corrupt_packets",    "quota_overruns"};
+                                        "corrupt_packets",    "quota_overruns",       "late_packets",
+                                        "misordered_packets"};
 
 using ViolationCounts = std::array<std::uint64_t, kViolationNames.size()>;
 
@@ -45,6 +48,9 @@ struct Outage {
   std::uint64_t lost_packets = 0;
   bool has_ended = true;  // False: service had not resumed at the end of the period.
   double loss_ms = 0;     // From start_s to the scheduled time of the last lost packet, or 0.
+  std::uint64_t lost_established_packets = 0;
+  // By the node that they were steered to.
+  std::array<std::uint64_t, kGroupSize> lost_packets_by_node{};
 };
 
 // An interval in which the NAT refused first packets because of a quota or the pool.
@@ -67,19 +73,25 @@ struct PeriodResult {
   double offered_pps = 0;  // Includes the packets that the NAT must drop.
   double delivered_pps = 0;
   double delivered_gbps = 0;
-  double connections_per_second = 0;      // Connections whose first packet was emitted.
-  std::uint64_t live_connections = 0;     // At the end of the period.
-  std::uint64_t valid_packets = 0;        // Offered packets that the NAT should emit.
-  std::uint64_t lost_packets = 0;         // Outside marked faults' outages, and not refusals.
-  std::uint64_t lost_first_packets = 0;   // Of lost_packets.
-  std::uint64_t outage_lost_packets = 0;  // The sum over `faults`.
-  std::uint64_t refusal_packets = 0;      // First packets that a quota or the pool refused.
-  std::uint64_t full_queue_packets = 0;   // Offered packets for which the NAT's queue had no room.
-  double slow_threshold_us = 0;           // A higher latency counts toward an outage.
-  bool is_generator_behind = false;       // The generator could not offer the load. It fails the run.
+  double connections_per_second = 0;           // Connections whose first packet was emitted.
+  std::uint64_t live_connections = 0;          // At the end of the period.
+  std::uint64_t valid_packets = 0;             // Offered packets that the NAT should emit.
+  std::uint64_t lost_packets = 0;              // Outside marked faults' outages, and not refusals.
+  std::uint64_t lost_first_packets = 0;        // Of lost_packets.
+  std::uint64_t lost_established_packets = 0;  // Of lost_packets.
+  std::uint64_t outage_lost_packets = 0;       // The sum over `faults`.
+  std::uint64_t refusal_packets = 0;           // First packets that a quota or the pool refused.
+  std::uint64_t full_queue_packets = 0;        // Offered packets for which the NAT's queue had no room.
+  double slow_threshold_us = 0;                // A higher latency counts toward an outage.
+  bool is_generator_behind = false;            // The generator could not offer the load. It fails the run.
   double max_generator_lag_ms = 0;
   LatencyHistogram latency_all;
   LatencyHistogram latency_first_packet;
+  LatencyHistogram latency_established;  // Outages included.
+  std::uint64_t reordered_packets = 0;   // Between nodes.
+  std::array<std::uint64_t, kGroupSize> emitted_packets_by_node{};
+  // The counts (traffic_totals.h) that each node emitted, by the millisecond in which they were observed.
+  std::vector<std::array<std::uint32_t, kGroupSize>> emitted_counts;
   std::vector<Outage> faults;            // One for each call of mark_fault, in order.
   std::vector<Outage> unmarked_outages;  // No marked fault is behind them. Part of lost_packets.
   double sample_interval_ms = 0;
@@ -97,8 +109,8 @@ struct RunResult {
   std::vector<PortSample> port_samples;
   std::vector<Ipv4Address> external_addresses;  // Those that were seen in a binding, in order.
   TrafficTotals emitted_traffic;
-  std::uint64_t unemitted_count = 0;   // The counts of valid packets that were sent and never emitted.
-  std::vector<EpochTail> epoch_tails;  // Of each thread and epoch.
+  std::uint64_t unemitted_count = 0;  // The counts of valid packets that were sent and never emitted.
+  std::uint64_t fenced_packets = 0;   // Transmitted by a node, and dropped by the fence.
 };
 
 }  // namespace ftnat::bench

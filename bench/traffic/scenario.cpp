@@ -131,10 +131,11 @@ double get_weight_share(const std::vector<RangeSampler>& samplers, std::size_t i
   return total_weight == 0 ? 0 : samplers[index].get_total_weight() / total_weight;
 }
 
-Scenario::Scenario(const Workload& workload_in, TrafficOptions options_in, std::size_t queue_count_in)
+Scenario::Scenario(const Workload& workload_in, TrafficOptions options_in, const port::NetworkEnd& network_in)
     : workload(workload_in),
       options(std::move(options_in)),
-      queue_count(queue_count_in),
+      network(network_in),
+      queue_count(network.get_queue_count()),
       subscriber_counts(divide_subscribers(workload, options)),
       slot_counts(divide_slots(workload, options)),
       subscriber_samplers(partition_zipf(subscriber_counts, workload.subscriber_skew)),

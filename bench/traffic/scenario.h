@@ -17,6 +17,7 @@ namespace ftnat::bench {
 struct ForwardedFrame {
   std::vector<std::uint8_t> bytes;
   Side side = Side::kInside;
+  NodeIndex node = 0;
 };
 
 struct alignas(2 * kCacheLineBytes) Inbox {
@@ -37,12 +38,13 @@ struct WaitingClass {
 std::array<WaitingClass, 5> get_waiting_classes(const Workload& workload);
 
 struct Scenario {
-  Scenario(const Workload& workload_in, TrafficOptions options_in, std::size_t queue_count_in);
+  Scenario(const Workload& workload_in, TrafficOptions options_in, const port::NetworkEnd& network_in);
 
   [[nodiscard]] bool is_trace() const { return !options.trace.empty(); }
 
   const Workload workload;
   const TrafficOptions options;
+  const port::NetworkEnd& network;
   const std::size_t queue_count;
   // Indexed by thread.
   const std::vector<std::uint32_t> subscriber_counts;
@@ -52,6 +54,8 @@ struct Scenario {
   std::deque<Inbox> inboxes;
   const RangeSampler server_sampler;
   BindingTable bindings;
+  // By node, or null. See TrafficRun::watch_silence().
+  std::array<std::atomic<const std::atomic<MonotonicNs>*>, kGroupSize> silence_start_times{};
 };
 
 // The fraction of the total weight that samplers[index] has, or 0 if none has any.

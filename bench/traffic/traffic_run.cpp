@@ -60,7 +60,6 @@ void add_totals(RunResult& sum, const RunResult& addend) {
   sum.refused_connections += addend.refused_connections;
   sum.emitted_traffic.merge(addend.emitted_traffic);
   sum.unemitted_count += addend.unemitted_count;
-  std::ranges::copy(addend.epoch_tails, std::back_inserter(sum.epoch_tails));
   std::ranges::copy(addend.port_samples, std::back_inserter(sum.port_samples));
   if (sum.violation_examples.size() < kMaxExampleCount) {
     std::ranges::copy(addend.violation_examples, std::back_inserter(sum.violation_examples));
@@ -71,8 +70,7 @@ void add_totals(RunResult& sum, const RunResult& addend) {
 
 struct TrafficRun::State {
   State(const Workload& workload, port::NetworkEnd& network, TrafficOptions options)
-      : scenario(workload, std::move(options), network.get_queue_count()),
-        threads(scenario.options.thread_count) {
+      : scenario(workload, std::move(options), network), threads(scenario.options.thread_count) {
     run_on_threads(threads.size(), [&](std::size_t index) {
       threads[index] = std::make_unique<GeneratorThread>(scenario, index, network.get_link(index), control);
     });
@@ -160,6 +158,10 @@ void TrafficRun::mark_fault(MonotonicNs time_ns, double added_latency_ms) {
   state_->faults.push_back({time_ns, added_latency_ms});
 }
 
+void TrafficRun::watch_silence(NodeIndex node, const std::atomic<MonotonicNs>& silence_start_ns) {
+  state_->scenario.silence_start_times.at(node) = &silence_start_ns;
+}
+
 void TrafficRun::open_connections(std::uint32_t count) {
   state_->control.requested_connection_count += count;
 }
@@ -204,7 +206,7 @@ RunResult TrafficRun::finish_run(const ProgressCallback& report_progress) {
   State& state = *state_;
   state.start_tasks([](Generator& generator, std::size_t) { generator.run_final_probe(); });
   state.wait_for_tasks(report_progress);
-  RunResult result;
+  RunResult result{.fenced_packets = state.scenario.network.get_fenced_frame_count()};
   for (const auto& thread : state.threads) {
     thread->stop();
     add_totals(result, thread->get_generator().get_totals());

@@ -10,6 +10,7 @@
 //   const RunResult totals = run.finish_run(show_progress);
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -54,6 +55,8 @@ struct TrafficOptions {
   std::vector<int> cpus;           // Thread i runs on element i modulo the size. Empty: not pinned.
   bool is_busy_polling = true;     // False: an idle thread sleeps, which adds about 0.1 ms of latency.
   bool is_headers_only = false;    // Every data packet has the smallest size that holds its tag.
+  // The network names the node of each frame. Behind a gateway it cannot, so no check concerns one node.
+  bool identifies_nodes = false;
   AddressPlan addresses;
   std::uint32_t port_sample_count = 0;  // RunResult::port_samples has up to this many, over all periods.
   double stall_timeout_s = 20;          // The warm-up and the final probe wait this long for the NAT.
@@ -102,6 +105,9 @@ class TrafficRun {
   // Records that a fault is injected at time_ns, in the current period. Latency up to added_latency_ms above
   // the usual, as a slow link causes, is not part of its outage. The time may be in the past.
   void mark_fault(MonotonicNs time_ns, double added_latency_ms = 0);
+  // Reports each frame that `node` emits after the time in silence_start_ns, unless that is 0 (P6). The
+  // variable outlives the run, and is cleared before the node may emit again.
+  void watch_silence(NodeIndex node, const std::atomic<MonotonicNs>& silence_start_ns);
   // Opens `count` more connections now, in the current period. Not for a trace. Any thread may call it.
   void open_connections(std::uint32_t count);
   // Ends the current period now, if it has not ended. finish_period() follows.

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 
 #include "base/types.h"
 
@@ -46,26 +45,6 @@ class TrafficTotals {
  private:
   static constexpr unsigned kBucketBits = 7;
   std::array<TrafficCount, 2U << kBucketBits> buckets_{};
-};
-
-// The counts that one generator thread saw emitted in the last second of an epoch.
-struct EpochTail {
-  struct Millisecond {
-    MonotonicNs start_ns;
-    std::uint64_t count;
-  };
-  static constexpr MonotonicNs kLengthNs = 1000 * kMillisecondNs;
-
-  Epoch epoch = 0;
-  std::deque<Millisecond> milliseconds;  // In order. Each starts at an emission.
-
-  void add(MonotonicNs now_ns, std::uint64_t count) {
-    if (milliseconds.empty() || now_ns - milliseconds.back().start_ns >= kMillisecondNs) {
-      milliseconds.push_back({now_ns, 0});
-      while (now_ns - milliseconds.front().start_ns > kLengthNs) milliseconds.pop_front();
-    }
-    milliseconds.back().count += count;
-  }
 };
 
 }  // namespace ftnat::bench

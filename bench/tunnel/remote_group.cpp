@@ -151,7 +151,10 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   report["setup"] = describe_setup(options, setup);
   report["start_wall_time_ms"] = start_wall_time_ms;
   report["gateway_restarts"] = gateway_restart_count;
-  report["nodes"] = {{"takeovers", epochs.size() - 1}, {"epochs", epochs}, {"drops", Report::object()}};
+  report["nodes"] = {{"takeovers", epochs.size() - 1},
+                     {"elections", epochs.size() - 1},
+                     {"epochs", epochs},
+                     {"drops", Report::object()}};
   return {std::move(report), std::move(totals.port_samples)};
 }
 

@@ -67,15 +67,19 @@ struct CommonStatus {
   std::uint64_t resident_bytes = 0;
   std::uint64_t log_bytes = 0;
   std::uint64_t replay_debt_bytes = 0;  // The replay lag: the log that a takeover would have to replay.
+  // On a hot replica: the longest time from a batch's commit until its replay, in the last 0.1 to 0.2 s.
+  double recent_replay_lag_ms = 0;
   std::uint64_t replayed_records = 0;
   std::uint64_t state_divergences = 0;
   std::uint64_t snapshot_fetches = 0;
+  double snapshot_time_ms = 0;  // The total time for which a snapshot has been running.
   double max_snapshot_stall_us = 0;
   std::string disk_error;  // Empty while the disk works.
   std::uint64_t dropped_log_messages = 0;
   std::uint64_t received_packets = 0;
   std::uint64_t emitted_packets = 0;
   std::uint64_t created_connections = 0;
+  std::uint64_t served_requests = 0;  // The other nodes' packets that this node judged as the primary.
   std::uint64_t disk_waits = 0;
   NamedCounts drops;  // By reason.
   std::int64_t wall_clock_offset_ms = 0;

@@ -24,15 +24,35 @@ TEST(CpuPlan, GivesEachCpuOneUseOrPinsNothing) {
       EXPECT_EQ(plan.is_pinned(), cpu_count >= worker_count + (worker_count + 3) / 4 + 5);
       if (!plan.is_pinned()) continue;
       std::vector<int> used_cpus;
-      for (const auto& cpus : {plan.service_cpus, plan.link_cpus, plan.worker_cpus, plan.generator_cpus}) {
+      for (const auto& cpus :
+           {plan.replay_cpus[0], plan.link_cpus, plan.worker_cpus[0], plan.generator_cpus}) {
         EXPECT_FALSE(cpus.empty());
         used_cpus.insert(used_cpus.end(), cpus.begin(), cpus.end());
       }
       EXPECT_EQ(used_cpus, list_cpus(cpu_count));
-      EXPECT_EQ(plan.worker_cpus.size(), worker_count);
+      EXPECT_EQ(plan.worker_cpus[0].size(), worker_count);
+      EXPECT_THAT(plan.worker_cpus, testing::Each(plan.worker_cpus[0]));
+      EXPECT_GE(plan.service_cpus.size(), 2);
+      EXPECT_THAT(plan.service_cpus, testing::IsSubsetOf(plan.replay_cpus[0]));
     }
   }
   EXPECT_FALSE(plan_cpus(list_cpus(32), {.allows_pinning = false}).is_pinned());
+}
+
+TEST(CpuPlan, NodesThatAllForwardShareNoWorkerCpu) {
+  const CpuDemand demand{
+      .worker_count = 5, .peak_rate_pps = 5e6, .forwarding_node_count = 3, .replay_cpu_count = 1};
+  EXPECT_EQ(to_string(plan_cpus(list_cpus(32), demand)),
+            "workers on 10-14 / 15-19 / 20-24, link threads on 7-9, replay on 4 / 5 / 6, other node threads "
+            "on 0-3, generator on 25-31");
+  EXPECT_FALSE(plan_cpus(list_cpus(32), {.worker_count = 16, .forwarding_node_count = 3}).is_pinned());
+}
+
+TEST(CpuPlan, ReplayGetsGeneratorCpusInAStorm) {
+  const CpuPlan plan =
+      plan_cpus(list_cpus(32), {.worker_count = 6, .peak_rate_pps = 12.2e6, .peak_connection_rate = 2e6});
+  EXPECT_EQ(plan.replay_cpus[0].size() - plan.service_cpus.size(), 8);
+  EXPECT_EQ(plan.generator_thread_count, 11);
 }
 
 TEST(GroupConfig, PrefixesCoverExactlyTheRange) {
@@ -81,6 +101,15 @@ TEST(FaultRecord, ATakeoverIsPlannedOnlyNearAFaultThatCanCauseIt) {
       {.fault = {.target = FaultTarget::kReplica}, .started_at = 300, .can_cause_takeover = false}};
   EXPECT_EQ(count_unplanned_takeovers({105, 230, 255}, records, 10), 0);
   EXPECT_EQ(count_unplanned_takeovers({99, 111, 261, 301}, records, 10), 4);
+}
+
+TEST(FaultRecord, ThePrimaryIsThatOfTheHighestEpochUntilItStepsDown) {
+  const std::vector<RoleChange> changes = {{10, 0, 3}, {20, 1, 4}, {25, 0, 0}, {30, 1, 0}};
+  EXPECT_EQ(find_primary_at(changes, 9), std::nullopt);
+  EXPECT_EQ(find_primary_at(changes, 19), 0);
+  EXPECT_EQ(find_primary_at(changes, 22), 1);
+  EXPECT_EQ(find_primary_at(changes, 26), 1);
+  EXPECT_EQ(find_primary_at(changes, 30), std::nullopt);
 }
 
 }  // namespace

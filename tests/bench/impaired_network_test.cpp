@@ -91,6 +91,30 @@ TEST_F(ImpairedNetworkTest, ASmallMtuStallsAStreamAtItsFirstLongMessage) {
   EXPECT_THAT(received_.messages, ElementsAre(1, 2, 3));
 }
 
+TEST_F(ImpairedNetworkTest, ACutPeerGetsNothingAndBlockedTcpOnlyDatagrams) {
+  control_.is_peer_cut[kPeer + 1] = true;
+  exchange(1);
+  control_.is_peer_cut[kPeer] = true;
+  exchange(2);
+  control_.is_tcp_blocked = true;
+  control_.is_peer_cut[kPeer] = false;
+  exchange(3);
+  for (const Recorder* recorder : {&inner_->sent, &received_}) {
+    EXPECT_THAT(recorder->datagrams, ElementsAre(1, 3));
+    EXPECT_THAT(recorder->messages, ElementsAre(1));
+  }
+}
+
+TEST_F(ImpairedNetworkTest, SilenceLastsUntilADeliveryWithBothDirectionsUp) {
+  set_cuts(true, false);
+  control_.silence_start_ns = 1;
+  exchange(1);
+  EXPECT_EQ(control_.silence_start_ns.load(), 1);
+  set_cuts(false, false);
+  exchange(2);
+  EXPECT_EQ(control_.silence_start_ns.load(), 0);
+}
+
 TEST(LinkShaper, LosesItsShareOfDatagramsAndDelaysSomeMessagesByATimeout) {
   FaultControl control;
   control.loss_percent = 20;

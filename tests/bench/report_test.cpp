@@ -24,7 +24,9 @@ TEST(Report, JoinsEachFaultWithItsOutage) {
   EXPECT_TRUE(report["faults"][0]["catch_up_s"].is_null());
   EXPECT_THAT(
       format_summary(report),
-      HasSubstr("PASSED: no violations, 0 broken connections of 12,345 probed, longest outage 42.5 ms"));
+      HasSubstr(
+          "PASSED: no violations, 0 broken connections of 12,345 probed, longest outage 42.5 ms, median 42.5 "
+          "ms and 7 packets, 1 faults hit another role; ms/packets of each fault: 42.5/7\n"));
 }
 
 TEST(Report, EachViolationAndASlowGeneratorFailTheRun) {
@@ -48,7 +50,7 @@ TEST(Report, ThePageMarksFaultsAndEscapesText) {
 
 TEST(MaxRateSearch, FindsTheCapacityFromBelowAndAbove) {
   for (const double capacity_pps : {30e3, 4.9e6, 61e6}) {
-    const MaxRateResult result = search_max_rate(5e6, [&](double rate_pps) {
+    const MaxRateResult result = search_max_rate(5e6, [&](double rate_pps, double /*duration_s*/) {
       return Measurement{.period = {.offered_pps = rate_pps,
                                     .valid_packets = 1'000'000,
                                     .lost_packets = rate_pps > capacity_pps ? 10U : 9U}};
@@ -62,11 +64,25 @@ TEST(MaxRateSearch, FindsTheCapacityFromBelowAndAbove) {
 
 TEST(MaxRateSearch, OneDisturbedTrialDoesNotCapTheSearch) {
   int trial_count = 0;
-  const MaxRateResult result = search_max_rate(1e6, [&](double rate_pps) {
+  const MaxRateResult result = search_max_rate(1e6, [&](double rate_pps, double /*duration_s*/) {
     const bool is_lossy = ++trial_count == 2 || rate_pps > 10e6;
     return Measurement{.period = {.valid_packets = 1000, .lost_packets = is_lossy ? 10U : 0U}};
   });
   EXPECT_GT(result.rate_pps, 9.8e6);
+}
+
+TEST(MaxRateSearch, TheRateMustHoldForTwentySecondsWithinAMillisecond) {
+  const MaxRateResult result = search_max_rate(5e6, [&](double rate_pps, double duration_s) {
+    Measurement measurement{.period = {.duration_s = duration_s,
+                                       .offered_pps = rate_pps,
+                                       .valid_packets = 1000,
+                                       .lost_packets = rate_pps > 51e6 ? 100U : 0U}};
+    measurement.period.latency_all.record(rate_pps > (duration_s < 20 ? 45e6 : 40e6) ? 1'100'000 : 900'000);
+    return measurement;
+  });
+  EXPECT_GT(result.trial_rate_pps, 50e6);
+  EXPECT_THAT(result.rate_pps, testing::AllOf(testing::Gt(36e6), testing::Le(40e6)));
+  EXPECT_EQ(result.measurement.period.duration_s, 20);
 }
 
 TEST(MaxRateSearch, ABacklogOrASlowGeneratorFailsATrialWithoutLoss) {
@@ -81,6 +97,7 @@ TEST(MaxRateSearch, ABacklogOrASlowGeneratorFailsATrialWithoutLoss) {
 TEST(MaxRateSearch, ARefusalByAQuotaOrThePoolIsNoLoss) {
   Measurement measurement{.period = {.valid_packets = 1'000'000, .refusal_packets = 500}};
   EXPECT_EQ(find_rate_limit(measurement), RateLimit::kNone);
+  EXPECT_EQ(find_rate_limit(measurement, /*is_strict=*/true), RateLimit::kNat);
   measurement.period.lost_packets = 10;
   EXPECT_EQ(find_rate_limit(measurement), RateLimit::kNat);
 }

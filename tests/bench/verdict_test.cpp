@@ -76,6 +76,13 @@ TEST(Verdict, AFailureIsSingleUnlessAnotherOverlapsIt) {
   EXPECT_TRUE(is_single_beside({.fault = {.action = FaultAction::kSlowLink}, .node = "a"}));
   EXPECT_FALSE(is_single_beside({.node = "b", .started_at = 1900 * kMillisecondNs}));
   EXPECT_TRUE(is_single_beside({.node = "b", .started_at = 2100 * kMillisecondNs}));
+  const auto make_healed_pause = [](double duration_s) {
+    return FaultRecord{.fault = {.action = FaultAction::kPause, .duration_s = duration_s},
+                       .node = "b",
+                       .healed_at = 900 * kMillisecondNs};
+  };
+  EXPECT_TRUE(is_single_beside(make_healed_pause(0.2)));
+  EXPECT_FALSE(is_single_beside(make_healed_pause(0.6)));
   const FaultRecord full_disk{.fault = {.action = FaultAction::kFullDisk}, .node = "b"};
   EXPECT_TRUE(is_single_beside(full_disk));
   EXPECT_FALSE(is_single_beside(full_disk, true));
@@ -87,31 +94,74 @@ TEST(Verdict, OnlyANearbyFailureExplainsASnapshotFetch) {
   const std::vector<FaultRecord> records = {
       {.started_at = 100, .protected_at = MonotonicNs{200}},
       {.fault = {.action = FaultAction::kClockJump}, .started_at = 300, .protected_at = MonotonicNs{400}}};
-  EXPECT_EQ(count_unexplained_fetches({100, 210}, records, 10), 0);
-  EXPECT_EQ(count_unexplained_fetches({99, 211, 350}, records, 10), 3);
+  const auto is_any_fault = [](const Fault&) { return true; };
+  EXPECT_EQ(count_unexplained_fetches({100, 210}, records, 10, is_any_fault), 0);
+  EXPECT_EQ(count_unexplained_fetches({99, 211, 350}, records, 10, is_any_fault), 3);
+  EXPECT_EQ(count_unexplained_fetches({5}, {{.fault = {.action = FaultAction::kPause}}}, 10, is_restart), 1);
 }
 
-// Epoch 1 emits 100 counts in each millisecond from 0 to 499, and epoch 2 follows.
-std::uint64_t get_allowed_missing_count(const std::vector<FaultRecord>& records) {
-  RunResult totals{.epoch_tails = {{.epoch = 1}, {.epoch = 2}}};
-  for (std::int64_t time_ms = 0; time_ms < 1000; ++time_ms)
-    totals.epoch_tails[time_ms / 500].add(convert_ms_to_ns(time_ms), 100);
-  return compute_counter_allowance(totals, records, {}).missing_count;
+// Node 0 is the primary, `fault` hits target_node, and one packet is lost at losing_node.
+bool is_loss_accepted(const Fault& fault, NodeIndex target_node, NodeIndex losing_node,
+                      const LossRules& rules) {
+  Measurement measurement{.period = {.faults = {{.lost_packets = 1}}},
+                          .faults = {{.fault = fault, .node_mask = 1U << target_node}},
+                          .role_changes = {{0, 0, 1}},
+                          .identifies_nodes = true};
+  measurement.period.faults[0].lost_packets_by_node[losing_node] = 1;
+  Report report = build_report(measurement, {});
+  report["faults"][0]["is_single_failure"] = true;
+  check_avoidable_losses(report, measurement, rules);
+  return report["passed"];
 }
 
-TEST(CounterCheck, ACrashMayLoseTenMillisecondsAndAHandoverNothing) {
-  const auto make_records = [](FaultAction action, std::int64_t start_ms) {
-    return std::vector<FaultRecord>{{.fault = {.action = action}, .started_at = convert_ms_to_ns(start_ms)}};
+TEST(Verdict, ASwitchoverOrACleanStopMayLoseNothing) {
+  EXPECT_FALSE(is_loss_accepted({.action = FaultAction::kSwitchover}, 0, 0, {}));
+  EXPECT_FALSE(is_loss_accepted({.action = FaultAction::kStop}, 0, 0, {.has_hot_standby = false}));
+  EXPECT_TRUE(is_loss_accepted({.action = FaultAction::kPause, .duration_s = 0.1}, 0, 1, {}));
+}
+
+TEST(Verdict, AStrictRunMayLoseOnlyWhatWasSteeredToAFailedNode) {
+  const LossRules rules{.is_strict = true};
+  const Fault crash{.action = FaultAction::kCrash};
+  EXPECT_TRUE(is_loss_accepted(crash, 0, 0, rules));
+  EXPECT_FALSE(is_loss_accepted(crash, 0, 1, rules));
+  EXPECT_FALSE(is_loss_accepted(crash, 1, 1, rules));
+  EXPECT_TRUE(is_loss_accepted(crash, 1, 1, {.is_strict = true, .is_spread = true}));
+  EXPECT_FALSE(is_loss_accepted({.action = FaultAction::kForceElection}, 0, 0, rules));
+  EXPECT_FALSE(is_loss_accepted({.action = FaultAction::kPause, .duration_s = 0.2}, 0, 0, rules));
+  EXPECT_TRUE(is_loss_accepted({.action = FaultAction::kPause, .duration_s = 0.6}, 0, 0, rules));
+}
+
+// Each node emits 100 counts in each millisecond, node 0 until 500 ms, and the faults hit node 0.
+std::uint64_t get_allowed_missing_count(const std::vector<std::pair<Fault, std::int64_t>>& faults,
+                                        bool is_counted_first = false) {
+  Measurement measurement{.identifies_nodes = true};
+  for (int time_ms = 0; time_ms < 1000; ++time_ms)
+    measurement.period.emitted_counts.push_back({time_ms < 500 ? 100U : 0U, 100, 100});
+  for (const auto& [fault, start_ms] : faults)
+    measurement.faults.push_back({.fault = fault, .started_at = convert_ms_to_ns(start_ms), .node_mask = 1});
+  return compute_counter_allowance(measurement, {}, {}, is_counted_first).missing_count;
+}
+
+TEST(CounterCheck, OnlyACrashLosesCountsAndOnlyTwoMillisecondsOfItsNode) {
+  using enum FaultAction;
+  EXPECT_EQ(get_allowed_missing_count({{{.action = kCrash}, 500}}), 200);
+  EXPECT_EQ(get_allowed_missing_count({{{.action = kCrash}, 500}}, /*is_counted_first=*/true), 0);
+  EXPECT_EQ(get_allowed_missing_count({{{.action = kKill}, 497}}), 300 + 200);
+  EXPECT_EQ(get_allowed_missing_count({{{.action = kPartition}, 475}, {{.action = kCrash}, 500}}),
+            2500 + 200);
+  for (const FaultAction action : {kSwitchover, kStop, kPartition, kPause, kForceElection})
+    EXPECT_EQ(get_allowed_missing_count({{{.action = action}, 497}}), 0);
+}
+
+TEST(CounterCheck, AnUnemittedPacketIsCountedOnlyIfTheCountPrecedesIt) {
+  const auto get_extra_count = [](bool is_counted_first) {
+    return compute_counter_allowance({.identifies_nodes = true}, {.unemitted_count = 50}, {{.count = 30}, {}},
+                                     is_counted_first)
+        .extra_count;
   };
-  EXPECT_EQ(get_allowed_missing_count(make_records(FaultAction::kKill, 497)), 1000);
-  EXPECT_EQ(get_allowed_missing_count({}), 1000);
-  EXPECT_EQ(get_allowed_missing_count(make_records(FaultAction::kSwitchover, 497)), 0);
-  EXPECT_EQ(get_allowed_missing_count(make_records(FaultAction::kPartition, 475)), 2500 + 1000);
-  EXPECT_EQ(get_allowed_missing_count(make_records(FaultAction::kFullDisk, 100)), 1000);
-}
-
-TEST(CounterCheck, ARefusedPacketIsNoReasonForAnExtraCount) {
-  EXPECT_EQ(compute_counter_allowance({.unemitted_count = 50}, {}, {{.count = 30}, {}}).extra_count, 20);
+  EXPECT_EQ(get_extra_count(false), 0);
+  EXPECT_EQ(get_extra_count(true), 20) << "a refused packet is never counted";
 }
 
 TEST(CounterCheck, AWrongSubscriberDirectionOrSizeFails) {

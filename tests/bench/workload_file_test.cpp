@@ -59,8 +59,11 @@ TEST(WorkloadFile, ErrorsNameTheLineAndTheKey) {
       {"[[burst]]\nat_s = 1\nduration_s = 1\nkind = 'scan'", "burst[0].rate: missing"},
       {"[[fault]]\nat_s = 1\ntarget = 'primary'\naction = 'slow_link'", "fault[0].delay_ms: missing"},
       {"duration_s = 1\n" + kill, "w.toml:3: fault[0].at_s: expected a time below duration_s"},
+      {kill + "cuts_one_peer = true", "fault[0].cuts_one_peer: has no meaning"},
+      {"[[fault]]\nat_s = 1\ntarget = 'primary'\naction = 'intermittent_pause'\npause_ms = 5\nperiod_ms = 5",
+       "fault[0].period_ms: expected a time above pause_ms"},
       {kill + "delay_ms = 5", "fault[0].delay_ms: has no meaning"},
-      {kill + "during = 'transmit'", "fault[0].target: expected \"primary\""},
+      {kill + "during = 'takeover'", "fault[0].target: expected \"primary\""},
       {"[[fault_sequence]]\ntarget = 'primary'\naction = 'kill'", "fault_sequence[0].duration_s: missing"}};
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { parse_text(test_case.first); }, ThrowsMessage<InputError>(HasSubstr(test_case.second)));

@@ -10,6 +10,7 @@
 #include "base/threads.h"
 #include "bench/traffic/traffic_run.h"
 #include "port/ring/ring_port.h"
+#include "tests/traffic/port_helpers.h"
 
 namespace ftnat::bench {
 namespace {
@@ -48,7 +49,7 @@ void run_worker(const std::stop_token& stop, port::PortQueue& queue, int cpu, in
     const std::span frames = std::span(burst).first(queue.receive(burst));
     for (const Frame& frame : frames) prefetch_for_write(frame.data);
     for (Frame& frame : frames) translate_frame(frame);
-    queue.transmit(frames, 1);
+    transmit_frames(queue, frames);
     if (frames.size() < burst.size() && idle_us != 0)
       std::this_thread::sleep_for(std::chrono::microseconds(idle_us));
   }
@@ -62,8 +63,8 @@ void run_benchmark(const Workload& workload, TrafficOptions options, const std::
   std::iota(options.cpus.begin(), options.cpus.end(), workload.nat.worker_count);
   const std::filesystem::path path = fmt::format("/dev/shm/ftnat-generator-benchmark-{}", getpid());
   port::RingNetwork ring(path, plan_ring_layout(workload, options));
-  const port::TrafficPort port = port::create_ring_port(path, workload.nat.worker_count);
-  port.fence->raise_fence(1);
+  const port::TrafficPort port = port::create_ring_port(path, workload.nat.worker_count, 0);
+  attract_traffic(port);
   fmt::print("ring ready at {:.1f} s\n", get_elapsed_s());
   TrafficRun run(workload, ring, options);
   std::vector<std::jthread> workers;

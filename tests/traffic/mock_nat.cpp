@@ -2,11 +2,11 @@
 
 #include "base/clock.h"
 #include "port/ring/ring_port.h"
+#include "tests/traffic/port_helpers.h"
 
 namespace ftnat::bench {
 namespace {
 
-constexpr Epoch kEpoch = 1;
 constexpr std::size_t kIpOffset = 14;
 constexpr std::size_t kTransportOffset = 34;
 constexpr std::uint8_t kIcmp = 1;
@@ -93,8 +93,8 @@ struct MockNat::Packet {
 };
 
 MockNat::MockNat(const Workload& workload, const std::filesystem::path& ring_file)
-    : workload_(workload), port_(port::create_ring_port(ring_file, workload.nat.worker_count)) {
-  port_.fence->raise_fence(kEpoch);
+    : workload_(workload), port_(port::create_ring_port(ring_file, workload.nat.worker_count, 0)) {
+  attract_traffic(port_);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       for (std::size_t index = 0; index < workload_.nat.worker_count; ++index) poll_queue(index);
@@ -108,11 +108,14 @@ void MockNat::poll_queue(std::size_t queue_index) {
   if (defect_ == Defect::kStalls || (defect_ == Defect::kStallsOneQueue && queue_index == 0)) return;
   port::PortQueue& queue = port_.queues->get_queue(queue_index);
   std::array<Frame, 128> frames;
-  for (const Frame& frame : std::span(frames).first(queue.receive(frames))) process(queue, frame);
+  if (defect_ == Defect::kReorders) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  const std::span burst = std::span(frames).first(queue.receive(frames));
+  if (defect_ == Defect::kReorders) std::ranges::reverse(burst);
+  for (const Frame& frame : burst) process(queue, frame);
 }
 
 void MockNat::process(port::PortQueue& queue, Frame frame) {
-  const bool is_dropped = defect_ == Defect::kDropsAll || strikes(Defect::kDropsSome);
+  const bool is_dropped = defect_ == Defect::kDropsAll || should_inject_defect(Defect::kDropsSome);
   if (!is_dropped && (get_field(frame.data + kIpOffset + 6, 2) & 0x3FFF) != 0)
     return process_fragment(queue, frame);
   const bool passes =
@@ -151,15 +154,16 @@ void MockNat::process_fragment(port::PortQueue& queue, const Frame& frame) {
 }
 
 void MockNat::emit(port::PortQueue& queue, Frame frame) {
-  if (strikes(Defect::kChangesPayload)) frame.data[frame.length - 1] ^= 1;
-  if (strikes(Defect::kChangesChecksum)) frame.data[kIpOffset + 10] ^= 1;
-  if (strikes(Defect::kChangesLength)) --frame.length;
-  if (const std::optional<Frame> copy = strikes(Defect::kDuplicates) ? queue.allocate() : std::nullopt) {
+  if (should_inject_defect(Defect::kChangesPayload)) frame.data[frame.length - 1] ^= 1;
+  if (should_inject_defect(Defect::kChangesChecksum)) frame.data[kIpOffset + 10] ^= 1;
+  if (should_inject_defect(Defect::kChangesLength)) --frame.length;
+  if (const std::optional<Frame> copy =
+          should_inject_defect(Defect::kDuplicates) ? queue.allocate() : std::nullopt) {
     std::copy_n(frame.data, frame.length, copy->data);
     const Frame duplicate{copy->data, copy->handle, frame.length, frame.side};
-    queue.transmit({&duplicate, 1}, kEpoch);
+    transmit_frames(queue, {&duplicate, 1});
   }
-  queue.transmit({&frame, 1}, kEpoch);
+  transmit_frames(queue, {&frame, 1});
 }
 
 bool MockNat::translate(Frame& frame) {
@@ -192,7 +196,7 @@ bool MockNat::translate_outbound(Packet& packet) {
   const double tcp_timeout_s = (tcp_flags & 0x05) != 0 ? timeouts.tcp_closed : timeouts.tcp_established;
   const double timeout_s = is_tcp ? tcp_timeout_s : packet.protocol == kUdp ? udp_timeout_s : timeouts.icmp;
   if (!packet.is_error) mapping->expiries[remote] = get_monotonic_ns() + convert_s_to_ns(timeout_s);
-  Endpoint source = strikes(Defect::kLeaksInsideAddress) ? mapping->inside : mapping->external;
+  Endpoint source = should_inject_defect(Defect::kLeaksInsideAddress) ? mapping->inside : mapping->external;
   // Data packets only: a change during a handshake also breaks the connection.
   const bool is_tcp_data = tcp_flags == 0x10 && get_field(packet.ip + 2, 2) > 40;
   if (is_tcp_data && defect_ == Defect::kChangesPort && random_() % 10 == 0) source.port ^= 1;
@@ -213,7 +217,7 @@ bool MockNat::translate_inbound(Packet& packet) {
   if (!is_admitted && defect_ != Defect::kPassesUnsolicited) return false;
   if (defect_ == Defect::kBlocksSomeInbound && mapping.external.port % 100 == 0) return false;
   Endpoint destination = mapping.inside;
-  if (strikes(Defect::kMisdelivers)) ++destination.address.value;
+  if (should_inject_defect(Defect::kMisdelivers)) ++destination.address.value;
   packet.set_endpoint(Packet::kDestination, destination);
   return true;
 }
@@ -232,7 +236,7 @@ MockNat::Mapping* MockNat::create_mapping(const Key& inside) {
   external.second.port += random_() % 256;
   const auto is_taken = [&] {
     const auto found = by_external_.find(external);
-    if (found == by_external_.end() || strikes(Defect::kSharesPorts)) return false;
+    if (found == by_external_.end() || should_inject_defect(Defect::kSharesPorts)) return false;
     return !(defect_ == Defect::kReusesPortsEarly && found->second->expiries.begin()->first.port == 53 &&
              found->second->expiries.begin()->second <
                  get_monotonic_ns() + convert_s_to_ns(workload_.nat.timeouts.dns - 0.1));

@@ -23,6 +23,7 @@ enum class Defect : std::uint8_t {
   kSharesPorts,
   kReusesPortsEarly,
   kDuplicates,
+  kReorders,
   kChangesPayload,
   kChangesChecksum,
   kChangesLength,
@@ -67,7 +68,7 @@ class MockNat {
   Mapping* create_mapping(const Key& inside);
   void remove_expired_mappings();
   // Whether `defect` is selected and applies this time, which is once in a hundred.
-  bool strikes(Defect defect) { return defect_ == defect && random_() % 100 == 0; }
+  bool should_inject_defect(Defect defect) { return defect_ == defect && random_() % 100 == 0; }
 
   const Workload workload_;
   port::TrafficPort port_;

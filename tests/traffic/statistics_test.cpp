@@ -89,7 +89,7 @@ TEST(BindingTableTest, AgreesWithAMap) {
 }
 
 // Three seconds with 100 packets in each millisecond, every tenth a first packet. get_latency_ms returns the
-// latency of the packet scheduled at time_ms, or nothing if it is lost.
+// latency of the packet scheduled at time_ms, or nothing if it is lost. The nodes take turns.
 PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
                             const std::function<std::optional<double>(double, PacketClass)>& get_latency_ms,
                             const std::vector<RefusalWindow>& refusals = {}) {
@@ -97,12 +97,14 @@ PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
   for (int index = 0; index < 300'000; ++index) {
     const MonotonicNs time_ns = index * (10 * kMicrosecondNs);
     const PacketClass packet_class = index % 10 == 0 ? PacketClass::kFirst : PacketClass::kOrdinary;
+    const PacketSummary packet{packet_class, time_ns, packet_class == PacketClass::kOrdinary,
+                               index % kGroupSize};
     recorder.record_offered(packet_class, time_ns);
     if (const std::optional<double> latency_ms =
             get_latency_ms(static_cast<double>(index) / 100, packet_class)) {
-      recorder.record_delivered(packet_class, time_ns, time_ns + convert_s_to_ns(*latency_ms / 1000), 100);
+      recorder.record_delivered(packet, time_ns + convert_s_to_ns(*latency_ms / 1000), 100);
     } else {
-      recorder.record_lost(packet_class, time_ns, 1);
+      recorder.record_lost(packet, 1);
     }
   }
   return recorder.analyze(3, faults, refusals);
@@ -124,6 +126,11 @@ TEST(OutageAnalysisTest, RunsUntilTheBacklogHasDrained) {
   EXPECT_EQ(result.slow_threshold_us, 1000);
   EXPECT_EQ(result.lost_packets, 1U);
   EXPECT_EQ(result.latency_all.get_max_us(), 5000);
+  EXPECT_NEAR(result.latency_established.get_max_us(), 10'990, 1);
+  EXPECT_EQ(result.lost_established_packets, 1U);
+  EXPECT_EQ(result.faults[0].lost_established_packets, 2790U);
+  EXPECT_EQ(result.faults[0].lost_packets_by_node, (std::array<std::uint64_t, 3>{1034, 1033, 1033}));
+  EXPECT_EQ(result.emitted_packets_by_node[0], 100'000U - 1034);
 }
 
 TEST(OutageAnalysisTest, RunsUntilNewConnectionsPass) {
@@ -180,7 +187,7 @@ TEST(OutageAnalysisTest, WithoutTheNodesCountsAHostUnreachableShowsARefusal) {
   PeriodRecorder recorder(0, 1);
   for (const std::int64_t time_ms : {100, 110, 500}) {
     recorder.record_offered(PacketClass::kFirst, convert_ms_to_ns(time_ms));
-    recorder.record_lost(PacketClass::kFirst, convert_ms_to_ns(time_ms), 1);
+    recorder.record_lost({PacketClass::kFirst, convert_ms_to_ns(time_ms)}, 1);
   }
   recorder.record_unreachable(100 * kMillisecondNs);
   const PeriodResult result = recorder.analyze(1, {}, {RefusalWindow()});

@@ -84,7 +84,7 @@ class TrafficRunTest : public testing::Test {
   }
 
   Workload workload;
-  TrafficOptions options{.thread_count = 2, .is_busy_polling = false};
+  TrafficOptions options{.thread_count = 2, .is_busy_polling = false, .identifies_nodes = true};
   std::optional<port::RingNetwork> ring;
   std::optional<MockNat> nat;
   std::optional<TrafficRun> run;
@@ -146,6 +146,7 @@ INSTANTIATE_TEST_SUITE_P(
                     DefectCase{"SharesPorts", Defect::kSharesPorts, Violation::kDoubleBoundPorts},
                     DefectCase{"ReusesPortsEarly", Defect::kReusesPortsEarly, Violation::kDoubleBoundPorts},
                     DefectCase{"Duplicates", Defect::kDuplicates, Violation::kDuplicatePackets},
+                    DefectCase{"Reorders", Defect::kReorders, Violation::kMisorderedPackets},
                     DefectCase{"ChangesPayload", Defect::kChangesPayload, Violation::kCorruptPackets},
                     DefectCase{"ChangesChecksum", Defect::kChangesChecksum, Violation::kCorruptPackets},
                     DefectCase{"ChangesLength", Defect::kChangesLength, Violation::kCorruptPackets},
@@ -325,6 +326,8 @@ TEST_F(TrafficRunTest, LossWithNoMarkedFaultIsCountedAndFound) {
   finish();
   expect_no_violation();
   EXPECT_GT(period.lost_packets, 500U);
+  EXPECT_GT(period.lost_established_packets, period.lost_packets / 2);
+  EXPECT_LE(period.lost_established_packets, period.lost_packets - period.lost_first_packets);
   EXPECT_EQ(period.unmarked_outages.size(), 1U);
 }
 
@@ -336,6 +339,7 @@ TEST_F(TrafficRunTest, FirstPacketsThatNoQuotaRefusedAreLost) {
   EXPECT_GT(period.lost_packets, 20U);
   EXPECT_EQ(period.lost_first_packets, period.lost_packets);
   EXPECT_EQ(period.refusal_packets, 0U);
+  EXPECT_EQ(period.lost_established_packets, 0U);
 }
 
 TEST_F(TrafficRunTest, RandomLossIsNoViolation) {
