@@ -64,8 +64,8 @@ struct Answer {
   std::uint32_t subscriber = 0;
   std::uint16_t value = 0;  // A leg's port, or an identification.
   packet::DropReason drop_reason = packet::DropReason::kNone;
-  Part part : 7 = Part::kNone;
-  bool is_last : 1 = true;
+  Part part : 7;
+  bool is_last : 1;
 };
 static_assert(sizeof(Answer) == 16);
 
