@@ -63,7 +63,7 @@ Interface inspect_interface(const std::string& name, const XdpSettings& settings
   const sockaddr hardware = query_interface(name, SIOCGIFHWADDR).value().ifr_hwaddr;
   require_property(hardware.sa_family == ARPHRD_ETHER, name, "is not an Ethernet interface");
   std::copy_n(hardware.sa_data, interface.mac.size(), interface.mac.begin());
-  require_property(!interface.mac[0] == kTokenMacMarker && interface.mac[1] == settings.group_id, name,
+  require_property(interface.mac[0] != kTokenMacMarker || interface.mac[1] != settings.group_id, name,
                    "has a MAC address that starts with 0e:{1:02x}, like this group's token MACs; change the "
                    "address or group_id",
                    settings.group_id);
