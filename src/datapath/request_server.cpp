@@ -142,14 +142,14 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
 void RequestServer::run_counts(const MessageHeader& header, Bytes entries) {
   nat::TrafficRecord record;
   record.set_entries(entries);
-  answers_.push_back({.sequence = header.sequence, .part = Answer::Part::kCounts});
+  answers_.push_back(Answer{.sequence = header.sequence, .part = Answer::Part::kCounts});
   log_answers(header.holder, record.finish_record(), 0);
 }
 
 void RequestServer::add_answer(RequestSequence sequence, const nat::Route& route) {
   const auto add_part = [&](Answer::Part part, nat::Route::Leg leg) {
-    answers_.push_back({sequence, leg.translated.address, leg.subscriber, leg.translated.port,
-                        route.drop_reason, part, false});
+    answers_.push_back(Answer{sequence, leg.translated.address, leg.subscriber, leg.translated.port,
+                              route.drop_reason, part, false});
   };
   if (route.outbound) add_part(Answer::Part::kOutboundLeg, *route.outbound);
   if (route.inbound) add_part(Answer::Part::kInboundLeg, *route.inbound);
