@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/errors.h"
 #include "bench/faults/fault_plan.h"
 #include "bench/group/group_config.h"
 #include "bench/group/memory_check.h"

@@ -47,7 +47,8 @@ class ImpairedQueue final : public ForwardingQueue {
   // A burst lasts until the worker asks for more frames.
   void finish_burst() {
     if (burst_start_ns_ == 0) return;
-    control_.observations.record_burst(worker_index_, get_monotonic_ns() - std::exchange(burst_start_ns_, 0));
+    control_.observations.record_burst(worker_index_,
+                                       get_monotonic_ns() - std::exchange(burst_start_ns_, {}));
   }
 
   std::size_t worker_index_;

@@ -110,7 +110,7 @@ void add_local_nodes(config::Config& config, const std::filesystem::path& direct
     node.service_cpus = cpus.service_cpus;
     if (cpus.is_pinned()) node.link_cpus = {cpus.link_cpus[index]};
   }
-  config.tunnel.gateway = to_string(Endpoint{kLoopback, reserve_port()});
+  config.tunnel.gateways = {to_string(Endpoint{kLoopback, reserve_port()})};
   config.gateway.thread_count = std::max<std::size_t>(cpus.gateway_thread_count, 1);
   config.gateway.cpus = cpus.gateway_cpus;
   if (!cpus.is_pinned()) config.datapath.busy_poll_us = 0;

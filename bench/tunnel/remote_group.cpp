@@ -58,7 +58,7 @@ RunSetup plan_remote_setup(const BenchOptions& options, const RunDirectory& dire
 }
 
 void wait_for_primary(const config::Config& config, const port::RingNetwork& ring, GatewayProcess& gateway) {
-  print_progress("waiting for a primary to reach the gateway at " + config.tunnel.gateway);
+  print_progress("waiting for a primary to reach the gateway at " + config.tunnel.gateways.front());
   const MonotonicNs deadline = get_monotonic_ns() + kPrimaryTimeoutNs;
   while (ring.get_fence_epoch() == 0) {
     gateway.check_process();
@@ -89,7 +89,7 @@ void write_remote_group(const BenchOptions& options) {
   config::Config config = build_workload_config(plan.workload, plan.traffic);
   config.path = options.group_path;
   config.datapath.port = config::PortKind::kTunnel;
-  config.tunnel.gateway = options.gateway_address;
+  config.tunnel.gateways = {options.gateway_address};
   for (const std::string& address : options.node_addresses) {
     const auto host_port = parse_host_port(address);
     if (!host_port) throw InputError(fmt::format(R"(--nodes: expected "host:port", found "{}")", address));

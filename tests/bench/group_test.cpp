@@ -86,7 +86,7 @@ TEST(GroupConfig, GroupsWhoseNodesHaveNotStartedShareNoPort) {
   for (int round = 0; round < 70; ++round) {
     config::Config config;
     add_local_nodes(config, "/run/bench", {});
-    ASSERT_TRUE(addresses.insert(config.tunnel.gateway).second);
+    ASSERT_TRUE(addresses.insert(config.tunnel.gateways.front()).second);
     for (const config::NodeConfig& node : config.nodes) {
       ASSERT_TRUE(addresses.insert(node.host + ":" + std::to_string(node.port)).second);
       ASSERT_TRUE(addresses.insert(node.metrics_address).second);

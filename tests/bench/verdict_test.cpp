@@ -103,10 +103,10 @@ TEST(Verdict, OnlyANearbyFailureExplainsASnapshotFetch) {
 // Node 0 is the primary, `fault` hits target_node, and one packet is lost at losing_node.
 bool is_loss_accepted(const Fault& fault, NodeIndex target_node, NodeIndex losing_node,
                       const LossRules& rules) {
-  Measurement measurement{.period = {.faults = {{.lost_packets = 1}}},
-                          .faults = {{.fault = fault, .node_mask = 1U << target_node}},
-                          .role_changes = {{0, 0, 1}},
-                          .identifies_nodes = true};
+  Measurement measurement{.identifies_nodes = true};
+  measurement.period.faults = {{.lost_packets = 1}};
+  measurement.faults = {{.fault = fault, .node_mask = 1U << target_node}};
+  measurement.role_changes = {{0, 0, 1}};
   measurement.period.faults[0].lost_packets_by_node[losing_node] = 1;
   Report report = build_report(measurement, {});
   report["faults"][0]["is_single_failure"] = true;
