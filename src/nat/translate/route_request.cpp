@@ -91,8 +91,13 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
   const TimeoutTable& timeouts = state.get_policy().get_timeouts();
   if (connection.is_steady(input, now_ms, timeouts)) {
     verdict.kind = LocalVerdict::Kind::kDecided;
-    (side == Side::kInside ? verdict.route.outbound : verdict.route.inbound) = {
-        connection.get_local_endpoint(get_opposite(side)), connection.subscriber};
+    // Not one assignment to a conditional expression, from which g++ 12.2 loses the inbound endpoint.
+    const Route::Leg leg{connection.get_local_endpoint(get_opposite(side)), connection.subscriber};
+    if (side == Side::kInside) {
+      verdict.route.outbound = leg;
+    } else {
+      verdict.route.inbound = leg;
+    }
   } else if (side == Side::kOutside && (input.tcp.flags & packet::kTcpSyn) == 0 &&
              connection.is_live(now_ms) &&
              connection.advance(input, now_ms, timeouts) == packet::DropReason::kTcpOutOfWindow) {
