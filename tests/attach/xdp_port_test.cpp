@@ -1,4 +1,4 @@
-// Two ports and two raw hosts on two bridges, in a network namespace of the test's own.
+// Three ports and two raw hosts on two bridges, in a network namespace of the test's own.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -7,7 +7,7 @@
 #include <netinet/ip.h>
 #include <sched.h>
 
-#include <thread>
+#include <mutex>
 
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
@@ -16,10 +16,13 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "node/port_factory.h"
+#include "port/xdp/source_mac.h"
+#include "tests/port/heartbeats.h"
 
 namespace ftnat::attach {
 namespace {
 
+using port::poll_until;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -31,27 +34,73 @@ constexpr Ipv4Address kGateway{0xC6336402};
 constexpr Ipv4Address kOnLinkServer{0xC6336403};
 constexpr Ipv4Address kOnLinkPoolAddress{0xC6336440};
 constexpr Ipv4Address kRemoteServer{0xC0000201};  // 192.0.2.1
-const std::vector<std::string> kNodePorts = {"to-a-in", "to-a-out", "to-b-in", "to-b-out"};
+const std::vector<std::string> kNodePorts = {"to-a-in",  "to-a-out", "to-b-in",
+                                             "to-b-out", "to-c-in",  "to-c-out"};
 
 void run_shell(const std::string& script) {
   ASSERT_EQ(std::system(("set -e; " + script).c_str()), 0) << script;
 }
 
-template <class Condition>
-bool wait_until(Condition is_met, int timeout_ms = kTimeoutMs) {
-  const MonotonicNs deadline = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
-  while (!is_met()) {
-    if (get_monotonic_ns() > deadline) return false;
-    std::this_thread::sleep_for(std::chrono::microseconds(200));
+// A port, and a link thread that sends its heartbeats. The node is cut from the peer network.
+class TestNode {
+ public:
+  TestNode(port::TrafficPort port, NodeIndex index)
+      : port_(std::move(port)),
+        index_(index),
+        heartbeat_(port::create_heartbeat(index, Health::kWithdrawn, 0, 150 * kMillisecondNs)) {
+    resume();
   }
-  return true;
-}
+
+  void set_state(Health health, Epoch primary_epoch = 0) {
+    const std::lock_guard lock(mutex_);
+    heartbeat_.nodes.at(index_) = {.health = health, .primary_epoch = primary_epoch};
+  }
+  // From now on the peer network says that `node` is the healthy primary.
+  void set_peer_primary(NodeIndex node, Epoch epoch) {
+    const std::lock_guard lock(mutex_);
+    heartbeat_.nodes.at(node) = {.health = Health::kHealthy, .primary_epoch = epoch};
+  }
+  void pause() { thread_ = {}; }
+  void resume() {
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+        const std::lock_guard lock(mutex_);
+        port_.steering->send_heartbeat(heartbeat_, get_monotonic_ns());
+      }
+    });
+  }
+  std::string get_fault() {
+    const std::lock_guard lock(mutex_);
+    return std::string(port_.steering->get_path_fault(get_monotonic_ns()));
+  }
+  bool wait_for_fault(const std::string& text) {
+    return poll_until([&] { return get_fault().find(text) != std::string::npos; });
+  }
+  bool wait_for_working_path() {
+    return poll_until([&] { return get_fault().empty(); });
+  }
+  Epoch get_fence_epoch() {
+    const std::lock_guard lock(mutex_);
+    return port_.steering->get_fence_epoch();
+  }
+  [[nodiscard]] port::PortQueue& get_queue(std::size_t index = 0) const {
+    return port_.queues->get_queue(index);
+  }
+
+ private:
+  const port::TrafficPort port_;
+  const NodeIndex index_;
+  std::mutex mutex_;
+  SteeringHeartbeat heartbeat_;
+  std::jthread thread_;
+};
 
 port::Interface find_interface(const std::string& name) { return port::inspect_interface(name, {}, 1, 1500); }
 
 // An endpoint that sends and receives raw frames.
 struct Host {
-  explicit Host(const std::string& name) : interface(find_interface(name)), socket(interface) {}
+  explicit Host(const std::string& name)
+      : interface(find_interface(name)), socket(interface, FrameClass::kOther) {}
 
   void send_ip(const port::MacAddress& destination_mac, Ipv4Address destination, std::uint16_t id,
                port::VlanTags tags = {}) {
@@ -68,7 +117,8 @@ struct Host {
   std::optional<port::EthernetFrame> receive_matching(Predicate is_match, int timeout_ms) {
     const MonotonicNs deadline = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
     while (get_monotonic_ns() < deadline) {
-      socket.wait_for_frame(1'000'000);
+      pollfd descriptor = socket.create_poll_entry();
+      wait_for_events({&descriptor, 1}, kMillisecondNs);
       const std::optional<port::EthernetFrame> frame = socket.receive();
       if (frame && is_match(*frame)) return frame;
     }
@@ -106,14 +156,14 @@ class XdpPortTest : public testing::Test {
       for side in in out; do
         queues=2; [ $side = in ] && queues=3
         ip link add bridge-$side up type bridge mcast_snooping 0
-        for name in a b host; do
+        for name in a b c host; do
           ip link add $name-$side up numrxqueues $queues numtxqueues $queues type veth \
             peer name to-$name-$side numrxqueues $queues numtxqueues $queues
           ip link set to-$name-$side master bridge-$side up
           ethtool -K to-$name-$side txvlan off tx-vlan-stag-hw-insert off > /dev/null
         done
       done
-      until [ $(bridge link | grep -c 'state forwarding') = 6 ]; do sleep 0.01; done)");
+      until [ $(bridge link | grep -c 'state forwarding') = 8 ]; do sleep 0.01; done)");
     client = std::make_unique<Host>("host-in");
     server = std::make_unique<Host>("host-out");
     attach_switch_filter(kGroupId, kNodePorts);
@@ -124,15 +174,47 @@ class XdpPortTest : public testing::Test {
 
   const FileDescriptor original_namespace = open_file("/proc/thread-self/ns/net", O_RDONLY);
 
-  port::TrafficPort open_port(const std::string& node, std::uint32_t worker_count = 1) {
+  std::unique_ptr<TestNode> open_port(const std::string& node, std::uint32_t worker_count = 1) {
     settings.segments[0].interface = node + "-in";
     settings.segments[1].interface = node + "-out";
-    return node::open_xdp_port(settings, nat, worker_count);
+    const NodeIndex index = node[0] - 'a';
+    return std::make_unique<TestNode>(node::open_xdp_port(settings, nat, worker_count, index), index);
   }
 
-  port::TrafficPort open_primary(const std::string& node, Epoch epoch, std::uint32_t worker_count = 1) {
-    port::TrafficPort port = open_port(node, worker_count);
-    EXPECT_TRUE(wait_until([&] { return port.fence->raise_fence(epoch); }));
+  // The MAC address of the next announcement on the outside.
+  std::optional<port::MacAddress> receive_announcement(int timeout_ms = kTimeoutMs) {
+    return server->receive_arp(true, kOutsideAddress, kOutsideAddress, timeout_ms, settings.vlans[0]);
+  }
+
+  bool wait_for_announcement(const std::string& node, int timeout_ms = kTimeoutMs) {
+    const port::MacAddress mac = find_interface(node + "-out").mac;
+    return poll_until([&] { return receive_announcement(10) == mac; }, timeout_ms);
+  }
+
+  // Whether `node` announces the address, is the last to do so, and alone answers for it.
+  bool wait_for_sole_claim(const std::string& node) {
+    if (!wait_for_announcement(node)) return false;
+    const port::MacAddress mac = find_interface(node + "-out").mac;
+    port::MacAddress last_mac = mac;
+    while (const auto announced_mac = receive_announcement(kSilenceMs)) last_mac = *announced_mac;
+    server->send_arp(true, kGateway, kOutsideAddress);
+    return last_mac == mac && server->receive_arp(false, kOutsideAddress, kGateway) == mac &&
+           !server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs);
+  }
+
+  std::unique_ptr<TestNode> open_replica(const std::string& node) {
+    auto port = open_port(node);
+    // Like a real node, it is withdrawn while it finds the others.
+    EXPECT_FALSE(wait_for_announcement(node, kSilenceMs));
+    port->set_state(Health::kHealthy);
+    return port;
+  }
+
+  std::unique_ptr<TestNode> open_primary(const std::string& node, Epoch epoch,
+                                         std::uint32_t worker_count = 1) {
+    auto port = open_port(node, worker_count);
+    port->set_state(Health::kHealthy, epoch);
+    EXPECT_TRUE(wait_for_announcement(node));
     server->send_arp(true, kGateway, kOutsideAddress, settings.vlans[0]);
     EXPECT_EQ(server->receive_arp(false, kOutsideAddress, kGateway, kTimeoutMs, settings.vlans[0]),
               find_interface(node + "-out").mac);
@@ -146,7 +228,7 @@ class XdpPortTest : public testing::Test {
     for (std::size_t id = 0; id < count; ++id) client->send_ip(mac, destination, id, tags);
     std::vector<Frame> frames(count);
     std::size_t received_count = 0;
-    EXPECT_TRUE(wait_until([&] {
+    EXPECT_TRUE(poll_until([&] {
       received_count += queue.receive(std::span(frames).subspan(received_count));
       return received_count == count;
     }));
@@ -163,16 +245,16 @@ class XdpPortTest : public testing::Test {
   std::unique_ptr<Host> server;
 };
 
-TEST_F(XdpPortTest, ForwardsToTheGatewayFromTheEpochMacAndRecyclesBuffers) {
+TEST_F(XdpPortTest, ForwardsToTheGatewayWithoutTheTokenAndRecyclesBuffers) {
   const auto port = open_primary("a", 4);
-  port::PortQueue& queue = port.queues->get_queue(0);
+  port::PortQueue& queue = port->get_queue();
   constexpr std::size_t kBurstSize = 100;
   for (std::size_t total = 0; total < queue.get_buffer_count() + kBurstSize; total += kBurstSize) {
-    ASSERT_EQ(queue.transmit(inject_frames(queue, "a", kRemoteServer, kBurstSize), 4), kBurstSize);
+    ASSERT_EQ(transmit_frames(queue, inject_frames(queue, "a", kRemoteServer, kBurstSize)), kBurstSize);
     for (std::size_t id = 0; id < kBurstSize; ++id) {
       const port::EthernetFrame frame = server->receive_ip().value();
       ASSERT_EQ(frame.header.destination, server->interface.mac);
-      ASSERT_EQ(frame.header.source, (port::MacAddress{0x0E, kGroupId, 0, 0, 0, 4}));
+      ASSERT_EQ(frame.header.source, (port::MacAddress{0x0E, kGroupId, 0, 0, 0, 0}));
       ASSERT_EQ(load_unaligned<iphdr>(frame.payload.data()).id, id);
     }
   }
@@ -189,9 +271,9 @@ TEST_F(XdpPortTest, EveryQueueReachesAWorker) {
   }
   std::array<std::size_t, 2> counts{};
   std::array<Frame, 64> frames;
-  EXPECT_TRUE(wait_until([&] {
+  EXPECT_TRUE(poll_until([&] {
     for (std::size_t worker = 0; worker < 2; ++worker)
-      counts.at(worker) += port.queues->get_queue(worker).receive(frames);
+      counts.at(worker) += port->get_queue(worker).receive(frames);
     return counts[0] + counts[1] == kFlowCount;
   }));
   EXPECT_THAT(counts, testing::Each(testing::Gt(0)));
@@ -202,121 +284,182 @@ TEST_F(XdpPortTest, IgnoresFramesForAnotherMac) {
   client->send_ip({2, 0, 0, 0, 0, 99}, kRemoteServer, 1);  // Unknown to the bridge, so flooded.
   client->send_ip(kBroadcastMac, kRemoteServer, 2);
   std::array<Frame, 1> frames;
-  EXPECT_FALSE(wait_until([&] { return port.queues->get_queue(0).receive(frames) != 0; }, kSilenceMs));
+  EXPECT_FALSE(poll_until([&] { return port->get_queue().receive(frames) != 0; }, kSilenceMs));
 }
 
-TEST_F(XdpPortTest, AnswersArpOnlyWhilePrimary) {
+TEST_F(XdpPortTest, AnswersArpOnlyWhileItClaims) {
   const auto port = open_port("a");
   const auto request_mac = [&](Ipv4Address address, int timeout_ms) {
     server->send_arp(true, kGateway, address);
     return server->receive_arp(false, address, kGateway, timeout_ms);
   };
   EXPECT_FALSE(request_mac(kOutsideAddress, kSilenceMs));
-  ASSERT_TRUE(wait_until([&] { return port.fence->raise_fence(1); }));
+  port->set_state(Health::kHealthy, 1);
   const port::MacAddress mac = find_interface("a-out").mac;
   EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), mac);
   EXPECT_EQ(server->receive_arp(true, kOnLinkPoolAddress, kOnLinkPoolAddress), mac);
   EXPECT_EQ(request_mac(kOutsideAddress, kTimeoutMs), mac);
   EXPECT_EQ(request_mac(kOnLinkPoolAddress, kTimeoutMs), mac);
   EXPECT_FALSE(request_mac(kOnLinkServer, kSilenceMs));
-  port.steering->withdraw();
+  port->pause();
+  poll_until([] { return false; }, 100);  // The claim expires.
   EXPECT_FALSE(request_mac(kOutsideAddress, kSilenceMs));
 }
 
 TEST_F(XdpPortTest, FramesWaitInOrderForAnOnLinkNeighbour) {
   const auto port = open_primary("a", 1);
-  port::PortQueue& queue = port.queues->get_queue(0);
+  port::PortQueue& queue = port->get_queue();
   const std::vector<Frame> frames = inject_frames(queue, "a", kOnLinkServer, 3);
-  EXPECT_EQ(queue.transmit(std::span(frames).first(2), 1), 2);
+  EXPECT_EQ(transmit_frames(queue, std::span(frames).first(2)), 2);
   ASSERT_TRUE(server->receive_arp(true, kOutsideAddress, kOnLinkServer));
   server->send_arp(true, kOnLinkServer, kOutsideAddress);
   ASSERT_TRUE(server->receive_arp(false, kOutsideAddress, kOnLinkServer));
-  EXPECT_EQ(queue.transmit(std::span(frames).last(1), 1), 1);
+  EXPECT_EQ(transmit_frames(queue, std::span(frames).last(1)), 1);
   for (std::uint16_t id = 0; id < 3; ++id) {
     EXPECT_EQ(load_unaligned<iphdr>(server->receive_ip().value().payload.data()).id, id);
   }
 }
 
-TEST_F(XdpPortTest, FrameForASilentNeighbourIsCountedAsRefused) {
+TEST_F(XdpPortTest, FrameForASilentNeighbourIsCountedAsUnresolved) {
   const auto port = open_primary("a", 1);
-  port::PortQueue& queue = port.queues->get_queue(0);
-  queue.transmit(inject_frames(queue, "a", kOnLinkServer), 1);
+  port::PortQueue& queue = port->get_queue();
+  transmit_frames(queue, inject_frames(queue, "a", kOnLinkServer));
   EXPECT_FALSE(server->receive_ip(kSilenceMs));
-  EXPECT_EQ(queue.transmit(inject_frames(queue, "a", kRemoteServer, 5), 1), 4);
+  EXPECT_EQ(transmit_frames(queue, inject_frames(queue, "a", kRemoteServer, 5)), 5);
+  EXPECT_EQ(queue.get_unresolved_frame_count(), 1);
 }
 
 TEST_F(XdpPortTest, KeepsVlanAndQinqTags) {
-  run_shell("ethtool -K a-in rxvlan off; ethtool -K a-out rxvlan off");
+  run_shell("for name in a-in a-out b-in b-out; do ethtool -K $name rxvlan off; done");
   const port::VlanTags vlan = {port::make_vlan_tag(port::kEtherTypeVlan, 100)};
   for (const port::VlanTags& tags :
        {vlan, port::VlanTags{port::make_vlan_tag(port::kEtherTypeServiceVlan, 10), vlan[0]}}) {
     settings.vlans = {tags};
     const auto port = open_primary("a", 1);
-    port::PortQueue& queue = port.queues->get_queue(0);
-    queue.transmit(inject_frames(queue, "a", kRemoteServer, 1, tags), 1);
+    port::PortQueue& queue = port->get_queue();
+    transmit_frames(queue, inject_frames(queue, "a", kRemoteServer, 1, tags));
     EXPECT_EQ(server->receive_ip().value().header.tags, tags);
+    const auto replica = open_replica("b");
+    EXPECT_FALSE(wait_for_announcement("b", kSilenceMs)) << "the tagged heartbeats do not arrive";
   }
 }
 
-TEST_F(XdpPortTest, FilterDropsTheFramesAndAnnouncementsOfAnOldEpoch) {
-  const auto old_port = open_primary("a", 3);
-  port::PortQueue& queue = old_port.queues->get_queue(0);
-  const std::vector<Frame> frames = inject_frames(queue, "a", kRemoteServer, 2);
-  const auto new_port = open_primary("b", 4);
-  const ControlSocket old_socket(find_interface("a-out"));
-  const ControlFrame old_announcement =
-      build_arp_frame({kBroadcastMac, port::make_epoch_mac(kGroupId, 3)},
-                      {true, {2, 0, 0, 0, 0, 1}, kOnLinkServer, {}, kOnLinkServer});
-  queue.transmit(std::span(frames).first(1), 3);
-  EXPECT_FALSE(server->receive_ip(kSilenceMs));
-  old_socket.send(old_announcement);
+TEST_F(XdpPortTest, FilterDropsFramesAndAnnouncementsWithAnExpiredToken) {
+  const auto port = open_primary("a", 3);
+  port::PortQueue& queue = port->get_queue();
+  const std::vector<Frame> frames = inject_frames(queue, "a", kRemoteServer, 3);
+  const port::FenceToken token = queue.take_fence_token(get_monotonic_ns());
+  const port::MacAddress source =
+      port::SourceMac({}, settings, 0).make_address(static_cast<std::uint32_t>(token));
+  const ControlFrame announcement =
+      build_arp_frame({kBroadcastMac, source}, {true, {2, 0, 0, 0, 0, 1}, kOnLinkServer, {}, kOnLinkServer});
+  const ControlSocket socket(find_interface("a-out"), FrameClass::kOther);
+  poll_until([] { return false; }, 500);
+  queue.transmit(std::span(frames).first(1), token);
+  transmit_frames(queue, std::span(frames).subspan(1, 1));
+  EXPECT_EQ(load_unaligned<iphdr>(server->receive_ip().value().payload.data()).id, 1);
+  socket.send(announcement);
   EXPECT_FALSE(server->receive_arp(true, kOnLinkServer, kOnLinkServer, kSilenceMs));
-  EXPECT_FALSE(old_port.fence->raise_fence(3));
-  EXPECT_EQ(old_port.fence->get_fence_epoch(), 4);
 
   detach_switch_filter(kGroupId, kNodePorts);
-  queue.transmit(std::span(frames).last(1), 3);
+  queue.transmit(std::span(frames).last(1), token);
   EXPECT_TRUE(server->receive_ip());
-  old_socket.send(old_announcement);
+  socket.send(announcement);
   EXPECT_TRUE(server->receive_arp(true, kOnLinkServer, kOnLinkServer));
 }
 
-TEST_F(XdpPortTest, NewPortLearnsTheFenceFromTheFilter) {
+TEST_F(XdpPortTest, NewPortLearnsTheHighestEpochFromTheFilter) {
   open_primary("a", 9);
-  const auto port = open_port("a");
-  EXPECT_EQ(port.fence->get_fence_epoch(), 9);
-  EXPECT_FALSE(port.fence->raise_fence(6));
-  EXPECT_FALSE(port.steering->advertise_next_hop(6));
+  EXPECT_EQ(open_port("a")->get_fence_epoch(), 9);
 }
 
-TEST_F(XdpPortTest, FenceIsNotConfirmedWithoutTheFilterUnlessItIsOptional) {
+TEST_F(XdpPortTest, AMissingFilterIsAPathFaultUnlessItIsOptional) {
+  auto port = open_port("a");
+  EXPECT_TRUE(port->wait_for_working_path());
   detach_switch_filter(kGroupId, {"to-a-out"});
-  {
-    const auto port = open_port("a");
-    EXPECT_FALSE(wait_until([&] { return port.fence->raise_fence(1); }, kSilenceMs));
-  }
+  EXPECT_TRUE(port->wait_for_fault("no switch filter answers"));
+  port->set_state(Health::kHealthy, 1);
+  EXPECT_FALSE(receive_announcement(kSilenceMs));
+  port.reset();
   settings.requires_switch_filter = false;
-  EXPECT_TRUE(open_port("a").fence->raise_fence(1));
+  port = open_primary("a", 1);
+  transmit_frames(port->get_queue(), inject_frames(port->get_queue(), "a", kRemoteServer));
+  EXPECT_EQ(server->receive_ip().value().header.source, find_interface("a-out").mac);
 }
 
-TEST_F(XdpPortTest, SwitchoverSteersTrafficWhileThePrimaryStillEmits) {
-  const auto primary = open_primary("a", 3);
-  const auto target = open_port("b");
-  EXPECT_FALSE(wait_until([&] { return target.steering->advertise_next_hop(3); },
-                          kSilenceMs));  // No gateway answer yet.
-  EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), find_interface("b-out").mac);
-  EXPECT_TRUE(wait_until([&] {
-    server->send_arp(false, kGateway, {});
-    return target.steering->advertise_next_hop(3);
-  }));
-  port::PortQueue& queue = primary.queues->get_queue(0);
-  queue.transmit(inject_frames(queue, "a", kRemoteServer), 3);
-  EXPECT_TRUE(server->receive_ip());
-  server->send_arp(true, kGateway, kOutsideAddress);  // An answer would steer the traffic back.
-  EXPECT_FALSE(server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs));
+TEST_F(XdpPortTest, WakeEndsAWait) { EXPECT_TRUE(can_wake_queue(open_port("a")->get_queue())); }
 
-  EXPECT_TRUE(primary.fence->raise_fence(3));  // Cancelled.
-  EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), find_interface("a-out").mac);
+TEST_F(XdpPortTest, ANewPrimaryTakesTheAddressesWhileTheOldOneStillEmits) {
+  const auto old_primary = open_primary("a", 3);
+  const auto new_primary = open_replica("b");
+  new_primary->set_state(Health::kHealthy, 4);
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+  port::PortQueue& queue = old_primary->get_queue();
+  transmit_frames(queue, inject_frames(queue, "a", kRemoteServer));
+  EXPECT_TRUE(server->receive_ip());
+}
+
+TEST_F(XdpPortTest, OneReplicaClaimsWithoutAnElectionAndTheResumedPrimaryReclaims) {
+  const std::array nodes = {open_primary("a", 3), open_replica("b"), open_replica("c")};
+  nodes[0]->pause();
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+  nodes[0]->resume();
+  EXPECT_TRUE(wait_for_sole_claim("a"));
+  for (const auto& node : nodes) EXPECT_EQ(node->get_fault(), "");
+}
+
+TEST_F(XdpPortTest, APortThatPassesNothingIsAPathFaultOfItsNodeAlone) {
+  const std::array nodes = {open_primary("a", 3), open_replica("b"), open_replica("c")};
+  run_shell("ip link set to-a-in nomaster");  // The filter on that port still answers.
+  EXPECT_TRUE(nodes[0]->wait_for_fault("exchanges no frame"));
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+  nodes[1]->pause();  // Node c is left with no echo inside.
+  EXPECT_TRUE(wait_for_sole_claim("c"));
+  EXPECT_EQ(nodes[2]->get_fault(), "");
+  run_shell("ip link set to-a-in master bridge-in");
+  EXPECT_TRUE(wait_for_sole_claim("a"));
+  run_shell("ip link set to-a-in down");
+  EXPECT_TRUE(nodes[0]->wait_for_fault("no carrier"));
+}
+
+TEST_F(XdpPortTest, ANeighbourDecidesWhichOfTwoNodesHasTheFaultyPort) {
+  const std::array nodes = {open_primary("a", 3), open_replica("b")};
+  run_shell("sysctl --quiet net.ipv4.conf.all.arp_ignore=1");  // Only host-out answers for its address.
+  run_shell("ip address add 198.51.100.2/24 dev host-out; ip link set to-a-out nomaster");
+  EXPECT_TRUE(nodes[0]->wait_for_fault("exchanges no frame"));
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+  EXPECT_EQ(nodes[1]->get_fault(), "");
+}
+
+TEST_F(XdpPortTest, ANodeThatOnlySendsDoesNotTakeTheAddresses) {
+  settings.requires_switch_filter = false;
+  const std::array nodes = {open_primary("a", 3), open_replica("b"), open_replica("c")};
+  nodes[1]->set_peer_primary(0, 3);
+  run_shell(R"(
+    nft add table bridge faults
+    nft add chain bridge faults forward '{ type filter hook forward priority 0; }'
+    nft add rule bridge faults forward oifname '{ to-b-in, to-b-out }' drop)");
+  EXPECT_TRUE(nodes[1]->wait_for_fault("exchanges no frame"));
+  EXPECT_FALSE(wait_for_announcement("b", kSilenceMs));
+}
+
+TEST_F(XdpPortTest, EachSourceAddressBelongsToOneNodeAndDiffersFromTheDestination) {
+  std::vector<std::pair<char, ControlSocket>> taps;
+  for (const char node : {'a', 'b'}) {
+    const port::Interface interface { .index = port::find_interface_index(fmt::format("to-{}-out", node)) };
+    for (const FrameClass frame_class : {FrameClass::kProbes, FrameClass::kOther})
+      taps.emplace_back(node, ControlSocket(interface, frame_class));
+  }
+  const std::array nodes = {open_primary("a", 3), open_replica("b")};
+  for (const auto& node : nodes) node->pause();
+  std::map<port::MacAddress, char> senders;
+  for (auto& [node, socket] : taps) {
+    while (const std::optional<port::EthernetFrame> frame = socket.receive()) {
+      EXPECT_NE(frame->header.source, frame->header.destination);
+      EXPECT_EQ(senders.emplace(frame->header.source, node).first->second, node);
+    }
+  }
+  EXPECT_GE(senders.size(), 3);
 }
 
 TEST_F(XdpPortTest, StartUpErrorsSayWhatToChange) {
@@ -324,7 +467,7 @@ TEST_F(XdpPortTest, StartUpErrorsSayWhatToChange) {
                                 const std::string& text) {
     EXPECT_THAT([&] { open_port(node, worker_count); }, ThrowsMessage<InputError>(HasSubstr(text)));
   };
-  expect_error("c", 1, "interface c-in does not exist");
+  expect_error("d", 1, "interface d-in does not exist");
   expect_error("a", 3, "ethtool -L a-out combined 3");
   run_shell("ip link set b-in mtu 1400");
   expect_error("b", 1, "ip link set b-in mtu 1500");

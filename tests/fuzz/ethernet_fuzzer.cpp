@@ -1,4 +1,5 @@
-// The XDP port's Ethernet and ARP parsers. A packet that parses must survive being built and parsed again.
+// The XDP port's Ethernet, ARP and probe parsers. A packet that parses must survive being built and parsed
+// again.
 #include "attach/segment/control_frame.h"
 #include "base/errors.h"
 
@@ -8,6 +9,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::optional<port::EthernetFrame> frame = port::parse_ethernet({data, size}, stripped_tag);
     if (!frame) continue;
     FTNAT_ASSERT(frame->payload.size() >= 2 && frame->payload.data() + frame->payload.size() == data + size);
+    port::EthernetFrame probe = *frame;
+    probe.header.ether_type = kEtherTypeProbe;
+    const auto heartbeat = attach::parse_segment_heartbeat(probe, 1);
+    const auto reply = attach::parse_fence_reply(probe, 1);
+    FTNAT_ASSERT(!heartbeat || (!reply && heartbeat->header.node < kGroupSize));
     const std::optional<attach::ArpPacket> packet = attach::parse_arp(*frame);
     if (!packet) continue;
     const attach::ControlFrame built = attach::build_arp_frame(frame->header, *packet);

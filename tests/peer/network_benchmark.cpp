@@ -71,12 +71,14 @@ BENCHMARK(measure_peer_round_trip)->ArgsProduct({{0, 256, 4000, 30'000}, {0}})->
 // Hands out one buffer for every frame.
 struct SingleBufferQueue final : port::PortQueue {
   std::size_t receive(std::span<Frame>) override { return 0; }
-  std::size_t transmit(std::span<const Frame>, Epoch) override { return 0; }
+  port::FenceToken take_fence_token(MonotonicNs) override { return {}; }
+  std::size_t transmit(std::span<const Frame>, port::FenceToken) override { return 0; }
   void release(std::span<const Frame>) override {}
   std::optional<Frame> allocate() override {
     return Frame{buffer.data(), 0, static_cast<std::uint16_t>(buffer.size())};
   }
   void wait_for_frames(std::uint32_t) override {}
+  void wake() override {}
   [[nodiscard]] bool is_congested() const override { return false; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 1; }
 
@@ -85,13 +87,13 @@ struct SingleBufferQueue final : port::PortQueue {
 
 // One thread sends and receives bursts of frames. Arguments: MTU, burst size, frame size, encryption.
 void measure_tunnel_hop(benchmark::State& state) {
-  const port::TunnelOptions options{.gateway = find_free_address()};
+  const HostPort gateway = find_free_address();
   SingleBufferQueue queue;
   port::DataChannel channel({.mtu = static_cast<std::uint16_t>(state.range(0))}, state.range(3) != 0);
-  port::DataSocket socket(options, queue, [&](const port::DataHeader&, MutableBytes datagram) {
+  port::DataSocket socket(gateway, queue, [&](const port::DataHeader&, MutableBytes datagram) {
     return channel.cipher.open_datagram(datagram);
   });
-  channel.path.destination = {get_listen_endpoint(options.gateway).address, socket.get_port()};
+  channel.path.destination = {get_listen_endpoint(gateway).address, socket.get_port()};
   std::vector<Frame> frames(state.range(1),
                             Frame{queue.buffer.data(), 0, static_cast<std::uint16_t>(state.range(2))});
   while (state.KeepRunning()) {

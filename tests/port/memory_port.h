@@ -1,6 +1,7 @@
 // A network port in memory, with no fence of its own, so that a test sees everything that a gateway emits.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -15,7 +16,6 @@ namespace ftnat {
 struct TestFrame {
   std::vector<std::uint8_t> bytes;
   Side side = Side::kInside;
-  Epoch epoch = 0;  // Of an emitted frame.
   bool operator==(const TestFrame&) const = default;
 };
 
@@ -46,10 +46,11 @@ class MemoryQueue final : public port::PortQueue {
     }
     return count;
   }
-  std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
+  port::FenceToken take_fence_token(MonotonicNs) override { return {}; }
+  std::size_t transmit(std::span<const Frame> frames, port::FenceToken) override {
     const std::lock_guard lock(mutex_);
     for (const Frame& frame : frames)
-      output_.push_back({{frame.data, frame.data + frame.length}, frame.side, epoch});
+      output_.push_back({{frame.data, frame.data + frame.length}, frame.side});
     release(frames);
     return frames.size();
   }
@@ -60,6 +61,7 @@ class MemoryQueue final : public port::PortQueue {
     return create_frame(std::vector<std::uint8_t>(kFrameCapacity, 0xEE), Side::kInside);
   }
   void wait_for_frames(std::uint32_t) override {}
+  void wake() override {}
   [[nodiscard]] bool is_congested() const override { return false; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 65536; }
 
@@ -78,15 +80,16 @@ class MemoryQueue final : public port::PortQueue {
   std::uint32_t last_handle_ = 0;
 };
 
-struct MemoryPort final : port::QueueSet, port::Steering, port::Fence {
+struct MemoryPort final : port::QueueSet, port::Steering {
   MemoryQueue& get_queue(std::size_t worker_index) override { return queues.at(worker_index); }
-  bool raise_fence(Epoch) override { return true; }
-  bool advertise_next_hop(Epoch) override { return true; }
-  void withdraw() override {}
-  void maintain(Epoch) override {}
+  void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs) override {
+    health = std::ranges::max(heartbeat.nodes, {}, &ForwarderState::health).health;
+  }
+  std::string_view get_path_fault(MonotonicNs) override { return {}; }
   Epoch get_fence_epoch() override { return 0; }
 
   std::array<MemoryQueue, 2> queues;
+  std::atomic<Health> health{Health::kWithdrawn};  // The best in the last heartbeat.
 };
 
 }  // namespace ftnat

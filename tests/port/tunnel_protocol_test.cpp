@@ -4,7 +4,7 @@
 #include <random>
 
 #include "port/tunnel/frame_codec.h"
-#include "port/tunnel/gateway_control.h"
+#include "port/tunnel/tunnel_queue.h"
 #include "tests/port/memory_port.h"
 
 namespace ftnat::port {
@@ -18,7 +18,7 @@ void decode_train(Bytes train, std::size_t datagram_bytes, FrameDecoder& decoder
     const Bytes datagram = train.subspan(offset, std::min(datagram_bytes, train.size() - offset));
     decoder.start_datagram(load_unaligned<DataHeader>(datagram.data()), datagram.subspan(sizeof(DataHeader)));
     for (std::array<Frame, 3> frames; decoder.has_input();) {
-      queue.transmit(std::span(frames).first(decoder.decode_frames(frames)), 0);
+      queue.transmit(std::span(frames).first(decoder.decode_frames(frames)), {});
     }
   }
 }
@@ -52,7 +52,7 @@ TEST(FrameCodecTest, DeliversOnlyIntactFramesInOrderAtAnyMtuAndLossRate) {
     for (const TestFrame& frame : received)
       ASSERT_NE((position = std::find(position, sent.end(), frame))++, sent.end());
     EXPECT_TRUE(loss_percent > 0 || received == sent);
-    decoder.discard_input();
+    decoder.start_datagram({}, {});  // A gap in the sequence frees an incomplete frame.
     EXPECT_EQ(queue.get_owned_count(), 0U);
   }
 }
@@ -82,41 +82,45 @@ TEST_P(DataCipherTest, RefusesDamagedReplayedAndReflectedDatagrams) {
 
 INSTANTIATE_TEST_SUITE_P(EncryptFrames, DataCipherTest, testing::Bool());
 
-class GatewayControlTest : public testing::Test {
- protected:
-  // Returns the report that started the session.
-  NodeReport start_session(std::uint16_t node, Epoch adopted_epoch, Request request = Request::kNone) {
-    const NodeReport report{.counter = 1,
-                            .adopted_epoch = adopted_epoch,
-                            .epoch = request == Request::kNone ? 0 : adopted_epoch,
-                            .request = request};
-    control_.end_session(node);
-    control_.handle_report(node, report);
-    return report;
+TEST(FrameCodecTest, ReassemblesTheAlternatingDatagramsOfTwoNodes) {
+  std::vector<TestFrame> sent = {{std::vector<std::uint8_t>(1500, 1)}, {std::vector<std::uint8_t>(1500, 2)}};
+  std::vector<FrameEncoder> encoders(2);
+  std::array<Bytes, 2> trains;
+  for (const NodeIndex node : {0, 1}) {
+    DataCipher cipher({}, false);
+    encoders[node].set_mtu(576);
+    encoders[node].append_frame({sent[node].bytes.data(), 0, 1500});
+    trains.at(node) = encoders[node].finish_train(cipher, {.node = node});
   }
-
-  GatewayControl control_{kGroupSize};
-};
-
-TEST_F(GatewayControlTest, IgnoresAReportThatIsNotTheLatest) {
-  const NodeReport report = start_session(0, 3, Request::kRaise);
-  start_session(1, 3, Request::kAttract);
-  control_.handle_report(0, report);
-  EXPECT_EQ(control_.get_steering(), (SteeringState{3, 3, 1}));
+  MemoryQueue queue;
+  FrameDecoder decoder(queue);
+  while (!trains[0].empty()) {
+    for (Bytes& train : trains) {
+      const std::size_t size = std::min(train.size(), encoders[0].get_datagram_bytes());
+      decode_train(train.first(size), size, decoder, queue, [] { return false; });
+      train = train.subspan(size);
+    }
+  }
+  EXPECT_EQ(queue.get_output(), sent);
 }
 
-TEST_F(GatewayControlTest, ACutOffCandidateDoesNotFenceThePrimaryForGood) {
-  start_session(0, 3, Request::kHold);
-  start_session(2, 5);
-  EXPECT_EQ(control_.get_steering(), (SteeringState{5, 0, kNoNode}));
-  start_session(1, 3);
-  EXPECT_EQ(control_.get_steering(), (SteeringState{3, 3, 0}));
-}
-
-TEST_F(GatewayControlTest, AnUnreplicatedNodeIsItsOwnWitness) {
-  control_ = GatewayControl(1);
-  start_session(0, 3, Request::kRaise);
-  EXPECT_EQ(control_.get_steering(), (SteeringState{3, 3, 0}));
+TEST(GatewayClockTest, IsACloseLowerBoundUnderDriftAndDelay) {
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    std::mt19937 random(seed);
+    const MonotonicNs offset_ns = convert_ms_to_ns(random());
+    const auto get_gateway_ns = [&](MonotonicNs local_ns) {
+      return offset_ns + local_ns / 100 * (98 + seed % 5);
+    };
+    GatewayClock clock;
+    for (int index = 0; index < 200; ++index) {
+      const MonotonicNs now_ns = convert_ms_to_ns(10 * index);
+      clock.add_sample(get_gateway_ns(now_ns - convert_ms_to_ns(index % 10 == 0 ? 1 : random() % 900)),
+                       now_ns);
+      const MonotonicNs token_ns = now_ns - convert_ms_to_ns(random() % 2000) + kSecondNs;
+      ASSERT_LE(clock.convert_time(token_ns), get_gateway_ns(token_ns));
+      ASSERT_GT(clock.convert_time(now_ns), get_gateway_ns(now_ns) - 10 * kMillisecondNs);
+    }
+  }
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ class TunnelSessionTest : public testing::Test {
 
   void start_gateway() {
     gateway_.reset();
-    gateway_ = std::make_unique<Gateway>(GatewayOptions{options_}, TrafficPort{network_, network_, network_});
+    gateway_ = std::make_unique<Gateway>(GatewayOptions{options_}, TrafficPort{network_, network_});
   }
 
   // Returns once the gateway has acted on the handshake. Calls `before_hello` between the gateway's hello and
@@ -38,7 +38,7 @@ class TunnelSessionTest : public testing::Test {
                                   1500});
     };
     peer::HandshakeSet handshakes;
-    handshakes.dial_peer(endpoint_.address, endpoint_, {tls_options_, create_hello, kGatewayIndex});
+    handshakes.dial_peer(source_address_, endpoint_, {tls_options_, create_hello, kGatewayIndex});
     std::optional<peer::PendingConnection> connection;
     while (!connection && !handshakes.is_empty()) connection = handshakes.advance_handshakes(kTimeoutNs);
     if (!connection) throw std::runtime_error("the handshake with the gateway failed");
@@ -72,24 +72,25 @@ class TunnelSessionTest : public testing::Test {
   }
 
   static constexpr Epoch kEpoch{0x0123456789ABCDEF};
-  static constexpr NodeReport kRaise{.epoch = kEpoch, .request = Request::kRaise};
+  static constexpr NodeReport kPrimaryReport{.primary_epoch = kEpoch, .health = Health::kHealthy};
 
-  TunnelOptions options_{.gateway = find_free_address(),
+  TunnelOptions options_{.gateways = {find_free_address()},
                          .key = peer::generate_shared_key(),
                          .nodes = {{"a", 1}},
                          .encrypt_frames = true};
-  const Endpoint endpoint_ = get_listen_endpoint(options_.gateway);
+  const Endpoint endpoint_ = get_listen_endpoint(options_.gateways[0]);
   const std::shared_ptr<MemoryPort> network_ = std::make_shared<MemoryPort>();
   std::unique_ptr<Gateway> gateway_;
   const peer::TlsOptions tls_options_{options_.key, kTunnelService, 0};
-  const FileDescriptor control_socket_ = create_bound_socket(SOCK_DGRAM, {endpoint_.address, 0});
+  FileDescriptor control_socket_ = create_bound_socket(SOCK_DGRAM, {endpoint_.address, 0});
   const FileDescriptor data_socket_ = create_bound_socket(SOCK_DGRAM, {endpoint_.address, 0});
+  Ipv4Address source_address_ = endpoint_.address;
   std::uint64_t report_counter_ = 0;
 };
 
 TEST_F(TunnelSessionTest, EncryptsFramesOnRequest) {
   TunnelSession session = start_session();
-  exchange_report(session, kRaise);
+  exchange_report(session, kPrimaryReport);
   const Buffer frame(16, 'x');
   network_->queues[0].add_input({frame});
   Buffer datagram = wait_for_datagram(data_socket_);
@@ -98,27 +99,44 @@ TEST_F(TunnelSessionTest, EncryptsFramesOnRequest) {
   EXPECT_TRUE(peer::contains_bytes(datagram, frame));
 }
 
-TEST_F(TunnelSessionTest, ASecondHandshakeOfTheSameProcessesKeepsTheSessionAndTheSteering) {
+TEST_F(TunnelSessionTest, ASecondHandshakeOfTheSameProcessesKeepsTheSession) {
   TunnelSession session = start_session();
-  exchange_report(session, kRaise);
+  exchange_report(session, kPrimaryReport);
   EXPECT_FALSE(create_tunnel_session(run_handshake(session.id)));
-  EXPECT_EQ(exchange_report(session, {}).steered_node, 0);
+  EXPECT_EQ(exchange_report(session, {}).fence_epoch, kEpoch);
 }
 
-TEST_F(TunnelSessionTest, ANewSessionEndsTheSteeringAndInvalidatesTheOldReports) {
-  TunnelSession old_session = start_session();
-  exchange_report(old_session, kRaise);
+TEST_F(TunnelSessionTest, ANodeWithAnotherSourceAddressGetsANewSession) {
+  const TunnelSession old_session = start_session();
+  source_address_.value ^= 0x100;  // Another loopback address.
+  control_socket_ = create_bound_socket(SOCK_DGRAM, {source_address_, 0});
+  TunnelSession session = create_tunnel_session(run_handshake(old_session.id)).value();
+  EXPECT_EQ(exchange_report(session, kPrimaryReport).fence_epoch, kEpoch);
+}
+
+TEST_F(TunnelSessionTest, IgnoresAReportThatIsNotTheLatest) {
   TunnelSession session = start_session();
-  NodeReport stale_report = kRaise;
+  NodeReport stale_report = kPrimaryReport;
+  stale_report.counter = ++report_counter_;
+  exchange_report(session, {});
+  session.send_message(control_socket_, 0, get_object_bytes(stale_report));
+  EXPECT_EQ(exchange_report(session, {}).fence_epoch, 0U);
+}
+
+TEST_F(TunnelSessionTest, ANewSessionInvalidatesTheOldReports) {
+  TunnelSession old_session = start_session();
+  exchange_report(old_session, {});
+  TunnelSession session = start_session();
+  NodeReport stale_report = kPrimaryReport;
   stale_report.counter = ++report_counter_;
   old_session.send_message(control_socket_, 0, get_object_bytes(stale_report));
-  EXPECT_EQ(exchange_report(session, {}).steered_node, kNoNode);
+  EXPECT_EQ(exchange_report(session, {}).fence_epoch, 0U);
 }
 
 TEST_F(TunnelSessionTest, ARestartedGatewayIgnoresTheReportsOfAnEarlierSession) {
   TunnelSession old_session = start_session();
   start_gateway();
-  NodeReport stale_report = kRaise;
+  NodeReport stale_report = kPrimaryReport;
   stale_report.counter = ++report_counter_;
   old_session.send_message(control_socket_, 0, get_object_bytes(stale_report));
   gateway_->poll(0, 100'000);
@@ -130,7 +148,7 @@ TEST_F(TunnelSessionTest, ARestartedGatewayIgnoresTheReportsOfAnEarlierSession) 
 TEST_F(TunnelSessionTest, ADelayedHandshakeDoesNotReplaceANewerSession) {
   std::vector<TunnelSession> sessions;
   run_handshake(kNoSession, [&] { sessions.push_back(start_session()); });
-  EXPECT_EQ(exchange_report(sessions.at(0), kRaise).steered_node, 0);
+  EXPECT_EQ(exchange_report(sessions.at(0), kPrimaryReport).fence_epoch, kEpoch);
 }
 
 TEST_F(TunnelSessionTest, AMachineThatIsReplacedDuringItsHandshakeGetsNoSession) {

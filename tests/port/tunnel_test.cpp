@@ -2,11 +2,11 @@
 
 #include <numeric>
 
-#include "base/clock.h"
 #include "port/tunnel/gateway.h"
 #include "port/tunnel/tunnel_port.h"
 #include "tests/base/free_port.h"
 #include "tests/peer/recording_relay.h"
+#include "tests/port/heartbeats.h"
 #include "tests/port/memory_port.h"
 
 namespace ftnat::port {
@@ -14,91 +14,116 @@ namespace {
 
 using testing::ElementsAre;
 
-TestFrame create_frame(std::size_t size, Epoch epoch = 0) {
-  TestFrame frame{std::vector<std::uint8_t>(size), size % 2 == 0 ? Side::kInside : Side::kOutside, epoch};
+// Frames of different sizes have different IP addresses.
+TestFrame create_frame(std::size_t size) {
+  TestFrame frame{std::vector<std::uint8_t>(size), size % 2 == 0 ? Side::kInside : Side::kOutside};
   std::iota(frame.bytes.begin(), frame.bytes.end(), size);
   return frame;
 }
 
-// A gateway on two threads, and the ports of three nodes, which the test's thread drives.
+// Gateways on two threads each, and the ports of three nodes. The test's thread is their link thread and
+// workers.
 class TunnelTest : public testing::Test {
  protected:
-  void start_gateway() {
-    threads_.clear();
-    gateway_.emplace(GatewayOptions{.tunnel = options_, .thread_count = 2, .busy_poll_us = 0},
-                     TrafficPort{network_, network_, network_});
-    threads_ = gateway_->start_threads();
+  struct TestGateway {
+    const std::shared_ptr<MemoryPort> network = std::make_shared<MemoryPort>();
+    std::unique_ptr<Gateway> gateway;
+    std::vector<std::jthread> threads;
+  };
+  struct TestNode {
+    TrafficPort port;
+    SteeringHeartbeat heartbeat;
+    bool is_paused = false;
+    std::array<std::vector<Frame>, 2> held_frames;  // By queue.
+  };
+
+  void start_gateway(NodeIndex index = 0) {
+    TestGateway& gateway = gateways_.at(index);
+    gateway.threads.clear();
+    gateway.gateway.reset();
+    gateway.gateway = std::make_unique<Gateway>(GatewayOptions{.tunnel = options_,
+                                                               .thread_count = 2,
+                                                               .busy_poll_us = 0,
+                                                               .steering = steering_,
+                                                               .gateway_index = index},
+                                                TrafficPort{gateway.network, gateway.network});
+    gateway.threads = gateway.gateway->start_threads();
   }
 
+  void start_node(NodeIndex node, Epoch primary_epoch = 0) {
+    nodes_.at(node) = {create_tunnel_port(options_, node),
+                       create_heartbeat(node, Health::kHealthy, primary_epoch)};
+  }
+
+  // Node 0 is the primary, in epoch 3.
   void start_group() {
-    start_gateway();
-    for (NodeIndex node = 0; node < kGroupSize; ++node) ports_[node] = create_tunnel_port(options_, node);
-    take_over(0, 3);
-    // The nodes obtain their sessions independently of each other.
-    for (const TrafficPort& port : ports_)
-      ASSERT_TRUE(maintain_until([&] { return port.fence->get_fence_epoch() == 3; }));
-  }
-
-  bool maintain_until(const std::function<bool()>& condition, int timeout_ms = 20'000) {
-    for (const MonotonicNs end_ns = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
-         get_monotonic_ns() < end_ns;) {
-      for (NodeIndex node = 0; node < kGroupSize; ++node) {
-        if (ports_[node].steering && !is_paused_[node])
-          ports_[node].steering->maintain(adopted_epochs_[node]);
-      }
-      if (condition()) return true;
-      std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    }
-    return false;
-  }
-
-  void take_over(NodeIndex primary, Epoch epoch) {
+    for (NodeIndex index = 0; index < options_.gateways.size(); ++index) start_gateway(index);
+    for (NodeIndex node = 0; node < kGroupSize; ++node) start_node(node, Epoch{node == 0 ? 3 : 0});
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
-      if (!is_paused_[node]) adopted_epochs_[node] = epoch;
+      ASSERT_TRUE(run_until(
+          [&] { return nodes_[node].port.steering->get_fence_epoch() == 3 && get_fault(node).empty(); }));
     }
-    ASSERT_TRUE(maintain_until([&] { return ports_[primary].fence->raise_fence(epoch); }));
+    for (NodeIndex index = 0; index < options_.gateways.size(); ++index)
+      ASSERT_TRUE(wait_for_steering(0, index));
+  }
+
+  void run_nodes() {
+    for (TestNode& node : nodes_) {
+      if (!node.port.steering || node.is_paused) continue;
+      node.port.steering->send_heartbeat(node.heartbeat, get_monotonic_ns());
+      for (std::size_t queue = 0; queue < options_.queue_count; ++queue) {
+        std::array<Frame, 64> frames;
+        std::copy_n(frames.begin(), node.port.queues->get_queue(queue).receive(frames),
+                    std::back_inserter(node.held_frames.at(queue)));
+      }
+    }
+  }
+
+  bool run_until(const std::function<bool()>& condition, int timeout_ms = 20'000) {
+    return poll_until(
+        [&] {
+          run_nodes();
+          return condition();
+        },
+        timeout_ms);
+  }
+
+  std::string_view get_fault(NodeIndex node) {
+    return nodes_.at(node).port.steering->get_path_fault(get_monotonic_ns());
+  }
+  PortQueue& get_queue(NodeIndex node, std::size_t queue = 0) {
+    return nodes_.at(node).port.queues->get_queue(queue);
+  }
+
+  bool wait_for_steering(NodeIndex node, std::size_t gateway_index = 0) {
+    return run_until([&] { return gateways_.at(gateway_index).gateway->get_forwarders().contains(node); });
   }
 
   std::vector<Frame> receive_frames(NodeIndex node, std::size_t count, std::size_t queue = 0) {
-    std::vector<Frame> frames(count);
-    std::size_t size = 0;
-    EXPECT_TRUE(maintain_until([&] {
-      size += ports_[node].queues->get_queue(queue).receive(std::span(frames).subspan(size));
-      return size == count;
-    }));
-    frames.resize(size);
-    return frames;
+    std::vector<Frame>& frames = nodes_.at(node).held_frames.at(queue);
+    EXPECT_TRUE(run_until([&] { return frames.size() == count; }));
+    return std::exchange(frames, {});
   }
 
-  void transmit_frame(NodeIndex node, std::size_t size, Epoch epoch) {
-    PortQueue& queue = ports_[node].queues->get_queue(0);
-    const TestFrame source = create_frame(size);
-    Frame frame = queue.allocate().value();
-    std::ranges::copy(source.bytes, frame.data);
-    frame.length = size;
-    frame.side = source.side;
-    queue.transmit({&frame, 1}, epoch);
+  std::vector<TestFrame> wait_for_output(MemoryQueue& queue, std::size_t count) {
+    EXPECT_TRUE(run_until([&] { return queue.get_output().size() >= count; }));
+    return queue.take_output();
   }
 
-  std::vector<TestFrame> wait_for_output(std::size_t count, std::size_t queue = 0) {
-    EXPECT_TRUE(maintain_until([&] { return network_->queues[queue].get_output().size() >= count; }));
-    return network_->queues[queue].get_output();
+  bool wait_for_counter(const std::string& name) {
+    return run_until([&] { return gateways_[0].gateway->get_counters().at(name) != 0; });
   }
 
-  bool wait_for_counter(const std::string& name, std::uint64_t value) {
-    return maintain_until([&] { return gateway_->get_counters().at(name) == value; });
-  }
-
-  TunnelOptions options_{.gateway = find_free_address(),
+  // The long timeout keeps a descheduled gateway thread from causing a path fault.
+  TunnelOptions options_{.gateways = {find_free_address()},
                          .key = peer::generate_shared_key(),
                          .nodes = {{"a", 1}, {"b", 1}, {"c", 1}},
-                         .queue_count = 2};
-  const std::shared_ptr<MemoryPort> network_ = std::make_shared<MemoryPort>();
-  std::optional<Gateway> gateway_;
-  std::vector<std::jthread> threads_;
-  std::array<TrafficPort, kGroupSize> ports_;
-  std::array<Epoch, kGroupSize> adopted_epochs_{};
-  std::array<bool, kGroupSize> is_paused_{};
+                         .queue_count = 2,
+                         .silence_timeout_ms = 200'000};
+  SteeringMode steering_ = SteeringMode::kPrimary;
+  std::array<TestGateway, 2> gateways_;
+  MemoryQueue& network_ = gateways_[0].network->queues[0];
+  std::array<TestNode, kGroupSize> nodes_;
 };
 
 class TunnelMtuTest : public TunnelTest, public testing::WithParamInterface<std::tuple<int, bool>> {};
@@ -106,118 +131,163 @@ class TunnelMtuTest : public TunnelTest, public testing::WithParamInterface<std:
 TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {
   std::tie(options_.max_mtu, options_.encrypt_frames) = GetParam();
   start_group();
+  MemoryQueue& network = gateways_[0].network->queues[1];
   std::vector<TestFrame> expected;
-  for (std::size_t size = 1514; size > 14; size -= 15) expected.push_back(create_frame(size, 3));
-  for (const TestFrame& frame : expected) network_->queues[1].add_input(frame);
-  const std::vector<Frame> frames = receive_frames(0, expected.size(), 1);
-  EXPECT_EQ(ports_[0].queues->get_queue(1).transmit(frames, 3), expected.size());
-  EXPECT_TRUE(wait_for_output(expected.size(), 1) == expected);
-  EXPECT_TRUE(network_->queues[0].get_output().empty());
+  for (std::size_t size = 1514; size > 14; size -= 15) expected.push_back(create_frame(size));
+  for (const TestFrame& frame : expected) network.add_input(frame);
+  EXPECT_EQ(transmit_frames(get_queue(0, 1), receive_frames(0, expected.size(), 1)), expected.size());
+  EXPECT_TRUE(wait_for_output(network, expected.size()) == expected);
+  EXPECT_TRUE(network_.get_output().empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Mtus, TunnelMtuTest,
                          testing::Combine(testing::Values(576, 1500, 9000, 65535), testing::Bool()));
 
-TEST_F(TunnelTest, FencesAPrimaryThatPausedBetweenLeaseCheckAndTransmit) {
+TEST_F(TunnelTest, FencesANodeThatPausedBetweenLeaseCheckAndTransmit) {
   start_group();
-  network_->queues[0].add_input(create_frame(100));
-  const std::vector<Frame> held_frames = receive_frames(0, 1);
-  is_paused_[0] = true;
-  take_over(1, 4);
-
-  is_paused_[0] = false;
-  ports_[0].queues->get_queue(0).transmit(held_frames, 3);
-  EXPECT_FALSE(maintain_until(
-      [&] { return ports_[0].fence->get_fence_epoch() == 4 && ports_[0].fence->raise_fence(3); }, 30));
-  EXPECT_TRUE(wait_for_counter("fenced_datagrams", 1));
-  network_->queues[0].add_input(create_frame(200));
-  ports_[1].queues->get_queue(0).transmit(receive_frames(1, 1), 4);
-  EXPECT_THAT(wait_for_output(1), ElementsAre(create_frame(200, 4)));
-}
-
-TEST_F(TunnelTest, ARestartedGatewayNeedsTwoNodesBeforeItForwards) {
-  start_group();
-  is_paused_[0] = true;
-  take_over(1, 4);
-
-  is_paused_ = {false, true, false};
-  adopted_epochs_[2] = 0;  // Node 2 has restarted, and has not learned its epoch again.
-  ports_[2] = create_tunnel_port(options_, 2);
-  start_gateway();
-  const auto is_stale_frame_fenced = [&] {
-    ports_[0].fence->raise_fence(3);
-    transmit_frame(0, 100, 3);
-    return gateway_->get_counters().at("fenced_datagrams") >= 20;
-  };
-  EXPECT_TRUE(maintain_until(is_stale_frame_fenced));
-  adopted_epochs_[2] = 4;
-  EXPECT_TRUE(
-      maintain_until([&] { return is_stale_frame_fenced() && ports_[0].fence->get_fence_epoch() == 4; }));
-
-  is_paused_[1] = false;  // Its periodic reports alone restore the steering.
-  EXPECT_TRUE(maintain_until([&] { return gateway_->get_steering() == SteeringState{4, 4, 1}; }));
-  network_->queues[0].add_input(create_frame(200));
-  ports_[1].queues->get_queue(0).transmit(receive_frames(1, 1), 4);
-  EXPECT_THAT(wait_for_output(1), ElementsAre(create_frame(200, 4)));
+  for (const std::size_t size : {100, 200}) network_.add_input(create_frame(size));
+  const std::vector<Frame> frames = receive_frames(0, 2);
+  const FenceToken token = get_queue(0).take_fence_token(get_monotonic_ns());
+  run_until([] { return false; }, 510);  // Heartbeats and probes must not renew the token.
+  get_queue(0).transmit(std::span(frames).first(1), token);
+  EXPECT_TRUE(wait_for_counter("fenced_datagrams"));
+  transmit_frames(get_queue(0), std::span(frames).last(1));
+  EXPECT_THAT(wait_for_output(network_, 1), ElementsAre(create_frame(200)));
 }
 
 TEST_F(TunnelTest, ASwitchoverLosesNoFrame) {
   start_group();
-  network_->queues[0].add_input(create_frame(100));
+  network_.add_input(create_frame(100));
   const std::vector<Frame> old_frames = receive_frames(0, 1);
-  ASSERT_TRUE(maintain_until([&] { return ports_[1].steering->advertise_next_hop(3); }));
-  network_->queues[0].add_input(create_frame(200));
-  ASSERT_TRUE(wait_for_counter("frames_to_nodes", 2));
-
-  threads_.clear();  // The last frame of epoch 3 and the new fence reach a gateway that is behind.
-  ports_[0].queues->get_queue(0).transmit(old_frames, 3);
-  ports_[0].steering->withdraw();
-  EXPECT_FALSE(ports_[1].fence->raise_fence(4));
-  threads_ = gateway_->start_threads();
-  take_over(1, 4);
-  ports_[1].queues->get_queue(0).transmit(receive_frames(1, 1), 4);
-  EXPECT_THAT(wait_for_output(2), ElementsAre(create_frame(100, 3), create_frame(200, 4)));
+  nodes_[1].heartbeat = create_heartbeat(1, Health::kHealthy, 4);
+  ASSERT_TRUE(wait_for_steering(1));
+  network_.add_input(create_frame(200));
+  transmit_frames(get_queue(1), receive_frames(1, 1));
+  EXPECT_THAT(wait_for_output(network_, 1), ElementsAre(create_frame(200)));
+  transmit_frames(get_queue(0), old_frames);
+  EXPECT_THAT(wait_for_output(network_, 1), ElementsAre(create_frame(100)));
 }
 
-TEST_F(TunnelTest, OnlyThePrimaryStepsDownForASilentGateway) {
-  options_.silence_timeout_ms = 20;
+TEST_F(TunnelTest, ARestartedGatewayLearnsTheSteeringFromTheHeartbeats) {
   start_group();
-  threads_.clear();
-  EXPECT_TRUE(maintain_until([&] { return !ports_[0].steering->has_carrier(); }));
-  EXPECT_TRUE(ports_[1].steering->has_carrier() && ports_[2].steering->has_carrier());
   start_gateway();
-  EXPECT_TRUE(maintain_until([&] { return ports_[0].steering->has_carrier(); }));
+  ASSERT_TRUE(wait_for_steering(0));
+  network_.add_input(create_frame(200));
+  transmit_frames(get_queue(0), receive_frames(0, 1));
+  EXPECT_THAT(wait_for_output(network_, 1), ElementsAre(create_frame(200)));
+}
+
+TEST_F(TunnelTest, SpreadsFlowsAndMovesOnlyThoseOfASilentNode) {
+  constexpr std::size_t kFlowCount = 90;
+  steering_ = SteeringMode::kSpread;
+  options_.max_mtu = 576;
+  start_group();
+  ASSERT_TRUE(wait_for_steering(1) && wait_for_steering(2));
+  // Returns the node of each frame size.
+  const auto forward_flows = [&] {
+    std::map<std::size_t, NodeIndex> flow_nodes;
+    for (std::size_t flow = 0; flow < kFlowCount; ++flow) network_.add_input(create_frame(600 + flow));
+    EXPECT_TRUE(run_until([&] {
+      for (NodeIndex node = 0; node < kGroupSize; ++node) {
+        const std::vector<Frame> frames = std::exchange(nodes_[node].held_frames[0], {});
+        for (const Frame& frame : frames) flow_nodes[frame.length] = node;
+        transmit_frames(get_queue(node), frames);
+      }
+      return flow_nodes.size() == kFlowCount;
+    }));
+    for (const TestFrame& frame : wait_for_output(network_, kFlowCount))
+      EXPECT_EQ(frame, create_frame(frame.bytes.size()));
+    return flow_nodes;
+  };
+  nodes_[1].heartbeat.timeout_ns = 500 * kMillisecondNs;
+  const auto old_nodes = forward_flows();
+  nodes_[1].is_paused = true;
+  ASSERT_TRUE(run_until([&] { return !gateways_[0].gateway->get_forwarders().contains(1); }));
+  std::array<std::size_t, kGroupSize> flow_counts{};
+  for (const auto& [size, node] : forward_flows()) {
+    ++flow_counts.at(old_nodes.at(size));
+    EXPECT_EQ(node != old_nodes.at(size), old_nodes.at(size) == 1);
+  }
+  EXPECT_THAT(flow_counts, testing::Each(testing::Gt(kFlowCount / 6)));
+}
+
+TEST_F(TunnelTest, AFrameReturnsByItsGatewayWhileThatAnswers) {
+  options_.gateways.push_back(find_free_address());
+  options_.silence_timeout_ms = 500;
+  for (const NodeIndex index : {0, 1}) start_gateway(index);
+  start_node(0, 3);
+  ASSERT_TRUE(wait_for_steering(0, 0) && wait_for_steering(0, 1));
+  for (const TestGateway& gateway : gateways_)
+    ASSERT_TRUE(run_until([&] { return gateway.network->health == Health::kHealthy; }));
+  MemoryQueue& second_network = gateways_[1].network->queues[0];
+  network_.add_input(create_frame(100));
+  second_network.add_input(create_frame(200));
+  EXPECT_EQ(transmit_frames(get_queue(0), receive_frames(0, 2)), 2);
+  EXPECT_THAT(wait_for_output(network_, 1), ElementsAre(create_frame(100)));
+  EXPECT_THAT(wait_for_output(second_network, 1), ElementsAre(create_frame(200)));
+
+  constexpr std::size_t kFrameCount = 200;
+  for (std::size_t index = 0; index < kFrameCount; ++index) network_.add_input(create_frame(300));
+  const std::vector<Frame> frames = receive_frames(0, kFrameCount);
+  gateways_[0].threads.clear();
+  EXPECT_TRUE(std::ranges::any_of(frames, [&](const Frame& frame) {
+    transmit_frames(get_queue(0), {&frame, 1});
+    return run_until([&] { return !second_network.get_output().empty(); }, 100);
+  }));
+  EXPECT_EQ(get_fault(0), "");
+}
+
+TEST_F(TunnelTest, EveryNodeReportsAMissingSessionAndASilentGateway) {
+  options_.silence_timeout_ms = 50;
+  start_node(1);
+  EXPECT_THAT(std::string(get_fault(1)), testing::HasSubstr("no session"));
+  EXPECT_TRUE(can_wake_queue(get_queue(1)));
+  start_group();
+  gateways_[0].threads.clear();
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    EXPECT_TRUE(run_until([&] { return get_fault(node) == "the gateway does not answer"; }));
+  start_gateway();
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    EXPECT_TRUE(run_until([&] { return get_fault(node).empty(); }));
+}
+
+TEST_F(TunnelTest, ADataSocketThatPassesNothingIsAPathFault) {
+  options_.silence_timeout_ms = 50;
+  start_group();
+  gateways_[0].threads.pop_back();  // Thread 0 still answers the reports and the probes of queue 0.
+  EXPECT_TRUE(run_until([&] { return get_fault(2).starts_with("a data socket"); }));
+  EXPECT_TRUE(run_until([&] { return gateways_[0].network->health == Health::kWithdrawn; }));
 }
 
 TEST_F(TunnelTest, ThreeNodesObtainSessionsOverARoundTripOf400Milliseconds) {
   start_gateway();
   // The datagrams bypass the relay, because it has the gateway's host.
-  HostPort relay_address = options_.gateway;
+  HostPort relay_address = options_.gateways[0];
   relay_address.port = find_free_address().port;
-  if (relay_address == options_.gateway) ++relay_address.port;
-  const peer::RecordingRelay relay(std::exchange(options_.gateway, relay_address), relay_address,
+  if (relay_address == options_.gateways[0]) ++relay_address.port;
+  const peer::RecordingRelay relay(std::exchange(options_.gateways[0], relay_address), relay_address,
                                    200'000'000);
-  for (NodeIndex node = 0; node < kGroupSize; ++node) ports_[node] = create_tunnel_port(options_, node);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) start_node(node);
   for (NodeIndex node = 0; node < kGroupSize; ++node)
-    ASSERT_NO_FATAL_FAILURE(take_over(node, Epoch{3 + node}));
+    EXPECT_TRUE(run_until([&] { return get_fault(node).empty(); }));
 }
 
 TEST_F(TunnelTest, RefusesAnotherKeyAndAReplacedNode) {
   start_group();
-  TunnelOptions other_options = options_;
-  other_options.key = peer::generate_shared_key();
-  ports_[2] = create_tunnel_port(other_options, 2);
+  const peer::SharedKey key = std::exchange(options_.key, peer::generate_shared_key());
+  start_node(2, 5);
+  options_.key = key;
   options_.nodes[1] = {"d", 1};
-  gateway_->set_node_address(1, options_.nodes[1]);
-  EXPECT_FALSE(
-      maintain_until([&] { return ports_[1].fence->raise_fence(4) || ports_[2].fence->raise_fence(5); }, 50));
-  transmit_frame(1, 100, 3);
-  EXPECT_TRUE(wait_for_counter("unauthenticated_datagrams", 1));
-  EXPECT_EQ(gateway_->get_steering(), (SteeringState{3, 3, 0}));
+  gateways_[0].gateway->set_node_address(1, options_.nodes[1]);
+  nodes_[1].heartbeat = create_heartbeat(1, Health::kHealthy, 4);
+  EXPECT_FALSE(run_until([&] { return !gateways_[0].gateway->get_forwarders().contains(0); }, 50));
+  EXPECT_TRUE(wait_for_counter("unauthenticated_datagrams"));
+  const Frame frame = get_queue(1).allocate().value();
+  EXPECT_EQ(transmit_frames(get_queue(1), {&frame, 1}), 1);
 
-  ports_[1] = create_tunnel_port(options_, 1);
-  take_over(1, 4);
-  EXPECT_TRUE(network_->queues[0].get_output().empty());
+  start_node(1, 4);
+  EXPECT_TRUE(wait_for_steering(1));
+  EXPECT_TRUE(network_.get_output().empty());
 }
 
 }  // namespace

@@ -18,7 +18,8 @@ from pathlib import Path
 from typing import Callable, Iterator, Optional, TypeVar
 
 NODE_NAMES = ("a", "b", "c")
-MACHINE_NAMES = (*NODE_NAMES, "gateway")  # The last is wired like a node, for the tunnel port.
+GATEWAY_NAMES = ("gateway", "spare")  # Wired like the nodes, for the tunnel port.
+MACHINE_NAMES = (*NODE_NAMES, *GATEWAY_NAMES)
 NODE_PORTS = [f"{name}-{side}" for name in MACHINE_NAMES for side in ("inside", "outside")]
 INSIDE_ADDRESS = "100.64.0.1"
 ACCESS_ADDRESS = "100.64.0.2"
@@ -91,7 +92,7 @@ class Network(contextlib.ExitStack):
         bridges = ("inside", "outside", "peers")
         ports = [("near", "inside"), ("access", "inside"), ("border", "outside"),
                  *itertools.product(MACHINE_NAMES, bridges)]
-        # A random MAC address can fall in the group's range of epoch MACs, which a node refuses.
+        # A random MAC address can fall in the group's range of token MACs, which a node refuses.
         self.configure("switch", *(f"link add {name} up type bridge mcast_snooping 0" for name in bridges),
                        *(f"link add {host}-{bridge} up master {bridge} {queues} type veth"
                          f" peer name {bridge} address 02:00:00:00:01:{index:02x} {queues}"
@@ -151,6 +152,9 @@ class Network(contextlib.ExitStack):
     def start_server(self, command: str, port: int, log_name: str) -> None:
         self.start("server", command, log_name)
         wait_until(lambda: self.run("server", f"ss -Hltun sport = {port}"), f"listener on port {port}")
+
+    def get_mac(self, host: str, link: str) -> str:
+        return self.run(host, f"ip -brief link show {link}").split()[2]
 
     def read_log(self, log_name: str) -> str:
         return (self.log_directory / f"{log_name}.log").read_text()

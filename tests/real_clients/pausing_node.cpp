@@ -21,11 +21,11 @@ class PausingQueue final : public bench::ForwardingQueue {
  public:
   PausingQueue(port::PortQueue& queue, std::size_t /*worker_index*/) : ForwardingQueue(queue) {}
 
-  std::size_t transmit(std::span<const Frame> frames, Epoch epoch) override {
-    if (std::ranges::none_of(frames, has_pause_marker)) return ForwardingQueue::transmit(frames, epoch);
+  std::size_t transmit(std::span<const Frame> frames, port::FenceToken token) override {
+    if (std::ranges::none_of(frames, has_pause_marker)) return ForwardingQueue::transmit(frames, token);
     std::raise(SIGSTOP);
-    const std::size_t count = ForwardingQueue::transmit(frames, epoch);
-    if (count == frames.size()) log_info("transmitted after the pause, in epoch {}", epoch);
+    const std::size_t count = ForwardingQueue::transmit(frames, token);
+    if (count == frames.size()) log_info("transmitted after the pause");
     return count;
   }
 };

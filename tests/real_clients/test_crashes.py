@@ -166,7 +166,7 @@ def test_clients_survive_two_crashes(network: Network) -> None:
 
 
 def test_clients_survive_a_crash_behind_the_gateway(network: Network) -> None:
-    group = Group(network, GroupOptions(has_gateway=True))
+    group = Group(network, GroupOptions(gateway_count=1))
     with run_ping(network), run_downloads(network, WebServer(network)):
         group.crash_primary()
         check_new_connections(network)

@@ -1,6 +1,7 @@
-"""A primary stops between its lease check and its transmit, and resumes after another node has taken over."""
+"""A primary stops between its lease check and its transmit, and resumes after its read lease has ended."""
 import signal
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from network import OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, wait_until
 
 PAUSE_MARKER = b"pause before transmit"  # See pausing_node.cpp.
 SERVER_ENDPOINT = (SERVER_ADDRESS, 9000)
+READ_LEASE_S = 0.5
 
 
 def is_stopped(pid: int) -> bool:
@@ -23,10 +25,11 @@ def open_socket(network: Network, host: str) -> socket.socket:
     return datagram_socket
 
 
-# Without the filter the same packet arrives, which shows that the filter is what stops it.
-@pytest.mark.parametrize("has_switch_filter", [True, False])
-def test_only_the_filter_stops_a_resumed_primary(network: Network, has_switch_filter: bool) -> None:
-    group = Group(network, GroupOptions(has_switch_filter=has_switch_filter,
+# Without a fence the same packet arrives, which shows that the fence is what stops it.
+@pytest.mark.parametrize("fence", ["switch_filter", "gateway", "none"])
+def test_only_the_fence_stops_a_resumed_primary(network: Network, fence: str) -> None:
+    group = Group(network, GroupOptions(has_switch_filter=fence == "switch_filter",
+                                        gateway_count=int(fence == "gateway"),
                                         run_command=str(BUILD_DIRECTORY / "tests/real_clients/pausing_node")))
     client, server = open_socket(network, "far"), open_socket(network, "server")
     server.bind(SERVER_ENDPOINT)
@@ -42,14 +45,15 @@ def test_only_the_filter_stops_a_resumed_primary(network: Network, has_switch_fi
         transmit_count = network.read_log(f"node-{old_name}").count("transmitted after the pause")
         sender.sendto(PAUSE_MARKER, destination)
         wait_until(lambda: is_stopped(old_process.pid), "pause")
+        time.sleep(READ_LEASE_S)
         new_name = group.wait_for_primary(excluded_name=old_name)
         old_process.send_signal(signal.SIGCONT)
         wait_until(lambda: network.read_log(f"node-{old_name}").count("transmitted after the pause")
                    > transmit_count, "transmit of the old primary")
         assert group.wait_for_protection() == new_name
 
-        new_mac = network.run(new_name, "ip -brief link show outside").split()[2]
+        new_mac = network.get_mac(new_name, "outside")
         assert new_mac in network.run("border", f"ip neighbour show {OUTSIDE_ADDRESS}")
         sender.sendto(b"last", destination)
         payloads = list(iter(lambda: receiver.recv(100), b"last"))
-        assert payloads == ([] if has_switch_filter else [PAUSE_MARKER])
+        assert payloads == ([PAUSE_MARKER] if fence == "none" else [])

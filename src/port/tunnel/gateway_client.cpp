@@ -8,8 +8,9 @@ namespace {
 
 // A gateway that leaves a report unanswered for this long may have restarted, and is asked for a session.
 constexpr MonotonicNs kRedialSilenceNs = 10 * kMillisecondNs;
-// A path that is silent for this long is degraded, so the gateway prefers another node.
-constexpr MonotonicNs kDegradedSilenceNs = 25 * kMillisecondNs;
+// A path that is silent for silence_timeout_ms divided by this is degraded, so the gateway prefers another
+// node.
+constexpr int kDegradedSilenceDivisor = 8;
 constexpr MonotonicNs kMaxReportIntervalNs = 5 * kMillisecondNs;
 constexpr MonotonicNs kFaultWarningDelayNs = kSecondNs;
 
@@ -96,7 +97,8 @@ MonotonicNs GatewayClient::get_data_silence_ns() const {
 
 Health GatewayClient::get_path_health() const {
   if (!get_path_fault().empty()) return Health::kWithdrawn;
-  const bool is_late = std::max(silence_.get_silence_ns(), get_data_silence_ns()) > kDegradedSilenceNs;
+  const bool is_late = std::max(silence_.get_silence_ns(), get_data_silence_ns()) >
+                       silence_timeout_ns_ / kDegradedSilenceDivisor;
   return is_late ? Health::kDegraded : Health::kHealthy;
 }
 

@@ -24,10 +24,9 @@ struct TunnelOptions {
   std::size_t queue_count = 1;
   std::uint16_t max_mtu = UINT16_MAX;      // The smaller of this and the route's MTU is used.
   std::uint32_t silence_timeout_ms = 200;  // Unanswered reports or probes are a path fault after this.
-  // Hides the frames from the path, and protects them from changes. Off because a hop then takes 1.4 to 3.6
-  // times as long (journal/tunnel.md, "Encrypting the frames"). Turn it on if the path is less trusted than
-  // the gateway's own networks. The gateway refuses a node with the other value, and both log that.
-  bool encrypt_frames = false;
+  // Hides the frames from the path, and protects them from changes. A hop then takes 1.4 to 3.6 times as long
+  // (journal/tunnel.md, "Encrypting the frames"). The gateway refuses a node with the other value.
+  bool encrypt_frames = true;
 };
 
 struct NodeReport {
