@@ -38,9 +38,9 @@ std::optional<BatchView> BatchView::parse(Bytes bytes) {
   if (bytes.size() < sizeof(BatchHeader)) return std::nullopt;
   const BatchView batch(bytes.data());
   const BatchHeader header = batch.get_header();
-  if (header.version != kLogFormatVersion || header.size_bytes < sizeof(BatchHeader) ||
-      header.size_bytes > bytes.size() || header.size_bytes % kLogWordBytes != 0 ||
-      header.checksum != compute_checksum(batch.get_bytes())) {
+  if (header.version < kOldestParsedFormatVersion || header.version > kLogFormatVersion ||
+      header.size_bytes < sizeof(BatchHeader) || header.size_bytes > bytes.size() ||
+      header.size_bytes % kLogWordBytes != 0 || header.checksum != compute_checksum(batch.get_bytes())) {
     return std::nullopt;
   }
   const bool is_valid = header.kind == BatchKind::kBarrier ||

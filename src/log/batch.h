@@ -15,7 +15,9 @@
 
 namespace ftnat::log {
 
-constexpr std::uint16_t kLogFormatVersion = 2;
+constexpr std::uint16_t kLogFormatVersion = 3;
+// Batches and snapshot chunks have had their layout since this version. Their rows may need a migration.
+constexpr std::uint16_t kOldestParsedFormatVersion = 2;
 constexpr std::size_t kLogWordBytes = 8;
 
 enum class BatchKind : std::uint8_t {

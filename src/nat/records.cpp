@@ -8,7 +8,8 @@ namespace {
 
 // The last word of a state record.
 struct InputTrailer {
-  std::uint64_t time_ms : 53;
+  std::uint64_t time_ms : 52;
+  std::uint64_t is_hint : 1;
   std::uint64_t has_acknowledgment : 1;
   std::uint64_t is_address_crowded : 1;
   std::uint64_t waits_for_disk : 1;
@@ -76,8 +77,8 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
                         port_block_size, buffer.data());
   const auto [sequence, acknowledgment, last_word] = std::bit_cast<SegmentWords>(record.input.tcp);
   const bool has_acknowledgment = has_tcp_segment(record) & (acknowledgment != 0);
-  const InputTrailer trailer{record.time_ms.get_value(), has_acknowledgment, record.is_address_crowded,
-                             record.waits_for_disk, row_record_bytes};
+  const InputTrailer trailer{record.time_ms.get_value(), record.input.is_hint,  has_acknowledgment,
+                             record.is_address_crowded,  record.waits_for_disk, row_record_bytes};
   packet::store_unaligned(&buffer[row_record_bytes], sequence);
   packet::store_unaligned(&buffer[row_record_bytes + sizeof sequence], last_word);
   packet::store_unaligned(&buffer[row_record_bytes + 2 * sizeof sequence], acknowledgment);
@@ -103,6 +104,7 @@ bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, 
   if (record.has_pool_access) record.pool = view.get_pool_access();
   if (!has_flow(record.type)) return true;
   if (header.parts.connection_change == ConnectionChange::kNone) return false;
+  record.input.is_hint = trailer.is_hint;
   record.input.key = view.get_key(numbering);
   if (!has_tcp_segment(record)) return packet::is_translated_protocol(record.input.key.protocol);
   if (trailer.row_record_bytes + get_segment_bytes(trailer) + sizeof trailer > bytes.size()) return false;

@@ -50,6 +50,7 @@ static_assert(sizeof(TcpSegment) == 12);
 struct FlowInput {
   FlowKey key;
   TcpSegment tcp;
+  bool is_hint = false;  // The packet has left already. See nat/state/connection.h.
 };
 
 }  // namespace ftnat::packet

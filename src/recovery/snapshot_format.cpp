@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "log/batch.h"
+
 namespace ftnat::recovery {
 namespace {
 
@@ -17,8 +19,8 @@ std::uint64_t compute_checksum(Bytes chunk) {
 std::optional<Chunk> parse_chunk(Bytes bytes) {
   if (bytes.size() < sizeof(ChunkHeader)) return std::nullopt;
   const auto header = load_unaligned<ChunkHeader>(bytes.data());
-  if (header.version != kSnapshotFormatVersion || header.size_bytes < sizeof header ||
-      header.size_bytes > bytes.size() ||
+  if (header.version < log::kOldestParsedFormatVersion || header.version > kSnapshotFormatVersion ||
+      header.size_bytes < sizeof header || header.size_bytes > bytes.size() ||
       header.checksum != compute_checksum(bytes.first(header.size_bytes))) {
     return std::nullopt;
   }

@@ -15,7 +15,7 @@
 
 namespace ftnat::recovery {
 
-constexpr std::uint16_t kSnapshotFormatVersion = 2;
+constexpr std::uint16_t kSnapshotFormatVersion = 3;
 
 enum class ChunkKind : std::uint16_t { kStart = 1, kRows = 2, kEnd = 3 };
 

@@ -13,8 +13,13 @@ namespace {
 
 class StateLoader {
  public:
-  StateLoader(FileSystem& files, const ReplayOptions& options, const BatchVisitor& visit_batch)
-      : files_(files), state_files_(list_state_files(files)), options_(options), visit_batch_(visit_batch) {}
+  StateLoader(FileSystem& files, const ReplayOptions& options, const BatchVisitor& visit_batch,
+              std::uint16_t format_version)
+      : files_(files),
+        state_files_(list_state_files(files)),
+        options_(options),
+        visit_batch_(visit_batch),
+        format_version_(format_version) {}
 
   LoadResult load(nat::NatState& state) {
     find_snapshot_chain();
@@ -46,7 +51,10 @@ class StateLoader {
       if (file.is_log) continue;
       std::optional<SnapshotInfo> info;
       try {
-        files_.read_file(file.name, [&](Bytes bytes) { info = parse_snapshot_info(bytes); });
+        files_.read_file(file.name, [&](Bytes bytes) {
+          info = parse_snapshot_info(bytes);
+          if (info && load_unaligned<ChunkHeader>(bytes.data()).version != format_version_) info.reset();
+        });
       } catch (const std::system_error& error) {
         report_damage(error.what());
       }
@@ -145,6 +153,7 @@ class StateLoader {
   const std::vector<StateFile> state_files_;
   const ReplayOptions& options_;
   const BatchVisitor& visit_batch_;
+  const std::uint16_t format_version_;
   std::vector<Snapshot> chain_;  // The newest full snapshot and its consecutive increments.
   bool has_damage_ = false;
 };
@@ -152,8 +161,8 @@ class StateLoader {
 }  // namespace
 
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options,
-                      const BatchVisitor& visit_batch) {
-  return StateLoader(files, options, visit_batch).load(state);
+                      const BatchVisitor& visit_batch, std::uint16_t format_version) {
+  return StateLoader(files, options, visit_batch, format_version).load(state);
 }
 
 }  // namespace ftnat::recovery

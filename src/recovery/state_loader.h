@@ -23,8 +23,9 @@ using BatchVisitor = std::function<void(LogPosition predecessor, log::BatchView 
 
 // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch applied,
 // with the position before it. Stops at corrupt data. Throws InputError if the state is of another layout, or
-// TableTooSmallError.
+// TableTooSmallError. Ignores snapshots of any version but format_version, and converts no row.
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options = {},
-                      const BatchVisitor& visit_batch = {});
+                      const BatchVisitor& visit_batch = {},
+                      std::uint16_t format_version = kSnapshotFormatVersion);
 
 }  // namespace ftnat::recovery

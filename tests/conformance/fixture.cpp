@@ -142,6 +142,12 @@ void Conformance::end_connection(const packet::FlowKey& outbound_key) {
             0U);
 }
 
+void Conformance::send_hint(packet::FlowInput input) {
+  input.is_hint = true;
+  nat_->get_executor().process(input, get_time(), /*may_create=*/true);
+  take_over();
+}
+
 std::vector<nat::NatEvent> Conformance::get_events() {
   collect_batches();
   std::vector<nat::NatEvent> events;

@@ -64,6 +64,7 @@ class Conformance : public testing::TestWithParam<TestMode> {
   void take_over();
   nat::NatState& get_state() { return nat_->get_state(); }
   void end_connection(const packet::FlowKey& outbound_key);
+  void send_hint(packet::FlowInput input);
   std::vector<nat::NatEvent> get_events();
   // Returns the counter table's row after adding the whole log to it.
   nat::CounterRow get_counter(std::uint32_t index);

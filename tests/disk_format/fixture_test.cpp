@@ -26,12 +26,14 @@ TEST(DiskFormat, Version2OpensWholeWithoutTheRules) {
   std::string events;
   std::uint16_t parts = 0;
   std::size_t barrier_count = 0;
-  const LoadResult result =
-      load_state(*open_directory(directory.get_path()), state, {}, [&](LogPosition, log::BatchView batch) {
+  const LoadResult result = load_state(
+      *open_directory(directory.get_path()), state, {},
+      [&](LogPosition, log::BatchView batch) {
         events += describe_events(batch);
         parts |= collect_record_parts(batch);
         barrier_count += batch.get_header().kind == log::BatchKind::kBarrier ? 1 : 0;
-      });
+      },
+      /*format_version=*/2);
   EXPECT_EQ(events + describe_state(state, result.end.position),
             read_input_file(fixture / "expected.txt", 1 << 20));
   EXPECT_NE(result.log_id, 0) << "a file is damaged";

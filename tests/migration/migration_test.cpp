@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "recovery/disk_store.h"
 #include "recovery/migration/conversion.h"
+#include "recovery/migration/version2_tcp.h"
 #include "tests/migration/version1_fixture.h"
 
 namespace ftnat {
@@ -134,6 +135,29 @@ TEST_F(Migration, ABatchAfterSkippedEpochsGetsTheRecoveryFlag) {
   EXPECT_EQ(convert_flags({}, 1003), 0U);
 }
 
+TEST_F(Migration, AVersion2TcpStateBecomesWhatTheSameSegmentsGiveNow) {
+  using recovery::version2::convert_tcp_state;
+  nat::TcpTracker tracker = nat::TcpTracker::open(Side::kInside, {100, 0, 0, packet::kTcpSyn, 7});
+  const auto track = [&](Side side, const packet::TcpSegment& segment) {
+    nat::ChangeBudget budget(0, 0);
+    EXPECT_EQ(tracker.track(side, segment, false, budget), packet::DropReason::kNone);
+  };
+  track(Side::kOutside, {500, 101, 0, packet::kTcpSyn | packet::kTcpAck, 2});
+  track(Side::kInside, {101, 501, 0, packet::kTcpAck});
+  EXPECT_EQ(convert_tcp_state({{100, 500}, 0, 0x27, 0, 0x800F}), tracker);
+  track(Side::kInside, {900'000, 501, 0, packet::kTcpAck});
+  EXPECT_EQ(convert_tcp_state({{900'000, 500}, 100, 0x27, 0, 0x900F}), tracker);
+
+  // Version 2 kept a new SYN beside the old connection. Its handshake completes after the conversion.
+  constexpr std::uint32_t kNewIsn = 1U << 30;
+  tracker = convert_tcp_state({{900'000, 500}, kNewIsn, 0x27, 7, 0x110F});
+  track(Side::kOutside, {2 * kNewIsn + 1, kNewIsn + 1, 0, packet::kTcpAck});
+  track(Side::kInside, {kNewIsn + 1, 2 * kNewIsn + 1, 0, packet::kTcpAck});
+  EXPECT_EQ(tracker.get_phase(), nat::TcpPhase::kEstablished);
+  track(Side::kInside, {kNewIsn + 1, 0, 0, packet::kTcpRst});
+  EXPECT_EQ(tracker.get_phase(), nat::TcpPhase::kClosed);
+}
+
 TEST_F(Migration, AnAuditTrailShowsItsOneRecovery) {
   const audit::AuditCoverage coverage = audit::compute_coverage(
       audit::read_audit_directory(FTNAT_FIXTURES "/version1/crash/b/audit", audit::kAllAddresses));
@@ -159,9 +183,11 @@ TEST_F(Migration, NothingIsWrittenUntilTheAuditEventsAreFlushed) {
 }
 
 TEST_F(Migration, APowerLossOrAFullDiskAtAnyWriteLosesNothing) {
-  for (const char* node : {"crash/a", "crash/b", "clean-stop/a"}) {
-    const DiskImage image = read_version1_image(node);
+  for (const char* node : {"version1/crash/a", "version1/crash/b", "version1/clean-stop/a",
+                           "version2/crash/b", "version2/clean-stop/a"}) {
+    const DiskImage image = read_fixture_image(node);
     const Loaded expected = migrate_and_load(image);
+    EXPECT_GT(expected.connection_count, 0U);
     EXPECT_EQ(expected.clean_stop.empty(), !image.contains("clean-stop"));
     std::size_t failing_index = 0;
     for (bool has_failed = true; has_failed; ++failing_index) {

@@ -13,7 +13,6 @@ from make_fixtures import DROP_TIMEOUT_S, copy_data_directories
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 VERSIONS = ["version1", "version2"]
-MIGRATED_VERSIONS = ["version1"]
 SIZE_OFFSET = 8
 VERSION_OFFSET = 12
 POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
@@ -61,10 +60,9 @@ def test_directories_open_whole(version, stop_kind, tmp_path):
             group.recover_group()
         check_state(group, expected)
         for name in NODE_NAMES:
-            if version in MIGRATED_VERSIONS:
-                assert "migrated" in (tmp_path / f"{name}.log").read_text()
-                old_names = set(read_state_files(FIXTURES / fixture / name))
-                assert old_names.isdisjoint(read_state_files(tmp_path / name))
+            assert "migrated" in (tmp_path / f"{name}.log").read_text()
+            old_names = set(read_state_files(FIXTURES / fixture / name))
+            assert old_names.isdisjoint(read_state_files(tmp_path / name))
             for endpoint, wall_time, answer in expected["lookups"]:
                 assert group.look_up(name, endpoint, wall_time) == answer, (name, endpoint, wall_time)
         for side, packet, translation in expected["packets"]:

@@ -18,15 +18,19 @@ inline nat::NatLayout get_version1_layout() {
           .filtering = nat::Filtering::kEndpointIndependent};
 }
 
-// `node` is a path such as "crash/b".
-inline simulation::DiskImage read_version1_image(const std::string& node) {
-  const auto directory = std::filesystem::path(FTNAT_FIXTURES) / "version1" / node / "state";
+// `node` is a path such as "version2/crash/b".
+inline simulation::DiskImage read_fixture_image(const std::string& node) {
+  const auto directory = std::filesystem::path(FTNAT_FIXTURES) / node / "state";
   simulation::DiskImage image;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const std::string contents = read_input_file(entry.path(), 1 << 20);
     image[entry.path().filename()] = {{contents.begin(), contents.end()}, contents.size()};
   }
   return image;
+}
+
+inline simulation::DiskImage read_version1_image(const std::string& node) {
+  return read_fixture_image("version1/" + node);
 }
 
 // `unit` is one batch or chunk.

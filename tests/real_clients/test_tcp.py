@@ -1,4 +1,5 @@
 """The less common sequences of Linux TCP pass the connection tracker."""
+import json
 import select
 import socket
 import struct
@@ -110,6 +111,26 @@ def test_a_tuple_is_reused_after_each_kind_of_close(network: Network, group: Gro
                 with receiver, pytest.raises(ConnectionResetError):
                     receiver.recv(1)
         wait_until(lambda: not network.run("far", "ss -Htn"), "closed client socket")
+
+
+def test_an_upload_that_the_server_aborts_does_not_stay_established(network: Network, group: Group) -> None:
+    """The access router's queue keeps data on its way to the NAT while the server's RST passes."""
+    upload_count = 10
+    network.run("access", "tc qdisc add dev inside root tbf rate 20mbit burst 3000 limit 1000000")
+    listener = open_listener(network, "server", SERVER_ENDPOINT)
+    for _ in range(upload_count):
+        client = bind_socket(network, "far", (FAR_ADDRESS, 0))
+        server = accept_connection(listener, client, SERVER_ENDPOINT)
+        client.send(bytes(60_000))
+        server.recv(1)
+        reset_connection(server)
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+    wait_until(lambda: "backlog 0b" in network.run("access", "tc -statistics qdisc show dev inside"),
+               "empty queue")
+    connections = [json.loads(line) for line in group.run_command("connections --json").splitlines()]
+    assert [row["state"] for row in connections] == ["closed"] * upload_count
+    assert max(row["expires_in_s"] for row in connections) <= 270
 
 
 def test_refusal_keepalive_and_hairpin(network: Network, group: Group) -> None:

@@ -22,8 +22,8 @@ enum class Filtering : std::uint8_t { kAddressAndPortDependent, kAddressDependen
 
 struct Timeouts {
   std::uint32_t tcp_established_ms = 7'440'000;
-  std::uint32_t tcp_transitory_ms = 240'000;  // Until the handshake is complete.
-  std::uint32_t tcp_closed_ms = 120'000;      // After a FIN from each side, or a RST.
+  std::uint32_t tcp_transitory_ms = 240'000;  // During a handshake, or after an inbound RST.
+  std::uint32_t tcp_closed_ms = 120'000;      // After a FIN from each side, or the subscriber's RST.
   std::uint32_t udp_ms = 300'000;
   std::uint32_t dns_ms = 30'000;  // UDP to remote port 53.
   std::uint32_t icmp_ms = 60'000;

@@ -30,7 +30,7 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
   const auto policy = state.share_policy();
   const RecoveryQuarantine& previous = policy->get_recovery();
   // No lost connection would have lasted longer without a packet.
-  const GroupTimeMs timeout_ms{std::ranges::max(policy->get_timeouts())};
+  const GroupTimeMs timeout_ms{std::ranges::max(policy->get_timeouts().timeouts_ms)};
   return {.generation = choose_generation(state.pool, previous.generation),
           .end_tick = std::max(previous.end_tick, get_tick_after(now + timeout_ms + timeout_ms / 8))};
 }

@@ -63,6 +63,8 @@ ConnectionChange Transaction::plan_packet() {
   const Connection& before = changes_.old_connection;
   Connection& after = changes_.connection;
   const bool exists = find_own_connection();
+  if (record_.input.is_hint && !before.is_steady(record_.input, record_.time_ms, policy_.get_timeouts()))
+    return ConnectionChange::kNone;
   if (before.has_flag(Connection::kWaitsForDisk)) {
     if (const BatchIndex batch = state_.connections.get_batch(changes_.slot); batch > durable_batch_) {
       drop_reason_ = packet::DropReason::kDiskWait;

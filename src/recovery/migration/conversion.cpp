@@ -1,5 +1,7 @@
 #include "recovery/migration/conversion.h"
 
+#include "recovery/migration/version2_tcp.h"
+
 namespace ftnat::recovery {
 namespace {
 
@@ -65,19 +67,21 @@ nat::PolicyData convert(const version1::PolicyData& data) {
 // Version 1 does not store which side opened a connection, and calls it established after a SYN from each
 // side.
 nat::TcpTracker convert(const version1::TcpState& tcp) {
-  using State = version1::TcpState;
-  nat::TcpDescription description{.opener = (tcp.flags & State::kSyn) != 0 ? Side::kInside : Side::kOutside,
-                                  .window_scales = tcp.window_scales,
-                                  .is_reset = (tcp.flags & State::kReset) != 0,
-                                  .has_advanced = (tcp.flags & State::kAdvanced) != 0};
-  for (const Side side : {Side::kInside, Side::kOutside}) {
-    const std::uint32_t index = to_index(side);
-    if ((tcp.flags & State::kSyn << index) != 0) description.watermarks[index] = tcp.watermarks[index];
-    description.has_sent_fin[index] = (tcp.flags & State::kFin << index) != 0;
-    if ((tcp.flags & State::kPendingSyn << index) != 0)
-      description.pending_syn = {side, tcp.pending_sequence, tcp.pending_window_scale};
+  using Old = version1::TcpState;
+  using New = version2::TcpState;
+  const auto has_flags = [&](unsigned flags) { return (tcp.flags & flags) == flags; };
+  New converted{.watermarks = tcp.watermarks, .alternate_sequence = tcp.watermarks[0]};
+  for (const unsigned side : {0, 1}) {
+    converted.window_scales |= std::min<int>(tcp.window_scales[side], 14) << (4 * side);
+    if (has_flags(Old::kSyn << side)) converted.flags |= New::kSyn << side;
+    if (has_flags(Old::kFin << side)) converted.flags |= New::kFin << side;
+    if (has_flags(Old::kPendingSyn << side)) converted.flags |= New::kAlternate << side;
   }
-  return nat::TcpTracker::restore(description);
+  if (!has_flags(Old::kSyn)) converted.flags |= New::kOpenedFromOutside;
+  if (has_flags(3 * Old::kSyn)) converted.flags |= 3 * New::kAcknowledged;
+  if (has_flags(Old::kReset)) converted.flags |= New::kReset << to_index(Side::kOutside) | New::kWasReset;
+  if (has_flags(Old::kAdvanced)) converted.flags |= New::kAdvanced;
+  return version2::convert_tcp_state(converted);
 }
 
 nat::Connection convert(const version1::ConnectionRow& row) {

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "recovery/disk_store.h"
 #include "recovery/migration/conversion.h"
+#include "recovery/migration/version2_tcp.h"
 #include "recovery/snapshot_scanner.h"
 
 namespace ftnat::recovery {
@@ -51,10 +52,47 @@ std::vector<VersionedFile> list_versioned_files(FileSystem& files) {
   return state_files;
 }
 
-class Migration {
+// A full snapshot of a new log ID supersedes every other snapshot and log, so the store removes them.
+void write_migrated_snapshot(FileSystem& files, nat::NatState& state, StatePosition end,
+                             std::uint16_t old_version, const MigrationOptions& options) {
+  options.flush_events();
+  DiskStore store(files);
+  SnapshotScanner scanner(state, 0,
+                          {.position = end.position,
+                           .group_time_ms = end.group_time_ms,
+                           .slot_layout_id = generate_random_word()});
+  try {
+    store.begin_snapshot();
+    for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
+      store.append_snapshot_chunk(chunk);
+    store.finish_snapshot(generate_random_word(), scanner.get_info());
+  } catch (const std::system_error&) {
+    store.abandon_snapshot();
+    throw;
+  }
+  log_info("migrated {} connections at batch {} of epoch {} from format version {}",
+           state.slots.get_used_count(), end.position.batch, end.position.epoch, old_version);
+}
+
+void migrate_version2(FileSystem& files, const nat::NatLayout& layout, const MigrationOptions& options) {
+  nat::NatState state(layout, options.thread_count);
+  std::vector<nat::NatEvent> events;
+  const auto append_events = [&](LogPosition predecessor, log::BatchView batch) {
+    events.clear();
+    nat::extract_events(batch, events);
+    options.append_events(predecessor, batch.get_header(), events, state.get_policy().get_data().hash_key);
+  };
+  const StatePosition end =
+      load_state(files, state, {.thread_count = options.thread_count}, append_events, version2::kVersion).end;
+  if (end.position.batch == 0) return;
+  version2::convert_connections(state);
+  write_migrated_snapshot(files, state, end, version2::kVersion, options);
+}
+
+class Version1Migration {
  public:
-  Migration(FileSystem& files, std::vector<VersionedFile> state_files, const nat::NatLayout& layout,
-            const MigrationOptions& options)
+  Version1Migration(FileSystem& files, std::vector<VersionedFile> state_files, const nat::NatLayout& layout,
+                    const MigrationOptions& options)
       : files_(files), state_files_(std::move(state_files)), layout_(layout), options_(options) {}
 
   // After a failure the state is unusable, so each attempt starts again, with less.
@@ -62,17 +100,18 @@ class Migration {
     find_snapshot_chain();
     while (!chain_.empty()) {
       nat::NatState state(layout_, 1);
-      SnapshotInfo info{.slot_layout_id = generate_random_word()};
+      StatePosition end;
       if (const auto rows = load_rows()) {
         check_capacity(*rows, state);
         convert_rows(*rows, state);
-        info.position = {Epoch{rows->info.epoch}, BatchIndex{rows->info.batch}};
-        info.group_time_ms = GroupTimeMs{rows->info.group_time_ms};
+        end.position = {Epoch{rows->info.epoch}, BatchIndex{rows->info.batch}};
+        end.group_time_ms = GroupTimeMs{rows->info.group_time_ms};
       } else {
         continue;
       }
       malloc_trim(0);  // Or the old rows, which are small allocations, would stay resident.
-      if (state.rebuild_derived_state(options_.thread_count)) return write_snapshot(state, info);
+      if (state.rebuild_derived_state(options_.thread_count))
+        return write_migrated_snapshot(files_, state, end, version1::kVersion, options_);
       log_warning("ignoring {}: its rows contradict each other", chain_.back().name);
       chain_.pop_back();
     }
@@ -159,24 +198,6 @@ class Migration {
     }
   }
 
-  // A full snapshot of a new log ID supersedes every other snapshot and log, so the store removes them.
-  void write_snapshot(nat::NatState& state, const SnapshotInfo& info) {
-    options_.flush_events();
-    DiskStore store(files_);
-    SnapshotScanner scanner(state, 0, info);
-    try {
-      store.begin_snapshot();
-      for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
-        store.append_snapshot_chunk(chunk);
-      store.finish_snapshot(generate_random_word(), scanner.get_info());
-    } catch (const std::system_error&) {
-      store.abandon_snapshot();
-      throw;
-    }
-    log_info("migrated {} connections at batch {} of epoch {} from format version 1",
-             state.slots.get_used_count(), info.position.batch, info.position.epoch);
-  }
-
   FileSystem& files_;
   std::vector<VersionedFile> state_files_;
   const nat::NatLayout& layout_;
@@ -211,15 +232,18 @@ void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
                                   read_version(files, kCleanStopName) == version1::kVersion;
   std::vector<VersionedFile> state_files = list_versioned_files(files);
   std::vector<std::string> old_names;
-  bool is_superseded = false;
+  std::uint16_t snapshot_version = 0;  // Of the newest one that is readable.
   for (const VersionedFile& file : state_files) {
-    if (file.version == version1::kVersion) old_names.push_back(file.name);
-    if (!file.is_log && file.version != 0) is_superseded = file.version != version1::kVersion;
+    if (file.version == version1::kVersion || file.version == version2::kVersion)
+      old_names.push_back(file.name);
+    if (!file.is_log && file.version != 0) snapshot_version = file.version;
   }
-  if (!old_names.empty() && is_superseded) {
+  if (snapshot_version == version1::kVersion) {
+    Version1Migration(files, std::move(state_files), layout, options).migrate_files();
+  } else if (snapshot_version == version2::kVersion) {
+    migrate_version2(files, layout, options);
+  } else if (snapshot_version != 0 && !old_names.empty()) {
     files.remove_files(old_names);  // An earlier migration was interrupted after it had written its snapshot.
-  } else if (!old_names.empty()) {
-    Migration(files, std::move(state_files), layout, options).migrate_files();
   }
   if (has_old_clean_stop) migrate_clean_stop(files);
 }

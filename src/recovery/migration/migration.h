@@ -1,6 +1,6 @@
 // Brings a state directory to the current format, before a DiskStore opens it.
 //
-// Version 1 snapshots and their log, replayed under the rules of version 1, become one current snapshot. The
+// Older snapshots and their log become one current snapshot. A version 1 log is replayed under its rules. The
 // old files are removed only when that snapshot and the log's audit events are durable, so a migration that
 // is interrupted at any point runs again at the next start.
 #pragma once
