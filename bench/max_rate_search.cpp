@@ -84,20 +84,25 @@ struct RateSearch {
 
   // A short trial precedes each long one. result.measurement is that of the first rate_pps.
   void confirm_rate(double rate_pps) {
+    constexpr double kReductionStep = 0.02;
+    constexpr double kConfirmedResolution = 1.045;
     std::size_t confirmation_count = 0;
-    for (std::size_t step = 0; step <= kMaxReductionCount && confirmation_count < kMaxConfirmationCount;
+    double failed_rate_pps = rate_pps;
+    for (std::size_t step = 1;
+         step <= kMaxReductionCount && confirmation_count < kMaxConfirmationCount &&
+         rate_pps >= kMinRatePps && failed_rate_pps > result.rate_pps * kConfirmedResolution;
          ++step) {
-      rate_pps *= 1 - (kResolution - 1) * static_cast<double>(step);
-      if (rate_pps < kMinRatePps) return;
-      if (step == 0 ? !has_low_latency(result.measurement) : !try_hold_rate(rate_pps, kTrialDurationS))
-        continue;
-      ++confirmation_count;
-      if (std::optional<Measurement> measurement = try_hold_rate(rate_pps, kConfirmationDurationS)) {
+      const bool is_candidate = step == 1 ? has_low_latency(result.measurement)
+                                          : try_hold_rate(rate_pps, kTrialDurationS).has_value();
+      confirmation_count += is_candidate;
+      if (auto measurement = is_candidate ? try_hold_rate(rate_pps, kConfirmationDurationS) : std::nullopt) {
         result.rate_pps = rate_pps;
         result.measurement = *std::move(measurement);
-        return;
+      } else {
+        failed_rate_pps = rate_pps;
       }
-      ++step;  // A long trial costs as much as ten short ones.
+      rate_pps = result.rate_pps > 0 ? std::sqrt(result.rate_pps * failed_rate_pps)
+                                     : rate_pps * (1 - kReductionStep * static_cast<double>(step));
     }
   }
 };

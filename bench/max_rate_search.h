@@ -36,7 +36,7 @@ using TrialRunner = std::function<Measurement(double rate_pps, double duration_s
 
 // Multiplies the rate by four until a trial fails, then bisects to 2%, in at most kMaxTrialCount trials.
 // A trial that fails narrowly is repeated once. The rate is then reduced, in growing steps, until it holds
-// for kConfirmationDurationS.
+// for kConfirmationDurationS, and bisected again.
 MaxRateResult search_max_rate(double first_rate_pps, const TrialRunner& run_trial, bool is_strict = false);
 
 void add_search_result(Report& report, const MaxRateResult& result);

@@ -49,7 +49,7 @@ void GroupMonitor::record_status(Node& node, const ProcessStatus& status, Monoto
     cpu_s = {cpu_s.amount + get_increase(&ProcessStatus::cpu_time_s), cpu_s.duration_s + interval_s};
     node.log_bytes = {node.log_bytes.amount + get_increase(&ProcessStatus::log_bytes),
                       node.log_bytes.duration_s + interval_s};
-    const bool has_run_snapshot = get_increase(&ProcessStatus::snapshot_time_ms) > 0;
+    const bool has_run_snapshot = previous.is_snapshot_running || status.is_snapshot_running;
     usage_.burst_durations[has_run_snapshot].merge_increase(previous.burst_durations, status.burst_durations);
   }
   total_cpu_s_ += get_increase(&ProcessStatus::cpu_time_s);
@@ -101,8 +101,7 @@ std::optional<ProcessStatus> GroupMonitor::get_status(NodeIndex node) const {
 void GroupMonitor::invalidate_status(NodeIndex node) {
   const std::scoped_lock lock(mutex_);
   const MonotonicNs requested_at = nodes_[node].requested_at;
-  if (nodes_[node].is_valid() && nodes_[node].status.value().is_serving)
-    history_.refusals.push_back({requested_at, requested_at + kMaxUnobservedNs});
+  if (nodes_[node].is_valid()) history_.refusals.push_back({requested_at, requested_at + kMaxUnobservedNs});
   nodes_[node].invalidated_at = get_monotonic_ns();
 }
 

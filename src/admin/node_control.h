@@ -15,9 +15,11 @@ struct NodeStatistics {
   std::uint64_t table_entry_count = 0;
   std::uint64_t log_bytes = 0;
   std::uint64_t replay_lag_bytes = 0;
+  MonotonicNs recent_replay_lag_ns = 0;
   std::uint64_t replayed_record_count = 0;
   std::uint64_t divergence_count = 0;
   std::uint64_t snapshot_fetch_count = 0;
+  bool is_snapshot_running = false;
   std::optional<double> snapshot_age_s;  // Of the last snapshot written to disk.
   std::string disk_error;
   std::int64_t wall_clock_offset_ms = 0;

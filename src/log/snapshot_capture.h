@@ -37,6 +37,7 @@ class SnapshotCapture {
   // Captures the rows that changed in (base, cut]. Must happen before any write in a batch after `cut`.
   void arm(BatchIndex base, BatchIndex cut);
   void disarm();
+  [[nodiscard]] bool is_armed() const { return cut_.load() != 0; }
   // Rows before `address` need no pre-image. Release: the scan has read them.
   void set_scan_position(RowAddress address) { scan_position_.store(address, std::memory_order_release); }
   // Whether a pre-image was lost, which makes the snapshot unusable.

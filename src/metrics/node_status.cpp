@@ -26,7 +26,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch
                                    replayed_records, state_divergences, snapshot_fetches,
                                    max_snapshot_stall_us, disk_error, dropped_log_messages, received_packets,
                                    emitted_packets, created_connections, disk_waits, drops,
-                                 wall_clock_offset_ms, recent_replay_lag_ms, snapshot_time_ms, served_requests)
+                                   wall_clock_offset_ms, recent_replay_lag_ms, is_snapshot_running,
+                                   served_requests)
 
 namespace {
 

@@ -73,7 +73,7 @@ struct CommonStatus {
   std::uint64_t replayed_records = 0;
   std::uint64_t state_divergences = 0;
   std::uint64_t snapshot_fetches = 0;
-  double snapshot_time_ms = 0;  // The total time for which a snapshot has been running.
+  bool is_snapshot_running = false;
   double max_snapshot_stall_us = 0;
   std::string disk_error;  // Empty while the disk works.
   std::uint64_t dropped_log_messages = 0;

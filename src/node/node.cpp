@@ -138,9 +138,12 @@ admin::NodeStatistics Node::get_statistics() const {
       .table_entry_count = components_.state.slots.get_used_count(),
       .log_bytes = components_.log.get_appended_bytes(),
       .replay_lag_bytes = components_.follower.replay.get_lag_bytes(),
+      .recent_replay_lag_ns = components_.follower.replay.get_recent_lag_ns(),
       .replayed_record_count = components_.follower.replay.get_replayed_record_count(),
       .divergence_count = components_.follower.state.get_divergence_count(),
       .snapshot_fetch_count = components_.follower.state.get_reset_count(),
+      .is_snapshot_running =
+          std::ranges::any_of(components_.state.captures.snapshots, &log::SnapshotCapture::is_armed),
       .disk_error = components_.disk_writer.get_error(),
       .wall_clock_offset_ms = network_->get_own_offset_ms(),
       .audit = audit_trail_ ? &audit_trail_->get_statistics() : nullptr,

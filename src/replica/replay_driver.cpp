@@ -46,6 +46,9 @@ ReplayDriver::ReplayDriver(nat::NatState& rows, const log::BatchLog& log, Replic
 
 MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
   is_idle_ = false;
+  measures_lag_.set(!state_.is_writing() && is_hot(now_ns) &&
+                    state_.get_status() == group::StateStatus::kReady);
+  if (!measures_lag_.get()) lag_meter_.discard_samples();
   if (state_.is_writing()) return now_ns + kPrimaryStepIntervalNs;
   const std::lock_guard guard(state_.get_step_mutex());
   const BatchIndex committed_batch = dispatcher_.get_committed_batch();
@@ -60,6 +63,7 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
     }
   }
   publish_lag();
+  lag_meter_.record_replay(state_.get_applied_batch(), clock_.get_monotonic_ns());
   awaits_workers_.set(pause_.has_value());
   if (pause_) return now_ns + kWorkerPausePollNs;
   if (!state_.has_valid_rows()) return now_ns + kIdlePollDelayNs;
@@ -81,6 +85,13 @@ bool ReplayDriver::replay_to_end() {
     if (state_.get_status() != group::StateStatus::kReady) return false;
     if (undo_lost_tail() && catch_up()) return true;
   }
+}
+
+void ReplayDriver::report_commit() {
+  const BatchIndex previous_batch = std::exchange(reported_batch_, dispatcher_.get_committed_batch());
+  if (measures_lag_.get() && previous_batch < reported_batch_)
+    lag_meter_.record_commit(previous_batch + 1, clock_.get_monotonic_ns());
+  if (is_idle_ && is_idle_.exchange(false)) wake();
 }
 
 void ReplayDriver::request_promotion() {

@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "recovery/replayer.h"
 #include "replica/commit_dispatcher.h"
+#include "replica/replay_lag_meter.h"
 
 namespace ftnat::replica {
 
@@ -40,9 +41,7 @@ class ReplayDriver final : public Task {
   // See ReplicaState::demote().
   void demote(std::optional<recovery::StatePosition> end);
   // The commit index has risen.
-  void report_commit() {
-    if (is_idle_ && is_idle_.exchange(false)) wake();
-  }
+  void report_commit();
   // Makes a cold replica replay like a hot one until end_ns, so that it can forward during a switchover.
   void stay_hot_until(MonotonicNs end_ns) { hot_end_ns_.set(std::max(end_ns, hot_end_ns_.get())); }
 
@@ -62,6 +61,10 @@ class ReplayDriver final : public Task {
   // Any thread calls the rest.
   [[nodiscard]] bool is_hot(MonotonicNs time_ns) const { return time_ns < hot_end_ns_.get(); }
   [[nodiscard]] std::uint64_t get_lag_bytes() const { return lag_bytes_.get(); }
+  // See ReplayLagMeter. 0 unless the node is a ready hot replica.
+  [[nodiscard]] MonotonicNs get_recent_lag_ns() const {
+    return !measures_lag_.get() ? 0 : lag_meter_.get_recent_lag_ns(clock_.get_monotonic_ns());
+  }
   // Whether a takeover would replay, or wait for a snapshot update, for more than about half a second.
   [[nodiscard]] bool has_excessive_lag() const { return compute_lag_ratio() > 1; }
   // The lag as a share of that limit.
@@ -97,6 +100,10 @@ class ReplayDriver final : public Task {
   // A cold replica replays up to this batch, as long as the log has this ID.
   BatchIndex cold_end_batch_ = 0;
   std::uint64_t cold_log_id_ = 0;
+
+  ReplayLagMeter lag_meter_;
+  BatchIndex reported_batch_ = 0;  // Of the link task: the commit index at the last report_commit().
+  Relaxed<bool> measures_lag_;
 
   // Sequentially consistent: either the link task sees it set, or the next step sees the new commit index.
   alignas(kCacheLineBytes) std::atomic<bool> is_idle_{false};

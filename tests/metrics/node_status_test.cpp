@@ -20,6 +20,7 @@ const json kPrimaryStatus = R"({
   "max_snapshot_stall_us": 2000000.0, "disk_error": "full", "is_disk_failing": true,
   "dropped_log_messages": 17, "received_packets": 18, "emitted_packets": 19, "created_connections": 20,
   "disk_waits": 21, "drops": {"overload": 22}, "wall_clock_offset_ms": -23000,
+  "recent_replay_lag_ms": 0.5, "is_snapshot_running": true, "served_requests": 99,
   "primary": {"name": "a", "address": "192.0.2.1:7400"}, "firewall_hits": {"0": 24},
   "pool": {"addresses": 25, "total_blocks": 26, "used_blocks": 27, "spare_blocks": 28,
            "draining_addresses": 29, "draining_blocks": 30, "recovery_quarantine_s": 31.5},
