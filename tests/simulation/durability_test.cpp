@@ -59,16 +59,16 @@ TEST_F(DurabilityTest, AGapIsRepairedAsSoonAsReplayHasPassedIt) {
   start_group();
   Process& process = get_process(1);
   const storage::DiskLogWriter& disk_log = process.get_components().disk_writer.get_log();
-  process.fail_disk(EIO, 100, kLeaseNs);
-  run_leases(1);
+  process.fail_disk(EIO, 100, kRoundNs);
+  run_rounds(1);
   ASSERT_TRUE(disk_log.is_paused());
   const BatchIndex discarded_batch = get_status(1).committed_batch;
   const auto stall_replay_until_resumed = [&] {
-    process.stall_tasks("follower", kLeaseNs);
+    process.stall_tasks("replay", kRoundNs);
     return !disk_log.is_paused();
   };
   ASSERT_TRUE(world_.run_until(stall_replay_until_resumed, kSecondNs));
-  run_leases(3);
+  run_rounds(3);
   EXPECT_GT(get_host(1).get_synced_batch(), discarded_batch);
 }
 
@@ -83,7 +83,7 @@ TEST_F(DurabilityTest, SurvivesATakeover) {
   const BatchIndex durable_batch = get_host(1).get_durable_batch();
   ASSERT_GT(durable_batch, 0);
   get_process(0).crash();
-  run_leases(2);
+  run_rounds(2);
   ASSERT_TRUE(get_status(1).is_serving);
   EXPECT_GE(get_host(1).get_durable_batch(), durable_batch);
   run_ms(200);
@@ -97,10 +97,10 @@ TEST_F(DurabilityTest, IgnoresTheDiskOfAnAbandonedLog) {
   run_ms(390);
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
   for (const NodeIndex node : {1, 2}) restart_node(node);
-  run_leases(4);
+  run_rounds(4);
   RunResult result;
   request_recovery(world_, get_process(1), result);
-  ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kLeaseNs));
+  ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kRoundNs));
   const NodeIndex primary = world_.find_primary()->get_node();
   const NodeIndex replica = kGroupSize - primary;
   get_process(replica).stall_disk(400 * kMillisecondNs);
@@ -112,7 +112,7 @@ TEST_F(DurabilityTest, IgnoresTheDiskOfAnAbandonedLog) {
 }
 
 TEST_F(DurabilityTest, AnUnreplicatedNodeUsesItsOwnDisk) {
-  world_.start({.packet_interval_ns = 1000 * kLeaseNs, .is_replicated = false});
+  world_.start({.packet_interval_ns = 1000 * kRoundNs, .is_replicated = false});
 
   world_.start_process(0);
   expect_progress(0, 300, 1);

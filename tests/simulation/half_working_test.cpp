@@ -99,7 +99,7 @@ TEST_F(CommitWatchdogTest, PrimaryKeepsItsLeaseIfTheReplicasCannotFormAGroup) {
 TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
   start_group({.log_bytes = 4 << 20});
   world_.links[1][2].is_cut = true;
-  run_leases(1);
+  run_rounds(1);
   EXPECT_THAT(get_status(0).reason, testing::HasSubstr("do not reach each other"));
   set_outgoing_links(0, {.is_stream_stalled = true});
   EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
@@ -109,7 +109,7 @@ TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
 TEST_F(CommitWatchdogTest, ReplicasWhoseLogsAreFullCauseNoTakeover) {
   start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 256 << 10});
   set_outgoing_links(0, {.byte_ns = 2 * kMicrosecondNs});
-  for (const NodeIndex node : {1, 2}) get_process(node).stall_tasks("follower", 2 * kSecondNs);
+  for (const NodeIndex node : {1, 2}) get_process(node).stall_tasks("replay", 2 * kSecondNs);
   EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * kMillisecondNs);
   wait_for_protection(world_);
   EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
@@ -118,8 +118,7 @@ TEST_F(CommitWatchdogTest, ReplicasWhoseLogsAreFullCauseNoTakeover) {
 TEST_F(CommitWatchdogTest, LargeBarrierGetsTheTimeThatItNeeds) {
   start_group({.log_bytes = 128 << 20, .compares_digests = false});
   set_outgoing_links(0, {.byte_ns = 30});
-  for (NodeIndex node = 0; node < kGroupSize; ++node)
-    get_process(node).stall_tasks("follower", 9 * kSecondNs);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stall_tasks("replay", 9 * kSecondNs);
   constexpr std::size_t kEncodedPrefixBytes = 5;
   nat::NatSettings settings = create_nat_settings(0);
   settings.exempt_destinations.assign((30 << 20) / kEncodedPrefixBytes, {Ipv4Address{0xC0000200}, 24});
@@ -134,7 +133,7 @@ TEST_F(CommitWatchdogTest, LargeBarrierGetsTheTimeThatItNeeds) {
 TEST_F(CommitWatchdogTest, LongPromotionIsNotInterrupted) {
   start_group({.min_replay_ns = 10 * kSecondNs, .max_replay_ns = 20 * kSecondNs, .log_bytes = 4 << 20});
   get_process(0).crash();
-  run_leases(40);
+  run_rounds(40);
   ASSERT_EQ(world_.find_primary(), nullptr);
   EXPECT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 20 * kSecondNs));
   EXPECT_EQ(get_status(1).takeover_count + get_status(2).takeover_count, 1);

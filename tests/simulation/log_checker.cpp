@@ -25,8 +25,9 @@ void LogChecker::record_epoch(Epoch epoch, LogPosition parent) {
       parent == LogPosition() && (allowed_loss == Loss::kEverything || committed_position_ == LogPosition());
   if (is_new_group) {
     committed_position_ = {};
-    lease_ends_.clear();
+    committed_batch_ = {};
     begin_recovered_history(epoch, Loss::kEverything);
+    commits_.clear();
   }
   if (epochs_.contains(epoch)) {
     // A first batch that never left its node is forgotten with that node.
@@ -36,14 +37,13 @@ void LogChecker::record_epoch(Epoch epoch, LogPosition parent) {
     }
 
     for (auto& stored : stored_batches_) stored.erase(epoch);
-    std::erase_if(digests_, [&](const auto& entry) { return entry.first.epoch == epoch; });
   }
   epochs_[epoch] = {parent, allowed_loss};
 }
 
 void LogChecker::check_digest(NodeIndex node, LogPosition position, std::uint64_t digest) const {
-  const auto expected = digests_.find(position);
-  if (expected != digests_.end() && expected->second != digest)
+  const auto expected = batches_.find(position);
+  if (expected != batches_.end() && expected->second.digest.value_or(digest) != digest)
     throw Violation(
         fmt::format("P5: the state of node {} is not that of {}", node, format_position(position)));
 }
@@ -95,6 +95,12 @@ void LogChecker::advance_history(LogPosition position) {
                                   format_position(position), format_position(committed_position_)));
     }
     begin_recovered_history(epoch, *epochs_.at(epoch).allowed_loss);
+    // What the recovered log keeps of the first commit that it lacks was committed at that time too.
+    const auto lost = std::ranges::partition_point(
+        commits_, [&](const Commit& commit) { return is_prefix(commit.position, position); });
+    while (!is_prefix(lost->position, position))
+      lost->position = find_position(lost->position, lost->position.batch - 1);
+    commits_.erase(lost + 1, commits_.end());
     if (!is_prefix(emitted_position_, position)) {
       throw Violation(fmt::format("P2: a recovery has lost {}, on which an emitted packet depends",
                                   format_position(emitted_position_)));
@@ -103,6 +109,8 @@ void LogChecker::advance_history(LogPosition position) {
   if (epochs_.at(position.epoch).allowed_loss && recovered_epoch_ != position.epoch)
     begin_recovered_history(position.epoch, Loss::kUnusedBatches);
   committed_position_ = position;
+  committed_batch_ = get_batch(position);
+  commits_.push_back({position, scheduler_.get_time_ns()});
 }
 
 void LogChecker::record_commit(LogPosition end, BatchIndex batch) {
@@ -111,42 +119,29 @@ void LogChecker::record_commit(LogPosition end, BatchIndex batch) {
   advance_history(position);
 }
 
-void LogChecker::record_lease(Epoch epoch, MonotonicNs end_ns) {
-  const MonotonicNs now_ns = scheduler_.get_time_ns();
-  if (end_ns <= now_ns && !lease_ends_.contains(epoch)) return;
-  MonotonicNs& lease_end_ns = lease_ends_[epoch];
-  lease_end_ns = std::max(end_ns, std::min(lease_end_ns, now_ns));
-  for (const auto& [other_epoch, other_end_ns] : lease_ends_) {
-    if (other_end_ns > now_ns && other_epoch < lease_ends_.rbegin()->first) {
-      throw Violation(fmt::format("P6: epoch {} may emit for {} us more, although epoch {} has begun to",
-                                  other_epoch, (other_end_ns - now_ns) / kMicrosecondNs,
-                                  lease_ends_.rbegin()->first));
-    }
-  }
+std::optional<MonotonicNs> LogChecker::find_commit_ns(LogPosition position) const {
+  if (!is_prefix(position, committed_position_)) return std::nullopt;
+  return std::ranges::lower_bound(commits_, position, {}, &Commit::position)->time_ns;
 }
 
-void LogChecker::check_permission(Epoch epoch, MonotonicNs checked_ns, Epoch fence_epoch) const {
-  const auto lease = lease_ends_.find(epoch);
-  if (lease == lease_ends_.end() ? !is_abandoned(epoch) : lease->second < checked_ns)
-    throw Violation(fmt::format("P6: epoch {} emits without a lease", epoch));
-  if (fence_epoch < epoch)
-    throw Violation(fmt::format("P6: epoch {} emits while the fence passes epoch {}", epoch, fence_epoch));
+MonotonicNs LogChecker::find_staleness_start_ns(LogPosition end) const {
+  if (is_abandoned(end.epoch) || is_prefix(committed_position_, end)) return scheduler_.get_time_ns();
+  return std::ranges::partition_point(commits_,
+                                      [&](const Commit& commit) { return is_prefix(commit.position, end); })
+      ->time_ns;
 }
 
-void LogChecker::record_emission(NodeIndex node, LogPosition end, BatchIndex required_batch) {
-  const LogPosition required = find_position(end, required_batch);
-  bool is_stored = false;
-  for (NodeIndex other = 0; other < kGroupSize; ++other) {
-    is_stored |= other != node && std::any_of(stored_batches_[other].rbegin(), stored_batches_[other].rend(),
-                                              [&](const auto& stored) {
-                                                return is_prefix(required, {stored.first, stored.second});
-                                              });
-  }
-  if (!is_stored)
+void LogChecker::record_emission(BatchIndex required_batch) {
+  const LogPosition required = find_position(committed_position_, required_batch);
+  const auto has_batch = [&](const std::map<Epoch, BatchIndex>& ends) {
+    return std::any_of(ends.rbegin(), ends.rend(), [&](const auto& end) {
+      return is_prefix(required, {end.first, end.second});
+    });
+  };
+  if (std::ranges::count_if(stored_batches_, has_batch) < 2)
     throw Violation(
-        fmt::format("P1: a packet left before {} was on another machine", format_position(required)));
-  advance_history(required);
-  if (!is_abandoned(end.epoch)) emitted_position_ = std::max(emitted_position_, required);
+        fmt::format("P1: a packet left before {} was on two machines", format_position(required)));
+  emitted_position_ = std::max(emitted_position_, required);
 }
 
 }  // namespace ftnat::simulation

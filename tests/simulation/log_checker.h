@@ -1,4 +1,4 @@
-// Judges what the nodes store, commit and lease against the promises P1, P2, P5 and P6. Every function throws
+// Judges what the nodes store and commit against the promises P1, P2 and P5. Every function throws
 // Violation if one is broken. It shares no logic with src/.
 #pragma once
 
@@ -16,6 +16,19 @@ enum class Loss : std::uint8_t {
   kEverything,
 };
 
+// Two readings of the group clock.
+struct TimeRange {
+  GroupTimeMs earliest_ms = 0;
+  GroupTimeMs latest_ms = 0;
+};
+
+struct BatchRecord {
+  // From the time in its header until after its last verdict, and after those of earlier batches.
+  TimeRange time;
+  std::uint64_t packet_count = 0;       // That the log counts up to here.
+  std::optional<std::uint64_t> digest;  // Of the state that the primary's workers left.
+};
+
 class LogChecker {
  public:
   // on_recovery() is called when a recovered log first commits, with the loss that it may have suffered.
@@ -24,8 +37,8 @@ class LogChecker {
 
   // A primary appends its first batch after `parent`.
   void record_epoch(Epoch epoch, LogPosition parent);
-  // `digest` is that of the state which the workers left at `position`.
-  void record_digest(LogPosition position, std::uint64_t digest) { digests_[position] = digest; }
+  void record_batch(LogPosition position, const BatchRecord& record) { batches_[position] = record; }
+  [[nodiscard]] const BatchRecord& get_batch(LogPosition position) const { return batches_.at(position); }
   // `node` has reached `position` by replay or from a snapshot.
   void check_digest(NodeIndex node, LogPosition position, std::uint64_t digest) const;
   void record_stored(NodeIndex node, LogPosition position);
@@ -35,18 +48,23 @@ class LogChecker {
   void record_clean_stop(LogPosition position) { mark_savable(position); }
   // `node` has loaded `position` from its disk, or gives it to its audit trail.
   void check_saved(NodeIndex node, LogPosition position) const;
-  // The primary of `epoch` may emit until end_ns, in simulated time.
-  void record_lease(Epoch epoch, MonotonicNs end_ns);
-  // A frame of `epoch` has passed the fence. Its worker last read the clock at checked_ns.
-  void check_permission(Epoch epoch, MonotonicNs checked_ns, Epoch fence_epoch) const;
-  // That frame depends on required_batch of the log of `node`, which ends at `end`.
-  void record_emission(NodeIndex node, LogPosition end, BatchIndex required_batch);
+  // A frame that depends on required_batch of the committed log has left.
+  void record_emission(BatchIndex required_batch);
+
+  // Empty unless `position` is committed.
+  [[nodiscard]] std::optional<MonotonicNs> find_commit_ns(LogPosition position) const;
+  // When the first batch was committed that the log which ends at `end` lacks, or else the present time.
+  [[nodiscard]] MonotonicNs find_staleness_start_ns(LogPosition end) const;
+  // The position of `batch` in the log that ends at `end`.
+  [[nodiscard]] LogPosition find_position(LogPosition end, BatchIndex batch) const;
+  [[nodiscard]] bool is_prefix(LogPosition position, LogPosition end) const;
   // An operator has accepted that epochs which start before end_ns may lose records.
   void allow_loss(Loss loss, MonotonicNs end_ns);
 
   // Whether `epoch` belongs to a history that a recovery abandoned.
   [[nodiscard]] bool is_abandoned(Epoch epoch) const { return epoch < recovered_epoch_; }
   [[nodiscard]] LogPosition get_committed_position() const { return committed_position_; }
+  [[nodiscard]] const BatchRecord& get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] std::size_t get_epoch_count() const { return epochs_.size(); }
 
  private:
@@ -55,10 +73,11 @@ class LogChecker {
     std::optional<Loss> allowed_loss;
     BatchIndex savable_batch = 0;  // The last one that was committed, or saved by a clean stop.
   };
+  struct Commit {
+    LogPosition position;
+    MonotonicNs time_ns = 0;
+  };
 
-  // The position of `batch` in the log that ends at `end`.
-  [[nodiscard]] LogPosition find_position(LogPosition end, BatchIndex batch) const;
-  [[nodiscard]] bool is_prefix(LogPosition position, LogPosition end) const;
   void mark_savable(LogPosition position);
   void advance_history(LogPosition position);
   void begin_recovered_history(Epoch epoch, Loss loss);
@@ -66,9 +85,10 @@ class LogChecker {
   const Scheduler& scheduler_;
   std::function<void(Loss)> on_recovery_;
   std::map<Epoch, EpochRecord> epochs_;
-  std::map<LogPosition, std::uint64_t> digests_;
+  std::map<LogPosition, BatchRecord> batches_ = {{LogPosition(), BatchRecord()}};
   std::array<std::map<Epoch, BatchIndex>, kGroupSize> stored_batches_;
-  std::map<Epoch, MonotonicNs> lease_ends_;  // In the past for a lease that has ended.
+  std::vector<Commit> commits_;  // Of the committed log, in its order.
+  BatchRecord committed_batch_;
   LogPosition committed_position_;
   LogPosition emitted_position_;  // The last one that an emitted packet depends on.
   Epoch recovered_epoch_ = 0;

@@ -10,24 +10,26 @@ int main(int argc, char** argv) {
   std::uint64_t seed_count = 1;
   std::uint64_t seed_step = 1;
   std::string mutation;
-  bool is_traced = false;
+  int trace_level = 0;
   app.add_option("--seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--step", seed_step, "The distance between seeds; 5 keeps to one schedule");
   app.add_option("--mutation", mutation, "A safety rule to switch off");
-  app.add_flag("--trace", is_traced, "Print each fault and each change of status");
+  app.add_flag("--trace", trace_level, "Print each fault and each change of status; twice, also each packet");
   CLI11_PARSE(app, argc, argv);
 
   RunResult total;
   std::uint64_t failure_count = 0;
   for (std::uint64_t index = 0; index < seed_count; ++index) {
     const std::uint64_t seed = first_seed + index * seed_step;
-    const RunResult result = ftnat::simulation::run_seed(seed, mutation, is_traced);
+    const RunResult result =
+        ftnat::simulation::run_seed(seed, mutation, static_cast<ftnat::simulation::TraceLevel>(trace_level));
     total.emitted_count += result.emitted_count;
     total.epoch_count += result.epoch_count;
     total.fault_count += result.fault_count;
     total.recovery_count += result.recovery_count;
-    total.reload_count += result.reload_count;
+    total.operation_count += result.operation_count;
+    total.truncation_count += result.truncation_count;
     total.simulated_ns += result.simulated_ns;
     if (result.violation.empty()) continue;
     ++failure_count;
@@ -35,9 +37,11 @@ int main(int argc, char** argv) {
     std::fflush(stdout);
   }
   fmt::print(
-      "{} seeds, {} failed, {} faults, {} epochs, {} recoveries, {} reloads, {} packets, {} simulated "
+      "{} seeds, {} failed, {} faults, {} epochs, {} recoveries, {} operations, {} truncations, {} packets, "
+      "{} simulated "
       "seconds\n",
       seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count,
-      total.reload_count, total.emitted_count, total.simulated_ns / ftnat::kSecondNs);
+      total.operation_count, total.truncation_count, total.emitted_count,
+      total.simulated_ns / ftnat::kSecondNs);
   return failure_count == 0 ? 0 : 1;
 }

@@ -11,14 +11,14 @@ TEST_F(MemberTest, EmptyNodesWaitForABootstrap) {
   world_.start({});
   world_.start_process(0, true);
   world_.start_process(1, true);
-  run_leases(20);
+  run_rounds(20);
   EXPECT_EQ(get_status(0).role, group::Role::kWaiting);
   EXPECT_THAT(get_process(0).request_recover(), Optional(HasSubstr("all three nodes")));
 
   restart_node(0);
   restart_node(1);
   world_.start_process(2);
-  run_leases(20);
+  run_rounds(20);
   EXPECT_THAT(get_status(1).reason, HasSubstr("--bootstrap"));
   EXPECT_EQ(world_.log_checker.get_epoch_count(), 0);
 
@@ -32,7 +32,7 @@ TEST_F(MemberTest, BootstrappingNodesDoNotAskForABootstrap) {
   for (NodeIndex node = 0; node < kGroupSize; ++node) world_.start_process(node, true);
   while (world_.find_primary() == nullptr) {
     ASSERT_THAT(world_.describe_nodes(), testing::Not(HasSubstr("--bootstrap")));
-    ASSERT_LT(world_.scheduler.get_time_ns(), 100 * kLeaseNs);
+    ASSERT_LT(world_.scheduler.get_time_ns(), 100 * kRoundNs);
     world_.scheduler.run_for(kMillisecondNs);
   }
 }
@@ -40,29 +40,29 @@ TEST_F(MemberTest, BootstrappingNodesDoNotAskForABootstrap) {
 TEST_F(MemberTest, ReplicaThatCannotTakeOverInTimeIsNoProtection) {
   start_group();
   ObservedHost& host = get_process(1).get_host();
-  get_process(1).stall_tasks("worker-0", kWorkerStallTimeoutNs + 2 * kLeaseNs);
+  get_process(1).stall_tasks("worker-0", kWorkerStallTimeoutNs + 2 * kRoundNs);
   world_.scheduler.run_for(kWorkerStallTimeoutNs);
-  run_leases(1);
+  run_rounds(1);
   for (const NodeIndex node : {0, 1}) EXPECT_THAT(get_status(node).reason, HasSubstr("has a stalled worker"));
   host.set_replay_lag(true);
-  run_leases(2);
+  run_rounds(2);
   EXPECT_EQ(get_status(0).reason, "node 1 has too much log to replay at a takeover");
   EXPECT_FALSE(get_status(1).is_protected);
   EXPECT_TRUE(get_status(2).can_take_over);
   EXPECT_FALSE(get_status(2).is_protected);
   host.set_replay_lag(false);
-  run_leases(1);
+  run_rounds(1);
   EXPECT_TRUE(world_.is_protected());
 }
 
 TEST_F(MemberTest, AuditRecordsOnOneNodeAloneAreNotProtected) {
   start_group();
   get_process(1).get_audit().set_lacks_records(true);
-  run_leases(1);
+  run_rounds(1);
   EXPECT_TRUE(world_.is_protected());
   for (const NodeIndex node : {0, 2}) {
     get_process(node).get_audit().set_lacks_records(true);
-    run_leases(1);
+    run_rounds(1);
     EXPECT_THAT(get_status(0).reason, HasSubstr("audit trail"));
     get_process(node).get_audit().set_lacks_records(false);
   }
@@ -75,7 +75,7 @@ TEST_F(MemberTest, BootstrapFlagDoesNotReplaceAGroupThatHasState) {
     world_.machines[node].disk.clear();
     world_.start_process(node, true);
   }
-  run_leases(20);
+  run_rounds(20);
   EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
   EXPECT_FALSE(get_status(0).is_serving);
 }
@@ -86,7 +86,7 @@ TEST_F(MemberTest, RecoveryFromTheSurvivingPrimaryLosesNothing) {
   EXPECT_THAT(get_process(1).request_recover(), Optional(HasSubstr("nothing to recover")));
   restart_node(1);
   restart_node(2);
-  run_leases(4);
+  run_rounds(4);
   for (NodeIndex node = 0; node < kGroupSize; ++node)
     EXPECT_THAT(get_status(node).reason, HasSubstr("ftnat recover"));
   EXPECT_EQ(get_process(2).request_recover(), std::nullopt);
@@ -97,18 +97,18 @@ TEST_F(MemberTest, RecoveryFromTheSurvivingPrimaryLosesNothing) {
 TEST_F(MemberTest, RecoveryAfterAPowerLossResumesFromDiskAboveTheFence) {
   start_group();
   for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).crash();
-  world_.fence_epoch = 5000;
+  world_.far_end.fence_epoch = 5000;
   world_.start_process(1);
-  run_leases(4);
+  run_rounds(4);
   EXPECT_THAT(get_process(1).request_recover(), Optional(HasSubstr("two running nodes")));
 
   world_.start_process(2);
-  run_leases(4);
+  run_rounds(4);
   const LogPosition newest = std::max(get_status(1).position, get_status(2).position);
   ASSERT_GT(newest.batch, 1);
   RunResult result;
   request_recovery(world_, get_process(1), result);
-  ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kLeaseNs));
+  ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 10 * kRoundNs));
   const group::MemberStatus status = world_.find_primary()->get_status();
   EXPECT_GT(status.epoch, 5000);
   EXPECT_GT(status.position.batch, newest.batch);
@@ -119,13 +119,13 @@ TEST_F(MemberTest, RecoveryAfterAPowerLossResumesFromDiskAboveTheFence) {
 TEST_F(MemberTest, RecoveryExceedsAFenceThatOnlyTheVotersHaveRead) {
   start_group({.is_fence_visible = false});
   const Epoch old_epoch = get_status(0).adopted_epoch;
-  world_.fence_epoch = 5000;
+  world_.far_end.fence_epoch = 5000;
   restart_node(1);
   restart_node(2);
-  run_leases(4);
+  run_rounds(4);
   RunResult result;
   request_recovery(world_, get_process(1), result);
-  ASSERT_TRUE(world_.run_until([&] { return get_status(0).position.epoch > old_epoch; }, 10 * kLeaseNs));
+  ASSERT_TRUE(world_.run_until([&] { return get_status(0).position.epoch > old_epoch; }, 10 * kRoundNs));
   EXPECT_GT(get_status(0).position.epoch, 5000);
   EXPECT_EQ(get_status(0).takeover_count, 2);
 }
@@ -133,11 +133,11 @@ TEST_F(MemberTest, RecoveryExceedsAFenceThatOnlyTheVotersHaveRead) {
 TEST_F(MemberTest, ADiskFromBeforeAPowerLossDoesNotOutrankTwoCurrentOnes) {
   const auto stop_group = [&] {
     for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stop_cleanly();
-    run_leases(8);
+    run_rounds(8);
   };
   const auto start_nodes = [&] {
     for (NodeIndex node = 0; node < kGroupSize; ++node) world_.start_process(node);
-    run_leases(8);
+    run_rounds(8);
   };
   start_group();
   for (int count = 0; count < 3; ++count) {
@@ -152,12 +152,12 @@ TEST_F(MemberTest, ADiskFromBeforeAPowerLossDoesNotOutrankTwoCurrentOnes) {
   RunResult result;
   request_recovery(world_, get_process(1), result);
   wait_for_protection(world_);
-  run_leases(8);
+  run_rounds(8);
 
   stop_group();
   world_.machines[0].disk = stale_disk;
   start_nodes();
-  EXPECT_TRUE(world_.run_until([&] { return world_.is_protected(); }, 20 * kLeaseNs))
+  EXPECT_TRUE(world_.run_until([&] { return world_.is_protected(); }, 20 * kRoundNs))
       << world_.describe_nodes();
 }
 
@@ -166,10 +166,10 @@ TEST_F(MemberTest, NodeThatMissedARecoveryRejoinsAsAReplica) {
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
   restart_node(1);
   restart_node(2);
-  run_leases(4);
+  run_rounds(4);
   RunResult result;
   request_recovery(world_, get_process(1), result);
-  run_leases(8);
+  run_rounds(8);
   const Epoch epoch = get_status(1).epoch;
   world_.links = {};
   wait_for_protection(world_);
@@ -184,9 +184,9 @@ TEST_F(MemberTest, SwitchoverReachesItsTargetAndTheOldPrimaryKeepsItsState) {
   std::vector<NodeIndex> transitions;  // Elections and fetches.
   world_.handle_transition = [&](NodeIndex node) { transitions.push_back(node); };
   ASSERT_EQ(get_process(0).request_switchover(2), std::nullopt);
-  world_.scheduler.run_for(kDrainNs + 2 * kMillisecondNs);
+  world_.scheduler.run_for( 2 * kMillisecondNs);
   EXPECT_TRUE(get_status(2).is_serving);
-  run_leases(4);
+  run_rounds(4);
   EXPECT_EQ(get_status(0).operation.state, group::OperationStatus::State::kSucceeded);
   EXPECT_THAT(transitions, testing::ElementsAre(2));
   EXPECT_TRUE(world_.is_protected());
@@ -198,11 +198,11 @@ TEST_F(MemberTest, ColdReplicaAbandonsAFetchFromTheOldPrimary) {
   const replica::ReplicaState& state = get_process(2).get_components().follower.state;
   const BatchIndex snapshot_batch = state.get_applied_batch();
   ASSERT_TRUE(world_.run_until([&] { return state.get_applied_batch() > snapshot_batch; }, kSecondNs));
-  get_process(0).stall_tasks("bulk", 14 * kLeaseNs);
-  run_leases(12);
+  get_process(0).stall_tasks("bulk", 14 * kRoundNs);
+  run_rounds(12);
   ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
   const BatchIndex batch = get_status(0).position.batch;
-  run_leases(12);
+  run_rounds(12);
   ASSERT_TRUE(get_status(1).is_serving) << get_status(0).operation.error;
   EXPECT_GT(state.get_applied_batch(), batch);
 }
@@ -211,7 +211,7 @@ TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {
   start_group();
   ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
   get_process(1).crash();
-  run_leases(2);
+  run_rounds(2);
   EXPECT_EQ(get_status(0).operation.state, group::OperationStatus::State::kFailed);
   EXPECT_TRUE(get_status(0).is_serving);
   EXPECT_EQ(get_status(0).takeover_count, 1);
@@ -222,7 +222,7 @@ TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {
 TEST_F(MemberTest, TakeoverFollowsTheLeaseWithinOneMillisecond) {
   start_group();
   get_process(0).crash();
-  world_.scheduler.run_for(kLeaseNs + kMillisecondNs);
+  world_.scheduler.run_for(kRoundNs + kMillisecondNs);
   EXPECT_NE(world_.find_primary(), nullptr);
 }
 
@@ -230,9 +230,9 @@ TEST_F(MemberTest, PrimaryOnALinkThatBarelyCarriesTheLeaseHandsOver) {
   start_group();
   world_.change_links(0, true, true, [](Link& link) { link.loss_percent = 65; });
   EXPECT_TRUE(
-      world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; }, 200 * kLeaseNs));
+      world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; }, 200 * kRoundNs));
   const std::size_t epoch_count = world_.log_checker.get_epoch_count();
-  run_leases(40);
+  run_rounds(40);
   EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count);
 }
 
@@ -242,17 +242,17 @@ TEST_F(MemberTest, ServiceResumesAfterBothReplicasFailToFetchForLong) {
   // The replicas still grant the lease, but get no batch, so every fetch fails.
   world_.change_links(0, true, false, [](Link& link) { link.is_stream_stalled = true; });
   for (const NodeIndex node : {1, 2}) get_process(node).get_host().lose_state();
-  run_leases(200);
+  run_rounds(200);
   EXPECT_FALSE(get_status(0).is_serving);
   world_.links = {};
   wait_for_protection(world_);
 }
 
 TEST_F(MemberTest, UnreplicatedNodeServesAloneAboveTheFence) {
-  world_.fence_epoch = 10;
-  world_.start({.packet_interval_ns = 1000 * kLeaseNs, .is_replicated = false});
+  world_.far_end.fence_epoch = 10;
+  world_.start({.packet_interval_ns = 1000 * kRoundNs, .is_replicated = false});
   world_.start_process(0);
-  run_leases(40);
+  run_rounds(40);
   const group::MemberStatus status = get_status(0);
   EXPECT_TRUE(status.is_serving);
   EXPECT_EQ(status.epoch, 12);

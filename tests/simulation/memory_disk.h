@@ -16,8 +16,8 @@ using DiskImage = std::map<std::string, DiskFile>;
 
 class MemoryDisk final : public recovery::FileSystem {
  public:
-  // before_write() runs before each change, and may take the image of a crash.
-  MemoryDisk(DiskImage image, std::function<void()> before_write)
+  // before_write(is_sync) runs before each change, and may take the image of a crash.
+  MemoryDisk(DiskImage image, std::function<void(bool)> before_write)
       : image_(std::move(image)), before_write_(std::move(before_write)) {}
 
   // What a power loss leaves: any part of the bytes that were not synced.
@@ -39,17 +39,17 @@ class MemoryDisk final : public recovery::FileSystem {
     consume(image_.at(name).bytes);
   }
   std::unique_ptr<recovery::OutputFile> create_file(const std::string& name) override {
-    before_write_();
+    before_write_(false);
     image_[name] = {};
     return std::make_unique<Output>(*this, name);
   }
   void rename_file(const std::string& name, const std::string& new_name) override {
-    before_write_();
+    before_write_(false);
     image_[new_name] = std::move(image_.extract(name).mapped());
   }
   void remove_files(std::span<const std::string> names) override {
     for (const std::string& name : names) {
-      before_write_();
+      before_write_(false);
       image_.erase(name);
     }
   }
@@ -59,11 +59,11 @@ class MemoryDisk final : public recovery::FileSystem {
    public:
     Output(MemoryDisk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
     void append(Bytes bytes) override {
-      disk_.before_write_();
+      disk_.before_write_(false);
       std::ranges::copy(bytes, std::back_inserter(disk_.image_.at(name_).bytes));
     }
     void sync() override {
-      disk_.before_write_();
+      disk_.before_write_(true);
       DiskFile& file = disk_.image_.at(name_);
       file.synced_bytes = file.bytes.size();
     }
@@ -74,7 +74,7 @@ class MemoryDisk final : public recovery::FileSystem {
   };
 
   DiskImage image_;
-  std::function<void()> before_write_;
+  std::function<void(bool)> before_write_;
 };
 
 }  // namespace ftnat::simulation

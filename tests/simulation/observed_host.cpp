@@ -3,6 +3,21 @@
 #include "tests/simulation/process.h"
 
 namespace ftnat::simulation {
+namespace {
+
+// The entries of a traffic record, without the hits of firewall rules.
+std::uint64_t count_packets(Bytes record) {
+  std::uint64_t count = 0;
+  for (std::size_t index = 0; index < load_unaligned<nat::TrafficHeader>(record.data()).entry_count;
+       ++index) {
+    const auto counter =
+        load_unaligned<std::uint32_t>(&record[sizeof(nat::TrafficHeader) + index * nat::kTrafficEntryBytes]);
+    count += counter >= nat::get_traffic_counter(0, Side::kInside) ? 1 : 0;
+  }
+  return count;
+}
+
+}  // namespace
 
 void ObservedHost::report_stored() {
   if (get_state_status() == group::StateStatus::kReady)
@@ -10,17 +25,22 @@ void ObservedHost::report_stored() {
 }
 
 void ObservedHost::check_replayed_state() {
-  node::NodeComponents& components = process_.get_components();
-  replica::ReplicaState& state = components.follower.state;
+  replica::ReplicaState& state = process_.get_components().follower.state;
   const std::unique_lock lock(state.get_step_mutex(), std::try_to_lock);
   if (!lock || get_state_status() == group::StateStatus::kMissing || !state.has_valid_rows() ||
-      components.log.get_position().epoch == epoch_ || state.get_position().position.batch == 0)
+      state.is_writing() || state.has_lost_tail() || state.get_position().position.batch == 0)
     return;
+  has_unchecked_undo_ = false;
   world_.log_checker.check_digest(process_.get_node(), state.get_position().position,
                                   process_.compute_digest());
 }
 
-void ObservedHost::check_log_coverage() const {
+void ObservedHost::observe_state() {
+  report_changed_connections();
+  if (has_lease()) check_lease(world_.scheduler.get_time_ns());
+  has_unchecked_undo_ |= process_.get_components().follower.state.has_lost_tail();
+  if (has_unchecked_undo_) check_replayed_state();
+
   const log::BatchLog& log = process_.get_components().log;
   const replica::ReplicaState& state = process_.get_components().follower.state;
   const NodeIndex node = process_.get_node();
@@ -31,11 +51,64 @@ void ObservedHost::check_log_coverage() const {
         fmt::format("P2: the log of node {} does not continue its state at batch {}", node, batch));
 }
 
-void ObservedHost::end_lease() {
-  if (std::exchange(emit_deadline_ns_, {}) != 0) world_.log_checker.record_lease(epoch_, 0);
+void ObservedHost::report_changed_connections() {
+  node::NodeComponents& components = process_.get_components();
+  if (!components.follower.state.is_writing() || reported_epoch_ != epoch_) return;
+  std::uint64_t appended_bytes = 0;
+  for (std::size_t writer = 0; writer <= kWorkerCount; ++writer)
+    appended_bytes += components.sequencer.get_stream(writer).get_appended_bytes();
+  if (std::exchange(appended_bytes_, appended_bytes) == appended_bytes) return;
+  connections_.resize(std::max<std::size_t>(connections_.size(), components.state.get_connection_end_slot()));
+  for (std::uint32_t slot = 1; slot < connections_.size(); ++slot) {
+    if (components.state.connections.get_batch(slot) <= committed_batch_) continue;
+    const auto [row, batch] = components.state.connections.load(slot);
+    if (row != connections_[slot])
+      world_.connection_checker.record_change({epoch_, batch}, std::exchange(connections_[slot], row), row);
+  }
 }
 
-bool ObservedHost::may_emit() const { return process_.get_clock().peek_ns() < emit_deadline_ns_; }
+MonotonicNs ObservedHost::find_staleness_start_ns() const {
+  const LogChecker& checker = world_.log_checker;
+  const node::NodeComponents& components = process_.get_components();
+  if (!components.follower.state.has_valid_rows()) return 0;
+  return checker.find_staleness_start_ns(
+      checker.find_position(components.log.get_position(), get_applied_batch()));
+}
+
+void ObservedHost::check_lease(MonotonicNs time_ns) {
+  if (!world_.settings.is_replicated) return;
+  const MonotonicNs start_ns = time_ns - world_.settings.limits.read_lease_ns;
+  if (caught_up_ns_ < start_ns)
+    throw Violation(fmt::format("P6: node {} may emit without a batch that was committed a read lease ago",
+                                process_.get_node()));
+  if (process_.get_network().get_last_contact_ns() < start_ns)
+    throw Violation(fmt::format("P6: node {} may emit after a read lease of silence", process_.get_node()));
+}
+
+void ObservedHost::set_read_barrier(std::optional<group::ReadBarrier> barrier) {
+  if (barrier && !process_.has_exited()) {
+    caught_up_ns_ = std::max(caught_up_ns_, find_staleness_start_ns());
+    if (caught_up_ns_ < process_.get_clock().convert_to_world_time(barrier->start_ns))
+      throw Violation(
+          fmt::format("P6: node {} renews its lease without having caught up", process_.get_node()));
+  }
+  host_.set_read_barrier(barrier);
+}
+
+bool ObservedHost::has_lease() const {
+  return process_.get_components().emit_controller.get_permission().has_lease(process_.get_clock().peek_ns());
+}
+
+Epoch ObservedHost::get_writable_epoch() const {
+  return process_.get_components().emit_controller.get_permission().get_writable_epoch();
+}
+
+bool ObservedHost::truncate_log(BatchIndex last_batch) {
+  if (!host_.truncate_log(last_batch)) return false;
+  world_.trace("node {} truncates its log after batch {}", process_.get_node(), last_batch);
+  ++world_.truncation_count;
+  return true;
+}
 
 void ObservedHost::lose_state() {
   if (epoch_ == 0 && get_state_status() == group::StateStatus::kReady)
@@ -53,6 +126,8 @@ bool ObservedHost::fetch_state(NodeIndex primary, LogPosition position) {
   if (!host_.fetch_state(primary, position)) return false;
   committed_batch_ = durable_batch_ = 0;
   if (process_.has_exited()) return true;
+  ++world_.fetch_counts[process_.get_node()];
+  process_.allow_count_loss(kNeverNs);
   world_.trace("node {} fetches ({}, {}) from node {}", process_.get_node(), position.epoch, position.batch,
                primary);
   world_.handle_transition(process_.get_node());
@@ -61,8 +136,12 @@ bool ObservedHost::fetch_state(NodeIndex primary, LogPosition position) {
 
 void ObservedHost::set_committed_batch(BatchIndex batch) {
   committed_batch_ = batch;
-  if (!process_.has_exited())
+  if (!process_.has_exited()) {
+    report_stored();
     world_.log_checker.record_commit(process_.get_components().log.get_position(), batch);
+    world_.count_checker.record_commit(world_.log_checker.get_committed_batch().packet_count);
+    world_.connection_checker.check_removals();
+  }
   host_.set_committed_batch(batch);
 }
 
@@ -73,15 +152,25 @@ void ObservedHost::set_durable_batch(BatchIndex batch, BatchIndex newest_synced_
   host_.set_durable_batch(batch, newest_synced_batch);
 }
 
+void ObservedHost::delay_cold_replay() {
+  const node::NodeComponents& components = process_.get_components();
+  if (components.follower.replay.is_hot(process_.get_clock().peek_ns()) ||
+      get_applied_batch() == components.log.get_last_batch())
+    return;
+  process_.get_runner().stall_threads(
+      "replay", world_.scheduler.draw_between(world_.settings.min_replay_ns, world_.settings.max_replay_ns));
+}
+
+void ObservedHost::prepare_takeover() {
+  delay_cold_replay();
+  host_.prepare_takeover();
+}
+
 void ObservedHost::start_primary(Epoch epoch, bool is_recovery) {
   if (epoch_ != 0 || get_state_status() != group::StateStatus::kReady)
     throw Violation("P5: start_primary() without a ready state");
   epoch_ = epoch;
-  const node::NodeComponents& components = process_.get_components();
-  if (components.follower.state.get_applied_batch() != components.log.get_last_batch())
-    process_.get_runner().stall_threads(
-        "follower",
-        world_.scheduler.draw_between(world_.settings.min_replay_ns, world_.settings.max_replay_ns));
+  delay_cold_replay();
   if (!process_.has_exited()) world_.handle_transition(process_.get_node());
   host_.start_primary(epoch, is_recovery);
 }
@@ -98,9 +187,36 @@ bool ObservedHost::observe_appends(bool (group::StateHost::*call)()) {
     if (!components.follower.state.is_writing())
       throw Violation("P5: an epoch starts before its replay ends");
     world_.log_checker.record_epoch(end.epoch, start);
+    world_.connection_checker.forget_epoch(end.epoch);
+    connections_.assign(components.state.get_connection_end_slot(), {});
+    for (std::uint32_t slot = 1; slot < connections_.size(); ++slot)
+      connections_[slot] = components.state.connections.load(slot).row;
+    reported_epoch_ = end.epoch;
   }
-  if (!components.sequencer.has_records()) world_.log_checker.record_digest(end, process_.compute_digest());
+  report_batch(start, end);
   return result;
+}
+
+void ObservedHost::report_batch(LogPosition parent, LogPosition position) {
+  const node::NodeComponents& components = process_.get_components();
+  const log::BatchView batch = components.log.get_batch(position.batch);
+  BatchRecord record = world_.log_checker.get_batch(parent);
+  record.time = {
+      batch.get_header().group_time_ms,
+      std::max(record.time.latest_ms, components.group_clock.get_time(process_.get_clock().peek_ns()))};
+  if (batch.get_header().kind == log::BatchKind::kBarrier) record.digest.reset();
+  batch.visit_segments([&](Bytes segment) {
+    log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
+      if (type == static_cast<std::uint8_t>(nat::RecordType::kTraffic)) {
+        record.packet_count += count_packets(bytes);
+      } else if (type != static_cast<std::uint8_t>(nat::RecordType::kAnswers)) {
+        record.digest.reset();
+      }
+    });
+  });
+  if (!record.digest && components.follower.state.is_writing() && !components.sequencer.has_records())
+    record.digest = process_.compute_digest();
+  world_.log_checker.record_batch(position, record);
 }
 
 bool ObservedHost::seal_batch() {
@@ -108,17 +224,7 @@ bool ObservedHost::seal_batch() {
   return observe_appends(&group::StateHost::seal_batch);
 }
 
-void ObservedHost::set_emit_deadline(MonotonicNs deadline) {
-  if (!process_.has_exited()) {
-    emit_deadline_ns_ = deadline;
-    world_.log_checker.record_lease(epoch_,
-                                    deadline == 0 ? 0 : process_.get_clock().convert_to_world_time(deadline));
-  }
-  host_.set_emit_deadline(deadline);
-}
-
 bool ObservedHost::stop_primary() {
-  if (emit_deadline_ns_ != 0) throw Violation("P6: stop_primary() before set_emit_deadline(0)");
   if (!observe_appends(&group::StateHost::stop_primary)) return false;
   epoch_ = 0;
   return true;

@@ -1,5 +1,5 @@
-// Sits between a process's Member and its real Host. It forwards every call, and reports epochs, commits and
-// leases to the LogChecker.
+// Sits between a process's Member and its real Host. It forwards every call, and reports epochs,
+// batches, changed connections and commits to the checkers, and checks the read lease (P6).
 #pragma once
 
 #include "group/state_host.h"
@@ -16,11 +16,14 @@ class ObservedHost final : public group::StateHost {
   void report_stored();
   // Compares the state of a node whose workers do not write with the primary's at the same position.
   void check_replayed_state();
-  // Checks that the log continues the state.
-  void check_log_coverage() const;
-  // The process exits.
-  void end_lease();
-  [[nodiscard]] bool may_emit() const;
+  // Called before any other thread can change the state.
+  void observe_state();
+  // The node has emitted by its lease at time_ns, in simulated time, or could have.
+  void check_lease(MonotonicNs time_ns);
+
+  [[nodiscard]] bool has_lease() const;
+  // 0 unless the workers may run requests.
+  [[nodiscard]] Epoch get_writable_epoch() const;
   [[nodiscard]] bool has_committed_state() const {
     return committed_batch_ != 0 && get_state_status() == group::StateStatus::kReady;
   }
@@ -35,34 +38,55 @@ class ObservedHost final : public group::StateHost {
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   void set_committed_batch(BatchIndex batch) override;
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override;
+  void prepare_takeover() override;
   void start_primary(Epoch epoch, bool is_recovery) override;
   bool seal_batch() override;
-  void set_emit_deadline(MonotonicNs deadline) override;
+  void set_read_barrier(std::optional<group::ReadBarrier> barrier) override;
+  bool truncate_log(BatchIndex last_batch) override;
   bool stop_primary() override;
 
   [[nodiscard]] group::StateStatus get_state_status() const override { return host_.get_state_status(); }
-  [[nodiscard]] bool is_healthy() const override { return host_.is_healthy(); }
+  [[nodiscard]] group::HostCondition check_condition(MonotonicNs now_ns) override {
+    return host_.check_condition(now_ns);
+  }
+  [[nodiscard]] BatchIndex get_applied_batch() const override { return host_.get_applied_batch(); }
+  [[nodiscard]] MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const override {
+    return host_.read_group_clock_ns(time_ns);
+  }
   [[nodiscard]] BatchIndex get_synced_batch() const override { return host_.get_synced_batch(); }
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return host_.get_replay_progress(); }
   [[nodiscard]] Epoch get_fence_epoch() const override { return host_.get_fence_epoch(); }
   void follow_primary(NodeIndex primary) override { host_.follow_primary(primary); }
-  void begin_switchover() override { host_.begin_switchover(); }
-  bool discard_traffic() override { return host_.discard_traffic(); }
-  bool advertise_next_hop(Epoch epoch) override { return host_.advertise_next_hop(epoch); }
+  void send_steering_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override {
+    host_.send_steering_heartbeat(heartbeat, now_ns);
+  }
   bool drain_traffic() override { return host_.drain_traffic(); }
-  void cancel_drain() override { host_.cancel_drain(); }
+
+  void set_writable(bool is_writable) override { host_.set_writable(is_writable); }
+  void handle_requests(NodeIndex peer, Bytes body) override { host_.handle_requests(peer, body); }
+  void handle_connection_reset(NodeIndex peer) override { host_.handle_connection_reset(peer); }
 
  private:
   // Makes a call that may append to the log, and reports what it appended.
   bool observe_appends(bool (group::StateHost::*call)());
+  void report_batch(LogPosition parent, LogPosition position);
+  void report_changed_connections();
+  // Charges a cold node the CPU time of replaying its log.
+  void delay_cold_replay();
+  // When the first batch was committed that the rows lack, or else the present time.
+  [[nodiscard]] MonotonicNs find_staleness_start_ns() const;
 
   World& world_;
   Process& process_;
   group::StateHost& host_;
-  Epoch epoch_ = 0;  // 0 unless this node is the primary.
+  Epoch epoch_ = 0;           // 0 unless this node is the primary.
+  Epoch reported_epoch_ = 0;  // The last one that this node has begun.
   BatchIndex committed_batch_ = 0;
   BatchIndex durable_batch_ = 0;
-  MonotonicNs emit_deadline_ns_ = 0;
+  MonotonicNs caught_up_ns_ = 0;  // The rows have had every batch that was committed before this time.
+  std::vector<nat::Connection> connections_;  // By slot, as the ConnectionChecker knows them.
+  std::uint64_t appended_bytes_ = 0;          // Of all streams, when connections_ was compared.
+  bool has_unchecked_undo_ = false;
   bool has_replay_lag_ = false;
 };
 

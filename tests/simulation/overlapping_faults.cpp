@@ -21,7 +21,8 @@ class OverlappingFaults {
           &OverlappingFaults::drop_carrier, &OverlappingFaults::impair_disk,
           &OverlappingFaults::reload_settings, &OverlappingFaults::reset_connection,
           &OverlappingFaults::switch_over, &OverlappingFaults::crash_node, &OverlappingFaults::restart_node,
-          &OverlappingFaults::replace_machine, &OverlappingFaults::impair_links}) {
+          &OverlappingFaults::replace_machine, &OverlappingFaults::impair_links,
+          &OverlappingFaults::depose_primary, &OverlappingFaults::end_connection}) {
       if (scheduler_.draw_percent(55)) faults_.push_back(fault);
     }
     if (faults_.empty() || scheduler_.draw_percent(50)) faults_.push_back(&OverlappingFaults::cut_node);
@@ -48,7 +49,7 @@ class OverlappingFaults {
                                                                      : scheduler_.draw_below(kGroupSize));
       scheduler_.run_for(scheduler_.draw_between(0, 2 * mean_gap_ns));
     }
-    scheduler_.run_for(kMaxFaultNs + kLeaseNs);
+    scheduler_.run_for(kMaxFaultNs + kRoundNs);
     for (Machine& machine : world_.machines) {
       if (machine.replaced) machine.replaced->crash();
     }
@@ -110,8 +111,8 @@ class OverlappingFaults {
     change_link(node, draw_peer(node), duration_ns,
                 {.loss_percent = static_cast<std::uint32_t>(scheduler_.draw_below(60)),
                  .duplicate_percent = static_cast<std::uint32_t>(scheduler_.draw_below(100)),
-                 .extra_delay_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs),
-                 .jitter_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs)});
+                 .extra_delay_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kRoundNs),
+                 .jitter_ns = scheduler_.draw_scale(10 * kMicrosecondNs, 2 * kRoundNs)});
   }
 
   void impair_links(NodeIndex node, Process&, MonotonicNs duration_ns) {
@@ -151,6 +152,17 @@ class OverlappingFaults {
   void reload_settings(NodeIndex node, Process&, MonotonicNs) {
     if (Process* primary = world_.find_primary()) start_reload(world_, *primary, result_);
     world_.handle_transition(node);
+  }
+
+  void end_connection(NodeIndex node, Process&, MonotonicNs) {
+    if (Process* primary = world_.find_primary()) start_termination(world_, *primary, result_);
+    world_.handle_transition(node);
+  }
+
+  // The node may be a candidate, or a winner whose first batch is not committed.
+  void depose_primary(NodeIndex node, Process&, MonotonicNs) {
+    const Process* primary = world_.find_primary();
+    force_election(world_, primary != nullptr ? primary->get_node() : node);
   }
 
   void reset_connection(NodeIndex node, Process& process, MonotonicNs) {

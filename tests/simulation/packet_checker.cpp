@@ -2,67 +2,108 @@
 
 #include <fmt/format.h>
 
+
+
 namespace ftnat::simulation {
 
-test::ByteVector PacketChecker::record_arrival(Packet packet) {
-  test::ByteVector frame = test::build_frame(packet.spec);
+test::ByteVector PacketChecker::record_arrival(Packet packet, NodeIndex node, bool is_stray) {
+  test::ByteVector frame = packet.build_frame(packet.spec);
   std::ranges::copy(get_object_bytes(get_next_packet_id()), frame.begin() + kIdOffset);
-  packets_.push_back({std::move(packet), scheduler_.get_time_ns()});
+  if (packet.ends_flow) close_flow(packet.flow);
+  const GroupTimeMs flow_end_ms = get_flow_end_ms(packet);
+  // An epoch's clock starts at the next millisecond, which a node learns only with its next barrier.
+  const GroupTimeMs earliest_ms =
+      std::max<GroupTimeMs>(log_checker_.get_committed_batch().time.earliest_ms, 1) - 1;
+  packets_.push_back(
+      {std::move(packet), {scheduler_.get_time_ns(), node, is_stray}, earliest_ms, flow_end_ms});
   return frame;
 }
 
-void PacketChecker::record_receipt(PacketId id) {
-  PacketRecord& record = packets_[id];
-  const auto flow = flows_.find(record.packet.flow);
-  if (flow == flows_.end()) return;
-  if (record.packet.side == Side::kInside || record.packet.spec.destination == flow->second.external)
-    record.flow_end_ms = flow->second.end_ms;
-  flow->second.is_closed |= record.packet.ends_flow;
-}
-
-void PacketChecker::record_disk_wait(PacketId id, bool is_in_order) {
-  packets_[id].is_served = true;
-  if (is_in_order) end_outage(id);
-}
-
-void PacketChecker::record_refusal(PacketId id, TimeRange time, bool is_current, bool is_in_order) {
-  resolve_packet(id);
-  if (is_in_order) end_outage(id);
-  const Packet& packet = packets_[id].packet;
-  if (!is_current || time.latest_ms >= packets_[id].flow_end_ms) return;
-  const FlowRecord& flow = flows_.at(packet.flow);
-  if (!flow.is_closed && time.latest_ms < flow.end_ms) {
-    throw Violation(
-        fmt::format("P2: packet {} of the live flow from {} is refused", id, to_string(packet.flow.inside)));
+GroupTimeMs PacketChecker::get_flow_end_ms(const Packet& packet) const {
+  const auto get_flow = [&](const Flow& key) {
+    const auto entry = flows_.find(key);
+    return entry == flows_.end() || entry->second.is_closed ? FlowRecord() : entry->second;
+  };
+  const FlowRecord flow = get_flow(packet.flow);
+  if (packet.side == Side::kOutside) {
+    const bool passes_filter = packet.spec.source == packet.flow.remote || !filters_ports_;
+    return passes_filter && packet.spec.destination == flow.external ? flow.end_ms : 0;
   }
+  if (!packet.is_hairpin()) return flow.end_ms;
+  const FlowRecord peer_flow = get_flow({packet.flow.protocol, packet.peer_inside, flow.external});
+  return peer_flow.external == packet.flow.remote ? std::min(flow.end_ms, peer_flow.end_ms) : 0;
 }
 
-Endpoint PacketChecker::record_emission(Bytes frame, Side egress, TimeRange time, bool is_current) {
-  const PacketId id = read_packet_id(frame);
-  const Packet& packet = packets_.at(id).packet;
-  const bool is_outbound = packet.side == Side::kInside;
-  test::PacketSpec expected = test::read_translation(packet.spec, frame);
-  (is_outbound ? expected.destination : expected.source) =
-      is_outbound ? packet.spec.destination : packet.spec.source;
-  const std::size_t ip_offset = expected.get_ip_offset();
-  const test::ByteVector expected_frame = test::build_frame(expected);
-  if (egress == packet.side ||
-      !std::ranges::equal(frame.subspan(ip_offset), Bytes(expected_frame).subspan(ip_offset)))
-    throw Violation(fmt::format("P4: packet {} is emitted with more changes than its translation", id));
-  resolve_packet(id);
-  end_outage(id);
-  ++emitted_count_;
+bool PacketChecker::expects_verdict(PacketId id) const {
+  const PacketRecord& record = packets_[id];
+  if (record.packet.part != DatagramPart::kLaterFragment) return true;
+  const auto datagram = datagrams_.find(record.packet.spec.identification);
+  return datagram != datagrams_.end() && datagram->second.first_fragment_node == record.outcome.node;
+}
 
-  const Endpoint external = is_outbound ? expected.source : packet.spec.destination;
-  if (!is_current) return external;
-  Flow flow = packet.flow;
-  if (id >= first_denied_id_ && flow.remote_port >= kFirstDeniedPort &&
-      flow.remote_port < kFirstDeniedPort + denied_port_count_)
+void PacketChecker::record_refusal(PacketId id, bool is_current) {
+  const PacketRecord& record = packets_[id];
+  if (record.packet.part == DatagramPart::kLaterFragment) return;  // The node may have kept a copy.
+  resolve_packet(id);
+  const GroupTimeMs end_ms = std::min(record.flow_end_ms, get_flow_end_ms(record.packet));
+  if (is_current && log_checker_.get_committed_batch().time.latest_ms < end_ms)
+    throw Violation(
+        fmt::format("P2: packet {} of the live flow from {} is refused", id, to_string(record.packet.flow)));
+}
+
+test::PacketSpec PacketChecker::check_frame(PacketId id, Frame frame) {
+  const Packet& packet = packets_.at(id).packet;
+  const Bytes bytes(frame.data, frame.length);
+  const std::size_t ip_offset = packet.spec.get_ip_offset();
+  const Side egress = packet.is_hairpin() ? Side::kInside : get_opposite(packet.side);
+
+  test::PacketSpec expected = test::read_translation(packet.spec, bytes);
+  if (packet.side == Side::kOutside) expected.source = packet.spec.source;
+  if (egress == Side::kOutside) expected.destination = packet.spec.destination;
+  if (packet.part != DatagramPart::kWhole) {
+    if (packet.side == Side::kInside) expected.identification = test::read_be(bytes, ip_offset + 4, 2);
+    const Datagram emitted{{expected.source.address, expected.destination.address, expected.identification}};
+    Datagram& datagram = datagrams_.try_emplace(packet.spec.identification, emitted).first->second;
+    if (datagram.header != emitted.header)
+      throw Violation(fmt::format("P4: fragment {} is translated unlike the rest of its datagram", id));
+    if (packet.part == DatagramPart::kFirstFragment) datagram.first_fragment_node = packets_[id].outcome.node;
+  }
+  const test::ByteVector expected_frame = packet.build_frame(expected);
+  if (frame.side != egress ||
+      !std::ranges::equal(bytes.subspan(ip_offset), Bytes(expected_frame).subspan(ip_offset)))
+    throw Violation(fmt::format("P4: packet {} is emitted with more changes than its translation", id));
+  return expected;
+}
+
+std::vector<ConnectionUse> PacketChecker::record_emission(Frame frame, bool is_current) {
+  const PacketId id = read_packet_id({frame.data, frame.length});
+  const test::PacketSpec translated = check_frame(id, frame);
+  resolve_packet(id);
+  ++emitted_count_;
+  const PacketRecord& record = packets_[id];
+  const Packet& packet = record.packet;
+  if (packet.part == DatagramPart::kLaterFragment) return {};
+
+  packet::Packet parsed{};
+  packet::parse_packet(frame, parsed);
+  const TimeRange time{record.earliest_ms, log_checker_.get_committed_batch().time.latest_ms};
+  std::vector<ConnectionUse> uses;
+  const auto add_use = [&](Side side, const Flow& flow, Endpoint external) {
+    parsed.flow.key.side = side;
+    uses.push_back({flow, external, parsed.flow, record.outcome.arrival_ns, record.earliest_ms});
+    if (is_current) check_bindings(flow, external, time);
+    if (is_current && side == Side::kInside) check_flow(flow, external, time);
+  };
+  if (packet.side == Side::kInside) add_use(Side::kInside, packet.flow, translated.source);
+  if (frame.side == Side::kInside)
+    add_use(Side::kOutside, {translated.protocol, translated.destination, translated.source},
+            packet.spec.destination);
+
+  const std::uint16_t port = packet.flow.remote.port;
+  if (is_current && id >= first_denied_id_ && port >= kFirstDeniedPort &&
+      port < kFirstDeniedPort + denied_port_count_)
     throw Violation(fmt::format("P2: packet {} passes a rule that a confirmed reload added", id));
-  if (!is_outbound) flow.inside = expected.destination;
-  check_bindings(flow, external, time);
-  if (is_outbound) check_flow(packet, external, time);
-  return external;
+  return uses;
 }
 
 void PacketChecker::check_bindings(const Flow& flow, Endpoint external, TimeRange time) {
@@ -88,34 +129,34 @@ std::array<std::pair<PacketChecker::Binding*, Endpoint>, 2> PacketChecker::get_b
 }
 
 // Only outbound packets are certain to refresh a flow.
-void PacketChecker::check_flow(const Packet& packet, Endpoint external, TimeRange time) {
-  const auto [entry, is_new] = flows_.try_emplace(packet.flow);
+void PacketChecker::check_flow(const Flow& key, Endpoint external, TimeRange time) {
+  const auto [entry, is_new] = flows_.try_emplace(key);
   FlowRecord& flow = entry->second;
   const bool is_live = time.latest_ms < flow.end_ms;
-  const bool is_tcp = packet.flow.protocol == packet::Protocol::kTcp;
+  const bool is_tcp = key.protocol == packet::Protocol::kTcp;
   flow.is_closed |= is_tcp && !is_new && !is_live;
   if (flow.is_closed) return;
   if (is_live && flow.external != external) {
-    throw Violation(fmt::format("P2: {} was translated to {}, and now to {}", to_string(packet.flow.inside),
+    throw Violation(fmt::format("P2: {} was translated to {}, and now to {}", to_string(key.inside),
                                 to_string(flow.external), to_string(external)));
   }
   flow.external = external;
   flow.end_ms = std::max(flow.end_ms, time.earliest_ms + kFlowTimeoutMs);
   const GroupTimeMs end_ms = time.earliest_ms + (is_tcp ? kClosedTcpTimeoutMs : kFlowTimeoutMs);
-  for (const auto& [binding, inside] : get_bindings(packet.flow, external))
+  for (const auto& [binding, inside] : get_bindings(key, external))
     *binding = {inside, std::max(binding->end_ms, end_ms)};
 }
 
-std::uint16_t PacketChecker::begin_reload() { return ++reload_count_; }
-
-void PacketChecker::confirm_reload(std::uint16_t denied_port_count) {
-  if (denied_port_count <= lost_reload_count_) return;
+bool PacketChecker::confirm_reload(std::uint16_t denied_port_count) {
+  if (denied_port_count <= lost_reload_count_) return false;
   if (std::exchange(denied_port_count_, denied_port_count) == 0) first_denied_id_ = get_next_packet_id();
+  return true;
 }
 
 void PacketChecker::handle_recovery(Loss loss) {
   denied_port_count_ = 0;
   lost_reload_count_ = reload_count_;
+  first_current_id_ = get_next_packet_id();
   if (loss == Loss::kUnusedBatches) return;
   for (auto& [key, flow] : flows_) flow.end_ms = 0;
   has_clock_regressed_ = true;
@@ -123,30 +164,8 @@ void PacketChecker::handle_recovery(Loss loss) {
 }
 
 void PacketChecker::resolve_packet(PacketId id) {
-  if (std::exchange(packets_[id].is_served, true)) {
-    ++disk_wait_count_;
-    longest_disk_wait_ns_ =
-        std::max(longest_disk_wait_ns_, scheduler_.get_time_ns() - packets_[id].arrival_ns);
-  }
-  if (std::exchange(packets_[id].is_resolved, true))
+  if (std::exchange(packets_[id].outcome.end_ns, scheduler_.get_time_ns()) != kNeverNs)
     throw Violation(fmt::format("P4: packet {} is judged twice", id));
-}
-
-void PacketChecker::end_outage(PacketId id) {
-  longest_outage_ns_ = take_longest_outage_ns();
-  waiting_packet_id_ = std::max(waiting_packet_id_, id + 1);
-  while (waiting_packet_id_ < packets_.size() && packets_[waiting_packet_id_].is_served) ++waiting_packet_id_;
-}
-
-std::size_t PacketChecker::count_lost_packets(PacketId first_id, PacketId end_id) const {
-  return std::ranges::count(packets_.begin() + first_id, packets_.begin() + end_id, false,
-                            &PacketRecord::is_resolved);
-}
-
-MonotonicNs PacketChecker::take_longest_outage_ns() {
-  const bool is_waiting = waiting_packet_id_ < packets_.size();
-  return std::max(std::exchange(longest_outage_ns_, {}),
-                  is_waiting ? scheduler_.get_time_ns() - packets_[waiting_packet_id_].arrival_ns : 0);
 }
 
 }  // namespace ftnat::simulation

@@ -1,9 +1,12 @@
-// Judges the frames that leave the group, and those that it refuses, against the promises P2 to P5. Every
+// Judges the frames that leave the group, and those that it refuses, against the promises P2 to P4. Every
 // function throws Violation if one is broken. It shares no logic with src/.
 #pragma once
 
 #include <deque>
+#include <map>
 
+#include "packet/parse.h"
+#include "tests/simulation/connection_checker.h"
 #include "tests/simulation/log_checker.h"
 #include "tests/simulation/traffic.h"
 
@@ -16,91 +19,100 @@ constexpr std::uint32_t kPortBlockSize = (65536 - kFirstPoolPort) / 6;  // Six b
 
 using PacketId = std::uint32_t;
 
-// A worker judged a packet between these two readings of the group clock.
-struct TimeRange {
-  GroupTimeMs earliest_ms = 0;
-  GroupTimeMs latest_ms = 0;
+// What became of a packet.
+struct PacketOutcome {
+  MonotonicNs arrival_ns = 0;
+  NodeIndex node = 0;
+  bool is_stray = false;          // Its node was drawn at random, and not chosen by the router.
+  MonotonicNs end_ns = kNeverNs;  // When it was emitted or refused.
 };
 
 class PacketChecker {
  public:
-  explicit PacketChecker(const Scheduler& scheduler) : scheduler_(scheduler) {}
+  PacketChecker(const Scheduler& scheduler, const LogChecker& log_checker)
+      : scheduler_(scheduler), log_checker_(log_checker) {}
+
+  // Whether an inbound packet passes only from a port to which the subscriber has sent.
+  void set_filters_ports(bool filters_ports) { filters_ports_ = filters_ports; }
 
   // Returns the frame, which carries the packet's ID in its destination MAC address.
-  test::ByteVector record_arrival(Packet packet);
+  test::ByteVector record_arrival(Packet packet, NodeIndex node, bool is_stray);
   static PacketId read_packet_id(Bytes frame) { return load_unaligned<PacketId>(frame.data() + kIdOffset); }
   [[nodiscard]] const Packet& get_packet(PacketId id) const { return packets_[id].packet; }
-  // A worker takes the frame from its queue.
-  void record_receipt(PacketId id);
-  // The packet waits for the disks, and will be judged again. is_in_order: no earlier one awaits its commit.
-  void record_disk_wait(PacketId id, bool is_in_order);
-  // A verdict drops the packet. is_current: no later epoch has committed.
-  void record_refusal(PacketId id, TimeRange time, bool is_current, bool is_in_order);
-  // `frame` has passed the fence. Returns its flow's external endpoint. is_current: no recovery has abandoned
-  // its epoch.
-  Endpoint record_emission(Bytes frame, Side egress, TimeRange time, bool is_current);
+  [[nodiscard]] const PacketOutcome& get_outcome(PacketId id) const { return packets_[id].outcome; }
+
+  // False for a later fragment whose first one has not left the same node.
+  [[nodiscard]] bool expects_verdict(PacketId id) const;
+
+  // In these two, is_current says that no recovery has abandoned the log of the packet's node.
+  // A verdict drops the packet.
+  void record_refusal(PacketId id, bool is_current);
+  // `frame` has passed the fence. Returns the connections that it has used, the outbound one first.
+  std::vector<ConnectionUse> record_emission(Frame frame, bool is_current);
+  // Whether the packet arrived after the last recovery.
+  [[nodiscard]] bool follows_recovery(PacketId id) const { return id >= first_current_id_; }
 
   // A reload starts. Returns the number of ports that it must deny.
-  std::uint16_t begin_reload();
-  // The operator was told that this reload is in effect.
-  void confirm_reload(std::uint16_t denied_port_count);
+  std::uint16_t begin_reload() { return ++reload_count_; }
+  // The operator was told that this reload is in effect. Returns false if a recovery may have undone it.
+  bool confirm_reload(std::uint16_t denied_port_count);
+  // The operator ends `flow`, so nothing more is required of it.
+  void close_flow(const Flow& flow) { flows_[flow].is_closed = true; }
   void handle_recovery(Loss loss);
 
   [[nodiscard]] std::uint16_t get_denied_port_count() const { return denied_port_count_; }
-  // How many packets with IDs in [first_id, end_id) were neither emitted nor dropped by a verdict.
-  [[nodiscard]] std::size_t count_lost_packets(PacketId first_id, PacketId end_id) const;
   [[nodiscard]] PacketId get_next_packet_id() const { return packets_.size(); }
   [[nodiscard]] std::uint64_t get_emitted_count() const { return emitted_count_; }
-  // Of the packets that have finished their wait.
-  [[nodiscard]] std::uint64_t get_disk_wait_count() const { return disk_wait_count_; }
-  // Since the last call: the longest time from a packet's arrival until it or a later packet was served.
-  MonotonicNs take_longest_outage_ns();
-  // Since the last call: the longest time from the arrival of a packet that waited for the disks to its
-  // verdict.
-  MonotonicNs take_longest_disk_wait_ns() { return std::exchange(longest_disk_wait_ns_, {}); }
 
  private:
   static constexpr std::size_t kIdOffset = 2;
 
   struct PacketRecord {
     Packet packet;
-    MonotonicNs arrival_ns = 0;
-    GroupTimeMs flow_end_ms = 0;  // FlowRecord::end_ms at the packet's receipt.
-    bool is_resolved = false;     // Emitted or refused.
-    bool is_served = false;       // Resolved, or waiting for the disks.
+    PacketOutcome outcome;
+    GroupTimeMs earliest_ms = 0;  // Not after the group clock at its arrival.
+    GroupTimeMs flow_end_ms = 0;  // get_flow_end_ms() at its arrival.
   };
   struct FlowRecord {
     Endpoint external;
     GroupTimeMs end_ms = 0;  // The NAT must keep the flow until then.
-    bool is_closed = false;  // A TCP connection that may have ended. Nothing more is required of it.
+    bool is_closed = false;  // It may have ended. Nothing more is required of it.
+  };
+  // A datagram of which a fragment has left.
+  struct Datagram {
+    std::tuple<Ipv4Address, Ipv4Address, std::uint16_t> header;  // Its addresses and identification.
+    std::optional<NodeIndex> first_fragment_node;
   };
   struct Binding {
     Endpoint inside;
     GroupTimeMs end_ms = 0;
   };
 
+  // `packet` must pass until then, by the packets that have left so far.
+  [[nodiscard]] GroupTimeMs get_flow_end_ms(const Packet& packet) const;
+  // Checks that `frame` is the packet with one translation, which it returns.
+  test::PacketSpec check_frame(PacketId id, Frame frame);
   void resolve_packet(PacketId id);
-  void end_outage(PacketId id);
-  void check_flow(const Packet& packet, Endpoint external, TimeRange time);
+  void check_flow(const Flow& key, Endpoint external, TimeRange time);
   void check_bindings(const Flow& flow, Endpoint external, TimeRange time);
   // Those of the port and of its block, each with what `flow` binds it to.
   std::array<std::pair<Binding*, Endpoint>, 2> get_bindings(const Flow& flow, Endpoint external);
 
   const Scheduler& scheduler_;
+  const LogChecker& log_checker_;
   std::deque<PacketRecord> packets_;  // By ID.
   std::map<Flow, FlowRecord> flows_;
   // By protocol and external port. The protocol kNone has port blocks, bound to inside addresses.
   std::map<std::pair<packet::Protocol, std::uint16_t>, Binding> bindings_;
+  std::map<std::uint16_t, Datagram> datagrams_;  // By their original identification.
+  bool filters_ports_ = true;
   bool has_clock_regressed_ = false;  // By a recovery, and no packet has left since.
   std::uint16_t reload_count_ = 0;
   std::uint16_t lost_reload_count_ = 0;  // The reloads that a recovery may have undone.
   std::uint16_t denied_port_count_ = 0;
   PacketId first_denied_id_ = 0;
+  PacketId first_current_id_ = 0;
   std::uint64_t emitted_count_ = 0;
-  std::uint64_t disk_wait_count_ = 0;
-  PacketId waiting_packet_id_ = 0;  // Follows the last packet that was served.
-  MonotonicNs longest_outage_ns_ = 0;
-  MonotonicNs longest_disk_wait_ns_ = 0;
 };
 
 }  // namespace ftnat::simulation

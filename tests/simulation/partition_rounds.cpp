@@ -1,5 +1,5 @@
-// A coarse schedule that reaches the protocol's deep states often: each round sets every link for a few
-// leases, and may make one node lose its memory or its state.
+// A coarse schedule that reaches the protocol's deep states often: each round sets every link for
+// 25 to 75 ms, and may make one node lose its memory or its state.
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
 
@@ -25,10 +25,10 @@ class PartitionRounds {
     }
     if (primary = world_.find_primary(); primary != nullptr && scheduler_.draw_percent(15)) {
       world_.machines[primary->get_node()].process->stall_tasks("worker",
-                                                                kWorkerStallTimeoutNs + 2 * kLeaseNs);
+                                                                kWorkerStallTimeoutNs + 2 * kRoundNs);
     }
     start_processes();
-    scheduler_.run_for(scheduler_.draw_between(kLeaseNs, 3 * kLeaseNs));
+    scheduler_.run_for(scheduler_.draw_between(kRoundNs, 3 * kRoundNs));
     start_processes();
   }
 
@@ -61,7 +61,7 @@ class PartitionRounds {
     } else {
       machine.process->crash();
     }
-    if (!world_.run_until([&] { return !machine.process; }, 4 * kLeaseNs)) machine.process->crash();
+    if (!world_.run_until([&] { return !machine.process; }, 4 * kRoundNs)) machine.process->crash();
     const DiskImage backup = is_clean ? std::exchange(backups_[node], machine.disk) : backups_[node];
     if (!is_clean || !backup.empty()) change_disk(world_, node, backup);
   }

@@ -36,14 +36,14 @@ void run_power_losses(World& world, RunResult& result) {
     scheduler.run_for(scheduler.draw_scale(kMillisecondNs, kSecondNs));
     cut_power(world, result);
     for (NodeIndex node = 0; node < kGroupSize; ++node) world.start_process(node);
-    scheduler.run_for(2 * kLeaseNs);
+    scheduler.run_for(2 * kRoundNs);
     Process& process = *world.machines[scheduler.draw_below(kGroupSize)].process;
     if (const auto refusal = request_recovery(world, process, result, loss))
       throw Violation("P5: a recovery is refused: " + *refusal);
     wait_for_protection(world);
   }
-  scheduler.run_for(8 * kLeaseNs);
-  if (world.settings.waits_for_disk) check_traffic_counts(world);
+  scheduler.run_for(8 * kRoundNs);
+  if (world.settings.waits_for_disk && world.settings.holds_all_packets) check_traffic_counts(world);
 }
 
 }  // namespace ftnat::simulation

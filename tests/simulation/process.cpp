@@ -11,13 +11,13 @@ constexpr MonotonicNs kMaxPreemptionNs = 16 * kMicrosecondNs;
 
 config::Config create_config(const WorldSettings& settings) {
   return {
-      .layout = {{kInsidePrefix}, kPortBlockSize, 128},
+      .layout = {{kInsidePrefix}, kPortBlockSize, 512, settings.filtering},
       .nat = create_nat_settings(0),
       .replication = {.enabled = settings.is_replicated,
                       .output_commit = settings.holds_all_packets ? config::OutputCommit::kAll
                                                                   : config::OutputCommit::kDependency,
                       .standby = settings.max_replay_ns == 0 ? config::Standby::kHot : config::Standby::kCold,
-                      .lease_ms = kLeaseMs,
+                      .lease_ms = settings.election_timeout_ms,
                       .worker_stall_timeout_ms = kWorkerStallTimeoutNs / kMillisecondNs,
                       .cold_snapshot_interval_ms = 200,
                       .disk_snapshot_interval_s = 1,
@@ -39,7 +39,7 @@ Process::Process(World& world, NodeIndex self, bool bootstrap)
           }),
       runner_(
           world.scheduler, clock_, [this] { handle_thread_switch(); }, [this] { reach_fault_point(); }),
-      disk_(world.machines[self].disk, [this] { begin_disk_write(); }),
+      disk_(world.machines[self].disk, [this](bool is_sync) { begin_disk_write(is_sync); }),
       audit_([this](LogPosition position) {
         if (!has_exited()) world_.log_checker.check_saved(self_, position);
       }),
@@ -64,7 +64,7 @@ void Process::create_components() {
           .clock = clock_,
           .random = [&scheduler] { return scheduler.draw_word(); },
           .network = *clock_exchange_,
-          .port = {port_, port_, port_},
+          .port = {port_, port_},
           .files = disk_,
           .hash_key = {static_cast<std::uint8_t>(scheduler.draw_word())},
           .audit_sink = &audit_,
@@ -76,11 +76,24 @@ void Process::create_components() {
                     .disk_queue_bytes = world_.settings.log_bytes,
                     .staging_margin_bytes = std::size_t{1} << 20,
                     .snapshot_chunk_entry_count = 16,
-                    .fragment_shard_count = 1}});
+                    .fragment_shard_count = 1},
+          .limits = world_.settings.limits});
 }
 
-void Process::receive_frame(test::ByteVector frame) {
-  const std::size_t worker_index = world_.scheduler.draw_below(kWorkerCount);
+void Process::count_transmission(std::uint64_t count) {
+  count_times_ns_.insert(count_times_ns_.end(), count, world_.scheduler.get_time_ns());
+  world_.count_checker.record_transmission(count);
+}
+
+void Process::allow_count_loss(MonotonicNs duration_ns) {
+  const auto first = std::ranges::lower_bound(
+      count_times_ns_, std::max(world_.counts_settled_ns, world_.scheduler.get_time_ns() - duration_ns));
+  world_.count_checker.allow_loss(count_times_ns_.end() - first);
+  count_times_ns_.clear();
+}
+
+void Process::receive_frame(test::ByteVector frame, std::size_t worker_index) {
+  if (!port_->has_carrier()) return;
   port_->get_queue(worker_index).add_frame(std::move(frame));
   components_->workers.get_worker(worker_index).wake();
   runner_.deliver_wakeups();
@@ -93,7 +106,7 @@ void Process::post_to_member(std::function<void(group::Member&)> function) {
 Process::Refusal Process::call_member(const std::function<Refusal(group::Member&)>& request) {
   const auto answer = std::make_shared<std::optional<Refusal>>();
   post_to_member([answer, request](group::Member& member) { answer->emplace(request(member)); });
-  if (!world_.run_until([&] { return answer->has_value(); }, kLeaseNs, kMicrosecondNs))
+  if (!world_.run_until([&] { return answer->has_value(); }, kRoundNs, kMicrosecondNs))
     throw Violation("the link task does not answer: " + describe());
   return **answer;
 }
@@ -107,10 +120,22 @@ Process::Refusal Process::request_recover() { return call_member(&group::Member:
 void Process::stop_cleanly() { post_to_member(&group::Member::request_stop); }
 
 void Process::change_settings(nat::NatSettings settings, std::function<void(Refusal)> on_end) {
-  runner_.start_thread("admin", [this, settings = std::move(settings), on_end = std::move(on_end)] {
+  start_operation(
+      [this, settings = std::move(settings)] { return components_->operator_task.change_settings(settings); },
+      std::move(on_end));
+}
+
+void Process::terminate_connection(packet::FlowKey key, std::function<void(Refusal)> on_end) {
+  start_operation([this, key] { return components_->operator_task.terminate_connections({key}); },
+                  std::move(on_end));
+}
+
+void Process::start_operation(std::function<std::future<void>()> submit,
+                              std::function<void(Refusal)> on_end) {
+  runner_.start_thread("admin", [this, submit = std::move(submit), on_end = std::move(on_end)] {
     Refusal refusal;
     try {
-      std::future<void> result = components_->operator_task.change_settings(settings);
+      std::future<void> result = submit();
       while (result.wait_for(std::chrono::seconds(0)) != std::future_status::ready && !has_exited())
         runner_.sleep_for(kMillisecondNs);
       if (!has_exited()) result.get();
@@ -124,7 +149,7 @@ void Process::change_settings(nat::NatSettings settings, std::function<void(Refu
 void Process::crash() {
   if (has_exited()) return;
   world_.trace("node {} exits", self_);
-  host_->end_lease();
+  allow_count_loss(world_.count_loss_ns);
   runner_.exit();
   has_lost_power_ = !is_stopping_ && world_.scheduler.draw_percent(50);
   Machine& machine = world_.machines[self_];
@@ -148,7 +173,7 @@ void Process::pause_at_any_step(MonotonicNs duration_ns) {
 
 void Process::stall_tasks(std::string_view prefix, MonotonicNs duration_ns) {
   runner_.stall_threads(prefix, duration_ns);
-  if (prefix == "follower")
+  if (prefix == "replay")
     replay_resume_ns_ = std::max(replay_resume_ns_, world_.scheduler.get_time_ns() + duration_ns);
 }
 
@@ -175,10 +200,11 @@ void Process::reach_fault_point() {
   if (is_preempted) runner_.sleep_for(world_.scheduler.draw_between(0, kMaxPreemptionNs));
 }
 
-void Process::begin_disk_write() {
+void Process::begin_disk_write(bool is_sync) {
   if (!runner_.is_on_thread()) return;
   Scheduler& scheduler = world_.scheduler;
-  runner_.sleep_for(scheduler.draw_scale(10 * kMicrosecondNs, kMaxDiskWriteNs));
+  runner_.sleep_for(scheduler.draw_scale(10 * kMicrosecondNs, kMaxDiskWriteNs) +
+                    (is_sync ? world_.sync_delay_ns : 0));
   while (scheduler.get_time_ns() < disk_resume_ns_ && !has_exited())
     runner_.sleep_for(disk_resume_ns_ - scheduler.get_time_ns());
   reach_fault_point();
@@ -187,8 +213,7 @@ void Process::begin_disk_write() {
 }
 
 void Process::handle_thread_switch() {
-  port_->observe_verdicts();
-  host_->check_log_coverage();
+  host_->observe_state();
   if (world_.settings.is_traced && std::exchange(traced_state_, describe()) != traced_state_) {
     const LogPosition position = components_->log.get_position();
     world_.trace("{} at ({}, {})", traced_state_, position.epoch, position.batch);
@@ -229,9 +254,9 @@ std::uint64_t Process::compute_digest() {
 
 std::string Process::describe() const {
   const group::MemberStatus status = get_status();
-  return fmt::format("node {}.{}: {}{}, adopted epoch {}: {}", self_, status.incarnation,
+  return fmt::format("node {}.{}: {}{}, {}, adopted epoch {}: {}", self_, status.incarnation,
                      group::get_role_name(status.role), status.is_serving ? ", serving" : "",
-                     status.adopted_epoch, status.reason);
+                     get_health_name(status.health), status.adopted_epoch, status.reason);
 }
 
 }  // namespace ftnat::simulation

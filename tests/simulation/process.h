@@ -18,7 +18,11 @@ class Process : public std::enable_shared_from_this<Process> {
   Process(World& world, NodeIndex self, bool bootstrap);
   ~Process() { runner_.finish_threads(); }
 
-  void receive_frame(test::ByteVector frame);
+  void receive_frame(test::ByteVector frame, std::size_t worker_index);
+  // See CountChecker.
+  void count_transmission(std::uint64_t count);
+  // The counts of the last duration_ns may be lost.
+  void allow_count_loss(MonotonicNs duration_ns);
 
   // The operator's commands.
   // Has the link task call `function`.
@@ -30,6 +34,8 @@ class Process : public std::enable_shared_from_this<Process> {
   void stop_cleanly();
   // Starts a reload. on_end() gets the error, or nothing once the settings are in effect.
   void change_settings(nat::NatSettings settings, std::function<void(Refusal)> on_end);
+  // The same for `ftnat connections --end`.
+  void terminate_connection(packet::FlowKey key, std::function<void(Refusal)> on_end);
 
   // Faults. A fault "at any step" takes effect at one of the next calls of reach_fault_point().
   void crash();
@@ -79,8 +85,9 @@ class Process : public std::enable_shared_from_this<Process> {
   };
 
   void create_components();
+  void start_operation(std::function<std::future<void>()> submit, std::function<void(Refusal)> on_end);
   void add_pending_fault(std::string thread_prefix, std::function<void()> inject);
-  void begin_disk_write();
+  void begin_disk_write(bool is_sync);
   void handle_thread_switch();
   void run_periodic_work();
   void save_and_exit();
@@ -97,6 +104,7 @@ class Process : public std::enable_shared_from_this<Process> {
   bool is_computing_digest_ = false;
   bool is_stopping_ = false;
   std::string traced_state_;
+  std::vector<MonotonicNs> count_times_ns_;  // Of the counts whose loss is not allowed.
   MemoryDisk disk_;
   SimulatedAudit audit_;
   std::shared_ptr<SimulatedPort> port_;

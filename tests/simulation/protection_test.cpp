@@ -9,7 +9,7 @@ using ProtectionTest = MemberTest;
 TEST_F(ProtectionTest, NoNodeIsProtectedWhileAReplicaIsDown) {
   start_group();
   get_process(2).crash();
-  run_leases(2);
+  run_rounds(2);
   EXPECT_TRUE(get_status(1).can_take_over);
   for (const NodeIndex node : {0, 1}) {
     EXPECT_FALSE(get_status(node).is_protected);
@@ -20,7 +20,7 @@ TEST_F(ProtectionTest, NoNodeIsProtectedWhileAReplicaIsDown) {
 TEST_F(ProtectionTest, AReplicaReportsAFaultThatOnlyThePrimarySees) {
   start_group();
   world_.links[0][2].is_stream_stalled = true;
-  run_leases(4);
+  run_rounds(4);
   EXPECT_TRUE(get_status(1).can_take_over);
   EXPECT_FALSE(get_status(1).is_protected);
 }
@@ -39,14 +39,14 @@ TEST_F(ProtectionTest, ReturnsSoonAfterACrashDuringAFetch) {
   nat::NatSettings settings = create_nat_settings(0);
   settings.exempt_destinations.assign(1000, {Ipv4Address{0xC0000200}, 24});
   get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
-  run_leases(120);  // Until the log no longer has its first batch.
+  run_rounds(120);  // Until the log no longer has its first batch.
   // Only a crash with a power loss leaves the primary's transfer open.
   for (bool has_lost_power = false; !has_lost_power;) {
     get_process(2).get_host().lose_state();
     const auto is_fetching = [&] { return get_status(2).reason.starts_with("fetching"); };
     ASSERT_TRUE(world_.run_until(is_fetching, kSecondNs, 100 * kMicrosecondNs));
     world_.links[0][2].is_stream_stalled = true;
-    run_leases(3);
+    run_rounds(3);
     const std::shared_ptr<Process> crashed = world_.machines[2].process;
     crashed->crash();
     has_lost_power = crashed->has_lost_power();
@@ -62,7 +62,7 @@ TEST_F(ProtectionTest, NoRecoveryIsAdvisedWhileAPeerOfALaterFormatIsRefused) {
   start_group();
   get_process(2).crash();
   for (const NodeIndex node : {0, 1}) restart_node(node);
-  run_leases(4);
+  run_rounds(4);
   ASSERT_THAT(get_status(0).reason, testing::HasSubstr("ftnat recover"));
   get_process(0).get_network().set_refusal(2, "log format version is 99 on the peer");
   EXPECT_THAT(get_status(0).reason,

@@ -11,13 +11,13 @@ class RestartTest : public MemberTest {
     wait_for_exit(world_, node);
   }
   bool wait_for_new_commit() {
-    run_leases(2);
+    run_rounds(2);
     const LogPosition position = world_.log_checker.get_committed_position();
     return world_.run_until(
         [&] {
           return world_.find_primary() != nullptr && world_.log_checker.get_committed_position() > position;
         },
-        12 * kLeaseNs);
+        12 * kRoundNs);
   }
 };
 
@@ -50,14 +50,14 @@ TEST_P(OneNodeDownTest, TheOthersRestartInTurn) {
 }
 
 TEST_P(OneNodeDownTest, TheOthersRestartTogether) {
-  run_leases(4);
+  run_rounds(4);
   for (const NodeIndex node : {first_, second_}) stop_node(node);
   for (const NodeIndex node : {first_, second_}) world_.start_process(node);
   EXPECT_TRUE(wait_for_new_commit()) << world_.describe_nodes();
 }
 
 TEST_P(OneNodeDownTest, TheWitnessRefusesAStaleDisk) {
-  run_leases(4);
+  run_rounds(4);
   stop_node(first_);
   const DiskImage stale_disk = world_.machines[first_].disk;
   world_.start_process(first_);
@@ -89,14 +89,14 @@ TEST_P(TwoBackupsTest, TwoStaleDisksDoNotConfirmEachOther) {
   const std::array backups = {world_.machines[0].disk, world_.machines[1].disk};
   for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
   wait_for_protection(world_);
-  run_leases(8);
+  run_rounds(8);
   stop_group();
-  if (!GetParam()) world_.fence_epoch = 0;
+  if (!GetParam()) world_.far_end.fence_epoch = 0;
   for (const NodeIndex node : {0, 1}) {
     world_.machines[node].disk = backups[node];
     world_.start_process(node);
   }
-  run_leases(20);
+  run_rounds(20);
   EXPECT_EQ(world_.find_primary(), nullptr);
   world_.start_process(2);
   RunResult result;
@@ -112,12 +112,12 @@ TEST_F(RestartTest, TheFenceExposesAStaleDiskWhoseWitnessIsEmpty) {
   const DiskImage backup = world_.machines[0].disk;
   world_.start_process(0);
   ASSERT_TRUE(wait_for_new_commit());
-  run_leases(8);
+  run_rounds(8);
   for (const NodeIndex node : {0, 1}) stop_node(node);
   world_.machines[0].disk = backup;
   world_.machines[1].disk = {};
   for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
-  run_leases(20);
+  run_rounds(20);
   EXPECT_EQ(world_.find_primary(), nullptr);
 }
 
@@ -128,12 +128,12 @@ TEST_F(RestartTest, WinnerOfAForgottenRecoveryRejoins) {
   const auto recover_replicas = [&] {
     for (const NodeIndex node : {1, 2}) get_process(node).crash();
     for (const NodeIndex node : {1, 2}) world_.start_process(node);
-    run_leases(2);
+    run_rounds(2);
     RunResult result;
     ASSERT_EQ(request_recovery(world_, get_process(1), result), std::nullopt);
-    run_leases(2);
+    run_rounds(2);
   };
-  get_process(0).stall_tasks("follower", 12 * kLeaseNs);
+  get_process(0).stall_tasks("replay", 12 * kRoundNs);
   for (int count = 0; count < 3; ++count) recover_replicas();
   const Epoch forgotten_epoch = get_status(0).adopted_epoch;
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });

@@ -4,20 +4,80 @@
 
 #include "tests/mutants/mutant_switch.h"
 #include "tests/simulation/process.h"
+#include "tests/simulation/service_checker.h"
 
 namespace ftnat::simulation {
 namespace {
 
-WorldSettings draw_settings(Scheduler& scheduler) {
-  return {.delay_ns = scheduler.draw_scale(8 * kMicrosecondNs, 700 * kMicrosecondNs),
-          .packet_interval_ns = scheduler.draw_scale(500 * kMicrosecondNs, 3 * kMillisecondNs),
-          .max_replay_ns =
-              scheduler.draw_percent(70) ? 0 : scheduler.draw_scale(kMillisecondNs, 600 * kMillisecondNs),
-          .log_bytes = scheduler.draw_size(32 << 10, 256 << 10),
-          .has_drift = scheduler.draw_percent(70),
-          .is_fence_visible = scheduler.draw_percent(20),
-          .waits_for_disk = scheduler.draw_percent(20),
-          .holds_all_packets = scheduler.draw_percent(20)};
+WorldSettings draw_settings(Scheduler& scheduler, Schedule schedule) {
+  WorldSettings settings{
+      .delay_ns = scheduler.draw_scale(8 * kMicrosecondNs, 700 * kMicrosecondNs),
+      .packet_interval_ns = scheduler.draw_scale(500 * kMicrosecondNs, 3 * kMillisecondNs),
+      .max_replay_ns =
+          scheduler.draw_percent(70) ? 0 : scheduler.draw_scale(kMillisecondNs, 600 * kMillisecondNs),
+      .log_bytes = scheduler.draw_size(32 << 10, 256 << 10),
+      .election_timeout_ms =
+          static_cast<std::uint32_t>(scheduler.draw_percent(40) ? 0 : 4 + scheduler.draw_below(7)),
+      .steering = scheduler.draw_percent(50) ? SteeringMode::kPrimary : SteeringMode::kSpread,
+      .stray_percent = std::array{0U, 5U, 30U, 100U}[scheduler.draw_below(4)],
+      .filtering = scheduler.draw_percent(70) ? nat::Filtering::kAddressAndPortDependent
+                                              : nat::Filtering::kEndpointIndependent,
+      .has_drift = scheduler.draw_percent(70),
+      .is_fence_visible = scheduler.draw_percent(20),
+      .waits_for_disk = scheduler.draw_percent(20),
+      .holds_all_packets = scheduler.draw_percent(20)};
+  // Faults outlast a short lease more often, but the limits on their cost hold only with the real one.
+  if (schedule != Schedule::kSingleFaults && scheduler.draw_percent(70)) {
+    const MonotonicNs read_lease_ns = scheduler.draw_between(120 * kMillisecondNs, 200 * kMillisecondNs);
+    settings.limits = {read_lease_ns, read_lease_ns * 3 / 2};
+  }
+  if (schedule == Schedule::kSingleFaults) {
+    settings.log_bytes += 256 << 10;  // A real log has many seconds of batches.
+    if (settings.is_cold()) settings.stray_percent = 0;
+  }
+  return settings;
+}
+
+void restore_heartbeats(World& world, NodeIndex node, std::size_t epoch_count, MonotonicNs deadline_ns) {
+  if (world.log_checker.get_epoch_count() > epoch_count || world.scheduler.get_time_ns() >= deadline_ns)
+    return world.change_links(node, true, false, [](Link& link) { link.drops_datagrams = false; });
+  world.scheduler.schedule(kMillisecondNs / 2,
+                           [=, &world] { restore_heartbeats(world, node, epoch_count, deadline_ns); });
+}
+
+// Returns the function that ends the operation.
+auto begin_operation(World& world, Process& process, RunResult& result, const char* name,
+                     std::function<void()> on_success) {
+  world.operated_process = process.weak_from_this();
+  world.trace("node {} starts a {}", process.get_node(), name);
+  return [&world, &result, name, on_success = std::move(on_success)](const Process::Refusal& refusal) {
+    world.trace("{}: {}", name, refusal.value_or("in effect"));
+    world.operated_process.reset();
+    if (refusal) return;
+    ++result.operation_count;
+    on_success();
+  };
+}
+
+// The counters of `process` must have exactly the batches that it has folded, whatever it has undone.
+void check_counters(World& world, Process& process) {
+  const node::NodeComponents& components = process.get_components();
+  const std::uint64_t expected_count = world.log_checker.get_committed_batch().packet_count;
+  const BatchIndex batch = world.log_checker.get_committed_position().batch;
+  world.run_until(
+      [&] {
+        return components.follower.state.has_valid_rows() &&
+               components.follower.dispatcher.get_folded_batch() >= batch;
+      },
+      kSecondNs);
+  std::uint64_t count = 0;
+  for (std::uint32_t subscriber = 0; subscriber < kInsidePrefix.get_address_count(); ++subscriber) {
+    for (const Side side : {Side::kInside, Side::kOutside})
+      count += components.state.counters.load(nat::get_traffic_counter(subscriber, side)).packet_count;
+  }
+  if (count < expected_count || count > world.log_checker.get_committed_batch().packet_count)
+    throw Violation(fmt::format("P2: node {} counts {} packets, and its log {}", process.get_node(), count,
+                                expected_count));
 }
 
 }  // namespace
@@ -27,11 +87,14 @@ void bootstrap_group(World& world) {
   world.trace("delay {} us, replay {} us, log {} bytes, waits_for_disk {}, holds_all_packets {}",
               settings.delay_ns / kMicrosecondNs, settings.max_replay_ns / kMicrosecondNs, settings.log_bytes,
               settings.waits_for_disk, settings.holds_all_packets);
+  world.trace("read lease {} us, election timeout {} ms, steering {}, {}% stray packets",
+              settings.limits.read_lease_ns / kMicrosecondNs, settings.election_timeout_ms,
+              settings.steering == SteeringMode::kSpread ? "spread" : "primary", settings.stray_percent);
   const NodeIndex first = world.scheduler.draw_below(kGroupSize);
   const NodeIndex bootstrapper = world.scheduler.draw_below(kGroupSize);
   for (NodeIndex offset = 0; offset < kGroupSize; ++offset) {
     const NodeIndex node = (first + offset) % kGroupSize;
-    world.scheduler.run_for(world.scheduler.draw_scale(10 * kMicrosecondNs, 2 * kLeaseNs));
+    world.scheduler.run_for(world.scheduler.draw_scale(10 * kMicrosecondNs, 2 * kRoundNs));
     world.start_process(node, node == bootstrapper || world.scheduler.draw_percent(50));
   }
   wait_for_protection(world);
@@ -76,7 +139,7 @@ MonotonicNs measure_commit_delay(World& world, MonotonicNs duration_ns) {
 
 std::string draw_task_name(Scheduler& scheduler, Process& process) {
   const std::vector<std::string> names = scheduler.draw_percent(40)
-                                             ? std::vector<std::string>{"worker", "worker-0", "follower"}
+                                             ? std::vector<std::string>{"worker", "worker-0", "replay"}
                                              : process.get_runner().get_task_names();
   return names[scheduler.draw_below(names.size())];
 }
@@ -96,19 +159,39 @@ void wait_for_exit(World& world, NodeIndex node) {
   }
 }
 
+void force_election(World& world, NodeIndex primary) {
+  world.trace("node {} is deposed", primary);
+  world.change_links(primary, true, false, [](Link& link) { link.drops_datagrams = true; });
+  restore_heartbeats(world, primary, world.log_checker.get_epoch_count(),
+                     world.scheduler.get_time_ns() + kMaxOutageNs);
+}
+
 void start_reload(World& world, Process& process, RunResult& result) {
-  if (!world.reloading_process.expired()) return;
-  world.reloading_process = process.weak_from_this();
+  if (!world.operated_process.expired()) return;
   const std::uint16_t denied_port_count = world.packet_checker.begin_reload();
-  world.trace("node {} starts reload {}", process.get_node(), denied_port_count);
-  process.change_settings(create_nat_settings(denied_port_count),
-                          [&, denied_port_count](const Process::Refusal& refusal) {
-                            world.trace("reload {}: {}", denied_port_count, refusal.value_or("in effect"));
-                            world.reloading_process.reset();
-                            if (refusal) return;
-                            ++result.reload_count;
-                            world.packet_checker.confirm_reload(denied_port_count);
-                          });
+  const nat::NatSettings settings = create_nat_settings(denied_port_count);
+  process.change_settings(
+      settings, begin_operation(world, process, result, "reload", [&world, denied_port_count, settings] {
+        if (!world.packet_checker.confirm_reload(denied_port_count)) return;
+        for (const Machine& machine : world.machines) {
+          if (!machine.process || !machine.process->get_host().has_lease()) continue;
+          const node::NodeComponents& components = machine.process->get_components();
+          if (components.follower.state.has_valid_rows() &&
+              components.state.get_policy().get_settings() != settings)
+            throw Violation("P2: a node forwards without a confirmed reload: " + machine.process->describe());
+        }
+      }));
+}
+
+void start_termination(World& world, Process& process, RunResult& result) {
+  if (!world.operated_process.expired()) return;
+  const Flow flow = world.traffic.draw_udp_flow();
+  const LogPosition start = process.get_components().log.get_position();
+  world.packet_checker.close_flow(flow);
+  process.terminate_connection(flow.get_outbound_key(),
+                               begin_operation(world, process, result, "termination", [&world, flow, start] {
+                                 world.connection_checker.confirm_termination(flow, start);
+                               }));
 }
 
 std::optional<std::string> start_recovery(World& world, group::Member& member, RunResult& result, Loss loss) {
@@ -131,7 +214,7 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery) {
     return world.run_until([&] { return world.find_primary() != nullptr; },
                            world.settings.max_replay_ns + 800 * kMillisecondNs);
   };
-  world.scheduler.run_for(4 * kLeaseNs);
+  world.scheduler.run_for(4 * kRoundNs);
   if (may_need_recovery && !wait_for_primary()) {
     if (world.describe_nodes().find("ftnat recover") == std::string::npos) {
       throw Violation("P5: service has stopped, and no status says why:" + world.describe_nodes());
@@ -143,7 +226,7 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery) {
         world.machines[node].process->crash();
         world.start_process(node);
       }
-      world.scheduler.run_for(2 * kLeaseNs);
+      world.scheduler.run_for(2 * kRoundNs);
       request_recovery(world, *process, result);
     }
   }
@@ -151,29 +234,15 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery) {
   if (result.recovery_count == 0) check_traffic_counts(world);
 }
 
-void check_traffic_counts(World& world) {
-  if (!world.settings.holds_all_packets) return;
-  const std::uint64_t emitted_count = world.packet_checker.get_emitted_count();
-  const BatchIndex batch = world.log_checker.get_committed_position().batch;
-  for (const Machine& machine : world.machines) {
-    const std::shared_ptr<Process> process = machine.process;
-    const node::NodeComponents& components = process->get_components();
-    world.run_until(
-        [&] {
-          return components.follower.state.has_valid_rows() &&
-                 components.follower.dispatcher.get_folded_batch() >= batch;
-        },
-        kSecondNs);
-    std::uint64_t count = 0;
-    for (std::uint32_t subscriber = 0; subscriber < kInsidePrefix.get_address_count(); ++subscriber) {
-      for (const Side side : {Side::kInside, Side::kOutside})
-        count += components.state.counters.load(nat::get_traffic_counter(subscriber, side)).packet_count;
-    }
-    if (count < emitted_count || count > world.packet_checker.get_next_packet_id()) {
-      throw Violation(fmt::format("P2: node {} counts {} packets, although {} were emitted",
-                                  process->get_node(), count, emitted_count));
-    }
-  }
+void check_traffic_counts(World& world, MonotonicNs extra_delay_ns) {
+  world.is_traffic_paused = true;
+  for (std::uint64_t count = 0; std::exchange(count, world.packet_checker.get_emitted_count()) !=
+                                world.packet_checker.get_emitted_count();)
+    world.scheduler.run_for(get_base_delay_ns(world.settings) + kRoundNs + extra_delay_ns);
+  world.count_checker.settle_counts();
+  world.counts_settled_ns = world.scheduler.get_time_ns();
+  for (const Machine& machine : world.machines) check_counters(world, *std::shared_ptr(machine.process));
+  world.is_traffic_paused = false;
 }
 
 void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
@@ -190,15 +259,17 @@ void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
   }
 }
 
-RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced) {
+RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel trace_level) {
+  const bool is_traced = trace_level != TraceLevel::kNone;
   spdlog::set_level(is_traced ? spdlog::level::debug : spdlog::level::off);
   if (is_traced) spdlog::set_pattern("                 log: %v");
   const mutants::ScopedMutant mutant(mutation);
   RunResult result;
   World world(seed);
   try {
-    WorldSettings settings = draw_settings(world.scheduler);
+    WorldSettings settings = draw_settings(world.scheduler, static_cast<Schedule>(seed % kScheduleCount));
     settings.is_traced = is_traced;
+    settings.are_packets_traced = trace_level >= TraceLevel::kPackets;
     world.start(settings);
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
         run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults,
@@ -209,6 +280,7 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, bool is_traced
   }
   result.emitted_count = world.packet_checker.get_emitted_count();
   result.epoch_count = world.log_checker.get_epoch_count();
+  result.truncation_count = world.truncation_count;
   result.simulated_ns = world.scheduler.get_time_ns();
   result.last_random_word = world.scheduler.draw_word();
   return result;

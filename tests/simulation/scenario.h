@@ -35,14 +35,18 @@ struct RunResult {
   std::uint64_t epoch_count = 0;
   std::uint64_t fault_count = 0;
   std::uint64_t recovery_count = 0;
-  std::uint64_t reload_count = 0;  // That succeeded.
+  std::uint64_t operation_count = 0;  // Reloads and terminations that succeeded.
+  std::uint64_t truncation_count = 0;
   MonotonicNs simulated_ns = 0;
   std::uint64_t last_random_word = 0;  // Differs if two runs differ in any event.
   bool operator==(const RunResult&) const = default;
 };
 
+enum class TraceLevel : std::uint8_t { kNone, kFaults, kPackets };
+
 // `mutation` names the one rule that is switched off (see tests/mutants), or is empty.
-RunResult run_seed(std::uint64_t seed, std::string_view mutation = {}, bool is_traced = false);
+RunResult run_seed(std::uint64_t seed, std::string_view mutation = {},
+                   TraceLevel trace_level = TraceLevel::kNone);
 
 // Starts the three nodes, one of them with the bootstrap flag, and waits until the group is protected.
 void bootstrap_group(World& world);
@@ -77,8 +81,14 @@ std::string draw_task_name(Scheduler& scheduler, Process& process);
 void inject_disk_fault(World& world, Process& process, MonotonicNs duration_ns);
 
 void wait_for_exit(World& world, NodeIndex node);
-// Starts `ftnat reload` on `process`, unless another one is running. It denies one more port.
+// The replicas of `primary` miss its heartbeats until another node has won an election, or for kMaxOutageNs.
+void force_election(World& world, NodeIndex primary);
+
+// These two do nothing while either is running.
+// Starts `ftnat reload` on `process`. It denies one more port.
 void start_reload(World& world, Process& process, RunResult& result);
+// Starts `ftnat connections --end` for one flow.
+void start_termination(World& world, Process& process, RunResult& result);
 // What a link task does for `ftnat recover`. Returns why it refuses.
 std::optional<std::string> start_recovery(World& world, group::Member& member, RunResult& result, Loss loss);
 // Runs `ftnat recover` on `process`, and returns why it refuses.
@@ -86,8 +96,9 @@ std::optional<std::string> request_recovery(World& world, Process& process, RunR
                                             Loss loss = Loss::kEverything);
 // After the last fault. If may_need_recovery and no primary appears, a status must ask for a recovery.
 void restore_service(World& world, RunResult& result, bool may_need_recovery);
-// With output_commit = "all", every node must have counted every emitted packet.
-void check_traffic_counts(World& world);
+// Pauses the traffic of a protected group until the last packets have left, which takes up to extra_delay_ns
+// more than usual. Every node must then have the counts that the CountChecker expects.
+void check_traffic_counts(World& world, MonotonicNs extra_delay_ns = 0);
 // Leaves the disk of a node that is down as it is, empties it, corrupts it, or restores `backup`.
 void change_disk(World& world, NodeIndex node, const DiskImage& backup);
 

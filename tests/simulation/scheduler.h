@@ -64,7 +64,7 @@ class Scheduler {
   }
 
  private:
-  static constexpr std::uint64_t kMaxEventCount = 3'000'000;
+  static constexpr std::uint64_t kMaxEventCount = 20'000'000;
 
   std::uint64_t random_state_;
   std::uint64_t event_count_ = 0;

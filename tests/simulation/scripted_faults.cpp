@@ -17,7 +17,7 @@ class ScriptedFaults {
   // it.
   void restart_beside_old_primary() {
     world_.links[first_][second_].duplicate_percent = world_.links[second_][first_].duplicate_percent = 100;
-    run_leases(1);
+    run_rounds(1);
     world_.links = {};
     const NodeIndex old_primary = primary_;
     isolate_node(old_primary);
@@ -26,7 +26,7 @@ class ScriptedFaults {
     const NodeIndex restarted = scheduler_.draw_percent(50) ? primary_ : voter;
     if (restarted == voter) set_links(voter, primary_, {.is_cut = true});
     get_process(restarted).crash();
-    run_leases(1);
+    run_rounds(1);
     set_links(restarted, old_primary, {});
     world_.start_process(restarted);
   }
@@ -38,25 +38,25 @@ class ScriptedFaults {
     const DiskImage backup = world_.machines[first_].disk;
     wait_for_protection(world_);
     world_.links[primary_][second_].is_stream_stalled = true;
-    run_leases(1);
+    run_rounds(1);
     world_.links[primary_][first_].is_stream_stalled = true;
     if (scheduler_.draw_percent(50)) {
       get_process(first_).get_host().lose_state();
     } else {
       restart_cleanly(first_, &backup);
     }
-    run_leases(1);
+    run_rounds(1);
     isolate_node(primary_);
-    run_leases(3);  // A fetch that is no longer needed backs off before the next one.
+    run_rounds(3);  // A fetch that is no longer needed backs off before the next one.
   }
 
   // A lagging replica hears of the new epoch but gets none of its log. Then it meets the old primary.
   void take_over_with_lagging_replica() {
     world_.links[primary_][second_].is_stream_stalled = true;
     world_.links[first_][second_].is_stream_stalled = true;
-    run_leases(1);
+    run_rounds(1);
     isolate_node(primary_);
-    run_leases(3);
+    run_rounds(3);
     isolate_node(first_);
     set_links(primary_, second_, {});
   }
@@ -65,7 +65,7 @@ class ScriptedFaults {
   void reelect_primary_with_unsent_batches() {
     set_links(first_, second_, {.is_cut = true});
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
-    run_leases(1);
+    run_rounds(1);
     restart_cleanly(primary_);
   }
 
@@ -73,7 +73,7 @@ class ScriptedFaults {
   // other has the first batch of an epoch in between, and so replaces them.
   void replace_resent_batches() {
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
-    run_leases(1);
+    run_rounds(1);
     set_links(first_, second_, {.is_stream_stalled = true});
     isolate_node(primary_);
     const std::size_t epoch_count = world_.log_checker.get_epoch_count();
@@ -81,10 +81,10 @@ class ScriptedFaults {
     if (get_process(second_).get_status().role == group::Role::kPrimary) std::swap(first_, second_);
     isolate_node(first_);
     world_.handle_transition = [&primary = get_process(primary_)](NodeIndex) {
-      for (const char* name : {"follower", "worker"}) primary.stall_tasks(name, 16 * kLeaseNs);
+      for (const char* name : {"replay", "worker"}) primary.stall_tasks(name, 16 * kRoundNs);
     };
     set_links(primary_, second_, {});
-    run_leases(5);
+    run_rounds(5);
     world_.handle_transition = [](NodeIndex) {};
     isolate_node(primary_);
     set_links(first_, second_, {});
@@ -93,15 +93,15 @@ class ScriptedFaults {
   // Batches of the old epoch reach a replica just after its vote.
   void deliver_batches_after_vote() {
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
-    run_leases(1);
-    make_primary_unhealthy(4 * kLeaseNs);
+    run_rounds(1);
+
     world_.handle_transition = [&world = world_, old_primary = primary_](NodeIndex winner) {
       if (winner == old_primary) return;
       const NodeIndex voter = kGroupSize - winner - old_primary;
       world.links[winner][voter].is_cut = true;
       world.links[old_primary][voter] = {};
     };
-    run_leases(4);
+    run_rounds(4);
     world_.handle_transition = [](NodeIndex) {};
   }
 
@@ -119,19 +119,19 @@ class ScriptedFaults {
   // The only replica that grants the lease restarts within it.
   void restart_within_lease() {
     set_links(primary_, second_, {.is_cut = true});
-    run_leases(2);
-    make_primary_unhealthy(3 * kLeaseNs);
+    run_rounds(2);
+
     restart_cleanly(first_);
     world_.handle_transition = [this](NodeIndex) { isolate_node(primary_); };
-    run_leases(2);
+    run_rounds(2);
     world_.handle_transition = [](NodeIndex) {};
   }
 
   // Grants are slow to reach the primary, and then nothing reaches it, or nothing leaves it.
   void cut_primary_one_way() {
-    const MonotonicNs delay_ns = scheduler_.draw_percent(50) ? 0 : kLeaseNs / 4;
+    const MonotonicNs delay_ns = scheduler_.draw_percent(50) ? 0 : kRoundNs / 4;
     world_.change_links(primary_, false, true, [&](Link& link) { link.extra_delay_ns = delay_ns; });
-    run_leases(1);
+    run_rounds(1);
     const bool is_outgoing = scheduler_.draw_percent(50);
     world_.change_links(primary_, is_outgoing, !is_outgoing, [](Link& link) { link.is_cut = true; });
     wait_for_takeover();
@@ -140,18 +140,18 @@ class ScriptedFaults {
   // Heartbeats pass, and the log does not.
   void stall_primary_log() {
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
-    run_leases(5);
+    run_rounds(5);
     wait_for_takeover();
   }
 
   // The replica that wins the election cannot replay, and the other one needs its vote.
   void stall_promotion() {
     world_.handle_transition = [&world = world_](NodeIndex winner) {
-      world.machines[winner].process->stall_tasks("follower", 60 * kLeaseNs);
+      world.machines[winner].process->stall_tasks("replay", 60 * kRoundNs);
       world.scheduler.schedule(0, [&world] { world.handle_transition = [](NodeIndex) {}; });
     };
     isolate_node(primary_);
-    run_leases(20);
+    run_rounds(20);
     wait_for_takeover();
   }
 
@@ -159,11 +159,11 @@ class ScriptedFaults {
   // from before that run, and only the node that never heard of the run remembers anything.
   void restore_disk_from_before_unseen_run() {
     isolate_node(second_);
-    run_leases(1);
+    run_rounds(1);
     restart_cleanly(first_);
     const DiskImage backup = world_.machines[first_].disk;
     const std::uint64_t emitted_count = world_.packet_checker.get_emitted_count();
-    run_leases(10);
+    run_rounds(10);
     scheduler_.run_for(world_.settings.max_replay_ns);
     if (world_.packet_checker.get_emitted_count() == emitted_count)
       throw Violation("P5: two nodes do not resume after a clean restart:" + world_.describe_nodes());
@@ -176,7 +176,7 @@ class ScriptedFaults {
     } else {
       isolate_node(primary_);
     }
-    run_leases(8);
+    run_rounds(8);
     world_.links = {};
     restore_service(world_, result_, loses_memory);
   }
@@ -198,12 +198,12 @@ class ScriptedFaults {
   // then it crashes.
   void crash_with_uncommitted_changes() {
     set_links(first_, second_, {.is_cut = true});
-    scheduler_.run_for(kSecondNs - 4 * kLeaseNs);  // Until shortly before the next snapshot.
+    scheduler_.run_for(kSecondNs - 4 * kRoundNs);  // Until shortly before the next snapshot.
     Process& primary = get_process(primary_);
     start_reload(world_, primary, result_);
     scheduler_.run_for(scheduler_.draw_between(0, 4 * world_.settings.delay_ns));
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
-    run_leases(8);
+    run_rounds(8);
     primary.crash();
     world_.start_process(primary_);
   }
@@ -211,7 +211,7 @@ class ScriptedFaults {
   void fill_replica_log() {
     Process& replica = get_process(first_);
     const MonotonicNs stall_ns = 1500 * kMillisecondNs;
-    replica.stall_tasks("follower", stall_ns);
+    replica.stall_tasks("replay", stall_ns);
     scheduler_.run_for(stall_ns);
   }
 
@@ -222,8 +222,8 @@ class ScriptedFaults {
     second_ = kGroupSize - primary_ - first_;
   }
   Process& get_process(NodeIndex node) { return *world_.machines[node].process; }
-  void run_leases(std::int64_t count) {
-    scheduler_.run_for(count * kLeaseNs + scheduler_.draw_between(0, kLeaseNs / 4));
+  void run_rounds(std::int64_t count) {
+    scheduler_.run_for(count * kRoundNs + scheduler_.draw_between(0, kRoundNs / 4));
   }
   void set_links(NodeIndex node, NodeIndex peer, const Link& link) {
     world_.links[node][peer] = world_.links[peer][node] = link;
@@ -232,19 +232,11 @@ class ScriptedFaults {
     world_.change_links(node, true, true, [](Link& link) { link.is_cut = true; });
   }
 
-  // The stalled workers keep it the primary, and the lost carrier ends its lease without their timeout.
-  void make_primary_unhealthy(MonotonicNs duration_ns) {
-    Process& primary = get_process(primary_);
-    primary.get_port().drop_carrier(duration_ns);
-    primary.stall_tasks("worker", duration_ns);
-    world_.run_until([&] { return !primary.get_host().is_healthy(); }, kLeaseNs, 100 * kMicrosecondNs);
-  }
-
   void wait_for_takeover() {
     const auto has_new_primary = [&] {
       return world_.find_primary() != nullptr && world_.find_primary()->get_node() != primary_;
     };
-    if (!world_.run_until(has_new_primary, 3 * kLeaseNs + world_.settings.max_replay_ns)) {
+    if (!world_.run_until(has_new_primary, 3 * kRoundNs + world_.settings.max_replay_ns)) {
       throw Violation("P5: no replica takes over:" + world_.describe_nodes());
     }
     assign_roles();
@@ -303,10 +295,10 @@ void run_scripted_faults(World& world, RunResult& result) {
   ScriptedFaults faults(world, result);
   (faults.*script.run)();
   ++result.fault_count;
-  world.scheduler.run_for(5 * kLeaseNs);
+  world.scheduler.run_for(5 * kRoundNs);
   world.links = {};
   restore_service(world, result, false);
-  world.scheduler.run_for(4 * kLeaseNs);
+  world.scheduler.run_for(4 * kRoundNs);
 }
 
 }  // namespace ftnat::simulation

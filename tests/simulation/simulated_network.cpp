@@ -71,6 +71,7 @@ SimulatedNetwork::~SimulatedNetwork() {
 
 void SimulatedNetwork::add_arrival(Arrival arrival) {
   if (arrival.kind == Arrival::Kind::kDatagram && arrivals_.size() >= kMaxArrivalCount) return;
+  if (arrival.kind == Arrival::Kind::kDatagram) last_received_ns_ = world_.scheduler.get_time_ns();
   arrivals_.push_back(std::move(arrival));
   wake();
 }
@@ -122,10 +123,11 @@ void SimulatedNetwork::send_datagram(NodeIndex peer, Bytes payload) {
   const Link& link = world_.links[self_][peer];
   const Machine& own_machine = world_.machines[self_];
   const bool has_own_link = own_machine.replaced.get() == &process_ && own_machine.replaced_peer;
-  const bool is_cut = has_own_link ? own_machine.replaced_peer != peer : link.is_cut;
+  const bool is_cut = has_own_link ? own_machine.replaced_peer != peer : link.is_cut || link.drops_datagrams;
   const bool reaches_replaced = world_.machines[peer].replaced_peer == self_;
   if (process_.has_exited() || (is_cut && !reaches_replaced) || scheduler.draw_percent(link.loss_percent))
     return;
+  last_sent_ns_ = scheduler.get_time_ns();
   auto deliver = [&machine = world_.machines[peer], is_cut, reaches_replaced,
                   arrival = Arrival{Arrival::Kind::kDatagram, self_, {payload.begin(), payload.end()}}] {
     if (machine.process && !is_cut) machine.process->get_network().add_arrival(arrival);

@@ -15,6 +15,8 @@ class SimulatedNetwork final : public group::PeerNetwork {
 
   // Connects to the peers that are reachable and not yet connected.
   void connect_peers();
+  // Datagrams have passed in both directions since then.
+  [[nodiscard]] MonotonicNs get_last_contact_ns() const { return std::min(last_sent_ns_, last_received_ns_); }
 
   void send_datagram(NodeIndex peer, Bytes payload) override;
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override;
@@ -53,6 +55,8 @@ class SimulatedNetwork final : public group::PeerNetwork {
   std::vector<Arrival> arrivals_;
   std::deque<std::unique_ptr<group::BulkChannel>> accepted_channels_;
   std::array<std::optional<std::string>, kGroupSize> refusals_;
+  MonotonicNs last_sent_ns_ = 0;
+  MonotonicNs last_received_ns_ = 0;
   bool is_woken_ = false;
 };
 

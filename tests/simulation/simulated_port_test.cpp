@@ -12,8 +12,8 @@ class SimulatedPortTest : public MemberTest {
   // Ends the random traffic.
   void SetUp() override {
     start_group();
-    world_.settings.packet_interval_ns = 1'000'000 * kSecondNs;
-    run_leases(4);
+    world_.is_traffic_paused = true;
+    run_rounds(4);
     initial_emitted_count_ = world_.packet_checker.get_emitted_count();
   }
 
@@ -21,17 +21,17 @@ class SimulatedPortTest : public MemberTest {
     return world_.packet_checker.get_emitted_count() - initial_emitted_count_;
   }
   static Packet create_outbound_packet(std::uint16_t inside_port) {
-    const Flow flow{packet::Protocol::kUdp, {kInsidePrefix.address, inside_port}, kServer.port};
+    const Flow flow{packet::Protocol::kUdp, {kInsidePrefix.address, inside_port}, kServer};
     return {flow, Side::kInside, {flow.protocol, flow.inside, kServer}};
   }
   void send_packet(const Packet& packet) {
-    get_process(0).receive_frame(world_.packet_checker.record_arrival(packet));
+    world_.send_packet(packet);
     world_.scheduler.run_for(kMillisecondNs);
   }
   nat::Connection open_connection(std::uint16_t inside_port) {
     const Packet packet = create_outbound_packet(inside_port);
     send_packet(packet);
-    return get_process(0).get_components().state.find_connection(packet.get_key()).version.row;
+    return get_process(0).get_components().state.find_connection(packet.flow.get_outbound_key()).version.row;
   }
   // The server answers the flow of inside_port, at the external endpoint of `connection`.
   void send_misdirected_reply(std::uint16_t inside_port, const nat::Connection& connection) {
@@ -45,7 +45,7 @@ class SimulatedPortTest : public MemberTest {
 
 TEST_F(SimulatedPortTest, AMisdirectedReplyDependsOnTheConnectionThatItReaches) {
   const nat::Connection committed = open_connection(6000);
-  run_leases(1);
+  run_rounds(1);
   world_.change_links(0, true, false, [](Link& link) { link.is_stream_stalled = true; });
   open_connection(6001);
   send_misdirected_reply(6001, committed);
@@ -53,7 +53,7 @@ TEST_F(SimulatedPortTest, AMisdirectedReplyDependsOnTheConnectionThatItReaches) 
 }
 
 TEST_F(SimulatedPortTest, AMisdirectedReplyWaitsForTheDisksWithTheConnectionThatItReaches) {
-  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stall_disk(2 * kLeaseNs);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stall_disk(2 * kRoundNs);
   nat::Connection connection{};
   std::uint16_t connection_count = 0;
   while (!connection.has_flag(nat::Connection::kWaitsForDisk)) {
@@ -61,7 +61,7 @@ TEST_F(SimulatedPortTest, AMisdirectedReplyWaitsForTheDisksWithTheConnectionThat
     connection = open_connection(6000 + connection_count++);
   }
   send_misdirected_reply(7000, connection);
-  run_leases(4);
+  run_rounds(4);
   EXPECT_EQ(count_emitted_packets(), connection_count + 1);
 }
 

@@ -12,6 +12,7 @@ namespace ftnat::simulation {
 struct Link {
   bool is_cut = false;
   bool is_stream_stalled = false;  // Datagrams pass, but messages wait, as when TCP backs off.
+  bool drops_datagrams = false;    // Messages pass, but heartbeats do not.
   std::uint32_t loss_percent = 0;
   std::uint32_t duplicate_percent = 0;  // A duplicate may be very late.
   MonotonicNs extra_delay_ns = 0;

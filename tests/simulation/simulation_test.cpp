@@ -90,12 +90,12 @@ std::vector<Mutant> list_mutants() {
       {"commit_earlier_epoch", get_script_seeds("replace_resent_batches"), "P2"},
       {"emit_before_epoch_commit", get_script_seeds("stall_promotion"), "P5"},
       {"extend_log_by_length", get_script_seeds("take_over_with_lagging_replica"), "P2"},
-      {"request_unanswered_lease", get_script_seeds("cut_primary_one_way"), "P5"},
-      {"renew_lease_without_commit", get_script_seeds("stall_primary_log"), "P5"},
+
+      {"follow_primary_without_commit", get_script_seeds("stall_primary_log"), "P5"},
       {"wait_for_stalled_promotion", get_script_seeds("stall_promotion"), "P5"},
       {"count_lease_from_receipt", get_script_seeds("cut_primary_one_way"), "P6"},
       {"ignore_clock_drift", overlapping, "P6"},
-      {"vote_during_grant", get_script_seeds("restart_beside_old_primary"), "P6"},
+
       {"win_without_vote", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"vote_for_older_log", get_script_seeds("take_over_with_lagging_replica"), "P2"},
       {"store_after_vote", get_script_seeds("deliver_batches_after_vote"), "P2"},
@@ -106,16 +106,16 @@ std::vector<Mutant> list_mutants() {
       {"forget_adopted_epoch", get_script_seeds("restart_beside_old_primary"), "P6"},
       {"catch_up_from_old_primary", get_script_seeds("restart_beside_old_primary"), "P6"},
       {"vote_before_catch_up", get_script_seeds("restart_beside_old_primary"), "P2"},
-      {"vote_right_after_restart", get_script_seeds("restart_within_lease"), "P6"},
+
       {"accept_any_witness", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
       {"trust_witness_without_memory", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
       {"trust_stale_disk", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"accept_old_incarnation", get_script_seeds("wake_replaced_replica"), "P6"},
       {"release_before_commit", get_script_seeds("stall_primary_log"), "P1"},
       {"emit_without_lease_check", get_script_seeds("lose_acknowledged_batches"), "P6"},
-      {"emit_before_fence", get_script_seeds("take_over_with_lagging_replica"), "P6"},
-      {"renew_lease_with_stalled_dispatcher", get_script_seeds("stall_primary_dispatcher"), "P5"},
-      {"renew_lease_with_stalled_port_control", get_schedule_seeds(Schedule::kSingleFaults), "P5"},
+
+      {"ignore_stalled_dispatcher", get_script_seeds("stall_primary_dispatcher"), "P5"},
+
       {"confirm_reload_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
       {"deliver_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
       {"scan_before_cut", overlapping, "P2"},

@@ -1,59 +1,71 @@
 // The failure model proper: one machine fails at a time, and the group is protected again before the next.
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
+#include "tests/simulation/service_checker.h"
 
 namespace ftnat::simulation {
 namespace {
 
 constexpr int kFaultCount = 5;
-// The running append and sync, and the packet's own, either of which may close a file and create another.
-constexpr MonotonicNs kSyncWaitNs = 8 * kMaxDiskWriteNs;
-// A replica passes a batch to its disk within 10 ms. Its commit and its sync each wait for a heartbeat.
-constexpr MonotonicNs kReservationWaitNs = 10 * kMillisecondNs + kSyncWaitNs + kLeaseNs / 2;
-// "dispatch" and "port-control" sleep for 10 ms between their steps.
-constexpr MonotonicNs kPollerStallTimeoutNs = kWorkerStallTimeoutNs + 10 * kMillisecondNs;
-constexpr MonotonicNs kPromotionTimeoutNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kLongStallNs = 1500 * kMillisecondNs;
+// A pause or a cut up to this long loses no packet, and causes no snapshot fetch.
+constexpr MonotonicNs kMaxFalseAlarmNs = 200 * kMillisecondNs;
+
 
 // The primary, a replica that then becomes a switchover's target, or that target once it has won.
 enum class StalledRole : std::uint8_t { kPrimary, kTarget, kWinner };
 constexpr std::uint64_t kStalledRoleCount = 3;
 
-// What a fault may cost.
-struct Allowance {
-  MonotonicNs detection_ns = 0;  // From the fault until an election can start.
-  std::uint32_t takeover_count = 0;
-  bool allows_loss = false;
-};
-
 class SingleFaults {
  public:
+  // Returns nothing if the fault has no limit on its cost.
+  using Fault = std::optional<Allowance> (SingleFaults::*)();
+
   SingleFaults(World& world, RunResult& result)
       : world_(world), scheduler_(world.scheduler), result_(result) {}
 
-  Allowance inject_random_fault() {
-    constexpr std::array kFaults = {
-        &SingleFaults::crash_node,      &SingleFaults::pause_node,    &SingleFaults::cut_links,
-        &SingleFaults::slow_links,      &SingleFaults::stall_task,    &SingleFaults::restart_node,
-        &SingleFaults::replace_machine, &SingleFaults::switch_over,   &SingleFaults::add_scheduling_gaps,
-        &SingleFaults::cut_one_link,    &SingleFaults::restart_group, &SingleFaults::impair_links,
-        &SingleFaults::drop_carrier,    &SingleFaults::impair_disk,   &SingleFaults::reload_settings,
-        &SingleFaults::stall_task};
-    const std::size_t fault_index = scheduler_.draw_below(kFaults.size());
-    world_.trace("fault {} on node {} for {} us", fault_index, node_, duration_ns_ / kMicrosecondNs);
-    return (this->*kFaults.at(fault_index))();
+  std::optional<Allowance> inject_random_fault() {
+#define FTNAT_FAULT(name) std::pair(#name, &SingleFaults::name)
+    constexpr std::array kFaults = {FTNAT_FAULT(crash_node),
+                                    FTNAT_FAULT(pause_node),
+                                    FTNAT_FAULT(cut_links),
+                                    FTNAT_FAULT(slow_links),
+                                    FTNAT_FAULT(stall_task),
+                                    FTNAT_FAULT(restart_node),
+                                    FTNAT_FAULT(replace_machine),
+                                    FTNAT_FAULT(switch_over),
+                                    FTNAT_FAULT(add_scheduling_gaps),
+                                    FTNAT_FAULT(cut_one_link),
+                                    FTNAT_FAULT(impair_links),
+                                    FTNAT_FAULT(drop_carrier),
+                                    FTNAT_FAULT(impair_disk),
+                                    FTNAT_FAULT(run_operation),
+                                    FTNAT_FAULT(stall_task),
+                                    FTNAT_FAULT(force_elections),
+                                    FTNAT_FAULT(cut_and_impair_links),
+                                    FTNAT_FAULT(pause_repeatedly),
+                                    FTNAT_FAULT(switch_over_with_slow_disks)};
+#undef FTNAT_FAULT
+    if (scheduler_.draw_percent(5)) return restart_group();
+    const auto [name, inject_fault] = kFaults.at(scheduler_.draw_below(kFaults.size()));
+    world_.trace("fault {} on node {} for {} us, with the primary {}", name, node_,
+                 duration_ns_ / kMicrosecondNs, primary_);
+    fault_name_ = name;
+    return (this->*inject_fault)();
   }
 
   // Consecutive seeds of this schedule stall each task in each StalledRole, for longer than every timeout.
-  Allowance inject_long_stall() {
+  std::optional<Allowance> inject_long_stall() {
     std::vector<std::string> names = get_process().get_runner().get_task_names();
     names.erase(std::unique(names.begin(), names.end()), names.end());
     const std::uint64_t index = world_.seed / kScheduleCount;
     const std::string name = names[index % names.size()];
     const auto role = static_cast<StalledRole>(index / names.size() % kStalledRoleCount);
     duration_ns_ = kLongStallNs;
-    node_ = role == StalledRole::kPrimary ? primary_ : (primary_ + 1 + scheduler_.draw_below(2)) % kGroupSize;
-    world_.trace("{} of node {} stalls in role {}", name, node_, static_cast<int>(role));
+    node_ = role == StalledRole::kPrimary ? primary_ : draw_peer(primary_);
+    fault_name_ = fmt::format("a long stall of {} in role {}", name, static_cast<int>(role));
+    world_.trace("fault: {} on node {}", fault_name_, node_);
+
     if (role == StalledRole::kWinner) {
       world_.handle_transition = [&process = get_process(), name,
                                   is_stalled = false](NodeIndex node) mutable {
@@ -63,189 +75,261 @@ class SingleFaults {
     } else {
       get_process().stall_tasks_at_any_step(name, duration_ns_);
       // An idle task reaches few fault points.
-      scheduler_.schedule(kLongStallNs / 4, [&process = get_process(), name] {
-        process.stall_tasks(name, kLongStallNs * 3 / 4);
-      });
+      scheduler_.schedule(
+          scheduler_.draw_percent(30) ? 0 : kLongStallNs / 4,
+          [&process = get_process(), name] { process.stall_tasks(name, kLongStallNs * 3 / 4); });
     }
-    Allowance allowance = allow_for_stalled_primary(name);
+    Allowance allowance = allow_for_stalled_task(name, true);
     if (role != StalledRole::kPrimary) {
-      scheduler_.run_for(scheduler_.draw_between(0, 4 * kLeaseNs));
+      scheduler_.run_for(scheduler_.draw_between(0, 4 * kRoundNs));
       world_.machines[primary_].process->request_switchover(node_);  // It may be refused or abandoned.
-      if (name == "port-control") allowance = allow_takeover(165, kPollerStallTimeoutNs);
-      if (name == "follower") allowance = {kPromotionTimeoutNs + kLeaseNs, 1, true};
-      allowance.detection_ns += 12 * world_.settings.delay_ns + kDrainNs + kReservationWaitNs;
+      allowance.delay_ns += allow_switchover().delay_ns;
       ++allowance.takeover_count;
     }
     scheduler_.run_for(duration_ns_ / 2);
-    // The other worker's packets would hide this from the outage limit.
     if (name.starts_with("worker") && world_.find_primary() == &get_process())
-      throw Violation("P5: a primary with a stalled worker keeps its lease");
-    scheduler_.run_for(duration_ns_ / 2 + 2 * kLeaseNs);
+      throw Violation("P5: a node with a stalled worker stays the primary");
+    scheduler_.run_for(duration_ns_ / 2 + 2 * kRoundNs);
     world_.handle_transition = [](NodeIndex) {};
     return allowance;
   }
 
-  void inject_and_check_fault(Allowance (SingleFaults::*inject_fault)()) {
-    PacketChecker& checker = world_.packet_checker;
-    scheduler_.run_for(scheduler_.draw_between(kLeaseNs, 3 * kLeaseNs));
+  void inject_and_check_fault(Fault inject_fault) try {
+    // A node that was degraded a moment ago is not trusted yet, so a fault now would be a second one.
+    world_.run_until([&] { return !has_recovering_node(); }, kSecondNs, kRoundNs);
+    scheduler_.run_for(scheduler_.draw_between(kRoundNs, 3 * kRoundNs));
     const Process* primary = world_.find_primary();
     if (primary == nullptr)
       throw Violation("P5: no primary, although no fault is active:" + world_.describe_nodes());
     primary_ = primary->get_node();
     node_ = scheduler_.draw_percent(40) ? primary_ : scheduler_.draw_below(kGroupSize);
-    duration_ns_ = scheduler_.draw_scale(2 * kMillisecondNs, 300 * kMillisecondNs);
-    checker.take_longest_outage_ns();
-    checker.take_longest_disk_wait_ns();
-    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
-    const std::uint64_t first_packet_id = checker.get_next_packet_id();
+    duration_ns_ =
+        scheduler_.draw_scale(2 * kMillisecondNs, scheduler_.draw_percent(70) ? kMaxFalseAlarmNs : kSecondNs);
+    election_timeout_ns_ = 0;
+    for (const Machine& machine : world_.machines)
+      election_timeout_ns_ =
+          std::max(election_timeout_ns_, machine.process->get_status().election_timeout_ns);
+    world_.count_loss_ns = 0;
 
-    const Allowance allowance = (this->*inject_fault)();
+    ServiceChecker checker(world_);
+    const std::optional<Allowance> allowance = (this->*inject_fault)();
     world_.links = {};
-    wait_for_protection(world_);
-    const std::uint64_t end_packet_id = checker.get_next_packet_id();
-    scheduler_.run_for(2 * kLeaseNs);
-    wait_for_protection(world_);
-
-    const MonotonicNs limit_ns = get_limit_ns(allowance);
-    if (const MonotonicNs outage_ns = checker.take_longest_outage_ns(); outage_ns > limit_ns) {
-      throw Violation(fmt::format("P5: an outage of {} us exceeds {} us", outage_ns / kMicrosecondNs,
-                                  limit_ns / kMicrosecondNs));
-    }
-    if (const MonotonicNs wait_ns = checker.take_longest_disk_wait_ns();
-        wait_ns > limit_ns + kReservationWaitNs) {
-      throw Violation(fmt::format("P5: a wait of {} us for a port reservation exceeds {} us",
-                                  wait_ns / kMicrosecondNs,
-                                  (limit_ns + kReservationWaitNs) / kMicrosecondNs));
-    }
-    if (world_.log_checker.get_epoch_count() > epoch_count + allowance.takeover_count) {
-      throw Violation("a takeover has no cause");
-    }
-    if (!allowance.allows_loss && checker.count_lost_packets(first_packet_id, end_packet_id) > 0) {
-      throw Violation("a packet was lost, although the primary did not fail");
-    }
+    if (allowance) checker.check_cost(node_, *allowance);
+  } catch (const Violation& violation) {
+    throw Violation(fmt::format("{}, after {}", violation.what(), fault_name_));
   }
 
  private:
   [[nodiscard]] Process& get_process() const { return *world_.machines[node_].process; }
+  NodeIndex draw_peer(NodeIndex node) { return (node + 1 + scheduler_.draw_below(2)) % kGroupSize; }
 
-  // An election and the first commit take about four round trips. After a loss, the next packet must arrive.
-  [[nodiscard]] MonotonicNs get_limit_ns(const Allowance& allowance) const {
+  [[nodiscard]] bool has_recovering_node() const {
+    return std::ranges::any_of(world_.machines, [](const Machine& machine) {
+      return machine.process->get_status().health == Health::kRecovering;
+    });
+  }
+
+  // A fault that is detected within detection_ns. Only that of the primary delays the other nodes' packets.
+  [[nodiscard]] Allowance allow_detection(MonotonicNs detection_ns, bool is_primary) const {
     const WorldSettings& settings = world_.settings;
-    return allowance.detection_ns + allowance.takeover_count * settings.max_replay_ns +
-           16 * settings.delay_ns + kMillisecondNs + (settings.waits_for_disk ? kSyncWaitNs : 0) +
-           (allowance.allows_loss ? 2 * settings.packet_interval_ns : 0);
+    // Until a cold standby has replayed its log, no other node can take the traffic.
+    const MonotonicNs cold_ns = settings.is_cold() ? settings.max_replay_ns + get_base_delay_ns(settings) : 0;
+    const bool is_false_alarm = duration_ns_ <= kMaxFalseAlarmNs && !settings.is_cold();
+    return {.delay_ns = is_primary ? detection_ns + settings.max_replay_ns : 0,
+            .takeover_count = is_primary ? 1U : 0U,
+            .steering_ns = detection_ns + cold_ns,
+            .allows_loss = !is_false_alarm,
+            .allows_fetch = !is_false_alarm};
   }
 
-  // The failure of the primary costs timeout_ns, lease_percent of a lease, and drift.
-  static Allowance allow_takeover(std::int64_t lease_percent, MonotonicNs timeout_ns = 0) {
-    return {timeout_ns + kLeaseNs * (lease_percent + 3) / 100, 1, true};
+  // The node's heartbeats stop. A timeout starts at the last answer, and clocks drift.
+  [[nodiscard]] Allowance allow_silence() const {
+    return allow_detection(election_timeout_ns_ * 103 / 100, node_ == primary_);
   }
 
-  // The failure of a replica costs nothing.
-  [[nodiscard]] Allowance allow_if_primary(std::int64_t lease_percent) const {
-    return node_ == primary_ ? allow_takeover(lease_percent) : Allowance();
+  // The heartbeats still pass. Each message of the takeover adds its delay on a slow network.
+  [[nodiscard]] Allowance allow_outage(bool is_primary) const {
+    Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}), is_primary);
+    allowance.steering_ns += get_base_delay_ns(world_.settings);
+    return allowance;
   }
 
-  // Only the tasks that packets or the lease wait for may cost anything.
-  [[nodiscard]] Allowance allow_for_stalled_primary(std::string_view task_name) const {
-    // The link task samples a task's progress at its first step after 5 ms, and steps at each heartbeat. One
-    // such interval of 0.325 leases passes before the timeout starts, and another after it ends.
-    if (task_name.starts_with("worker")) return allow_takeover(165, kWorkerStallTimeoutNs);
-    if (task_name == "dispatch") return allow_takeover(165, kPollerStallTimeoutNs);
-    if (task_name == "link") return allow_takeover(250);
-    if (task_name.starts_with("disk") && world_.settings.waits_for_disk)
-      return {duration_ns_ + kLeaseNs, 1, true};
-    return {};
+  [[nodiscard]] Allowance allow_lost_memory() const {
+    Allowance allowance = allow_silence();
+    allowance.allows_loss = allowance.allows_fetch = true;
+    return allowance;
+  }
+
+  [[nodiscard]] Allowance allow_switchover() const {
+    return {.delay_ns = 12 * world_.settings.delay_ns, .takeover_count = 1};
+  }
+
+  // Only the tasks that packets wait for may cost anything.
+  [[nodiscard]] Allowance allow_for_stalled_task(std::string_view name, bool is_primary) const {
+    if (name == "link") return allow_detection(allow_silence().steering_ns, is_primary);
+    if (name.starts_with("worker") || name == "replay") return allow_outage(is_primary);
+    const bool delays_syncs =
+        is_primary && world_.settings.waits_for_disk && (name.starts_with("disk") || name == "dispatch");
+    Allowance allowance = is_primary && name == "dispatch" ? allow_switchover() : Allowance();
+    if (delays_syncs) allowance = {.delay_ns = allow_outage(true).delay_ns, .takeover_count = 1};
+    return allowance;
   }
 
   Allowance crash_node() {
+    world_.count_loss_ns = 2 * kMillisecondNs + 4 * world_.settings.delay_ns;
     get_process().crash_at_any_step();
+    const MonotonicNs start_ns = scheduler_.get_time_ns();
     wait_for_exit(world_, node_);
+    Allowance allowance = allow_lost_memory();
+    allowance.steering_ns += scheduler_.get_time_ns() - start_ns;  // The packets that it held are lost too.
     scheduler_.run_for(duration_ns_);
     change_disk(world_, node_, backups_[node_]);
     world_.start_process(node_);
-    return allow_if_primary(100);
+    return allowance;
   }
 
-  // A primary that wakes just in time renews its lease, and one that wakes just too late is deposed.
   Allowance pause_node() {
     get_process().pause_at_any_step(duration_ns_);
-    scheduler_.run_for(duration_ns_ + kLeaseNs);
-    return allow_if_primary(100);
+    const MonotonicNs start_ns = scheduler_.get_time_ns();
+    world_.run_until([&] { return get_process().is_paused(); }, kRoundNs, kMillisecondNs / 2);
+    Allowance allowance = allow_silence();
+    allowance.steering_ns += scheduler_.get_time_ns() - start_ns;
+    scheduler_.run_for(duration_ns_);
+    return allowance;
   }
 
-  // A primary that cannot receive asks for three quarters of a lease more before it notices.
-  Allowance cut_links() {
+  // The node runs for 2 ms of every 17.
+  Allowance pause_repeatedly() {
+    for (MonotonicNs elapsed_ns = 0; elapsed_ns < 3 * duration_ns_; elapsed_ns += 17 * kMillisecondNs) {
+      get_process().pause(15 * kMillisecondNs);
+      scheduler_.run_for(17 * kMillisecondNs);
+    }
+    Allowance allowance = allow_slow_node();
+    allowance.allows_loss = allowance.allows_fetch = world_.settings.is_cold();
+    return allowance;
+  }
+
+  Allowance force_elections() {
+    constexpr std::uint32_t kElectionCount = 4;
+    for (std::uint32_t count = 0; count < kElectionCount; ++count) {
+      const NodeIndex primary = world_.find_primary()->get_node();
+      force_election(world_, primary);
+      scheduler_.run_for(kMaxOutageNs);
+      wait_for_protection(world_);
+      if (world_.find_primary()->get_node() == primary)
+        throw Violation("P5: no replica takes over:" + world_.describe_nodes());
+      if (world_.settings.is_cold()) break;
+    }
+    node_ = primary_;
+    return world_.settings.is_cold()
+               ? allow_silence()
+               : Allowance{.delay_ns = election_timeout_ns_, .takeover_count = kElectionCount};
+  }
+
+  void change_drawn_links(const Link& changed) {
     const std::uint64_t directions = 1 + scheduler_.draw_below(3);
+    world_.trace("directions {}", directions);
     world_.change_links(node_, (directions & 1) != 0, (directions & 2) != 0,
-                        [](Link& link) { link.is_cut = true; });
-    scheduler_.run_for(duration_ns_);
-    return allow_if_primary(duration_ns_ < 2 * kLeaseNs ? 330 : 175);
+                        [&](Link& link) { link = changed; });
   }
 
-  Allowance cut_one_link() {
-    world_.links[node_][(node_ + 1 + scheduler_.draw_below(2)) % kGroupSize].is_cut = true;
+  // The router still hears the node, until the node finds itself degraded.
+  Allowance cut_links() {
+    change_drawn_links({.is_cut = true});
     scheduler_.run_for(duration_ns_);
-    return {};
+    return allow_outage(node_ == primary_);
+  }
+
+  // Of a link to the primary, the replica's end suffers.
+  Allowance cut_one_link() {
+    const NodeIndex peer = draw_peer(node_);
+    world_.links[node_][peer].is_cut = true;
+    scheduler_.run_for(duration_ns_);
+    if (node_ != primary_ && peer != primary_) return {};
+    if (node_ == primary_) node_ = peer;
+    return allow_outage(false);
+  }
+
+  // The primary is cut from one replica, and its link to the other passes no large message, or no message.
+  Allowance cut_and_impair_links() {
+    node_ = primary_;
+    const Link impaired = scheduler_.draw_percent(50) ? create_half_working_link(LinkFault::kSmallMtu)
+                                                      : Link{.is_stream_stalled = true};
+    world_.change_links(node_, true, true, [&](Link& link) { link = impaired; });
+    const NodeIndex peer = draw_peer(node_);
+    world_.links[node_][peer].is_cut = world_.links[peer][node_].is_cut = true;
+    scheduler_.run_for(duration_ns_);
+    return allow_outage(true);
   }
 
   Allowance slow_links() {
-    const MonotonicNs delay_ns = scheduler_.draw_scale(kMillisecondNs, 2 * kLeaseNs);
+    const MonotonicNs delay_ns = scheduler_.draw_scale(kMillisecondNs, 2 * kRoundNs);
+    world_.trace("delay {} us", delay_ns / kMicrosecondNs);
     world_.change_links(node_, true, true, [&](Link& link) { link.extra_delay_ns = delay_ns; });
     scheduler_.run_for(duration_ns_);
-    return allow_if_primary(330 + 200 * delay_ns / kLeaseNs);
+    return allow_slow_node();
   }
 
-  // A lag is detected within two timeouts of four leases, and then the lease must end.
+  // The router may keep using a node whose packets are late by less than an outage.
+  [[nodiscard]] Allowance allow_slow_node() const {
+    Allowance allowance = allow_outage(node_ == primary_);
+    allowance.faulty_delay_ns = allow_outage(true).delay_ns;
+    return allowance;
+  }
+
   Allowance impair_links() {
-    const Link impaired =
-        create_half_working_link(static_cast<LinkFault>(scheduler_.draw_below(kLinkFaultCount)));
-    const std::uint64_t directions = 1 + scheduler_.draw_below(3);
-    world_.change_links(node_, (directions & 1) != 0, (directions & 2) != 0,
-                        [&](Link& link) { link = impaired; });
-    const Allowance allowance = allow_if_primary(1000);
-    const MonotonicNs delay_ns = measure_commit_delay(world_, 3 * duration_ns_);
-    if (delay_ns > get_limit_ns(allowance))
+    const std::uint64_t fault_index = scheduler_.draw_below(kLinkFaultCount);
+    fault_name_ += fmt::format(" {}", fault_index);
+    change_drawn_links(create_half_working_link(static_cast<LinkFault>(fault_index)));
+    duration_ns_ = std::min(3 * duration_ns_, kSecondNs);
+    const Allowance allowance = allow_slow_node();
+    const MonotonicNs delay_ns = measure_commit_delay(world_, duration_ns_);
+    if (delay_ns > allowance.delay_ns + get_base_delay_ns(world_.settings))
       throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / kMicrosecondNs));
     return allowance;
   }
 
   Allowance stall_task() {
     const std::string name = draw_task_name(scheduler_, get_process());
-    world_.trace("{} stalls", name);
+    fault_name_ += " " + name;
     get_process().stall_tasks_at_any_step(name, duration_ns_);
     scheduler_.run_for(duration_ns_);
-    return node_ == primary_ ? allow_for_stalled_primary(name) : Allowance();
+    return allow_for_stalled_task(name, node_ == primary_);
   }
 
   Allowance drop_carrier() {
     get_process().get_port().drop_carrier(duration_ns_);
     scheduler_.run_for(duration_ns_);
-    return allow_if_primary(130);
+    Allowance allowance = allow_silence();
+    allowance.allows_loss = true;
+    allowance.allows_fetch = false;
+    return allowance;
   }
 
   Allowance impair_disk() {
     inject_disk_fault(world_, get_process(), duration_ns_);
     scheduler_.run_for(duration_ns_);
-    // The group counts as protected with one failed disk, and the next fault must not be a second one.
+    // The next fault must not be a second one.
     node::NodeComponents& components = get_process().get_components();
     const auto is_repaired = [&] {
       return components.disk_writer.get_error().empty() &&
              components.disk_writer.get_log().is_current(components.follower.state.get_identity().log_id);
     };
     if (!world_.run_until(is_repaired, kSecondNs)) throw Violation("a disk that works again is not repaired");
-    return node_ == primary_ ? allow_for_stalled_primary("disk") : Allowance();
+    return allow_for_stalled_task("disk", node_ == primary_);
   }
 
-  Allowance reload_settings() {
-    const std::uint64_t reload_count = result_.reload_count;
-    start_reload(world_, *world_.machines[primary_].process, result_);
-    if (!world_.run_until([&] { return result_.reload_count > reload_count; }, kLeaseNs))
-      throw Violation("a reload fails");
+  Allowance run_operation() {
+    const std::uint64_t operation_count = result_.operation_count;
+    (scheduler_.draw_percent(50) ? start_reload : start_termination)(
+        world_, *world_.machines[primary_].process, result_);
+    if (!world_.run_until([&] { return result_.operation_count > operation_count; },
+                          world_.settings.limits.read_lease_ns + kRoundNs))
+      throw Violation("a reload or a termination fails");
     return {};
   }
 
-  // A primary that stops releases its lease, so nobody waits for it.
+  // A node that stops hands over its traffic, its counts and its role. Only stray packets find it absent.
   Allowance restart_node() {
     get_process().stop_cleanly();
     wait_for_exit(world_, node_);
@@ -253,76 +337,98 @@ class SingleFaults {
     const DiskImage backup = std::exchange(backups_[node_], world_.machines[node_].disk);
     change_disk(world_, node_, backup);
     world_.start_process(node_);
-    return allow_if_primary(0);
+    Allowance allowance = node_ == primary_ ? allow_switchover() : Allowance();
+    allowance.allows_loss = allowance.allows_fetch = true;
+    return allowance;
   }
 
   // The old machine wakes after its replacement has joined, and must be told to stop.
   Allowance replace_machine() {
+    world_.count_loss_ns = kNeverNs;
     Machine& machine = world_.machines[node_];
-    const MonotonicNs pause_ns = duration_ns_ + 4 * kLeaseNs;
+    const MonotonicNs pause_ns = duration_ns_ + 4 * kRoundNs;
     machine.replaced = std::exchange(machine.process, nullptr);
     machine.replaced->pause(pause_ns);
     machine.disk.clear();
     world_.start_process(node_);
-    if (!world_.run_until([&] { return !machine.replaced; }, pause_ns + 4 * kLeaseNs)) {
+    if (!world_.run_until([&] { return !machine.replaced; }, pause_ns + 4 * kRoundNs)) {
       throw Violation("P6: a replaced incarnation keeps running: " + machine.replaced->describe());
     }
-    return allow_if_primary(100);
+    return allow_lost_memory();
   }
 
   Allowance switch_over() {
     Process& primary = *world_.machines[primary_].process;
-    const std::uint64_t disk_wait_count = world_.packet_checker.get_disk_wait_count();
     if (const auto refusal =
             primary.request_switchover(node_ == primary_ ? std::nullopt : std::optional(node_))) {
       throw Violation("a switchover is refused: " + *refusal);
     }
     world_.run_until(
         [&] { return primary.get_status().operation.state != group::OperationStatus::State::kRunning; },
-        2 * kLeaseNs);
+        2 * kRoundNs + world_.settings.max_replay_ns);
     if (primary.get_status().operation.state != group::OperationStatus::State::kSucceeded) {
       throw Violation("a switchover fails: " + primary.get_status().operation.error);
     }
-    // The drain also emits the packets that wait for a port reservation, and then starts again.
-    const bool has_waited = world_.packet_checker.get_disk_wait_count() > disk_wait_count;
-    const MonotonicNs drain_ns = kDrainNs + (has_waited ? kReservationWaitNs : 0);
-    return {12 * world_.settings.delay_ns + drain_ns, 1, false};
+    return allow_switchover();
+  }
+
+  // Only a packet that needs a sync may wait for one: the running one, its own, and its own again in the new
+  // epoch.
+  Allowance switch_over_with_slow_disks() {
+    constexpr MonotonicNs kSyncNs = 100 * kMillisecondNs;
+    if (world_.settings.waits_for_disk) return switch_over();
+    world_.sync_delay_ns = kSyncNs;
+    scheduler_.run_for(scheduler_.draw_between(0, 2 * kSyncNs));
+    Allowance allowance = switch_over();
+    scheduler_.run_for(kSyncNs);
+    world_.sync_delay_ns = 0;
+    allowance.disk_delay_ns = 3 * kSyncNs;
+    return allowance;
   }
 
   // Gaps of up to 5 ms on any node, or of any length on all three at once, as on one busy host.
   Allowance add_scheduling_gaps() {
     constexpr MonotonicNs kMaxGapNs = 5 * kMillisecondNs;
-    for (int round = 0; round < 10; ++round) {
+    constexpr std::uint32_t kGapCount = 10;
+    for (std::uint32_t round = 0; round < kGapCount; ++round) {
       for (Machine& machine : world_.machines) machine.process->pause(scheduler_.draw_between(0, kMaxGapNs));
       scheduler_.run_for(kMaxGapNs + scheduler_.draw_between(100 * kMicrosecondNs, kMaxGapNs));
     }
-    scheduler_.run_for(kLeaseNs);
+    scheduler_.run_for(kRoundNs);
+    duration_ns_ = std::min(duration_ns_, 300 * kMillisecondNs);
+    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
     for (Machine& machine : world_.machines) machine.process->pause(duration_ns_);
-    scheduler_.run_for(duration_ns_);
-    return {duration_ns_ + 4 * kMaxGapNs, 0, true};
+    scheduler_.run_for(duration_ns_ + kRoundNs);
+    if (world_.log_checker.get_epoch_count() != epoch_count) throw Violation("P5: a pause of all nodes causes a takeover");
+    return {.delay_ns = duration_ns_ + 4 * kMaxGapNs, .takeover_count = kGapCount};
   }
 
   // Resumes without an operator, and the checker sees that every connection is kept.
-  Allowance restart_group() {
-    const MonotonicNs start_ns = scheduler_.get_time_ns();
+  std::nullopt_t restart_group() {
+    world_.trace("fault {}", fault_name_ = "restart_group");
     for (Machine& machine : world_.machines) machine.process->stop_cleanly();
     for (NodeIndex node = 0; node < kGroupSize; ++node) wait_for_exit(world_, node);
     if (scheduler_.draw_percent(50)) change_disk(world_, node_, backups_[node_]);
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
-      scheduler_.run_for(scheduler_.draw_between(0, kLeaseNs));
+      scheduler_.run_for(scheduler_.draw_between(0, kRoundNs));
       world_.start_process(node);
     }
     wait_for_protection(world_);
-    return {scheduler_.get_time_ns() - start_ns + kLeaseNs, 1, true};
+    check_traffic_counts(world_);
+    return std::nullopt;
   }
 
   World& world_;
   Scheduler& scheduler_;
   RunResult& result_;
   std::array<DiskImage, kGroupSize> backups_;  // Taken after clean stops.
+
+  // Of the current fault.
+  std::string fault_name_;
   NodeIndex primary_ = 0;
   NodeIndex node_ = 0;
   MonotonicNs duration_ns_ = 0;
+  MonotonicNs election_timeout_ns_ = 0;  // The longest of any node, before the fault.
 };
 
 }  // namespace
@@ -334,7 +440,6 @@ void run_single_faults(World& world, RunResult& result) {
     faults.inject_and_check_fault(&SingleFaults::inject_random_fault);
   faults.inject_and_check_fault(&SingleFaults::inject_long_stall);
   ++result.fault_count;
-  check_traffic_counts(world);
 }
 
 }  // namespace ftnat::simulation

@@ -17,7 +17,7 @@ class SlowDispatcherTest : public MemberTest {
   }
 
   void expect_healthy_primary() {
-    EXPECT_FALSE(world_.run_until([&] { return !get_process(0).get_host().is_healthy(); }, kSecondNs));
+    EXPECT_FALSE(world_.run_until([&] { return get_status(0).health == Health::kWithdrawn; }, kSecondNs));
     EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
   }
 };

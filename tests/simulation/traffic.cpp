@@ -6,25 +6,62 @@ namespace {
 constexpr Ipv4Address kServerAddress{0xC6130001};
 constexpr MonotonicNs kTcpAbandonNs = 300 * kMillisecondNs;
 constexpr std::size_t kPayloadBytes = 8;
+constexpr std::size_t kFirstFragmentBytes = 16;
+// No subscriber sends to it, so only a mapping's filter can admit its packets.
+constexpr std::uint16_t kUnsolicitedPort = 82;
 
 Packet address_packet(const Flow& flow, Side side, Endpoint external) {
-  const Endpoint server{kServerAddress, flow.remote_port};
+  const Endpoint server = flow.remote;
   const bool is_outbound = side == Side::kInside;
   return {flow, side, {flow.protocol, is_outbound ? flow.inside : server, is_outbound ? server : external}};
 }
 
 }  // namespace
 
-packet::FlowKey Packet::get_key() const {
-  const Endpoint local = side == Side::kInside ? spec.source : spec.destination;
-  return {local.address, kServerAddress, local.port, flow.remote_port, flow.protocol, side};
+std::string to_string(const Flow& flow) { return to_string(flow.inside) + " to " + to_string(flow.remote); }
+
+test::ByteVector Packet::build_frame(const test::PacketSpec& datagram) const {
+  return test::build_fragment_frame(datagram, part == DatagramPart::kLaterFragment ? kFirstFragmentBytes : 0,
+                                    part == DatagramPart::kFirstFragment ? kFirstFragmentBytes : SIZE_MAX);
 }
 
-Packet Traffic::create_packet(std::uint16_t denied_port_count) {
-  if (denied_port_count > 0 && scheduler_.draw_percent(3))
-    return create_udp_packet(kFirstDeniedPort + scheduler_.draw_below(denied_port_count));
-  if (scheduler_.draw_percent(70)) return create_udp_packet(80 + scheduler_.draw_below(2));
-  return create_tcp_packet(connections_[scheduler_.draw_below(connections_.size())]);
+std::vector<Packet> Traffic::create_packets(std::uint16_t denied_port_count) {
+  if (scheduler_.draw_percent(30))
+    return {create_tcp_packet(connections_[scheduler_.draw_below(connections_.size())])};
+  Flow flow = draw_udp_flow();
+  if (denied_port_count > 0 && scheduler_.draw_percent(4))
+    flow.remote.port = kFirstDeniedPort + scheduler_.draw_below(denied_port_count);
+  const Packet packet = scheduler_.draw_percent(6) ? create_hairpin() : create_udp_packet(flow);
+  return scheduler_.draw_percent(5) ? split_datagram(packet) : std::vector{packet};
+}
+
+Flow Traffic::draw_udp_flow() {
+  return {packet::Protocol::kUdp,
+          draw_inside_endpoint(),
+          {kServerAddress, static_cast<std::uint16_t>(80 + scheduler_.draw_below(2))}};
+}
+
+Packet Traffic::create_hairpin() {
+  auto& [sender, receiver] = hairpin_flows_;
+  if (!udp_externals_.contains(sender) || !udp_externals_.contains(receiver) || scheduler_.draw_percent(10)) {
+    hairpin_flows_ = {draw_udp_flow(), draw_udp_flow()};
+    return create_udp_packet(sender);
+  }
+  std::swap(sender, receiver);
+  Packet packet =
+      address_packet({sender.protocol, sender.inside, udp_externals_[receiver]}, Side::kInside, {});
+  packet.peer_inside = receiver.inside;
+  return packet;
+}
+
+std::vector<Packet> Traffic::split_datagram(Packet packet) {
+  packet.spec.identification = next_identification_++;
+  packet.spec.payload = test::make_payload(kFirstFragmentBytes);
+  std::vector<Packet> fragments(2, packet);
+  fragments[0].part = DatagramPart::kFirstFragment;
+  fragments[1].part = DatagramPart::kLaterFragment;
+  if (scheduler_.draw_percent(30)) std::swap(fragments[0], fragments[1]);
+  return fragments;
 }
 
 // A subscriber has 3 ports. Half of the subscribers are active at a time, so that port blocks change owner.
@@ -35,12 +72,18 @@ Endpoint Traffic::draw_inside_endpoint() {
           static_cast<std::uint16_t>(5000 + scheduler_.draw_below(3))};
 }
 
-Packet Traffic::create_udp_packet(std::uint16_t remote_port) {
-  const Flow flow{packet::Protocol::kUdp, draw_inside_endpoint(), remote_port};
+Packet Traffic::create_udp_packet(const Flow& flow) {
   const auto known = udp_externals_.find(flow);
-  return known != udp_externals_.end() && scheduler_.draw_percent(40)
-             ? address_packet(flow, Side::kOutside, known->second)
-             : address_packet(flow, Side::kInside, {});
+  if (known == udp_externals_.end() || scheduler_.draw_percent(60))
+    return address_packet(flow, Side::kInside, {});
+  return create_reply(flow, known->second);
+}
+
+Packet Traffic::create_reply(const Flow& flow, Endpoint external) {
+  Packet packet = address_packet(flow, Side::kOutside, external);
+  if (flow.remote.port < kUnsolicitedPort && scheduler_.draw_percent(10))
+    packet.spec.source.port = kUnsolicitedPort;
+  return packet;
 }
 
 void Traffic::advance_phase(TcpConnection& connection) {
@@ -92,7 +135,11 @@ Packet Traffic::create_tcp_packet(TcpConnection& connection) {
 }
 
 void Traffic::deliver_packet(const Packet& packet, Endpoint external) {
-  if (packet.flow.protocol == packet::Protocol::kUdp) udp_externals_[packet.flow] = external;
+  if (packet.part == DatagramPart::kLaterFragment || packet.is_hairpin()) return;
+  if (packet.flow.protocol == packet::Protocol::kUdp) {
+    const bool is_new = std::exchange(udp_externals_[packet.flow], external) != external;
+    if (is_new && packet.side == Side::kInside) send_reply_(create_reply(packet.flow, external));
+  }
   auto* const connection = std::ranges::find(connections_, packet.flow, &TcpConnection::flow);
   if (connection == connections_.end() || connection->phase == TcpPhase::kClosed) return;
   connection->abandon_ns = scheduler_.get_time_ns() + kTcpAbandonNs;

@@ -1,5 +1,5 @@
-// The hosts on both sides of the NAT: 8 subscribers and one server. They exchange UDP datagrams and run TCP
-// connections, and react only to the frames that reach them.
+// The hosts on both sides of the NAT: 8 subscribers and one server. They exchange UDP datagrams, some of
+// them hairpins or in fragments, run TCP connections, and react only to the frames that reach them.
 #pragma once
 
 #include "tests/packet/packet_builder.h"
@@ -12,29 +12,46 @@ constexpr Ipv4Prefix kExternalPrefix{{0xC6120001}, 32};
 // Reload n denies the n UDP ports of the server from this one on.
 constexpr std::uint16_t kFirstDeniedPort = 100;
 
-// The server's address is always the same.
 struct Flow {
   packet::Protocol protocol = packet::Protocol::kUdp;
   Endpoint inside;
-  std::uint16_t remote_port = 0;
+  Endpoint remote;
+
   auto operator<=>(const Flow&) const = default;
+  [[nodiscard]] packet::FlowKey get_outbound_key() const {
+    return {inside.address, remote.address, inside.port, remote.port, protocol, Side::kInside};
+  }
 };
+
+std::string to_string(const Flow& flow);
+
+// A fragmented datagram has two fragments, and an identification of its own.
+enum class DatagramPart : std::uint8_t { kWhole, kFirstFragment, kLaterFragment };
 
 struct Packet {
   Flow flow;  // As the sender knows it. An inbound packet's destination may belong to another flow by now.
   Side side = Side::kInside;  // On which it arrives.
   test::PacketSpec spec;
   bool ends_flow = false;  // A RST, or the second FIN.
+  DatagramPart part = DatagramPart::kWhole;
+  Endpoint peer_inside;  // Of a hairpin's receiver, as the sender knows it.
 
-  [[nodiscard]] packet::FlowKey get_key() const;
+  [[nodiscard]] bool is_hairpin() const { return flow.remote.address == kExternalPrefix.address; }
+  [[nodiscard]] std::uint64_t count_legs() const { return is_hairpin() ? 2 : 1; }
+ // The frame of this part of `datagram`.
+  [[nodiscard]] test::ByteVector build_frame(const test::PacketSpec& datagram) const;
 };
 
 class Traffic {
  public:
-  explicit Traffic(Scheduler& scheduler) : scheduler_(scheduler) {}
+  // send_reply() gets the packets with which the server answers at once.
+  Traffic(Scheduler& scheduler, std::function<void(Packet)> send_reply)
+      : scheduler_(scheduler), send_reply_(std::move(send_reply)) {}
 
-  // A few packets go to the first denied_port_count denied ports.
-  Packet create_packet(std::uint16_t denied_port_count);
+  // One packet, or the fragments of one. A few go to the first denied_port_count denied ports.
+  std::vector<Packet> create_packets(std::uint16_t denied_port_count);
+  // A UDP flow that is likely to be open.
+  Flow draw_udp_flow();
   // `packet` has reached its destination, and its flow has the external endpoint `external`.
   void deliver_packet(const Packet& packet, Endpoint external);
 
@@ -53,15 +70,22 @@ class Traffic {
   };
 
   Endpoint draw_inside_endpoint();
-  Packet create_udp_packet(std::uint16_t remote_port);
+  Packet create_udp_packet(const Flow& flow);
+  Packet create_reply(const Flow& flow, Endpoint external);
+  Packet create_hairpin();
+  std::vector<Packet> split_datagram(Packet packet);
   Packet create_tcp_packet(TcpConnection& connection);
   void advance_phase(TcpConnection& connection);
   // The side and the flags of the segment of a phase. Data has either side.
   static std::pair<Side, std::uint8_t> get_segment(const TcpConnection& connection);
 
   Scheduler& scheduler_;
+  std::function<void(Packet)> send_reply_;
   std::map<Flow, Endpoint> udp_externals_;
   std::array<TcpConnection, 2> connections_;
+  std::array<Flow, 2>
+      hairpin_flows_;  // Through which the two hosts of a hairpin know their external endpoints.
+  std::uint16_t next_identification_ = 0;
   std::uint16_t next_remote_port_ = 1024;  // Each TCP connection has its own.
 };
 

@@ -22,13 +22,60 @@ nat::NatSettings create_nat_settings(std::uint16_t denied_port_count) {
 
 void World::start(const WorldSettings& world_settings) {
   settings = world_settings;
+  far_end.configure_router(settings.steering, settings.limits);
+  packet_checker.set_filters_ports(settings.filtering == nat::Filtering::kAddressAndPortDependent);
+  count_checker.set_counts_first(settings.holds_all_packets);
   offer_packet();
 }
 
+void World::handle_recovery(Loss loss) {
+  packet_checker.handle_recovery(loss);
+  const bool keeps_counts =
+      loss == Loss::kUnusedBatches && settings.holds_all_packets && settings.waits_for_disk;
+  if (!keeps_counts && packet_checker.get_emitted_count() > 0) count_checker.allow_any_loss();
+}
+
+// A router hashes each direction separately, and a fragment without its ports.
+void World::send_packet(Packet packet) {
+  const test::PacketSpec& spec = packet.spec;
+  std::uint32_t hash = spec.source.address.value * 31 + spec.destination.address.value;
+  if (packet.part == DatagramPart::kWhole) hash = (hash * 31 + spec.source.port) * 31 + spec.destination.port;
+  const port::ForwarderSet forwarders = far_end.update_forwarders();
+  const bool is_stray = forwarders.is_empty() || scheduler.draw_percent(settings.stray_percent);
+  const NodeIndex node = is_stray ? scheduler.draw_below(kGroupSize) : forwarders.select_node(hash);
+  const std::size_t worker_index =
+      scheduler.draw_percent(20) ? scheduler.draw_below(kWorkerCount) : hash % kWorkerCount;
+
+  count_checker.record_arrival(packet.count_legs());
+ test::ByteVector frame = packet_checker.record_arrival(std::move(packet), node, is_stray);
+  trace_packet(PacketChecker::read_packet_id(frame), is_stray ? "strays" : "arrives");
+  const Machine& machine = machines[node];
+  const bool reaches_old_machine = is_stray && machine.replaced && scheduler.draw_percent(50);
+  if (const auto process = reaches_old_machine ? machine.replaced : machine.process)
+    process->receive_frame(std::move(frame), worker_index);
+}
+
+void World::trace_packet(PacketId id, std::string_view event) const {
+  if (!settings.are_packets_traced) return;
+  const Packet& packet = packet_checker.get_packet(id);
+  const bool is_tcp = packet.spec.protocol == packet::Protocol::kTcp;
+  trace("packet {} {} at node {}: {} to {}, TCP flags {:#x}, part {}", id, event,
+        packet_checker.get_outcome(id).node, to_string(packet.spec.source),
+        to_string(packet.spec.destination), is_tcp ? packet.spec.tcp_flags : 0,
+        static_cast<int>(packet.part));
+}
+
+void World::schedule_reply(Packet reply) {
+  if (is_traffic_paused) return;
+  scheduler.schedule(scheduler.draw_scale(kMicrosecondNs, kMillisecondNs),
+                     [this, reply = std::move(reply)] { send_packet(reply); });
+}
+
 void World::offer_packet() {
-  test::ByteVector frame =
-      packet_checker.record_arrival(traffic.create_packet(packet_checker.get_denied_port_count()));
-  if (const auto process = steered_process.lock()) process->receive_frame(std::move(frame));
+  if (!is_traffic_paused) {
+    for (Packet& packet : traffic.create_packets(packet_checker.get_denied_port_count()))
+      send_packet(std::move(packet));
+  }
   scheduler.schedule(scheduler.draw_between(1, 2 * settings.packet_interval_ns), [this] { offer_packet(); });
 }
 
@@ -46,7 +93,11 @@ void World::remove_process(Process& process) {
 
 Process* World::find_primary() const {
   for (const Machine& machine : machines) {
-    if (machine.process && machine.process->get_host().may_emit()) return machine.process.get();
+    if (!machine.process) continue;
+    const ObservedHost& host = machine.process->get_host();
+    if (host.get_writable_epoch() >= std::max<Epoch>(log_checker.get_committed_position().epoch, 1) &&
+        host.has_lease() && machine.process->get_status().is_serving)
+      return machine.process.get();
   }
   return nullptr;
 }

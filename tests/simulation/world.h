@@ -1,4 +1,4 @@
-// Three simulated machines, the links between them, and the traffic port with its egress fence.
+// Three simulated machines, the links between them, and the network that sends them packets.
 #pragma once
 
 #include <fmt/format.h>
@@ -7,6 +7,8 @@
 
 #include "nat/policy/settings.h"
 #include "tests/simulation/memory_disk.h"
+#include "tests/simulation/count_checker.h"
+#include "tests/simulation/far_end.h"
 #include "tests/simulation/packet_checker.h"
 #include "tests/simulation/simulated_stream.h"
 
@@ -14,9 +16,8 @@ namespace ftnat::simulation {
 
 class Process;
 
-constexpr std::uint32_t kLeaseMs = 25;
-constexpr MonotonicNs kLeaseNs = kLeaseMs * kMillisecondNs;
-constexpr MonotonicNs kDrainNs = 3 * kMillisecondNs;  // A switchover waits this long for frames in flight.
+// The unit of the fault scripts. A takeover takes less.
+constexpr MonotonicNs kRoundNs = 25 * kMillisecondNs;
 constexpr MonotonicNs kMaxDiskWriteNs = 400 * kMicrosecondNs;  // Of a healthy disk.
 constexpr std::size_t kWorkerCount = 2;
 constexpr MonotonicNs kWorkerStallTimeoutNs = 40 * kMillisecondNs;
@@ -31,14 +32,21 @@ struct WorldSettings {
   MonotonicNs min_replay_ns = 0;
   MonotonicNs max_replay_ns = 0;  // The CPU time of a cold standby's promotion. 0: a hot standby.
   std::size_t log_bytes = 64 << 10;
+  ForwardingLimits limits;
+  std::uint32_t election_timeout_ms = 0;  // 0: adaptive.
+  SteeringMode steering = SteeringMode::kPrimary;
+  std::uint32_t stray_percent = 0;  // Of the packets, which go to any node.
+  nat::Filtering filtering = nat::Filtering::kAddressAndPortDependent;
   bool has_drift = false;
-  bool is_fence_visible =
-      true;  // False: a node reads the fence only at its start and when it first raises it.
+  bool is_fence_visible = true;  // False: a node reads the fence's epoch only at its start.
   bool waits_for_disk = false;
   bool holds_all_packets = false;  // output_commit = "all"
   bool is_replicated = true;
   bool compares_digests = true;  // A digest encodes the policy, which takes long if that has megabytes.
   bool is_traced = false;
+  bool are_packets_traced = false;
+
+  [[nodiscard]] bool is_cold() const { return max_replay_ns != 0; }
 };
 
 struct Machine {
@@ -57,7 +65,10 @@ class World {
   void start_process(NodeIndex node, bool bootstrap = false);
   // A thread of `process` may be running, so a later event destroys it.
   void remove_process(Process& process);
-  // The running process that may emit, or null.
+  // Sends `packet` to the node that the router chooses, or to any.
+  void send_packet(Packet packet);
+
+  // The running process that serves requests in the latest epoch, or null.
   [[nodiscard]] Process* find_primary() const;
   [[nodiscard]] bool is_protected() const;
   // Returns whether `condition` became true within timeout_ns.
@@ -77,22 +88,33 @@ class World {
                fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  void trace_packet(PacketId id, std::string_view event) const;
+
   const std::uint64_t seed;
-  Scheduler scheduler{seed};
-  Traffic traffic{scheduler};
-  PacketChecker packet_checker{scheduler};
-  LogChecker log_checker{scheduler, [this](Loss loss) { packet_checker.handle_recovery(loss); }};
   WorldSettings settings;
+  Scheduler scheduler{seed};
+  Traffic traffic{scheduler, [this](Packet reply) { schedule_reply(std::move(reply)); }};
+  FarEnd far_end{scheduler};
+  LogChecker log_checker{scheduler, [this](Loss loss) { handle_recovery(loss); }};
+  PacketChecker packet_checker{scheduler, log_checker};
+  ConnectionChecker connection_checker{scheduler, log_checker, settings.limits};
+  CountChecker count_checker;
   std::array<std::array<Link, kGroupSize>, kGroupSize> links;  // By sender, then receiver.
-  Epoch fence_epoch = 0;
-  std::weak_ptr<Process> steered_process;
-  std::weak_ptr<Process> reloading_process;
+  MonotonicNs sync_delay_ns = 0;                               // Of every disk.
+  bool is_traffic_paused = false;
+  MonotonicNs count_loss_ns = kNeverNs;  // A process that exits may lose the counts of so long.
+  MonotonicNs counts_settled_ns = 0;
+  std::array<std::uint64_t, kGroupSize> fetch_counts{};  // Of whole snapshots, by node.
+  std::uint64_t truncation_count = 0;
+  std::weak_ptr<Process> operated_process;  // Runs a reload or a termination.
   // Called when a node wins an epoch or starts a fetch, so that faults can aim at those moments.
   std::function<void(NodeIndex)> handle_transition = [](NodeIndex) {};
   std::array<Machine, kGroupSize> machines;  // A process uses the members above until it is destroyed.
 
  private:
   void offer_packet();
+  void schedule_reply(Packet reply);
+  void handle_recovery(Loss loss);
 
   std::vector<std::shared_ptr<Process>> exited_processes_;
 };

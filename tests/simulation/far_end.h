@@ -1,0 +1,40 @@
+// The far end of the nodes' traffic ports: steers packets with the product's Router, from heartbeats alone.
+#pragma once
+
+#include "port/router.h"
+#include "tests/simulation/scheduler.h"
+
+namespace ftnat::simulation {
+
+class FarEnd {
+ public:
+  explicit FarEnd(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void configure_router(SteeringMode mode, const ForwardingLimits& limits) {
+    router_ = port::Router(mode, limits);
+  }
+
+  void handle_heartbeat(NodeIndex node, const SteeringHeartbeat& heartbeat) {
+    update_forwarders();
+    router_.handle_heartbeat(node, heartbeat.nodes[node], heartbeat.timeout_ns, scheduler_.get_time_ns());
+    fence_epoch = std::max(fence_epoch, heartbeat.nodes[node].primary_epoch);
+  }
+
+  // A real far end polls all the time. This one makes the calls that it has missed, which saves events.
+  port::ForwarderSet update_forwarders() {
+    for (; polled_ns_ < scheduler_.get_time_ns(); polled_ns_ += kPollIntervalNs)
+      router_.update_forwarders(polled_ns_);
+    return router_.get_forwarders();
+  }
+
+  Epoch fence_epoch = 0;
+
+ private:
+  static constexpr MonotonicNs kPollIntervalNs = 200 * kMicrosecondNs;
+
+  const Scheduler& scheduler_;
+  port::Router router_{SteeringMode::kPrimary};
+  MonotonicNs polled_ns_ = 0;
+};
+
+}  // namespace ftnat::simulation

@@ -1,0 +1,47 @@
+// Judges what one fault has cost (P5): the packets that were lost or late, and the takeovers and snapshot
+// fetches.
+#pragma once
+
+#include "tests/simulation/world.h"
+
+namespace ftnat::simulation {
+
+// What any single fault may cost.
+constexpr MonotonicNs kMaxOutageNs = 50 * kMillisecondNs;
+
+// What a fault may cost, in addition to the delay of a packet on a healthy group.
+struct Allowance {
+  MonotonicNs delay_ns = 0;  // Of any packet.
+  std::uint32_t takeover_count = 0;
+  MonotonicNs faulty_delay_ns = 0;  // Of a packet at the faulty node, if that is more.
+  // For this long at a time, the router may send packets to the faulty node that it serves later still.
+  MonotonicNs steering_ns = 0;
+  bool allows_loss = false;       // Of those packets, and of the faulty node's stray ones.
+  bool allows_fetch = false;      // Of a snapshot, by the faulty node.
+  MonotonicNs disk_delay_ns = 0;  // Of a packet that waits for a disk.
+};
+
+// The time that a packet may take on a healthy group, or a few messages do.
+MonotonicNs get_base_delay_ns(const WorldSettings& settings);
+
+class ServiceChecker {
+ public:
+  // The fault begins now.
+  explicit ServiceChecker(World& world);
+
+  // The fault has ended. Waits for protection, and throws Violation if the cost exceeds `allowance`.
+  void check_cost(NodeIndex faulty_node, const Allowance& allowance);
+
+ private:
+  [[nodiscard]] MonotonicNs get_delay_limit_ns(PacketId id, bool is_at_faulty_node,
+                                               const Allowance& allowance) const;
+  void check_packets(NodeIndex faulty_node, const Allowance& allowance) const;
+
+  World& world_;
+
+  const PacketId first_id_;
+  const std::size_t epoch_count_;
+  const std::array<std::uint64_t, kGroupSize> fetch_counts_;
+};
+
+}  // namespace ftnat::simulation
