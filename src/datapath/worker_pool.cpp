@@ -45,6 +45,8 @@ PacketStatistics WorkerPool::get_statistics() const {
         std::max(statistics.max_snapshot_stall_ns, worker->get_max_snapshot_stall_ns());
     for (std::size_t reason = 0; reason < packet::kDropReasonCount; ++reason)
       statistics.drop_counts[reason] += counters.drops[reason].get();
+    statistics.drop_counts[static_cast<std::size_t>(packet::DropReason::kTransmitFailed)] +=
+        worker->get_queue().get_unresolved_frame_count();
   }
   return statistics;
 }

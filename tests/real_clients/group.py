@@ -40,7 +40,7 @@ class GroupOptions:
         nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{get_peer_address(name)}:7471"\n'
                         for name in NODE_NAMES)
         output_commit_line = f'output_commit = "{self.output_commit}"' if self.output_commit else ""
-        gateways = [get_gateway_address(name) for name in GATEWAY_NAMES[:self.gateway_count]]
+        gateways = [get_gateway_address(name) for name in GATEWAY_NAMES[:self.gateway_count or 1]]
         return f"""
             [nat]
             inside_prefixes = ["{self.inside_prefix}"]

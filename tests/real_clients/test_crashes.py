@@ -179,7 +179,7 @@ def test_loss_of_a_traffic_link_causes_a_takeover(network: Network) -> None:
             name = group.wait_for_protection()
             network.configure("switch", f"link set {name}-{side} down")
             primary_name = group.wait_for_primary(excluded_name=name)
-            reason = f"{name} has a stalled worker or replay, a traffic link that is down"
+            reason = f"{name} cannot forward"
             wait_until(lambda: reason in str(group.get_status(primary_name)["reason"]), "a degraded status")
             check_traceroute(network)
             network.configure("switch", f"link set {name}-{side} up")

@@ -52,7 +52,7 @@ def test_only_the_fence_stops_a_resumed_primary(network: Network, fence: str) ->
                    > transmit_count, "transmit of the old primary")
         assert group.wait_for_protection() == new_name
 
-        new_mac = network.get_mac(new_name, "outside")
+        new_mac = network.get_mac("gateway" if fence == "gateway" else new_name, "outside")
         assert new_mac in network.run("border", f"ip neighbour show {OUTSIDE_ADDRESS}")
         sender.sendto(b"last", destination)
         payloads = list(iter(lambda: receiver.recv(100), b"last"))

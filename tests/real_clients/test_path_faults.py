@@ -33,8 +33,8 @@ def block_data_sockets(group: Group, name: str) -> None:
     drop_at_gateway(group.network, name, "udp dport != 7470")
 
 
-PATH_FAULTS = pytest.mark.parametrize("inject_fault, gateway_count", [
-    (remove_filter, 0), (block_switch_port, 0), (prevent_session, 1), (block_data_sockets, 1)])
+# With the gateway count that each needs. None of these interrupts another node's traffic.
+NODE_FAULTS = [(remove_filter, 0), (block_switch_port, 0), (block_data_sockets, 1)]
 
 
 def find_address_owners(network: Network, names: tuple[str, ...]) -> set[str]:
@@ -45,7 +45,7 @@ def find_address_owners(network: Network, names: tuple[str, ...]) -> set[str]:
             if network.get_mac(name, side) in network.run(router, f"ip neighbour show {address}")}
 
 
-@PATH_FAULTS
+@pytest.mark.parametrize("inject_fault, gateway_count", [*NODE_FAULTS, (prevent_session, 1)])
 def test_a_replica_that_cannot_forward_never_serves(
         network: Network, inject_fault: Callable[[Group, str], None], gateway_count: int) -> None:
     group = Group(network, GroupOptions(gateway_count=gateway_count))
@@ -62,7 +62,7 @@ def test_a_replica_that_cannot_forward_never_serves(
         check_traceroute(network)
 
 
-@PATH_FAULTS
+@pytest.mark.parametrize("inject_fault, gateway_count", NODE_FAULTS)
 def test_a_primary_that_cannot_forward_loses_its_traffic_and_its_role(
         network: Network, inject_fault: Callable[[Group, str], None], gateway_count: int) -> None:
     group = Group(network, GroupOptions(gateway_count=gateway_count))
