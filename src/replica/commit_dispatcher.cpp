@@ -55,13 +55,14 @@ bool CommitDispatcher::try_reset_log(LogPosition position, const std::function<v
   return true;
 }
 
-bool CommitDispatcher::try_truncate_log(BatchIndex last_batch) {
+bool CommitDispatcher::try_truncate_log(BatchIndex last_batch, const std::function<void()>& retreat_rows) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return false;
   FTNAT_ASSERT(last_batch >= committed_batch_ && last_batch >= delivered_batch_);
   recovery::unfold_counters(counters_, read_batches(log_, last_batch, folded_batch_, SIZE_MAX).batches);
   folded_batch_ = std::min(get_folded_batch(), last_batch);
   log_.truncate_after(last_batch);
+  retreat_rows();
   return true;
 }
 

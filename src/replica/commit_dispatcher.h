@@ -33,9 +33,10 @@ class CommitDispatcher final : public Task {
   // Calls invalidate_rows() and empties the log, so that it ends at `position`. Returns false, with no
   // effect, during a step.
   bool try_reset_log(LogPosition position, const std::function<void()>& invalidate_rows);
-  // Removes the batches after last_batch from the counters and from the log. Returns false, with no effect,
-  // during a step.
-  bool try_truncate_log(BatchIndex last_batch);
+  // Removes the batches after last_batch from the counters and from the log, and calls retreat_rows() before
+  // the next step.
+  // Returns false, with no effect, during a step.
+  bool try_truncate_log(BatchIndex last_batch, const std::function<void()>& retreat_rows);
   // Folds every batch that the rows contain.
   void fold_applied_batches();
   // A snapshot has supplied the counters up to `cut`.

@@ -17,8 +17,10 @@ bool SnapshotInstaller::try_truncate(BatchIndex last_batch) {
     state_.mark_missing();
     return true;
   }
-  if (!dispatcher_.try_truncate_log(last_batch)) return false;
-  if (last_batch < state_.get_applied_batch()) state_.retreat_to(log_.get_position());
+  const auto retreat_rows = [&] {
+    if (last_batch < state_.get_applied_batch()) state_.retreat_to(log_.get_position());
+  };
+  if (!dispatcher_.try_truncate_log(last_batch, retreat_rows)) return false;
   replay_.wake();
   return true;
 }
