@@ -66,6 +66,8 @@ bool Worker::read_inbox() {
       visit_array<Answer>(body, [this](const Answer& answer) { client_.handle_answer(answer); });
     } else if (header.kind == MessageKind::kEpoch) {
       const auto notice = load_unaligned<EpochNotice>(body.data());
+      // The counts that these frames wait for may be lost.
+      if (notice.has_skipped_batches != 0) output_.expire_frames(std::numeric_limits<MonotonicNs>::max());
       server_.handle_epoch(header.epoch, notice, client_);
       client_.handle_epoch(header, notice);
     } else {
