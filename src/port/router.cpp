@@ -19,7 +19,7 @@ Rank get_rank(const ForwarderState& state) {
 ForwarderSet choose_forwarders(const ForwarderStates& nodes, SteeringMode mode, ForwarderSet current) {
   const auto get_preference = [&](NodeIndex node) {
     const Rank rank = get_rank(nodes[node]);
-    return std::pair(rank, rank == Rank::kSuspected && current.contains(node));
+    return std::pair(rank, rank <= Rank::kSuspected && current.contains(node));
   };
   const auto get_tie_breaker = [&](NodeIndex node) {
     return std::pair(nodes[node].primary_epoch, current.contains(node));

@@ -46,9 +46,9 @@ using ForwarderStates = std::array<ForwarderState, kGroupSize>;
 constexpr ForwarderState kAbsentForwarder{.health = Health::kWithdrawn, .is_suspected = true};
 
 // The successor of `current`: the nodes of the best rank that has any. The ranks are healthy, recovering,
-// degraded, suspected and withdrawn. Traffic never moves from one suspected node to another, nor to an absent
-// one. kPrimary takes one node: by the highest primary_epoch, then by membership of `current`, then by the
-// lowest index.
+// degraded, suspected and withdrawn. Traffic never moves from one suspected or withdrawn node to another, nor
+// to an absent one. kPrimary takes one node: by the highest primary_epoch, then by membership of `current`,
+// then by the lowest index.
 ForwarderSet choose_forwarders(const ForwarderStates& nodes, SteeringMode mode, ForwarderSet current);
 
 // Suspects the nodes whose heartbeats are late, and chooses the forwarders. All times are the far end's.
