@@ -29,6 +29,7 @@ struct GroupContext {
   // As of the latest control step.
   HostCondition condition;
   Health health = Health::kWithdrawn;
+  bool has_recent_barrier = false;
 
   // The thread may be paused between any two statements, so each step reads the clock twice.
   // Read before the network poll, so every message that had arrived by then has been handled. Timeouts
@@ -47,6 +48,10 @@ struct GroupContext {
   // stay at a dead primary while its replicas are degraded.
   [[nodiscard]] MonotonicNs get_delay_limit_ns() const {
     return std::max(20 * kMillisecondNs, 2 * election_timeout_ns);
+  }
+  // Whether another node would be a better primary. A late worker delays the requests of every node.
+  [[nodiscard]] bool has_fault() const {
+    return !condition.fault.empty() || condition.stall_ns > get_delay_limit_ns();
   }
   // A peer whose answers take longer counts as unreachable, for the status and for admission.
   [[nodiscard]] MonotonicNs get_peer_timeout_ns() const {

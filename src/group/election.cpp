@@ -27,8 +27,8 @@ bool is_electing(const Announcement& state) {
 std::optional<Epoch> Election::advance(bool is_recovering) {
   if (stalled_replay_progress_ && stalled_replay_progress_ != context_.host.get_replay_progress())
     stalled_replay_progress_.reset();
-  is_eligible_ = receiver_.is_ready() && context_.condition.can_promote && !stalled_replay_progress_ &&
-                 !has_other_successor();
+  is_eligible_ = !has_other_successor() && receiver_.is_ready() && context_.condition.can_promote &&
+                 !stalled_replay_progress_;
   if (election_state_ == ElectionState::kCandidate && is_eligible_ && has_vote()) return win_election();
   follow_primary();
   update_commit_lag();
@@ -75,8 +75,9 @@ void Election::update_commit_lag() {
                               receiver_.awaits_log(owner) && !heartbeat.has_flag(Heartbeat::kReportsProgress);
   const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
   commit_lag_.set_timeout(kCommitTimeoutNs + 3 * context_.election_timeout_ns);
-  commit_lag_.update(std::max(context_.committed_batch, heartbeat.committed_batch),
-                     expects_commit ? expected_batch : 0, detector_.get_listening_ns());
+  // Only the primary's own commit index shows that messages reach it.
+  commit_lag_.update(heartbeat.committed_batch, expects_commit ? expected_batch : 0,
+                     detector_.get_listening_ns());
 }
 
 void Election::follow_primary() {
@@ -94,7 +95,7 @@ void Election::follow_primary() {
     primary = peer;
   }
   receiver_.follow_primary(primary);
-  if (primary) successor_ = kNoNode;
+  if (primary) successor_end_ns_ = 0;
 }
 
 void Election::prepare_switchover() {
@@ -103,7 +104,7 @@ void Election::prepare_switchover() {
   const std::uint64_t switchover_id = membership_.get_heartbeat(*primary).state.switchover_id;
   if (switchover_id == 0) return;
   context_.host.prepare_takeover();
-  if (context_.health > Health::kDegraded) switchover_id_ = switchover_id;
+  if (context_.health != Health::kWithdrawn && context_.has_recent_barrier) switchover_id_ = switchover_id;
 }
 
 void Election::name_successor(NodeIndex successor) {
@@ -112,11 +113,12 @@ void Election::name_successor(NodeIndex successor) {
 }
 
 bool Election::has_other_successor() {
-  if (successor_ != kNoNode && context_.check_deadline(successor_end_ns_)) successor_ = kNoNode;
-  return successor_ != kNoNode || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
-           const NodeIndex successor = membership_.get_heartbeat(peer).state.successor;
-           return successor != kNoNode && successor != context_.self && is_responsive(peer);
-         });
+  if (!context_.check_deadline(successor_end_ns_)) return true;
+  successor_ = kNoNode;
+  return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+    const NodeIndex successor = membership_.get_heartbeat(peer).state.successor;
+    return successor != kNoNode && successor != context_.self && is_responsive(peer);
+  });
 }
 
 bool Election::has_vote() const {
@@ -166,7 +168,7 @@ bool Election::is_outranked_by(NodeIndex peer) const {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
   return heartbeat.state.is_eligible &&
          get_rank(peer, heartbeat.position, heartbeat.state.has_fault) >
-             get_rank(context_.self, receiver_.get_vote_position(), !context_.condition.fault.empty());
+             get_rank(context_.self, receiver_.get_vote_position(), context_.has_fault());
 }
 
 bool Election::should_be_candidate(bool is_forced) const {

@@ -21,7 +21,9 @@ class Election {
 
   // Returns the epoch if this node has just won it.
   std::optional<Epoch> advance(bool is_recovering);
-  // For a moment, only `successor` may become a candidate.
+  // This node's term has ended. For a moment, only `successor` may become a candidate, or with kNoNode either
+  // peer.
+  // This node may have the longest log, but also the fault that ended the term.
   void name_successor(NodeIndex successor);
   // This node is not eligible until its replay makes progress.
   void wait_for_replay_progress() { stalled_replay_progress_ = context_.host.get_replay_progress(); }

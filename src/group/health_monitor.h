@@ -18,7 +18,9 @@ class HealthMonitor {
     // The last fifth of the lease is for the frames that are already on their way.
     const bool is_withdrawn = condition.is_cold_replica || !condition.fault.empty() ||
                               barrier_age_ns > context_.options.limits.read_lease_ns / 5 * 4;
-    if (is_withdrawn || std::max(barrier_age_ns, condition.delay_ns) > context_.get_delay_limit_ns()) {
+    context_.has_recent_barrier = barrier_age_ns <= context_.get_delay_limit_ns();
+    if (is_withdrawn || std::max({barrier_age_ns, condition.stall_ns, condition.request_delay_ns}) >
+                            context_.get_delay_limit_ns()) {
       context_.health = is_withdrawn ? Health::kWithdrawn : Health::kDegraded;
       recovery_end_ns_ = context_.now_ns + kRecoveryNs;
     } else {

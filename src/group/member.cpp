@@ -70,18 +70,26 @@ void Member::Protocol::advance_control() {
   detector_.update_suspicions();
   const bool is_in_recovery = is_recovering();
   membership_.advance_admission(is_in_recovery);
-  // A peer that has only just failed must count as down when the witness is chosen.
-  is_stopping_ |=
-      stop_request_ns_ != kNeverNs &&
-      (context_.host.drain_traffic() || context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs)) &&
-      membership_.has_polled_peers(stop_request_ns_);
   if (primary_) advance_primary(*primary_, is_in_recovery);
+  if (stop_request_ns_ != kNeverNs && !is_stopping_) advance_drain();
   if (!primary_) advance_replica(is_in_recovery);
   durability_.advance();
   advance_lease();
   advance_operation();
   if (context_.options.is_replicated) send_heartbeats();
   send_steering_heartbeat();
+}
+
+void Member::Protocol::advance_drain() {
+  // A cold successor can take the traffic only after its replay.
+  if (primary_ && primary_->get_successor()) {
+    stop_request_ns_ = context_.now_ns;
+    return;
+  }
+  // A peer that has only just failed must count as down when the witness is chosen.
+  is_stopping_ =
+      (context_.host.drain_traffic() || context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs)) &&
+      membership_.has_polled_peers(stop_request_ns_);
 }
 
 void Member::Protocol::advance_lease() {
@@ -96,7 +104,7 @@ void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
   primary.advance_term(is_recovering);
   if (!primary.is_finished()) return;
   FTNAT_ASSERT(!primary.is_serving());
-  if (const auto successor = primary.get_successor()) election_.name_successor(*successor);
+  election_.name_successor(primary.get_successor().value_or(kNoNode));
   if (primary.has_stalled_promotion()) election_.wait_for_replay_progress();
   primary_.reset();
 }
@@ -169,7 +177,7 @@ void Member::Protocol::send_heartbeats() {
       election_.fill_announcement(peer, heartbeat.state);
     }
     heartbeat.state.requests_recovery = requests_recovery();
-    heartbeat.state.has_fault = !context_.condition.fault.empty();
+    heartbeat.state.has_fault = context_.has_fault();
     heartbeat.state.health = context_.health;
     SentHeartbeat& sent = sent_heartbeats_[peer];
     // The primary echoes a replica's read barrier at once, so it rarely needs a timer of its own.

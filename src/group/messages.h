@@ -59,7 +59,7 @@ struct Announcement {
   SessionState session_state = SessionState::kNone;
   std::uint8_t successor = kNoNode;  // After a switchover: the only node that may become a candidate.
   bool is_eligible = false;          // The sender could be promoted, so it may become a candidate.
-  bool has_fault = false;            // See HostCondition::fault.
+  bool has_fault = false;            // See GroupContext::has_fault().
   Health health = Health::kWithdrawn;
   bool is_serving = false;         // The sender is the primary, and runs requests.
   bool is_resigning = false;       // The sender is the primary, and asks to be replaced.

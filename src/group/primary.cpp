@@ -102,7 +102,7 @@ bool Primary::should_hand_over(NodeIndex peer) const {
   const NodeIndex third_node = kGroupSize - context_.self - peer;
   const bool has_joining_node = membership_.has_recent_echo(third_node) &&
                                 !membership_.get_heartbeat(third_node).has_flag(Heartbeat::kHasState);
-  return !context_.condition.fault.empty() ||
+  return context_.has_fault() ||
          (membership_.get_heartbeat(peer).state.health == Health::kHealthy && !has_joining_node);
 }
 

@@ -26,9 +26,10 @@ struct HostBacklog {
 struct HostCondition {
   // What keeps it from forwarding, such as "a worker is stalled". Empty if nothing does.
   std::string_view fault;
-  MonotonicNs delay_ns = 0;      // Of the worker, or the request to the primary, that is the most overdue.
-  bool is_cold_replica = false;  // Its rows do not follow the log.
-  bool can_promote = true;       // False while it undoes a lost tail.
+  MonotonicNs stall_ns = 0;          // Of the worker that is the most overdue.
+  MonotonicNs request_delay_ns = 0;  // Of the oldest request to the primary.
+  bool is_cold_replica = false;      // Its rows do not follow the log.
+  bool can_promote = true;           // False while it undoes a lost tail.
 };
 
 // See group/read_lease.h.

@@ -39,7 +39,8 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
     fault = "the dispatch thread is stalled";
   if (stall_ns >= stall_timeout_ns_) fault = "a worker is stalled";
   return {.fault = fault,
-          .delay_ns = std::max(stall_ns, request_ns),
+          .stall_ns = stall_ns,
+          .request_delay_ns = request_ns,
           // Its last lease must end before it applies a snapshot.
           .is_cold_replica = epoch_ == 0 && !follower_.replay.is_hot(now_ns + read_lease_ns_),
           .can_promote = !follower_.state.has_lost_tail()};

@@ -24,8 +24,7 @@ class PartitionRounds {
       if (scheduler_.draw_percent(65)) change_link(first, (first + 1) % kGroupSize);
     }
     if (primary = world_.find_primary(); primary != nullptr && scheduler_.draw_percent(15)) {
-      world_.machines[primary->get_node()].process->stall_tasks("worker",
-                                                                kWorkerStallTimeoutNs + 2 * kRoundNs);
+      world_.machines[primary->get_node()].process->stall_tasks("worker", 4 * kRoundNs);
     }
     start_processes();
     scheduler_.run_for(scheduler_.draw_between(kRoundNs, 3 * kRoundNs));

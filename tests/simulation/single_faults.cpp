@@ -11,6 +11,7 @@ constexpr MonotonicNs kLongStallNs = 1500 * kMillisecondNs;
 // A pause or a cut up to this long loses no packet, and causes no snapshot fetch.
 constexpr MonotonicNs kMaxFalseAlarmNs = 200 * kMillisecondNs;
 
+constexpr MonotonicNs kDefaultElectionTimeoutNs = 3 * kMillisecondNs;
 
 // The primary, a replica that then becomes a switchover's target, or that target once it has won.
 enum class StalledRole : std::uint8_t { kPrimary, kTarget, kWinner };
@@ -147,9 +148,10 @@ class SingleFaults {
     return allow_detection(election_timeout_ns_ * 103 / 100, node_ == primary_);
   }
 
-  // The heartbeats still pass. Each message of the takeover adds its delay on a slow network.
+  // The heartbeats still pass. kMaxOutageNs holds with the default election timeout on a fast network.
   [[nodiscard]] Allowance allow_outage(bool is_primary) const {
-    Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}), is_primary);
+    const MonotonicNs excess_ns = std::max<MonotonicNs>(election_timeout_ns_ - kDefaultElectionTimeoutNs, 0);
+    Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}) + 4 * excess_ns, is_primary);
     allowance.steering_ns += get_base_delay_ns(world_.settings);
     return allowance;
   }
@@ -399,13 +401,15 @@ class SingleFaults {
     const std::size_t epoch_count = world_.log_checker.get_epoch_count();
     for (Machine& machine : world_.machines) machine.process->pause(duration_ns_);
     scheduler_.run_for(duration_ns_ + kRoundNs);
-    if (world_.log_checker.get_epoch_count() != epoch_count) throw Violation("P5: a pause of all nodes causes a takeover");
+    if (world_.log_checker.get_epoch_count() != epoch_count)
+      throw Violation("P5: a pause of all nodes causes a takeover");
     return {.delay_ns = duration_ns_ + 4 * kMaxGapNs, .takeover_count = kGapCount};
   }
 
   // Resumes without an operator, and the checker sees that every connection is kept.
   std::nullopt_t restart_group() {
     world_.trace("fault {}", fault_name_ = "restart_group");
+    world_.count_loss_ns = kNeverNs;  // The last node emits without a quorum.
     for (Machine& machine : world_.machines) machine.process->stop_cleanly();
     for (NodeIndex node = 0; node < kGroupSize; ++node) wait_for_exit(world_, node);
     if (scheduler_.draw_percent(50)) change_disk(world_, node_, backups_[node_]);

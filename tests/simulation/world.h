@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "nat/policy/settings.h"
-#include "tests/simulation/memory_disk.h"
 #include "tests/simulation/count_checker.h"
 #include "tests/simulation/far_end.h"
+#include "tests/simulation/memory_disk.h"
 #include "tests/simulation/packet_checker.h"
 #include "tests/simulation/simulated_stream.h"
 
@@ -20,7 +20,7 @@ class Process;
 constexpr MonotonicNs kRoundNs = 25 * kMillisecondNs;
 constexpr MonotonicNs kMaxDiskWriteNs = 400 * kMicrosecondNs;  // Of a healthy disk.
 constexpr std::size_t kWorkerCount = 2;
-constexpr MonotonicNs kWorkerStallTimeoutNs = 40 * kMillisecondNs;
+constexpr MonotonicNs kWorkerStallTimeoutNs = 300 * kMillisecondNs;
 
 // See kFirstDeniedPort for denied_port_count.
 nat::NatSettings create_nat_settings(std::uint16_t denied_port_count);
