@@ -88,6 +88,7 @@ Report judge_run(const BenchOptions& options, const Workload& workload, Measurem
       !options.finds_max_rate && is_overloaded_on_purpose(workload, measurement);
   measurement.role_changes = group.list_role_changes();
   for (const config::NodeConfig& node : config.nodes) measurement.node_names.push_back(node.name);
+  measurement.is_pinned = !config.nodes.front().link_cpus.empty();
   measurement.identifies_nodes = config.datapath.port == config::PortKind::kRing;
 
   Report report = build_report(measurement, totals);

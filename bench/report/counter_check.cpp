@@ -10,8 +10,8 @@ namespace {
 // The checker sees an emission up to this long after it happened.
 constexpr MonotonicNs kMaxPollDelayNs = 50 * kMillisecondNs;
 
-// From when the counts of the nodes that `crash` stopped may be lost.
-MonotonicNs find_loss_start(const FaultRecord& crash, const std::vector<FaultRecord>& records) {
+// From when the peers heard nothing of the nodes that `crash` stopped.
+MonotonicNs find_isolation_start(const FaultRecord& crash, const std::vector<FaultRecord>& records) {
   MonotonicNs start_ns = crash.started_at;
   for (const FaultRecord& record : records) {
     const Fault& fault = record.fault;
@@ -22,7 +22,7 @@ MonotonicNs find_loss_start(const FaultRecord& crash, const std::vector<FaultRec
                                       ? crash.started_at - convert_s_to_ns(fault.delay_ms / 1000)
                                       : record.started_at);
   }
-  return start_ns - kMaxCountLossNs;
+  return start_ns;
 }
 
 std::uint64_t count_crash_losses(const Measurement& measurement, const FaultRecord& crash) {
@@ -35,8 +35,9 @@ std::uint64_t count_crash_losses(const Measurement& measurement, const FaultReco
   };
   const std::size_t end = get_index(crash.started_at + kCrashWindowNs +
                                     (measurement.identifies_nodes ? kMaxPollDelayNs : kMaxTunnelDelayNs));
+  const MonotonicNs start_ns = find_isolation_start(crash, measurement.faults) - (measurement.is_pinned ? kMaxCountLossNs : kMaxUnpinnedCountLossNs);
   std::uint64_t loss_count = 0;
-  for (std::size_t index = get_index(find_loss_start(crash, measurement.faults)); index < end; ++index) {
+  for (std::size_t index = get_index(start_ns); index < end; ++index) {
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       if (crash.node_mask[node] || !measurement.identifies_nodes) loss_count += emitted_counts[index][node];
     }

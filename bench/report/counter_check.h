@@ -8,6 +8,8 @@ namespace ftnat::bench {
 // The counts that a node emits in this time before it crashes may be lost: it sends them once a millisecond,
 // and they then have to commit.
 constexpr MonotonicNs kMaxCountLossNs = 2 * kMillisecondNs;
+// The same if its link thread has to wait for a CPU.
+constexpr MonotonicNs kMaxUnpinnedCountLossNs = 10 * kMillisecondNs;
 
 struct CounterAllowance {
   std::uint64_t missing_count = 0;  // Of emitted packets.

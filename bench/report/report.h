@@ -26,6 +26,7 @@ struct Measurement {
   std::vector<RoleChange> role_changes;  // Of the whole run, in order.
   std::vector<std::string> node_names;
   bool identifies_nodes = false;  // See TrafficOptions.
+  bool is_pinned = true;
 };
 
 // The first packets that a quota, the pool or an overload refused.

@@ -28,7 +28,7 @@ def list_speed_checks(report):
     """The checks that a correct build may have failed in this run because it had to wait for CPUs."""
     checks = {"outage"}
     # A link thread that waits just before a crash leaves more than 10 ms of counts unsent.
-    if report["nodes"]["takeovers"] > 0:
+    if any(fault["action"] in ("kill", "crash") for fault in report["faults"]):
         checks.add("counters")
     # A node refuses new connections while it works off a backlog.
     if report["lost_packets"] == report["lost_first_packets"] <= report["nodes"]["drops"].get("overload", 0):

@@ -30,11 +30,17 @@ def test_the_report_describes_the_load_and_the_crash():
     for latency in report["latency_us"].values():
         assert 0 < latency["p50"] <= latency["p99"] <= latency["p999"] <= latency["max"]
     (fault,) = report["faults"]
-    assert fault["outage_ms"] >= report["setup"]["lease_ms"] / 2
+    assert fault["was_primary"] and fault["elections"] >= 1 and fault["election_ms"] > 0
+    assert fault["lost_at_survivors"] == 0
+    assert 0 < fault["lost_established_packets"] <= fault["lost_packets"]
+    assert any(election["node"] != fault["node"] for election in report["elections"])
+    assert sum(report["emitted_packets_by_node"].values()) == pytest.approx(
+        report["delivered_pps"] * report["duration_s"], rel=0.01)
     assert 0 < fault["loss_ms"] <= fault["outage_ms"] and fault["is_single_failure"]
     assert fault["redundancy_restored_s"] > 0.5
     nodes = report["nodes"]
-    assert (nodes["takeovers"], nodes["unplanned_takeovers"]) == (1, 0)
+    assert nodes["takeovers"] > nodes["unplanned_takeovers"] and nodes["snapshot_fetches"] <= 1
+    assert nodes["total_cores"] > nodes["primary_cores"] and nodes["max_replay_lag_ms"] > 0
     assert 0 <= nodes["disk_waits"] <= nodes["created_connections"] < 2000, "the warm-up must not count"
     assert nodes["table_entries"] > report["live_connections"]
     assert all(nodes[key] > 0 for key in ("primary_cores", "replica_cores", "resident_bytes",

@@ -1,8 +1,4 @@
-"""Crashes of the primary under traffic, with the lease, the timeouts and the polling that a user gets.
-
-The other tests lengthen the lease. With the default one, a busy machine also causes takeovers that no fault
-explains. Those cost time, packets, traffic counts and snapshot fetches, so none of these is limited here.
-"""
+"""Crashes of the primary under traffic, with the timeouts and the polling that a user gets."""
 
 import subprocess
 import tomllib
@@ -12,11 +8,10 @@ from bench_process import FTNAT, BenchRun
 CRASH_COUNT = 3
 CRASHES = f"""
 duration_s = 2
-fault_sequence = [{{ target = "primary", action = "kill", duration_s = 0.5, count = {CRASH_COUNT} }}]
+fault_sequence = [{{ target = "primary", action = "crash", duration_s = 0.5, count = {CRASH_COUNT} }}]
 """
 MINIMAL_CONFIG = 'nat = { inside_prefixes = "100.64.0.0/24", external_prefixes = "203.0.113.1" }'
-KEYS_CHANGED_BY_NO_PIN = [
-    "replication.lease_ms", "replication.worker_stall_timeout_ms", "datapath.busy_poll_us"]
+KEYS_CHANGED_BY_NO_PIN = ["datapath.busy_poll_us"]
 
 
 def read_settings(config_path):
@@ -34,7 +29,7 @@ def test_crashes_of_the_primary_break_nothing(tmp_path):
         report = run.wait_for_report(expected_exit_codes=(0, 1))
         assert read_settings(run.config_path) == defaults
     assert not any(report["violations"].values())
-    assert not {"violations", "replay", "faults"} & set(report["failed_checks"])
+    assert not {"violations", "replay", "faults", "snapshot_fetch"} & set(report["failed_checks"])
     assert report["nodes"]["takeovers"] >= CRASH_COUNT
     assert len(report["faults"]) == CRASH_COUNT
     # Service resumes: each crash ends with a protected primary that serves, and at the end every connection

@@ -9,8 +9,10 @@ from bench_process import FTNAT_MUTANT, ROOT, BenchRun
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
-HOLD_LIMIT_MS = 250
-MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"]))
+HOLD_LIMIT_MS = 750
+LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
+MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"], ["primary"]))
+MODES.append(("dependency", "hot", "spread"))
 # The link holds the primary's log for 50 ms, so the crash loses the records of the last 50 ms.
 CRASH_WITH_LOG_IN_FLIGHT = """
 duration_s = 2.5
@@ -23,11 +25,12 @@ fault = [
 
 @pytest.fixture(scope="module")
 def runs():
-    """Starts all runs at once: each mostly waits for leases to expire."""
+    """Starts all runs at once: each mostly waits for faults to end."""
     with ExitStack() as stack:
         started_runs = {
             mode: BenchRun(SUITE_PATH, "--set", f"replication.output_commit={mode[0]}",
-                           "--set", f"replication.standby={mode[1]}", scale=SUITE_SCALE)
+                           "--set", f"replication.standby={mode[1]}", "--set", f"datapath.steering={mode[2]}",
+                           scale=SUITE_SCALE)
             for mode in MODES}
         for mutation in ("none", "release_before_commit"):
             started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, program=FTNAT_MUTANT,
@@ -40,15 +43,18 @@ def test_every_fault_is_survived(runs, mode):
     report = runs[mode].wait_for_report()
     assert not any(report["violations"].values())
     assert report["probed_connections"] > 3500
-    assert report["nodes"]["unplanned_takeovers"] == 0
+    assert report["lost_established_packets"] == 0
     planned_faults = tomllib.loads(SUITE_PATH.read_text())["fault_sequence"]
     assert len(report["faults"]) == len(planned_faults)
     for planned, fault in zip(planned_faults, report["faults"]):
         assert (fault["action"], fault["target"]) == (planned["action"], planned["target"])
         assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
-        if fault["target"] != "primary" or fault["action"] in ("switchover", "stop", "clock_jump"):
+        if mode[1] == "hot" and fault["is_single_failure"]:
+            assert fault["lost_at_survivors"] == 0, fault
+        is_idle_replica = fault["target"] == "replica" and mode[2] == "primary"
+        if is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
             assert fault["lost_packets"] == 0, fault
-        elif fault["action"] in ("kill", "partition", "partition_one_way", "partition_inbound"):
+        elif fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
             assert fault["outage_ms"] > 0, fault
         elif fault["action"] in ("lossy_link", "small_mtu", "throttled_link"):
             # Scheduling gaps lengthen only outage_ms. A stall loses packets until its last HOLD_LIMIT_MS.

@@ -34,11 +34,11 @@ WORKLOADS = {
         nat.external_address_count = 1000
         burst = [{ at_s = 0.1, duration_s = 3, kind = "connections", rate = 30_000_000 }]
         fault = [{ at_s = 2.8, target = "primary", action = "kill" }]""",
-    # Each of the two workers carries at most 2,500 packets/s, and the burst brings the load to 15,000.
+    # Each of a node's two workers carries at most 2,500 packets/s, and the burst brings the load to 15,000.
     "overload": """
         duration_s = 5
         burst = [{ at_s = 0.2, duration_s = 3, kind = "packets", rate = 10_000_000 }]
-        fault = [{ at_s = 0.2, duration_s = 3, target = "primary", action = "slow_workers", delay_ms = 0.4 }]
+        fault = [{ at_s = 0.2, duration_s = 3, target = "all", action = "slow_workers", delay_ms = 0.4 }]
         """,
     "syn_flood_and_scan": """
         duration_s = 3
@@ -93,21 +93,21 @@ def test_a_crash_with_the_pool_exhausted_breaks_nothing(runs):
     report = runs["pool_exhausted"].wait_for_report()
     drops = report["nodes"]["drops"]
     assert drops.get("pool_exhausted", 0) + drops.get("address_exhausted", 0) > 0
-    assert report["nodes"]["takeovers"] == 1 and not any(report["violations"].values())
+    assert report["faults"][0]["elections"] >= 1 and not any(report["violations"].values())
 
 
 def test_a_syn_flood_and_a_scan_cost_other_traffic_nothing(runs):
     report = runs["syn_flood_and_scan"].wait_for_report()
     assert report["nodes"]["drops"]["port_quota"] > 0 and report["nodes"]["drops"]["unsolicited"] > 30_000
-    assert report["nodes"]["takeovers"] == 0
+    assert report["nodes"]["snapshot_fetches"] == 0
     assert report["lost_packets"] == report["lost_first_packets"], "an established connection lost a packet"
     assert report["nodes"]["table_entries"] <= report["setup"]["max_connections"]
 
 
-def test_overload_refuses_new_connections_first_and_causes_no_takeover(runs):
+def test_overload_refuses_new_connections_first_and_costs_no_node_its_state(runs):
     report = runs["overload"].wait_for_report()
     assert report["nodes"]["drops"]["overload"] > 0 and report["faults"][0]["lost_packets"] > 10_000
-    assert report["nodes"]["takeovers"] == 0 and not any(report["violations"].values())
+    assert report["nodes"]["snapshot_fetches"] == 0 and not any(report["violations"].values())
     assert report["nodes"]["resident_bytes"] < 400e6
 
 

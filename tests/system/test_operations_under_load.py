@@ -41,7 +41,9 @@ def test_operations_lose_no_packet():
         start_s = time.monotonic()
         with open(run.config_path, "a") as config:
             config.writelines(format_rule(index) for index in range(10_000))
-        assert json.loads(run.run_command("reload", "--json").stdout)[0]["is_applied"]
+        result = run.run_command("reload", "--json")
+        assert result.returncode == 0, result.stderr
+        assert json.loads(result.stdout)[0]["is_applied"]
         reload_end_s = time.monotonic()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         for node in nodes * 3:
