@@ -124,7 +124,10 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
   for (std::uint32_t index = 0; index < policy.get_address_count(); ++index) {
     const std::uint32_t owned_count = state.pool.addresses.get_derived(index).owned_block_count.get();
     const bool is_active = policy.get_address_state(index) == nat::AddressState::kActive;
-    const std::uint32_t spare_count = std::min(owned_count, state.pool.count_spare_blocks(index));
+    // A recovery quarantine keeps spare blocks on a removed address, which is not free for reuse until then.
+    const std::uint32_t spare_count = !is_active && policy.get_recovery().is_active(now)
+                                          ? 0
+                                          : std::min(owned_count, state.pool.count_spare_blocks(index));
     spare_block_count += spare_count;
     (is_active ? used_block_count : draining_block_count) += owned_count - spare_count;
     active_count += is_active ? 1 : 0;

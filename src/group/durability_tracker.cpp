@@ -29,6 +29,15 @@ BatchIndex DurabilityTracker::get_synced_batch(NodeIndex node) const {
   return is_same_log ? heartbeat.synced_batch : 0;
 }
 
+// A peer that alone is silent has failed. If both are, this node may have paused, and nothing commits anyway.
+bool DurabilityTracker::is_disk_current(NodeIndex node) const {
+  if (disk_lags_[node].is_lagging()) return false;
+  if (node == context_.self) return true;
+  const NodeIndex other_peer = kGroupSize - context_.self - node;  // The three indexes add up to kGroupSize.
+  return context_.options.is_replicated &&
+         (membership_.is_live_member(node) || !membership_.is_live_member(other_peer));
+}
+
 void DurabilityTracker::advance() {
   const BatchIndex committed_batch = context_.committed_batch;
   std::array<BatchIndex, kGroupSize> synced_batches{};
@@ -36,8 +45,7 @@ void DurabilityTracker::advance() {
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     synced_batches[node] = get_synced_batch(node);
     disk_lags_[node].update(synced_batches[node], committed_batch, context_.running_ns);
-    const bool exists = node == context_.self || context_.options.is_replicated;
-    current_count += exists && !disk_lags_[node].is_lagging() ? 1 : 0;
+    current_count += is_disk_current(node) ? 1 : 0;
   }
   std::ranges::sort(synced_batches, std::greater());
   const BatchIndex stored_batch =

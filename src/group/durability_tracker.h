@@ -1,6 +1,7 @@
 // Finds the durable batch: the last batch of this node's log that is synced on two nodes' disks.
 //
-// Failed disks never stop service. While only one disk is current, its synced batch counts as durable, and
+// Failed disks never stop service. A disk is current unless it lags by 500 ms or its node has failed.
+// While only one disk is current, its synced batch counts as durable, and
 // while none is, the committed batch does. Every node tracks it, so a takeover loses nothing.
 #pragma once
 
@@ -22,6 +23,7 @@ class DurabilityTracker {
  private:
   // 0 if `node` has reported nothing about this log.
   [[nodiscard]] BatchIndex get_synced_batch(NodeIndex node) const;
+  [[nodiscard]] bool is_disk_current(NodeIndex node) const;
 
   GroupContext& context_;
   const Membership& membership_;

@@ -8,10 +8,9 @@ namespace {
 
 // The last word of a state record.
 struct InputTrailer {
-  std::uint64_t time_ms : 52;
+  std::uint64_t time_ms : 53;
   std::uint64_t is_hint : 1;
   std::uint64_t has_acknowledgment : 1;
-  std::uint64_t is_address_crowded : 1;
   std::uint64_t waits_for_disk : 1;
   std::uint64_t row_record_bytes : 8;  // Without padding.
 };
@@ -55,6 +54,23 @@ std::size_t copy_row_record(Bytes record, std::size_t readable_bytes, std::uint8
   return word_count * log::kLogWordBytes;
 }
 
+// For a record with a pool access.
+std::optional<NatEventKind> get_block_event(RecordType type) {
+  switch (type) {
+    case RecordType::kPacket:
+    case RecordType::kReportedReservation:
+      return NatEventKind::kPortsAllocated;
+    case RecordType::kBlockRelease:
+      return NatEventKind::kPortsReleased;
+    case RecordType::kReservation:
+      return NatEventKind::kPortsReserved;
+    case RecordType::kSpareRelease:
+      return NatEventKind::kReservationEnded;
+    default:
+      return std::nullopt;
+  }
+}
+
 void extract_static_mapping_events(log::BatchView batch, std::vector<NatEvent>& events) {
   const auto policy = decode_policy_differences(batch.get_body());
   if (!policy) return;
@@ -77,8 +93,8 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
                         port_block_size, buffer.data());
   const auto [sequence, acknowledgment, last_word] = std::bit_cast<SegmentWords>(record.input.tcp);
   const bool has_acknowledgment = has_tcp_segment(record) & (acknowledgment != 0);
-  const InputTrailer trailer{record.time_ms.get_value(), record.input.is_hint,  has_acknowledgment,
-                             record.is_address_crowded,  record.waits_for_disk, row_record_bytes};
+  const InputTrailer trailer{record.time_ms.get_value(), record.input.is_hint, has_acknowledgment,
+                             record.waits_for_disk, row_record_bytes};
   packet::store_unaligned(&buffer[row_record_bytes], sequence);
   packet::store_unaligned(&buffer[row_record_bytes + sizeof sequence], last_word);
   packet::store_unaligned(&buffer[row_record_bytes + 2 * sizeof sequence], acknowledgment);
@@ -96,7 +112,6 @@ bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, 
   const Bytes bytes = view.get_bytes();
   const InputTrailer trailer = get_trailer(bytes);
   record.type = static_cast<RecordType>(header.type);
-  record.is_address_crowded = trailer.is_address_crowded;
   record.waits_for_disk = trailer.waits_for_disk;
   record.has_pool_access = header.parts.has_pool_access;
   record.subscriber = header.subscriber;
@@ -120,16 +135,16 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
   if (header.kind == log::BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
   struct PoolRecord {
     PoolAccess access;
-    bool is_release;
+    NatEventKind kind;
   };
   std::vector<PoolRecord> pool_records;
   batch.visit_segments([&](Bytes segment) {
     log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
       if (is_state_record(type)) {
         if (!load_unaligned<RowRecordParts>(&bytes[offsetof(RowRecordHeader, parts)]).has_pool_access) return;
-        if (const auto view = RowRecordView::parse(bytes))
-          pool_records.push_back(
-              {view->get_pool_access(), type == static_cast<std::uint8_t>(RecordType::kBlockRelease)});
+        const auto kind = get_block_event(static_cast<RecordType>(type));
+        if (const auto view = RowRecordView::parse(bytes); view && kind)
+          pool_records.push_back({view->get_pool_access(), *kind});
       } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
         const auto notice = load_unaligned<NoticeRecord>(bytes.data());
         events.push_back({.wall_time_ms = header.wall_time_ms,
@@ -145,10 +160,9 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
     return static_cast<std::int32_t>(left.address_sequence - right.address_sequence) < 0;
   };
   std::ranges::sort(pool_records, is_earlier, &PoolRecord::access);
-  for (const auto& [pool, is_release] : pool_records) {
+  for (const auto& [pool, kind] : pool_records) {
     events.push_back({header.wall_time_ms, pool.inside_address, pool.external_address, pool.first_port,
-                      pool.last_port,
-                      is_release ? NatEventKind::kPortsReleased : NatEventKind::kPortsAllocated});
+                      pool.last_port, kind});
   }
 }
 

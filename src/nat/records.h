@@ -22,8 +22,11 @@ enum class RecordType : std::uint8_t {
   kPacket = 1,
   kExpiry = 2,        // Removes the connection with this key.
   kTermination = 3,   // The operator ends the connection with this key.
-  kBlockRelease = 4,  // Returns the block in the PoolAccess, which has no mapping, to the pool.
-  kReservation = 5,   // Reserves ports for the subscriber.
+  kBlockRelease = 4,  // Returns the allocated block in the PoolAccess, which has no mapping, to the pool.
+  kReportedReservation = 5,  // Only in logs of version 0.2.0, where a spare block counted as allocated.
+  kReservation = 9,          // Reserves ports for the subscriber.
+  kSpareRelease = 10,        // Returns the spare block in the PoolAccess.
+  kQuarantineEnd = 11,       // Ends the recovery quarantine of the block in the PoolAccess early.
   // Unordered.
   kTraffic = 6,    // A TrafficHeader and its entries.
   kNotice = 7,     // A NoticeRecord.
@@ -31,20 +34,19 @@ enum class RecordType : std::uint8_t {
 };
 
 constexpr bool is_state_record(std::uint8_t type) {
-  return type >= static_cast<std::uint8_t>(RecordType::kPacket) &&
-         type <= static_cast<std::uint8_t>(RecordType::kReservation);
+  const auto is_between = [type](RecordType first, RecordType last) {
+    return type >= static_cast<std::uint8_t>(first) && type <= static_cast<std::uint8_t>(last);
+  };
+  return is_between(RecordType::kPacket, RecordType::kReportedReservation) ||
+         is_between(RecordType::kReservation, RecordType::kQuarantineEnd);
 }
 
 // Whether a state record of this type has a packet's or a connection's key.
-constexpr bool has_flow(RecordType type) {
-  return type != RecordType::kBlockRelease && type != RecordType::kReservation;
-}
+constexpr bool has_flow(RecordType type) { return type <= RecordType::kTermination; }
 
 // The input of a state record.
 struct StateRecord {
   RecordType type = RecordType::kPacket;
-  // An input of a reservation: the subscriber has several blocks, and over half of its address was in use.
-  bool is_address_crowded = false;
   // An input: the disks did not yet have the record that set the new connection's port aside.
   bool waits_for_disk = false;
   bool has_pool_access = false;

@@ -6,7 +6,7 @@
 namespace ftnat::recovery {
 namespace {
 
-// Exactly pool_block, if it is not kNoIndex, changes its owner, since only that one is ordered by its
+// Only pool_block, which may be kNoIndex, can change its owner, since only that one is ordered by its
 // address.
 bool has_valid_blocks(const nat::PortPool& pool, const nat::RowChanges& changes, std::uint32_t pool_block) {
   const std::uint32_t own_number = changes.subscriber_index + 1;
@@ -21,13 +21,14 @@ bool has_valid_blocks(const nat::PortPool& pool, const nat::RowChanges& changes,
     }
     const std::uint32_t old_number = pool.get_owner(change.block) + 1;
     const nat::BlockUsage& usage = pool.blocks.get_derived(change.block);
-    if (change.block != pool_block) return old_number == own_number && change.row.owner == own_number;
+    if (old_number == own_number && change.row.owner == own_number) return true;
+    if (change.block != pool_block) return false;
     if (old_number == 0) return change.row.owner == own_number && !usage.is_reserved;
     return old_number == own_number && log::is_unused_row(change.row) && usage.port_count.get() == 0 &&
            changes.connection_change == nat::ConnectionChange::kNone;
   };
   return std::ranges::all_of(blocks, is_valid) &&
-         (pool_block == nat::kNoIndex ||
+         (pool_block == nat::kNoIndex || pool.get_owner(pool_block) == changes.subscriber_index ||
           std::ranges::count(blocks, pool_block, &nat::BlockChange::block) == 1);
 }
 
@@ -48,18 +49,19 @@ bool load_row_record(nat::NatState& state, nat::RowRecordView record, BatchIndex
   const nat::PortPool& pool = state.pool;
   const std::lock_guard subscriber_guard(state.subscribers.get_derived(record.get_header().subscriber).lock);
   std::unique_lock<SpinLock> address_guard;
+  nat::RowChanges changes;
   std::uint32_t pool_block = nat::kNoIndex;
   if (record.get_header().parts.has_pool_access) {
     const nat::PoolAccess access = record.get_pool_access();
     pool_block = pool.find_block(state.get_policy(), {access.external_address, access.first_port});
     if (pool_block == nat::kNoIndex) return false;
     const std::uint32_t address_index = pool.get_address_index(pool_block);
+    changes.address_index = address_index;
     address_guard = std::unique_lock(pool.addresses.get_derived(address_index).lock);
     if (static_cast<std::uint32_t>(pool.addresses.load(address_index).row.sequence) !=
         access.address_sequence)
       return false;
   }
-  nat::RowChanges changes;
   if (!record.decode_changes(state, changes) || !has_valid_blocks(pool, changes, pool_block) ||
       !has_valid_connection(state, changes, pool_block)) {
     return false;

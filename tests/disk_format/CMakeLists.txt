@@ -1,7 +1,7 @@
 # These tests link only the parts of src/nat that hold rows and indexes. If loading a state directory ever calls a
 # rule of the NAT, they fail to link.
 set(rule_sources
-  "/(translate/[a-z_]+|connection|tcp_tracker|sweeper|port_transaction|recovery_quarantine|idle_reserver|firewall|policy_change)\\.cpp")
+  "/(translate/[a-z_]+|connection|tcp_tracker|sweeper|port_transaction|recovery_quarantine|idle_reserver|block_reclaimer|firewall|policy_change)\\.cpp")
 get_target_property(sources ftnat_nat SOURCES)
 list(FILTER sources EXCLUDE REGEX ${rule_sources})
 add_library(loader_without_rules STATIC ${sources} $<TARGET_OBJECTS:ftnat_recovery>)

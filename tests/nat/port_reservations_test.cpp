@@ -1,69 +1,14 @@
-#include <gmock/gmock.h>
-
 #include <map>
 #include <random>
 #include <set>
 
-#include "nat/pool/idle_reserver.h"
 #include "nat/pool/port_transaction.h"
-#include "nat/translate/standalone.h"
+#include "tests/nat/pool_fixture.h"
 
-namespace ftnat::nat {
+namespace ftnat::nat::pool_test {
 namespace {
 
-constexpr std::uint32_t kFirstInside = 0x64400000;
-constexpr std::uint32_t kFirstExternal = 0xC6120000;
-constexpr std::uint32_t kBlockCount = kDynamicPortCount / 64;
-
-// One worker's view. The disks have nothing beyond the last sync_disks().
-class PortReservations : public testing::Test {
- protected:
-  void start_nat() {
-    nat_.emplace(layout_, settings_, 1);
-    reserver_.emplace(nat_->get_executor(), 0, 1);
-    sweeper_.emplace(nat_->get_executor(), 0, 1, GroupTimeMs{0}, true);
-    sync_disks();
-  }
-
-  void sync_disks() {
-    nat_->seal_batch();
-    nat_->get_executor().set_durable_batch(nat_->get_log().get_last_batch());
-  }
-
-  void run_idle(GroupTimeMs duration_ms) {
-    for (const GroupTimeMs end_ms = now_ + duration_ms; now_ < end_ms; now_ += 10) {
-      sweeper_->sweep_all(now_);
-      while (reserver_->is_due(now_)) reserver_->run_step(now_);
-      sync_disks();
-    }
-  }
-
-  Decision send(std::uint32_t subscriber, std::uint16_t port, std::uint16_t remote_port = 80) {
-    if (!nat_->get_executor().has_space_for_creation()) nat_->seal_batch();
-    return nat_->get_executor().process(
-        {{{kFirstInside + subscriber}, {0xC6130001}, port, remote_port, packet::Protocol::kUdp}}, now_, true);
-  }
-
-  Decision send_with_sync(std::uint32_t subscriber, std::uint16_t port) {
-    const Decision decision = send(subscriber, port);
-    if (decision.drop_reason != packet::DropReason::kDiskWait) return decision;
-    sync_disks();
-    return send(subscriber, port);
-  }
-
-  PortPool& get_pool() { return nat_->get_state().pool; }
-  std::uint32_t count_owned_blocks(std::uint32_t address_index) {
-    return get_pool().addresses.get_derived(address_index).owned_block_count.get();
-  }
-
-  NatLayout layout_{{{Ipv4Address{kFirstInside}, 21}}, 64, 200'000, Filtering::kEndpointIndependent};
-  NatSettings settings_{.external_prefixes = {{Ipv4Address{kFirstExternal}, 29}},
-                        .timeouts = {.udp_ms = 1000, .port_block_quarantine_ms = 500}};
-  GroupTimeMs now_ = 1;
-  std::optional<StandaloneNat> nat_;
-  std::optional<IdleReserver> reserver_;
-  std::optional<Sweeper> sweeper_;
-};
+using PortReservations = PoolTest;
 
 TEST_F(PortReservations, NothingUsesAPortBeforeTheDisksKnowIt) {
   start_nat();
@@ -129,7 +74,7 @@ TEST_F(PortReservations, SpareBlocksGiveWaySoThatEveryPortIsUsable) {
   settings_.max_ports_per_subscriber = 128;
   start_nat();
   run_idle(100);
-  EXPECT_EQ(get_pool().count_spare_blocks(0), kBlockCount / 2);
+  EXPECT_EQ(get_pool().count_spare_blocks(0), kBlockCount * 88 / 100);
   for (std::uint32_t subscriber = 1000; subscriber < 1000 + kBlockCount; ++subscriber) {
     for (std::uint16_t port = 0; port < 64; ++port)
       ASSERT_EQ(send_with_sync(subscriber, port).drop_reason, packet::DropReason::kNone) << subscriber;
@@ -216,4 +161,4 @@ TEST(ChooseBit, SelectsTheSetBitWithTheHashsRank) {
 }
 
 }  // namespace
-}  // namespace ftnat::nat
+}  // namespace ftnat::nat::pool_test

@@ -71,7 +71,7 @@ TEST_F(OperationsPowerLoss, ACrowdedAddressBindsNoLostPortAgainAndLosesNoAuditRe
   const WallTimeMs kept_time_ms = get_wall_time_ms();
   ASSERT_EQ(look_up(kept.begin()->first, kept_time_ms + 500).exit_code, 0);  // Waits until that time.
   // These subscribers have no reserved ports, so their packets leave only once the disks have the log.
-  std::map<Endpoint, Endpoint> lost = open_connections(750, 100, 5000);
+  std::map<Endpoint, Endpoint> lost = open_connections(900, 100, 5000);
   const auto new_holders = lost;
   for (std::uint16_t port = 6000; port < 6006; ++port) lost.merge(open_connections(0, 250, port));
   const WallTimeMs lost_time_ms = get_wall_time_ms();
@@ -87,7 +87,8 @@ TEST_F(OperationsPowerLoss, ACrowdedAddressBindsNoLostPortAgainAndLosesNoAuditRe
     for (const auto& [external, inside] : open_connections(0, 250, port))
       EXPECT_FALSE(lost.contains(external)) << to_string(external);
   }
-  for (const auto& [external, inside] : open_connections(1000, 150, 5000))
+  // A tenth of the address is neither allocated nor spare.
+  for (const auto& [external, inside] : open_connections(1000, 100, 5000))
     EXPECT_FALSE(lost.contains(external)) << to_string(external);
   for (const auto& [external, inside] : {*new_holders.begin(), *new_holders.rbegin(), *lost.begin()}) {
     const CommandResult result = look_up(external, lost_time_ms);
@@ -102,6 +103,23 @@ TEST_F(OperationsPowerLoss, ACrowdedAddressBindsNoLostPortAgainAndLosesNoAuditRe
   nodes_[wait_until_protected()].reset();
   ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(0, 1), Side::kInside, 50).empty(); }));
   check_replies(newest);
+}
+
+TEST_F(OperationsPowerLoss, LookupNamesASpareBlocksSubscriberOnlyForTheLostTail) {
+  config_.replication.disk_sync_interval_ms = 1000;
+  start_group_and_wait_for_snapshots();
+  const WallTimeMs idle_time_ms = get_wall_time_ms() + 1500;
+  for (std::uint16_t port = 1024; port < 2048; port += 64)  // Waits until that time.
+    EXPECT_EQ(look_up({config_.nat.external_prefixes[0].address, port}, idle_time_ms).exit_code, 1);
+  const auto [external, inside] = *open_connections(0, 1, 5000).begin();
+  const WallTimeMs lost_time_ms = get_wall_time_ms();
+  for (const auto& node : nodes_) node->send_signal(SIGKILL);
+  nodes_ = {};
+  restart_and_recover();
+  const CommandResult result = look_up(external, lost_time_ms);
+  EXPECT_EQ(result.exit_code, 3);
+  EXPECT_THAT(result.output, HasSubstr(to_string(inside.address) + " "));
+  EXPECT_EQ(look_up(external, idle_time_ms - 100).exit_code, 1);
 }
 
 TEST_F(OperationsPowerLoss, WaitForDiskKeepsEveryConnection) {

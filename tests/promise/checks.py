@@ -340,7 +340,8 @@ def is_uncertain_for_recovery(record, transit, reply):
     """The packet was emitted just before a recovery, and the trail gives that as its only uncertainty."""
     return (any(overlaps(event, transit.received_s, transit.received_s + MAX_LOST_TAIL_S)
                 and transit.epoch < event["epoch"] for event in record.find_events("epoch"))
-            and reply["warnings"] and all("until the recovery" in warning for warning in reply["warnings"]))
+            and reply["warnings"] and all("until the recovery" in warning or "had reserved" in warning
+                                          for warning in reply["warnings"]))
 
 
 def check_lookups(record):

@@ -25,11 +25,15 @@ struct Scenario {
   bool waits_for_disk = true;
   bool starts_quarantine = true;
   bool has_reloads = false;  // They drain an address, add and remove static mappings, and change the quota.
+  std::uint32_t tcp_established_ms =
+      kTimeoutMs;  // If it is longer, a full address ends its quarantine early.
 };
 
 struct Outcome {
   std::size_t double_bound_count = 0;
-  std::size_t unaudited_count = 0;  // Packets whose port the surviving log gives to nobody or to another.
+  // Packets whose block the surviving log has not allocated to their subscriber, nor reserved if they were
+  // lost.
+  std::size_t unaudited_count = 0;
   std::size_t lost_mapping_count = 0;
   std::size_t emitted_count = 0;
 };
@@ -43,8 +47,9 @@ class PowerLossRun {
                 scenario.block_size,
                 100'000,
                 nat::Filtering::kAddressDependent} {
-    const nat::NatSettings settings{.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
-                                    .timeouts = {kTimeoutMs, 500, 500, kTimeoutMs, 500, 500, 200}};
+    const nat::NatSettings settings{
+        .external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
+        .timeouts = {scenario.tcp_established_ms, 500, 500, kTimeoutMs, 500, 500, 200}};
     adopt(std::make_unique<nat::StandaloneNat>(layout_, settings, seed));
   }
 
@@ -69,6 +74,7 @@ class PowerLossRun {
     Ipv4Address inside_address;
     Endpoint external;
     BatchIndex batch;  // The last one that the log may need to explain it.
+    bool is_lost = false;
   };
 
   void adopt(std::unique_ptr<nat::StandaloneNat> nat) {
@@ -160,8 +166,10 @@ class PowerLossRun {
   void lose_power() {
     const BatchIndex first_batch = std::max<BatchIndex>(durable_batch_, 1);
     batches_.resize(first_batch.get_value() + random_() % (batches_.size() - first_batch.get_value() + 1));
-    for (Emission& emission : emissions_)
+    for (Emission& emission : emissions_) {
+      emission.is_lost |= emission.batch > batches_.size();
       emission.batch = std::min<BatchIndex>(emission.batch, BatchIndex{batches_.size()});
+    }
     for (const auto& [external, binding] : bindings_)
       outcome_.lost_mapping_count +=
           binding.expiry_ms > real_time_ms_ && binding.batch > batches_.size() ? 1 : 0;
@@ -174,27 +182,38 @@ class PowerLossRun {
     if (scenario_.waits_for_disk) nat_->get_executor().set_durable_batch(durable_batch_);
   }
 
+  static void apply_event(const nat::NatEvent& event, std::map<Endpoint, nat::NatEvent>& owners) {
+    using enum nat::NatEventKind;
+    const auto [owner, was_free] = owners.try_emplace({event.external_address, event.first_port}, event);
+    const bool is_owned = event.kind == kPortsReserved || event.kind == kPortsAllocated;
+    ASSERT_TRUE(was_free ? is_owned : event.kind != kPortsReserved);
+    if (was_free) return;
+    EXPECT_EQ(owner->second.inside_address, event.inside_address);
+    EXPECT_EQ(owner->second.kind, event.kind == kPortsReleased ? kPortsAllocated : kPortsReserved);
+    owner->second = event;
+    if (!is_owned) owners.erase(owner);
+  }
+
   void check_audit_events() {
-    std::map<Endpoint, Ipv4Address> owners;  // By first port.
+    std::map<Endpoint, nat::NatEvent> owners;  // The last event of each owned block, by its first port.
     auto emission = emissions_.begin();
     for (BatchIndex batch = 1; batch <= batches_.size(); ++batch) {
       std::vector<nat::NatEvent> events;
       nat::extract_events(log::BatchView(batches_[(batch - 1).get_value()].data()), events);
       for (const nat::NatEvent& event : events) {
-        if (event.protocol != packet::Protocol::kNone) continue;  // The static mappings carry no packet.
-        const Endpoint block{event.external_address, event.first_port};
-        if (event.kind == nat::NatEventKind::kPortsAllocated) {
-          EXPECT_TRUE(owners.emplace(block, event.inside_address).second);
-        } else if (event.kind == nat::NatEventKind::kPortsReleased) {
-          EXPECT_EQ(owners.erase(block), 1);
-        }
+        // The static mappings carry no packet.
+        if (event.protocol == packet::Protocol::kNone && nat::is_port_event(event.kind))
+          apply_event(event, owners);
       }
       for (; emission != emissions_.end() && emission->batch == batch; ++emission) {
         Endpoint block = emission->external;
         block.port -= (block.port - nat::kFirstDynamicPort) % scenario_.block_size;
         const auto owner = owners.find(block);
         outcome_.unaudited_count +=
-            owner == owners.end() || owner->second != emission->inside_address ? 1 : 0;
+            owner == owners.end() || owner->second.inside_address != emission->inside_address ||
+                    (owner->second.kind == nat::NatEventKind::kPortsReserved && !emission->is_lost)
+                ? 1
+                : 0;
       }
     }
     EXPECT_TRUE(emission == emissions_.end());
@@ -209,6 +228,8 @@ class PowerLossRun {
     SnapshotLoader(loaded).load_snapshot(scan_snapshot(scanner));
     EXPECT_TRUE(loaded.rebuild_derived_state(1));
     EXPECT_EQ(loaded.compute_digest(), digest);
+    for (std::uint32_t index = 0; index < loaded.pool.get_address_count(); ++index)
+      EXPECT_EQ(loaded.pool.count_spare_blocks(index), nat_->get_state().pool.count_spare_blocks(index));
   }
 
   Scenario scenario_;
@@ -265,6 +286,17 @@ TEST_P(PowerLossWithReloads, BindsNoPortTwiceAndLosesNoAuditRecord) {
 }
 
 INSTANTIATE_TEST_SUITE_P(BlockSize, PowerLossWithReloads, testing::Values(1, 2, 16, 63, 65, 32'256, 64'512));
+
+TEST(PowerLoss, AQuarantineThatEndsEarlyOutlastsTheOtherTimeouts) {
+  for (const std::uint32_t block_size : {20, 200}) {
+    const Outcome outcome =
+        run_seeds({.block_size = block_size, .active_percent = 90, .tcp_established_ms = 1'000'000});
+    EXPECT_EQ(outcome.double_bound_count, 0);
+    EXPECT_EQ(outcome.unaudited_count, 0);
+    EXPECT_GT(outcome.emitted_count,
+              run_seeds({.block_size = block_size, .active_percent = 90}).emitted_count * 9 / 10);
+  }
+}
 
 TEST(PowerLoss, WithoutTheQuarantinePortsAreBoundTwice) {
   EXPECT_GT(run_seeds({.starts_quarantine = false}).double_bound_count, 0);

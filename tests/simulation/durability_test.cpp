@@ -90,6 +90,16 @@ TEST_F(DurabilityTest, SurvivesATakeover) {
   expect_progress(1, 300, 2);
 }
 
+// A node that has just fetched the state reports no synced batch until its first snapshot is on its disk.
+TEST_F(DurabilityTest, DoesNotWaitForTheDiskOfACrashedNode) {
+  start_group();
+  get_process(2).stall_disk(2000 * kMillisecondNs);
+  run_ms(600);
+  get_process(0).crash();
+  ASSERT_TRUE(world_.run_until([&] { return get_status(1).is_serving; }, 2 * kLeaseNs));
+  expect_progress(1, 20, 1);
+}
+
 // The recovered log is shorter than that of node 0, whose reports must not count.
 TEST_F(DurabilityTest, IgnoresTheDiskOfAnAbandonedLog) {
   start_group();

@@ -29,11 +29,19 @@ struct PoolRange {
 struct RecoveryQuarantine {
   static constexpr std::uint32_t kGenerationBitCount = 5;
 
-  std::uint32_t generation = 0;  // Changes at each recovery.
-  Tick end_tick = kNoTick;       // kNoTick: the group has had no recovery.
+  std::uint32_t generation : kGenerationBitCount = 0;  // Changes at each recovery.
+  std::uint32_t has_previous_ended : 1 = 0;            // The ports of earlier generations no longer count.
+  std::uint32_t optional_tick_count : 31 - kGenerationBitCount =
+      0;                    // How much earlier a full address may end it.
+  Tick end_tick = kNoTick;  // kNoTick: the group has had no recovery.
 
   [[nodiscard]] bool is_active(GroupTimeMs now) const { return get_current_tick(now) < end_tick; }
+  [[nodiscard]] Tick get_early_end_tick() const { return end_tick - optional_tick_count; }
+  [[nodiscard]] bool may_end_early(GroupTimeMs now) const {
+    return get_current_tick(now) >= get_early_end_tick();
+  }
 };
+static_assert(sizeof(RecoveryQuarantine) == 8, "an encoded policy has its bytes");
 
 // What a barrier batch and a snapshot store.
 struct PolicyData {

@@ -142,9 +142,8 @@ template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings] =
       data;
-  auto& [generation, end_tick] = recovery;
   serialize_differences(archive, data);
-  archive(hash_key, List(address_ranges), generation, end_tick);
+  archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
 }
 
@@ -199,7 +198,7 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Byt
       require(source == RuleSource::kPrevious && previous != nullptr);
       rules = previous->get_settings().firewall_rules;
     }
-    require(data.recovery.generation >> RecoveryQuarantine::kGenerationBitCount == 0 &&
+    require(data.recovery.optional_tick_count <= data.recovery.end_tick &&
             rules.size() <= kMaxFirewallRuleCount &&
             data.settings.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber);
   });

@@ -1,14 +1,20 @@
 #include "nat/pool/idle_reserver.h"
 
+#include "nat/pool/block_reclaimer.h"
+
 namespace ftnat::nat {
 namespace {
 
-// For all reservers together. A visit can take a block, and the audit trail and IPFIX are sized for this
-// rate.
+// For all reservers together. A visit can take a block, and the audit trail is sized for this rate.
 constexpr double kVisitsPerMs = 200;
 constexpr double kMaxCreditMs = 10;
 constexpr int kVisitsPerStep = 8;
 constexpr GroupTimeMs kPassIntervalMs = 60'000;
+
+void release_if_spare(Executor& executor, std::uint32_t block, GroupTimeMs now) {
+  const PortPool& pool = executor.get_state().pool;
+  if (block < pool.get_block_count() && pool.is_spare(block)) executor.release_block(block, now);
+}
 
 }  // namespace
 
@@ -46,49 +52,55 @@ void IdleReserver::run_step(GroupTimeMs now) {
 
 bool IdleReserver::visit_next(GroupTimeMs now) {
   if (addresses_.next < addresses_.end) {
-    const bool is_draining = state_.get_policy().get_address_state(addresses_.next) != AddressState::kActive;
-    const bool needs_blocks = is_draining || state_.pool.is_above_half(addresses_.next);
-    if (!needs_blocks || !executor_.release_spare_block(addresses_.next, now)) ++addresses_.next;
+    const bool needs_blocks = !state_.pool.is_active(addresses_.next) ||
+                              state_.pool.count_blocks_to_spare_limit(addresses_.next) < 0;
+    if (!needs_blocks || !release_spare_block(executor_, addresses_.next, now)) ++addresses_.next;
     return true;
   }
   if (subscribers_.next == subscribers_.end) return false;
+  release_reported_spare_blocks(subscribers_.next, now);
   if (may_gain_ports(subscribers_.next, now)) executor_.reserve_ports(subscribers_.next, now);
   ++subscribers_.next;
   return true;
 }
 
-// Reads without a lock, to spare most subscribers a transaction.
-bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const {
-  const Policy& policy = state_.get_policy();
-  const PortPool& pool = state_.pool;
-  if (state_.subscribers.get_derived(subscriber).block_count.get() == 0) {
-    const std::uint32_t address_index = pool.choose_address(subscriber * 0x9E3779B97F4A7C15ULL);
-    return address_index != kNoIndex && pool.has_room(address_index);
-  }
+// The audit trail and IPFIX have them as allocated, until they are released.
+void IdleReserver::release_reported_spare_blocks(std::uint32_t subscriber, GroupTimeMs now) {
   const ReservationRow row = state_.reservations.load(subscriber).row;
-  const std::uint32_t address_index = pool.get_address_index(pool.get_block(row.sets[0].group));
-  return row.has_empty_set() || policy.get_recovery().is_active(now) ||
-         address_index >= policy.get_address_count() ||
-         policy.get_address_state(address_index) != AddressState::kActive;
+  if (row.has_reported_spare_blocks == 0) return;
+  for (const ReservedPorts& set : row.sets) {
+    if (set.bits != 0) release_if_spare(executor_, state_.pool.get_block(set.group), now);
+  }
+}
+
+// Reads without a lock, to save most subscribers a transaction.
+bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const {
+  const PortPool& pool = state_.pool;
+  const ReservationRow row = state_.reservations.load(subscriber).row;
+  if (row.active_tick == kNoTick && state_.subscribers.get_derived(subscriber).block_count.get() == 0) {
+    // It leaves 2% below the spare limit, so that active subscribers seldom have to displace it.
+    const std::uint32_t address_index = pool.choose_address(subscriber * 0x9E3779B97F4A7C15ULL);
+    return address_index != kNoIndex &&
+           pool.count_blocks_to_spare_limit(address_index) > pool.get_blocks_per_address() / 50;
+  }
+  return row.has_empty_set() || state_.get_policy().get_recovery().is_active(now) ||
+         !pool.is_active(pool.get_address_index(pool.get_block(row.sets[0].group)));
 }
 
 bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, GroupTimeMs now) {
   const NatState& state = executor.get_state();
   const PortPool& pool = state.pool;
-  const auto release_if_spare = [&](std::uint32_t block) {
-    if (block < pool.get_block_count() && pool.is_spare(block)) executor.release_block(block, now);
-  };
   for (const StaticMapping& mapping : policy.get_data().added_mappings) {
     if (!executor.has_space_for_creation()) return false;
     const std::uint32_t block = pool.find_block(policy, mapping.external);
-    release_if_spare(block);
+    release_if_spare(executor, block, now);
     const auto subscriber = state.numbering.find_index(mapping.inside.address);
     if (!subscriber) continue;
     for (const ReservedPorts& set : state.reservations.load(*subscriber).row.sets) {
       const std::uint32_t reserved_block = pool.get_block(set.group);
       if (set.bits != 0 &&
           pool.get_address_index(reserved_block) != policy.find_address_index(mapping.external.address)) {
-        release_if_spare(reserved_block);
+        release_if_spare(executor, reserved_block, now);
       }
     }
   }

@@ -46,6 +46,7 @@ PortPool::PortPool(const NatLayout& layout, log::CaptureSet& captures)
       blocks_per_address_(kDynamicPortCount / block_size_),
       groups_per_block_(count_words(block_size_)),
       address_word_count_(count_words(blocks_per_address_)),
+      count_step_(std::bit_floor(blocks_per_address_ / 100 | 1)),
       large_bitmaps_(count_large_bitmap_words(get_max_block_count(layout))),
       block_bits_(std::size_t{Policy::get_max_address_count(layout)} * address_word_count_),
       available_addresses_(kMaxExternalAddressCount / kWordBits) {}
@@ -60,9 +61,12 @@ void PortPool::install_policy(const Policy& policy, const Policy* previous) {
   active_addresses_.clear();
   for (std::uint32_t index = 0; index < get_address_count(); ++index) {
     update_availability(index);
-    if (index < policy.get_address_count() && policy.get_address_state(index) == AddressState::kActive)
-      active_addresses_.push_back(index);
+    if (is_active(index)) active_addresses_.push_back(index);
   }
+  std::uint32_t block_count = 0;
+  for (const std::uint32_t index : active_addresses_)
+    block_count += count_allocated_blocks(index) & -count_step_;
+  allocated_block_count_.store(block_count, std::memory_order_relaxed);
 }
 
 void PortPool::reserve_static_blocks(const Policy& policy, bool is_reserved) {
@@ -112,11 +116,15 @@ std::uint32_t PortPool::find_block(const Policy& policy, Endpoint external) cons
   return offset < blocks_per_address_ ? *address_index * blocks_per_address_ + offset : kNoIndex;
 }
 
+bool PortPool::is_active(std::uint32_t address_index) const {
+  return address_index < policy_->get_address_count() &&
+         policy_->get_address_state(address_index) == AddressState::kActive;
+}
+
 // The availability bits are relaxed: hints, except under the address's lock, which orders them.
 void PortPool::update_availability(std::uint32_t address_index) {
-  const bool has_free_block = address_index < policy_->get_address_count() &&
-                              policy_->get_address_state(address_index) == AddressState::kActive &&
-                              count_used_blocks(address_index) < blocks_per_address_;
+  const bool has_free_block =
+      is_active(address_index) && count_used_blocks(address_index) < blocks_per_address_;
   if (has_free_block == is_available(address_index)) return;
   available_addresses_[address_index / kWordBits].fetch_xor(get_bit(address_index),
                                                             std::memory_order_relaxed);
@@ -127,11 +135,23 @@ bool PortPool::is_available(std::uint32_t address_index) const {
           get_bit(address_index)) != 0;
 }
 
+bool PortPool::is_overloaded(std::uint32_t address_index) const {
+  const std::int64_t excess_count =
+      std::int64_t{count_allocated_blocks(address_index)} - 1 - blocks_per_address_ / 10;
+  return excess_count > 0 && excess_count * std::ssize(active_addresses_) >
+                                 allocated_block_count_.load(std::memory_order_relaxed);
+}
+
+std::uint32_t PortPool::choose_active_address(std::uint64_t hash) const {
+  return active_addresses_.empty() ? kNoIndex
+                                   : active_addresses_[reduce_hash(hash, active_addresses_.size())];
+}
+
 // Each available address is as likely as any other, unless nearly all active ones are full.
 std::uint32_t PortPool::choose_candidate(std::uint64_t hash) const {
   std::uint32_t index = kNoIndex;
   for (int probe = 0; probe < kProbeCount; ++probe, hash = hash * kHashMultiplier + 1) {
-    index = active_addresses_[reduce_hash(hash, active_addresses_.size())];
+    index = choose_active_address(hash);
     if (is_available(index)) return index;
   }
   return find_set_bit(index, get_address_count(), [this](std::uint32_t word) {
@@ -140,13 +160,14 @@ std::uint32_t PortPool::choose_candidate(std::uint64_t hash) const {
 }
 
 // The emptier of two candidates, which keeps the addresses evenly loaded and leaves each room to grow.
+// A spare block counts half as much as an allocated one.
 std::uint32_t PortPool::choose_address(std::uint64_t hash) const {
   if (active_addresses_.empty()) return kNoIndex;
   const std::uint32_t first = choose_candidate(hash);
   const std::uint32_t second = first == kNoIndex ? kNoIndex : choose_candidate(std::rotl(hash, 32));
   if (second == kNoIndex) return first;
   const auto count_blocks = [this](std::uint32_t index) {
-    return addresses.get_derived(index).owned_block_count.get();
+    return addresses.get_derived(index).owned_block_count.get() + count_allocated_blocks(index);
   };
   return count_blocks(second) < count_blocks(first) ? second : first;
 }
@@ -164,6 +185,25 @@ void PortPool::set_spare_bit(std::uint32_t block, bool is_spare) {
     word.fetch_xor(get_bit(offset), std::memory_order_relaxed);
 }
 
+void PortPool::set_allocated(std::uint32_t block, bool is_allocated) {
+  if (std::exchange(blocks.get_derived(block).is_allocated, is_allocated) == is_allocated) return;
+  set_spare_bit(block, !is_allocated);
+  const std::uint32_t address_index = get_address_index(block);
+  const std::uint32_t change = is_allocated ? 1 : -1;
+  const std::uint32_t old_count =
+      addresses.get_derived(address_index).allocated_block_count.fetch_add(change, std::memory_order_relaxed);
+  const std::uint32_t rounded_change = ((old_count + change) & -count_step_) - (old_count & -count_step_);
+  if (rounded_change != 0 && is_active(address_index))
+    allocated_block_count_.fetch_add(rounded_change, std::memory_order_relaxed);
+}
+
+void PortPool::add_allocation_prefetches(std::uint32_t block, PrefetchList& list) const {
+  list.add_write(addresses.locate(get_address_index(block)));
+  list.add_write(&get_block_bits(get_address_index(block))[block % blocks_per_address_ / kWordBits]);
+}
+
+void PortPool::update_allocation(std::uint32_t block) { set_allocated(block, !is_spare(block)); }
+
 bool PortPool::is_spare(std::uint32_t block) const {
   const BlockRow row = blocks.load(block).row;
   return row.owner != 0 && row.quarantine_end_tick == kNoTick &&
@@ -179,10 +219,8 @@ std::uint32_t PortPool::find_spare_block(std::uint32_t address_index, std::uint6
 }
 
 std::uint32_t PortPool::count_spare_blocks(std::uint32_t address_index) const {
-  std::uint32_t count = 0;
-  for (const BlockBits& bits : std::span(get_block_bits(address_index), address_word_count_))
-    count += std::popcount(bits.spare.load(std::memory_order_relaxed));
-  return count;
+  const std::uint32_t owned_count = addresses.get_derived(address_index).owned_block_count.get();
+  return owned_count - std::min(owned_count, count_allocated_blocks(address_index));
 }
 
 std::uint32_t PortPool::count_used_blocks(std::uint32_t address_index) const {
@@ -237,7 +275,8 @@ void PortPool::link_block(SubscriberUsage& subscriber, std::uint32_t block) {
   subscriber.block_count.add();
   addresses.get_derived(get_address_index(block)).owned_block_count.add();
   flip_used_bit(block);
-  update_spare_bit(block);
+  if (is_spare(block)) set_spare_bit(block, true);
+  update_allocation(block);
   update_availability(get_address_index(block));
 }
 
@@ -246,13 +285,14 @@ void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
   subscriber.block_count.subtract();
   addresses.get_derived(get_address_index(block)).owned_block_count.subtract();
   flip_used_bit(block);
+  set_allocated(block, false);
   set_spare_bit(block, false);
   update_availability(get_address_index(block));
 }
 
 void PortPool::link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port) {
   const std::uint32_t offset = port - get_first_port(block);
-  if (is_spare(block)) set_spare_bit(block, false);
+  set_allocated(block, true);
   get_bitmap(block)[offset / kWordBits].add(get_bit(offset));
   subscriber.port_count.add();
   auto& port_count = blocks.get_derived(block).port_count;

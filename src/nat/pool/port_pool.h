@@ -3,15 +3,17 @@
 // at a time.
 //
 // A block whose last port was freed stays with its subscriber, who may use it again, until its quarantine
-// ends (RFC 6888 REQ-8). Only taking and returning a block need the address's lock; the rest needs the
-// subscriber's.
+// ends (RFC 6888 REQ-8). Only taking, allocating and returning a block need the address's lock; the rest
+// needs the subscriber's.
 //
-// A spare block was taken for reserved ports (port_reservations.h) and has never had a mapping. Spare blocks
-// fill an address up to one half at most. Beyond that, each block that a mapping needs replaces one of them.
+// An owned block is allocated from its first mapping. Until then it is a spare block, which only has reserved
+// ports (port_reservations.h). Spare blocks fill an address up to its spare limit, nine tenths of its blocks.
+// Beyond that, each block that a mapping needs replaces one of them.
 //
 // A group is up to 64 adjacent ports of one block, and sets of ports are bitmaps of one group.
 #pragma once
 
+#include "base/prefetch_list.h"
 #include "nat/policy/policy.h"
 #include "nat/state/expiry_schedule.h"
 #include "nat/state/subscriber.h"
@@ -19,14 +21,17 @@
 namespace ftnat::nat {
 
 struct AddressRow {
-  std::uint64_t sequence;  // The number of records that have changed which of its blocks are owned.
+  std::uint64_t sequence;  // The number of records that have had a PoolAccess to it.
 };
 
 struct AddressUsage {
   SpinLock lock;
   Relaxed<std::uint32_t> owned_block_count;
+  // Relaxed: a hint. It is atomic because threads link a snapshot's ports without `lock`.
+  std::atomic<std::uint32_t> allocated_block_count;
   std::uint32_t static_block_count;      // Blocks that contain the port of a static mapping.
-  std::array<std::uint8_t, 24> padding;  // Gives each address its own cache line.
+  Relaxed<Tick> next_scan_tick;          // Rate-limits reclaim_blocks().
+  std::array<std::uint8_t, 16> padding;  // Gives each address its own cache line.
 };
 
 struct BlockRow {
@@ -41,7 +46,8 @@ static_assert(sizeof(BlockRow) == 8 &&
 struct BlockUsage {
   OptionalIndex next_open_block;
   Relaxed<std::uint16_t> port_count;
-  bool is_reserved;
+  bool is_reserved;               // For a static mapping.
+  bool is_allocated;              // Counted in AddressUsage::allocated_block_count.
   Relaxed<std::uint64_t> bitmap;  // The ports in use, if the block has at most 64.
 };
 
@@ -79,22 +85,28 @@ class PortPool {
   [[nodiscard]] std::uint32_t get_quarantined_group_count() const { return quarantined_group_count_.get(); }
   // The block that contains `external`, or kNoIndex.
   [[nodiscard]] std::uint32_t find_block(const Policy& policy, Endpoint external) const;
+  // Whether new mappings may use the address.
+  [[nodiscard]] bool is_active(std::uint32_t address_index) const;
   // The subscriber that owns `block`, or kNoIndex.
   [[nodiscard]] std::uint32_t get_owner(std::uint32_t block) const {
     return blocks.load(block).row.owner - 1;
   }
 
-  // These seven take no lock, so what depends on them is logged as an input.
+  // These nine take no lock, so what depends on them is logged as an input.
   // An active address with a free block, or kNoIndex.
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash) const;
   [[nodiscard]] bool is_available(std::uint32_t address_index) const;
-  // Whether at most half of the address would be in use with one more block.
-  [[nodiscard]] bool has_room(std::uint32_t address_index) const {
-    return 2 * (count_used_blocks(address_index) + 1) <= blocks_per_address_;
+  // How many more blocks the address may have in use before its spare limit. Negative beyond the limit.
+  [[nodiscard]] std::int64_t count_blocks_to_spare_limit(std::uint32_t address_index) const {
+    return std::int64_t{blocks_per_address_} * 9 / 10 - count_used_blocks(address_index);
   }
-  [[nodiscard]] bool is_above_half(std::uint32_t address_index) const {
-    return 2 * count_used_blocks(address_index) > blocks_per_address_;
+  [[nodiscard]] std::uint32_t count_allocated_blocks(std::uint32_t address_index) const {
+    return addresses.get_derived(address_index).allocated_block_count.load(std::memory_order_relaxed);
   }
+  // Whether its share of allocated blocks, less one block, is over 10 percentage points above the pool's.
+  [[nodiscard]] bool is_overloaded(std::uint32_t address_index) const;
+  // Any active address, or kNoIndex.
+  [[nodiscard]] std::uint32_t choose_active_address(std::uint64_t hash) const;
   [[nodiscard]] bool is_spare(std::uint32_t block) const;
   // The first spare block of the address at or after an offset that `hash` chooses, or kNoIndex.
   [[nodiscard]] std::uint32_t find_spare_block(std::uint32_t address_index, std::uint64_t hash) const;
@@ -111,9 +123,10 @@ class PortPool {
   }
   [[nodiscard]] std::uint64_t get_unbound_ports(std::uint32_t group) const;
   [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
+  void add_allocation_prefetches(std::uint32_t block, PrefetchList& list) const;
 
   // These five keep the derived state in step with the rows.
-  void update_spare_bit(std::uint32_t block) { set_spare_bit(block, is_spare(block)); }
+  void update_allocation(std::uint32_t block);  // Of an owned block.
   void link_block(SubscriberUsage& subscriber, std::uint32_t block);
   void unlink_block(SubscriberUsage& subscriber, std::uint32_t block);
   void link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port);
@@ -145,6 +158,7 @@ class PortPool {
   }
   void flip_used_bit(std::uint32_t block);
   void set_spare_bit(std::uint32_t block, bool is_spare);
+  void set_allocated(std::uint32_t block, bool is_allocated);
   [[nodiscard]] std::uint32_t choose_candidate(std::uint64_t hash) const;
   // The list element that points to the first open block at or after `block`.
   [[nodiscard]] OptionalIndex& find_list_position(SubscriberUsage& subscriber, std::uint32_t block) const;
@@ -157,6 +171,7 @@ class PortPool {
   std::uint32_t blocks_per_address_;
   std::uint32_t groups_per_block_;
   std::uint32_t address_word_count_;
+  std::uint32_t count_step_;  // A power of two, and 1 or under 1% of blocks_per_address_.
   Relaxed<std::uint32_t> address_count_;
   Relaxed<std::uint32_t> quarantined_group_count_;
   const Policy* policy_ = nullptr;
@@ -165,6 +180,9 @@ class PortPool {
   std::vector<std::uint32_t> active_addresses_;
   LargeArray<std::atomic<std::uint64_t>>
       available_addresses_;  // A bit for each active address with a free block.
+  // The sum of the active addresses' allocated blocks, each rounded down to a multiple of count_step_, so
+  // that workers seldom write it. Relaxed: a hint.
+  alignas(kCacheLineBytes) std::atomic<std::uint32_t> allocated_block_count_{0};
 };
 
 }  // namespace ftnat::nat

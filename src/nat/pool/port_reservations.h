@@ -31,9 +31,15 @@ struct ReservationRow {
   std::array<ReservedPorts, 2> sets;  // The older one first.
   // The last batch that bound a port before its reservation was on the disks, or with none.
   BatchIndex unsynced_batch;
-  Tick refill_tick;        // When a set was last reserved.
-  std::uint32_t set_size;  // Follows the subscriber's rate.
+  // About when the subscriber last had a mapping, or kNoTick. The spare blocks with the oldest go first.
+  Tick active_tick;
+  // Not 0 if version 0.2.0 took the subscriber's spare blocks, and so reported them as allocated.
+  std::uint32_t has_reported_spare_blocks;
 
+  // A mapping lasts for many seconds, so the subscriber's port_count also bounds its steady rate.
+  static std::uint32_t get_set_size(std::uint32_t port_count) {
+    return std::clamp(std::bit_floor(port_count / 4), kMinSetSize, kMaxSetSize);
+  }
   [[nodiscard]] bool has_empty_set() const { return sets[1].bits == 0; }
   [[nodiscard]] std::uint32_t count_ports() const {
     return std::popcount(sets[0].bits) + std::popcount(sets[1].bits);
@@ -43,19 +49,14 @@ struct ReservationRow {
   }
   // For hashes and digests. Like a row's own batch, these batches only tell a primary what to wait for.
   [[nodiscard]] ReservationRow copy_without_batches() const {
-    return {{{{sets[0].bits, sets[0].group}, {sets[1].bits, sets[1].group}}}, 0, refill_tick, set_size};
+    return {{{{sets[0].bits, sets[0].group}, {sets[1].bits, sets[1].group}}},
+            0,
+            active_tick,
+            has_reported_spare_blocks};
   }
   void remove_empty_sets() {
     if (sets[1].bits == 0) sets[1] = {};
     if (sets[0].bits == 0) sets[0] = std::exchange(sets[1], {});
-  }
-  // Starts a refill at `now`: scales set_size so that a set lasts about four seconds.
-  void adapt_set_size(GroupTimeMs now) {
-    constexpr Tick kTargetTickCount = GroupTimeMs{4000} / kTickMs;
-    const Tick tick = std::max(get_current_tick(now), refill_tick);
-    const Tick elapsed_count = std::max(tick - std::exchange(refill_tick, tick), kTargetTickCount / 2);
-    set_size = std::clamp(std::min(set_size, kMaxSetSize) * kTargetTickCount / elapsed_count, kMinSetSize,
-                          kMaxSetSize);
   }
 };
 static_assert(sizeof(ReservationRow) == 48);

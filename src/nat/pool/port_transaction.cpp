@@ -48,19 +48,13 @@ std::uint32_t choose_bit(std::uint64_t bits, std::uint64_t hash) {
 
 // Leaves out the ports that a new mapping may not take.
 void PortTransaction::load_reservations() {
-  const Policy& policy = get_policy();
-  if (changes_.subscriber.paired_address > policy.get_address_count() ||
-      (changes_.subscriber.paired_address != 0 &&
-       policy.get_address_state(changes_.subscriber.paired_address - 1) != AddressState::kActive)) {
-    changes_.subscriber.paired_address = 0;  // Its address is draining.
-  }
+  if (!pool_.is_active(changes_.subscriber.paired_address - 1)) changes_.subscriber.paired_address = 0;
   const auto [row, batch] = state_.reservations.load(record_.subscriber);
   changes_.old_reservations = changes_.reservations = row;
   for (ReservedPorts& set : changes_.reservations.sets) {
     if (set.bits == 0) continue;
     const std::uint32_t block = pool_.get_block(set.group);
-    const bool is_usable = pool_.get_address_index(block) == changes_.subscriber.paired_address - 1 &&
-                           pool_.get_owner(block) == record_.subscriber;
+    const bool is_usable = is_on_paired_address(block) && pool_.get_owner(block) == record_.subscriber;
     set.bits &= is_usable ? get_free_ports(set.group) : 0;
   }
   changes_.reservations.remove_empty_sets();
@@ -71,15 +65,33 @@ void PortTransaction::load_reservations() {
   changes_.changes_reservations = true;
 }
 
+void PortTransaction::drop_reservations() {
+  changes_.reservations.sets = {};
+  changes_.first_new_set = 0;
+  reservation_batch_ = kMaxBatchIndex;
+}
+
+// Ports in a spare block, or one after last_needed_block, were reserved in case the others filled up.
+void PortTransaction::drop_surplus_reservations(std::uint32_t last_needed_block) {
+  const ReservedPorts& set = changes_.reservations.sets[0];
+  if (set.bits == 0 || !is_surplus(pool_.get_block(set.group), last_needed_block)) return;
+  const ReservedPorts& next_set = changes_.reservations.sets[1];
+  for (const GroupPorts ports :
+       {GroupPorts{next_set.group, next_set.bits}, find_free_ports(0, 1, last_needed_block)}) {
+    if (ports.bits != 0 && !is_surplus(pool_.get_block(ports.group), last_needed_block)) drop_reservations();
+  }
+}
+
 std::uint64_t PortTransaction::get_free_ports(std::uint32_t group) const {
   return pool_.get_unbound_ports(group) & ~get_quarantined_ports(state_, group, record_.time_ms);
 }
 
 // Free ports that are not reserved: those of the first group with expected_count, or else of the group with
-// the most. The subscriber's blocks come in index order, so that the later ones can drain. It searches
-// max_block_count of the open ones at most.
+// the most. The subscriber's blocks come in index order, so that the later ones can drain. Those after
+// last_needed_block, and then the spare ones, count only if the others have no such port.
+// A block that this record takes comes before all of them.
 PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash, int expected_count,
-                                                             std::uint32_t max_block_count) const {
+                                                             std::uint32_t last_needed_block) const {
   GroupPorts best;
   const auto search_block = [&](std::uint32_t block) {
     const std::uint32_t group_count = pool_.get_groups_per_block();
@@ -90,27 +102,31 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
       if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
     }
   };
-  for (std::uint32_t block = get_usage().first_open_block.get();
-       block != kNoIndex && max_block_count > 0 && std::popcount(best.bits) < expected_count;
-       block = pool_.get_next_open_block(block)) {
-    if (pool_.get_address_index(block) != changes_.subscriber.paired_address - 1) continue;
-    search_block(block);
-    --max_block_count;
-  }
   if (block_ != kNoIndex) search_block(block_);
+  for (const bool is_spare : {false, true}) {
+    if (best.bits != 0) break;
+    for (std::uint32_t block = get_usage().first_open_block.get();
+         block != kNoIndex && std::popcount(best.bits) < (block > last_needed_block ? 1 : expected_count);
+         block = pool_.get_next_open_block(block)) {
+      if (is_on_paired_address(block) && pool_.is_spare(block) == is_spare) search_block(block);
+    }
+  }
   return best;
 }
 
-// How many of the paired address's open blocks would hold their mappings and one more. A large subscriber
-// keeps an eighth of its blocks besides, or its sets would have a port or two.
-std::uint32_t PortTransaction::count_needed_open_blocks() const {
+// The first allocated open blocks, up to the result, would hold the mappings of all of them and one more.
+std::uint32_t PortTransaction::find_last_needed_block() const {
+  if (get_usage().block_count.get() <= 1) return kNoIndex;
+  const std::uint32_t first_block = get_usage().first_open_block.get();
   std::uint32_t port_count = 0;
-  for (std::uint32_t block = get_usage().first_open_block.get(); block != kNoIndex;
-       block = pool_.get_next_open_block(block)) {
-    if (pool_.get_address_index(block) == changes_.subscriber.paired_address - 1)
-      port_count += pool_.blocks.get_derived(block).port_count.get();
+  for (std::uint32_t block = first_block; block != kNoIndex; block = pool_.get_next_open_block(block)) {
+    if (is_on_paired_address(block)) port_count += pool_.blocks.get_derived(block).port_count.get();
   }
-  return port_count / pool_.get_block_size() + 1 + get_usage().block_count.get() / 8;
+  std::uint32_t block_count = port_count / pool_.get_block_size() + 1;
+  for (std::uint32_t block = first_block; block != kNoIndex; block = pool_.get_next_open_block(block)) {
+    if (is_on_paired_address(block) && !pool_.is_spare(block) && --block_count == 0) return block;
+  }
+  return kNoIndex;
 }
 
 packet::DropReason PortTransaction::plan_binding(bool is_replay) {
@@ -118,6 +134,8 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   load_reservations();
   const std::uint64_t hash =
       compute_port_hash(get_policy(), {key.local_address, key.local_port}, changes_.subscriber.sequence);
+  if (get_usage().port_count.get() == 0) leave_overloaded_address(hash, is_replay);
+  drop_surplus_reservations(kNoIndex);
   ReservedPorts& set = changes_.reservations.sets[0];
   GroupPorts ports = set.bits != 0 ? GroupPorts{set.group, set.bits} : find_free_ports(hash, 1);
   if (ports.bits == 0) {
@@ -131,38 +149,34 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   external_ = {get_policy().get_address(changes_.subscriber.paired_address - 1),
                pool_.get_port(ports.group, bit)};
   bound_block_ = pool_.get_block(ports.group);
+  if (pool_.is_spare(bound_block_)) {  // The pool access is the allocation's audit event.
+    block_ = bound_block_;
+    lock_address(changes_.subscriber.paired_address - 1);
+  }
+  needs_reservation_ = changes_.reservations.has_empty_set();
   return packet::DropReason::kNone;
 }
 
-// A subscriber never reserves more ports than its quota has left, nor takes a block for them that the quota
-// could not fill. On a crowded address it reserves none in the blocks that its mappings do not need, so that
-// those drain. A recovery quarantine suspends that, since it leaves fewer ports in each block.
+// A subscriber never reserves more ports than its quota has left.
 bool PortTransaction::plan_reservation(bool is_replay) {
   load_reservations();
-  changes_.reservations.adapt_set_size(record_.time_ms);
+  const std::uint32_t last_needed_block = find_last_needed_block();
+  drop_surplus_reservations(last_needed_block);
+  const std::uint32_t port_count = get_usage().port_count.get();
+  if (port_count != 0) changes_.reservations.active_tick = get_tick_after(record_.time_ms);
   const std::int64_t quota = get_policy().get_settings().max_ports_per_subscriber;
   std::uint64_t hash = compute_port_hash(get_policy(), {state_.numbering.get_address(record_.subscriber), 0},
                                          changes_.subscriber.sequence);
-  bool may_take_block = std::int64_t{get_usage().block_count.get()} * pool_.get_block_size() < quota;
-  if (!is_replay) {
-    record_.is_address_crowded = get_usage().block_count.get() > 1 &&
-                                 changes_.subscriber.paired_address != 0 &&
-                                 !get_policy().get_recovery().is_active(record_.time_ms) &&
-                                 pool_.is_above_half(changes_.subscriber.paired_address - 1);
-  }
-  const std::uint32_t max_block_count = record_.is_address_crowded ? count_needed_open_blocks() : UINT32_MAX;
   bool has_reserved = false;
   for (ReservedPorts& set : std::span(changes_.reservations.sets).subspan(changes_.first_new_set)) {
     const auto count = static_cast<int>(
-        std::min<std::int64_t>({changes_.reservations.set_size, pool_.get_block_size(),
-                                quota - get_usage().port_count.get() - changes_.reservations.count_ports()}));
+        std::min<std::int64_t>({ReservationRow::get_set_size(port_count), pool_.get_block_size(),
+                                quota - port_count - changes_.reservations.count_ports()}));
     if (count <= 0) break;
     const int expected_count = (count + 1) / 2;
-    GroupPorts ports = find_free_ports(hash, expected_count, max_block_count);
-    if (std::popcount(ports.bits) < expected_count && std::exchange(may_take_block, false) &&
-        plan_spare_block(hash, is_replay)) {
-      ports = find_free_ports(hash, std::popcount(ports.bits) + 1);
-    }
+    GroupPorts ports = find_free_ports(hash, expected_count, last_needed_block);
+    if (ports.bits == 0 && block_ == kNoIndex && plan_spare_block(hash, is_replay))
+      ports = find_free_ports(hash, expected_count);
     if (ports.bits == 0) break;
     set = {choose_bits(ports.bits, count, hash), ports.group};
     hash = advance_hash(~hash);
@@ -172,40 +186,67 @@ bool PortTransaction::plan_reservation(bool is_replay) {
 }
 
 std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay) const {
-  if (changes_.subscriber.paired_address != 0) return changes_.subscriber.paired_address - 1;
-  if (is_replay) return get_policy().find_address_index(record_.pool.external_address).value_or(kNoIndex);
+  if (is_replay) {
+    return record_.has_pool_access
+               ? get_policy().find_address_index(record_.pool.external_address).value_or(kNoIndex)
+               : kNoIndex;
+  }
   const auto static_index =
       get_policy().find_static_address_index(state_.numbering.get_address(record_.subscriber));
   if (static_index && pool_.is_available(*static_index)) return *static_index;
   return pool_.choose_address(advance_hash(hash));
 }
 
+// Only a mapping pairs a subscriber with its address. The unlocked counts are inputs, which the pool access
+// logs.
+void PortTransaction::leave_overloaded_address(std::uint64_t hash, bool is_replay) {
+  const std::uint32_t old_index = changes_.subscriber.paired_address - 1;
+  if (old_index == kNoIndex || !(is_replay || pool_.is_overloaded(old_index))) return;
+  const std::uint32_t new_index = choose_address(hash, is_replay);
+  if (new_index != kNoIndex && new_index != old_index &&
+      (is_replay || pool_.count_allocated_blocks(new_index) + 1 < pool_.count_allocated_blocks(old_index)) &&
+      try_take_block(new_index, hash)) {
+    drop_reservations();
+  }
+}
+
 packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_replay) {
-  // RFC 7857 section 4: a full paired address does not spill.
-  if (changes_.subscriber.paired_address != 0) {
-    return try_take_block(changes_.subscriber.paired_address - 1, hash, false)
-               ? packet::DropReason::kNone
-               : packet::DropReason::kAddressExhausted;
+  const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
+  if (paired_index != kNoIndex) {
+    if (try_take_block(paired_index, hash)) return packet::DropReason::kNone;
+    if (get_usage().port_count.get() != 0) {  // RFC 7857 section 4: a full paired address does not spill.
+      full_address_ = paired_index;
+      return packet::DropReason::kAddressExhausted;
+    }
   }
   // Another worker can take an address's last block between the choice and the lock.
   for (int attempt = 0; attempt < kAddressAttemptCount; ++attempt) {
     const std::uint32_t address_index = choose_address(hash, is_replay);
     if (address_index == kNoIndex) break;
-    if (try_take_block(address_index, hash, false)) return packet::DropReason::kNone;
+    if (try_take_block(address_index, hash)) return packet::DropReason::kNone;
   }
+  full_address_ = paired_index != kNoIndex ? paired_index : pool_.choose_active_address(hash);
   return packet::DropReason::kPoolExhausted;
 }
 
 bool PortTransaction::plan_spare_block(std::uint64_t hash, bool is_replay) {
-  const std::uint32_t address_index = choose_address(hash, is_replay);
-  // The unlocked test for room is an input, which the record's size logs.
-  return address_index != kNoIndex && (is_replay ? record_.has_pool_access : pool_.has_room(address_index)) &&
-         try_take_block(address_index, hash, true);
+  const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
+  const std::uint32_t address_index =
+      paired_index != kNoIndex ? paired_index : choose_address(hash, is_replay);
+  if (address_index == kNoIndex) return false;
+  // The unlocked test of the spare limit is an input, which the pool access logs.
+  if (is_replay ? !record_.has_pool_access : pool_.count_blocks_to_spare_limit(address_index) <= 0) {
+    full_address_ = address_index;
+    return false;
+  }
+  if (!try_take_block(address_index, hash)) return false;
+  changes_.reservations.has_reported_spare_blocks = 0;
+  return true;
 }
 
-bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t hash, bool needs_room) {
+bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t hash) {
   lock_address(address_index);
-  if (!needs_room || pool_.has_room(address_index)) block_ = pool_.find_free_block(address_index, hash);
+  block_ = pool_.find_free_block(address_index, hash);
   if (block_ == kNoIndex) {
     address_guard_.unlock();
     return false;
@@ -235,9 +276,29 @@ bool PortTransaction::plan_release() {
     if (pool_.get_block(set.group) == block) set.bits = 0;
   }
   changes_.reservations.remove_empty_sets();
+  const bool is_spare = pool_.is_spare(block);
+  if (!is_spare) changes_.reservations.active_tick = get_tick_after(record_.time_ms);
+  record_.type = is_spare && changes_.reservations.has_reported_spare_blocks == 0 ? RecordType::kSpareRelease
+                                                                                  : RecordType::kBlockRelease;
   block_ = block;
   lock_address(pool_.get_address_index(block));
   if (get_usage().block_count.get() == 1) changes_.subscriber.paired_address = 0;
+  return true;
+}
+
+bool PortTransaction::plan_quarantine_end() {
+  const std::uint32_t block =
+      pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
+  const RecoveryQuarantine& recovery = get_policy().get_recovery();
+  if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber ||
+      !recovery.may_end_early(record_.time_ms) || !has_quarantined_ports(state_, block, record_.time_ms)) {
+    return false;
+  }
+  BlockChange& change = changes_.edit_block(pool_, block);
+  change.row.generation = recovery.generation;
+  change.clears_quarantine = true;
+  block_ = block;
+  lock_address(pool_.get_address_index(block));
   return true;
 }
 
@@ -247,8 +308,15 @@ void PortTransaction::plan_unbinding() {
   const std::uint32_t block = pool_.find_block(get_policy(), connection.get_local_endpoint(Side::kOutside));
   if (pool_.get_quarantined_group_count() != 0)
     plan_quarantined_ports(state_, block, record_.time_ms, changes_);
-  if (pool_.blocks.get_derived(block).port_count.get() != 1 ||
-      state_.mappings.count_references(get_mapping_key(connection)) != 1) {
+  const std::uint32_t port_count = pool_.blocks.get_derived(block).port_count.get();
+  if (port_count ==
+      pool_.get_block_size()) {  // The port may be the only free one, which the next mapping takes.
+    const ReservedPorts set = state_.reservations.load(record_.subscriber).row.sets[0];
+    const std::uint32_t reserved_block = pool_.get_block(set.group);
+    needs_reservation_ =
+        set.bits == 0 || !is_on_paired_address(reserved_block) || pool_.is_spare(reserved_block);
+  }
+  if (port_count != 1 || state_.mappings.count_references(get_mapping_key(connection)) != 1) {
     return;
   }
   const GroupTimeMs quarantine_ms{get_policy().get_settings().timeouts.port_block_quarantine_ms};
@@ -271,7 +339,7 @@ void PortTransaction::plan_stale_blocks() {
 
 void PortTransaction::complete_plan() {
   const bool has_quarantine_rows = pool_.get_quarantined_group_count() != 0;
-  if (has_quarantine_rows) plan_stale_blocks();
+  if (has_quarantine_rows && changes_.changes_reservations) plan_stale_blocks();
   changes_.has_unsynced_port = record_.waits_for_disk;
   record_.has_pool_access = block_ != kNoIndex;
   if (block_ == kNoIndex) return;
@@ -280,11 +348,12 @@ void PortTransaction::complete_plan() {
                   static_cast<std::uint32_t>(address_.sequence),
                   state_.numbering.get_address(record_.subscriber), first_port,
                   static_cast<std::uint16_t>(first_port + pool_.get_block_size() - 1)};
-  BlockChange& change = changes_.edit_block(pool_, block_);
-  if (record_.type == RecordType::kBlockRelease) {
-    change = {.block = block_, .clears_quarantine = has_quarantine_rows};
-  } else {
-    change.row = {.owner = record_.subscriber + 1, .generation = get_policy().get_recovery().generation};
+  changes_.address_index = pool_.get_address_index(block_);
+  if (record_.type == RecordType::kBlockRelease || record_.type == RecordType::kSpareRelease) {
+    changes_.edit_block(pool_, block_) = {.block = block_, .clears_quarantine = has_quarantine_rows};
+  } else if (pool_.get_owner(block_) == kNoIndex) {
+    changes_.edit_block(pool_, block_).row = {.owner = record_.subscriber + 1,
+                                              .generation = get_policy().get_recovery().generation};
   }
 }
 

@@ -1,6 +1,9 @@
 // The part of a Transaction that binds and reserves ports, and takes and returns port blocks. It runs under
 // the subscriber's lock, and takes an address's lock for a block. At most one plan function is called, and it
 // writes only the RowChanges.
+//
+// Reservations do not change how many blocks a subscriber needs. A spare block gets a mapping only when the
+// allocated ones have no free port, and ports are reserved in as few blocks as would hold the mappings.
 #pragma once
 
 #include "nat/records.h"
@@ -19,20 +22,22 @@ class PortTransaction {
   packet::DropReason plan_binding(bool is_replay);
   // For the removal of a connection with a dynamic mapping.
   void plan_unbinding();
-  // These two return whether they change the state.
+  // These three return whether they change the state.
   bool plan_reservation(bool is_replay);
-  bool plan_release();
+  bool plan_release();  // Also chooses between the two record types.
+  bool plan_quarantine_end();
 
   [[nodiscard]] bool has_bound_port() const { return bound_block_ != kNoIndex; }
   // After plan_binding().
   [[nodiscard]] Endpoint get_external_endpoint() const { return external_; }
   // The batch that reserved its port, or kMaxBatchIndex if none did.
   [[nodiscard]] BatchIndex get_reservation_batch() const { return reservation_batch_; }
-  [[nodiscard]] bool needs_reservation() const {
-    return has_bound_port() && changes_.reservations.has_empty_set();
-  }
+  // Whether a reservation should follow the record.
+  [[nodiscard]] bool needs_reservation() const { return needs_reservation_; }
+  // The address that had no block for the plan, or kNoIndex.
+  [[nodiscard]] std::uint32_t get_full_address() const { return full_address_; }
 
-  // Once a plan that changes the reservations is final: adds its block changes, and the record's pool access.
+  // Once a plan other than an unbinding is final: adds its block changes, and the record's pool access.
   void complete_plan();
   void unlock_address() {
     if (address_guard_) address_guard_.unlock();
@@ -49,14 +54,23 @@ class PortTransaction {
     return state_.subscribers.get_derived(record_.subscriber);
   }
   void load_reservations();
+  void drop_reservations();
+  void drop_surplus_reservations(std::uint32_t last_needed_block);
+  [[nodiscard]] bool is_on_paired_address(std::uint32_t block) const {
+    return pool_.get_address_index(block) == changes_.subscriber.paired_address - 1;
+  }
+  [[nodiscard]] bool is_surplus(std::uint32_t block, std::uint32_t last_needed_block) const {
+    return block > last_needed_block || pool_.is_spare(block);
+  }
   [[nodiscard]] std::uint64_t get_free_ports(std::uint32_t group) const;
   [[nodiscard]] GroupPorts find_free_ports(std::uint64_t hash, int expected_count,
-                                           std::uint32_t max_block_count = UINT32_MAX) const;
-  [[nodiscard]] std::uint32_t count_needed_open_blocks() const;
+                                           std::uint32_t last_needed_block = kNoIndex) const;
+  [[nodiscard]] std::uint32_t find_last_needed_block() const;
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, bool is_replay) const;
+  void leave_overloaded_address(std::uint64_t hash, bool is_replay);
   packet::DropReason plan_block(std::uint64_t hash, bool is_replay);
   bool plan_spare_block(std::uint64_t hash, bool is_replay);
-  bool try_take_block(std::uint32_t address_index, std::uint64_t hash, bool needs_room);
+  bool try_take_block(std::uint32_t address_index, std::uint64_t hash);
   void lock_address(std::uint32_t address_index);
   void plan_stale_blocks();
 
@@ -67,11 +81,13 @@ class PortTransaction {
   BatchIndex& dependency_;
   std::unique_lock<SpinLock> address_guard_;
   AddressRow address_{};
-  std::uint32_t block_ = kNoIndex;  // The one that is taken or returned.
+  std::uint32_t block_ = kNoIndex;  // The one of the pool access.
 
   Endpoint external_;
   std::uint32_t bound_block_ = kNoIndex;
   BatchIndex reservation_batch_ = kMaxBatchIndex;
+  std::uint32_t full_address_ = kNoIndex;
+  bool needs_reservation_ = false;
 };
 
 // The hash that chooses the block and the port of a new mapping. It covers the subscriber's sequence number,

@@ -19,9 +19,10 @@ std::uint32_t choose_generation(const PortPool& pool, std::uint32_t previous) {
   return (previous + step) % kGenerationCount;
 }
 
-// Whether the recorded ports of a stale block still count.
-bool has_earlier_quarantine(const BlockRow& row, GroupTimeMs now) {
-  return row.quarantine_end_tick > get_current_tick(now);
+// No lost connection with this timeout would have lasted longer without a packet.
+Tick compute_end_tick(GroupTimeMs now, std::uint64_t timeout_ms) {
+  return get_tick_after(
+      now + GroupTimeMs{std::max<std::uint64_t>(timeout_ms + timeout_ms / 8, kRecoveryOverlapMs)});
 }
 
 }  // namespace
@@ -29,10 +30,17 @@ bool has_earlier_quarantine(const BlockRow& row, GroupTimeMs now) {
 RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now) {
   const auto policy = state.share_policy();
   const RecoveryQuarantine& previous = policy->get_recovery();
-  // No lost connection would have lasted longer without a packet.
-  const GroupTimeMs timeout_ms{std::ranges::max(policy->get_timeouts().timeouts_ms)};
+  const Timeouts& timeouts = policy->get_settings().timeouts;
+  const Tick early_end_tick =
+      std::max(previous.get_early_end_tick(),
+               compute_end_tick(now, std::max({timeouts.tcp_transitory_ms, timeouts.tcp_closed_ms,
+                                               timeouts.udp_ms, timeouts.dns_ms, timeouts.icmp_ms})));
+  const Tick end_tick =
+      std::max({previous.end_tick, early_end_tick, compute_end_tick(now, timeouts.tcp_established_ms)});
   return {.generation = choose_generation(state.pool, previous.generation),
-          .end_tick = std::max(previous.end_tick, get_tick_after(now + timeout_ms + timeout_ms / 8))};
+          .has_previous_ended = !previous.is_active(now),
+          .optional_tick_count = end_tick - early_end_tick,
+          .end_tick = end_tick};
 }
 
 std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, GroupTimeMs now) {
@@ -43,7 +51,7 @@ std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, 
   if (row.owner == 0) return 0;
   const std::uint64_t recorded_ports = pool.quarantined_ports.load(group).row.bits;
   if (row.generation == recovery.generation) return recorded_ports;
-  return (has_earlier_quarantine(row, now) ? recorded_ports : 0) | pool.get_bound_ports(group) |
+  return (recovery.has_previous_ended ? 0 : recorded_ports) | pool.get_bound_ports(group) |
          state.reservations.load(row.owner - 1).row.get_ports(group);
 }
 
@@ -63,10 +71,8 @@ void plan_quarantined_ports(const NatState& state, std::uint32_t block, GroupTim
   if (row.generation == recovery.generation) return;
   BlockChange& change = changes.edit_block(state.pool, block);
   change.row.generation = recovery.generation;
-  change.clears_quarantine = !recovery.is_active(now) || !has_earlier_quarantine(row, now);
+  change.clears_quarantine = !recovery.is_active(now) || recovery.has_previous_ended;
   change.quarantines_used_ports = recovery.is_active(now);
-  if (has_quarantined_ports(state, block, now))
-    change.row.quarantine_end_tick = std::max(change.row.quarantine_end_tick, recovery.end_tick);
 }
 
 }  // namespace ftnat::nat

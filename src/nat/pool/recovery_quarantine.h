@@ -5,6 +5,10 @@
 // ends. The recovery itself only changes the policy's generation, which makes every block stale. The ports of
 // a stale block are still as the recovery found them, and they are recorded just before the block next
 // changes.
+//
+// The quarantine outlasts every timeout. An address that would refuse a mapping ends its own early, once it
+// has outlasted every timeout but tcp_established (block_reclaimer.h). A TCP connection of the tail has been
+// broken for minutes by then.
 #pragma once
 
 #include "nat/state/row_changes.h"
@@ -14,7 +18,7 @@ namespace ftnat::nat {
 // The quarantine that a recovery starts at `now`. No writer may be running.
 RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now);
 
-// The caller of the rest holds the lock of the block's owner.
+// The caller of the rest holds the lock of the block's owner, or takes the result as a hint.
 
 // The ports of `group` that no new mapping may take at `now`.
 std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, GroupTimeMs now);

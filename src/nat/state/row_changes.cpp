@@ -28,12 +28,9 @@ void apply_block_change(NatState& state, std::uint32_t subscriber, const BlockCh
   if (is_returned) pool.unlink_block(usage, change.block);
   pool.blocks.store(change.block, change.row, batch, writer);
   if (is_taken) pool.link_block(usage, change.block);
-  pool.update_spare_bit(change.block);
+  if (!is_returned) pool.update_allocation(change.block);
   if (change.row.quarantine_end_tick != kNoTick)
     pool.quarantines.schedule(change.block, change.row.quarantine_end_tick);
-  if (!is_taken && !is_returned) return;
-  const std::uint32_t address_index = pool.get_address_index(change.block);
-  pool.addresses.store(address_index, {pool.addresses.load(address_index).row.sequence + 1}, batch, writer);
 }
 
 void apply_reservation_change(NatState& state, const RowChanges& changes, BatchIndex batch,
@@ -62,6 +59,10 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
   }
   for (const BlockChange& change : changes.get_blocks())
     apply_block_change(state, changes.subscriber_index, change, batch, writer);
+  if (changes.address_index != kNoIndex) {
+    const AddressRow row{state.pool.addresses.load(changes.address_index).row.sequence + 1};
+    state.pool.addresses.store(changes.address_index, row, batch, writer);
+  }
   if (changes.changes_reservations) apply_reservation_change(state, changes, batch, writer);
   if (changes.connection_change == ConnectionChange::kInsert) {
     state.connections.store(changes.slot, changes.connection, batch, writer);

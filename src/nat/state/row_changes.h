@@ -44,13 +44,15 @@ struct RowChanges {
   ReservationRow old_reservations;
   ReservationRow reservations;
 
-  // At most one block changes its owner, which also advances the sequence number of its address.
+  // The address of the record's PoolAccess, whose sequence number advances. Only that block changes its
+  // owner.
+  std::uint32_t address_index = kNoIndex;
   std::size_t block_count = 0;
   std::array<BlockChange, kMaxBlockCount> blocks;
 };
 
 // Stores the rows as of `batch`, and keeps the derived state in step. The caller holds the subscriber's lock,
-// and the address's lock if a block changes its owner.
+// and that of changes.address_index.
 void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer);
 
 }  // namespace ftnat::nat

@@ -57,7 +57,7 @@ bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const
     return false;
   state.pool.quarantines.schedule(slot, std::max<Tick>(after.quarantine_end_tick, 1));
   if (before.owner == after.owner) {
-    state.pool.update_spare_bit(slot);
+    state.pool.update_allocation(slot);
     return true;
   }
   call_with_block_locks(state, slot, after.owner - 1, &PortPool::link_block);
@@ -74,6 +74,10 @@ bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, c
   if (before.protocol == packet::Protocol::kNone || is_same_flow(before, after)) return true;
   const std::lock_guard guard(state.subscribers.get_derived(before.subscriber).lock);
   state.unlink_connection(slot, before);
+  if (!before.has_flag(Connection::kStatic | Connection::kExempt)) {  // Its block may be spare again.
+    state.pool.update_allocation(
+        state.pool.find_block(state.get_policy(), before.get_local_endpoint(Side::kOutside)));
+  }
   return true;
 }
 

@@ -18,8 +18,8 @@ struct StoredKey {
 struct StoredReservations {
   std::array<std::uint64_t, 2> bits;
   std::array<std::uint32_t, 2> groups;
-  Tick refill_tick;
-  std::uint32_t set_size;
+  Tick active_tick;
+  std::uint32_t has_reported_spare_blocks;
 };
 
 struct StoredBlock {
@@ -55,20 +55,21 @@ ReservationRow remove_reserved_port(ReservationRow row, std::uint16_t port, std:
 StoredReservations get_stored_form(const ReservationRow& row) {
   return {{row.sets[0].bits, row.sets[1].bits},
           {row.sets[0].group, row.sets[1].group},
-          row.refill_tick,
-          row.set_size};
+          row.active_tick,
+          row.has_reported_spare_blocks};
 }
 
 ReservationRow get_row(const StoredReservations& stored) {
   return {.sets = {{{stored.bits[0], stored.groups[0]}, {stored.bits[1], stored.groups[1]}}},
-          .refill_tick = stored.refill_tick,
-          .set_size = stored.set_size};
+          .active_tick = stored.active_tick,
+          .has_reported_spare_blocks = stored.has_reported_spare_blocks};
 }
 
 bool has_same_stored_form(const ReservationRow& left, const ReservationRow& right) {
   return (left.sets[0].bits == right.sets[0].bits) & (left.sets[1].bits == right.sets[1].bits) &
          (left.sets[0].group == right.sets[0].group) & (left.sets[1].group == right.sets[1].group) &
-         (left.refill_tick == right.refill_tick) & (left.set_size == right.set_size);
+         (left.active_tick == right.active_tick) &
+         (left.has_reported_spare_blocks == right.has_reported_spare_blocks);
 }
 
 class PartWriter {

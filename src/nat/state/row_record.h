@@ -19,7 +19,7 @@ struct RowChanges;
 
 enum class ConnectionChange : std::uint16_t { kNone = 0, kUpdate = 1, kInsert = 2, kRemove = 3 };
 
-// The second lock of a record that takes or returns a port block.
+// The second lock of a record that takes, allocates or returns a port block, or ends its quarantine.
 struct PoolAccess {
   Ipv4Address external_address;
   std::uint32_t address_sequence = 0;  // The address's sequence number before the record.
@@ -68,8 +68,8 @@ constexpr std::size_t kMinInsertionRecordBytes = 32;
 constexpr std::size_t kMaxRowRecordBytes = 200;
 
 // Writes the record of `changes` to `output`, which has room for kMaxRowRecordBytes, and returns its size
-// without padding. The caller fills in the type and word_count. pool_access is null unless a block changes
-// its owner. key_side chooses the key by which a reader finds the connection; it is kInside if there is none.
+// without padding. The caller fills in the type and word_count. pool_access may be null.
+// key_side chooses the key by which a reader finds the connection; it is kInside if there is none.
 std::size_t encode_row_record(const RowChanges& changes, Side key_side, const PoolAccess* pool_access,
                               std::uint32_t port_block_size, std::uint8_t* output);
 

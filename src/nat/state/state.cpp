@@ -156,8 +156,12 @@ void NatState::add_link_prefetches(const Connection& connection, PrefetchList& l
 }
 
 void NatState::add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const {
-  const std::uint32_t open_block = subscribers.get_derived(subscriber).first_open_block.get();
-  if (open_block != kNoIndex) list.add_write(pool.blocks.locate(open_block));
+  const SubscriberUsage& usage = subscribers.get_derived(subscriber);
+  const std::uint32_t open_block = usage.first_open_block.get();
+  if (open_block != kNoIndex) {
+    list.add_write(pool.blocks.locate(open_block));
+    if (usage.port_count.get() == 0) pool.add_allocation_prefetches(open_block, list);
+  }
   for (const ReservedPorts& set : reservations.load(subscriber).row.sets) {
     const std::uint32_t block = pool.get_block(set.group);
     if (set.bits != 0 && block != open_block && block < pool.get_block_count())

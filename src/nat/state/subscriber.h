@@ -17,8 +17,9 @@ class OptionalIndex {
 };
 
 struct SubscriberRow {
-  std::uint32_t sequence;        // The number of records that have changed this subscriber, modulo 2^32.
-  std::uint32_t paired_address;  // 1 + the index of the address for new mappings (RFC 6888 REQ-2); 0: none.
+  std::uint32_t sequence;  // The number of records that have changed this subscriber, modulo 2^32.
+  // 1 + the index of the address for new mappings (RFC 6888 REQ-2); 0: none. Without a mapping it may change.
+  std::uint32_t paired_address;
   // The theoretical arrival time of the connection rate limit (GCRA), by the Side that opens the connection.
   std::array<std::uint64_t, 2> rate_arrivals_us;
 };

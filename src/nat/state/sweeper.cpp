@@ -158,8 +158,8 @@ void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now
         const RecoveryQuarantine& recovery = state_.get_policy().get_recovery();
         const bool is_stream_full = !executor_.get_stream().has_space(kMaxStateRecordBytes);
         tick = std::max(due.tick, row.quarantine_end_tick);
-        // The block has reserved ports from before the recovery.
-        if (!is_stream_full && tick <= get_current_tick(now) && row.generation != recovery.generation)
+        // The block has quarantined ports.
+        if (!is_stream_full && tick <= get_current_tick(now) && recovery.is_active(now))
           tick = std::max(tick, recovery.end_tick);
         has_failed_ |= tick <= get_current_tick(now);
       } else if (renews_reservations_) {

@@ -1,5 +1,7 @@
 #include "nat/translate/executor.h"
 
+#include "nat/pool/block_reclaimer.h"
+
 namespace ftnat::nat {
 namespace {
 
@@ -70,24 +72,32 @@ Decision Executor::locate_subscriber(const packet::FlowKey& key) const {
 }
 
 Decision Executor::process_locked(StateRecord record, bool may_create) {
-  if (!stream_.has_space(kMaxStateRecordBytes)) return {.drop_reason = packet::DropReason::kLogFull};
   Decision decision;
   bool needs_reservation = false;
-  {
+  // No mapping is refused while a reservation can give way.
+  std::uint32_t full_address = kNoIndex;
+  for (bool may_retry = true;; may_retry = reclaim_blocks(*this, full_address, record.time_ms)) {
+    if (!stream_.has_space(kMaxStateRecordBytes)) return {.drop_reason = packet::DropReason::kLogFull};
     Transaction transaction(state_, writer_, record, durable_batch_);
-    decision = decide(transaction, record, may_create && has_space_for_creation());
+    const bool is_change = transaction.plan(may_create && has_space_for_creation() ? CreationMode::kAllowed
+                                                                                   : CreationMode::kRefused);
+    full_address = transaction.get_ports().get_full_address();
+    if (full_address != kNoIndex && may_retry && may_reclaim_blocks(state_, full_address, record.time_ms))
+      continue;
+    decision = decide(transaction, record, is_change);
     needs_reservation = transaction.is_insertion() && transaction.get_ports().needs_reservation();
+    break;
   }
   if (record.has_pool_access) {
     const std::uint32_t address_index = *get_policy().find_address_index(record.pool.external_address);
-    if (!state_.pool.has_room(address_index)) release_spare_block(address_index, record.time_ms);
+    if (state_.pool.count_blocks_to_spare_limit(address_index) < 0)
+      release_spare_block(*this, address_index, record.time_ms);
   }
   if (needs_reservation) reserve_ports(record.subscriber, record.time_ms);
   return decision;
 }
 
-Decision Executor::decide(Transaction& transaction, const StateRecord& record, bool may_create) {
-  const bool is_change = transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused);
+Decision Executor::decide(Transaction& transaction, const StateRecord& record, bool is_change) {
   const BatchIndex batch = is_change ? commit(transaction) : transaction.get_dependency();
   if (transaction.is_insertion()) created_count_.add();
   if (transaction.get_rule() != kNoIndex) add_traffic_entry(transaction.get_rule(), 0);
@@ -103,29 +113,38 @@ Decision Executor::decide(Transaction& transaction, const StateRecord& record, b
 
 BatchIndex Executor::execute(StateRecord record) {
   if (!stream_.has_space(kMaxStateRecordBytes)) return 0;
-  Transaction transaction(state_, writer_, record);
-  return transaction.plan(CreationMode::kRefused) ? commit(transaction) : 0;
+  std::optional<Transaction> transaction(std::in_place, state_, writer_, record);
+  const BatchIndex batch = transaction->plan(CreationMode::kRefused) ? commit(*transaction) : 0;
+  const bool needs_reservation = transaction->get_ports().needs_reservation();
+  transaction.reset();
+  if (needs_reservation) reserve_ports(record.subscriber, record.time_ms);
+  return batch;
 }
 
+// At the spare limit, the subscriber displaces one that has been idle for longer.
 bool Executor::reserve_ports(std::uint32_t subscriber, GroupTimeMs now) {
-  return execute({.type = RecordType::kReservation, .subscriber = subscriber, .time_ms = now}) != 0;
+  bool has_reserved = false;
+  const auto try_reserve = [&] {  // Returns the address that had no block.
+    if (!stream_.has_space(kMaxStateRecordBytes)) return kNoIndex;
+    StateRecord record{.type = RecordType::kReservation, .subscriber = subscriber, .time_ms = now};
+    Transaction transaction(state_, writer_, record);
+    has_reserved |= transaction.plan(CreationMode::kRefused) && commit(transaction) != 0;
+    return transaction.get_ports().get_full_address();
+  };
+  const std::uint32_t full_address = try_reserve();
+  if (full_address != kNoIndex &&
+      release_spare_block(*this, full_address, now, state_.reservations.load(subscriber).row.active_tick))
+    try_reserve();
+  return has_reserved;
 }
 
-bool Executor::release_block(std::uint32_t block, GroupTimeMs now) {
+bool Executor::execute_for_block(RecordType type, std::uint32_t block, GroupTimeMs now) {
   const PortPool& pool = state_.pool;
   const std::uint32_t owner = pool.get_owner(block);
   const PoolAccess access{.external_address = get_policy().get_address(pool.get_address_index(block)),
                           .first_port = pool.get_first_port(block)};
   return owner != kNoIndex &&
-         execute({.type = RecordType::kBlockRelease, .subscriber = owner, .time_ms = now, .pool = access}) !=
-             0;
-}
-
-bool Executor::release_spare_block(std::uint32_t address_index, GroupTimeMs now) {
-  // The stream's length stands in for a random number, so that no block is always the first to go.
-  const std::uint32_t block =
-      state_.pool.find_spare_block(address_index, stream_.get_appended_bytes() * 0x9E3779B97F4A7C15ULL);
-  return block != kNoIndex && release_block(block, now);
+         execute({.type = type, .subscriber = owner, .time_ms = now, .pool = access}) != 0;
 }
 
 BatchIndex Executor::commit(Transaction& transaction) {

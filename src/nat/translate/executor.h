@@ -34,8 +34,10 @@ class Executor {
   BatchIndex execute(StateRecord record);
   // These three are such inputs, and return whether they changed the state.
   bool reserve_ports(std::uint32_t subscriber, GroupTimeMs now);
-  bool release_block(std::uint32_t block, GroupTimeMs now);
-  bool release_spare_block(std::uint32_t address_index, GroupTimeMs now);
+  bool execute_for_block(RecordType type, std::uint32_t block, GroupTimeMs now);
+  bool release_block(std::uint32_t block, GroupTimeMs now) {
+    return execute_for_block(RecordType::kBlockRelease, block, now);
+  }
 
   void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) {
     add_traffic_entry(get_traffic_counter(subscriber, side), ip_length);
@@ -55,7 +57,7 @@ class Executor {
   // The subscriber that could own the connection of a key that has none, or a reason to drop.
   [[nodiscard]] Decision locate_subscriber(const packet::FlowKey& key) const;
   Decision process_locked(StateRecord record, bool may_create);
-  Decision decide(Transaction& transaction, const StateRecord& record, bool may_create);
+  Decision decide(Transaction& transaction, const StateRecord& record, bool is_change);
   BatchIndex commit(Transaction& transaction);
   void report_refusal(packet::DropReason reason, const StateRecord& record);
 

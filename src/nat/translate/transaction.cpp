@@ -37,7 +37,11 @@ bool Transaction::plan(CreationMode mode) {
       changes_.connection_change = plan_termination();
       break;
     case RecordType::kBlockRelease:
+    case RecordType::kSpareRelease:
       changes_only_ports = ports_.plan_release();
+      break;
+    case RecordType::kQuarantineEnd:
+      changes_only_ports = ports_.plan_quarantine_end();
       break;
     case RecordType::kReservation:
       changes_only_ports = ports_.plan_reservation(mode == CreationMode::kReplay);
@@ -47,7 +51,7 @@ bool Transaction::plan(CreationMode mode) {
   }
   if (changes_.connection_change == ConnectionChange::kNone && !changes_only_ports) return false;
   ++changes_.subscriber.sequence;
-  if (changes_.changes_reservations) ports_.complete_plan();
+  if (changes_.changes_reservations || changes_only_ports) ports_.complete_plan();
   return true;
 }
 

@@ -58,7 +58,7 @@ nat::PolicyData convert(const version1::PolicyData& data) {
   return {.hash_key = data.hash_key,
           .settings = convert(data.settings),
           .address_ranges = convert_list(data.address_ranges),
-          .recovery = {data.recovery.generation, data.recovery.end_tick},
+          .recovery = {.generation = data.recovery.generation, .end_tick = data.recovery.end_tick},
           .resets_rule_counters = data.resets_rule_counters,
           .added_mappings = convert_list(data.added_mappings),
           .removed_mappings = convert_list(data.removed_mappings)};

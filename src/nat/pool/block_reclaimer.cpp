@@ -1,0 +1,72 @@
+#include "nat/pool/block_reclaimer.h"
+
+#include "nat/pool/recovery_quarantine.h"
+
+namespace ftnat::nat {
+namespace {
+
+constexpr std::uint64_t kSampleSize = 16;
+constexpr GroupTimeMs kScanIntervalMs = 1000;
+
+// Calls change(block) for the address's blocks, and returns whether any call returned true. After one has, it
+// stops if the stream is a quarter full, so that it causes no packet to be dropped as overload.
+template <class Change>
+bool change_blocks(Executor& executor, std::uint32_t address_index, Change change) {
+  const std::uint32_t block_count = executor.get_state().pool.get_blocks_per_address();
+  log::Stream& stream = executor.get_stream();
+  bool has_changed = false;
+  for (std::uint32_t offset = 0; offset < block_count; ++offset) {
+    has_changed |= change(address_index * block_count + offset);
+    if (has_changed && !stream.has_space(stream.get_capacity_bytes() / 4 * 3)) break;
+  }
+  return has_changed;
+}
+
+}  // namespace
+
+bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupTimeMs now, Tick active_tick) {
+  const NatState& state = executor.get_state();
+  std::uint32_t chosen_block = kNoIndex;
+  for (std::uint64_t index = 0; index < kSampleSize && active_tick != kNoTick; ++index) {
+    // The stream's length stands in for a random number.
+    const std::uint32_t block = state.pool.find_spare_block(
+        address_index, (executor.get_stream().get_appended_bytes() + index) * 0x9E3779B97F4A7C15ULL);
+    if (block == kNoIndex) break;
+    const std::uint32_t owner = state.pool.get_owner(block);
+    if (owner == kNoIndex) continue;
+    if (const Tick tick = state.reservations.load(owner).row.active_tick;
+        tick < active_tick && !has_quarantined_ports(state, block, now)) {
+      active_tick = tick;
+      chosen_block = block;
+    }
+  }
+  return chosen_block != kNoIndex && executor.release_block(chosen_block, now);
+}
+
+bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now) {
+  if (!state.get_policy().get_recovery().is_active(now))
+    return state.pool.count_spare_blocks(address_index) != 0;
+  return state.pool.addresses.get_derived(address_index).next_scan_tick.get() <= get_current_tick(now);
+}
+
+bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs now) {
+  const NatState& state = executor.get_state();
+  const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
+  if (!recovery.is_active(now)) return release_spare_block(executor, address_index, now);
+  const auto release_if_empty = [&](std::uint32_t block) {
+    return state.pool.blocks.get_derived(block).port_count.get() == 0 &&
+           !has_quarantined_ports(state, block, now) && executor.release_block(block, now);
+  };
+  const auto end_quarantine = [&](std::uint32_t block) {
+    return executor.execute_for_block(RecordType::kQuarantineEnd, block, now);
+  };
+  if (change_blocks(executor, address_index, release_if_empty) ||
+      (recovery.may_end_early(now) && change_blocks(executor, address_index, end_quarantine)))
+    return true;
+  const Tick tick = get_tick_after(now + kScanIntervalMs);
+  state.pool.addresses.get_derived(address_index)
+      .next_scan_tick.set(recovery.may_end_early(now) ? tick : std::min(tick, recovery.get_early_end_tick()));
+  return false;
+}
+
+}  // namespace ftnat::nat

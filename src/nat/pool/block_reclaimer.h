@@ -1,0 +1,20 @@
+// Takes blocks back from reservations, so that mappings can have them. Like the Sweeper it only creates
+// inputs: it reads without locks, and each transaction checks its own block. The caller holds no lock.
+#pragma once
+
+#include "nat/translate/executor.h"
+
+namespace ftnat::nat {
+
+// Returns one spare block of the address to the pool: of a sample, the one whose subscriber has been idle for
+// longest, and since before active_tick. The result is whether it did.
+bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupTimeMs now,
+                         Tick active_tick = UINT32_MAX);
+
+// Whether reclaim_blocks() may succeed. It is cheap enough for every refused packet.
+bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now);
+// For an address that is about to refuse a mapping: releases a block without mappings, or else ends the
+// address's recovery quarantine early. Returns whether it changed the state.
+bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs now);
+
+}  // namespace ftnat::nat
