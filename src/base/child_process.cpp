@@ -18,6 +18,7 @@ namespace ftnat {
 namespace {
 
 constexpr int kSignalExitCodeBase = 128;
+constexpr const char* kOwnImagePath = "/proc/self/exe";
 
 // Runs between fork and exec, so it makes only async-signal-safe calls. Reports errno on error_pipe.
 [[noreturn]] void execute_program(char* const* arguments, int log_file, int error_pipe, pid_t parent_pid,
@@ -114,10 +115,14 @@ int ChildProcess::stop(std::uint32_t timeout_ms) {
   return wait_for_exit(UINT32_MAX).value();
 }
 
-std::filesystem::path get_executable_path() { return std::filesystem::read_symlink("/proc/self/exe"); }
+std::filesystem::path get_executable_path() {
+  const std::filesystem::path path = std::filesystem::read_symlink(kOwnImagePath);
+  return std::filesystem::exists(path) ? path
+                                       : kOwnImagePath;  // A replaced file's name ends in " (deleted)".
+}
 
 std::filesystem::path find_sibling_program(const std::string& name) {
-  std::filesystem::path path = get_executable_path().replace_filename(name);
+  std::filesystem::path path = std::filesystem::read_symlink(kOwnImagePath).replace_filename(name);
   if (!std::filesystem::exists(path)) {
     throw std::runtime_error("this command needs " + path.string() +
                              ", which does not exist; install ftnat and ftnat-bench in the same directory");

@@ -38,6 +38,7 @@ class ChildProcess {
 };
 
 // The path of the running program.
+// A path that executes the running program, also after a package upgrade has replaced its file.
 std::filesystem::path get_executable_path();
 // The program `name` in the running program's directory. Throws std::runtime_error if it is not there.
 std::filesystem::path find_sibling_program(const std::string& name);
