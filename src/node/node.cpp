@@ -13,6 +13,7 @@
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "peer/shared_key.h"
+#include "recovery/migration/migration.h"
 #include "storage/state_migration.h"
 
 namespace ftnat::node {
@@ -66,6 +67,12 @@ std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& conf
   return std::make_unique<audit::AuditTrail>(std::move(options));
 }
 
+std::unique_ptr<recovery::FileSystem> open_state_directory(const std::filesystem::path& data_directory) {
+  auto files = recovery::open_directory(data_directory / "state");
+  recovery::check_format_versions(*files);
+  return files;
+}
+
 // Runs function(member) in a step of `link`, and returns its result.
 template <class Function>
 auto call_member(LinkTask& link, Function function) {
@@ -80,12 +87,12 @@ auto call_member(LinkTask& link, Function function) {
 
 Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& options)
     : directory_lock_(lock_directory(config.nodes[self].data_directory)),
+      files_(open_state_directory(config.nodes[self].data_directory)),
       network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock)),
       ipfix_exporter_(audit::create_ipfix_exporter(config.telemetry)),
-      files_(recovery::open_directory(config.nodes[self].data_directory / "state")),
       components_(config, self, prepare_environment(config, self)) {
   components_.join_group(components_.host, options.bootstrap);
   threads_.emplace(components_, replay_cpu_clock_);

@@ -46,12 +46,12 @@ class Node final : public admin::NodeControl {
   void run_operation(const std::function<std::optional<std::string>(group::Member&)>& request);
 
   const FileDescriptor directory_lock_;
+  const std::unique_ptr<recovery::FileSystem> files_;
   const std::unique_ptr<peer::ClockExchange> network_;
   const port::TrafficPort port_;
   const std::unique_ptr<audit::AuditTrail> audit_trail_;
   const std::unique_ptr<audit::IpfixExporter> ipfix_exporter_;
   audit::BackfillServer backfill_server_{audit_trail_.get()};
-  const std::unique_ptr<recovery::FileSystem> files_;
   ThreadCpuClock replay_cpu_clock_;
   NodeComponents components_;
   std::optional<NodeThreads> threads_;

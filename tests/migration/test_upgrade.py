@@ -120,7 +120,11 @@ def test_a_later_version_is_refused_and_kept(pattern, tmp_path):
         struct.pack_into("<Q", contents, 0, xxhash.xxh3_64_intdigest(contents[SIZE_OFFSET:size_bytes]))
         path.write_bytes(contents)
         files = read_state_files(tmp_path / "a")
+        audit_path = tmp_path / "a/audit/00009999-0000000000009999-00000000.audit"
+        audit_path.write_bytes(b"a block of a later format" * 10)
         result = group.run_command("run", "--node", "a", check=False)
         assert result.returncode == 2
         assert f"{path.name} has format version 99" in result.stderr
+        assert "recover" not in result.stderr and "remove" not in result.stderr
+        assert audit_path.exists()
         assert read_state_files(tmp_path / "a") == files

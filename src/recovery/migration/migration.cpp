@@ -38,8 +38,7 @@ std::uint16_t read_version(FileSystem& files, const std::string& name) {
   if (version > current_version) {
     throw InputError(fmt::format(
         "the saved state {} has format version {}, and this release reads versions up to {}; start "
-        "the release that wrote it, or remove the directory \"state\" in the data directory to "
-        "start without its connections",
+        "the release that wrote it, or restore the data directory from before the upgrade",
         name, version, current_version));
   }
   return version;
@@ -225,6 +224,11 @@ void migrate_clean_stop(FileSystem& files) {
 }
 
 }  // namespace
+
+void check_format_versions(FileSystem& files) {
+  list_versioned_files(files);
+  if (std::ranges::count(files.list_files(), kCleanStopName) != 0) read_version(files, kCleanStopName);
+}
 
 void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
                              const MigrationOptions& options) {

@@ -22,6 +22,9 @@ struct MigrationOptions {
   std::function<void()> flush_events = [] {};
 };
 
+// Throws InputError if a file is of a later version. A node calls it before it opens its audit trail.
+void check_format_versions(FileSystem& files);
+
 // Corrupt files are skipped, as DiskStore::load() skips them. Throws InputError, with nothing changed, if a
 // file is of a later version or the state does not fit `layout`; and std::system_error if a write fails.
 void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
