@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write its snapshots or its log."
+      - alert: FtnatConfigMismatch
+        expr: ftnat_config_mismatch == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The file of {{ $labels.instance }} differs from the rules in force. See `ftnat status` there."
       - alert: FtnatAuditIncomplete
         expr: ftnat_audit_gaps > 0 or rate(ftnat_audit_write_errors_total[2m]) > 0
         for: 5m

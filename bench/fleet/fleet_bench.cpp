@@ -102,7 +102,7 @@ class ShardDriver {
 class RedundancyRecorder {
  public:
   explicit RedundancyRecorder(const fleet::Fleet& fleet)
-      : store_(fleet), thread_(fleet::start_background_loop(fleet.local.poll_interval_ms, [this] {
+      : store_(fleet), thread_(start_background_loop(fleet.local.poll_interval_ms, [this] {
           step_.run([this] { sample_health(); });
         })) {}
 
@@ -127,7 +127,7 @@ class RedundancyRecorder {
   }
 
   fleet::FleetStore store_;
-  fleet::RetriedStep step_{"redundancy record"};
+  RetriedStep step_{"redundancy record"};
   Report intervals_ = Report::array();
   std::map<std::string, std::size_t> open_intervals_;
   std::jthread thread_;

@@ -53,8 +53,8 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
   if (command == "connections") return list_connections(request, write_line);
   if (command == "counters") return list_counters(write_line);
   if (command == "subscriber") return show_subscriber(request);
-  if (command == "reload") return reload_config();
-  if (command == "reload_peers") return reload_peers();
+  if (command == "reload") return reload_config(request);
+  if (command == "reload_peers") return reload_peers(request);
   if (command == "addresses") return list_addresses();
   if (command == "recover") return recover_group();
   if (command != "switchover") throw InputError("unknown command: " + command);
@@ -134,10 +134,12 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   return result.value;
 }
 
-nlohmann::json AdminCommands::reload_config() {
+nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
   const std::scoped_lock reload_lock(reload_mutex_);
   const config::Config& running = node_.get_config();
-  const config::Config next = config::load_config(running.path);
+  const config::Config next = request.contains("text")
+                                  ? config::parse_config(request["text"].get<std::string>(), running.path)
+                                  : config::load_config(running.path);
   const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
   config::check_memory(next);
   if (next.replication.key_file != running.replication.key_file)

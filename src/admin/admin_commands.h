@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admin/admin_socket.h"
+#include "admin/config_monitor.h"
 #include "admin/node_control.h"
 #include "metrics/node_status.h"
 
@@ -10,7 +11,8 @@ namespace ftnat::admin {
 // Any thread may call its functions.
 class AdminCommands {
  public:
-  explicit AdminCommands(NodeControl& node) : node_(node), nodes_(node.get_config().nodes) {}
+  explicit AdminCommands(NodeControl& node)
+      : node_(node), config_monitor_(node), nodes_(node.get_config().nodes) {}
 
   // An AdminHandler.
   nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
@@ -20,9 +22,10 @@ class AdminCommands {
   nlohmann::json list_connections(const nlohmann::json& request, const AdminLineSink& write_line);
   nlohmann::json list_counters(const AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
-  nlohmann::json reload_config();
+  // In these two, the request's "text" stands for the file's contents.
+  nlohmann::json reload_config(const nlohmann::json& request);
   // Applies only the peer addresses of the file, whatever else it holds.
-  nlohmann::json reload_peers();
+  nlohmann::json reload_peers(const nlohmann::json& request);
   void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
   // The external addresses of the primary's policy, once that is committed.
   nlohmann::json list_addresses();
@@ -31,6 +34,7 @@ class AdminCommands {
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
 
   NodeControl& node_;
+  ConfigMonitor config_monitor_;
   std::mutex reload_mutex_;  // One reload at a time.
   std::mutex nodes_mutex_;
   std::vector<config::NodeConfig> nodes_

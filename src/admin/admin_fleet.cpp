@@ -14,10 +14,12 @@ void AdminCommands::set_peer_addresses(const std::vector<config::NodeConfig>& no
   }
 }
 
-nlohmann::json AdminCommands::reload_peers() {
+nlohmann::json AdminCommands::reload_peers(const nlohmann::json& request) {
   const std::scoped_lock reload_lock(reload_mutex_);
   const config::Config& running = node_.get_config();
-  const config::Config next = config::load_node_list(running.path);
+  const config::Config next = request.contains("text")
+                                  ? config::parse_config(request["text"].get<std::string>(), running.path)
+                                  : config::load_node_list(running.path);
   if (!std::ranges::equal(running.nodes, next.nodes, {}, &config::NodeConfig::name,
                           &config::NodeConfig::name)) {
     throw InputError(running.path.string() + ": the names of the nodes cannot change while the group runs");

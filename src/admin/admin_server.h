@@ -9,7 +9,7 @@
 namespace ftnat::admin {
 
 constexpr std::size_t kMaxAdminClientCount = 32;
-constexpr std::size_t kMaxAdminRequestBytes = 65536;
+constexpr std::size_t kMaxAdminRequestBytes = std::size_t{8} << 20;  // A fleet's agent sends a member's file.
 
 // Returns the reply's last line (an object or null), to which the server adds "ok". An exception becomes the
 // reply's "error". request["command"] is a string. write_line blocks while the client is slow, and throws if

@@ -102,6 +102,7 @@ metrics::NodeStatus AdminCommands::get_status() {
   const group::MemberStatus member = node_.get_member_status();
   const NodeStatistics statistics = node_.get_statistics();
   metrics::NodeStatus status{describe_node(node_, member, statistics), statistics.snapshot_age_s};
+  status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
   if (member.role == group::Role::kPrimary || member.role == group::Role::kReplica ||
       member.role == group::Role::kJoining) {

@@ -8,6 +8,7 @@
 #include "base/stop_signal.h"
 #include "cli/operator_options.h"
 #include "fleet/agent.h"
+#include "fleet/apply.h"
 #include "fleet/fleet_file.h"
 #include "fleet/local_fleet.h"
 #include "fleet/shard_gateway.h"
@@ -28,6 +29,7 @@ struct FleetArguments {
   std::string shard;
   bool is_json = false;
   bool is_forced = false;
+  bool may_restart = false;
   std::uint32_t wait_s = 0;
 };
 
@@ -85,15 +87,9 @@ void check_fleet(const fleet::Fleet& fleet, const FleetArguments& /*arguments*/)
 
 void apply_fleet(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   fleet::FleetStore store(fleet);
-  std::int64_t version = 0;
-  do {
-    store.refresh();
-    const fleet::DesiredState& current = store.get_desired_state();
-    if (current.fleet) fleet::check_fleet_change(*current.fleet, current.placement, fleet);
-    // The wall time also orders this file after those that a restored etcd has lost.
-    version = std::max(current.file_version + 1, get_wall_time_ms().get_value());
-  } while (!store.write_file(fleet, version));
+  const std::int64_t version = fleet::apply_file(store, fleet, arguments.may_restart);
   check_fleet(fleet, arguments);
+  if (arguments.wait_s != 0) fleet::wait_until_in_force(store, version, arguments.wait_s);
 }
 
 void write_drain(fleet::FleetStore& store, const std::string& machine, std::optional<fleet::Drain> drain) {
@@ -131,8 +127,11 @@ void undrain_machine(const fleet::Fleet& fleet, const FleetArguments& arguments)
 void run_shard_gateway(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   block_stop_signals();
   install_service_logger("gateway");
-  gateway::log_counters_until_stopped(
-      fleet::ShardGateway(fleet, arguments.shard, node::create_gateway_port).get_gateway());
+  for (bool is_stopped = false; !is_stopped;) {
+    const fleet::ShardGateway shard_gateway(fleet, arguments.shard, node::create_gateway_port);
+    is_stopped = gateway::log_counters_until_stopped(shard_gateway.get_gateway(),
+                                                     [&] { return shard_gateway.needs_restart(); });
+  }
 }
 
 void add_fleet_command(CLI::App& app) {
@@ -159,8 +158,13 @@ void add_fleet_command(CLI::App& app) {
   add_command("gateway", "Run one shard's gateway, following its members", run_shard_gateway)
       ->add_option("--shard", arguments->shard, "The shard's name")
       ->required();
-  add_command("apply", "Store the fleet file in etcd: add or remove machines and shards, change settings",
-              apply_fleet, fleet::FileUse::kNew);
+  CLI::App* apply =
+      add_command("apply", "Store the fleet file in etcd: add or remove machines and shards, change settings",
+                  apply_fleet, fleet::FileUse::kNew);
+  apply->add_flag("--restart", arguments->may_restart,
+                  "Allow changes that interrupt a shard's traffic for a restart");
+  apply->add_option("--wait", arguments->wait_s,
+                    "Seconds to wait until every shard enforces the file; exits 1 if not");
   CLI::App* status = add_command("status", "Show the machines and the shards", show_status);
   status->add_flag("--json", arguments->is_json, "Print JSON");
   status->add_option("--wait", arguments->wait_s,

@@ -99,6 +99,7 @@ void print_usage(const NodeStatus& status, const std::optional<Rates>& rates) {
 
 void print_warnings(const NodeStatus& status) {
   if (status.is_disk_failing()) fmt::print("Warning: {}: {}\n", status.node, status.disk_error);
+  if (!status.config_mismatch.empty()) fmt::print("Warning: {}: {}\n", status.node, status.config_mismatch);
   if (status.audit && status.audit->gaps != 0)
     fmt::print("Warning: {}: the audit trail has a gap\n", status.node);
   if (std::abs(status.wall_clock_offset_ms) > kNegligibleClockErrorMs) {

@@ -19,9 +19,10 @@ namespace {
 // What the etcd thread hands to the main thread.
 struct Instructions {
   std::shared_ptr<const DesiredState> desired;
-  std::string ledger_digest;
+  std::string ledger_digest;  // Empty while the copy on disk is older than `desired`.
   std::set<std::pair<GroupId, MemberId>> bootstrap_members;
   bool is_current = false;
+  bool has_members_of_other_fleet = false;
 };
 
 // By shard name, the node index of each member on `machine`.
@@ -50,11 +51,13 @@ class EtcdSession {
         machine_(std::move(machine)),
         cache_path_(cache_path),
         store_(local_fleet) {
-    set_desired_state(load_desired_state(cache_path, local_fleet.path));
+    instructions_.desired = std::make_shared<DesiredState>(load_desired_state(cache_path, local_fleet.path));
+    instructions_.ledger_digest = instructions_.desired->ledger.compute_digest();
   }
 
   void run_step(const AgentReport& report) {
     instructions_.is_current = step_.run([&] {
+      if (!has_joined_) return join_fleet();
       if (get_monotonic_ns() >= next_renewal_ns_) renew_lease();
       if (report != written_report_) store_.write_report(machine_, report);
       written_report_ = report;
@@ -62,14 +65,28 @@ class EtcdSession {
       if (!is_adopted_) adopt_desired_state();
       if (term_ && is_adopted_) run_controller_round(store_, *term_, timers_);
     }) && is_adopted_;
+    // Only the moves of external addresses wait for the disk, through the digest.
+    if (!instructions_.ledger_digest.empty() || !instructions_.desired->fleet) return;
+    save_step_.run([&] {
+      save_desired_state(cache_path_, *instructions_.desired);
+      instructions_.ledger_digest = instructions_.desired->ledger.compute_digest();
+    });
   }
 
   [[nodiscard]] const Instructions& get_instructions() const { return instructions_; }
 
  private:
-  void set_desired_state(const DesiredState& desired) {
-    instructions_.desired = std::make_shared<DesiredState>(desired);
-    instructions_.ledger_digest = desired.ledger.compute_digest();
+  // Precedes the first write to etcd.
+  void join_fleet() {
+    store_.refresh();
+    if (is_from_other_fleet(*instructions_.desired, store_.get_desired_state(), local_fleet_)) {
+      instructions_.has_members_of_other_fleet =
+          !find_local_members(*instructions_.desired, machine_).empty();
+      if (instructions_.has_members_of_other_fleet) return;
+      log_warning("ignoring {}, which is from another fleet", cache_path_.string());
+      instructions_ = {.desired = std::make_shared<DesiredState>()};
+    }
+    has_joined_ = true;
   }
 
   void renew_lease() {
@@ -86,8 +103,6 @@ class EtcdSession {
     next_renewal_ns_ = start_ns + convert_s_to_ns(local_fleet_.local.machine_timeout_s) / 5;
   }
 
-  // Stores the desired state on disk before any node acts on it. After a restart without etcd, a node then
-  // never uses the address of a peer whose replacement it has already admitted.
   void adopt_desired_state() {
     const DesiredState& known = *instructions_.desired;
     const DesiredState& stored = store_.get_desired_state();
@@ -104,8 +119,8 @@ class EtcdSession {
         instructions_.bootstrap_members.emplace(placement.group_id, member.id);
       }
     }
-    save_desired_state(cache_path_, stored);
-    set_desired_state(stored);
+    instructions_.desired = std::make_shared<DesiredState>(stored);
+    instructions_.ledger_digest.clear();
     is_adopted_ = true;
   }
 
@@ -114,7 +129,9 @@ class EtcdSession {
   const std::filesystem::path cache_path_;
   FleetStore store_;
   RetriedStep step_{"exchange with etcd"};
+  RetriedStep save_step_{"copy of the desired state"};
   Instructions instructions_;
+  bool has_joined_ = false;
   bool is_adopted_ = false;  // instructions_ has the store's desired state.
   MonotonicNs next_renewal_ns_ = 0;
   std::optional<AgentReport> written_report_;
@@ -152,6 +169,7 @@ class Supervisor {
     for (const auto& [shard, index] : members) {
       const ShardPlacement& placement = desired.placement.shards.at(shard);
       const MemberAssignment assignment{.fleet = desired.fleet,
+                                        .file_version = desired.file_version,
                                         .placement = placement,
                                         .pool = get_member_pool(desired, shard, index),
                                         .ledger_digest = instructions.ledger_digest,
@@ -197,7 +215,14 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
     instructions.set(session.get_instructions());
   });
   while (!wait_for_stop_signal(local.poll_interval_ms / 2)) {
-    report.set(supervisor.follow_instructions(instructions.get()));
+    const Instructions current = instructions.get();
+    if (current.has_members_of_other_fleet) {
+      throw InputError(
+          fmt::format("{} has members of another fleet than the one in etcd; correct fleet.etcd_endpoints "
+                      "and fleet.name, or move that directory away to join this fleet",
+                      directory.string()));
+    }
+    report.set(supervisor.follow_instructions(current));
   }
 }
 

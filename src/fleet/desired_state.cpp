@@ -11,9 +11,33 @@ namespace {
 using nlohmann::json;
 
 constexpr int kFormatVersion = 1;
-constexpr std::size_t kMaxDesiredStateBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxCopyBytes = std::size_t{16} << 20;
+
+std::set<LedgerEntryId> list_entry_ids(const AddressLedger& ledger) {
+  std::set<LedgerEntryId> ids = ledger.closed_ids;
+  for (const auto& [id, claim] : ledger.claims) ids.insert(id);
+  for (const auto& [id, voters] : ledger.voter_sets) ids.insert(id);
+  return ids;
+}
+
+AddressSet get_external_addresses(const Fleet& fleet) {
+  std::vector<Ipv4Prefix> prefixes;
+  for (const auto& [name, shard] : fleet.shards)
+    std::ranges::copy(shard.config.nat.external_prefixes, std::back_inserter(prefixes));
+  return AddressSet(prefixes);
+}
 
 }  // namespace
+
+bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet) {
+  const std::set<LedgerEntryId> known_ids = list_entry_ids(known.ledger);
+  const auto is_known = [&](LedgerEntryId id) { return known_ids.contains(id); };
+  if (!known.fleet || std::ranges::any_of(list_entry_ids(stored.ledger), is_known)) return false;
+  const auto is_granted = [](const auto& entry) { return entry.second.is_granted; };
+  if (!known_ids.empty() && std::ranges::any_of(stored.ledger.claims, is_granted)) return true;
+  const AddressSet addresses = get_external_addresses(stored.fleet ? *stored.fleet : local_fleet);
+  return !addresses.is_empty() && !addresses.overlaps(get_external_addresses(*known.fleet));
+}
 
 std::optional<DesiredState> repair_desired_state(const DesiredState& known, const DesiredState& stored) {
   if (!known.fleet) return std::nullopt;
@@ -55,16 +79,22 @@ void save_desired_state(const std::filesystem::path& path, const DesiredState& d
 
 DesiredState load_desired_state(const std::filesystem::path& path, const std::filesystem::path& fleet_path) {
   if (!std::filesystem::exists(path)) return {};
+  int version = 0;
   try {
-    const json copy = json::parse(read_input_file(path, kMaxDesiredStateBytes));
-    if (copy.at("version") != kFormatVersion) throw std::runtime_error("it has another format version");
-    return {std::make_shared<Fleet>(parse_fleet(copy.at("file"), fleet_path, FileUse::kInUse)),
-            copy.value("file_version", std::int64_t{0}), copy.at("placement"),
-            copy.value("ledger", AddressLedger())};
+    const json copy = json::parse(read_input_file(path, kMaxCopyBytes));
+    version = copy.at("version");
+    if (version <= kFormatVersion) {
+      return {std::make_shared<Fleet>(parse_fleet(copy.at("file"), fleet_path, FileUse::kInUse)),
+              copy.value("file_version", std::int64_t{0}), copy.at("placement"),
+              copy.value("ledger", AddressLedger())};
+    }
   } catch (const std::exception& error) {
     log_warning("ignoring {} and waiting for etcd: {}", path.string(), error.what());
     return {};
   }
+  throw InputError(fmt::format(
+      "{} has format version {}, and this release reads versions up to {}; start the release that wrote it",
+      path.string(), version, kFormatVersion));
 }
 
 }  // namespace ftnat::fleet

@@ -23,9 +23,15 @@ struct DesiredState {
 // is the state to write back: both ledgers, the newer placement, and the newest file that fits it.
 std::optional<DesiredState> repair_desired_state(const DesiredState& known, const DesiredState& stored);
 
+// Whether the copy `known` comes from another fleet than `stored`. The random IDs of a ledger identify its
+// fleet. A new or emptied etcd has granted nothing; then the external addresses of its file, or of
+// local_fleet, decide.
+bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet);
+
 // `desired.fleet` is not null.
 void save_desired_state(const std::filesystem::path& path, const DesiredState& desired);
-// An absent or damaged copy gives an empty state. fleet_path is the local fleet file.
+// An absent or damaged copy gives an empty state, and one of a later format an InputError. fleet_path is the
+// local fleet file.
 DesiredState load_desired_state(const std::filesystem::path& path, const std::filesystem::path& fleet_path);
 
 }  // namespace ftnat::fleet

@@ -8,6 +8,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/files.h"
+
 namespace ftnat::fleet {
 namespace {
 
@@ -37,10 +39,27 @@ std::string decode_base64(const std::string& text) {
 // The gateway writes a 64-bit integer as a string, and omits a field that has its default value.
 std::int64_t get_integer(const json& object, const char* key) { return std::stoll(object.value(key, "0")); }
 
+std::string read_password(const std::filesystem::path& path) {
+  constexpr std::size_t kMaxPasswordFileBytes = 4096;
+  const std::string text = path.empty() ? "" : read_input_file(path, kMaxPasswordFileBytes);
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
+std::string describe_refusal(const httplib::Response& response) {
+  if (response.status == 404 && !response.body.starts_with('{'))
+    return "HTTP 404: etcd's JSON gateway is off; set `enable-grpc-gateway: true` in its --config-file";
+  if (response.body.find("user name is empty") != std::string::npos)
+    return "etcd has authentication enabled; set fleet.etcd_user and fleet.etcd_password_file";
+  return fmt::format("HTTP {} {:.200}", response.status, response.body);
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(const LocalSettings& settings)
-    : endpoints_(settings.etcd_endpoints), current_index_(std::random_device()() % endpoints_.size()) {
+    : user_(settings.etcd_user),
+      password_(read_password(settings.etcd_password_file)),
+      endpoints_(settings.etcd_endpoints),
+      current_index_(std::random_device()() % endpoints_.size()) {
   std::signal(SIGPIPE, SIG_IGN);  // Raised by a write to a connection that etcd has closed.
   // One dead endpoint must leave time to renew the machine's lease through another.
   const std::chrono::milliseconds timeout(settings.machine_timeout_s * 1000 / 3);
@@ -60,19 +79,45 @@ EtcdClient::EtcdClient(const LocalSettings& settings)
 
 EtcdClient::~EtcdClient() = default;
 
+json EtcdClient::post_once(const std::string& path, const json& request) {
+  httplib::Request http_request;
+  http_request.method = "POST";
+  http_request.path = "/v3/" + path;
+  http_request.body = request.dump();
+  http_request.set_header("Content-Type", "application/json");
+  if (!token_.empty()) http_request.set_header("Authorization", token_);
+  httplib::Response response;
+  auto error = httplib::Error::Success;
+  // A refusal ends with an HTTP trailer. httplib 0.11 fails on that, after it has read the status and the
+  // body.
+  if (!clients_[current_index_]->send(http_request, response, error) && response.status < 400)
+    throw EtcdError(httplib::to_string(error) + " error");
+  json reply = json::parse(response.body, nullptr, false);
+  // A streaming call, such as a lease renewal, reports its error with status 200.
+  if (response.status == 200 && reply.is_object() && !reply.contains("error")) return reply;
+  token_.clear();  // It may have expired, or predate a restart of etcd or a change of its users.
+  throw EtcdError(describe_refusal(response));
+}
+
+json EtcdClient::post_with_token(const std::string& path, const json& request) {
+  if (user_.empty()) return post_once(path, request);
+  try {
+    if (!token_.empty()) return post_once(path, request);
+  } catch (const EtcdError&) {
+    if (!token_.empty()) throw;
+  }
+  token_ = post_once("auth/authenticate", {{"name", user_}, {"password", password_}}).value("token", "");
+  return post_once(path, request);
+}
+
 json EtcdClient::post(const std::string& path, const json& request) {
-  const std::string body = request.dump();
   std::vector<std::string> errors;
   while (errors.size() < clients_.size()) {
-    const httplib::Result response = clients_[current_index_]->Post("/v3/" + path, body, "application/json");
-    std::string error = httplib::to_string(response.error()) + " error";
-    if (response) {
-      json reply = json::parse(response->body, nullptr, false);
-      // A streaming call, such as a lease renewal, reports its error with status 200.
-      if (response->status == 200 && reply.is_object() && !reply.contains("error")) return reply;
-      error = fmt::format("HTTP {} {:.200}", response->status, response->body);
+    try {
+      return post_with_token(path, request);
+    } catch (const EtcdError& error) {
+      errors.push_back(fmt::format("{}: {}", endpoints_[current_index_], error.what()));
     }
-    errors.push_back(fmt::format("{}: {}", endpoints_[current_index_], error));
     current_index_ = (current_index_ + 1) % clients_.size();
   }
   std::ranges::sort(errors);

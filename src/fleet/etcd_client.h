@@ -54,7 +54,13 @@ class EtcdClient {
 
  private:
   nlohmann::json post(const std::string& path, const nlohmann::json& request);
+  // These two use the current endpoint.
+  nlohmann::json post_with_token(const std::string& path, const nlohmann::json& request);
+  nlohmann::json post_once(const std::string& path, const nlohmann::json& request);
 
+  std::string user_;
+  std::string password_;
+  std::string token_;  // Empty until the user is authenticated.
   std::vector<std::string> endpoints_;
   std::vector<std::unique_ptr<httplib::Client>> clients_;
   std::size_t current_index_;

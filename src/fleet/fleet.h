@@ -37,6 +37,8 @@ struct LocalSettings {
   std::filesystem::path etcd_ca_file;
   std::filesystem::path etcd_certificate_file;
   std::filesystem::path etcd_key_file;
+  std::string etcd_user;  // Empty if etcd has no authentication.
+  std::filesystem::path etcd_password_file;
   std::filesystem::path key_file;
   std::filesystem::path data_directory;
   std::vector<std::string> route_hook;  // A program and its first arguments.

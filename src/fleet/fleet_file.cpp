@@ -49,12 +49,16 @@ void bind_local_settings(config::TomlTable& table, LocalSettings& settings) {
   table.bind_path("etcd_ca_file", settings.etcd_ca_file);
   table.bind_path("etcd_certificate_file", settings.etcd_certificate_file);
   table.bind_path("etcd_key_file", settings.etcd_key_file);
+  table.bind("etcd_user", settings.etcd_user, config::make_string_type());
+  table.bind_path("etcd_password_file", settings.etcd_password_file);
   table.bind_path("key_file", settings.key_file);
   table.bind_path("data_directory", settings.data_directory);
   table.bind_list("route_hook", settings.route_hook, config::make_string_type());
   table.bind_integer("machine_timeout_s", settings.machine_timeout_s, 2, 3600);
   table.bind_integer("poll_interval_ms", settings.poll_interval_ms, 10, 60'000);
   if (settings.etcd_endpoints.empty()) table.reject("etcd_endpoints", "expected at least one URL");
+  if (settings.etcd_user.empty() != settings.etcd_password_file.empty())
+    table.reject("etcd_user", "expected both etcd_user and etcd_password_file, or neither");
   if (settings.poll_interval_ms * 4 > settings.machine_timeout_s * 1000) {
     table.reject("poll_interval_ms", "expected at most a quarter of machine_timeout_s");
   }
@@ -228,9 +232,10 @@ void check_machine_change(const std::string& name, const Machine& current, std::
 void check_shard_change(const std::string& name, const config::Config& current, const Fleet& next) {
   config::Config changed = next.shards.at(name).config;
   changed.nat = current.nat;
+  changed.layout.max_connections = current.layout.max_connections;  // See StopKeys.
   for (const std::string& key : config::find_changed_keys(current, changed)) {
     for (const char* fixed_key : {"nat.", "replication.lease_ms", "datapath.worker_count", "datapath.port",
-                                  "datapath.xdp", "tunnel.gateway", "tunnel.encrypt_frames"}) {
+                                  "datapath.xdp", "tunnel.gateway"}) {
       if (!key.starts_with(fixed_key)) continue;
       throw InputError(
           fmt::format("{}: shard {} is running, so its {} cannot change", next.path.string(), name, key));

@@ -15,6 +15,16 @@ namespace ftnat::fleet {
 config::Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
                                  const ShardPlacement& placement);
 
+// The values that a shard changes by a clean stop and start of all of its processes.
+struct StopKeys {
+  std::uint32_t max_connections = 0;
+  bool encrypt_frames = false;
+  bool operator==(const StopKeys&) const = default;
+};
+inline StopKeys get_stop_keys(const config::Config& config) {
+  return {config.layout.max_connections, config.tunnel.encrypt_frames};
+}
+
 // Renames a member's data directory to retired/ beside it. An earlier retired/ becomes retired-1/, retired-2/
 // and so on, and loses only its snapshots and log.
 void retire_data_directory(const std::filesystem::path& data_directory);

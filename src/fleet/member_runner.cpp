@@ -62,14 +62,14 @@ void MemberRunner::retire() {
 
 void MemberRunner::run_step() {
   const MemberAssignment assignment = assignment_.get();
-  const bool is_file_current = file_step_.run([&] { write_config(assignment); });
+  derive_config(assignment);
+  const bool is_file_current = file_step_.run([&] { write_config(); });
   const bool may_start =
       is_file_current && !assignment.pool.configured.is_empty() && get_monotonic_ns() >= next_start_ns_;
   if (process_ || may_start) start_step_.run([&] { start_node(assignment); });
   read_status();
   update_routes(assignment, served_epoch_);
-  if (is_file_current && peer_step_.run([&] { reload_peers(); }) &&
-      pool_step_.run([&] { read_pool(assignment); })) {
+  if (peer_step_.run([&] { reload_peers(); }) && pool_step_.run([&] { read_pool(assignment); })) {
     report_.ledger_digest = assignment.ledger_digest;
     // A refusal stays in the report until the next attempt.
     if (report_.role != "primary" || get_monotonic_ns() >= next_reload_ns_) {
@@ -79,11 +79,14 @@ void MemberRunner::run_step() {
   } else {
     report_.ledger_digest.clear();
   }
+  report_.file_version =
+      reloaded_epoch_ != 0 && reloaded_epoch_ == report_.epoch ? config_source_.file_version : 0;
   report_.error =
       file_step_.get_error() + start_step_.get_error() + peer_step_.get_error() + reload_step_.get_error();
   shared_report_.set(report_);
 
-  if (assignment.is_current && report_.is_serving && report_.is_protected &&
+  if (assignment.is_current && report_.is_serving &&
+      std::ranges::count(report_.is_peer_caught_up, true) == 2 &&
       report_.epoch == assignment.placement.switchover_epoch && get_monotonic_ns() >= next_switchover_ns_) {
     const json request = {{"command", "switchover"},
                           {"target", config_.nodes[assignment.placement.switchover_target].name}};
@@ -93,32 +96,46 @@ void MemberRunner::run_step() {
   }
 }
 
-void MemberRunner::write_config(const MemberAssignment& assignment) {
-  if (assignment.pool.configured.is_empty() ||
-      (assignment.fleet == written_.fleet && assignment.placement.members == written_.placement.members &&
-       assignment.pool.configured == written_.pool.configured)) {
+void MemberRunner::derive_config(const MemberAssignment& assignment) {
+  if (assignment.pool.configured.is_empty()) return;
+  const MemberAssignment previous = std::exchange(config_source_, assignment);
+  if (assignment.fleet == previous.fleet && assignment.placement.members == previous.placement.members &&
+      assignment.pool.configured == previous.pool.configured) {
     return;
   }
   config::Config config = make_group_config(local_, *assignment.fleet, shard_, assignment.placement);
   config.nat = restrict_to_addresses(std::move(config.nat), assignment.pool.configured);
-  const std::filesystem::path directory = config.nodes[index_].admin_socket.parent_path();
-  config.path = directory / "ftnat.toml";
-  const std::string text = config::format_config(config);
-  if (config_.nodes.empty() || text != config::format_config(config_)) {
-    std::filesystem::create_directories(config.nodes[index_].data_directory);
-    replace_file(directory / config.replication.key_file, peer::format_shared_key(key_), 0600);
-    replace_file(config.path, text);
-    are_peers_outdated_ = true;
-    reloaded_epoch_ = 0;
-    next_reload_ns_ = 0;
-  }
+  config.path = config.nodes[index_].admin_socket.parent_path() / "ftnat.toml";
+  if (!config_.nodes.empty() && config::format_config(config) == config::format_config(config_)) return;
   config_ = std::move(config);
-  written_ = assignment;
+  is_file_outdated_ = are_peers_outdated_ = true;
+  reloaded_epoch_ = 0;
+  next_reload_ns_ = 0;
+}
+
+void MemberRunner::write_config() {
+  if (!is_file_outdated_) return;
+  std::filesystem::create_directories(config_.nodes[index_].data_directory);
+  replace_file(config_.path.parent_path() / config_.replication.key_file, peer::format_shared_key(key_),
+               0600);
+  replace_file(config_.path, config::format_config(config_));
+  is_file_outdated_ = false;
+}
+
+json MemberRunner::send_config(const char* command) const {
+  return admin::send_admin_request(config_.nodes[index_].admin_socket,
+                                   {{"command", command}, {"text", config::format_config(config_)}},
+                                   kOperationTimeoutMs);
 }
 
 // Throws if the node has exited.
 void MemberRunner::start_node(const MemberAssignment& assignment) {
   const std::filesystem::path log_path = config_.path.parent_path() / "node.log";
+  if (process_ && !is_file_outdated_ && get_stop_keys(config_) != started_stop_keys_) {
+    log_info("restarting member {} of shard {} with new settings", report_.id, shard_);
+    process_->stop(kCleanStopTimeoutMs);
+    process_.reset();
+  }
   if (!process_) {
     next_start_ns_ = get_monotonic_ns() + kRetryIntervalNs;
     std::vector<std::string> arguments = {get_executable_path(), "run",    "--config",
@@ -126,8 +143,9 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     if (assignment.may_bootstrap && !has_started_) arguments.emplace_back("--bootstrap");
     process_.emplace(arguments, log_path);
     has_started_ = true;
+    started_stop_keys_ = get_stop_keys(config_);
     are_peers_outdated_ = false;
-    report_.generation = written_.placement.get_generation();
+    report_.generation = config_source_.placement.get_generation();
     log_info("started member {} of shard {} as process {}", report_.id, shard_, process_->get_pid());
   } else if (const std::optional<int> exit_code = process_->wait_for_exit(0)) {
     process_.reset();
@@ -142,6 +160,7 @@ void MemberRunner::read_status() {
   report_.epoch = status.epoch;
   report_.is_serving = status.is_serving;
   report_.is_protected = status.is_protected || status.can_take_over;
+  report_.is_disk_failing = status.is_disk_failing();
   report_.is_peer_caught_up = {};
   for (const metrics::PeerStatus& peer : status.peers)
     report_.is_peer_caught_up[config::find_node(config_, peer.name)] = peer.is_caught_up;
@@ -163,12 +182,9 @@ void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch
 // Separate from the NAT settings, which the group may refuse: a replacement must join all the same.
 void MemberRunner::reload_peers() {
   if (!process_) return;
-  if (are_peers_outdated_) {
-    admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload_peers"}},
-                              kOperationTimeoutMs);
-    are_peers_outdated_ = false;
-  }
-  report_.generation = written_.placement.get_generation();
+  if (are_peers_outdated_) send_config("reload_peers");
+  are_peers_outdated_ = false;
+  report_.generation = config_source_.placement.get_generation();
 }
 
 // The reported pool is never older than the reported epoch and ledger.
@@ -200,9 +216,7 @@ void MemberRunner::reload_settings(const MemberAssignment& assignment) {
   const Epoch epoch = std::exchange(pool_epoch_, {});
   report_.pool = {};
   next_reload_ns_ = get_monotonic_ns() + kRetryIntervalNs;
-  const json reply = admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "reload"}},
-                                               kOperationTimeoutMs);
-  if (reply.at("is_applied") == true) reloaded_epoch_ = epoch;
+  if (send_config("reload").at("is_applied") == true) reloaded_epoch_ = epoch;
 }
 
 }  // namespace ftnat::fleet

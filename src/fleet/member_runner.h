@@ -11,9 +11,10 @@ namespace ftnat::fleet {
 
 struct MemberAssignment {
   std::shared_ptr<const Fleet> fleet;
+  std::int64_t file_version = 0;
   ShardPlacement placement;
   MemberPool pool;
-  std::string ledger_digest;  // Of the ledger that `pool` follows from.
+  std::string ledger_digest;  // Of the ledger that `pool` follows from. Empty if that is not on disk.
   bool may_bootstrap = false;
   bool is_current = false;  // The agent's last exchange with etcd succeeded.
 };
@@ -36,7 +37,10 @@ class MemberRunner {
 
  private:
   void run_step();
-  void write_config(const MemberAssignment& assignment);
+  void derive_config(const MemberAssignment& assignment);
+  void write_config();
+  // The request carries the configuration, so that a full disk delays no change.
+  nlohmann::json send_config(const char* command) const;
   void start_node(const MemberAssignment& assignment);
   void read_status();
   void update_routes(const MemberAssignment& assignment, Epoch epoch);
@@ -55,11 +59,13 @@ class MemberRunner {
   // The rest belongs to thread_ until it has been joined.
   bool has_started_ = false;
   MemberReport report_;
-  config::Config config_;            // What the file holds.
-  MemberAssignment written_;         // What config_ follows from.
-  bool are_peers_outdated_ = false;  // The file has changed since the node read its peer addresses.
+  config::Config config_;
+  MemberAssignment config_source_;  // What config_ follows from.
+  StopKeys started_stop_keys_;      // Of process_.
+  bool is_file_outdated_ = false;
+  bool are_peers_outdated_ = false;  // config_ has changed since the node got its peer addresses.
   Epoch served_epoch_ = 0;           // Not 0 while the node is the primary and has served in its epoch.
-  Epoch reloaded_epoch_ = 0;         // In which the node applied the current file. 0 if it has not.
+  Epoch reloaded_epoch_ = 0;         // In which the node applied config_. 0 if it has not.
   Epoch pool_epoch_ = 0;             // In which report_.pool was read. 0 if it must be read again.
   std::optional<ChildProcess> process_;
   MonotonicNs next_start_ns_ = 0;

@@ -68,10 +68,14 @@ class Planner {
     [[nodiscard]] NodeIndex get_next_primary() const {
       return placement.switchover_epoch != 0 ? placement.switchover_target : health.primary.value_or(0);
     }
-    [[nodiscard]] bool is_idle() const {
-      return health.is_protected() && !is_changed && placement.switchover_epoch == 0;
+    [[nodiscard]] bool is_unchanged() const { return !is_changed && placement.switchover_epoch == 0; }
+    [[nodiscard]] bool is_idle() const { return is_unchanged() && health.is_protected(); }
+    [[nodiscard]] bool can_move(NodeIndex index) const {
+      return is_unchanged() && health.can_spare_member(index) && health.primary != index;
     }
-    [[nodiscard]] bool can_move(NodeIndex index) const { return is_idle() && health.primary != index; }
+    [[nodiscard]] bool can_switch_over() const {
+      return is_unchanged() && health.is_serving && health.can_spare_member(get_next_primary());
+    }
   };
 
   void for_each_member(void (Planner::*visit)(Group&, NodeIndex)) {
@@ -203,8 +207,7 @@ class Planner {
         return true;
       }
       for (Group* group : primaries_[machine]) {
-        for (NodeIndex index = 0; group->is_idle() && group->health.is_serving && index < kGroupSize;
-             ++index) {
+        for (NodeIndex index = 0; group->can_switch_over() && index < kGroupSize; ++index) {
           const std::string& target = group->get_machine(index);
           if (available_machines_.contains(target) && reached_by.try_emplace(target, group, index).second) {
             queue.push_back(target);

@@ -3,7 +3,7 @@
 //   PROGRAM [ARGUMENT]... announce|withdraw SHARD EPOCH VLAN INSIDE_PREFIX[,...] EXTERNAL_PREFIX[,...]
 #pragma once
 
-#include "fleet/background_loop.h"
+#include "base/background_loop.h"
 #include "fleet/fleet.h"
 
 namespace ftnat::fleet {

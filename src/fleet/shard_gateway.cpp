@@ -20,6 +20,7 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
     if (wait_for_stop_signal(local_.poll_interval_ms)) throw std::runtime_error("stopped by a signal");
   }
   const config::Config config = make_config();
+  encrypt_frames_ = config.tunnel.encrypt_frames;
   threads_ = gateway_.emplace(gateway::make_gateway_options(config, key), create_port(config))
                  .start_threads(config.gateway.cpus);
   threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(); }));
@@ -34,6 +35,9 @@ void ShardGateway::follow_placement() {
     store_.refresh();
     const DesiredState& stored = store_.get_desired_state();
     if (!stored.is_placed(shard_)) throw std::runtime_error("etcd has none");
+    const bool is_other_fleet =
+        !std::exchange(has_joined_, true) && is_from_other_fleet(desired_, stored, *stored.fleet);
+    if (is_other_fleet) desired_ = {};
     const MemberId known_generation =
         desired_.is_placed(shard_) ? desired_.placement.shards.at(shard_).get_generation() : 0;
     // A lower generation means that etcd has lost data, which an agent is about to restore.
@@ -45,6 +49,8 @@ void ShardGateway::follow_placement() {
     for (NodeIndex index = 0; gateway_ && index < kGroupSize; ++index) {
       gateway_->set_node_address(index, {config.nodes[index].host, config.nodes[index].port});
     }
+    if (gateway_ && (is_other_fleet || config.tunnel.encrypt_frames != encrypt_frames_))
+      needs_restart_ = true;
     save_desired_state(copy_path_, desired_);
   });
 }

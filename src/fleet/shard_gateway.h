@@ -1,7 +1,7 @@
 // A shard's gateway. It learns the primary from the nodes, and only the members' addresses from etcd.
 #pragma once
 
-#include "fleet/background_loop.h"
+#include "base/background_loop.h"
 #include "fleet/store.h"
 #include "port/tunnel/gateway.h"
 
@@ -17,6 +17,8 @@ class ShardGateway {
   ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port);
 
   [[nodiscard]] const port::Gateway& get_gateway() const { return *gateway_; }
+  // The gateway runs with settings that the nodes refuse, such as an old tunnel.encrypt_frames.
+  [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
  private:
   [[nodiscard]] config::Config make_config() const;
@@ -28,6 +30,9 @@ class ShardGateway {
   FleetStore store_;
   RetriedStep step_;
   DesiredState desired_;
+  bool has_joined_ = false;      // desired_ has been compared with etcd.
+  bool encrypt_frames_ = false;  // Of gateway_.
+  std::atomic<bool> needs_restart_ = false;
   std::optional<port::Gateway> gateway_;
   std::vector<std::jthread> threads_;
 };

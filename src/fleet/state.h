@@ -50,7 +50,9 @@ struct MemberReport {
   std::string role = "stopped";
   Epoch epoch = 0;
   bool is_serving = false;
-  bool is_protected = false;
+  bool is_protected = false;  // On a replica: it could take over.
+  bool is_disk_failing = false;
+  std::int64_t file_version = 0;  // On a primary: of the fleet file whose settings are in force.
   std::array<bool, kGroupSize> is_peer_caught_up{};  // On a primary.
   std::string reason;                                // On a primary: why the group is not protected.
   AddressSet pool;    // On a primary: the active and draining addresses. Empty if they are not known.
@@ -86,6 +88,11 @@ struct ShardHealth {
   [[nodiscard]] bool is_protected() const {
     return std::ranges::count(is_confirmed, true) == kGroupSize && reports[*primary]->is_protected;
   }
+  // A failing disk ends the protection, which only a move of that member restores.
+  [[nodiscard]] bool can_spare_member(NodeIndex index) const {
+    return is_protected() ||
+           (std::ranges::count(is_confirmed, true) == kGroupSize && reports[index]->is_disk_failing);
+  }
   // The active and draining addresses, if a primary reports them.
   [[nodiscard]] std::optional<AddressSet> find_pool() const {
     return primary && !reports[*primary]->pool.is_empty() ? std::optional(reports[*primary]->pool)
@@ -101,7 +108,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShardPlacement, members, switcho
                                                 group_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, last_member_id, shards)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, generation, ledger_digest, role,
-                                                epoch, is_serving, is_protected, is_peer_caught_up, reason,
-                                                pool, error)
+                                                epoch, is_serving, is_protected, is_disk_failing,
+                                                file_version, is_peer_caught_up, reason, pool, error)
 
 }  // namespace ftnat::fleet

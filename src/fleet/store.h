@@ -4,11 +4,12 @@
 //   desired/file_version    The version and the digest of that text, as JSON.
 //   desired/placement       Placement, as JSON.
 //   desired/ledger          AddressLedger, as JSON.
-//   desired/write-<random>  Empty. Replaced by each write above, since a restored etcd uses its revisions
-//   again. live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease. live/ledgers/<name>
-//   The digest of the ledger on the machine's disk. Written with its report. live/drains/<name>      "safe"
-//   or "forced". live/controller         The name of the machine whose agent is the controller. Owned by its
-//   lease. bootstraps/<member id>  Exists once that member has been given --bootstrap.
+//   desired/write-<random>  Empty. Replaced by each write above, since a restored etcd reuses revisions.
+//   live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease.
+//   live/ledgers/<name>     The digest of the ledger on the machine's disk. Written with its report.
+//   live/drains/<name>      "safe" or "forced".
+//   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
+//   bootstraps/<member id>  Exists once that member has been given --bootstrap.
 #pragma once
 
 #include "fleet/desired_state.h"

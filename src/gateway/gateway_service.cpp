@@ -5,13 +5,17 @@
 
 namespace ftnat::gateway {
 
-void log_counters_until_stopped(const port::Gateway& gateway) {
+bool log_counters_until_stopped(const port::Gateway& gateway, const std::function<bool()>& needs_restart) {
+  constexpr std::uint32_t kPollIntervalMs = 100;
   constexpr std::uint32_t kCounterIntervalMs = 60'000;
-  for (bool is_stopped = false; !is_stopped;) {
-    is_stopped = wait_for_stop_signal(kCounterIntervalMs);
+  for (std::uint64_t elapsed_ms = kPollIntervalMs;; elapsed_ms += kPollIntervalMs) {
+    const bool is_stopped = wait_for_stop_signal(kPollIntervalMs);
+    const bool is_last = is_stopped || needs_restart();
+    if (!is_last && elapsed_ms % kCounterIntervalMs != 0) continue;
     std::string text;
     for (const auto& [name, value] : gateway.get_counters()) text += fmt::format(" {}={}", name, value);
     log_info("counters:{}", text);
+    if (is_last) return is_stopped;
   }
 }
 

@@ -5,7 +5,9 @@
 
 namespace ftnat::gateway {
 
-// Logs the counters every minute, and once more on SIGTERM or SIGINT.
-void log_counters_until_stopped(const port::Gateway& gateway);
+// Logs the counters every minute, and once more on SIGTERM or SIGINT, or when needs_restart() is true.
+// Returns whether a signal ended it.
+bool log_counters_until_stopped(
+    const port::Gateway& gateway, const std::function<bool()>& needs_restart = [] { return false; });
 
 }  // namespace ftnat::gateway

@@ -70,6 +70,8 @@ void add_state_metrics(MetricList& list, const NodeStatus& status) {
                  "Longest worker stall by a snapshot.");
   list.add_value("disk_failing", status.is_disk_failing(),
                  "1 if the last write of a snapshot or the log failed.");
+  list.add_value("config_mismatch", !status.config_mismatch.empty(),
+                 "1 if the file is invalid, or its [nat] and [firewall] are not in force.");
   list.add_value("dropped_log_messages_total", status.dropped_log_messages,
                  "Messages that standard error did not accept.");
 }

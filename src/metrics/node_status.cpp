@@ -26,7 +26,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch
                                    replayed_records, state_divergences, snapshot_fetches,
                                    max_snapshot_stall_us, disk_error, dropped_log_messages, received_packets,
                                    emitted_packets, created_connections, disk_waits, drops,
-                                   wall_clock_offset_ms)
+                                   wall_clock_offset_ms, config_mismatch)
 
 namespace {
 

@@ -72,7 +72,8 @@ struct CommonStatus {
   std::uint64_t state_divergences = 0;
   std::uint64_t snapshot_fetches = 0;
   double max_snapshot_stall_us = 0;
-  std::string disk_error;  // Empty while the disk works.
+  std::string disk_error;       // Empty while the disk works.
+  std::string config_mismatch;  // Empty while the file's [nat] and [firewall] are in force.
   std::uint64_t dropped_log_messages = 0;
   std::uint64_t received_packets = 0;
   std::uint64_t emitted_packets = 0;

@@ -53,8 +53,6 @@ std::shared_ptr<nat::Policy> NodeComponents::commit_memory() {
 transfer::LogFollower::Options NodeComponents::load_state() {
   const recovery::StatePosition start = storage::load_saved_state(
       disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); });
-  if (const auto policy = state.share_policy(); policy && policy->get_settings() != config.nat)
-    log_warning("the file's settings differ from the group's; `ftnat reload` applies them");
   return {.start = start,
           .log_id = disk_store.choose_log_id(environment.random),
           .random = environment.random,

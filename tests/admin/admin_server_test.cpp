@@ -45,7 +45,7 @@ TEST_F(AdminServerTest, RejectsInvalidRequests) {
   expect_error({{"command", "other"}}, "unknown command");
   expect_error({{"command", 1}}, "no string \"command\"");
   expect_error(json::array(), "not a JSON object");
-  expect_error({{"command", std::string(10 * kMaxAdminRequestBytes, 'x')}}, "longer than the limit");
+  expect_error({{"command", std::string(kMaxAdminRequestBytes + (1 << 20), 'x')}}, "longer than the limit");
   expect_error({{"a", json::parse(std::string(100, '[') + std::string(100, ']'))}}, "nested too deeply");
 }
 

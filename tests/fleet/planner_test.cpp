@@ -360,6 +360,20 @@ TEST(FleetHealth, FollowsThePrimaryWhenItIsNotProtected) {
   EXPECT_EQ(plan_placement(model.fleet, model.state, model.timers), model.state.placement);
 }
 
+TEST(FleetHealth, LetsADrainMoveOnlyTheMemberWhoseDiskFails) {
+  const std::array machines = {"m0000", "m0001"};  // A replica and the primary.
+  for (const char* failing_machine : machines) {
+    for (const char* drained_machine : machines) {
+      FleetModel model = start_fleet(make_fleet(4, 4, 1, 1));
+      model.state.reports["m0001"]["s0"].is_protected = false;
+      model.state.reports[failing_machine]["s0"].is_disk_failing = true;
+      model.state.drains[drained_machine] = Drain::kSafe;
+      EXPECT_EQ(plan_placement(model.fleet, model.state, model.timers) != model.state.placement,
+                drained_machine == failing_machine);
+    }
+  }
+}
+
 TEST(FleetHealth, IgnoresTheReportOfADeposedPrimary) {
   FleetModel model = start_fleet(make_fleet(3, 3, 1, 1));
   const ShardHealth health = get_shard_health(model.state, "s0");

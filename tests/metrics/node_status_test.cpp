@@ -19,7 +19,7 @@ const json kPrimaryStatus = R"({
   "replayed_records": 12, "state_divergences": 13, "snapshot_fetches": 14, "snapshot_age_s": 1.5,
   "max_snapshot_stall_us": 2000000.0, "disk_error": "full", "is_disk_failing": true,
   "dropped_log_messages": 17, "received_packets": 18, "emitted_packets": 19, "created_connections": 20,
-  "disk_waits": 21, "drops": {"overload": 22}, "wall_clock_offset_ms": -23000,
+  "config_mismatch": "differs", "disk_waits": 21, "drops": {"overload": 22}, "wall_clock_offset_ms": -23000,
   "primary": {"name": "a", "address": "192.0.2.1:7400"}, "firewall_hits": {"0": 24},
   "pool": {"addresses": 25, "total_blocks": 26, "used_blocks": 27, "spare_blocks": 28,
            "draining_addresses": 29, "draining_blocks": 30, "recovery_quarantine_s": 31.5},
@@ -79,6 +79,7 @@ ftnat_replay_debt_bytes 11
 ftnat_snapshot_age_seconds 1.5
 ftnat_max_snapshot_stall_seconds 2
 ftnat_disk_failing 1
+ftnat_config_mismatch 1
 ftnat_dropped_log_messages_total 17
 ftnat_received_packets_total 18
 ftnat_emitted_packets_total 19

@@ -40,6 +40,34 @@ TEST_F(OperationsReload, ThePrimarySurvivesAndRefusesFilesThatNoNodeCouldStartWi
   EXPECT_EQ(wait_until_protected(), primary);
 }
 
+TEST_F(OperationsReload, ANodeReportsAFileThatIsNotInForceAndNeverAppliesIt) {
+  const auto wait_for_mismatches = [&](std::ptrdiff_t expected_count) {
+    return wait_until([&] {
+      return expected_count == std::ranges::count_if(config_.nodes, [](const config::NodeConfig& node) {
+               return !admin::try_get_node_status(node.admin_socket).value().config_mismatch.empty();
+             });
+    });
+  };
+  start_group();
+  wait_until_protected();
+  config_.nat.firewall_rules = {kDenyRule};
+  write_config();
+  // Node 0 fetches its state, and the others load theirs.
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    ASSERT_EQ(nodes_[node]->stop(60'000), 0);
+    if (node == 0) std::filesystem::remove_all(config_.nodes[node].data_directory / "state");
+    start_node(node);
+    wait_until_protected();
+  }
+  EXPECT_TRUE(wait_for_mismatches(3));
+  EXPECT_THAT(run_command({"status"}).output, HasSubstr("are not in force"));
+  EXPECT_EQ(send_datagrams(make_requests(0, 1), Side::kInside).size(), 1);
+  ASSERT_EQ(run_command({"reload"}).exit_code, 0);
+  EXPECT_TRUE(wait_for_mismatches(0));
+  replace_file(config_.path, "[nat");
+  EXPECT_TRUE(wait_for_mismatches(3));
+}
+
 TEST_F(OperationsReload, FailsOnAColdReplicaThatStillHoldsTheFilesOlderRules) {
   config_.replication.standby = config::Standby::kCold;
   start_group();

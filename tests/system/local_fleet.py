@@ -1,5 +1,6 @@
 """Runs a small fleet on one host."""
 
+import base64
 import contextlib
 import json
 import os
@@ -9,10 +10,12 @@ import signal
 import socket
 import subprocess
 import tempfile
+import urllib.request
 from pathlib import Path
 
 from bench_process import FTNAT, ROOT, wait_until
 
+KEY_PREFIX = "/ftnat/ftnat/v1/"
 SHARDS = ("s0", "s1")
 WORKLOAD = (ROOT / "workloads/kenmare.toml", "--scale", "0.0004", "--workers", "1", "--duration", "240")
 SETTINGS = """
@@ -76,8 +79,16 @@ class LocalFleet:
             self.processes.append(subprocess.Popen(arguments, cwd=self.directory, stdout=log, stderr=log))
         return self.processes[-1]
 
-    def start_all(self):
-        self.start_process("up", FTNAT, "fleet", "up", "--config", "fleet.toml")
+    def start_etcd(self, *options):
+        """Starts an etcd without agents, and returns its URL."""
+        url = f"http://{self.network}.100:23790"
+        self.start_process("etcd", "etcd", "--data-dir=etcd", f"--listen-client-urls={url}",
+                           f"--advertise-client-urls={url}", f"--listen-peer-urls={url[:-1]}1", *options)
+        wait_until(lambda: "ready to serve client" in (self.directory / "etcd.log").read_text())
+        return url
+
+    def start_all(self, program=FTNAT):
+        self.start_process("up", program, "fleet", "up", "--config", "fleet.toml")
         wait_until((self.data_directory / "agent-m3.pid").exists)
 
     def start_generator(self, shard, *options):
@@ -144,3 +155,38 @@ def create_fleet():
 
 def get_machines(status, shard):
     return [member["machine"] for member in status["shards"][shard]["members"]]
+
+
+def edit_file(fleet, original, replacement):
+    path = fleet.directory / "fleet.toml"
+    assert original in path.read_text()
+    path.write_text(path.read_text().replace(original, replacement))
+
+
+def find_primary(fleet, shard):
+    """Returns the machine and the status of the node, or None. Does not need etcd."""
+    statuses = {machine: fleet.get_node_status(machine, shard) for machine in ("m0", "m1", "m2", "m3")}
+    return next(((machine, status) for machine, status in statuses.items() if "pool" in status), None)
+
+
+def encode_base64(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+def post_json(url, members, headers):
+    request = urllib.request.Request(url, json.dumps(members).encode(), headers)
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=5) as reply:
+        return json.load(reply)
+
+
+def call_etcd(fleet, method, **members):
+    return post_json(f"http://{fleet.network}.100:23790/v3/kv/{method}",
+                     {name: encode_base64(value) for name, value in members.items()}, {})
+
+
+def read_stored_file(fleet):
+    """Returns None while etcd is down or has no file."""
+    with contextlib.suppress(OSError, KeyError):
+        entry, = call_etcd(fleet, "range", key=KEY_PREFIX + "desired/file")["kvs"]
+        return base64.b64decode(entry["value"]).decode()
+    return None

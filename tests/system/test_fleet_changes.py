@@ -1,22 +1,18 @@
 """Changes to a running fleet's file, and to the contents of its etcd."""
 
-import base64
-import contextlib
 import json
 import os
 import shutil
 import signal
 import subprocess
 import time
-import urllib.request
 
 import pytest
 
 from bench_process import FTNAT, ROOT, wait_until
-from local_fleet import SHARDS, create_fleet, get_machines, kill_process, read_arguments
+from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
+                         kill_process, read_arguments, read_stored_file)
 
-FIXTURE_DIRECTORY = ROOT / "tests/fleet/data/f00ffe8"
-KEY_PREFIX = "/ftnat/ftnat/v1/"
 MOVED_PREFIX = "198.18.0.0/30"
 S1_PREFIXES = '"198.18.0.7/32", "198.18.0.8/30", "198.18.0.12/31"'
 # An agent follows a change within a few polls of 100 ms.
@@ -38,12 +34,6 @@ def fleet():
         yield local_fleet
 
 
-def edit_file(fleet, original, replacement):
-    path = fleet.directory / "fleet.toml"
-    assert original in path.read_text()
-    path.write_text(path.read_text().replace(original, replacement))
-
-
 def remove_quarantine(fleet):
     edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
     fleet.run_command("apply")
@@ -57,12 +47,6 @@ def remove_prefix_from_s0(fleet):
 def add_prefix_to_s1(fleet):
     edit_file(fleet, S1_PREFIXES, f'"{MOVED_PREFIX}", {S1_PREFIXES}')
     fleet.run_command("apply")
-
-
-def find_primary(fleet, shard):
-    """Returns the machine and the status of the node, or None. Does not need etcd."""
-    statuses = {machine: fleet.get_node_status(machine, shard) for machine in ("m0", "m1", "m2", "m3")}
-    return next(((machine, status) for machine, status in statuses.items() if "pool" in status), None)
 
 
 def get_pool(fleet, shard):
@@ -100,21 +84,6 @@ def finish_draining(fleet):
 def finish_move(fleet):
     finish_draining(fleet)
     wait_until(lambda: get_pool_sizes(fleet) == [3, 11])
-
-
-def call_etcd(fleet, method, **members):
-    body = json.dumps({name: base64.b64encode(value.encode()).decode() for name, value in members.items()})
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{fleet.network}.100:23790/v3/kv/{method}", body.encode(), timeout=5) as reply:
-        return json.load(reply)
-
-
-def read_stored_file(fleet):
-    """Returns None while etcd is down or has no file."""
-    with contextlib.suppress(OSError, KeyError):
-        entry, = call_etcd(fleet, "range", key=KEY_PREFIX + "desired/file")["kvs"]
-        return base64.b64decode(entry["value"]).decode()
-    return None
 
 
 class EtcdBackup:
@@ -241,14 +210,13 @@ def test_a_machine_keeps_every_retired_audit_trail(fleet):
     assert any((shard_directory / "retired/audit").iterdir())
 
 
-def test_keys_written_by_f00ffe8_open():
+@pytest.mark.parametrize("commit", ["f00ffe8", "0aefc6b"])
+def test_keys_written_by_a_release_open(commit):
     with create_fleet() as fleet:
         def read_fixture(name):
-            return (FIXTURE_DIRECTORY / name).read_text().replace("127.9.9.", f"{fleet.network}.")
-        url = f"http://{fleet.network}.100:23790"
-        fleet.start_process("etcd", "etcd", "--data-dir=etcd", f"--listen-client-urls={url}",
-                            f"--advertise-client-urls={url}", f"--listen-peer-urls={url[:-1]}1")
-        wait_until(lambda: "ready to serve client" in (fleet.directory / "etcd.log").read_text())
+            text = (ROOT / "tests/fleet/data" / commit / name).read_text()
+            return text.replace("127.9.9.", f"{fleet.network}.")
+        fleet.start_etcd()
         keys = json.loads(read_fixture("etcd_keys.json"))
         for key, value in keys.items():
             call_etcd(fleet, "put", key=key, value=value)

@@ -1,4 +1,4 @@
-// What the agent's threads are built from.
+// What a thread that polls is built from, outside the packet path.
 #pragma once
 
 #include <condition_variable>
@@ -8,7 +8,7 @@
 
 #include "base/logging.h"
 
-namespace ftnat::fleet {
+namespace ftnat {
 
 // A value that one thread sets and another copies.
 template <class Value>
@@ -71,4 +71,4 @@ inline std::jthread start_background_loop(std::uint32_t interval_ms, std::functi
   });
 }
 
-}  // namespace ftnat::fleet
+}  // namespace ftnat

@@ -1,0 +1,52 @@
+#include "admin/config_monitor.h"
+
+#include <sys/stat.h>
+
+namespace ftnat::admin {
+namespace {
+
+constexpr std::uint32_t kComparisonIntervalMs = 1000;
+
+}  // namespace
+
+ConfigMonitor::ConfigMonitor(const NodeControl& node)
+    : node_(node), thread_(start_background_loop(kComparisonIntervalMs, [this] { compare_file(); })) {}
+
+void ConfigMonitor::read_changed_file() {
+  const std::filesystem::path& path = node_.get_config().path;
+  struct stat status {};
+  const bool exists = stat(path.c_str(), &status) == 0;
+  const std::tuple identity(status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  if (std::exchange(file_identity_, identity) == identity && exists) return;
+  try {
+    // A pipe can be read only once.
+    file_settings_ = S_ISFIFO(status.st_mode) ? node_.get_config().nat : config::load_config(path).nat;
+    file_error_.clear();
+  } catch (const std::exception& error) {
+    file_error_ = error.what();
+  }
+}
+
+std::shared_ptr<const nat::Policy> ConfigMonitor::find_policy() const try {
+  std::shared_ptr<const nat::Policy> policy;
+  node_.read_state(
+      [&](const nat::NatState& state, const nat::Policy& /*policy*/) { policy = state.share_policy(); });
+  return policy;
+} catch (const std::runtime_error&) {
+  return nullptr;
+}
+
+void ConfigMonitor::compare_file() {
+  read_changed_file();
+  std::string mismatch = file_error_;
+  if (const auto policy = find_policy();
+      mismatch.empty() && policy && policy->get_settings() != file_settings_) {
+    mismatch = fmt::format(
+        "[nat] and [firewall] of {} are not in force; correct the file, or run `ftnat reload` on the primary",
+        node_.get_config().path.string());
+  }
+  if (!mismatch.empty() && mismatch != mismatch_.get()) log_warning("{}", mismatch);
+  mismatch_.set(std::move(mismatch));
+}
+
+}  // namespace ftnat::admin

@@ -1,0 +1,181 @@
+"""What happens to a fleet's machines in operation: moves, full disks, upgrades and restarts."""
+
+import shutil
+import subprocess
+import time
+
+from bench_process import FTNAT, wait_until
+from local_fleet import (SHARDS, create_fleet, edit_file, encode_base64, find_primary, get_machines,
+                         kill_process, post_json, read_stored_file)
+
+
+def start_fleet(fleet, program=FTNAT):
+    """Returns the balanced status."""
+    fleet.start_all(program)
+    for shard in SHARDS:
+        fleet.start_generator(shard)
+    return fleet.wait_for_balance()
+
+
+def create_ring(fleet):
+    """Creates s0.ring, through `ftnat up`."""
+    (fleet.directory / "idle.toml").write_text(
+        'nat = {inside_prefixes = ["100.64.0.0/24"], external_prefixes = ["198.18.0.0/32"]}\n'
+        'replication.enabled = false\ndatapath.worker_count = 1\n'
+        f'node = [{{name = "a", address = "{fleet.network}.99:7400", metrics_address = ""}}]\n')
+    process = fleet.start_process("idle", FTNAT, "up", "--config", "idle.toml")
+    wait_until((fleet.directory / "idle-data/a/admin.sock").exists)
+    (fleet.directory / "s0.ring").hardlink_to(fleet.directory / "idle.ring")
+    process.terminate()
+    process.wait(60)
+
+
+def get_firewall_hits(fleet):
+    return wait_until(lambda: find_primary(fleet, "s0"))[1]["firewall_hits"]
+
+
+def run_failing_command(fleet, *arguments):
+    """Returns its standard error."""
+    result = subprocess.run([FTNAT, "fleet", *arguments, "--config", "fleet.toml"], cwd=fleet.directory,
+                            capture_output=True, text=True, timeout=60)
+    assert result.returncode != 0
+    return result.stderr
+
+
+def test_a_machine_from_another_fleet_changes_nothing():
+    with create_fleet() as staging, create_fleet() as production:
+        before = start_fleet(production)
+        staging.write_file(machine_count=5)
+        start_fleet(staging)
+        moved_directory = production.data_directory / "m4"
+        copy_with_members = (staging.data_directory / "m4/.desired.json").read_text()
+        staging.run_command("drain", "m4", "--wait", "60")
+        production.write_file(machine_count=5)
+        production.run_command("apply")
+
+        moved_directory.mkdir()
+        (moved_directory / ".desired.json").write_text(copy_with_members)
+        assert "another fleet" in run_failing_command(production, "agent", "--machine", "m4")
+        assert (moved_directory / ".desired.json").read_text() == copy_with_members
+
+        shutil.copy(staging.data_directory / "m4/.desired.json", moved_directory)
+        production.start_agent("m4")
+        wait_until(lambda: production.network + "." in (moved_directory / ".desired.json").read_text())
+        assert read_stored_file(production) == (production.directory / "fleet.toml").read_text()
+        after = production.wait_for_balance()
+        assert after["machines"]["m4"]["state"] == "up"
+        assert all(get_machines(after, shard) == get_machines(before, shard) for shard in SHARDS)
+
+
+def test_full_disks_delay_neither_a_rule_nor_a_replacement():
+    with create_fleet() as fleet:
+        fleet.start_all()
+        for shard in SHARDS:
+            fleet.start_generator(shard)
+        status = fleet.wait_for_balance()
+        # The controller is among these machines, and so is the primary of s0.
+        paths = [f"{machine}/.desired.json" for machine in status["machines"]]
+        paths += [f"{machine}/s0/ftnat.toml" for machine in get_machines(status, "s0")]
+        for path in paths:
+            (fleet.data_directory / f"{path}.tmp").symlink_to("/dev/full")
+
+        rule = '{action = "deny", sources = ["192.0.2.0/24"]}, '
+        rule_index = fleet.shard_tables.count("[[firewall.rule]]")
+        edit_file(fleet, 'name = "s0"\n',
+                  f'name = "s0"\nfirewall.rule = [{rule * rule_index}{{action = "deny"}}]\n')
+        fleet.run_command("apply")
+        wait_until(lambda: str(rule_index) in get_firewall_hits(fleet))
+        wait_until(lambda: "No space left" in fleet.get_status()["shards"]["s0"]["reason"])
+
+        lost_machine = next(name for name in get_machines(status, "s0") if name != status["controller"])
+        kill_process(fleet.read_pid(f"agent-{lost_machine}"))
+        wait_until(lambda: all(member["machine"] != lost_machine and member["is_caught_up"]
+                               for member in fleet.get_status()["shards"]["s0"]["members"]))
+
+
+def test_agents_start_nodes_after_their_program_is_replaced():
+    with create_fleet() as fleet:
+        program = fleet.directory / "ftnat"
+        shutil.copy(FTNAT, program)
+        machine = get_machines(start_fleet(fleet, program), "s0")[0]
+        # The nodes must be of the agent's release, which their peers run.
+        program.unlink()
+        shutil.copy("/bin/false", program)
+        kill_process(fleet.get_node_status(machine, "s0")["pid"])
+        wait_until(lambda: fleet.get_node_status(machine, "s0").get("role") in ("replica", "primary"))
+
+
+def test_a_shard_grows_its_table_and_keeps_its_connections():
+    with create_fleet() as fleet:
+        fleet.start_all()
+        generators = [fleet.start_generator(shard, "--max-outage-ms", "60000") for shard in SHARDS]
+        fleet.wait_for_traffic("s0")
+        machines = fleet.wait_for_balance()["machines"]
+        other_pids = fleet.find_node_pids(machines, ["s1"])
+        edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
+        assert "add --restart" in run_failing_command(fleet, "apply")
+        fleet.run_command("apply", "--restart", "--wait", "60")
+        for machine in get_machines(fleet.wait_for_balance(), "s0"):
+            assert fleet.get_node_status(machine, "s0")["table_capacity"] == 50000
+        assert fleet.find_node_pids(machines, ["s1"]) == other_pids
+        generators[0].terminate()
+        assert generators[0].wait(60) == 0
+
+
+def test_a_shard_and_its_gateway_turn_encryption_on():
+    with create_fleet() as fleet:
+        edit_file(fleet, 'name = "s0"\n', 'name = "s0"\ntunnel.encrypt_frames = false\n')
+        edit_file(fleet, 'name = "s0"\n', 'name = "s0"\ndatapath.ring_file = "s0.ring"\n')
+        create_ring(fleet)
+        fleet.start_all()
+        fleet.start_process("s0", FTNAT, "fleet", "gateway", "--config", "fleet.toml", "--shard", "s0")
+        fleet.start_generator("s1")
+        before = fleet.wait_for_balance()
+        edit_file(fleet, "tunnel.encrypt_frames = false\n", "")
+        fleet.run_command("apply", "--restart", "--wait", "60")
+        # A shard serves only once its gateway has accepted the primary.
+        shard = fleet.wait_for_balance()["shards"]["s0"]
+        assert shard["epoch"] > before["shards"]["s0"]["epoch"]
+        member_file = fleet.data_directory / shard["primary"] / "s0/ftnat.toml"
+        assert "encrypt_frames = true" in member_file.read_text()
+
+
+def test_apply_with_wait_fails_if_no_shard_enforces_the_file():
+    with create_fleet() as fleet:
+        fleet.start_etcd()
+        assert "not in force on s0" in run_failing_command(fleet, "apply", "--wait", "1")
+
+
+def test_an_agent_authenticates_to_etcd_again_when_its_token_ends():
+    with create_fleet() as fleet:
+        url = fleet.start_etcd("--bcrypt-cost=4")
+
+        def call_auth(method, token="", **members):
+            return post_json(f"{url}/v3/auth/{method}", members, {"Authorization": token} if token else {})
+        for name in ("root", "ftnat"):
+            call_auth("user/add", name=name, password="password", options={})
+            call_auth("role/add", name=name)
+            call_auth("user/grant", user=name, role=name)
+        call_auth("role/grant", name="ftnat", perm={
+            "permType": "READWRITE", "key": encode_base64("/ftnat/"), "range_end": encode_base64("/ftnat0")})
+        call_auth("enable")
+        assert "set fleet.etcd_user" in run_failing_command(fleet, "status")
+        edit_file(fleet, "[fleet]\n", '[fleet]\netcd_user = "ftnat"\netcd_password_file = "password"\n')
+        (fleet.directory / "password").write_text("wrong\n")
+        assert "invalid user ID or password" in run_failing_command(fleet, "status")
+        (fleet.directory / "password").write_text("password\n")
+        fleet.run_ftnat("keygen", "fleet.key")
+        fleet.run_command("apply")
+        fleet.start_agent("m0")
+        wait_until(lambda: fleet.get_status()["machines"]["m0"]["state"] == "up")
+        # This ends every token.
+        call_auth("disable", call_auth("authenticate", name="root", password="password")["token"])
+        call_auth("enable")
+        time.sleep(3)  # Longer than machine_timeout_s.
+        wait_until(lambda: fleet.get_status()["controller"] == "m0")
+
+
+def test_a_disabled_json_gateway_is_named():
+    with create_fleet() as fleet:
+        fleet.start_etcd("--enable-grpc-gateway=false")
+        assert "enable-grpc-gateway: true" in run_failing_command(fleet, "status")
