@@ -38,7 +38,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
                                    !held_frames_.may_have_flow(item.hash) & (batch <= readable_batch_);
   if (!is_fast_path_packet || !connection.has_key(packet.flow.key) ||
       connection.has_flag(nat::Connection::kHairpin) ||
-      !connection.is_steady(packet.flow, now_ms_, timeouts_)) [[unlikely]] {
+      !connection.is_steady_without_hint(packet.flow, now_ms_, timeouts_)) [[unlikely]] {
     return false;
   }
   frame.side = get_opposite(side);
@@ -81,6 +81,9 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
       reason != packet::DropReason::kNone || is_later_fragment
           ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .route = {.drop_reason = reason}}
           : nat::judge_locally(state_, request, now_ms_, readable_batch_);
+  if (verdict.needs_hint &&
+      std::exchange(hint_times_ms_[item.hash % hint_times_ms_.size()], now_ms_) != now_ms_)
+    client_.add_hint(packet.flow, verdict.subscriber);
   if (packet.kind == packet::PacketKind::kFirstFragment) get_datagram_flow_hash(frame, packet) = item.hash;
   const std::uint64_t flow_hash = is_later_fragment ? get_datagram_flow_hash(frame, packet) : item.hash;
   if (verdict.kind == VerdictKind::kDecided && !held_frames_.has_flow(flow_hash))

@@ -65,6 +65,8 @@ class BurstProcessor {
   std::array<std::uint16_t, 2> egress_mtus_{};  // By the side that a packet arrived on.
 
   std::deque<HeldFrame*> barrier_waits_;  // Oldest first.
+  std::array<GroupTimeMs, 256>
+      hint_times_ms_{};  // By flow hash. A flow sends one hint a millisecond at most.
   std::array<std::uint64_t, 512> datagram_flow_hashes_{};
   std::array<Item, kMaxBurstSize> items_{};
 };

@@ -1,6 +1,15 @@
 #include "datapath/emit_controller.h"
 
+#include "nat/events.h"
+#include "nat/state/connection.h"
+
 namespace ftnat::datapath {
+
+// Logged rules depend on these, so they cannot follow a change of the limits.
+constexpr ForwardingLimits kDefaultLimits;
+static_assert(nat::kMaxRowStalenessMs > convert_to_whole_ms(kDefaultLimits.read_lease_ns));
+static_assert(convert_ms_to_ns(nat::kRecoveryOverlapMs) >=
+              kDefaultLimits.read_lease_ns + kDefaultLimits.get_max_emit_delay_ns());
 
 EmitController::EmitController(const config::ReplicationConfig& config, ForwardingLimits limits,
                                const log::BatchLog& log)

@@ -13,6 +13,11 @@ class RequestClient {
 
   // `held` is decided when held.request has been answered, or has expired.
   void add_request(HeldFrame& held);
+  // A hint has no number and no answer, and is not repeated.
+  void add_hint(const packet::FlowInput& input, std::uint32_t subscriber) {
+    queue_request(
+        {.route_request = {.input = input, .flags = nat::RouteRequest::kIsHint}, .subscriber = subscriber});
+  }
   void add_count(std::uint32_t counter, std::uint16_t ip_length, MonotonicNs now_ns) {
     if (open_counts_.is_full()) [[unlikely]]
       send_counts(now_ns);

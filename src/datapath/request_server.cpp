@@ -17,6 +17,8 @@ static_assert(kMaxMessageLogBytes < config::kMinStreamBytes);
 // A step serves about one full message from each node, so that a backlog does not delay the steady packets.
 constexpr std::size_t kMaxStepBytes = kGroupSize * kMaxRequestsPerMessage * sizeof(Request);
 
+bool is_hint(const Request& request) { return request.route_request.has_flag(nat::RouteRequest::kIsHint); }
+
 // A holder repeats its requests after a link reset, in order.
 bool accept_sequence(RequestSequence sequence, std::optional<RequestSequence>& last_sequence) {
   if (last_sequence && !is_after(sequence, *last_sequence)) return false;
@@ -108,7 +110,9 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
   const std::uint32_t subscriber_count = executor_.get_state().numbering.get_count();
   requests_.clear();
   visit_array<Request>(body, [&](const Request& request) {
-    if (!request.route_request.is_valid() || !accept_sequence(request.sequence, last_sequence)) return;
+    if (!request.route_request.is_valid() ||
+        (!is_hint(request) && !accept_sequence(request.sequence, last_sequence)))
+      return;
     requests_.push_back(request);
     prefetcher_.add_input(request.route_request.input.key,
                           request.subscriber < subscriber_count ? request.subscriber : nat::kNoIndex);
@@ -125,6 +129,7 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
   BatchIndex dependency = 0;
   for (const Request& request : requests_) {
     const nat::Route route = nat::decide_route(executor_, identifications_, request.route_request, now_ms);
+    if (is_hint(request)) continue;
     if (route.drop_reason == packet::DropReason::kDiskWait) {
       disk_waits_.emplace(route.required_batch, DiskWait{holder, request});
       continue;

@@ -35,6 +35,7 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
   const Policy& policy = executor.get_policy();
   const bool is_icmp_error = request.has_flag(RouteRequest::kIsIcmpError);
   packet::FlowInput input = request.input;
+  input.is_hint = request.has_flag(RouteRequest::kIsHint);
   packet::FlowKey& key = input.key;
   Route route{.required_batch = policy.get_batch()};
   const auto run_leg = [&](std::optional<Route::Leg>& leg) {
@@ -91,6 +92,7 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
   const TimeoutTable& timeouts = state.get_policy().get_timeouts();
   if (connection.is_steady(input, now_ms, timeouts)) {
     verdict.kind = LocalVerdict::Kind::kDecided;
+    verdict.needs_hint = !connection.is_steady_without_hint(input, now_ms, timeouts);
     // Not one assignment to a conditional expression, from which g++ 12.2 loses the inbound endpoint.
     const Route::Leg leg{connection.get_local_endpoint(get_opposite(side)), connection.subscriber};
     if (side == Side::kInside) {

@@ -15,6 +15,7 @@ struct RouteRequest {
   static constexpr std::uint32_t kMayCreate = 1;    // Without it, no connection is opened.
   static constexpr std::uint32_t kIsIcmpError = 2;  // `input` and `label` are those of the quoted packet.
   static constexpr std::uint32_t kLeavesAsFragments = 4;  // Set only for an outbound packet.
+  static constexpr std::uint32_t kIsHint = 8;  // See nat/state/connection.h. It replaces input.is_hint.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (flags & flag) != 0; }
   // For a request from a peer.
@@ -41,7 +42,8 @@ struct LocalVerdict {
   };
 
   Kind kind = Kind::kNeedsPrimary;
-  std::uint32_t subscriber = kNoIndex;  // With kNeedsPrimary, if it is known.
+  bool needs_hint = false;              // With kDecided.
+  std::uint32_t subscriber = kNoIndex;  // If it is known.
   Route route;
 };
 
