@@ -25,6 +25,8 @@ void Primary::advance_term(bool is_recovering) {
     step_down();
   }
   sender_.check_replicas();
+  const bool is_degraded = is_writable_ && context_.health <= Health::kDegraded;
+  degraded_since_ns_ = is_degraded ? std::min(degraded_since_ns_, context_.now_ns) : kNeverNs;
   for (const NodeIndex peer : context_.peers) {
     if (phase_ == Phase::kServing && is_writable_ && should_hand_over(peer)) start_switchover(peer);
   }
@@ -97,13 +99,16 @@ bool Primary::can_take_over(NodeIndex peer) const {
 }
 
 bool Primary::should_hand_over(NodeIndex peer) const {
-  if (context_.health > Health::kDegraded || !can_take_over(peer)) return false;
+  if (!can_take_over(peer)) return false;
+  if (context_.has_fault()) return true;
   // Each new primary makes a joining node start its fetch again, which a delay alone does not justify.
   const NodeIndex third_node = kGroupSize - context_.self - peer;
   const bool has_joining_node = membership_.has_recent_echo(third_node) &&
                                 !membership_.get_heartbeat(third_node).has_flag(Heartbeat::kHasState);
-  return context_.has_fault() ||
-         (membership_.get_heartbeat(peer).state.health == Health::kHealthy && !has_joining_node);
+  // Every node is degraded for a moment after a takeover, or after a pause of them all.
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  return heartbeat.state.health == Health::kHealthy && !has_joining_node &&
+         heartbeat.echo_sent_ns - context_.election_timeout_ns > degraded_since_ns_;
 }
 
 std::optional<std::string> Primary::start_switchover(std::optional<NodeIndex> target) {

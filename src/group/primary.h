@@ -63,6 +63,7 @@ class Primary {
   LogSender sender_;
   Phase phase_ = Phase::kServing;
   MonotonicNs phase_deadline_ns_ = 0;
+  MonotonicNs degraded_since_ns_ = kNeverNs;
   bool is_writable_ = false;
   bool is_stop_requested_ = false;
   bool is_deposed_ = false;
