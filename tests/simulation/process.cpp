@@ -76,7 +76,7 @@ void Process::create_components() {
                     .disk_queue_bytes = world_.settings.log_bytes,
                     .staging_margin_bytes = std::size_t{1} << 20,
                     .snapshot_chunk_entry_count = 16,
-                    .fragment_shard_count = 1},
+                    .fragment_shard_count = 8},
           .limits = world_.settings.limits});
 }
 
@@ -226,7 +226,7 @@ void Process::run_periodic_work() {
   while (!has_exited()) {
     network_->connect_peers();
     if (world_.scheduler.draw_percent(5)) host_->check_replayed_state();
-    runner_.sleep_for(world_.scheduler.draw_between(kMillisecondNs, 5 * kMillisecondNs));
+    runner_.sleep_for(world_.scheduler.draw_between(kMillisecondNs, kMaxReconnectNs));
   }
 }
 

@@ -1,5 +1,6 @@
-// Sequences of faults that each lose records, or let two nodes emit, unless one particular rule holds. Random
-// schedules reach them in only a few runs of a thousand. The seed still chooses the nodes and the timing.
+// Sequences of faults that each lose records, or let a stale node emit, unless one particular rule holds.
+// Random schedules reach them in only a few runs of a thousand. The seed still chooses the nodes and the
+// timing.
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
 
@@ -73,7 +74,7 @@ class ScriptedFaults {
   // other has the first batch of an epoch in between, and so replaces them.
   void replace_resent_batches() {
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
-    run_rounds(1);
+    scheduler_.run_for(kRoundNs / 3);
     set_links(first_, second_, {.is_stream_stalled = true});
     isolate_node(primary_);
     const std::size_t epoch_count = world_.log_checker.get_epoch_count();
@@ -93,8 +94,6 @@ class ScriptedFaults {
   // Batches of the old epoch reach a replica just after its vote.
   void deliver_batches_after_vote() {
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
-    run_rounds(1);
-
     world_.handle_transition = [&world = world_, old_primary = primary_](NodeIndex winner) {
       if (winner == old_primary) return;
       const NodeIndex voter = kGroupSize - winner - old_primary;
@@ -116,15 +115,59 @@ class ScriptedFaults {
     machine.replaced_peer = primary_;
   }
 
-  // The only replica that grants the lease restarts within it.
-  void restart_within_lease() {
-    set_links(primary_, second_, {.is_cut = true});
-    run_rounds(2);
+  // A node gets packets while it learns nothing for longer than a lease and a hold limit, and the operator
+  // removes permissions.
+  void outlast_read_lease() {
+    world_.settings.stray_percent = 100;
+    const ForwardingLimits& limits = world_.settings.limits;
+    const MonotonicNs duration_ns = limits.read_lease_ns + limits.hold_limit_ns;
+    const NodeIndex node = scheduler_.draw_percent(30) ? primary_ : first_;
+    const std::uint64_t choice = node == primary_ ? 0 : scheduler_.draw_below(3);
+    if (choice == 0) isolate_node(node);
+    if (choice == 1) world_.links[primary_][node].is_stream_stalled = true;
+    if (choice == 2) get_process(node).stall_tasks("replay", duration_ns);
+    if (node == primary_) wait_for_takeover();
+    (scheduler_.draw_percent(50) ? start_reload : start_termination)(world_, get_process(primary_), result_);
+    scheduler_.run_for(duration_ns);
+  }
 
-    restart_cleanly(first_);
-    world_.handle_transition = [this](NodeIndex) { isolate_node(primary_); };
-    run_rounds(2);
-    world_.handle_transition = [](NodeIndex) {};
+  // A node pauses for about a lease, between a worker's check and its transmit .
+  void pause_before_transmit() {
+    Process& process = get_process(world_.settings.is_cold() ? primary_ : scheduler_.draw_below(kGroupSize));
+    world_.settings.stray_percent = 100;
+    const MonotonicNs duration_ns =
+        world_.settings.limits.read_lease_ns * (80 + scheduler_.draw_below(60)) / 100;
+    process.get_port().before_transmit = [&process, duration_ns, is_paused = false]() mutable {
+      if (std::exchange(is_paused, true)) return;
+      process.pause(duration_ns);
+      process.get_runner().sleep_for(0);
+    };
+    scheduler_.run_for(duration_ns);
+  }
+
+  // Primaries are deposed with batches that only they, or one replica, have. No node loses its memory, so no
+  // count may be lost.
+  void depose_primaries_with_tails() {
+    for (int count = 0; count < 12; ++count) {
+      const Process* primary = world_.find_primary();
+      const NodeIndex node = primary != nullptr ? primary->get_node() : scheduler_.draw_below(kGroupSize);
+      for (auto& links : world_.links) {
+        for (Link& link : links) link.is_stream_stalled = scheduler_.draw_percent(40);
+      }
+      Process& process = get_process(scheduler_.draw_below(kGroupSize));
+      process.stall_tasks_at_any_step(draw_task_name(scheduler_, process),
+                                      scheduler_.draw_between(0, 2 * kRoundNs));
+      force_election(world_, node);
+      scheduler_.run_for(scheduler_.draw_between(0, 2 * kRoundNs));
+    }
+  }
+
+  // The ports of connections that have expired, or that the operator has ended, are freed.
+  void free_ports() {
+    for (int count = 0; count < 12; ++count) {
+      start_termination(world_, get_process(primary_), result_);
+      run_rounds(10);
+    }
   }
 
   // Grants are slow to reach the primary, and then nothing reaches it, or nothing leaves it.
@@ -184,14 +227,10 @@ class ScriptedFaults {
   // Nothing frees the primary's log, or writes it to its disk.
   void stall_primary_dispatcher() {
     Process& primary = get_process(primary_);
-    primary.stall_tasks("dispatch", 3 * kSecondNs);
-    const auto do_packets_wait = [&] {
-      return world_.settings.waits_for_disk || primary.get_components().log.is_full();
-    };
-    if (!world_.run_until(do_packets_wait, 2 * kSecondNs)) return;
-    scheduler_.run_for(2 * kWorkerStallTimeoutNs);
+    primary.stall_tasks("dispatch", 1500 * kMillisecondNs);
+    scheduler_.run_for(kWorkerStallTimeoutNs);
     wait_for_takeover();
-    scheduler_.run_for(2 * kSecondNs);
+    scheduler_.run_for(kSecondNs);
   }
 
   // Nothing commits, and nobody can take over. The primary is asked for a reload and takes a snapshot, and
@@ -268,7 +307,10 @@ constexpr std::array kScripts = {FTNAT_SCRIPT(restart_beside_old_primary),
                                  FTNAT_SCRIPT(take_over_with_lagging_replica),
                                  FTNAT_SCRIPT(deliver_batches_after_vote),
                                  FTNAT_SCRIPT(wake_replaced_replica),
-                                 FTNAT_SCRIPT(restart_within_lease),
+                                 FTNAT_SCRIPT(outlast_read_lease),
+                                 FTNAT_SCRIPT(pause_before_transmit),
+                                 FTNAT_SCRIPT(depose_primaries_with_tails),
+                                 FTNAT_SCRIPT(free_ports),
                                  FTNAT_SCRIPT(cut_primary_one_way),
                                  FTNAT_SCRIPT(fill_replica_log),
                                  FTNAT_SCRIPT(reelect_primary_with_unsent_batches),

@@ -1,4 +1,5 @@
 // The failure model proper: one machine fails at a time, and the group is protected again before the next.
+#include "group/messages.h"
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
 #include "tests/simulation/service_checker.h"
@@ -45,6 +46,7 @@ class SingleFaults {
                                     FTNAT_FAULT(force_elections),
                                     FTNAT_FAULT(cut_and_impair_links),
                                     FTNAT_FAULT(pause_repeatedly),
+                                    FTNAT_FAULT(reset_connection),
                                     FTNAT_FAULT(switch_over_with_slow_disks)};
 #undef FTNAT_FAULT
     if (scheduler_.draw_percent(5)) return restart_group();
@@ -97,7 +99,7 @@ class SingleFaults {
 
   void inject_and_check_fault(Fault inject_fault) try {
     // A node that was degraded a moment ago is not trusted yet, so a fault now would be a second one.
-    world_.run_until([&] { return !has_recovering_node(); }, kSecondNs, kRoundNs);
+    world_.run_until([&] { return !has_node_with(Health::kRecovering); }, kSecondNs, kRoundNs);
     scheduler_.run_for(scheduler_.draw_between(kRoundNs, 3 * kRoundNs));
     const Process* primary = world_.find_primary();
     if (primary == nullptr)
@@ -124,9 +126,9 @@ class SingleFaults {
   [[nodiscard]] Process& get_process() const { return *world_.machines[node_].process; }
   NodeIndex draw_peer(NodeIndex node) { return (node + 1 + scheduler_.draw_below(2)) % kGroupSize; }
 
-  [[nodiscard]] bool has_recovering_node() const {
-    return std::ranges::any_of(world_.machines, [](const Machine& machine) {
-      return machine.process->get_status().health == Health::kRecovering;
+  [[nodiscard]] bool has_node_with(Health health) const {
+    return std::ranges::any_of(world_.machines, [&](const Machine& machine) {
+      return machine.process && machine.process->get_status().health == health;
     });
   }
 
@@ -174,6 +176,9 @@ class SingleFaults {
         is_primary && world_.settings.waits_for_disk && (name.starts_with("disk") || name == "dispatch");
     Allowance allowance = is_primary && name == "dispatch" ? allow_switchover() : Allowance();
     if (delays_syncs) allowance = {.delay_ns = allow_outage(true).delay_ns, .takeover_count = 1};
+    // The node withdraws before its log is full.
+    allowance.allows_loss = allowance.allows_fetch =
+        name == "dispatch" && duration_ns_ > kWorkerStallTimeoutNs;
     return allowance;
   }
 
@@ -184,7 +189,10 @@ class SingleFaults {
     wait_for_exit(world_, node_);
     Allowance allowance = allow_lost_memory();
     allowance.steering_ns += scheduler_.get_time_ns() - start_ns;  // The packets that it held are lost too.
-    scheduler_.run_for(duration_ns_);
+    // The router would prefer the dead node.
+    if (world_.run_until([&] { return has_node_with(Health::kDegraded) && !world_.settings.is_cold(); },
+                         duration_ns_))
+      throw Violation("P5: a surviving node is degraded");
     change_disk(world_, node_, backups_[node_]);
     world_.start_process(node_);
     return allowance;
@@ -250,6 +258,13 @@ class SingleFaults {
     if (node_ != primary_ && peer != primary_) return {};
     if (node_ == primary_) node_ = peer;
     return allow_outage(false);
+  }
+
+  // The requests in flight are repeated, and run once.
+  Allowance reset_connection() {
+    if (node_ == primary_) node_ = draw_peer(primary_);
+    get_process().get_network().reset_connection(primary_);
+    return {.faulty_delay_ns = kMaxReconnectNs + 2 * group::kMaxHeartbeatIntervalNs};
   }
 
   // The primary is cut from one replica, and its link to the other passes no large message, or no message.

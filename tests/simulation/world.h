@@ -19,6 +19,7 @@ class Process;
 // The unit of the fault scripts. A takeover takes less.
 constexpr MonotonicNs kRoundNs = 25 * kMillisecondNs;
 constexpr MonotonicNs kMaxDiskWriteNs = 400 * kMicrosecondNs;  // Of a healthy disk.
+constexpr MonotonicNs kMaxReconnectNs = 5 * kMillisecondNs;
 constexpr std::size_t kWorkerCount = 2;
 constexpr MonotonicNs kWorkerStallTimeoutNs = 300 * kMillisecondNs;
 
