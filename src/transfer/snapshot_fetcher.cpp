@@ -49,11 +49,11 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
     if (!job) return now_ns + kIdleIntervalNs;
     job_ = *job;
     job_start_ns_ = now_ns;
-    pause_.emplace(rows_.worker_gate);
+
     phase_ = Phase::kPausing;
   }
   if (phase_ == Phase::kPausing) {
-    if (!pause_->is_complete()) return now_ns + kTransferPollIntervalNs;
+    if (!job_.is_increment && !poll_worker_pause()) return now_ns + kTransferPollIntervalNs;
     start_download();
     return now_ns;
   }
@@ -75,15 +75,22 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   const BatchIndex reached_batch =
       job_.is_increment ? follower_.dispatcher.get_committed_batch() : log_.get_last_batch();
   if (reached_batch < info_.position.batch && now_ns < deadline_ns_) return now_ns + kTransferPollIntervalNs;
+  if (!poll_worker_pause()) return now_ns + kTransferPollIntervalNs;
   install_snapshot();
   return end_job();
 } catch (const std::runtime_error& error) {
   log_warning("fetching a snapshot failed: {}", error.what());
   download_.reset();
   loader_.reset();
+  pause_.reset();  // A switchover or a takeover may need the workers now.
   phase_ = Phase::kBackingOff;
   deadline_ns_ = clock_.get_monotonic_ns() + kRetryDelayNs;
   return deadline_ns_;
+}
+
+bool SnapshotFetcher::poll_worker_pause() {
+  if (!pause_) pause_.emplace(rows_.worker_gate);
+  return pause_->is_complete();
 }
 
 void SnapshotFetcher::wait_for_work(MonotonicNs timeout_ns) {

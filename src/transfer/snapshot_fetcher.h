@@ -45,6 +45,8 @@ class SnapshotFetcher final : public Task {
 
   std::optional<Job> take_job(MonotonicNs now_ns);
   [[nodiscard]] bool is_increment_due(MonotonicNs now_ns) const;
+  // Pauses the workers until the job ends. Returns whether they have all left their bursts.
+  bool poll_worker_pause();
   void start_download();
   // Returns whether `chunk` is the last one.
   bool store_chunk(Bytes chunk);
@@ -69,7 +71,7 @@ class SnapshotFetcher final : public Task {
 
   Phase phase_ = Phase::kIdle;
   Job job_;
-  std::optional<log::WorkerPause> pause_;  // During a job. The node does not forward then.
+  std::optional<log::WorkerPause> pause_;  // While a job writes rows. The node does not forward then.
   MonotonicNs job_start_ns_ = 0;
   MonotonicNs download_end_ns_ = 0;
   MonotonicNs deadline_ns_ = 0;    // Of kAwaitingCut and kBackingOff.
