@@ -79,9 +79,13 @@ bool NodeComponents::can_fetch_state() {
 }
 
 void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
+  // A false alarm costs a cold standby's whole replay.
+  constexpr std::uint32_t kColdElectionTimeoutMs = 25;
+  const bool is_cold = config.replication.standby == config::Standby::kCold;
   group::MemberOptions options{
       .self = self,
-      .election_timeout_ms = config.replication.lease_ms,
+      .election_timeout_ms =
+          config.replication.lease_ms == 0 && is_cold ? kColdElectionTimeoutMs : config.replication.lease_ms,
       .limits = environment.limits,
       .disk_sync_interval_ms = config.replication.disk_sync_interval_ms,
       .is_replicated = config.replication.enabled,
