@@ -9,6 +9,10 @@ namespace {
 
 // The log may take this long to commit, plus three election timeouts.
 constexpr MonotonicNs kCommitTimeoutNs = 10 * kMillisecondNs;
+// On a network that is slow everywhere, no primary meets that. So each successor of a lagging primary gets a
+// grace period of twice the last one, until the log has not lagged for kCommitBackoffResetNs.
+constexpr MonotonicNs kMaxCommitGraceNs = 4 * kSecondNs;
+constexpr MonotonicNs kCommitBackoffResetNs = 250 * kMillisecondNs;
 // A new primary makes a fetch start again, so a fetching node waits longer for one that may only be late.
 constexpr MonotonicNs kFetchingVoteDelayNs = 500 * kMillisecondNs;
 
@@ -63,7 +67,8 @@ bool Election::is_primary_alive() const {
   const NodeIndex owner = get_epoch_owner(epoch);
   if (epoch == 0 || owner == context_.self || !is_responsive(owner)) return false;
   const Announcement& state = membership_.get_heartbeat(owner).state;
-  return state.claimed_epoch == epoch && !state.is_resigning && !commit_lag_.is_lagging();
+  return state.claimed_epoch == epoch && !state.is_resigning &&
+         !(commit_lag_.is_lagging() && detector_.get_listening_ns() >= grace_end_ns_);
 }
 
 // A node that would not store a batch itself cannot blame the primary for a log that does not commit.
@@ -71,8 +76,15 @@ void Election::update_commit_lag() {
   const Epoch epoch = membership_.get_adopted_epoch();
   const NodeIndex owner = get_epoch_owner(epoch);
   const Heartbeat& heartbeat = membership_.get_heartbeat(owner);
-  const bool expects_commit = std::exchange(commit_lag_epoch_, epoch) == epoch &&
-                              receiver_.awaits_log(owner) && !heartbeat.has_flag(Heartbeat::kReportsProgress);
+  const MonotonicNs now_ns = detector_.get_listening_ns();
+  if (commit_lag_.is_lagging()) backoff_end_ns_ = now_ns + kCommitBackoffResetNs;
+  const bool is_new_epoch = std::exchange(commit_lag_epoch_, epoch) != epoch;
+  if (is_new_epoch) {
+    grace_ns_ = now_ns < backoff_end_ns_ ? std::min(2 * grace_ns_ + kCommitTimeoutNs, kMaxCommitGraceNs) : 0;
+    grace_end_ns_ = now_ns + grace_ns_;
+  }
+  const bool expects_commit =
+      !is_new_epoch && receiver_.awaits_log(owner) && !heartbeat.has_flag(Heartbeat::kReportsProgress);
   const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
   commit_lag_.set_timeout(kCommitTimeoutNs + 3 * context_.election_timeout_ns);
   // Only the primary's own commit index shows that messages reach it.
@@ -158,6 +170,7 @@ void Election::cast_vote(bool is_recovering) {
     if (!is_voter || !is_complete) membership_.set_admission_state(AdmissionState::kJoining);
     membership_.adopt_epoch(request.state.claimed_epoch);
     receiver_.follow_primary(std::nullopt);
+    successor_end_ns_ = 0;
     vote_ = {request.state.claimed_epoch, request.state.incarnations[peer].nonce};
     election_state_ = ElectionState::kFollowing;
     return;

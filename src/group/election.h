@@ -59,6 +59,9 @@ class Election {
   Vote vote_;
   LagDetector commit_lag_{0, 0};  // Of the primary's commit index behind its log.
   Epoch commit_lag_epoch_ = 0;
+  MonotonicNs grace_ns_ = 0;  // From the start of that epoch, for which its log may lag.
+  MonotonicNs grace_end_ns_ = 0;
+  MonotonicNs backoff_end_ns_ = 0;
   std::optional<MonotonicNs> primary_alive_ns_;  // When a primary was last alive.
   bool is_eligible_ = false;
   std::optional<std::uint64_t> stalled_replay_progress_;

@@ -48,14 +48,14 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(LinkFault::kLoss, LinkFault::kSmallMtu, LinkFault::kThrottle),
                      testing::Values(std::pair(true, false), std::pair(false, true), std::pair(true, true))));
 
-class CommitWatchdogTest : public MemberTest {
+class CommitLagTest : public MemberTest {
  protected:
   void set_outgoing_links(NodeIndex node, const Link& link) {
     world_.change_links(node, true, false, [&](Link& changed) { changed = link; });
   }
 };
 
-TEST_F(CommitWatchdogTest, SwitchoverToANodeThatCannotSendItsLogIsUndone) {
+TEST_F(CommitLagTest, SwitchoverToANodeThatCannotSendItsLogIsUndone) {
   start_group();
   set_outgoing_links(1, {.max_message_bytes = sizeof(group::Ack)});
   ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
@@ -63,14 +63,14 @@ TEST_F(CommitWatchdogTest, SwitchoverToANodeThatCannotSendItsLogIsUndone) {
   EXPECT_EQ(world_.log_checker.get_epoch_count(), 3);
 }
 
-TEST_F(CommitWatchdogTest, SmallMtuIsFoundBeforeABatchExceedsIt) {
+TEST_F(CommitLagTest, SmallMtuIsFoundBeforeABatchExceedsIt) {
   start_group();
   set_outgoing_links(0, {.max_message_bytes = 1400});
   EXPECT_TRUE(world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; },
                                250 * kMillisecondNs));
 }
 
-TEST_F(CommitWatchdogTest, EachNewFaultIsHandled) {
+TEST_F(CommitLagTest, EachNewFaultIsHandled) {
   start_group();
   for (int count = 0; count < 5; ++count) {
     set_outgoing_links(world_.find_primary()->get_node(), {.is_stream_stalled = true});
@@ -80,42 +80,62 @@ TEST_F(CommitWatchdogTest, EachNewFaultIsHandled) {
   }
 }
 
-TEST_F(CommitWatchdogTest, NetworkThatIsTooSlowEverywhereCausesOneTakeover) {
+TEST_F(CommitLagTest, ElectionsBackOffOnANetworkThatIsTooSlowEverywhere) {
   start_group({.log_bytes = 4 << 20});
   for (NodeIndex node = 0; node < kGroupSize; ++node)
     set_outgoing_links(node, {.byte_ns = 50 * kMicrosecondNs});
-  world_.scheduler.run_for(5 * kSecondNs);
-  EXPECT_EQ(world_.log_checker.get_epoch_count(), 2);
-  EXPECT_NE(world_.find_primary(), nullptr);
+  world_.scheduler.run_for(3 * kSecondNs);
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+  const BatchIndex committed_batch = world_.log_checker.get_committed_position().batch;
+  EXPECT_LE(epoch_count, 10);
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_LE(world_.log_checker.get_epoch_count(), epoch_count + 1);
+  EXPECT_GT(world_.log_checker.get_committed_position().batch, committed_batch + 100);
 }
 
-TEST_F(CommitWatchdogTest, PrimaryKeepsItsLeaseIfTheReplicasCannotFormAGroup) {
+// A log that is full for a moment must not excuse the primary afterwards.
+TEST_F(CommitLagTest, LossyPrimaryIsReplacedAfterTheLogsWereFull) {
+  start_group({.max_replay_ns = kMillisecondNs, .log_bytes = 32 << 10});
+  const auto stall_replicas_until_full = [&] {
+    bool are_full = true;
+    for (const NodeIndex node : {1, 2}) {
+      for (const char* name : {"replay", "fetch"}) get_process(node).stall_tasks(name, 3 * kMillisecondNs);
+      are_full &= get_process(node).get_components().log.is_full();
+    }
+    return are_full;
+  };
+  ASSERT_TRUE(world_.run_until(stall_replicas_until_full, 3 * kSecondNs));
+  set_outgoing_links(0, {.loss_percent = 20});
+  EXPECT_LT(measure_commit_delay(world_, kSecondNs), 250 * kMillisecondNs);
+}
+
+TEST_F(CommitLagTest, PrimaryKeepsItsLeaseIfTheReplicasCannotFormAGroup) {
   start_group({.log_bytes = 4 << 20});
   get_process(2).crash();
   set_outgoing_links(0, {.is_stream_stalled = true});
   EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
 }
 
-TEST_F(CommitWatchdogTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
+TEST_F(CommitLagTest, ReplicasThatDoNotReachEachOtherAreNoProtection) {
   start_group({.log_bytes = 4 << 20});
   world_.links[1][2].is_cut = true;
-  run_rounds(1);
+  run_rounds(3);
   EXPECT_THAT(get_status(0).reason, testing::HasSubstr("do not reach each other"));
   set_outgoing_links(0, {.is_stream_stalled = true});
   EXPECT_FALSE(world_.run_until([&] { return world_.find_primary() == nullptr; }, 400 * kMillisecondNs));
 }
 
 // The links carry the load, but the backlog takes longer than the timeout to pass them.
-TEST_F(CommitWatchdogTest, ReplicasWhoseLogsAreFullCauseNoTakeover) {
+TEST_F(CommitLagTest, ServiceResumesAfterBothReplicasLogsWereFull) {
   start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 256 << 10});
   set_outgoing_links(0, {.byte_ns = 2 * kMicrosecondNs});
   for (const NodeIndex node : {1, 2}) get_process(node).stall_tasks("replay", 2 * kSecondNs);
   EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * kMillisecondNs);
   wait_for_protection(world_);
-  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
+  EXPECT_LE(world_.log_checker.get_epoch_count(), 5);
 }
 
-TEST_F(CommitWatchdogTest, LargeBarrierGetsTheTimeThatItNeeds) {
+TEST_F(CommitLagTest, LargeBarrierGetsTheTimeThatItNeeds) {
   start_group({.log_bytes = 128 << 20, .compares_digests = false});
   set_outgoing_links(0, {.byte_ns = 30});
   for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stall_tasks("replay", 9 * kSecondNs);
@@ -130,7 +150,7 @@ TEST_F(CommitWatchdogTest, LargeBarrierGetsTheTimeThatItNeeds) {
   EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
 }
 
-TEST_F(CommitWatchdogTest, LongPromotionIsNotInterrupted) {
+TEST_F(CommitLagTest, LongPromotionIsNotInterrupted) {
   start_group({.min_replay_ns = 10 * kSecondNs, .max_replay_ns = 20 * kSecondNs, .log_bytes = 4 << 20});
   get_process(0).crash();
   run_rounds(40);

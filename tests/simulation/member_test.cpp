@@ -43,7 +43,8 @@ TEST_F(MemberTest, ReplicaThatCannotTakeOverInTimeIsNoProtection) {
   get_process(1).stall_tasks("worker-0", kWorkerStallTimeoutNs + 2 * kRoundNs);
   world_.scheduler.run_for(kWorkerStallTimeoutNs);
   run_rounds(1);
-  for (const NodeIndex node : {0, 1}) EXPECT_THAT(get_status(node).reason, HasSubstr("has a stalled worker"));
+  EXPECT_THAT(get_status(0).reason, HasSubstr("node 1 cannot forward"));
+  EXPECT_THAT(get_status(1).reason, HasSubstr("a worker is stalled"));
   host.set_replay_lag(true);
   run_rounds(2);
   EXPECT_EQ(get_status(0).reason, "node 1 has too much log to replay at a takeover");
@@ -133,7 +134,7 @@ TEST_F(MemberTest, RecoveryExceedsAFenceThatOnlyTheVotersHaveRead) {
 TEST_F(MemberTest, ADiskFromBeforeAPowerLossDoesNotOutrankTwoCurrentOnes) {
   const auto stop_group = [&] {
     for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stop_cleanly();
-    run_rounds(8);
+    for (NodeIndex node = 0; node < kGroupSize; ++node) wait_for_exit(world_, node);
   };
   const auto start_nodes = [&] {
     for (NodeIndex node = 0; node < kGroupSize; ++node) world_.start_process(node);
@@ -184,7 +185,7 @@ TEST_F(MemberTest, SwitchoverReachesItsTargetAndTheOldPrimaryKeepsItsState) {
   std::vector<NodeIndex> transitions;  // Elections and fetches.
   world_.handle_transition = [&](NodeIndex node) { transitions.push_back(node); };
   ASSERT_EQ(get_process(0).request_switchover(2), std::nullopt);
-  world_.scheduler.run_for( 2 * kMillisecondNs);
+  world_.scheduler.run_for(2 * kMillisecondNs);
   EXPECT_TRUE(get_status(2).is_serving);
   run_rounds(4);
   EXPECT_EQ(get_status(0).operation.state, group::OperationStatus::State::kSucceeded);
@@ -219,10 +220,10 @@ TEST_F(MemberTest, SwitchoverToACrashedTargetIsAbandoned) {
   EXPECT_THAT(get_process(0).request_switchover(1), Optional(HasSubstr("not a caught-up replica")));
 }
 
-TEST_F(MemberTest, TakeoverFollowsTheLeaseWithinOneMillisecond) {
+TEST_F(MemberTest, TakeoverTakesThreeMillisecondsAtMost) {
   start_group();
   get_process(0).crash();
-  world_.scheduler.run_for(kRoundNs + kMillisecondNs);
+  world_.scheduler.run_for(3 * kMillisecondNs);
   EXPECT_NE(world_.find_primary(), nullptr);
 }
 

@@ -99,6 +99,13 @@ bool ObservedHost::has_lease() const {
   return process_.get_components().emit_controller.get_permission().has_lease(process_.get_clock().peek_ns());
 }
 
+GroupTimeMs ObservedHost::get_primary_time_ms() const {
+  const node::NodeComponents& components = process_.get_components();
+  return components.log.get_position().epoch == reported_epoch_
+             ? components.group_clock.get_time(process_.get_clock().peek_ns())
+             : 0;
+}
+
 Epoch ObservedHost::get_writable_epoch() const {
   return process_.get_components().emit_controller.get_permission().get_writable_epoch();
 }

@@ -22,6 +22,8 @@ class ObservedHost final : public group::StateHost {
   void check_lease(MonotonicNs time_ns);
 
   [[nodiscard]] bool has_lease() const;
+  // The group clock, or 0 on a replica.
+  [[nodiscard]] GroupTimeMs get_primary_time_ms() const;
   // 0 unless the workers may run requests.
   [[nodiscard]] Epoch get_writable_epoch() const;
   [[nodiscard]] bool has_committed_state() const {

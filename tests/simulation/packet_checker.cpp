@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-
-
 namespace ftnat::simulation {
 
 test::ByteVector PacketChecker::record_arrival(Packet packet, NodeIndex node, bool is_stray) {
@@ -41,12 +39,12 @@ bool PacketChecker::expects_verdict(PacketId id) const {
   return datagram != datagrams_.end() && datagram->second.first_fragment_node == record.outcome.node;
 }
 
-void PacketChecker::record_refusal(PacketId id, bool is_current) {
+void PacketChecker::record_refusal(PacketId id, bool is_current, GroupTimeMs primary_ms) {
   const PacketRecord& record = packets_[id];
   if (record.packet.part == DatagramPart::kLaterFragment) return;  // The node may have kept a copy.
   resolve_packet(id);
   const GroupTimeMs end_ms = std::min(record.flow_end_ms, get_flow_end_ms(record.packet));
-  if (is_current && log_checker_.get_committed_batch().time.latest_ms < end_ms)
+  if (is_current && std::max(log_checker_.get_committed_batch().time.latest_ms, primary_ms) < end_ms)
     throw Violation(
         fmt::format("P2: packet {} of the live flow from {} is refused", id, to_string(record.packet.flow)));
 }

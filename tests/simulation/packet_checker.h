@@ -45,8 +45,8 @@ class PacketChecker {
   [[nodiscard]] bool expects_verdict(PacketId id) const;
 
   // In these two, is_current says that no recovery has abandoned the log of the packet's node.
-  // A verdict drops the packet.
-  void record_refusal(PacketId id, bool is_current);
+  // A verdict drops the packet. primary_ms is its node's group clock, or 0 on a replica.
+  void record_refusal(PacketId id, bool is_current, GroupTimeMs primary_ms);
   // `frame` has passed the fence. Returns the connections that it has used, the outbound one first.
   std::vector<ConnectionUse> record_emission(Frame frame, bool is_current);
   // Whether the packet arrived after the last recovery.

@@ -112,6 +112,7 @@ TEST_F(RestartTest, TheFenceExposesAStaleDiskWhoseWitnessIsEmpty) {
   const DiskImage backup = world_.machines[0].disk;
   world_.start_process(0);
   ASSERT_TRUE(wait_for_new_commit());
+  ASSERT_EQ(get_process(1).request_switchover(0), std::nullopt);
   run_rounds(8);
   for (const NodeIndex node : {0, 1}) stop_node(node);
   world_.machines[0].disk = backup;
@@ -133,8 +134,9 @@ TEST_F(RestartTest, WinnerOfAForgottenRecoveryRejoins) {
     ASSERT_EQ(request_recovery(world_, get_process(1), result), std::nullopt);
     run_rounds(2);
   };
-  get_process(0).stall_tasks("replay", 12 * kRoundNs);
+  world_.handle_transition = [&](NodeIndex) { get_process(0).stall_tasks("replay", 5 * kRoundNs); };
   for (int count = 0; count < 3; ++count) recover_replicas();
+  world_.handle_transition = [](NodeIndex) {};
   const Epoch forgotten_epoch = get_status(0).adopted_epoch;
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
   recover_replicas();

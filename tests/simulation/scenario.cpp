@@ -33,7 +33,7 @@ WorldSettings draw_settings(Scheduler& scheduler, Schedule schedule) {
   }
   if (schedule == Schedule::kSingleFaults) {
     settings.log_bytes += 256 << 10;  // A real log has many seconds of batches.
-    if (settings.is_cold()) settings.stray_percent = 0;
+    if (settings.is_cold()) settings.stray_percent = settings.election_timeout_ms = 0;
   }
   return settings;
 }

@@ -121,7 +121,9 @@ void SimulatedQueue::release(std::span<const Frame> frames) {
     const Buffer& buffer = buffers_.at(frame.handle);
     if (const auto id = find_packet_id(buffer)) {
       world_.trace_packet(*id, are_refused ? "is refused" : "is lost");
-      if (are_refused) world_.packet_checker.record_refusal(*id, is_current(buffer, *id));
+      if (are_refused)
+        world_.packet_checker.record_refusal(*id, is_current(buffer, *id),
+                                             process_.get_host().get_primary_time_ms());
     }
     free_buffer(frame.handle);
   }

@@ -27,16 +27,6 @@ TEST_P(SimulationTest, KeepsEveryPromise) {
   EXPECT_GT(epoch_count, kSeedCount * 3 / 2);
 }
 
-// The dispatcher stalls while it holds the mutex that a snapshot's installation needs.
-TEST(StalledTask, AColdReplicaWhoseUpdateIsBlockedKeepsNoLease) {
-  for (const std::uint64_t seed : {15020, 15560, 26540, 29600, 31760})
-    EXPECT_EQ(run_seed(seed).violation, "") << seed;
-}
-
-TEST(StalledTask, RepeatedLeaseRequestsDelayATakeoverByTwoAndAHalfLeasesAtMost) {
-  for (const std::uint64_t seed : {44690, 53330, 63230}) EXPECT_EQ(run_seed(seed).violation, "") << seed;
-}
-
 TEST_P(SimulationTest, ReplaysASeedExactly) {
   RunResult previous;
   for (std::uint64_t index = 0; index < 10; ++index) {

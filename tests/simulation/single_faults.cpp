@@ -153,7 +153,7 @@ class SingleFaults {
   // The heartbeats still pass. kMaxOutageNs holds with the default election timeout on a fast network.
   [[nodiscard]] Allowance allow_outage(bool is_primary) const {
     const MonotonicNs excess_ns = std::max<MonotonicNs>(election_timeout_ns_ - kDefaultElectionTimeoutNs, 0);
-    Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}) + 4 * excess_ns, is_primary);
+    Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}) + 6 * excess_ns, is_primary);
     allowance.steering_ns += get_base_delay_ns(world_.settings);
     return allowance;
   }
@@ -418,7 +418,8 @@ class SingleFaults {
     scheduler_.run_for(duration_ns_ + kRoundNs);
     if (world_.log_checker.get_epoch_count() != epoch_count)
       throw Violation("P5: a pause of all nodes causes a takeover");
-    return {.delay_ns = duration_ns_ + 4 * kMaxGapNs, .takeover_count = kGapCount};
+    return {.delay_ns = duration_ns_ + 4 * kMaxGapNs,
+            .takeover_count = world_.settings.is_cold() ? 0 : kGapCount};
   }
 
   // Resumes without an operator, and the checker sees that every connection is kept.

@@ -30,7 +30,7 @@ TEST_F(SlowDispatcherTest, CausesNoTakeoverWhenTheLogIsFull) {
 }
 
 TEST_F(SlowDispatcherTest, CausesNoTakeoverWhenPacketsWaitForTheDisk) {
-  start_group({.waits_for_disk = true});
+  start_group({.log_bytes = 4 << 20, .waits_for_disk = true});
   delay_each_step();
   expect_healthy_primary();
 }
