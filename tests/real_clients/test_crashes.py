@@ -115,8 +115,11 @@ def check_traceroute(network: Network) -> None:
     # --tcp reads a raw socket, which gets every TCP segment of its host and overflows during a download.
     for host, method, inside_hops in (("far", "", ["100.64.1.1"]), ("far", "--icmp", ["100.64.1.1"]),
                                       ("access", "--tcp", [])):
-        output = network.run(host, f"traceroute -n -q 1 -w 3 -m 4 {method} {SERVER_ADDRESS}")
-        *first_hops, nat_hop, border_hop, server_hop = [line.split()[1] for line in output.splitlines()[1:]]
+        # One process for each hop. After an ICMP error, Linux can leave POLLERR set with an empty error
+        # queue, and traceroute 2.1.2 then reads no further reply from that socket.
+        output = [network.run(host, f"traceroute -n -q 1 -w 3 -f {ttl} -m {ttl} {method} {SERVER_ADDRESS}")
+                  for ttl in range(1, len(inside_hops) + 4)]
+        *first_hops, nat_hop, border_hop, server_hop = [text.splitlines()[1].split()[1] for text in output]
         assert (first_hops, border_hop, server_hop) == (inside_hops, BORDER_ADDRESS, SERVER_ADDRESS), output
         assert ipaddress.ip_address(nat_hop) in ipaddress.ip_network(EXTERNAL_PREFIX), output
 
