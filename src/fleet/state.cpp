@@ -36,7 +36,8 @@ ShardHealth get_shard_health(const FleetState& state, const std::string& shard) 
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
     const MemberReport* report = health.reports[index];
     health.is_caught_up[index] =
-        report == primary || (primary->is_peer_caught_up[index] && (!report || report->is_protected));
+        report == primary ||
+        (primary->is_peer_caught_up[index] && (!report || report->is_protected || report->is_disk_failing));
     health.is_confirmed[index] =
         health.is_caught_up[index] && report && report->generation == placement.get_generation();
   }

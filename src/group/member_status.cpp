@@ -215,7 +215,7 @@ std::string Member::Protocol::explain_replica(NodeIndex primary) const {
   if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) {
     return explain_unready_replica("this node", context_.host.is_healthy(),
                                    context_.host.get_backlog().has_replay_lag,
-                                   context_.host.get_synced_batch() == 0);
+                                   context_.options.waits_for_disk && context_.host.get_synced_batch() == 0);
   }
   return fmt::format("{} from {}", receiver_.is_fetching() ? "fetching a snapshot" : "catching up",
                      context_.options.node_names[primary]);

@@ -366,6 +366,7 @@ TEST(FleetHealth, LetsADrainMoveOnlyTheMemberWhoseDiskFails) {
     for (const char* drained_machine : machines) {
       FleetModel model = start_fleet(make_fleet(4, 4, 1, 1));
       model.state.reports["m0001"]["s0"].is_protected = false;
+      model.state.reports[failing_machine]["s0"].is_protected = false;  // As with wait_for_disk.
       model.state.reports[failing_machine]["s0"].is_disk_failing = true;
       model.state.drains[drained_machine] = Drain::kSafe;
       EXPECT_EQ(plan_placement(model.fleet, model.state, model.timers) != model.state.placement,

@@ -33,6 +33,14 @@ TEST_F(ProtectionTest, NeedsThreeUsableDisks) {
     EXPECT_GT(get_process(node).get_host().get_synced_batch(), 0);
 }
 
+TEST_F(ProtectionTest, AReplicaWithAFullDiskCanStillTakeOver) {
+  start_group();
+  get_process(1).fail_disk(ENOSPC, 100, 2 * kSecondNs);
+  run_leases(40);
+  EXPECT_TRUE(get_status(1).can_take_over);
+  EXPECT_FALSE(get_status(1).is_protected);
+}
+
 TEST_F(ProtectionTest, ReturnsSoonAfterACrashDuringAFetch) {
   start_group({.compares_digests = false});
   // The snapshot must exceed the connection's window.
