@@ -50,11 +50,23 @@ std::optional<Epoch> Election::advance(bool is_recovering) {
     cast_vote(is_recovering);
     if (election_state_ != ElectionState::kFollowing) update_candidacy(is_recovering);
   }
+  // A deposed primary may still send batches. A voter that stored them would always be ahead of the
+  // candidate.
+  receiver_.set_frozen(has_candidate());
   // A candidate that truncated its log or fetched a snapshot would no longer have the log that its voter
   // compared.
   if (election_state_ != ElectionState::kCandidate) receiver_.advance_session();
   prepare_switchover();
   return std::nullopt;
+}
+
+bool Election::has_candidate() const {
+  const auto is_candidate = [this](NodeIndex peer) {
+    return is_responsive(peer) &&
+           membership_.get_heartbeat(peer).state.election_state == ElectionState::kCandidate;
+  };
+  return election_state_ == ElectionState::kCandidate ||
+         (election_state_ == ElectionState::kPreVoting && std::ranges::any_of(context_.peers, is_candidate));
 }
 
 bool Election::is_responsive(NodeIndex peer) const {

@@ -40,6 +40,7 @@ class Election {
 
   void follow_primary();
   void update_commit_lag();
+  [[nodiscard]] bool has_candidate() const;
   [[nodiscard]] bool is_responsive(NodeIndex peer) const;
   [[nodiscard]] bool is_primary_alive() const;
   void prepare_switchover();

@@ -109,8 +109,12 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
   start_session();
 }
 
+void LogReceiver::set_frozen(bool is_frozen) {
+  if (std::exchange(is_frozen_, is_frozen) && !is_frozen) start_session();
+}
+
 void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches) {
-  if (peer != primary_ || header.session != session_ || session_ == 0) return;
+  if (peer != primary_ || header.session != session_ || session_ == 0 || is_frozen_) return;
   FTNAT_ASSERT(epoch_ == membership_.get_adopted_epoch());
   while (!batches.empty()) {
     const std::optional<log::BatchView> batch = log::BatchView::parse(batches);

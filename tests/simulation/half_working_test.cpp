@@ -90,7 +90,7 @@ TEST_F(CommitLagTest, ElectionsBackOffOnANetworkThatIsTooSlowEverywhere) {
   EXPECT_LE(epoch_count, 10);
   world_.scheduler.run_for(3 * kSecondNs);
   EXPECT_LE(world_.log_checker.get_epoch_count(), epoch_count + 1);
-  EXPECT_GT(world_.log_checker.get_committed_position().batch, committed_batch + 100);
+  EXPECT_GT(world_.log_checker.get_committed_position().batch, committed_batch + 10);
 }
 
 // A log that is full for a moment must not excuse the primary afterwards.

@@ -77,16 +77,26 @@ class ScriptedFaults {
     scheduler_.run_for(kRoundNs / 3);
     set_links(first_, second_, {.is_stream_stalled = true});
     isolate_node(primary_);
-    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
-    world_.run_until([&] { return world_.log_checker.get_epoch_count() > epoch_count; }, kSecondNs);
+    wait_for_new_epoch();
     if (get_process(second_).get_status().role == group::Role::kPrimary) std::swap(first_, second_);
     isolate_node(first_);
     world_.handle_transition = [&primary = get_process(primary_)](NodeIndex) {
-      for (const char* name : {"replay", "worker"}) primary.stall_tasks(name, 16 * kRoundNs);
+      primary.stall_tasks("replay", 16 * kRoundNs);
     };
     set_links(primary_, second_, {});
-    run_rounds(5);
+    world_.run_until(
+        [&] {
+          return get_process(second_).get_status().position == get_process(primary_).get_status().position;
+        },
+        5 * kRoundNs);
+    scheduler_.run_for(kRoundNs / 2);
     world_.handle_transition = [](NodeIndex) {};
+    if (scheduler_.draw_percent(50)) {
+      // That replica first wins an epoch, and so replays the batches.
+      world_.links[second_][primary_].is_stream_stalled = true;
+      wait_for_new_epoch();
+      std::swap(primary_, second_);
+    }
     isolate_node(primary_);
     set_links(first_, second_, {});
   }
@@ -159,6 +169,52 @@ class ScriptedFaults {
                                       scheduler_.draw_between(0, 2 * kRoundNs));
       force_election(world_, node);
       scheduler_.run_for(scheduler_.draw_between(0, 2 * kRoundNs));
+    }
+  }
+
+  // One replica stores batches, and emits by them, but its Acks are lost. It takes over and tells the old
+  // primary to truncate its log, and then none of its batches arrives.
+  void truncate_beside_unknown_commits() {
+    world_.settings.stray_percent = 100;
+    world_.links[primary_][second_].is_stream_stalled = true;
+    world_.change_links(first_, true, false, [](Link& link) { link.is_stream_stalled = true; });
+    scheduler_.run_for(kRoundNs / 3);
+    world_.links[primary_][first_].is_stream_stalled = true;
+    wait_for_new_epoch();
+    world_.links[primary_][first_] = {};
+    run_rounds(1);
+    isolate_node(first_);
+  }
+
+  // The primary is cut off while it takes a snapshot. It returns with a lease, and cannot undo its tail at
+  // once.
+  void delay_undo() {
+    world_.settings.stray_percent = 100;
+    scheduler_.run_for(kSecondNs - 2 * kRoundNs);
+    isolate_node(primary_);
+    run_rounds(2);
+    get_process(primary_).stall_tasks("replay", scheduler_.draw_percent(50) ? 0 : 8 * kRoundNs);
+    world_.links = {};
+    run_rounds(12);
+    get_process(primary_).crash();
+    world_.start_process(primary_);
+  }
+
+  // A replica repeats requests that the primary has run.
+  void lose_answers() {
+    world_.settings.stray_percent = 100;
+    world_.links[primary_][first_].is_stream_stalled = true;
+    run_rounds(1);
+    get_process(first_).get_network().reset_connection(primary_);
+  }
+
+  // Packets arrive while a worker holds an old reading of its clock.
+  void stall_workers() {
+    world_.settings.stray_percent = 100;
+    for (int count = 0; count < 8; ++count) {
+      for (const NodeIndex node : {first_, second_})
+        get_process(node).stall_tasks_at_any_step("worker", 4 * kRoundNs);
+      run_rounds(5);
     }
   }
 
@@ -242,7 +298,7 @@ class ScriptedFaults {
     start_reload(world_, primary, result_);
     scheduler_.run_for(scheduler_.draw_between(0, 4 * world_.settings.delay_ns));
     world_.change_links(primary_, true, false, [](Link& link) { link.is_stream_stalled = true; });
-    run_rounds(8);
+    scheduler_.run_for(world_.settings.limits.read_lease_ns + 4 * kRoundNs);
     primary.crash();
     world_.start_process(primary_);
   }
@@ -269,6 +325,11 @@ class ScriptedFaults {
   }
   void isolate_node(NodeIndex node) {
     world_.change_links(node, true, true, [](Link& link) { link.is_cut = true; });
+  }
+
+  void wait_for_new_epoch() {
+    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+    world_.run_until([&] { return world_.log_checker.get_epoch_count() > epoch_count; }, kSecondNs);
   }
 
   void wait_for_takeover() {
@@ -319,7 +380,11 @@ constexpr std::array kScripts = {FTNAT_SCRIPT(restart_beside_old_primary),
                                  FTNAT_SCRIPT(replace_resent_batches),
                                  FTNAT_SCRIPT(stall_primary_dispatcher),
                                  FTNAT_SCRIPT(crash_with_uncommitted_changes),
-                                 FTNAT_SCRIPT(restore_disk_from_before_unseen_run)};
+                                 FTNAT_SCRIPT(restore_disk_from_before_unseen_run),
+                                 FTNAT_SCRIPT(truncate_beside_unknown_commits),
+                                 FTNAT_SCRIPT(delay_undo),
+                                 FTNAT_SCRIPT(lose_answers),
+                                 FTNAT_SCRIPT(stall_workers)};
 #undef FTNAT_SCRIPT
 
 }  // namespace
