@@ -10,7 +10,7 @@
 namespace ftnat {
 
 // Lets other threads end one thread's wait for descriptors. It makes no system call unless that thread waits.
-class PollWaker {
+class alignas(kCacheLineBytes) PollWaker {
  public:
   // Ends the running wait(), or else the next one.
   void wake() {

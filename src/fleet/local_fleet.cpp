@@ -99,8 +99,10 @@ void run_local_fleet(const Fleet& fleet) {
     if (shard.config.datapath.port != config::PortKind::kTunnel ||
         shard.config.gateway.port != config::PortKind::kXdp)
       continue;
-    agents.start_process("gateway-" + name, {get_executable_path(), "fleet", "gateway", "--config",
-                                             fleet.path, "--shard", name});
+    // One host's interfaces serve only one of a shard's gateways.
+    agents.start_process("gateway-" + name,
+                         {get_executable_path(), "fleet", "gateway", "--config", fleet.path, "--shard", name,
+                          "--address", shard.config.tunnel.gateways[0]});
   }
   log_info("`ftnat fleet status --config {}` shows the fleet; Ctrl-C stops it", fleet.path.string());
   while (!wait_for_stop_signal(kPollIntervalMs)) {

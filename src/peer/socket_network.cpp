@@ -2,13 +2,13 @@
 
 #include <linux/pkt_sched.h>
 #include <netinet/ip.h>
-#include <sys/eventfd.h>
 
 #include <atomic>
 #include <mutex>
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/poll_waker.h"
 #include "peer/socket_bulk_channel.h"
 
 namespace ftnat::peer {
@@ -38,7 +38,6 @@ class SocketNetwork final : public group::PeerNetwork {
         silence_timeout_ns_(options.silence_timeout_ns),
         peers_{(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize},
         datagram_socket_(create_bound_socket(SOCK_DGRAM, get_listen_endpoint(options.addresses[self_]))),
-        wake_event_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
         connector_(options, [this] {
           has_updates_ = true;
           wake();
@@ -78,8 +77,7 @@ class SocketNetwork final : public group::PeerNetwork {
     bool has_delivered = apply_updates(listener);
     now_ns_ = get_monotonic_ns();  // Before the wait: a pause of this thread must not count as silence.
     std::array<pollfd, 4> descriptors = {create_poll_entry(peers_[0]), create_poll_entry(peers_[1]),
-                                         pollfd{datagram_socket_.get(), POLLIN},
-                                         pollfd{wake_event_.get(), POLLIN}};
+                                         pollfd{datagram_socket_.get(), POLLIN}, waker_.create_poll_entry()};
     wait_for_input(descriptors,
                    has_delivered ? 0 : std::min(convert_us_to_ns(timeout_us), kKeepaliveIntervalNs));
     if (descriptors[2].revents != 0) has_delivered |= deliver_datagrams(listener);
@@ -89,10 +87,7 @@ class SocketNetwork final : public group::PeerNetwork {
     return has_delivered;
   }
 
-  void wake() override {
-    // Sequentially consistent with wait_for_input(): either it sees is_woken_, or this sees is_sleeping_.
-    if (!is_woken_.exchange(true) && is_sleeping_) eventfd_write(wake_event_.get(), 1);
-  }
+  void wake() override { waker_.wake(); }
 
   std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override {
     return std::make_unique<SocketBulkChannel>(connector_, peer);
@@ -124,13 +119,7 @@ class SocketNetwork final : public group::PeerNetwork {
       wait_for_events(descriptors.first(descriptors.size() - 1), 0);
       return;
     }
-    is_sleeping_ = true;
-    wait_for_events(descriptors, is_woken_ ? 0 : timeout_ns);
-    is_sleeping_ = false;
-    is_woken_.exchange(
-        false);  // Reads the waker's write, so that the caller sees the work that it announced.
-    eventfd_t count = 0;
-    if (descriptors.back().revents != 0) eventfd_read(wake_event_.get(), &count);
+    waker_.wait(descriptors, timeout_ns);
   }
 
   // Installs new connections and announces lost ones.
@@ -207,7 +196,7 @@ class SocketNetwork final : public group::PeerNetwork {
   const MonotonicNs silence_timeout_ns_;
   const std::array<NodeIndex, kGroupSize - 1> peers_;
   const FileDescriptor datagram_socket_;
-  const FileDescriptor wake_event_;
+  PollWaker waker_;
   MonotonicNs now_ns_ = 0;  // At the start of the latest poll.
   std::array<Link, kGroupSize> links_;
   // Held to seal with, or to replace, a link's codec and address. So no two threads use the same nonce.
@@ -216,8 +205,6 @@ class SocketNetwork final : public group::PeerNetwork {
   std::array<iovec, kDatagramBurstCount> datagram_vectors_;
   std::array<mmsghdr, kDatagramBurstCount> datagram_headers_;
   // Sequentially consistent: see wake().
-  alignas(kCacheLineBytes) std::atomic<bool> is_woken_{false};
-  std::atomic<bool> is_sleeping_{false};
   alignas(kCacheLineBytes) std::atomic<bool> has_updates_{false};
   Connector connector_;  // Last: its threads use the members above.
 };

@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "port/ring/ring_network.h"
+#include "tests/mutants/mutant_switch.h"
 #include "tests/port/heartbeats.h"
 
 namespace ftnat::port {
@@ -130,6 +131,20 @@ TEST_F(RingPortTest, APausedNodeServesLateButCannotUseAnExpiredToken) {
   waitpid(child, nullptr, 0);
   EXPECT_THAT(collect_emitted(), ElementsAre(Pair(20, 1)));
   EXPECT_EQ(network.get_fenced_frame_count(), 1);
+}
+
+TEST_F(RingPortTest, OnlyTheFenceStopsAFrameWithAnExpiredToken) {
+  const auto port = create_port();
+  PortQueue& queue = port.queues->get_queue(0);
+  const auto count_emitted_frames = [&] {
+    send(10);
+    queue.transmit(receive_frames(port),
+                   queue.take_fence_token(get_monotonic_ns() - ForwardingLimits().read_lease_ns));
+    return collect_emitted().size();
+  };
+  EXPECT_EQ(count_emitted_frames(), 0);
+  const mutants::ScopedMutant mutant("ring_ignores_fence");
+  EXPECT_EQ(count_emitted_frames(), 1);
 }
 
 TEST_F(RingPortTest, OnlyMissingHeartbeatsRevealACrash) {
