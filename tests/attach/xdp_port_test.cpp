@@ -408,6 +408,14 @@ TEST_F(XdpPortTest, OneReplicaClaimsWithoutAnElectionAndTheResumedPrimaryReclaim
   for (const auto& node : nodes) EXPECT_EQ(node->get_fault(), "");
 }
 
+TEST_F(XdpPortTest, TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn) {
+  const std::array nodes = {open_primary("a", 3), open_replica("b")};
+  nodes[0]->set_state(Health::kWithdrawn, 3);
+  ASSERT_TRUE(wait_for_announcement("b"));
+  nodes[1]->set_state(Health::kWithdrawn);
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+}
+
 TEST_F(XdpPortTest, APortThatPassesNothingIsAPathFaultOfItsNodeAlone) {
   const std::array nodes = {open_primary("a", 3), open_replica("b"), open_replica("c")};
   run_shell("ip link set to-a-in nomaster");  // The filter on that port still answers.

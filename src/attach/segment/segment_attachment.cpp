@@ -53,13 +53,15 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   }
 }
 
-void SegmentAttachment::update_claim(const port::ForwarderStates& states, MonotonicNs now_ns) {
-  // A node that has just started is withdrawn, and may not have heard the others yet.
-  if (!is_claiming_ && states[self_].health == Health::kWithdrawn) return;
+void SegmentAttachment::update_claim(port::ForwarderStates states, MonotonicNs now_ns) {
   port::ForwarderSet claimants;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    if (node == self_ ? is_claiming_ : probers_[0].is_claiming(node) && probers_[1].is_claiming(node))
+    if (node == self_ ? is_claiming_ : probers_[0].is_claiming(node) && probers_[1].is_claiming(node)) {
       claimants.insert(node);
+    } else if (states[node].health == Health::kWithdrawn) {
+      // It begins no claim: it may have just started, and not have heard the others yet.
+      states[node] = port::kAbsentForwarder;
+    }
   }
   is_claiming_ = port::choose_forwarders(states, SteeringMode::kPrimary, claimants).contains(self_);
   for (Segment& segment : segments_)

@@ -29,7 +29,7 @@ class SegmentAttachment final : public port::Steering {
   Epoch get_fence_epoch() override;
 
  private:
-  void update_claim(const port::ForwarderStates& states, MonotonicNs now_ns);
+  void update_claim(port::ForwarderStates states, MonotonicNs now_ns);
 
   const Clock& clock_;
   const NodeIndex self_;
