@@ -49,6 +49,8 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   has_worked |= server_.deliver_own_answers(client_);
   if (permission_.has_lease(now_ns) || server_.is_active()) {
     if (!gate_.run_burst(index_, [&] { has_worked |= run_burst(now_ns); })) last_pause_ns_ = now_ns;
+  } else {
+    client_.send_requests(now_ns);  // A cold node may never get another lease.
   }
   notify_link_task();
   flush_output(now_ns);
