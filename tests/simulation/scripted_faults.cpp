@@ -1,6 +1,7 @@
 // Sequences of faults that each lose records, or let a stale node emit, unless one particular rule holds.
 // Random schedules reach them in only a few runs of a thousand. The seed still chooses the nodes and the
 // timing.
+#include "group/messages.h"
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
 
@@ -81,7 +82,7 @@ class ScriptedFaults {
     if (get_process(second_).get_status().role == group::Role::kPrimary) std::swap(first_, second_);
     isolate_node(first_);
     world_.handle_transition = [&primary = get_process(primary_)](NodeIndex) {
-      primary.stall_tasks("replay", 16 * kRoundNs);
+      primary.stall_tasks("replay", 24 * kRoundNs);
     };
     set_links(primary_, second_, {});
     world_.run_until(
@@ -133,12 +134,15 @@ class ScriptedFaults {
     const MonotonicNs duration_ns = limits.read_lease_ns + limits.hold_limit_ns;
     const NodeIndex node = scheduler_.draw_percent(30) ? primary_ : first_;
     const std::uint64_t choice = node == primary_ ? 0 : scheduler_.draw_below(3);
+    if (scheduler_.draw_percent(30)) get_process(node).get_port().token_delay_ns = limits.read_lease_ns / 4;
     if (choice == 0) isolate_node(node);
     if (choice == 1) world_.links[primary_][node].is_stream_stalled = true;
     if (choice == 2) get_process(node).stall_tasks("replay", duration_ns);
     if (node == primary_) wait_for_takeover();
     (scheduler_.draw_percent(50) ? start_reload : start_termination)(world_, get_process(primary_), result_);
     scheduler_.run_for(duration_ns);
+    get_process(node).get_port().token_delay_ns = 0;
+    scheduler_.run_for(limits.read_lease_ns / 4);
   }
 
   // A node pauses for about a lease, between a worker's check and its transmit .
@@ -195,6 +199,9 @@ class ScriptedFaults {
     run_rounds(2);
     get_process(primary_).stall_tasks("replay", scheduler_.draw_percent(50) ? 0 : 8 * kRoundNs);
     world_.links = {};
+    // Its requests would repeat the lost changes.
+    world_.change_links(primary_, true, false,
+                        [](Link& link) { link.max_message_bytes = sizeof(group::Ack); });
     run_rounds(12);
     get_process(primary_).crash();
     world_.start_process(primary_);

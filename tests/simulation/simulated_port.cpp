@@ -57,6 +57,8 @@ bool SimulatedQueue::is_current(const Buffer& buffer, PacketId id) const {
 
 // As on a ring, the token is the time on the far end's clock.
 port::FenceToken SimulatedQueue::take_fence_token(MonotonicNs now_ns) {
+  if (const MonotonicNs delay_ns = process_.get_port().token_delay_ns; delay_ns > 0)
+    process_.get_runner().sleep_for(delay_ns);
   return static_cast<port::FenceToken>(process_.get_clock().convert_to_world_time(now_ns).get_value());
 }
 

@@ -81,6 +81,7 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
 
   // Called between a worker's check of its lease and its transmit.
   std::function<void()> before_transmit = [] {};
+  MonotonicNs token_delay_ns = 0;  // A worker blocks for so long, just before that check.
 
  private:
   World& world_;

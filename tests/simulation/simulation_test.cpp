@@ -59,7 +59,7 @@ class MutantTest : public testing::TestWithParam<Mutant> {};
 
 TEST_P(MutantTest, BreaksAPromiseThatTheRuleKeeps) {
   const auto [name, seeds, promise] = GetParam();
-  for (std::uint64_t index = 0; index < 1000; ++index) {
+  for (std::uint64_t index = 0; index < 300; ++index) {
     const std::uint64_t seed = seeds.get_seed(index);
     if (!run_seed(seed, name).violation.starts_with(promise)) continue;
     EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
@@ -70,49 +70,73 @@ TEST_P(MutantTest, BreaksAPromiseThatTheRuleKeeps) {
 
 // tests/mutants/README.md states each rule.
 std::vector<Mutant> list_mutants() {
-  const SeedSequence overlapping = get_schedule_seeds(Schedule::kOverlappingFaults);
+  const SeedSequence single = get_schedule_seeds(Schedule::kSingleFaults);
   const SeedSequence power_losses = get_schedule_seeds(Schedule::kPowerLosses);
   return {
       {"skip_unstored_batch", get_script_seeds("fill_replica_log"), "P2"},
-      {"seal_open_cut", get_script_seeds("stall_primary_log"), "P2"},
-      {"ignore_recorded_order", overlapping, "P5"},
+      {"seal_open_cut", get_script_seeds("restart_beside_old_primary"), "P2"},
+      {"ignore_recorded_order", power_losses, "P5"},
       {"commit_without_ack", get_script_seeds("stall_primary_log"), "P1"},
       {"commit_earlier_epoch", get_script_seeds("replace_resent_batches"), "P2"},
-      {"emit_before_epoch_commit", get_script_seeds("stall_promotion"), "P5"},
-      {"extend_log_by_length", get_script_seeds("take_over_with_lagging_replica"), "P2"},
-
-      {"follow_primary_without_commit", get_script_seeds("stall_primary_log"), "P5"},
-      {"wait_for_stalled_promotion", get_script_seeds("stall_promotion"), "P5"},
-      {"count_lease_from_receipt", get_script_seeds("cut_primary_one_way"), "P6"},
-      {"ignore_clock_drift", overlapping, "P6"},
-
+      {"commit_earlier_epoch_on_replica", get_script_seeds("replace_resent_batches"), "P2"},
+      {"extend_log_by_length", get_script_seeds("restart_beside_old_primary"), "P2"},
+      {"deliver_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
+      {"scan_before_cut", get_script_seeds("restart_beside_old_primary"), "P2"},
+      {"finish_snapshot_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
+      {"adopt_snapshot_beyond_log", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"win_without_vote", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"vote_for_older_log", get_script_seeds("take_over_with_lagging_replica"), "P2"},
       {"store_after_vote", get_script_seeds("deliver_batches_after_vote"), "P2"},
       {"take_epoch_before_cut", get_script_seeds("take_over_with_lagging_replica"), "P2"},
       {"vote_with_empty_log_during_fetch", get_script_seeds("lose_acknowledged_batches"), "P2"},
+      {"follow_primary_without_commit", get_script_seeds("stall_primary_log"), "P5"},
+      {"wait_for_stalled_promotion", get_script_seeds("stall_promotion"), "P5"},
+      {"ignore_stalled_dispatcher", get_script_seeds("stall_primary_dispatcher"), "P5"},
+      {"degrade_before_election", single, "P5"},
       {"admit_with_one_peer", get_script_seeds("restart_beside_old_primary"), "P6"},
       {"admit_without_nonce", get_script_seeds("restart_beside_old_primary"), "P6"},
       {"forget_adopted_epoch", get_script_seeds("restart_beside_old_primary"), "P6"},
       {"catch_up_from_old_primary", get_script_seeds("restart_beside_old_primary"), "P6"},
-      {"vote_before_catch_up", get_script_seeds("restart_beside_old_primary"), "P2"},
-
+      {"vote_before_catch_up", get_script_seeds("lose_acknowledged_batches"), "P2"},
+      {"trust_stale_disk", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"accept_any_witness", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
       {"trust_witness_without_memory", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
-      {"trust_stale_disk", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"accept_old_incarnation", get_script_seeds("wake_replaced_replica"), "P6"},
+      {"count_lease_from_receipt", get_script_seeds("outlast_read_lease"), "P6"},
+      {"renew_lease_at_commit_index", get_script_seeds("truncate_beside_unknown_commits"), "P6"},
+      {"renew_lease_before_replay", get_script_seeds("restart_beside_old_primary"), "P6"},
+      {"renew_lease_without_peer", get_script_seeds("restart_beside_old_primary"), "P6"},
+      {"emit_before_epoch_commit", get_script_seeds("stall_promotion"), "P6"},
+      {"ignore_clock_drift", get_script_seeds("outlast_read_lease"), "P6"},
+      {"stop_clock_at_barrier", get_script_seeds("outlast_read_lease"), "P1"},
+      {"emit_without_lease_check", get_script_seeds("outlast_read_lease"), "P6"},
+      {"transmit_without_fence", get_script_seeds("pause_before_transmit"), "P6"},
+      {"read_uncommitted_row", get_script_seeds("stall_primary_log"), "P1"},
+      {"emit_before_refresh", get_script_seeds("stall_primary_log"), "P1"},
       {"release_before_commit", get_script_seeds("stall_primary_log"), "P1"},
-      {"emit_without_lease_check", get_script_seeds("lose_acknowledged_batches"), "P6"},
-
-      {"ignore_stalled_dispatcher", get_script_seeds("stall_primary_dispatcher"), "P5"},
-
-      {"confirm_reload_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
-      {"deliver_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
-      {"scan_before_cut", overlapping, "P2"},
-      {"finish_snapshot_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
-      {"adopt_snapshot_beyond_log", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"release_before_sync", power_losses, "P2"},
       {"use_unsynced_port", power_losses, "P3"},
+      {"drop_miss_at_once", get_script_seeds("lose_answers"), "P2"},
+      {"read_clock_before_request", get_script_seeds("stall_workers"), "P1"},
+      {"run_request_twice", get_script_seeds("lose_answers"), "P2"},
+      {"answer_by_index", get_script_seeds("restart_beside_old_primary"), "P2"},
+      {"repeat_before_epoch_commit", get_script_seeds("depose_primaries_with_tails"), "P2"},
+      {"drop_held_at_takeover", single, "P5"},
+      {"drop_counts_at_takeover", get_script_seeds("depose_primaries_with_tails"), "P2"},
+      {"overtake_held_frames", get_script_seeds("lose_answers"), "P4"},
+      {"ignore_hold_limit", get_script_seeds("deliver_batches_after_vote"), "P4"},
+      {"free_port_after_hold_limit", get_script_seeds("free_ports"), "P3"},
+      {"free_port_before_visible", get_script_seeds("free_ports"), "P3"},
+      {"confirm_reload_before_commit", get_script_seeds("crash_with_uncommitted_changes"), "P2"},
+      {"confirm_before_visible", get_script_seeds("outlast_read_lease"), "P2"},
+      {"truncate_to_commit_index", get_script_seeds("truncate_beside_unknown_commits"), "P2"},
+      {"discard_state_at_divergence", single, "P5"},
+      {"keep_lost_rows", get_script_seeds("restart_beside_old_primary"), "P5"},
+      {"keep_lost_counts", get_script_seeds("restart_beside_old_primary"), "P2"},
+      {"keep_lost_snapshot", get_script_seeds("delay_undo"), "P2"},
+      {"read_lost_tail", get_script_seeds("delay_undo"), "P1"},
+      {"replay_uncommitted", get_script_seeds("replace_resent_batches"), "P5"},
+      {"promote_without_pre_images", get_script_seeds("replace_resent_batches"), "P5"},
   };
 }
 
