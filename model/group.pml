@@ -1,16 +1,14 @@
-/* Takeover, leases and rejoin of a group of three (src/group), for the Spin model checker. Run model/check.
+/* Takeover, truncation, read barriers and rejoin of a group of three (src/group), for the Spin model checker.
+ * Run model/check.
  *
  * Logs. Each epoch e has two batches at most, which are the bits 2e - 2 and 2e - 1 of a word. A log is the
  * set of its batches. Epochs rise along a log, so the newer of two logs is the greater number.
  *
- * Time. Only the order of events matters. The holder of a lease counts it from before the request and
- * subtracts the drift, so it ends no later than the grant. The model ends both together, at any moment.
+ * Time. There is none: an election may start at any moment. A read barrier completes at the moment of its echo,
+ * and must then cover every commit. How long its lease lasts is left to the simulator.
  *
- * Network. A vote, a lease request or a batch may arrive at any later time or never, also after its sender
+ * Network. A vote or a batch may arrive at any later time or never, also after its sender
  * has crashed or been deposed. No step is ever forced, which covers pauses and cuts in either direction.
- *
- * Size. With HAS_LEASES an epoch has only its first batch. Without, a node may vote at any time, and only
- * the logs are checked.
  *
  * Clean restarts. One node may restart MAX_RESTART_COUNT times with its memory saved on disk, and with a witness
  * as the only peer that answers. A later restart may find the disk of the first.
@@ -27,14 +25,10 @@
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 0
 #endif
-#ifndef HAS_LEASES
-#define HAS_LEASES 1
-#endif
 
-mtype = { none, win_without_vote, vote_for_older_log, vote_during_grant, store_after_vote,
-          take_epoch_before_cut, emit_before_epoch_commit, admit_with_one_peer, forget_adopted_epoch,
-          vote_before_catch_up, vote_right_after_restart, accept_old_incarnation, reuse_candidate_epoch,
-          accept_any_witness, trust_stale_disk,
+mtype = { none, win_without_vote, vote_for_older_log, store_after_vote, take_epoch_before_cut,
+          commit_earlier_epoch, truncate_to_commit_index, renew_lease_without_peer, admit_with_one_peer,
+          forget_adopted_epoch, vote_before_catch_up, accept_old_incarnation, accept_any_witness, trust_stale_disk,
           reachability };  /* Not a mutant: shows that a restarted node can take over at all. */
 #ifndef MUTANT
 #define MUTANT none
@@ -60,14 +54,11 @@ bool is_primary[3];
 byte candidate_epoch[3];  /* Not 0: it is a candidate, and a vote from voter[] is on its way. */
 byte voter[3];
 byte last_candidate_epoch[3];
-byte granted_epoch[3];    /* 0: its last grant has ended. */
-bool is_waiting[3];       /* For one lease after a restart. */
 byte answers[3];          /* The peers that have accepted this incarnation. */
 short catch_up_log[3];
 
 /* What no crash erases. */
 short epoch_log[MAX_EPOCH + 1];  /* All that the epoch's primary has sent. */
-byte leases[3];                  /* By grantor: one bit for each epoch that may still count on it. */
 short committed = 1;
 byte crash_count;
 byte crashed_node = 3;
@@ -82,13 +73,7 @@ byte first_adopted;
 short first_log;
 byte informed_peers;    /* Those that know of a run after that stop. */
 
-#define HAS_LEASE(node) ((leases[NEXT(node)] | leases[PREVIOUS(node)]) & (1 << adopted[node]))
-#define MAY_EMIT(node) \
-  (is_primary[node] && HAS_LEASE(node) && \
-   ((committed & FIRST_BATCH(adopted[node])) || !RULE(emit_before_epoch_commit)))
-#define MAY_VOTE(node) \
-  (admission_state[node] == VOTER && !is_primary[node] && (!granted_epoch[node] || !RULE(vote_during_grant)) && \
-   (!is_waiting[node] || !RULE(vote_right_after_restart)))
+#define MAY_VOTE(node) (admission_state[node] == VOTER && !is_primary[node])
 #define IS_FOLLOWING(node) \
   (admission_state[node] != QUERYING_PEERS && OWNER(adopted[node]) != node && epoch_log[adopted[node]])
 #define VOTE_LOG(node) \
@@ -100,25 +85,10 @@ byte informed_peers;    /* Those that know of a run after that stop. */
 #define NEXT_EPOCH(node, peer) \
   (HIGHEST_EPOCH(node, peer) + 1 + (node + 2 - HIGHEST_EPOCH(node, peer) % 3) % 3)
 
-/* Nobody counts on the leases of an epoch that its owner no longer claims. */
-#define END_CLAIM(node, epoch) \
-  leases[NEXT(node)] = leases[NEXT(node)] & ~(1 << epoch); \
-  leases[PREVIOUS(node)] = leases[PREVIOUS(node)] & ~(1 << epoch)
-#define END_CANDIDACY(node) \
-  if :: RULE(reuse_candidate_epoch) && !is_primary[node] -> END_CLAIM(node, candidate_epoch[node]) \
-     :: else fi; \
-  candidate_epoch[node] = 0; voter[node] = 0
-#define CLAIMS(node, epoch) (candidate_epoch[node] == epoch || (is_primary[node] && adopted[node] == epoch))
-
+#define END_CANDIDACY(node) candidate_epoch[node] = 0; voter[node] = 0
 #define ADOPT_EPOCH(epoch) \
   adopted[self] = epoch; catch_up_log[self] = 0; END_CANDIDACY(self); \
   last_candidate_epoch[self] = (last_candidate_epoch[self] > adopted[self] -> last_candidate_epoch[self] : 0)
-
-inline grant_lease() {
-  granted_epoch[self] = HAS_LEASES * adopted[self];
-  leases[self] = leases[self] |
-                 ((HAS_LEASES && CLAIMS(OWNER(adopted[self]), adopted[self])) << adopted[self])
-}
 
 #define START_EPOCH(epoch) is_primary[self] = true; ADOPT_EPOCH(epoch); append_first_batch()
 
@@ -135,7 +105,7 @@ inline store_batches(epoch) {
   :: else -> log[self] = epoch_log[epoch]  /* A snapshot. Until then the node votes by its old log. */
   fi;
   if
-  :: admission_state[self] == VOTER && log[self] >= FIRST_BATCH(epoch) ->
+  :: admission_state[self] == VOTER && (log[self] >= FIRST_BATCH(epoch) || !RULE(commit_earlier_epoch)) ->
      assert(CONTAINS(log[self], committed) || CONTAINS(committed, log[self]));  /* P2: one chain. */
      committed = committed | log[self]
   :: else
@@ -165,9 +135,7 @@ inline receive_answer(peer) {
 
 inline stop_process() {
   admission_state[self] = QUERYING_PEERS; answers[self] = 0;
-  if :: is_primary[self] -> END_CLAIM(self, adopted[self]) :: else fi;
-  is_primary[self] = false; ADOPT_EPOCH(adopted[self]); granted_epoch[self] = 0;
-  is_waiting[self] = (leases[self] != 0);
+  is_primary[self] = false; ADOPT_EPOCH(adopted[self]);
   last_candidate_epoch[self] = 0
 }
 
@@ -189,15 +157,19 @@ inline receive_witness_answer(peer) {
   disk_witness = 3
 }
 
-/* The steps of `self` that concern one peer: vote for it, follow it, and query it. */
+/* The steps of `self` that concern one peer: vote for it, answer its barrier, follow it, and query it. */
 #define PEER_STEPS(peer) \
   :: d_step { MAY_VOTE(self) && MAY_VOTE(peer) && NEXT_EPOCH(peer, self) <= MAX_EPOCH && \
               (VOTE_LOG(peer) >= VOTE_LOG(self) || !RULE(vote_for_older_log)) -> \
        candidate_epoch[peer] = NEXT_EPOCH(peer, self); \
-       last_candidate_epoch[peer] = (RULE(reuse_candidate_epoch) -> candidate_epoch[peer] : 0); \
+       last_candidate_epoch[peer] = candidate_epoch[peer]; \
        voter[peer] = self; \
-       ADOPT_EPOCH(candidate_epoch[peer]); \
-       grant_lease() } \
+       ADOPT_EPOCH(candidate_epoch[peer]) } \
+  :: d_step { /* A read barrier of either node waits for this log. */ \
+       is_primary[self] && (!RULE(renew_lease_without_peer) || \
+                            (admission_state[peer] != QUERYING_PEERS && adopted[peer] == adopted[self])) -> \
+       assert(CONTAINS(log[self], committed));  /* P2 and P6. */ \
+       assert(RULE(reachability) || crashed_node != self) } \
   :: d_step { admission_state[self] != QUERYING_PEERS && !is_primary[self] && is_primary[peer] && \
               adopted[peer] > adopted[self] -> ADOPT_EPOCH(adopted[peer]) } \
   :: d_step { admission_state[self] == QUERYING_PEERS && !HAS_CLEAN_DISK(self) && \
@@ -215,14 +187,10 @@ end:
   PEER_STEPS(PREVIOUS(self))
 
   /* A replica. */
-  :: d_step { IS_FOLLOWING(self) && !candidate_epoch[self] -> grant_lease() }
-  :: d_step { granted_epoch[self] = 0; leases[self] = 0; is_waiting[self] = false }
-  :: d_step { /* The holder has released its lease: a switchover, a clean stop or an abandoned candidacy. */
-       granted_epoch[self] && !CLAIMS(OWNER(granted_epoch[self]), granted_epoch[self]) ->
-       granted_epoch[self] = 0 }
-  :: d_step { IS_FOLLOWING(self) &&
-              (!candidate_epoch[self] || CONTAINS(epoch_log[adopted[self]], log[self])) ->
-       store_batches(adopted[self]) }
+  :: d_step { IS_FOLLOWING(self) && !candidate_epoch[self] -> store_batches(adopted[self]) }
+  :: d_step { /* A truncation. The node's own commit index may still be the first batch. */
+       IS_FOLLOWING(self) && !candidate_epoch[self] && !CONTAINS(epoch_log[adopted[self]], log[self]) ->
+       log[self] = (RULE(truncate_to_commit_index) -> log[self] & epoch_log[adopted[self]] : 1) }
   :: d_step { !RULE(store_after_vote) && OWNER(1) != self && log[self] == 1 -> store_batches(1) }
   :: d_step { admission_state[self] == JOINING && IS_FOLLOWING(self) && !catch_up_log[self] &&
               is_primary[OWNER(adopted[self])] && adopted[OWNER(adopted[self])] == adopted[self] ->
@@ -237,13 +205,9 @@ end:
        START_EPOCH(NEXT_EPOCH(self, self)) }
 
   /* A primary. */
-  :: d_step { is_primary[self] && !HAS_LEASES ->
+  :: d_step { is_primary[self] ->
        log[self] = log[self] | (FIRST_BATCH(adopted[self]) << 1); epoch_log[adopted[self]] = log[self] }
-  :: d_step { MAY_EMIT(self) ->
-       assert(committed & FIRST_BATCH(adopted[self]));  /* P1, for all that it has replayed. */
-       assert(CONTAINS(log[self], committed));           /* P2, and P6 without the egress fence. */
-       assert(RULE(reachability) || crashed_node != self) }
-  :: d_step { is_primary[self] -> is_primary[self] = false; END_CLAIM(self, adopted[self]) }
+  :: d_step { is_primary[self] = false }
 
   /* A crash, which erases the memory and the disk. */
   :: d_step { crash_count < MAX_CRASH_COUNT ->

@@ -1,17 +1,14 @@
 set(check ${PROJECT_SOURCE_DIR}/model/check)
-add_test(NAME Model.Leases COMMAND ${check} none -DMAX_CRASH_COUNT=2)
-add_test(NAME Model.Logs COMMAND ${check} none -DHAS_LEASES=0)
+add_test(NAME Model.Logs COMMAND ${check} none)
 add_test(NAME Model.RestartedNodeCanTakeOver COMMAND ${check} reachability)
-set(restarts -DHAS_LEASES=0 -DMAX_CRASH_COUNT=0 -DMAX_RESTART_COUNT=2 -DMAX_EPOCH=4)
+set(restarts -DMAX_CRASH_COUNT=0 -DMAX_RESTART_COUNT=2 -DMAX_EPOCH=4)
 add_test(NAME Model.CleanRestarts COMMAND ${check} none ${restarts})
 
-foreach(mutant vote_during_grant vote_right_after_restart reuse_candidate_epoch emit_before_epoch_commit)
-  add_test(NAME Model.Mutant.${mutant} COMMAND ${check} ${mutant})
-endforeach()
 foreach(mutant accept_any_witness trust_stale_disk)
   add_test(NAME Model.Mutant.${mutant} COMMAND ${check} ${mutant} ${restarts})
 endforeach()
-foreach(mutant win_without_vote vote_for_older_log store_after_vote take_epoch_before_cut
-               admit_with_one_peer forget_adopted_epoch vote_before_catch_up accept_old_incarnation)
-  add_test(NAME Model.Mutant.${mutant} COMMAND ${check} ${mutant} -DHAS_LEASES=0)
+foreach(mutant win_without_vote vote_for_older_log store_after_vote take_epoch_before_cut commit_earlier_epoch
+               truncate_to_commit_index renew_lease_without_peer admit_with_one_peer forget_adopted_epoch
+               vote_before_catch_up accept_old_incarnation)
+  add_test(NAME Model.Mutant.${mutant} COMMAND ${check} ${mutant})
 endforeach()
