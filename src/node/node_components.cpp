@@ -86,6 +86,7 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
           config.replication.lease_ms == 0 && is_cold ? kColdElectionTimeoutMs : config.replication.lease_ms,
       .limits = environment.limits,
       .disk_sync_interval_ms = config.replication.disk_sync_interval_ms,
+      .waits_for_disk = config.replication.wait_for_disk,
       .is_replicated = config.replication.enabled,
       .bootstrap = bootstrap,
       .nonce = environment.random(),
