@@ -26,3 +26,8 @@ A reversible function of the subscriber's identification would need no state. It
 of the values, because the subscriber uses all 16 bits. So a table remembers the originals. Both its write and its read are part of
 judging a packet, not of rewriting it, so it does not matter which nodes emit the datagram and the error. Its key includes a
 transport field: otherwise a whole datagram that happened to have an allocated value would be "restored" too.
+
+## Cost
+
+A datagram of two 1,000-byte fragments in reverse order took 441, 458 and 659 ns before, and 1,209, 938 and 1,366 ns after
+(`measure_fragment_cache`, alternating on an overloaded host). Each fragment is now also summed, and compared with 128 recent digests.

@@ -1,5 +1,7 @@
 # The TCP tracker's handshake, and its record budget
 
+The handshake logic here was [replaced](tcp-subscriber-authority.md). The quota and the budget remain.
+
 ## Problem
 
 The tracker took the latest SYN-ACK for the server's, and called a connection established when it had seen one. A

@@ -1,4 +1,4 @@
-// Opens the committed files of format version 2 in an executable that has none of the NAT's rules.
+// Opens the committed files of each format version since 2 in an executable that has none of the NAT's rules.
 #include <gtest/gtest.h>
 
 #include "base/files.h"
@@ -18,8 +18,12 @@ Firewall::Firewall(std::span<const FirewallRule> /*rules*/) : chunk_count_(0) {}
 namespace ftnat::recovery {
 namespace {
 
-TEST(DiskFormat, Version2OpensWholeWithoutTheRules) {
-  const std::filesystem::path fixture = FTNAT_FIXTURES "/version2";
+class DiskFormat : public testing::TestWithParam<std::uint16_t> {};
+INSTANTIATE_TEST_SUITE_P(Versions, DiskFormat, testing::Range<std::uint16_t>(2, kSnapshotFormatVersion + 1),
+                         testing::PrintToStringParamName());
+
+TEST_P(DiskFormat, OpensWholeWithoutTheRules) {
+  const std::filesystem::path fixture = FTNAT_FIXTURES "/version" + std::to_string(GetParam());
   const TemporaryDirectory directory;
   std::filesystem::copy(fixture / "state", directory.get_path());
   nat::NatState state(get_fixture_layout(), 1);
@@ -33,7 +37,7 @@ TEST(DiskFormat, Version2OpensWholeWithoutTheRules) {
         parts |= collect_record_parts(batch);
         barrier_count += batch.get_header().kind == log::BatchKind::kBarrier ? 1 : 0;
       },
-      /*format_version=*/2);
+      GetParam());
   EXPECT_EQ(events + describe_state(state, result.end.position),
             read_input_file(fixture / "expected.txt", 1 << 20));
   EXPECT_NE(result.log_id, 0) << "a file is damaged";
