@@ -240,9 +240,9 @@ TEST_P(Conformance, ErrorQuotesTheSubscribersOwnIdentification) {
     sent.identification = get_identification(result.frames.at(0));
     ASSERT_NE(sent.identification, request.identification);
     PacketSpec expected = enlarge(request).with(&PacketSpec::ttl, sent.ttl);
-    const auto is_quote_translated = [&] {
+    const auto is_quote_translated = [&, reporter = destination.address] {
       return is_translated_to(make_icmp_error(sent.destination.address, 3, 3, sent),
-                              make_icmp_error(destination.address, 3, 3, expected));
+                              make_icmp_error(reporter, 3, 3, expected));
     };
     EXPECT_TRUE(is_quote_translated());
     // Another datagram, which left whole and by chance has the allocated identification, keeps it.
