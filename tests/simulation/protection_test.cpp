@@ -36,7 +36,7 @@ TEST_F(ProtectionTest, NeedsThreeUsableDisks) {
 TEST_F(ProtectionTest, AReplicaWithAFullDiskCanStillTakeOver) {
   start_group();
   get_process(1).fail_disk(ENOSPC, 100, 2 * kSecondNs);
-  run_leases(40);
+  run_rounds(40);
   EXPECT_TRUE(get_status(1).can_take_over);
   EXPECT_FALSE(get_status(1).is_protected);
 }
