@@ -4,6 +4,7 @@
 #include <future>
 #include <utility>
 
+#include "audit/audit_history.h"
 #include "audit/audit_retention.h"
 
 namespace ftnat::audit {
@@ -17,6 +18,7 @@ constexpr std::size_t kMaxReceivedRecordCount = std::size_t{1} << 28;
 constexpr std::chrono::milliseconds kKeepaliveInterval(500);
 // For one disk operation. The requester then times out, and asks its other peer.
 constexpr int kMaxKeepaliveCount = 30;
+constexpr LogPosition kNoLimit{Epoch{UINT64_MAX}, 0};
 
 struct RequestHeader {
   GroupId group_id = 0;
@@ -26,7 +28,6 @@ struct RequestHeader {
 struct GroupSummary {
   GroupId id = 0;
   AuditTime bootstrap_time;  // Zero if unknown. It identifies a group whose directories have different IDs.
-  LogPosition end;
   WallTimeMs end_ms = 0;
 };
 
@@ -79,19 +80,30 @@ void send_file(peer::BlockingChannel& channel, const AuditFile& file, const Audi
   send_block(channel, block);
 }
 
+// Whether `baseline` is one, and would only replace records that a node with a longer retention still has.
+bool has_records_of(const AuditCoverage& coverage, const AuditSpan& baseline) {
+  const auto is_complete = [&](const AuditHistory& history) {
+    const std::vector<AuditGap> gaps = history.find_gaps();
+    return history.contains(baseline.last) && (gaps.empty() || gaps.front().start >= baseline.last.batch);
+  };
+  return baseline.has_flag(AuditSpan::kBaseline) &&
+         std::ranges::any_of(list_histories(coverage), is_complete);
+}
+
 // Returns false if it left files out.
 bool send_missing_files(peer::BlockingChannel& channel, const GroupFiles& group,
                         const AuditCoverage& coverage, LogPosition limit) {
   AuditCoverage last_sent({});
-  // The requester writes the batches after `limit` itself.
-  const auto is_unneeded = [&](AuditSpan span) {
-    if (span.get_first() > limit) return true;
-    if (!span.has_flag(AuditSpan::kBaseline)) span.last = std::min(span.last, limit);
-    return coverage.contains(span) || last_sent.contains(span);
-  };
   std::size_t file_count = 0;
   std::size_t record_count = 0;
   for (const AuditFile& listed : group.files) {
+    // The requester writes the batches after `limit` itself, also those of a branch that has just started.
+    const auto is_unneeded = [&](AuditSpan span) {
+      const bool is_same_branch = span.last.epoch == limit.epoch;
+      if (span.get_first() > limit && (is_same_branch || !listed.is_sealed)) return true;
+      if (is_same_branch && !span.has_flag(AuditSpan::kBaseline)) span.last = std::min(span.last, limit);
+      return coverage.contains(span) || last_sent.contains(span) || has_records_of(coverage, span);
+    };
     if (std::ranges::all_of(listed.spans, is_unneeded)) continue;
     if (file_count >= kReplyFileCount || record_count >= kReplyRecordCount) return false;
     AuditFile file =
@@ -109,7 +121,7 @@ Reply request_files(const BackfillOptions& options, RequestHeader header, const 
   std::vector<std::uint8_t> request{kAuditChannelTag};
   append_object(header, request);
   const std::unique_ptr<peer::BlockingChannel> channel = options.open_channel();
-  send_block(*channel, {.spans = coverage.get_spans()}, request);
+  send_block(*channel, {.spans = coverage.get_ranges()}, request);
   Reply reply;
   std::vector<AuditRecord> records;
   std::size_t record_count = 0;
@@ -152,14 +164,15 @@ std::size_t copy_group(AuditStore& store, const BackfillOptions& options, Reques
 std::size_t copy_current_group(AuditStore& store, const BackfillOptions& options) {
   const GroupFiles group = std::move(store.list_groups().front());
   if (group.id != options.group_id) throw std::runtime_error("the audit directory has another group's files");
-  const RequestHeader header{options.group_id, std::max(options.limit, group.coverage.get_end())};
+  const RequestHeader header{options.group_id,
+                             std::max(options.limit, group.coverage.get_end(options.limit.epoch))};
   return copy_group(store, options, header, options.group_id, group.coverage);
 }
 
 std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& options) {
   std::size_t file_count = 0;
   std::vector<GroupFiles> groups;
-  // No span starts before the zero limit, so this reply has only the list.
+  // No group has the ID 0, so this reply has only the list.
   for (const GroupSummary& summary : request_files(options, {}, AuditCoverage({})).groups) {
     if (summary.id == options.group_id) continue;
     if (groups.empty()) groups = store.list_groups();
@@ -173,10 +186,8 @@ std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& option
     // An archive of the current group has nothing that the peer's audit directory lacks.
     if (local == groups.begin()) continue;
     const bool is_new = local == groups.end();
-    if (!is_new && local->coverage.get_end() >= summary.end && local->coverage.find_gaps().empty()) continue;
-    file_count +=
-        copy_group(store, options, {summary.id, summary.end}, is_new ? summary.id : local->id.value(),
-                   is_new ? AuditCoverage({}) : local->coverage);
+    file_count += copy_group(store, options, {summary.id, kNoLimit}, is_new ? summary.id : local->id.value(),
+                             is_new ? AuditCoverage({}) : local->coverage);
     groups.clear();
   }
   return file_count;
@@ -195,9 +206,8 @@ void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Byte
   for (const GroupFiles& group : groups) {
     if (!group.id || group.coverage.get_spans().empty()) continue;
     const AuditSpan& last = group.coverage.get_spans().back();
-    append_object(
-        GroupSummary{*group.id, get_bootstrap_time(group.coverage), last.last, last.last_time.wall_ms},
-        trailer);
+    append_object(GroupSummary{*group.id, get_bootstrap_time(group.coverage), last.last_time.wall_ms},
+                  trailer);
   }
   channel.send(trailer);
 }

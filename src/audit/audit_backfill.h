@@ -3,7 +3,7 @@
 // Each channel carries one request and one reply of bounded size. The requester uses its disk only between
 // channels, and the peer sends keepalives while it waits for its own, so neither times out.
 //
-//   request: kAuditChannelTag | GroupId | LogPosition limit | a block with the requester's spans
+//   request: kAuditChannelTag | GroupId | LogPosition limit | a block with the requester's ranges
 //   reply:   for each file with other spans up to the limit, blocks of records and then a block of spans;
 //            an index block; a last message that says whether files were left out, and lists the peer's
 //            groups
@@ -24,7 +24,7 @@ constexpr std::uint8_t kAuditChannelTag = 2;
 struct BackfillOptions {
   std::function<std::unique_ptr<peer::BlockingChannel>()> open_channel;
   GroupId group_id = 0;  // The current group.
-  LogPosition limit;     // Its batches after this one and after the end of its files are not copied.
+  LogPosition limit;     // The batches of its branch after it and after the files are not copied.
   WallTimeMs retention_ms = 0;
   WallTimeMs now_wall_ms = 0;
   std::stop_token stop_token;

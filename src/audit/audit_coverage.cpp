@@ -4,6 +4,24 @@
 #include <tuple>
 
 namespace ftnat::audit {
+namespace {
+
+// An error near the boundary of two ClockError values alternates between them. Spans that together are no
+// longer than this take the larger value, so that their count does not grow with the count of batches.
+constexpr std::int64_t kMaxMixedErrorSpanMs = 10'000;
+
+bool are_neighbors(ClockError first, ClockError second) {
+  const auto [smaller, larger] = std::minmax(first, second);
+  return smaller != ClockError::kUnmeasured &&
+         get_max_error_ms(larger) <= 2 * std::max(get_max_error_ms(smaller), kNegligibleClockErrorMs);
+}
+
+bool are_adjacent(const AuditSpan& span, const AuditSpan& next) {
+  return span.last.epoch == next.last.epoch && span.last.batch == next.predecessor.batch &&
+         !span.has_flag(AuditSpan::kBaseline);
+}
+
+}  // namespace
 
 WallTimeMs get_clock_step_ms(const AuditTime& before, const AuditTime& after) {
   const WallTimeMs step_ms = (after.wall_ms - before.wall_ms) - (after.group_ms - before.group_ms);
@@ -11,62 +29,89 @@ WallTimeMs get_clock_step_ms(const AuditTime& before, const AuditTime& after) {
 }
 
 bool try_merge_spans(AuditSpan& span, const AuditSpan& next) {
-  if (span.last.epoch != next.last.epoch || next.predecessor.batch > span.last.batch ||
-      span.has_flag(AuditSpan::kBaseline)) {
+  const bool has_similar_error = next.clock_error == span.clock_error ||
+                                 (are_neighbors(span.clock_error, next.clock_error) &&
+                                  next.last_time.group_ms - span.first_time.group_ms <= kMaxMixedErrorSpanMs);
+  if (!are_adjacent(span, next) || !has_similar_error ||
+      get_clock_step_ms(span.last_time, next.first_time) != 0)
     return false;
-  }
-  const bool is_adjacent = next.predecessor.batch == span.last.batch;
-  if (is_adjacent &&
-      (next.clock_error != span.clock_error || get_clock_step_ms(span.last_time, next.first_time) != 0))
-    return false;
-  if (next.last > span.last) {
-    span.last = next.last;
-    span.last_time = next.last_time;
-  }
+  span.last = next.last;
+  span.last_time = next.last_time;
+  span.clock_error = std::max(span.clock_error, next.clock_error);
   return true;
 }
 
+bool is_replaced_by(const AuditSpan& span, const AuditSpan& baseline) {
+  const WallTimeMs error_ms = get_max_error_ms(span.clock_error) + get_max_error_ms(baseline.clock_error);
+  // A later branch has lower batch indexes only if it resumed from a restored state.
+  return span != baseline && span.last.batch <= baseline.last.batch &&
+         (span.last.epoch == baseline.last.epoch ||
+          span.last_time.wall_ms + error_ms <= baseline.last_time.wall_ms);
+}
+
 AuditCoverage::AuditCoverage(std::vector<AuditSpan> spans) {
-  for (const AuditSpan& span : spans) {
-    if (span.has_flag(AuditSpan::kBaseline) && span.last > get_end()) spans_ = {span};
-  }
-  std::erase_if(spans, [this](const AuditSpan& span) { return span.last <= get_end(); });
-  // Of two copies of a span, one with kFollowsDowntime wins: a later replay of the log cannot set it.
+  // Of two copies of a span, the first wins. A node may lack the predecessor's branch ID, and a replay of the
+  // log cannot set kFollowsDowntime.
   std::ranges::sort(spans, {}, [](const AuditSpan& span) {
-    return std::tuple(span.get_first(), span.predecessor, ~span.flags);
+    return std::tuple(span.get_first(), !span.has_flag(AuditSpan::kBaseline),
+                      span.has_flag(AuditSpan::kIncomplete), ~span.predecessor.epoch.get_value(),
+                      ~span.flags);
   });
   for (const AuditSpan& span : spans) {
-    if (spans_.empty() || !try_merge_spans(spans_.back(), span)) spans_.push_back(span);
+    if (!span.has_flag(AuditSpan::kBaseline) || is_expired(span)) continue;
+    std::erase_if(baselines_, [&](const AuditSpan& baseline) { return is_replaced_by(baseline, span); });
+    baselines_.push_back(span);
+  }
+  for (const AuditSpan& span : spans) {
+    if (!is_expired(span)) add_span(span);
   }
 }
 
-const AuditSpan* AuditCoverage::find_baseline() const {
-  return !spans_.empty() && spans_.front().has_flag(AuditSpan::kBaseline) ? spans_.data() : nullptr;
-}
-
-std::vector<AuditGap> AuditCoverage::find_gaps() const {
-  std::vector<AuditGap> gaps;
-  AuditSpan previous{.last_time = {.wall_ms = WallTimeMs{INT64_MIN}}};
-  for (const AuditSpan& span : spans_) {
-    if (span.predecessor.batch != 0 && span.predecessor > previous.last) {
-      gaps.push_back({previous.last, span.predecessor, previous.last_time.wall_ms, span.first_time.wall_ms});
-    }
-    previous = span;
+void AuditCoverage::add_span(AuditSpan span) {
+  if (!spans_.empty() && span.get_first() <= get_end()) {
+    if (span.last <= get_end()) return;
+    span = {get_end(), span.last, spans_.back().last_time, span.last_time, 0, span.clock_error};
   }
-  return gaps;
+  if (ranges_.empty() || !are_adjacent(ranges_.back(), span)) ranges_.push_back(span);
+  ranges_.back().last = span.last;
+  ranges_.back().last_time = span.last_time;
+  for (; !spans_.empty() && try_merge_spans(spans_.back(), span); spans_.pop_back()) span = spans_.back();
+  spans_.push_back(span);
 }
 
-bool AuditCoverage::contains(LogPosition position) const { return contains_range(position, position); }
+bool AuditCoverage::is_expired(const AuditSpan& span) const {
+  return std::ranges::any_of(baselines_,
+                             [&](const AuditSpan& baseline) { return is_replaced_by(span, baseline); });
+}
+
+LogPosition AuditCoverage::get_end(Epoch branch_id) const {
+  LogPosition end{branch_id, 0};
+  for (const AuditSpan& range : ranges_) end = range.last.epoch == branch_id ? range.last : end;
+  return end;
+}
+
+std::size_t AuditCoverage::count_gaps() const {
+  return std::ranges::count_if(ranges_, [this](const AuditSpan& range) {
+    const BatchIndex batch = range.predecessor.batch;
+    return batch != 0 && !contains(range.predecessor) && !contains(LogPosition{range.last.epoch, batch}) &&
+           !is_expired(
+               {.last = range.predecessor, .last_time = range.first_time, .clock_error = range.clock_error});
+  });
+}
+
+const AuditSpan* AuditCoverage::find_range(LogPosition position) const {
+  const auto range = std::ranges::lower_bound(ranges_, position, {}, &AuditSpan::last);
+  return range != ranges_.end() && range->get_first() <= position ? &*range : nullptr;
+}
 
 bool AuditCoverage::contains(const AuditSpan& span) const {
-  if (!span.has_flag(AuditSpan::kBaseline)) return contains_range(span.get_first(), span.last);
-  const std::vector<AuditGap> gaps = find_gaps();
-  return get_end() >= span.last && (gaps.empty() || gaps.front().start >= span.last);
-}
-
-bool AuditCoverage::contains_range(LogPosition first, LogPosition last) const {
-  const auto span = std::ranges::lower_bound(spans_, last, {}, &AuditSpan::last);
-  return span != spans_.end() && (span->has_flag(AuditSpan::kBaseline) || span->get_first() <= first);
+  if (is_expired(span)) return true;
+  const AuditSpan* range = find_range(span.last);
+  if (range == nullptr) return false;
+  if (range->get_first() == span.get_first()) return range->predecessor >= span.predecessor;
+  // A range that ends directly before another one of its branch is a baseline.
+  return range->get_first() < span.get_first() ||
+         contains(LogPosition{span.last.epoch, range->predecessor.batch});
 }
 
 }  // namespace ftnat::audit

@@ -11,34 +11,39 @@ constexpr WallTimeMs kClockToleranceMs = 1000;
 // How much further the wall clock moved than the group clock, or 0 if that is within the tolerance.
 WallTimeMs get_clock_step_ms(const AuditTime& before, const AuditTime& after);
 
-// Extends `span` by `next`, which does not start earlier, if the result is a valid span.
+// Extends `span` by `next`, if that follows it directly and the result is a valid span.
 bool try_merge_spans(AuditSpan& span, const AuditSpan& next);
 
-// The batches after `start` up to `end` are missing. Their wall times lie between start_ms and end_ms.
-struct AuditGap {
-  LogPosition start;
-  LogPosition end;
-  WallTimeMs start_ms = 0;  // INT64_MIN if nothing precedes the gap.
-  WallTimeMs end_ms = 0;
-};
+// Whether retention removes `span` once it has written `baseline`.
+bool is_replaced_by(const AuditSpan& span, const AuditSpan& baseline);
 
 class AuditCoverage {
  public:
   // The spans may overlap and be in any order.
   explicit AuditCoverage(std::vector<AuditSpan> spans);
 
-  // Sorted and merged. Only the first can be a baseline.
+  // Disjoint, and sorted by branch and batch.
   [[nodiscard]] const std::vector<AuditSpan>& get_spans() const { return spans_; }
-  [[nodiscard]] const AuditSpan* find_baseline() const;
+  // The same, but merged whatever the clocks did.
+  [[nodiscard]] const std::vector<AuditSpan>& get_ranges() const { return ranges_; }
   [[nodiscard]] LogPosition get_end() const { return spans_.empty() ? LogPosition() : spans_.back().last; }
-  [[nodiscard]] std::vector<AuditGap> find_gaps() const;
-  [[nodiscard]] bool contains(LogPosition position) const;
+  // The last batch of one branch. Its index is 0 if there is none.
+  [[nodiscard]] LogPosition get_end(Epoch branch_id) const;
+  // The count of ranges whose predecessor is missing.
+  [[nodiscard]] std::size_t count_gaps() const;
+  // Null if the batch is missing.
+  [[nodiscard]] const AuditSpan* find_range(LogPosition position) const;
+  [[nodiscard]] bool contains(LogPosition position) const { return find_range(position) != nullptr; }
+  // Whether a copy of `span` would add nothing.
   [[nodiscard]] bool contains(const AuditSpan& span) const;
 
  private:
-  [[nodiscard]] bool contains_range(LogPosition first, LogPosition last) const;
+  [[nodiscard]] bool is_expired(const AuditSpan& span) const;
+  void add_span(AuditSpan span);
 
+  std::vector<AuditSpan> baselines_;
   std::vector<AuditSpan> spans_;
+  std::vector<AuditSpan> ranges_;
 };
 
 }  // namespace ftnat::audit

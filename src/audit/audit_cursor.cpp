@@ -5,12 +5,28 @@
 #include "audit/audit_format.h"
 
 namespace ftnat::audit {
+namespace {
+
+// The events keep their time unless it needs the error bound of their old header.
+void move_to_branch(BatchEvents& batch, log::BatchHeader branch_start) {
+  if (get_max_error_ms(batch.header.clock_error) != 0) {
+    for (nat::NatEvent& event : batch.events) event.wall_time_ms = branch_start.wall_time_ms;
+  }
+  branch_start.position = batch.header.position;
+  batch.header = branch_start;
+}
+
+}  // namespace
 
 std::vector<BatchEvents> AuditCursor::advance_to(const log::BatchHeader& header) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(range_.branch_id, header.get_branch_id()) != header.get_branch_id())
     range_.first = header.position;
   range_.last = header.position;
+  // A recovery commits a tail in whose place the old branch may have committed other batches.
+  if ((header.flags & log::BatchHeader::kFollowsRecovery) != 0) {
+    for (BatchEvents& batch : held_batches_) move_to_branch(batch, header);
+  }
   return std::exchange(held_batches_, {});
 }
 

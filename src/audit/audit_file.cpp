@@ -177,7 +177,12 @@ void write_sealed_audit_file(AuditFile file) {
     const auto page = std::span(records).subspan(first, std::min(kPageRecordCount, records.size() - first));
     encode_audit_block({.records = {page.begin(), page.end()}}, contents);
   }
-  replace_file(file.path, {reinterpret_cast<const char*>(contents.data()), contents.size()}, 0640);
+  try {
+    replace_file(file.path, {reinterpret_cast<const char*>(contents.data()), contents.size()}, 0640);
+  } catch (const std::system_error&) {
+    std::filesystem::remove(file.path.string() + ".tmp");  // On a full disk, new records need its space.
+    throw;
+  }
 }
 
 void repair_audit_file(const std::filesystem::path& path) {

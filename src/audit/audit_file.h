@@ -1,4 +1,4 @@
-// The files of an audit directory. Each holds one epoch's spans and their records; files may overlap.
+// The files of an audit directory. Each holds one branch's spans and their records; files may overlap.
 //
 // A file starts as a journal: blocks in log order, of which the last may be torn. Sealing replaces it, under
 // the same name, by an index block and pages of records that are stably sorted by external address.

@@ -35,7 +35,8 @@ bool is_valid_time(std::int64_t time_ms) { return time_ms > -kMaxTimeMs && time_
 bool is_valid_span(const AuditSpan& span) {
   const auto times = {span.first_time.wall_ms.get_value(), span.first_time.group_ms,
                       span.last_time.wall_ms.get_value(), span.last_time.group_ms};
-  return span.predecessor.epoch <= span.last.epoch && span.predecessor.batch < span.last.batch &&
+  return span.predecessor.batch < span.last.batch &&
+         (span.predecessor.batch == 0 || !span.has_flag(AuditSpan::kBaseline)) &&
          span.clock_error <= ClockError::kUnbounded && std::ranges::all_of(times, is_valid_time);
 }
 

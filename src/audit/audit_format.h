@@ -26,11 +26,11 @@ struct AuditTime {
   bool operator==(const AuditTime&) const = default;
 };
 
-// The batches after `predecessor` up to `last`. They have one epoch and one clock error, and the wall clock
-// did not step.
+// The batches after `predecessor` up to `last`. They have one branch and one bound on the clock error, and
+// the wall clock did not step. Every LogPosition in the trail has the branch ID as its epoch; see
+// log::BatchHeader. In the files of releases before 0.3.0, each epoch is a branch.
 struct AuditSpan {
   // The group was not serving before the first batch, so wall time that group time lacks is not a clock step.
-  // Set only if the clock error is unmeasured.
   static constexpr std::uint32_t kFollowsDowntime = 1;
   // Stands for the whole log up to `last`. Its records are the allocations still in force there.
   static constexpr std::uint32_t kBaseline = 2;
@@ -41,6 +41,8 @@ struct AuditSpan {
   static constexpr std::uint32_t kLossy = 8;
   // The first batch follows a recovery, so records may be lost between `predecessor` and it.
   static constexpr std::uint32_t kFollowsRecovery = 16;
+  // Never stored. The next span of an AuditHistory branches off at `last`, and last_time is of a later batch.
+  static constexpr std::uint32_t kTruncated = 32;
 
   LogPosition predecessor;
   LogPosition last;
@@ -57,7 +59,7 @@ struct AuditSpan {
 static_assert(sizeof(AuditSpan) == 72);
 
 struct AuditRecord {
-  BatchIndex batch = 0;  // The epoch is that of the file's spans.
+  BatchIndex batch = 0;  // The branch is that of the file's spans.
   nat::NatEvent event;
 };
 static_assert(sizeof(AuditRecord) == 32);

@@ -7,9 +7,11 @@
 namespace ftnat::audit {
 namespace {
 
-// A clock step casts doubt on the times this close to it, plus the size of the step.
+// Lookups within kClockStepHorizonMs plus step_ms of a clock step may be uncertain.
 constexpr WallTimeMs kClockStepHorizonMs = 86'400'000;
 constexpr std::uint16_t kFirstBlockPort = 1024;
+// From the recorded removal of a static mapping to its last packet.
+constexpr WallTimeMs kRemovalDelayMs = kMaxStampLeadMs + kMaxEmissionDelayMs;
 
 bool is_block(const Holding& holding) { return holding.allocation.protocol == packet::Protocol::kNone; }
 
@@ -27,20 +29,20 @@ std::string format_subscribers(const std::vector<Holding>& holdings) {
   return names.empty() ? "no subscriber" : fmt::format("{}", fmt::join(names, " or "));
 }
 
-PortHistory::PortHistory(const std::vector<AuditFile>& files, const AuditGroup& group,
+PortHistory::PortHistory(const std::vector<AuditFile>& files, AuditHistory history, const AuditGroup& group,
                          const LookupQuery& query)
     : query_(query),
-      coverage_(compute_coverage(files)),
-      timeline_(coverage_),
-      events_(collect_events(files, coverage_)) {
+      history_(std::move(history)),
+      timeline_(history_),
+      records_(collect_records(files, history_)) {
   const auto is_queried = [&](packet::Protocol protocol) {
     return protocol == packet::Protocol::kNone || query.protocol == packet::Protocol::kNone ||
            protocol == query.protocol;
   };
-  std::erase_if(events_, [&](const PositionedEvent& entry) { return !is_queried(entry.event.protocol); });
-  for (const Holding& holding : build_holdings(events_, coverage_))
+  std::erase_if(records_, [&](const AuditRecord& entry) { return !is_queried(entry.event.protocol); });
+  for (const Holding& holding : build_holdings(records_, history_))
     (holding.is_reserved() ? reserved_holdings_ : holdings_).push_back(holding);
-  for (const PositionedEvent& entry : events_) static_protocols_.insert(entry.event.protocol);
+  for (const AuditRecord& entry : records_) static_protocols_.insert(entry.event.protocol);
   static_protocols_.erase(packet::Protocol::kNone);
   for (const auto& [endpoint, protocol] : group.static_ports) {
     if (endpoint == query.external && is_queried(protocol)) static_protocols_.insert(protocol);
@@ -49,7 +51,7 @@ PortHistory::PortHistory(const std::vector<AuditFile>& files, const AuditGroup& 
 
 WallTimeRange PortHistory::get_extent() const {
   WallTimeRange extent{WallTimeMs{INT64_MAX}, WallTimeMs{INT64_MIN}};
-  for (const AuditSpan& span : coverage_.get_spans()) {
+  for (const AuditSpan& span : history_.spans) {
     extent = {std::min(extent.first_ms, timeline_.get_first_bounds(span).first_ms),
               std::max(extent.last_ms, timeline_.get_last_bounds(span).last_ms)};
   }
@@ -62,12 +64,21 @@ bool PortHistory::has_measured_query() const {
   });
 }
 
+WallTimeMs PortHistory::get_last_service_ms() const {
+  WallTimeMs time_ms{INT64_MIN};
+  for (const AuditSpan& span : history_.spans) {
+    if (span.first_time.wall_ms <= query_.time.first_ms) time_ms = span.last_time.wall_ms;
+  }
+  return time_ms;
+}
+
 LookupResult PortHistory::look_up() const {
   LookupResult result{.holdings = find_holdings({})};
   check_ends(result);
   check_baseline(result);
   check_gaps(result);
-  check_recoveries(result);
+  check_removed_mappings(result);
+  check_branches(result);
   check_clock_errors(result);
   check_clock_steps(result);
   return result;
@@ -111,36 +122,39 @@ std::vector<Holding> PortHistory::find_holdings(const ClockAssumption& assumptio
   return matches;
 }
 
-// Whether the records after `position` and before the query's time determine the holder.
-bool PortHistory::is_settled_since(LogPosition position, const LookupResult& result) const {
+// Whether the records after `batch` and before the query's time determine the holder.
+bool PortHistory::is_determined_after(BatchIndex batch, const LookupResult& result) const {
   std::set<packet::Protocol> required = static_protocols_;
   const bool has_static_holder =
       query_.protocol != packet::Protocol::kNone && !std::ranges::all_of(result.holdings, is_block);
   if (required.empty() || (query_.external.port >= kFirstBlockPort && !has_static_holder))
     required.insert(packet::Protocol::kNone);
-  for (const auto& [event_position, event] : events_) {
-    if (event_position > position &&
-        timeline_.get_bounds(event_position, event.wall_time_ms).last_ms <= query_.time.first_ms)
+  for (const auto& [record_batch, event] : records_) {
+    if (record_batch > batch &&
+        timeline_.get_bounds(record_batch, event.wall_time_ms).last_ms <= query_.time.first_ms)
       required.erase(event.protocol);
   }
   return required.empty();
 }
 
 void PortHistory::check_ends(LookupResult& result) const {
-  const AuditSpan& first = coverage_.get_spans().front();
+  const AuditSpan& first = history_.spans.front();
   const WallTimeMs start_ms = timeline_.get_first_bounds(first).last_ms;
   // If the trail starts with a gap, check_gaps() reports that.
   if (first.predecessor.batch == 0 && query_.time.first_ms < start_ms && result.holdings.empty())
     result.warnings.push_back("the audit trail starts at " + format_wall_time(start_ms));
-  const WallTimeMs end_ms = timeline_.get_last_bounds(coverage_.get_spans().back()).first_ms;
+  const WallTimeMs end_ms = timeline_.get_last_bounds(history_.spans.back()).first_ms;
   result.is_after_end = query_.time.last_ms > end_ms;
   if (result.is_after_end) result.warnings.push_back("the audit trail ends at " + format_wall_time(end_ms));
 }
 
 void PortHistory::check_baseline(LookupResult& result) const {
-  const AuditSpan* baseline = coverage_.find_baseline();
+  const AuditSpan* baseline = history_.find_baseline();
   if (!baseline) return;
-  const WallTimeMs horizon_ms = timeline_.get_last_bounds(*baseline).last_ms;
+  // A lossy baseline may hide the recent removal of a static mapping.
+  const bool may_hide_removal = baseline->has_flag(AuditSpan::kLossy);
+  const WallTimeMs horizon_ms =
+      timeline_.get_last_bounds(*baseline).last_ms + (may_hide_removal ? kRemovalDelayMs : 0);
   const bool has_older_holding = std::ranges::any_of(
       result.holdings, [&](const Holding& holding) { return holding.start_ms <= query_.time.first_ms; });
   // Without a protocol, or next to a block, a static mapping does not show who else had the port.
@@ -150,33 +164,58 @@ void PortHistory::check_baseline(LookupResult& result) const {
        std::ranges::any_of(result.holdings, is_block));
   if (query_.time.first_ms < horizon_ms && !is_answered)
     result.warnings.push_back("retention has removed the records before " + format_wall_time(horizon_ms));
-  if (baseline->has_flag(AuditSpan::kIncomplete) && !is_settled_since(baseline->last, result))
+  if (baseline->has_flag(AuditSpan::kIncomplete) && !is_determined_after(baseline->last.batch, result))
     result.warnings.push_back("the audit trail had a gap before " + format_wall_time(horizon_ms));
 }
 
 void PortHistory::check_gaps(LookupResult& result) const {
-  for (const AuditGap& gap : coverage_.find_gaps()) {
+  for (const AuditGap& gap : history_.find_gaps()) {
     const auto [start_ms, end_ms] = std::minmax({timeline_.get_bounds(gap.start, gap.start_ms).first_ms,
                                                  timeline_.get_bounds(gap.end, gap.end_ms).last_ms});
     if (start_ms > query_.time.last_ms) continue;
-    if (end_ms < query_.time.first_ms && is_settled_since(gap.end, result)) continue;
+    if (end_ms < query_.time.first_ms && is_determined_after(gap.end, result)) continue;
     result.warnings.push_back(fmt::format("the audit trail has a gap from {} to {}",
                                           start_ms == INT64_MIN ? "its start" : format_wall_time(start_ms),
                                           format_wall_time(end_ms)));
   }
 }
 
-// Blocks may have changed hands after the last batch that any trail has. The recovery ended those holdings.
-void PortHistory::check_recoveries(LookupResult& result) const {
-  const std::vector<AuditSpan>& spans = coverage_.get_spans();
-  for (std::size_t index = 1; index < spans.size(); ++index) {
-    if (!spans[index].has_flag(AuditSpan::kFollowsRecovery)) continue;
-    const WallTimeMs start_ms = timeline_.get_last_bounds(spans[index - 1]).first_ms;
-    const WallTimeMs end_ms = timeline_.get_first_bounds(spans[index]).last_ms;
-    check_reservations({start_ms, end_ms + nat::kRecoveryOverlapMs}, result);
-    if (query_.time.last_ms < start_ms || query_.time.first_ms >= end_ms) continue;
-    result.warnings.push_back(fmt::format("records from {} until the recovery at {} may be lost",
-                                          format_wall_time(start_ms), format_wall_time(end_ms)));
+// Unlike a block, a static mapping has no quarantine in which its last packets leave.
+void PortHistory::check_removed_mappings(LookupResult& result) const {
+  for (const Holding& holding : holdings_) {
+    const Ipv4Address subscriber = holding.allocation.inside_address;
+    if (is_block(holding) || holding.end_ms == INT64_MAX ||
+        get_subscribers(result.holdings).contains(subscriber))
+      continue;
+    const WallTimeRange end = timeline_.get_bounds(holding.end, holding.end_ms);
+    if (!query_.time.overlaps({end.first_ms, end.last_ms + kRemovalDelayMs})) continue;
+    result.warnings.push_back(
+        fmt::format("the static mapping of {} was removed at {}, and its last packets may have left later",
+                    to_string(subscriber), format_wall_time(holding.end_ms)));
+  }
+}
+
+// Between two branches, packets may have left by batches that this history lacks: a lost tail, a branch from
+// the same saved state, or another group.
+void PortHistory::check_branches(LookupResult& result) const {
+  for (std::size_t index = 1; index < history_.spans.size(); ++index) {
+    const AuditSpan& previous = history_.spans[index - 1];
+    const AuditSpan& span = history_.spans[index];
+    if (span.last.epoch == previous.last.epoch) continue;
+    const WallTimeMs start_ms = timeline_.get_last_bounds(previous).first_ms;
+    const WallTimeMs end_ms = timeline_.get_first_bounds(span).last_ms;
+    const bool is_truncated = previous.has_flag(AuditSpan::kTruncated);
+    const bool has_lost_tail = is_truncated || span.has_flag(AuditSpan::kFollowsRecovery);
+    // The history that has all of a truncated span answers for it.
+    const WallTimeMs first_ms = is_truncated ? timeline_.get_first_bounds(previous).first_ms
+                                             : start_ms + (has_lost_tail ? 0 : kMaxEmissionDelayMs + 1);
+    if (has_lost_tail) check_reservations({first_ms, end_ms + nat::kRecoveryOverlapMs}, result);
+    if (first_ms >= end_ms || !query_.time.overlaps({first_ms, end_ms - 1})) continue;
+    const std::string start = format_wall_time(start_ms);
+    const std::string end = format_wall_time(end_ms);
+    result.warnings.push_back(
+        has_lost_tail ? fmt::format("records from {} until the recovery at {} may be lost", start, end)
+                      : fmt::format("the group was stopped from {} until {}", start, end));
   }
 }
 
@@ -201,8 +240,8 @@ void PortHistory::check_reservations(const WallTimeRange& tail, LookupResult& re
 // The answer stands unless a holding or a segment may have begun or ended on either side of the query.
 void PortHistory::check_clock_errors(LookupResult& result) const {
   WallTimeMs max_range_ms = 0;
-  const auto check_time = [&](LogPosition position, WallTimeMs recorded_ms) {
-    const WallTimeRange bounds = timeline_.get_bounds(position, recorded_ms);
+  const auto check_time = [&](BatchIndex batch, WallTimeMs recorded_ms) {
+    const WallTimeRange bounds = timeline_.get_bounds(batch, recorded_ms);
     if (bounds.overlaps(query_.time)) max_range_ms = std::max(max_range_ms, bounds.last_ms - bounds.first_ms);
     return bounds;
   };

@@ -1,4 +1,4 @@
-// One port's records in the files of one group, and every reason to doubt them at the time of a query.
+// One port's records in one history, and every reason to doubt them at the time of a query.
 #pragma once
 
 #include "audit/audit_group.h"
@@ -14,16 +14,17 @@ std::string format_subscribers(const std::vector<Holding>& holdings);
 class PortHistory {
  public:
   // `files` has only the records of the query's port.
-  PortHistory(const std::vector<AuditFile>& files, const AuditGroup& group, const LookupQuery& query);
+  PortHistory(const std::vector<AuditFile>& files, AuditHistory history, const AuditGroup& group,
+              const LookupQuery& query);
   PortHistory(const PortHistory&) = delete;
   PortHistory& operator=(const PortHistory&) = delete;
 
-  [[nodiscard]] bool is_empty() const { return coverage_.get_spans().empty(); }
-  // The rest require that it is not empty.
   // From the earliest to the latest time that a batch can have.
   [[nodiscard]] WallTimeRange get_extent() const;
   // Whether the whole query lies between two batches whose clock error was measured.
   [[nodiscard]] bool has_measured_query() const;
+  // The end of the last span that starts before the query, or INT64_MIN.
+  [[nodiscard]] WallTimeMs get_last_service_ms() const;
   [[nodiscard]] LookupResult look_up() const;
 
  private:
@@ -38,19 +39,20 @@ class PortHistory {
   [[nodiscard]] bool is_held_in_segment(const Holding& holding, const ClockSegment& segment,
                                         WallTimeMs shift_ms) const;
   [[nodiscard]] std::vector<Holding> find_holdings(const ClockAssumption& assumption) const;
-  [[nodiscard]] bool is_settled_since(LogPosition position, const LookupResult& result) const;
+  [[nodiscard]] bool is_determined_after(BatchIndex batch, const LookupResult& result) const;
   void check_ends(LookupResult& result) const;
   void check_baseline(LookupResult& result) const;
   void check_gaps(LookupResult& result) const;
-  void check_recoveries(LookupResult& result) const;
+  void check_removed_mappings(LookupResult& result) const;
+  void check_branches(LookupResult& result) const;
   void check_reservations(const WallTimeRange& tail, LookupResult& result) const;
   void check_clock_errors(LookupResult& result) const;
   void check_clock_steps(LookupResult& result) const;
 
   const LookupQuery query_;
-  const AuditCoverage coverage_;
+  const AuditHistory history_;
   const AuditTimeline timeline_;
-  std::vector<PositionedEvent> events_;
+  std::vector<AuditRecord> records_;
   std::vector<Holding> holdings_;  // Without reserved_holdings_.
   std::vector<Holding> reserved_holdings_;
   std::set<packet::Protocol>

@@ -24,7 +24,7 @@ class AuditSink {
   // Reports the next committed batch. Batches without events may be left out, though the trail then ends
   // earlier. Batches that were reported before, by this process or an earlier one, do no harm.
   virtual void append(const log::BatchHeader& header, std::span<const nat::NatEvent> events) = 0;
-  // The next batch follows `position`, as after loading a snapshot. It may be behind the last batch reported,
+  // The next batch follows `position`, which is from AuditCursor. It may be behind the last batch reported,
   // or belong to another group. Discards the batches that still wait for set_group().
   virtual void skip_to(LogPosition position) = 0;
   // Names the group of the batches since skip_to(), which stay in memory until then. If is_from_disk, the
@@ -37,8 +37,8 @@ class AuditSink {
   virtual std::uint64_t request_flush() = 0;
   // Whether the batches that were queued when request_flush() returned `ticket` are durable.
   [[nodiscard]] virtual bool is_flushed(std::uint64_t ticket) const = 0;
-  // Whether the disk fails or hangs, or the peers may have records that were skipped or dropped here. False
-  // for a gap that they share.
+  // Whether the disk fails or hangs, or the peers may have records that this node lacks, archives included.
+  // False for a gap that they share.
   [[nodiscard]] virtual bool lacks_records() const = 0;
   [[nodiscard]] virtual const AuditStatistics& get_statistics() const = 0;
 };

@@ -8,8 +8,10 @@ bool is_measured(const AuditSpan& span) { return span.clock_error != ClockError:
 WallTimeMs get_unexplained_step_ms(const AuditSpan& previous, const AuditSpan& span) {
   const WallTimeMs step_ms = get_clock_step_ms(previous.last_time, span.first_time);
   // The group clock does not count the time between two epochs.
-  const bool is_downtime = step_ms > 0 && (span.has_flag(AuditSpan::kFollowsDowntime) ||
-                                           (is_measured(span) && span.last.epoch != previous.last.epoch));
+  const bool is_contiguous =
+      span.last.epoch == previous.last.epoch && span.predecessor.batch == previous.last.batch;
+  const bool is_downtime =
+      step_ms > 0 && (span.has_flag(AuditSpan::kFollowsDowntime) || (is_measured(span) && !is_contiguous));
   WallTimeMs error_ms = get_max_error_ms(previous.clock_error) + get_max_error_ms(span.clock_error);
   if (is_measured(previous) && is_measured(span))
     error_ms += get_max_drift(span.first_time.group_ms - previous.last_time.group_ms);
@@ -35,39 +37,40 @@ std::vector<WallTimeRange> compute_limits(const std::vector<AuditSpan>& spans) {
 
 }  // namespace
 
-AuditTimeline::AuditTimeline(const AuditCoverage& coverage)
-    : spans_(coverage.get_spans()), limits_(compute_limits(spans_)) {
-  for (std::size_t index = 0; index < spans_.size(); ++index) {
-    const AuditSpan& span = spans_[index];
-    const WallTimeMs step_ms = index == 0 ? 0 : get_unexplained_step_ms(spans_[index - 1], span);
+AuditTimeline::AuditTimeline(const AuditHistory& history)
+    : history_(history), limits_(compute_limits(history.spans)) {
+  const std::vector<AuditSpan>& spans = history.spans;
+  for (std::size_t index = 0; index < spans.size(); ++index) {
+    const AuditSpan& span = spans[index];
+    const WallTimeMs step_ms = index == 0 ? 0 : get_unexplained_step_ms(spans[index - 1], span);
     if (index == 0 || step_ms != 0 || is_measured(span) != segments_.back().is_measured) {
-      const WallTimeMs start_ms = clamp_time(span.get_first(), span.first_time.wall_ms);
+      const WallTimeMs start_ms = clamp_time(span.get_first().batch, span.first_time.wall_ms);
       if (index != 0)
         segments_.back().end_ms = std::max(
-            clamp_time(spans_[index - 1].last, spans_[index - 1].last_time.wall_ms), start_ms - step_ms);
-      segments_.push_back({.first = span.get_first(),
+            clamp_time(spans[index - 1].last.batch, spans[index - 1].last_time.wall_ms), start_ms - step_ms);
+      segments_.push_back({.first = span.get_first().batch,
                            .start_ms = start_ms,
                            .step_ms = step_ms,
                            .is_measured = is_measured(span)});
     }
-    segments_.back().last = span.last;
+    segments_.back().last = span.last.batch;
   }
 }
 
-WallTimeRange AuditTimeline::get_bounds(LogPosition position, WallTimeMs recorded_ms) const {
-  const auto span = std::ranges::lower_bound(spans_, position, {}, &AuditSpan::last);
-  const WallTimeMs error_ms = span == spans_.end() ? 0 : get_max_error_ms(span->clock_error);
+WallTimeRange AuditTimeline::get_bounds(BatchIndex batch, WallTimeMs recorded_ms) const {
+  const AuditSpan* span = history_.find_span(batch);
+  const WallTimeMs error_ms = span == nullptr ? 0 : get_max_error_ms(span->clock_error);
   if (error_ms == 0 || recorded_ms == INT64_MIN || recorded_ms == INT64_MAX)
     return {recorded_ms, recorded_ms};
-  const WallTimeRange& limit = limits_[span - spans_.begin()];
+  const WallTimeRange& limit = limits_[span - history_.spans.data()];
   const WallTimeRange bounds{recorded_ms - error_ms, recorded_ms + error_ms};
   const WallTimeRange narrowed{std::max(bounds.first_ms, limit.first_ms),
                                std::min(bounds.last_ms, limit.last_ms)};
   return narrowed.first_ms <= narrowed.last_ms ? narrowed : bounds;
 }
 
-WallTimeMs AuditTimeline::clamp_time(LogPosition position, WallTimeMs recorded_ms) const {
-  const WallTimeRange bounds = get_bounds(position, recorded_ms);
+WallTimeMs AuditTimeline::clamp_time(BatchIndex batch, WallTimeMs recorded_ms) const {
+  const WallTimeRange bounds = get_bounds(batch, recorded_ms);
   return std::clamp(recorded_ms, bounds.first_ms, bounds.last_ms);
 }
 

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "audit/audit_cursor.h"
 #include "audit/audit_retention.h"
+#include "audit/wall_time.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
@@ -22,6 +24,7 @@ constexpr std::uint32_t kMaxPendingBackfillDelayMs = 2000;
 constexpr std::chrono::milliseconds kFlushTimeout(500);
 // A disk that hangs must not use up the channels that snapshots need too.
 constexpr std::ptrdiff_t kMaxServedChannelCount = 4;
+constexpr std::string_view kReserveName = "reserve";
 
 // Calls `function` and logs its exception. Returns whether there was none.
 template <class Function>
@@ -41,6 +44,7 @@ AuditTrail::AuditTrail(AuditOptions options)
     : options_(std::move(options)),
       serving_semaphore_(kMaxServedChannelCount),
       start_wall_ms_(options_.clock->get_wall_time_ms()) {
+  if (!options_.has_threads) return;
   writer_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
   maintenance_thread_ =
       std::jthread([this](const std::stop_token& stop_token) { run_maintenance(stop_token); });
@@ -49,13 +53,12 @@ AuditTrail::AuditTrail(AuditOptions options)
 AuditTrail::~AuditTrail() { writer_thread_.request_stop(); }
 
 void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::NatEvent> events) {
-  const LogPosition position = header.position;
-  if (position <= cursor_) return;
+  const LogPosition position = get_trail_position(header.position, header.get_branch_id());
+  if (position.batch <= cursor_.batch) return;
   const AuditTime time{header.wall_time_ms, static_cast<std::int64_t>(header.group_time_ms.get_value())};
-  AuditSpan span{{cursor_.epoch, std::min(cursor_.batch, position.batch - 1)}, position, time, time, 0,
-                 std::min(header.clock_error, ClockError::kUnbounded)};
-  if (header.clock_error == ClockError::kUnmeasured && position.epoch != cursor_.epoch &&
-      is_after_downtime(time))
+  AuditSpan span{cursor_, position, time, time, 0, std::min(header.clock_error, ClockError::kUnbounded)};
+  if (std::exchange(last_epoch_, header.position.epoch) != header.position.epoch &&
+      (header.clock_error != ClockError::kUnmeasured || is_after_downtime(time)))
     span.flags = AuditSpan::kFollowsDowntime;
   if ((header.flags & log::BatchHeader::kFollowsRecovery) != 0) span.flags |= AuditSpan::kFollowsRecovery;
   cursor_ = position;
@@ -63,6 +66,7 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
   last_append_ns_ = get_monotonic_ns();
 
   const std::scoped_lock lock(mutex_);
+  if (position.epoch != backfill_limit_.epoch) backfill_limit_ = position;
   if (header.kind == log::BatchKind::kBarrier && group_) add_static_ports(events);
   if (queued_record_count_ + events.size() > options_.max_queued_record_count ||
       queue_.size() >= kMaxQueuedBlockCount) {
@@ -101,6 +105,7 @@ bool AuditTrail::is_after_downtime(const AuditTime& time) const {
 
 void AuditTrail::skip_to(LogPosition position) {
   cursor_ = position;
+  last_epoch_ = 0;
   const std::scoped_lock lock(mutex_);
   for (; !queue_.empty() && !queue_.back().group; queue_.pop_back())
     queued_record_count_ -= queue_.back().block.records.size();
@@ -123,7 +128,7 @@ void AuditTrail::set_group(AuditGroup group, bool is_from_disk) {
 // The caller holds mutex_.
 void AuditTrail::request_backfill(LogPosition limit) {
   backfill_limit_ = limit;
-  is_backfill_pending_.set(limit != LogPosition());
+  is_backfill_pending_.set(true);
 }
 
 bool AuditTrail::lacks_records() const {
@@ -145,8 +150,10 @@ bool AuditTrail::is_flushed(std::uint64_t ticket) const {
 
 bool AuditTrail::flush() {
   const std::uint64_t ticket = request_flush();
+  if (!options_.has_threads) return false;
   std::unique_lock lock(mutex_);
-  return wakeup_.wait_for(lock, kFlushTimeout, [&] { return completed_flush_count_ >= ticket; });
+  return wakeup_.wait_for(lock, writer_thread_.get_stop_token(), kFlushTimeout,
+                          [&] { return completed_flush_count_ >= ticket; });
 }
 
 void AuditTrail::serve_backfill(peer::BlockingChannel& channel, Bytes request) {
@@ -162,36 +169,94 @@ void AuditTrail::run_writer(const std::stop_token& stop_token) {
   configure_thread("audit-writer", {});
   // Without the directory, a lookup before the first write would take the trail for disabled.
   try_operation("creating the directory", [&] { std::filesystem::create_directories(options_.directory); });
-  std::uint64_t flush_count = 0;
-  std::unique_lock lock(mutex_);
-  for (bool is_stopping = false; !is_stopping;) {
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
     wakeup_.wait_for(lock, stop_token, std::chrono::milliseconds(options_.flush_interval_ms),
-                     [&] { return requested_flush_count_ != flush_count; });
-    flush_count = requested_flush_count_;
-    is_stopping = stop_token.stop_requested();
-    // While the disk fails, new batches stay in queue_, where they merge into few blocks.
-    if (unwritten_blocks_.empty() || is_stopping) {
-      for (; !queue_.empty() && queue_.front().group; queue_.pop_front())
-        unwritten_blocks_.push_back(std::move(queue_.front()));
-    }
-    const bool completes_flush = queue_.empty() && completed_flush_count_ != flush_count;
-    const GroupPointer group = queue_.empty() ? group_ : nullptr;
+                     [&] { return requested_flush_count_ != started_flush_count_; });
     lock.unlock();
-    const bool had_error = has_write_error_.get();
-    const bool has_succeeded = run_write_round(group, completes_flush);
-    lock.lock();
-    if (!has_succeeded) continue;
-    // A disk that returns may have lost files.
-    if (had_error) request_backfill(std::max(backfill_limit_, journal_span_.last));
-    has_write_error_.set(false);
-    // The retry left new batches in queue_, so a pending flush needs another round.
-    if (had_error && !completes_flush) ++requested_flush_count_;
-    if (!completes_flush) continue;
-    completed_flush_count_ = flush_count;
-    wakeup_.notify_all();
+    write_queue();
   }
+  finish();
+}
+
+// The caller holds mutex_.
+void AuditTrail::take_queued_blocks() {
+  for (; !queue_.empty() && queue_.front().group; queue_.pop_front())
+    unwritten_blocks_.push_back(std::move(queue_.front()));
+}
+
+void AuditTrail::write_queue() {
+  std::unique_lock lock(mutex_);
+  started_flush_count_ = requested_flush_count_;
+  // While the disk fails, new batches stay in queue_, where they merge into few blocks.
+  if (unwritten_blocks_.empty()) take_queued_blocks();
+  const bool completes_flush = queue_.empty() && completed_flush_count_ != started_flush_count_;
+  const GroupPointer group = queue_.empty() ? group_ : nullptr;
   lock.unlock();
+  const bool had_error = has_write_error_.get();
+  if (!run_write_round(group, completes_flush)) return;
+  lock.lock();
+  if (had_error) is_backfill_pending_.set(true);  // A disk that returns may have lost files.
+  has_write_error_.set(false);
+  // The retry left new batches in queue_, so a pending flush needs another round.
+  if (had_error && !completes_flush) ++requested_flush_count_;
+  if (!completes_flush) return;
+  completed_flush_count_ = started_flush_count_;
+  wakeup_.notify_all();
+}
+
+void AuditTrail::finish() {
+  {
+    const std::scoped_lock lock(mutex_);
+    take_queued_blocks();
+  }
+  write_queue();
   close_journal();
+  if (!unwritten_blocks_.empty()) try_operation("writing into the reserve", [this] { write_into_reserve(); });
+  if (unwritten_blocks_.empty()) return;
+  log_error("audit trail: cannot write the records from {} to {}; they are lost unless a peer has them",
+            format_wall_time(unwritten_blocks_.front().block.spans[0].first_time.wall_ms),
+            format_wall_time(unwritten_blocks_.back().block.spans[0].last_time.wall_ms));
+}
+
+// Takes no space that a nearly full disk needs for a snapshot.
+void AuditTrail::allocate_reserve() const {
+  const std::filesystem::path path = options_.directory / kReserveName;
+  if (std::filesystem::space(options_.directory).available < 2 * options_.reserve_bytes ||
+      (std::filesystem::exists(path) ? std::filesystem::file_size(path) : 0) >= options_.reserve_bytes)
+    return;
+  const auto size_bytes = static_cast<off_t>(options_.reserve_bytes);
+  if (const int error = posix_fallocate(open_file(path, O_WRONLY | O_CREAT, 0640).get(), 0, size_bytes))
+    throw std::system_error(error, std::generic_category(), "cannot allocate " + path.string());
+}
+
+// Turns the reserve into a journal, which needs no free space. The last block goes first, so that the blocks
+// that do not fit show as a gap. Those stay in unwritten_blocks_.
+void AuditTrail::write_into_reserve() {
+  const std::filesystem::path path = options_.directory / kReserveName;
+  const QueuedBlock& last = unwritten_blocks_.back();
+  select_group(last.group);
+  const std::size_t capacity_bytes = std::filesystem::file_size(path);
+  std::vector<std::uint8_t> bytes;
+  encode_audit_block(last.block, bytes);
+  std::deque<QueuedBlock> remaining_blocks;
+  for (std::size_t index = 0; index + 1 < unwritten_blocks_.size(); ++index) {
+    const QueuedBlock& queued = unwritten_blocks_[index];
+    const std::size_t offset = bytes.size();
+    encode_audit_block(queued.block, bytes);
+    if (bytes.size() <= capacity_bytes && queued.group->id == last.group->id &&
+        queued.block.spans[0].last.epoch == last.block.spans[0].last.epoch)
+      continue;
+    bytes.resize(offset);
+    remaining_blocks.push_back({{.spans = queued.block.spans}});
+  }
+  const FileDescriptor file = open_file(path, O_WRONLY);
+  write_all(file, bytes, path);
+  check_system_call(ftruncate(file.get(), static_cast<off_t>(bytes.size())), "ftruncate");
+  check_system_call(fsync(file.get()), "fsync");
+  std::filesystem::rename(path, make_audit_path(options_.directory, last.block.spans[0]));
+  check_system_call(fsync(open_file(options_.directory, O_RDONLY).get()), "fsync of the directory");
+  unwritten_blocks_ = std::move(remaining_blocks);
 }
 
 // Writes unwritten_blocks_, and then selects `group` unless it is null. Returns whether that succeeded.
@@ -278,87 +343,97 @@ void AuditTrail::run_maintenance(const std::stop_token& stop_token) {
   LogPosition limit;
   std::uint32_t delay_ms = options_.flush_interval_ms;
   std::uint32_t waited_ms = 0;
-  std::size_t pass_index = 0;
   while (!stop_token.stop_requested()) {
     const std::uint32_t interval_ms = std::min(delay_ms, options_.flush_interval_ms);
-    std::optional<GroupId> group_id;  // Set if the writer has selected the current group.
     {
       std::unique_lock lock(mutex_);
       wakeup_.wait_for(lock, stop_token, std::chrono::milliseconds(interval_ms),
                        [&] { return is_backfill_urgent_; });
       if (std::exchange(limit, backfill_limit_) != backfill_limit_) delay_ms = options_.flush_interval_ms;
       if (std::exchange(is_backfill_urgent_, false)) delay_ms = std::min(interval_ms, kFirstBackfillDelayMs);
-      if (group_ && owner_id_ == group_->id && !has_write_error_.get()) group_id = owner_id_;
     }
     waited_ms += interval_ms;
     if (waited_ms < delay_ms || stop_token.stop_requested()) continue;
     waited_ms = 0;
-    bool is_complete = false;
-    if (group_id) {
-      try_operation("backfill", [&] {
-        is_complete = backfill_from_peers({.group_id = *group_id,
-                                           .limit = limit,
-                                           .retention_ms = options_.retention_ms,
-                                           .now_wall_ms = options_.clock->get_wall_time_ms(),
-                                           .stop_token = stop_token});
-      });
-    }
-    try_operation("maintenance", [&] {
-      store_.run_on_groups(
-          [&](const std::vector<GroupFiles>& groups) { maintain_files(groups, pass_index++); });
-    });
+    const bool is_complete = run_maintenance_pass(stop_token);
     delay_ms = std::min({is_complete ? UINT32_MAX : 2 * delay_ms, options_.maintenance_interval_ms,
                          is_backfill_pending_.get() ? kMaxPendingBackfillDelayMs : UINT32_MAX});
   }
 }
 
+bool AuditTrail::run_maintenance_pass(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  const LogPosition limit = backfill_limit_;
+  // Set if the writer has selected the current group.
+  const GroupPointer group = group_ && owner_id_ == group_->id && !has_write_error_.get() ? group_ : nullptr;
+  lock.unlock();
+  bool is_complete = false;
+  if (group) {
+    flush();  // The batches up to `limit` that are only queued are no gap.
+    try_operation("backfill", [&] {
+      is_complete = backfill_from_peers({.group_id = group->id,
+                                         .limit = limit,
+                                         .retention_ms = options_.retention_ms,
+                                         .now_wall_ms = options_.clock->get_wall_time_ms(),
+                                         .stop_token = stop_token});
+    });
+    try_operation("reserving space", [this] { allocate_reserve(); });
+  }
+  try_operation("maintenance", [&] {
+    store_.run_on_groups([&](const std::vector<GroupFiles>& groups) { maintain_files(groups, limit.epoch); });
+  });
+  return is_complete;
+}
+
 // Seals the journals of earlier runs, verifies one sealed file of each group, and applies the retention.
-void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups, std::size_t pass_index) {
+void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups, Epoch branch_id) {
   std::unique_lock lock(mutex_);
   const std::filesystem::path journal_path = journal_path_;
   lock.unlock();
   for (const GroupFiles& group : groups) {
     for (std::size_t index = 0; index < group.files.size(); ++index) {
       const AuditFile& file = group.files[index];
-      if ((!file.is_sealed || index == pass_index % group.files.size()) && file.path != journal_path)
+      if ((!file.is_sealed || index == pass_index_ % group.files.size()) && file.path != journal_path)
         try_operation("checking a file", [&] { repair_audit_file(file.path); });
     }
   }
-  apply_audit_retention(groups, options_.retention_ms, options_.clock->get_wall_time_ms());
+  ++pass_index_;
+  apply_audit_retention(groups, branch_id, options_.retention_ms, options_.clock->get_wall_time_ms());
 }
 
 // Asks the peers even without a gap: after `ftnat recover` they may hold batches that the log has lost.
 // Returns whether the next attempt can wait for the maintenance interval.
 bool AuditTrail::backfill_from_peers(BackfillOptions options) {
-  // Returns the count of peers that answered.
-  const auto copy_from_peers = [&](auto copy_files) {
-    std::size_t answer_count = 0;
-    for (const NodeIndex peer : options_.peers) {
-      try {
-        if (options.stop_token.stop_requested()) break;
-        options.open_channel = [&] { return options_.open_channel(peer); };
-        const std::size_t count = copy_files(store_, options);
-        if (count != 0) log_info("audit trail: copied {} files from node[{}]", count, peer);
-        ++answer_count;
-      } catch (const std::runtime_error& error) {
-        log_debug("audit trail: no backfill from node[{}]: {}", peer, error.what());
-      }
+  std::size_t answer_count = 0;
+  std::size_t file_count = 0;
+  for (const NodeIndex peer : options_.peers) {
+    try {
+      if (options.stop_token.stop_requested()) break;
+      options.open_channel = [&] { return options_.open_channel(peer); };
+      std::size_t count = copy_current_group(store_, options);
+      count += copy_earlier_groups(store_, options);
+      if (count != 0) log_info("audit trail: copied {} files from node[{}]", count, peer);
+      file_count += count;
+      ++answer_count;
+    } catch (const std::runtime_error& error) {
+      log_debug("audit trail: no backfill from node[{}]: {}", peer, error.what());
     }
-    return answer_count;
-  };
-  const bool have_peers_answered = copy_from_peers(copy_current_group) == options_.peers.size();
-  const AuditCoverage coverage = store_.list_groups().front().coverage;
-  const bool has_reached_limit = coverage.get_end() >= options.limit;
-  statistics_.gap_count.set(coverage.find_gaps().size() + (has_reached_limit ? 0 : 1));
-  const bool is_complete = statistics_.gap_count.get() == 0;
-  {
-    // A trail that reaches the limit shows that it is committed, so the peers have sent all that they will
-    // have.
-    const std::scoped_lock lock(mutex_);
-    if (options.limit == backfill_limit_ && (is_complete || (have_peers_answered && has_reached_limit)))
-      is_backfill_pending_.set(false);
   }
-  return copy_from_peers(copy_earlier_groups) == options_.peers.size() && is_complete;
+  const AuditCoverage coverage = store_.list_groups().front().coverage;
+  // A trail that reaches the limit shows that it is committed, so the peers have all that they will have.
+  const bool has_reached_limit = coverage.get_end(options.limit.epoch) >= options.limit;
+  const std::size_t gap_count = coverage.count_gaps() + (has_reached_limit ? 0 : 1);
+  statistics_.gap_count.set(gap_count);
+  // While files were copied, others may have moved from the second peer to the first.
+  if (!has_reached_limit || options.limit.batch == 0 || file_count != 0) return false;
+  const bool have_peers_answered = answer_count == options_.peers.size();
+  const std::filesystem::path marker_path = options_.directory / kNewDirectoryMarkerName;
+  if (have_peers_answered) std::filesystem::remove(marker_path);
+  if (have_peers_answered || (gap_count == 0 && !std::filesystem::exists(marker_path))) {
+    const std::scoped_lock lock(mutex_);
+    if (options.limit == backfill_limit_) is_backfill_pending_.set(false);
+  }
+  return have_peers_answered && gap_count == 0;
 }
 
 }  // namespace ftnat::audit

@@ -26,6 +26,9 @@ struct AuditOptions {
   std::uint32_t write_timeout_ms =
       10'000;  // After this long in one round of writes, the disk counts as failed.
   std::uint32_t maintenance_interval_ms = 60'000;  // Of backfill, retention and verification, without a gap.
+  // The size of a file that only a stop overwrites, with the records that a full disk has refused.
+  std::size_t reserve_bytes = std::size_t{16} << 20;
+  bool has_threads = true;  // If not, the owner calls write_queue(), run_maintenance_pass() and finish().
 };
 
 class AuditTrail final : public AuditSink {
@@ -49,6 +52,13 @@ class AuditTrail final : public AuditSink {
   // Any thread. `request` is the channel's first message, which starts with kAuditChannelTag.
   void serve_backfill(peer::BlockingChannel& channel, Bytes request);
 
+  // The steps of the writer thread: one round of writes, and the last one.
+  void write_queue();
+  void finish();
+  // The step of the maintenance thread: backfill, verification and retention. Returns whether the next one
+  // can wait for the maintenance interval.
+  bool run_maintenance_pass(const std::stop_token& stop_token = {});
+
  private:
   using GroupPointer = std::shared_ptr<const AuditGroup>;
   struct QueuedBlock {
@@ -60,12 +70,15 @@ class AuditTrail final : public AuditSink {
   void add_static_ports(std::span<const nat::NatEvent> events);
   void request_backfill(LogPosition limit);
   void run_writer(const std::stop_token& stop_token);
+  void take_queued_blocks();
   bool run_write_round(const GroupPointer& group, bool is_flushing);
   void select_group(const GroupPointer& group);
   void write_block(const AuditBlock& block);
   void close_journal();
+  void allocate_reserve() const;
+  void write_into_reserve();
   void run_maintenance(const std::stop_token& stop_token);
-  void maintain_files(const std::vector<GroupFiles>& groups, std::size_t pass_index);
+  void maintain_files(const std::vector<GroupFiles>& groups, Epoch branch_id);
   bool backfill_from_peers(BackfillOptions options);
 
   const AuditOptions options_;
@@ -76,6 +89,7 @@ class AuditTrail final : public AuditSink {
   // Owned by the caller of append().
   const WallTimeMs start_wall_ms_;
   LogPosition cursor_;
+  Epoch last_epoch_ = 0;
   WallTimeMs last_wall_ms_ = 0;
   MonotonicNs last_append_ns_ = 0;
 
@@ -86,10 +100,11 @@ class AuditTrail final : public AuditSink {
   std::filesystem::path journal_path_;  // Only the writer thread writes it. Set until the journal is sealed.
   std::deque<QueuedBlock> queue_;
   std::size_t queued_record_count_ = 0;
-  LogPosition backfill_limit_;         // The end of the last range that append() was not given or dropped.
+  LogPosition backfill_limit_;         // In the current branch. append() has queued every later batch.
   Relaxed<bool> is_backfill_pending_;  // Written under mutex_.
   bool is_backfill_urgent_ = false;
   std::uint64_t requested_flush_count_ = 0;
+  std::uint64_t started_flush_count_ = 0;
   std::uint64_t completed_flush_count_ = 0;
 
   // Owned by the writer thread.
@@ -100,6 +115,8 @@ class AuditTrail final : public AuditSink {
   std::size_t journal_record_count_ = 0;
   Relaxed<bool> has_write_error_;
   Relaxed<MonotonicNs> round_start_ns_;  // 0 between rounds.
+
+  std::size_t pass_index_ = 0;  // Owned by the maintenance thread.
 
   std::jthread writer_thread_;
   std::jthread maintenance_thread_;

@@ -18,6 +18,7 @@ namespace {
 using std::chrono::minutes;
 
 constexpr std::size_t kMaxTextBytes = 200;
+constexpr minutes kMinZoneOffset = std::chrono::hours(-12);
 constexpr std::string_view kExamples =
     "expected a date, a time and a zone (2027-01-06T08:30:00.25+01:00, Wed, 06 Jan 2027 08:30:00 +0100, "
     "06/Jan/2027:08:30:00 +0100, the output of date), Unix time (1799220600.25), or now";
@@ -195,13 +196,19 @@ WallTimeRange parse_calendar_time(const std::string& text, bool is_mail_date) {
   const std::chrono::seconds second(std::stoi("0" + match.str(4)));
   if (!is_valid_hour || minute.count() > 59 || second.count() > 59)
     throw InputError("the time of day does not exist");
-  const date::sys_seconds utc = day + hour + minute + second - parse_zone(match.str(7), is_mail_date);
+  const minutes offset = parse_zone(match.str(7), is_mail_date);
+  const date::sys_seconds utc = day + hour + minute + second - offset;
   // The end of "09:30-10:00" or "09:30:00 - 10:00" would pass for an offset. ISO 8601 has a T before the
   // time.
   const bool is_iso_time = rest[match.position(2) - 1] == 't';
   const bool is_zone_attached = rest[match.position(7) - 1] != ' ';
-  if (match.str(7).starts_with("- ") ||
-      (!match[4].matched && !is_iso_time && is_zone_attached && is_match(match.str(7), R"(-\d\d?\b.*)"))) {
+  // With seconds, "14:30:00-05:00" has an offset, since a range ends after its start or soon after midnight.
+  const minutes length = -offset - (hour + minute);
+  const bool may_end_range =
+      !match[4].matched || has_half ||
+      (!match[5].matched && (length > minutes(0) || length <= std::chrono::hours(-22)));
+  if (match.str(7).starts_with("- ") || offset < kMinZoneOffset ||
+      (may_end_range && !is_iso_time && is_zone_attached && is_match(match.str(7), R"(-\d\d?\b.*)"))) {
     throw InputError("it may be a range of times; give one time, and write its offset from UTC as in -0500");
   }
   WallTimeRange range = add_fraction(utc.time_since_epoch().count(), match.str(5));

@@ -17,6 +17,8 @@ enum class ClockError : std::uint8_t {
 };
 
 constexpr WallTimeMs kNegligibleClockErrorMs = 100;
+// A time with a negligible error is never late, and early by at most this much.
+constexpr WallTimeMs kMaxStampLeadMs = 2 * kNegligibleClockErrorMs;
 
 // The failure model lets a monotonic clock drift by 1%.
 constexpr std::int64_t get_max_drift(std::int64_t elapsed) {

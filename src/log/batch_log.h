@@ -28,6 +28,8 @@ class BatchLog {
 
   // Link thread only.
   [[nodiscard]] LogPosition get_position() const { return position_; }
+  // Link thread only. That of the last appended batch, or 0 after reset().
+  [[nodiscard]] std::uint64_t get_branch_id() const { return branch_id_; }
   // Link thread only. The oldest retained batch; get_last_batch() + 1 if there is none.
   [[nodiscard]] BatchIndex get_first_batch() const { return evicted_position_.batch + 1; }
   // Link thread only. Whether a log that ends at `position` is a prefix of this one, with every later batch
@@ -36,6 +38,11 @@ class BatchLog {
 
   // Acquire: makes the batch's bytes visible.
   [[nodiscard]] BatchIndex get_last_batch() const { return last_batch_.load(std::memory_order_acquire); }
+  // The last batch with BatchHeader::kFollowsRecovery since reset(), or 0. Relaxed: get_last_batch() orders
+  // it.
+  [[nodiscard]] BatchIndex get_recovery_batch() const {
+    return recovery_batch_.load(std::memory_order_relaxed);
+  }
   // The batch must be retained.
   [[nodiscard]] BatchView get_batch(BatchIndex index) const {
     const BatchView batch(&bytes_[offsets_[index.get_value() % offsets_.size()] % bytes_.size()]);
@@ -68,9 +75,11 @@ class BatchLog {
   LargeArray<std::uint64_t> offsets_;  // By batch index. Offsets only grow; a batch never wraps.
   LogPosition position_;
   LogPosition evicted_position_;
+  std::uint64_t branch_id_ = 0;
   std::uint64_t reserved_offset_ = 0;
   alignas(kCacheLineBytes) std::atomic<BatchIndex> last_batch_{0};
   std::atomic<std::uint64_t> end_offset_{0};
+  std::atomic<BatchIndex> recovery_batch_{0};
   std::atomic<bool> is_full_{false};
   alignas(kCacheLineBytes) std::atomic<BatchIndex> released_batch_{0};
 };

@@ -48,9 +48,19 @@ VotedTime ClockVote::get_time(MonotonicNs now_ns, WallTimeMs own_wall_ms) const 
     minima_us[peer] = interval.min_us;
     maxima_us[peer] = interval.max_us;
   }
-  const WallTimeMs wall_ms{get_median(estimates_us) / 1000};
-  return {wall_ms, encode_clock_error(std::max(wall_ms - get_median(minima_us) / 1000,
-                                               get_median(maxima_us) / 1000 - wall_ms))};
+  std::ranges::sort(estimates_us);
+  const WallTimeMs wall_ms{estimates_us[1] / 1000};
+  const WallTimeMs lead_ms = wall_ms - estimates_us[0] / 1000;
+  const WallTimeMs lag_ms = estimates_us[2] / 1000 - wall_ms;
+  WallTimeMs error_ms =
+      std::max(wall_ms - get_median(minima_us) / 1000, get_median(maxima_us) / 1000 - wall_ms);
+  // If no two of three clocks agree, two are wrong, and any one may be right.
+  if (estimates_us[0] != -kUnknownUs && std::min(lead_ms, lag_ms) > kNegligibleClockErrorMs)
+    error_ms += std::max(lead_ms, lag_ms);
+  // Of the clocks that agree with the median, the earliest may be the right one.
+  const WallTimeMs earliest_ms = std::min(wall_ms, WallTimeMs{std::ranges::min(maxima_us) / 1000});
+  const bool takes_earliest = std::max(error_ms, wall_ms - earliest_ms) <= kNegligibleClockErrorMs;
+  return {takes_earliest ? earliest_ms : wall_ms, encode_clock_error(error_ms)};
 }
 
 }  // namespace ftnat::peer

@@ -3,7 +3,8 @@
 // A sample gives an interval that contains a peer's clock, and the monotonic clock carries it forward. The
 // true time is in at least two of the three intervals, so it lies between the median of their lower ends and
 // the median of their upper ends. Example: clocks at 10:00, 10:00 and 11:00 give 10:00 with a negligible
-// error. With one of the first two never sampled, they give 10:00 with an error of up to an hour.
+// error. With one of the first two never sampled, they give 10:00 with an error of up to an hour. So do
+// clocks at 9:00, 10:00 and 11:00.
 #pragma once
 
 #include <array>

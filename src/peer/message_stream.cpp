@@ -49,7 +49,7 @@ void MessageStream::open(Session session) {
 
 bool MessageStream::send_message(Bytes header, Bytes body) {
   const std::size_t length = header.size() + body.size();
-  FTNAT_ASSERT(length <= group::kMaxMessageBytes);
+  if (length > group::kMaxMessageBytes) close();  // As the other end would.
   if (!is_open() || (has_queued_output() && output_.get_bytes().size() + length > kMaxQueuedBytes))
     return false;
   send_frame(length, header, body);

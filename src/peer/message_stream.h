@@ -33,7 +33,8 @@ class ByteQueue {
   std::size_t end_ = 0;
 };
 
-// A socket error or an invalid record closes the stream. Its buffers serve one session after another.
+// A socket error, an invalid record or a message above group::kMaxMessageBytes closes the stream. Its buffers
+// serve one session after another.
 class MessageStream {
  public:
   // Less than a TCP segment at any MTU, and more than the keepalives of one silence timeout.

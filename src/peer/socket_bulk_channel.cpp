@@ -1,5 +1,9 @@
 #include "peer/socket_bulk_channel.h"
 
+#include <fmt/format.h>
+
+#include "group/peer_network.h"
+
 namespace ftnat::peer {
 
 void SocketBulkChannel::open_stream(Session session) {
@@ -21,7 +25,13 @@ void SocketBulkChannel::check_open() const {
   if (!stream_.is_open()) throw std::runtime_error("the bulk connection with the peer was closed");
 }
 
-bool SocketBulkChannel::try_send(Bytes message) { return try_flush() && stream_.send_message({}, message); }
+bool SocketBulkChannel::try_send(Bytes message) {
+  if (message.size() > group::kMaxMessageBytes) {
+    throw std::runtime_error(fmt::format("a message of {} bytes exceeds the limit of {}", message.size(),
+                                         group::kMaxMessageBytes));
+  }
+  return try_flush() && stream_.send_message({}, message);
+}
 
 bool SocketBulkChannel::try_flush() {
   is_awaiting_input_ = false;

@@ -78,11 +78,12 @@ bool LogWriter::append_batch(MonotonicNs now_ns) {
   if (!has_batch && !barrier_) return false;
   const peer::VotedTime time = wall_clock_.get_time(now_ns);
   const bool follows_recovery = is_recovery_ && end_.position.epoch != epoch_;
-  const log::BatchHeader header{.clock_error = time.error,
-                                .position = {epoch_, 0},
-                                .group_time_ms = group_clock_.get_time(now_ns),
-                                .wall_time_ms = time.wall_ms,
-                                .flags = follows_recovery ? log::BatchHeader::kFollowsRecovery : 0};
+  const log::BatchHeader header{
+      .clock_error = time.error,
+      .position = {epoch_, 0},
+      .group_time_ms = group_clock_.get_time(now_ns),
+      .wall_time_ms = time.wall_ms,
+      .flags = log::make_batch_flags(log_.get_branch_id(), follows_recovery, time.wall_ms)};
   if (has_batch) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;

@@ -86,7 +86,13 @@ std::size_t CommitDispatcher::deliver_batches(BatchIndex last_batch) {
   const auto [batches, size_bytes] = read_batches(log_, delivered_batch_, last_batch, kStepBytes);
   if (batches.empty()) return 0;
   recorder_.set_primary(!state_.is_following());
-  for (const log::BatchView batch : batches) recorder_.record_batch(batch);
+  for (const log::BatchView batch : batches) {
+    if (batch.get_header().position.batch < log_.get_recovery_batch()) {
+      recorder_.hold_batch(batch);
+    } else {
+      recorder_.record_batch(batch);
+    }
+  }
   store_batches_(batches, state_.get_identity().log_id);
   delivered_batch_ = batches.back().get_header().position.batch;
   return size_bytes;

@@ -18,7 +18,7 @@ class EventRecorder {
 
   // `batch` is committed, and follows the last one or the position of skip_to().
   void record_batch(log::BatchView batch);
-  // For a clean stop: `batch` is the next one, but may never commit. It is reported once a later batch is.
+  // `batch` is the next one, but may never commit, or only by a recovery. It is reported with a later batch.
   void hold_batch(log::BatchView batch);
   // The next batch follows `position`.
   void skip_to(LogPosition position);

@@ -1,4 +1,4 @@
-add_layer_tests(audit ftnat_audit)
+add_layer_tests(audit ftnat_audit ftnat_mutants)
 
 add_executable(audit_benchmark audit_benchmark.cpp)
 target_include_directories(audit_benchmark PRIVATE ${PROJECT_SOURCE_DIR})

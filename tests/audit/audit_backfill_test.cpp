@@ -49,9 +49,8 @@ TEST_F(AuditBackfill, PeerOfAnotherGroupAddsNothingToTheCurrentOne) {
   add_random_batches(20);
   record_batches("a", 10, 20);
   backfill("a", "stale");
-  EXPECT_EQ(
-      compute_coverage(read_audit_directory(make_options("a").directory, kNoAddresses)).find_gaps().size(),
-      1U);
+  EXPECT_EQ(compute_coverage(read_audit_directory(make_options("a").directory, kNoAddresses)).count_gaps(),
+            1U);
 }
 
 TEST_F(AuditBackfill, RequesterReadsItsDirectoryBeforeItConnects) {

@@ -36,13 +36,13 @@ class SimulatedGroup {
     store.add_files({}, files_);
     const WallTimeMs retention_ms{draw(group_time_ms_)};
     for (int pass = 0; pass < 3; ++pass)
-      apply_audit_retention(store.list_groups(), retention_ms, read_wall_clock(wrong_node_));
+      apply_audit_retention(store.list_groups(), branch_id_, retention_ms, read_wall_clock(wrong_node_));
   }
 
   struct Sample {
     LookupResult result;
     std::set<std::uint32_t> true_holders;  // Within `tolerance_ms` of the query's time.
-    bool is_in_service = false;            // Inside the trail, and not next to a recovery.
+    bool is_in_service = false;            // Inside the trail, and not in a stop of the group.
   };
 
   Sample look_up_random_time(WallTimeMs tolerance_ms) {
@@ -59,7 +59,7 @@ class SimulatedGroup {
       const Truth& next = truth_[std::min(index + 1, truth_.size() - 1)];
       if (window.overlaps({truth.time_ms, next.is_recovery ? truth.time_ms : next.time_ms}))
         sample.true_holders.insert(truth.holders[block]);
-      if (next.is_recovery && window.overlaps({truth.time_ms, next.time_ms})) sample.is_in_service = false;
+      if (next.follows_stop && window.overlaps({truth.time_ms, next.time_ms})) sample.is_in_service = false;
     }
     return sample;
   }
@@ -74,6 +74,7 @@ class SimulatedGroup {
     WallTimeMs time_ms;
     std::array<std::uint32_t, kSimulatedBlockCount> holders;
     bool is_recovery;
+    bool follows_stop;
   };
 
   [[nodiscard]] LookupResult look_up(const LookupQuery& query) const {
@@ -83,7 +84,8 @@ class SimulatedGroup {
       std::erase_if(file.records, [&](const AuditRecord& record) {
         return record.event.first_port != query.external.port;
       });
-    LookupResult result = PortHistory(files, {}, query).look_up();
+    LookupResult result =
+        PortHistory(files, list_histories(compute_coverage(files)).at(0), {}, query).look_up();
     if (get_subscribers(result.holdings).size() > 1)
       result.warnings.emplace_back("several subscribers match");
     return result;
@@ -132,8 +134,7 @@ class SimulatedGroup {
     do {
       primary_ = draw(kGroupSize);
     } while (!nodes_[primary_].vote);
-    ++epoch_;
-    follows_recovery_ |= is_recovery;
+    next_flags_ |= AuditSpan::kFollowsDowntime | (is_recovery ? AuditSpan::kFollowsRecovery : 0);
     exchange_clocks();
     group_offset_ms_ = group_time_ms_ + 1 - convert_to_whole_ms(read_monotonic_clock(primary_));
     files_.emplace_back();
@@ -148,6 +149,7 @@ class SimulatedGroup {
       for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
       if (draw(2) == 0) nodes_[draw(kGroupSize)].vote.reset();
       now_ms_ += outage_ms;
+      ++branch_id_;
       begin_epoch(draw(2) != 0);
     } else if (stopped != nodes_.end()) {
       start_node(stopped - nodes_.begin());
@@ -170,9 +172,8 @@ class SimulatedGroup {
     const peer::VotedTime voted = nodes_[primary_].vote.value().get_time(now_ns, read_wall_clock(primary_));
     group_time_ms_ = group_offset_ms_ + convert_to_whole_ms(now_ns);
     const AuditTime time{voted.wall_ms, group_time_ms_};
-    const LogPosition predecessor = std::exchange(position_, {epoch_, position_.batch + 1});
-    files_.back().spans.push_back({predecessor, position_, time, time,
-                                   follows_recovery_ ? AuditSpan::kFollowsRecovery : 0, voted.error});
+    const LogPosition predecessor = std::exchange(position_, {branch_id_, position_.batch + 1});
+    files_.back().spans.push_back({predecessor, position_, time, time, next_flags_, voted.error});
     const std::uint32_t block = draw(kSimulatedBlockCount);
     const Endpoint endpoint = get_block_endpoint(block);
     const auto add_event = [&](nat::NatEventKind kind) {
@@ -186,7 +187,9 @@ class SimulatedGroup {
       holders_[block] = draw(3) == 0 ? kNoSubscriber : ++last_subscriber_;
       add_event(nat::NatEventKind::kPortsAllocated);
     }
-    truth_.push_back({kStartMs + now_ms_, holders_, std::exchange(follows_recovery_, false)});
+    truth_.push_back({kStartMs + now_ms_, holders_,
+                      (std::exchange(next_flags_, 0) & AuditSpan::kFollowsRecovery) != 0,
+                      predecessor.epoch != branch_id_});
   }
 
   std::mt19937_64 random_;
@@ -195,10 +198,10 @@ class SimulatedGroup {
   WallTimeMs wrong_offset_ms_ = 0;
   WallTimeMs wrong_drift_ms_ = 0;  // For each batch.
   WallTimeMs now_ms_ = 0;
-  bool follows_recovery_ = false;  // Of the next batch.
+  std::uint32_t next_flags_ = 0;  // Of the next batch.
   std::array<Node, kGroupSize> nodes_;
   NodeIndex primary_ = 0;
-  Epoch epoch_ = 0;
+  Epoch branch_id_ = 1;
   LogPosition position_;
   std::int64_t group_offset_ms_ = 0;
   std::int64_t group_time_ms_ = 0;
@@ -243,6 +246,15 @@ TEST(AuditClock, OutagesAndStopsLeaveEveryAnswerCertain) {
           << "seed " << seed << ", sample " << index;
     }
   }
+}
+
+TEST(AuditClock, BoundCoversThreeClocksThatAllDisagree) {
+  peer::ClockVote vote(0);
+  vote.add_sample(1, 0, 0, kStartMs + 1000);
+  vote.add_sample(2, 0, 0, kStartMs + 60'000);
+  const peer::VotedTime time = vote.get_time(0, kStartMs);
+  EXPECT_EQ(time.wall_ms, kStartMs + 1000);
+  EXPECT_GE(get_max_error_ms(time.error), 59'000);
 }
 
 TEST(AuditClock, TwoClocksOutvoteTheThird) {

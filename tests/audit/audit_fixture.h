@@ -24,20 +24,24 @@ inline Endpoint get_block_endpoint(std::uint32_t block) {
 // Serves a request from a directory at once, and queues the replies.
 class DirectoryChannel : public peer::BlockingChannel {
  public:
-  explicit DirectoryChannel(std::shared_ptr<audit::AuditStore> store) : store_(std::move(store)) {}
+  explicit DirectoryChannel(const std::shared_ptr<audit::AuditStore>& store)
+      : serve_request_([this, store](Bytes request) { audit::serve_audit_records(*this, *store, request); }) {
+  }
   explicit DirectoryChannel(const std::filesystem::path& directory)
-      : store_(std::make_shared<audit::AuditStore>(directory)) {}
+      : DirectoryChannel(std::make_shared<audit::AuditStore>(directory)) {}
+  explicit DirectoryChannel(audit::AuditTrail& trail)
+      : serve_request_([this, &trail](Bytes request) { trail.serve_backfill(*this, request); }) {}
   void send(Bytes message) override {
     if (std::exchange(has_request_, true)) {
       replies_.emplace_back(message.begin(), message.end());
     } else {
-      audit::serve_audit_records(*this, *store_, message);
+      serve_request_(message);
     }
   }
   Bytes receive() override { return replies_.at(next_reply_++); }
 
  private:
-  std::shared_ptr<audit::AuditStore> store_;
+  std::function<void(Bytes)> serve_request_;
   bool has_request_ = false;
   std::vector<std::vector<std::uint8_t>> replies_;
   std::size_t next_reply_ = 0;
@@ -83,8 +87,10 @@ class AuditTest : public testing::Test {
   }
 
   [[nodiscard]] audit::AuditOptions make_options(const std::string& node) const {
-    return {
-        .directory = directory_.get_path() / node, .retention_ms = 10'000 * kDayMs, .flush_interval_ms = 1};
+    return {.directory = directory_.get_path() / node,
+            .retention_ms = 10'000 * kDayMs,
+            .flush_interval_ms = 1,
+            .reserve_bytes = 0};
   }
 
   [[nodiscard]] audit::AuditOptions make_options_with_peer(const std::string& node,
@@ -127,7 +133,7 @@ class AuditTest : public testing::Test {
   void apply_retention(const std::string& node, WallTimeMs retention_ms) const {
     audit::AuditStore store(make_options(node).directory);
     for (int pass = 0; pass < 10; ++pass)
-      audit::apply_audit_retention(store.list_groups(), retention_ms, kStartMs + 1000 * kDayMs);
+      audit::apply_audit_retention(store.list_groups(), epoch_, retention_ms, kStartMs + 1000 * kDayMs);
   }
 
   // Starts a new group a minute after the last batch.

@@ -52,9 +52,10 @@ TEST_F(AuditReservationTest, ASpareBlocksHolderIsACandidateOnlyAroundARecoveryEv
     EXPECT_EQ(find_answer(4999 + nat::kRecoveryOverlapMs), std::pair(1U, false));
     EXPECT_EQ(find_answer(5200 + nat::kRecoveryOverlapMs), std::pair(kNoSubscriber, true));
   }
-  EXPECT_NE(
-      compute_coverage(read_audit_directory(make_options("a").directory, kAllAddresses)).find_baseline(),
-      nullptr);
+  EXPECT_NE(list_histories(compute_coverage(read_audit_directory(make_options("a").directory, kAllAddresses)))
+                .at(0)
+                .find_baseline(),
+            nullptr);
 }
 
 TEST_F(AuditReservationTest, AFirstMappingInAGapLeavesTheAnswerUncertain) {

@@ -52,7 +52,7 @@ TEST_F(AuditTest, TrailBackfillsSkippedAndDroppedBatchesByItself) {
   EXPECT_GT(trail.get_statistics().dropped_record_count.get(), 0U);
   ASSERT_TRUE(wait_until([&] {
     const AuditCoverage coverage = compute_coverage(read_audit_directory(options.directory, kNoAddresses));
-    return coverage.get_end() == log_.back().header.position && coverage.find_gaps().empty();
+    return coverage.get_end() == log_.back().header.position && coverage.count_gaps() == 0;
   }));
   EXPECT_EQ(check_lookups("a"), 0U);
 }
@@ -102,7 +102,7 @@ TEST_F(AuditTest, NothingIsCopiedFromPeerThatIsOnlyAhead) {
   for (int index = 0; index < 4; ++index) add_batch({{0, 1}});
   record_batches("a", 1, 2);
   record_batches("peer", 1, 4);
-  log_.resize(1);
+  log_.resize(2);
   EXPECT_EQ(backfill("a", "peer"), 0U);
 }
 
@@ -171,7 +171,7 @@ TEST_F(AuditTest, RecoveryFromOlderStateKeepsBothHistories) {
        {std::tuple(0, 1500, 1U), {0, 3500, 2}, {0, 4500, 1}, {1, 4500, 0}}) {
     const LookupResult result = look_up("b", block, kStartMs + time_ms);
     EXPECT_EQ(get_holder(result), holder) << time_ms;
-    EXPECT_THAT(result.warnings, testing::IsEmpty());
+    EXPECT_EQ(result.warnings.empty(), time_ms != 3500) << "the first history may have had a later batch";
   }
 }
 

@@ -12,8 +12,9 @@ namespace ftnat {
 
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "ftnat-test-XXXXXX";
+  TemporaryDirectory() : TemporaryDirectory(std::filesystem::temp_directory_path()) {}
+  explicit TemporaryDirectory(const std::filesystem::path& parent_directory) {
+    std::string pattern = parent_directory / "ftnat-test-XXXXXX";
     if (mkdtemp(pattern.data()) == nullptr) check_system_call(-1, "mkdtemp");
     path_ = pattern;
   }

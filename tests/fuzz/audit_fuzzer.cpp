@@ -14,7 +14,7 @@ std::vector<std::uint8_t> build_block(Bytes input) {
   for (; input.size() >= 6; input = input.subspan(6)) {
     if (input[0] % 2 == 0) {
       const LogPosition predecessor{Epoch{input[1] % 4U}, BatchIndex{input[2]}};
-      const LogPosition last{predecessor.epoch + input[3] % 2, predecessor.batch + input[4] + 1};
+      const LogPosition last{Epoch{input[3] % 4U}, predecessor.batch + input[4] + 1};
       block.spans.push_back({predecessor,
                              last,
                              {WallTimeMs{input[5] * 100}, 0},
@@ -37,15 +37,16 @@ void process_block(Bytes bytes) {
   if (!block) return;
   const std::vector<audit::AuditFile> files = {{.spans = block->spans, .records = block->records}};
   const audit::AuditCoverage coverage = audit::compute_coverage(files);
-  for (const audit::AuditSpan& span : block->spans) FTNAT_ASSERT(coverage.contains(span.last));
-  for (const audit::Holding& holding :
-       audit::build_holdings(audit::collect_events(files, coverage), coverage)) {
-    FTNAT_ASSERT(holding.allocation.kind == nat::NatEventKind::kPortsAllocated || holding.is_reserved());
+  for (const audit::AuditSpan& span : coverage.get_spans()) FTNAT_ASSERT(coverage.contains(span.last));
+  for (const audit::AuditSpan& span : block->spans)
+    FTNAT_ASSERT(coverage.contains(span.last) || coverage.contains(span));
+  for (const audit::AuditHistory& history : audit::list_histories(coverage)) {
+    for (const audit::Holding& holding :
+         audit::build_holdings(audit::collect_records(files, history), history))
+      FTNAT_ASSERT(holding.allocation.kind == nat::NatEventKind::kPortsAllocated);
+    const audit::PortHistory port(files, history, {}, {.time = {100, 1099}});
+    FTNAT_ASSERT(!port.look_up().warnings.empty() || port.get_extent().last_ms >= 1099);
   }
-  const audit::PortHistory history(files, {}, {.time = {100, 1099}});
-  if (history.is_empty()) return;
-  const audit::LookupResult result = history.look_up();
-  FTNAT_ASSERT(!result.warnings.empty() || history.get_extent().last_ms >= 1099);
 }
 
 }  // namespace

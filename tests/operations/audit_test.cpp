@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "audit/audit_file.h"
+#include "audit/audit_store.h"
 #include "base/files.h"
 #include "base/threads.h"
 #include "tests/base/free_port.h"
@@ -107,7 +107,7 @@ class OperationsAudit : public RunningGroup {
       EXPECT_TRUE(wait_until([&] {
         const audit::AuditCoverage coverage = audit::compute_coverage(audit::read_audit_directory(
             node.data_directory / audit::kAuditDirectoryName, audit::kNoAddresses));
-        return !coverage.get_spans().empty() && coverage.find_gaps().empty() &&
+        return !coverage.get_spans().empty() && coverage.count_gaps() == 0 &&
                coverage.get_spans().back().last_time.wall_ms > observations_.back().time_ms;
       })) << node.name;
     }
@@ -131,6 +131,14 @@ class OperationsAudit : public RunningGroup {
     wait_until_trails_are_complete();
     for (std::size_t index = 0; index < 60 && !HasFailure(); ++index)
       check_lookup(observations_[index * observations_.size() / 60], config_.nodes[index % kGroupSize]);
+  }
+
+  void expect_no_wrong_answer(NodeIndex node_index) const {
+    for (std::size_t index = 0; index < 30 && !HasFailure(); ++index) {
+      const Observation& observation = observations_[index * observations_.size() / 30];
+      if (look_up(observation, config_.nodes[node_index]).exit_code != 3)
+        check_lookup(observation, config_.nodes[node_index]);
+    }
   }
 
   void stop_group() {
@@ -306,6 +314,72 @@ TEST_F(OperationsAudit, ReplacedNodeAnswersForAnEarlierGroup) {
     return exit_code != 3;
   }));
   check_sampled_lookups();
+}
+
+TEST_F(OperationsAudit, CutOffPrimaryThatIsStoppedLaterClaimsNoTimeAfterTheTakeover) {
+  start_group();
+  observe_packets(100);
+  const NodeIndex primary = wait_until_protected();
+  nodes_[primary]->send_signal(SIGSTOP);
+  observe_packets(3000);
+  for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize]->send_signal(SIGSTOP);
+  nodes_[primary]->send_signal(SIGCONT);
+  nodes_[primary]->stop(60'000);
+  expect_no_wrong_answer(primary);
+  for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize]->send_signal(SIGCONT);
+  start_node(primary);
+  check_sampled_lookups();
+}
+
+TEST_F(OperationsAudit, StateThatIsMovedBackClaimsNoTimeOfAnotherGroup) {
+  start_group();
+  const auto restart_group = [&](const std::function<void(const std::filesystem::path&)>& change_directory) {
+    wait_until_trails_are_complete();
+    wait_until_protected();
+    stop_group();
+    for (const config::NodeConfig& node : config_.nodes) change_directory(node.data_directory);
+    // For this long, a node of the stopped group could still have emitted packets.
+    std::this_thread::sleep_for(std::chrono::milliseconds(1250));
+    for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+    ASSERT_TRUE(wait_until([&] {
+      std::ignore = run_command({"recover"});
+      return !send_datagrams(make_requests(0, 1), Side::kInside, 50).empty();
+    }));
+  };
+  observe_packets(1000);
+  restart_group(
+      [](const auto& directory) { std::filesystem::rename(directory / "state", directory / "saved"); });
+  observe_packets(2000);
+  restart_group([](const auto& directory) {
+    std::filesystem::remove_all(directory / "state");
+    std::filesystem::rename(directory / "saved", directory / "state");
+  });
+  wait_until_protected();
+  check_sampled_lookups();
+}
+
+TEST_F(OperationsAudit, MachinesThatAreReplacedInTurnKeepEveryArchiveFile) {
+  constexpr std::uint32_t kFileCount = 1000;
+  std::vector<audit::AuditFile> files;
+  for (BatchIndex batch = 1; batch <= kFileCount; ++batch)
+    files.push_back({.spans = {{{1, batch - 1}, {1, batch}}}});
+  audit::AuditStore(get_audit_directory(0)).add_files(7, files);
+  for (const NodeIndex index : {1, 2}) {
+    std::filesystem::create_directories(get_audit_directory(index));
+    std::filesystem::copy(get_audit_directory(0), get_audit_directory(index),
+                          std::filesystem::copy_options::recursive);
+  }
+  start_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    wait_until_protected();
+    nodes_[index].reset();
+    std::filesystem::remove_all(config_.nodes[index].data_directory);
+    start_node(index);
+  }
+  EXPECT_TRUE(wait_until([&] {
+    return audit::list_audit_files(audit::list_group_directories(get_audit_directory(2)).back()).size() ==
+           kFileCount;
+  }));
 }
 
 TEST_F(OperationsAudit, StartWithoutStateKeepsTheTrailInPlace) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "group/peer_network.h"
 #include "tests/peer/handshake_pair.h"
 
 namespace ftnat::peer {
@@ -50,6 +51,11 @@ class MessageStreamTest : public testing::Test {
   End sender_;
   End receiver_;
 };
+
+TEST_F(MessageStreamTest, AnOversizedMessageClosesTheStream) {
+  EXPECT_FALSE(sender_.stream.send_message(message_, Buffer(group::kMaxMessageBytes)));
+  EXPECT_FALSE(sender_.stream.is_open());
+}
 
 TEST_F(MessageStreamTest, ADamagedRecordClosesTheStreamOrCountsAsSilence) {
   const std::size_t size = sender_.encrypt_message(message_).size();

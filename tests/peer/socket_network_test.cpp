@@ -279,6 +279,7 @@ TEST_F(SocketNetworkTest, CarriesBulkMessagesUntilTheChannelCloses) {
     channel.send(channel.receive());
   });
   BlockingBulkChannel channel(acceptor_.network->open_bulk_channel(0));
+  EXPECT_THROW(channel.send(Message(group::kMaxMessageBytes + 1)), std::runtime_error);
   channel.send(message);
   EXPECT_TRUE(std::ranges::equal(channel.receive(), message));
   echo.get();

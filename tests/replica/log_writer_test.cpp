@@ -33,22 +33,41 @@ TEST(LogWriterTest, GroupClockContinuesFromTheLastBatchAtATakeover) {
   EXPECT_EQ(get_last_header(replica).group_time_ms, get_last_header(primary).group_time_ms + 1);
 }
 
-TEST(LogWriterTest, OnlyTheFirstBatchOfARecoveryHasTheFlag) {
+TEST(LogWriterTest, OnlyTheFirstBatchOfARecoveryHasTheFlagAndStartsABranch) {
   LogNode node;
   node.open_epoch(1);
+  const std::uint64_t first_flags = get_last_header(node).flags;
+  EXPECT_EQ(first_flags & log::BatchHeader::kFollowsRecovery, 0U);
+  node.clock.now_ns += kSecondNs;
   ASSERT_TRUE(node.writer.stop());
   node.open_epoch(5000);
-  EXPECT_EQ(get_last_header(node).flags, 0);
+  EXPECT_EQ(get_last_header(node).flags, first_flags);
   ASSERT_TRUE(node.writer.stop());
   node.writer.start(5001, true);
   node.step_follower();
   ASSERT_TRUE(node.writer.seal_batch());
   EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kBarrier);
-  EXPECT_EQ(get_last_header(node).flags, log::BatchHeader::kFollowsRecovery);
+  const std::uint64_t second_flags = get_last_header(node).get_branch_id()
+                                     << log::BatchHeader::kBranchIdShift;
+  EXPECT_NE(second_flags, first_flags);
+  EXPECT_EQ(get_last_header(node).flags, second_flags | log::BatchHeader::kFollowsRecovery);
   node.commit_log();
   node.clock.now_ns += 100 * kMillisecondNs;
   ASSERT_TRUE(node.writer.seal_batch());
-  EXPECT_EQ(get_last_header(node).flags, 0);
+  EXPECT_EQ(get_last_header(node).flags, second_flags);
+}
+
+TEST(LogWriterTest, ALogThatWasLoadedFromDiskStartsABranch) {
+  LogNode node;
+  node.open_epoch(1);
+  const std::uint64_t branch_id = node.log.get_branch_id();
+  ASSERT_TRUE(node.writer.stop());
+  node.commit_log();
+  node.step_follower();
+  node.log.reset(node.log.get_position());
+  node.clock.now_ns += kSecondNs;
+  node.open_epoch(2);
+  EXPECT_GT(get_last_header(node).get_branch_id(), branch_id);
 }
 
 TEST(LogWriterTest, IdlePrimaryLogsTheClockOnlyWhileItsLogCommits) {

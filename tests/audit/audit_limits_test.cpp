@@ -1,0 +1,170 @@
+// The trail under pressure: frequent elections, an alternating clock error, a slow backfill and a full disk.
+#include <sched.h>
+#include <sys/mount.h>
+
+#include <fstream>
+
+#include "peer/clock_vote.h"
+#include "tests/audit/audit_fixture.h"
+
+namespace ftnat::audit {
+namespace {
+
+using AuditLimits = AuditTest;
+
+TEST_F(AuditLimits, AlternatingClockErrorStartsFewSpans) {
+  std::set<ClockError> errors;
+  {
+    AuditOptions options = make_options("a");
+    options.flush_interval_ms = 200;
+    AuditTrail trail(options);
+    append_batches(trail, 1, 0);
+    peer::ClockVote vote(0);
+    for (std::int64_t time_ms = 1; time_ms <= 60'000; ++time_ms) {
+      const MonotonicNs now_ns = convert_ms_to_ns(time_ms) + time_ms % 2 * 900'000;
+      if (time_ms % 100 == 1) vote.add_sample(1, now_ns, now_ns, kStartMs + time_ms + 100);
+      const peer::VotedTime time = vote.get_time(now_ns, kStartMs + time_ms);
+      errors.insert(time.error);
+      trail.append({.clock_error = time.error,
+                    .position = {1, BatchIndex{time_ms}},
+                    .group_time_ms = GroupTimeMs{time_ms},
+                    .wall_time_ms = time.wall_ms},
+                   {});
+    }
+  }
+  ASSERT_EQ(errors.size(), 2U);
+  const AuditCoverage coverage =
+      compute_coverage(read_audit_directory(make_options("a").directory, kNoAddresses));
+  EXPECT_EQ(coverage.get_end().batch, 60'000);
+  EXPECT_LE(coverage.get_spans().size(), 2U);
+  EXPECT_EQ(coverage.get_spans().front().clock_error, *errors.rbegin());
+}
+
+// Release 0.2.0 wrote such files. Their spans exceed the limit of one message.
+TEST_F(AuditLimits, StoredTrailOfAMillionSpansIsCopiedInSmallMessages) {
+  class BoundedChannel final : public DirectoryChannel {
+   public:
+    using DirectoryChannel::DirectoryChannel;
+    void send(Bytes message) override {
+      EXPECT_LT(message.size(), 1000U);
+      DirectoryChannel::send(message);
+    }
+  };
+  AuditBlock index{.is_index = true};
+  for (std::int64_t batch = 1; batch <= 1'000'000; ++batch) {
+    const AuditTime time{kStartMs + batch, batch};
+    index.spans.push_back({{1, BatchIndex{batch - 1}},
+                           {1, BatchIndex{batch}},
+                           time,
+                           time,
+                           0,
+                           encode_clock_error(WallTimeMs{100 + batch % 2})});
+  }
+  std::vector<std::uint8_t> bytes;
+  encode_audit_block(index, bytes);
+  const auto source = std::make_shared<AuditStore>(make_options("a").directory);
+  const auto target = std::make_shared<AuditStore>(make_options("b").directory);
+  for (const auto& store : {source, target}) store->select_group(group_, false, kStartMs);
+  std::ofstream(make_options("a").directory / "1.audit") << std::string(bytes.begin(), bytes.end());
+  const auto copy_files = [&](AuditStore& store, const std::shared_ptr<AuditStore>& peer) {
+    return copy_current_group(
+        store, {[&] { return std::make_unique<BoundedChannel>(peer); }, group_.id, index.spans.back().last});
+  };
+  EXPECT_EQ(copy_files(*target, source), 1U);
+  EXPECT_EQ(copy_files(*source, target), 0U);
+}
+
+TEST_F(AuditLimits, NewNodeLacksRecordsUntilEveryPeerHasSentItsArchives) {
+  add_batch({{0, 1}});
+  add_batch();
+  record_batches("old", 1, 2);
+  bootstrap_group();
+  add_random_batches(10);
+  for (const char* node : {"old", "new"}) record_batches(node, 1, 10);
+  std::atomic<int> attempt_count = 0;
+  std::atomic<bool> is_old_peer_reachable = false;
+  AuditOptions options = make_options("a");
+  options.peers = {1, 2};
+  options.open_channel = [&](NodeIndex peer) {
+    if (peer == 2 && !is_old_peer_reachable)
+      throw std::runtime_error("attempt " + std::to_string(++attempt_count) + " failed");
+    return std::make_unique<DirectoryChannel>(make_options(peer == 2 ? "old" : "new").directory);
+  };
+  for (const bool is_restart : {false, true}) {
+    AuditTrail trail(options);
+    append_batches(trail, 5, 10);
+    ASSERT_TRUE(wait_until([&, end_count = attempt_count + 4] { return attempt_count >= end_count; }));
+    EXPECT_TRUE(trail.lacks_records());
+    if (!is_restart) continue;
+    is_old_peer_reachable = true;
+    ASSERT_TRUE(wait_until([&] { return !trail.lacks_records(); }));
+    EXPECT_EQ(get_holder(look_up("a", 0, kStartMs + 1500)), 1U);
+  }
+}
+
+// In namespaces of this process, which must have one thread.
+void mount_small_disk(const std::filesystem::path& directory) {
+  const std::string user_map = "0 " + std::to_string(getuid()) + " 1";
+  const std::string group_map = "0 " + std::to_string(getgid()) + " 1";
+  check_system_call(unshare(CLONE_NEWUSER | CLONE_NEWNS), "unshare");
+  std::ofstream("/proc/self/setgroups") << "deny";
+  std::ofstream("/proc/self/uid_map") << user_map;
+  std::ofstream("/proc/self/gid_map") << group_map;
+  std::filesystem::create_directories(directory);
+  check_system_call(mount("tmpfs", directory.c_str(), "tmpfs", 0, "size=40m"), "mount");
+}
+
+TEST_F(AuditLimits, StopWithAFullDiskKeepsThePendingRecordsOrLeavesAGap) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the sanitizer's background thread prevents unshare()";
+#endif
+  add_batch();
+  for (std::uint32_t index = 0; index < 10; ++index) add_batch({{index, index + 1}});
+  const auto record_on_full_disk = [&](const std::string& node) {
+    const std::filesystem::path disk = directory_.get_path() / "disk";
+    mount_small_disk(disk);
+    {
+      AuditTrail trail(
+          {.directory = disk / "audit", .retention_ms = 10'000 * kDayMs, .flush_interval_ms = 1});
+      append_batches(trail, 1, 1);
+      wait_until([&] { return trail.flush() && std::filesystem::space(disk).available < 25U << 20; });
+      std::ofstream(disk / "filler") << std::string(40U << 20, 'x');
+      for (const Batch& batch : std::span(log_).subspan(2)) trail.append(batch.header, batch.events);
+    }
+    std::filesystem::copy(disk / "audit", make_options(node).directory);
+    std::_Exit(0);
+  };
+  // 320 kB fit in the reserve, and 22 MB do not.
+  for (const std::size_t record_count : {1000, 70'000}) {
+    for (Batch& batch : std::span(log_).subspan(2)) batch.events.resize(record_count);
+    const std::string node = std::to_string(record_count);
+    ASSERT_EXIT(record_on_full_disk(node), testing::ExitedWithCode(0), "");
+    const AuditCoverage coverage =
+        compute_coverage(read_audit_directory(make_options(node).directory, kNoAddresses));
+    EXPECT_EQ(coverage.get_end(), log_.back().header.position);
+    const LookupResult result = look_up(node, 8, log_.back().header.wall_time_ms);
+    if (record_count == 1000) {
+      EXPECT_EQ(get_holder(result), 9U);
+      EXPECT_THAT(result.warnings, testing::IsEmpty());
+    } else {
+      EXPECT_THAT(result.warnings, testing::ElementsAre(testing::HasSubstr("gap")));
+    }
+  }
+}
+
+TEST_F(AuditLimits, ElectionsStartNoFileAndNoSpan) {
+  log_[0].header.clock_error = ClockError::kNegligible;
+  log_[0].header.flags = log::make_batch_flags(0, false, kStartMs);
+  for (std::uint32_t index = 0; index < 2000; ++index, ++epoch_) {
+    clock_offset_ms_ += 4;  // The group clock does not count an election.
+    add_batch({{index % kBlockCount, index}});
+  }
+  record_batches("a", 1, 2000);
+  const std::vector<AuditFile> files = read_audit_directory(make_options("a").directory, kNoAddresses);
+  ASSERT_EQ(files.size(), 1U);
+  EXPECT_EQ(files[0].spans.size(), 1U);
+  EXPECT_EQ(check_lookups("a"), 0U);
+}
+
+}  // namespace
+}  // namespace ftnat::audit
