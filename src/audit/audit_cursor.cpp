@@ -24,7 +24,7 @@ std::vector<BatchEvents> AuditCursor::advance_to(const log::BatchHeader& header)
     range_.first = header.position;
   range_.last = header.position;
   // A recovery commits a tail in whose place the old branch may have committed other batches.
-  if ((header.flags & log::BatchHeader::kFollowsRecovery) != 0) {
+  if (header.follows_recovery()) {
     for (BatchEvents& batch : held_batches_) move_to_branch(batch, header);
   }
   return std::exchange(held_batches_, {});

@@ -23,9 +23,9 @@ constexpr LogPosition get_trail_position(LogPosition position, std::uint64_t bra
 
 class AuditCursor {
  public:
-  // The next batch is committed. Returns the held batches, which precede it and so are committed too.
+  // `header` is of the next batch or of the last held one, and is committed. Returns the held batches.
   std::vector<BatchEvents> advance_to(const log::BatchHeader& header);
-  // The next batch may never commit.
+  // The next batch may never commit, or only by a recovery.
   void hold_batch(BatchEvents batch);
   // The log now ends at `position`. Discards the held batches unless they end there. Returns the argument for
   // AuditSink::skip_to().

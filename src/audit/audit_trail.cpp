@@ -60,7 +60,7 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
   if (std::exchange(last_epoch_, header.position.epoch) != header.position.epoch &&
       (header.clock_error != ClockError::kUnmeasured || is_after_downtime(time)))
     span.flags = AuditSpan::kFollowsDowntime;
-  if ((header.flags & log::BatchHeader::kFollowsRecovery) != 0) span.flags |= AuditSpan::kFollowsRecovery;
+  if (header.follows_recovery()) span.flags |= AuditSpan::kFollowsRecovery;
   cursor_ = position;
   last_wall_ms_ = time.wall_ms;
   last_append_ns_ = get_monotonic_ns();

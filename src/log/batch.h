@@ -40,6 +40,7 @@ struct BatchHeader {
   WallTimeMs wall_time_ms = 0;
   std::uint64_t flags = 0;  // The bits from kBranchIdShift on are the branch ID.
 
+  [[nodiscard]] bool follows_recovery() const { return (flags & kFollowsRecovery) != 0; }
   // A branch is a part of the log in which a committed batch's index identifies it. A recovery or a start
   // from disk begins a new one, since either may resume before batches that were committed. 0 before release
   // 0.3.0.

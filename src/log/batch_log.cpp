@@ -54,7 +54,7 @@ void BatchLog::publish() {
   FTNAT_ASSERT(header.position.epoch >= position_.epoch);
   position_ = header.position;
   branch_id_ = header.get_branch_id();
-  if ((header.flags & BatchHeader::kFollowsRecovery) != 0) recovery_batch_ = position_.batch;
+  if (header.follows_recovery()) recovery_batch_ = position_.batch;
   offsets_[position_.batch.get_value() % offsets_.size()] = reserved_offset_;
   end_offset_.store(reserved_offset_ + header.size_bytes, std::memory_order_relaxed);  // Published below.
   last_batch_.store(position_.batch, std::memory_order_release);  // Release: publishes the batch's bytes.

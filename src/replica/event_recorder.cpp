@@ -11,12 +11,16 @@ EventRecorder::EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_
 void EventRecorder::record_batch(log::BatchView batch) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kBarrier) last_barrier_batch_ = header.position.batch;
-  last_wall_time_ms_.set(header.wall_time_ms);
-  for (const audit::BatchEvents& held : cursor_.advance_to(header)) report_events(held.header, held.events);
+  record_held_batches(header);
   if (audit_sink_ == nullptr && ipfix_exporter_ == nullptr) return;
   events_.clear();
   nat::extract_events(batch, events_);
   report_events(header, events_);
+}
+
+void EventRecorder::record_held_batches(const log::BatchHeader& header) {
+  last_wall_time_ms_.set(header.wall_time_ms);
+  for (const audit::BatchEvents& held : cursor_.advance_to(header)) report_events(held.header, held.events);
 }
 
 void EventRecorder::report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events) {

@@ -20,6 +20,8 @@ class EventRecorder {
   void record_batch(log::BatchView batch);
   // `batch` is the next one, but may never commit, or only by a recovery. It is reported with a later batch.
   void hold_batch(log::BatchView batch);
+  // `header` is of the last held batch or of the next one, and is committed.
+  void record_held_batches(const log::BatchHeader& header);
   // The next batch follows `position`.
   void skip_to(LogPosition position);
   // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy.

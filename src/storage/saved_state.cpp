@@ -16,17 +16,26 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
     recorder.skip_to(position);
   };
   recovery::StatePosition loaded;
+  std::optional<log::BatchHeader> last_held_header;
   try {
     loaded = store.load(rows, options, [&](LogPosition predecessor, log::BatchView batch) {
       start_at_snapshot(predecessor);
       recorder.identify_group(/*is_from_disk=*/true);
-      recorder.record_batch(batch);
+      // Each batch is held until it is known whether a recovery follows it.
+      if (batch.get_header().follows_recovery()) {
+        recorder.record_batch(batch);
+        last_held_header.reset();
+      } else {
+        recorder.hold_batch(batch);
+        last_held_header = batch.get_header();
+      }
     });
   } catch (const recovery::TableTooSmallError&) {
     if (!can_fetch_state()) throw;
     log_warning("the saved connections exceed nat.max_connections; fetching the primary's state instead");
     loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
   }
+  if (last_held_header) recorder.record_held_batches(*last_held_header);
   log.reset(loaded.position);
   start_at_snapshot(loaded.position);
   recorder.skip_to(loaded.position);

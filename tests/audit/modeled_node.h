@@ -77,6 +77,12 @@ class ModeledNode final : public Clock {
     if (!trail->has_group()) trail->set_group(describe_group(), false);
     while (delivered_batch_ + 1 < log.size()) {
       const ModeledBatch& batch = *log[++delivered_batch_];
+      const auto is_recovery = [](const auto& later) { return later->header.follows_recovery(); };
+      if (!batch.header.follows_recovery() &&
+          std::ranges::any_of(std::span(log).subspan(delivered_batch_), is_recovery)) {
+        cursor_->hold_batch(batch);
+        continue;
+      }
       for (const BatchEvents& held : cursor_->advance_to(batch.header))
         trail->append(held.header, held.events);
       trail->append(batch.header, batch.events);

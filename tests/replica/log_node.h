@@ -16,6 +16,7 @@ namespace ftnat::replica {
 struct RecordingAuditSink final : audit::AuditSink {
   void append(const log::BatchHeader& header, std::span<const nat::NatEvent> events) override {
     batches.push_back(header.position.batch);
+    branch_ids.push_back(header.get_branch_id());
     event_count += events.size();
   }
   void skip_to(LogPosition position) override {
@@ -32,6 +33,7 @@ struct RecordingAuditSink final : audit::AuditSink {
   [[nodiscard]] const audit::AuditStatistics& get_statistics() const override { return statistics; }
 
   std::vector<BatchIndex> batches;
+  std::vector<std::uint64_t> branch_ids;
   std::size_t event_count = 0;
   std::optional<LogPosition> skipped_position;
   std::optional<audit::AuditGroup> group;

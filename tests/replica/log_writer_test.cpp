@@ -70,6 +70,25 @@ TEST(LogWriterTest, ALogThatWasLoadedFromDiskStartsABranch) {
   EXPECT_GT(get_last_header(node).get_branch_id(), branch_id);
 }
 
+TEST(LogWriterTest, ATailThatARecoveryCommitsIsRecordedInTheNewBranch) {
+  LogNode node;
+  node.open_epoch(1);
+  node.commit_log();
+  node.step_follower();
+  const std::uint64_t old_id = node.log.get_branch_id();
+  node.clock.now_ns += kSecondNs;
+  ASSERT_TRUE(node.writer.seal_batch());
+  ASSERT_TRUE(node.writer.stop());
+  node.writer.start(2, true);
+  node.step_follower();
+  ASSERT_TRUE(node.writer.seal_batch());
+  node.commit_log();
+  node.step_follower();
+  const std::uint64_t new_id = node.log.get_branch_id();
+  EXPECT_NE(new_id, old_id);
+  EXPECT_EQ(node.audit_sink.branch_ids, (std::vector{old_id, new_id, new_id}));
+}
+
 TEST(LogWriterTest, IdlePrimaryLogsTheClockOnlyWhileItsLogCommits) {
   LogNode node;
   node.open_epoch(1);
