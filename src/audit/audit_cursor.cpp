@@ -35,9 +35,10 @@ void AuditCursor::hold_batch(BatchEvents batch) {
   held_batches_.push_back(std::move(batch));
 }
 
-LogPosition AuditCursor::skip_to(LogPosition position) {
+LogPosition AuditCursor::skip_to(LogPosition position, bool is_from_disk) {
   const std::scoped_lock lock(mutex_);
-  if (position != (held_batches_.empty() ? range_.last : held_batches_.back().header.position)) {
+  if (!is_from_disk ||
+      position != (held_batches_.empty() ? range_.last : held_batches_.back().header.position)) {
     held_batches_.clear();
     range_ = {position, position};
   }

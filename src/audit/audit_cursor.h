@@ -27,9 +27,10 @@ class AuditCursor {
   std::vector<BatchEvents> advance_to(const log::BatchHeader& header);
   // The next batch may never commit, or only by a recovery.
   void hold_batch(BatchEvents batch);
-  // The log now ends at `position`. Discards the held batches unless they end there. Returns the argument for
-  // AuditSink::skip_to().
-  LogPosition skip_to(LogPosition position);
+  // The log now ends at `position`. Returns the argument for AuditSink::skip_to(). Keeps the branch and the
+  // held batches only if they end there and is_from_disk: a peer's snapshot at that position may be of
+  // another branch.
+  LogPosition skip_to(LogPosition position, bool is_from_disk);
 
   [[nodiscard]] std::vector<std::uint8_t> encode_state() const;
   // Takes from `bytes` what applies to a snapshot at `position`. Ignores them if they are invalid.

@@ -34,9 +34,9 @@ void EventRecorder::hold_batch(log::BatchView batch) {
   cursor_.hold_batch(std::move(held));
 }
 
-void EventRecorder::skip_to(LogPosition position) {
+void EventRecorder::skip_to(LogPosition position, bool is_from_disk) {
   last_barrier_batch_ = 0;
-  const LogPosition trail_position = cursor_.skip_to(position);
+  const LogPosition trail_position = cursor_.skip_to(position, is_from_disk);
   if (audit_sink_ != nullptr) audit_sink_->skip_to(trail_position);
 }
 

@@ -22,8 +22,8 @@ class EventRecorder {
   void hold_batch(log::BatchView batch);
   // `header` is of the last held batch or of the next one, and is committed.
   void record_held_batches(const log::BatchHeader& header);
-  // The next batch follows `position`.
-  void skip_to(LogPosition position);
+  // The next batch follows `position`, which is of a peer's snapshot or of this node's saved state.
+  void skip_to(LogPosition position, bool is_from_disk = false);
   // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy.
   void identify_group(bool is_from_disk);
   // Only the primary exports to the IPFIX collector.

@@ -13,7 +13,7 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
   const auto start_at_snapshot = [&](LogPosition position) {
     if (std::exchange(has_started, true)) return;
     recorder.get_cursor().restore_state(store.load_audit_cursor(), position);
-    recorder.skip_to(position);
+    recorder.skip_to(position, /*is_from_disk=*/true);
   };
   recovery::StatePosition loaded;
   std::optional<log::BatchHeader> last_held_header;
@@ -38,7 +38,7 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
   if (last_held_header) recorder.record_held_batches(*last_held_header);
   log.reset(loaded.position);
   start_at_snapshot(loaded.position);
-  recorder.skip_to(loaded.position);
+  recorder.skip_to(loaded.position, /*is_from_disk=*/true);
   if (loaded.position.batch != 0) recorder.identify_group(/*is_from_disk=*/true);
   if (const auto policy = rows.share_policy()) {
     log_info("loaded {} connections at batch {} of epoch {}", rows.slots.get_used_count(),

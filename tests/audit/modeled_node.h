@@ -45,11 +45,11 @@ class ModeledNode final : public Clock {
     log = saved.log;
     group_id_ = saved.group_id;
     branch_id = 0;
-    if (log.empty()) return skip_to({});
+    if (log.empty()) return skip_to({}, true);
     delivered_batch_ = saved.snapshot_batch;
     cursor_->restore_state(saved.cursor, log[delivered_batch_]->header.position);
     for (int round = 0; round < 2; ++round) {
-      skip_to(log[delivered_batch_]->header.position);
+      skip_to(log[delivered_batch_]->header.position, true);
       trail->set_group(describe_group(), true);
       deliver_batches();
     }
@@ -61,7 +61,7 @@ class ModeledNode final : public Clock {
       delivered_batch_ = 0;
     } else if (prefers_snapshot || log.empty() || log.size() > group_log.size() ||
                log.back() != group_log[log.size() - 1]) {
-      skip_to(group_log.back()->header.position);
+      skip_to(group_log.back()->header.position, false);
       delivered_batch_ = group_log.size() - 1;
       branch_id = 0;
       extends_saved_log_ = false;
@@ -147,7 +147,9 @@ class ModeledNode final : public Clock {
     return {group_id_, {{get_endpoint(kStaticPortIndex), packet::Protocol::kTcp}}};
   }
 
-  void skip_to(LogPosition position) { trail->skip_to(cursor_->skip_to(position)); }
+  void skip_to(LogPosition position, bool is_from_disk) {
+    trail->skip_to(cursor_->skip_to(position, is_from_disk));
+  }
 
   void save_state(std::size_t log_size) {
     saved = {group_id_, log, log_size - 1, cursor_->encode_state()};
