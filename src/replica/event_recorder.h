@@ -18,10 +18,12 @@ class EventRecorder {
 
   // `batch` is committed, and follows the last one or the position of skip_to().
   void record_batch(log::BatchView batch);
-  // For a clean stop: `batch` is the next one, but may never commit. It is reported once a later batch is.
+  // `batch` is the next one, but may never commit, or only by a recovery. It is reported with a later batch.
   void hold_batch(log::BatchView batch);
-  // The next batch follows `position`.
-  void skip_to(LogPosition position);
+  // `header` is of the last held batch or of the next one, and is committed.
+  void record_held_batches(const log::BatchHeader& header);
+  // The next batch follows `position`, which is of a peer's snapshot or of this node's saved state.
+  void skip_to(LogPosition position, bool is_from_disk = false);
   // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy.
   void identify_group(bool is_from_disk);
   // Only the primary exports to the IPFIX collector.
