@@ -21,7 +21,7 @@ class ForwardingQueue : public port::PortQueue {
   std::optional<Frame> allocate() override { return queue_.allocate(); }
   void wait_for_frames(std::uint32_t timeout_us) override { queue_.wait_for_frames(timeout_us); }
   void wake() override { queue_.wake(); }
-  [[nodiscard]] bool is_congested() const override { return queue_.is_congested(); }
+  [[nodiscard]] double measure_backlog() const override { return queue_.measure_backlog(); }
   [[nodiscard]] std::size_t get_buffer_count() const override { return queue_.get_buffer_count(); }
 
  private:

@@ -84,9 +84,12 @@ bool Generator::run_closed_loop(std::uint64_t count,
     if (!checker_.has_open_window(now_ns) || endpoints_.get_transient_count() > kMaxTransientCount)
       return now_ns - last_open_ns > stall_timeout_ns;
     last_open_ns = now_ns;
+    if (pacer_ && !pacer_->may_open(now_ns, checker_.get_window_timeout_count())) return index == count;
+    const std::uint64_t first_index = index;
     const std::uint64_t end = std::min(count, index + 16 * kBatchSize);
     const std::size_t staged_limit = checker_.get_staged_count() + kBatchSize;
     for (; index < end && checker_.get_staged_count() < staged_limit; ++index) send(index, now_ns);
+    if (pacer_) pacer_->record_openings(index - first_index);
     return index == count;
   });
   return index == count;
@@ -115,6 +118,7 @@ void Generator::run_warm_up() {
 
   may_sleep_ = !scenario_.options.is_busy_polling;
   endpoints_.set_round_trip_ns(0);
+  pacer_.emplace();
   run_closed_loop(live_count, [&](std::uint64_t, MonotonicNs time_ns) {
     scenario_.is_trace() ? trace_.open_next_flow(time_ns) : synthetic_.open_live_connection(time_ns);
     completed_count_.add();
@@ -125,6 +129,7 @@ void Generator::run_warm_up() {
       completed_count_.add();
     });
   }
+  pacer_.reset();
   wait_until_settled();
 }
 

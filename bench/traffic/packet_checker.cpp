@@ -217,6 +217,7 @@ bool PacketChecker::has_open_window(MonotonicNs now_ns) {
   for (; window_sequence_ < next_sequence_; ++window_sequence_) {
     const PacketRecord& record = get_record(window_sequence_);
     if (is_awaited(record) && now_ns - record.scheduled_ns < kRecentNs) break;
+    window_timeout_count_ += is_awaited(record) ? 1 : 0;
   }
   return staged_.size() < kBatchSize && next_sequence_ - window_sequence_ < kWindowSize &&
          !link_.is_backlogged();

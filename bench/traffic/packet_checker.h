@@ -94,6 +94,8 @@ class PacketChecker {
   [[nodiscard]] bool is_blocked() const { return offered_.size() >= kBatchSize; }
   // Whether a closed-loop sender may add a batch.
   bool has_open_window(MonotonicNs now_ns);
+  // The packets for which has_open_window() has stopped waiting.
+  [[nodiscard]] std::uint64_t get_window_timeout_count() const { return window_timeout_count_; }
   // Whether every valid packet scheduled before time_ns has been emitted or reported lost.
   [[nodiscard]] bool is_settled(MonotonicNs time_ns) const;
   // When a queue was last found full, or found to have stopped.
@@ -136,6 +138,7 @@ class PacketChecker {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t oldest_sequence_ = 0;  // No earlier packet is pending.
   std::uint64_t window_sequence_ = 0;  // No earlier packet is both pending and recent.
+  std::uint64_t window_timeout_count_ = 0;
   EmissionHistory history_;
   // By a hash of flow and node: the sequence of its last packet that another node had overtaken.
   std::array<std::uint64_t, 1024> overtaken_sequences_{};

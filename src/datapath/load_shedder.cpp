@@ -11,6 +11,7 @@ constexpr std::uint32_t kSlowWeight = 4;
 // Heavy sources with less of the load are left alone: the search for their packets would cost more than they
 // do.
 constexpr double kMinHeavyShare = 0.125;
+constexpr MonotonicNs kDrainTimeoutNs = 20 * kMillisecondNs;
 // The samples lose half of their weight after this time or at this total.
 constexpr GroupTimeMs kHalfLifeMs = 250;
 constexpr std::uint32_t kMaxTotalWeight = 32'768;
@@ -28,11 +29,11 @@ void prefetch_connections(const nat::NatState& state, std::span<const packet::Fl
 
 }  // namespace
 
-LoadShedder::LoadShedder(const port::PortQueue& port, nat::Executor& executor, const HoldQueue& held_frames,
-                         OutputQueue& output, const EmitPermission& permission, const RandomSource& random)
+LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state,
+                         const HoldQueue& held_frames, OutputQueue& output, const EmitPermission& permission,
+                         const RandomSource& random)
     : port_(port),
-      stream_(executor.get_stream()),
-      state_(executor.get_state()),
+      state_(state),
       held_frames_(held_frames),
       output_(output),
       permission_(permission),
@@ -44,36 +45,28 @@ bool LoadShedder::is_held_above(std::size_t eighth_count) const {
   return held_frames_.get_frame_count() >= held_frames_.get_capacity() * eighth_count / 8;
 }
 
-bool LoadShedder::is_stream_above(std::size_t eighth_count) const {
-  return permission_.get_writable_epoch() != 0 &&
-         !stream_.has_space(stream_.get_capacity_bytes() / 8 * (8 - eighth_count));
-}
-
-LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, GroupTimeMs now) {
-  const bool is_congested = port_.is_congested();
-  unbroken_frame_count_ = is_congested ? unbroken_frame_count_ + frames.size() : 0;
+LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, MonotonicNs now_ns,
+                                                bool is_primary_overloaded) {
+  const auto measure_backlog = [this] { return port_.measure_backlog(); };
+  const bool is_shedding =
+      detector_.update(now_ns, frames.size() == kMaxBurstSize || measure_backlog() > 0, measure_backlog);
+  if (!is_shedding) shedding_start_ns_ = now_ns;
   // Sampling starts early, so that it covers the packets that fill the queue.
-  if (!is_congested && !is_held_above(2) && !is_stream_above(2)) [[likely]]
+  const bool samples_held = is_primary_overloaded || is_held_above(2);
+  if (!detector_.is_growing() && !detector_.is_overloaded(now_ns) && !samples_held) [[likely]]
     return {frames};
-  decay_samples(now);
-  sample_burst(frames, now, is_held_above(2));
-  if (is_congested) {
-    if (now > std::exchange(congestion_time_ms_, now) + kHalfLifeMs) recent_frame_count_ = 0;
-    recent_frame_count_ += frames.size();
-  }
-  // A backlog from a pause or a switchover drains by itself, and must cost no established packet.
-  const bool drops_established =
-      is_stream_above(3) || (is_congested && recent_frame_count_ > port_.get_buffer_count());
-  if (is_congested || drops_established)
-    frames = frames.first(drop_heavy_frames(frames, work_sources_, drops_established));
-  if (is_held_above(5)) frames = frames.first(drop_heavy_frames(frames, held_sources_, true));
-  return {frames, !is_held_above(6) && (!is_congested || is_congestion_explained())};
+  decay_samples(GroupTimeMs{convert_to_whole_ms(now_ns)});
+  sample_burst(frames, permission_.estimate_group_time(now_ns), samples_held);
+  if (is_shedding) frames = frames.first(drop_heavy_frames(frames, work_sources_));
+  if (is_primary_overloaded || is_held_above(5))
+    frames = frames.first(drop_heavy_frames(frames, held_sources_));
+  return {frames, !is_held_above(6) && (!is_shedding || is_congestion_from_heavy_sources(now_ns))};
 }
 
-// Heavy sources with less than half of the load explain it only while dropping them brings relief.
-bool LoadShedder::is_congestion_explained() const {
-  const bool has_relief = unbroken_frame_count_ <= 2 * port_.get_buffer_count();
-  return work_sources_.get_heavy_share() >= (has_relief ? kMinHeavyShare : 0.5);
+// Heavy sources with less than half of the load explain it only while dropping them empties the queue.
+bool LoadShedder::is_congestion_from_heavy_sources(MonotonicNs now_ns) const {
+  const bool is_queue_draining = now_ns - shedding_start_ns_ < kDrainTimeoutNs;
+  return work_sources_.get_heavy_share() >= (is_queue_draining ? kMinHeavyShare : 0.5);
 }
 
 void LoadShedder::decay_samples(GroupTimeMs now) {
@@ -86,14 +79,14 @@ void LoadShedder::decay_samples(GroupTimeMs now) {
   }
 }
 
-void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, bool samples_held) {
+void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now_ms, bool samples_held) {
   const nat::Policy& policy = state_.get_policy();
   const std::uint32_t interval =
       (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
   // A general overload needs all of the worker's time, so it is sampled less once a full sample has shown it.
-  const bool is_general = !samples_held && work_sources_.get_total_weight() >= kMaxTotalWeight / 2 &&
-                          work_sources_.get_heavy_share() < kMinHeavyShare;
-  if (random_() % (1 + (is_general ? interval : interval / kMaxSampleGap)) != 0) return;
+  const bool is_uniform_overload = !samples_held && work_sources_.get_total_weight() >= kMaxTotalWeight / 2 &&
+                                   work_sources_.get_heavy_share() < kMinHeavyShare;
+  if (random_() % (1 + (is_uniform_overload ? interval : interval / kMaxSampleGap)) != 0) return;
   const std::uint32_t max_gap = std::min(1 + interval, kMaxSampleGap);
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
   std::size_t count = 0;
@@ -117,7 +110,8 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now, b
     if (sample.load_class != LoadClass::kOpening) continue;
     const auto [slot, version] = state_.find_connection(sample.key);
     if (slot == nat::kNoSlot) continue;
-    const bool is_steady = version.row.is_steady({sample.key, segments_[index]}, now, policy.get_timeouts());
+    const bool is_steady =
+        version.row.is_steady({sample.key, segments_[index]}, now_ms, policy.get_timeouts());
     sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
     is_held[index] = !is_steady || (samples_held && version.batch > permission_.get_readable_batch());
   }
@@ -142,11 +136,8 @@ void LoadShedder::unmark_connections(std::span<bool> is_heavy) const {
 }
 
 // Dropping a frame must cost less than forwarding it, so no loop over the burst branches on the verdict.
-std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
-                                           bool drops_established) {
-  const auto get_share = [&](LoadClass load_class) {
-    return drops_established || load_class == LoadClass::kOpening ? sources.get_heavy_share(load_class) : 0;
-  };
+std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources) {
+  const auto get_share = [&](LoadClass load_class) { return sources.get_heavy_share(load_class); };
   constexpr std::array kClasses{LoadClass::kConnection, LoadClass::kOpening, LoadClass::kOther};
   if (std::transform_reduce(kClasses.begin(), kClasses.end(), 0.0, std::plus(), get_share) < kMinHeavyShare)
     return frames.size();

@@ -62,7 +62,8 @@ struct Answer {
   RequestSequence sequence = 0;
   Ipv4Address address;
   std::uint32_t subscriber = 0;
-  std::uint16_t value = 0;  // A leg's port, or an identification.
+  std::uint16_t value =
+      0;  // A leg's port, an identification, or with kCounts whether the primary is overloaded.
   packet::DropReason drop_reason = packet::DropReason::kNone;
   Part part : 7;
   bool is_last : 1;

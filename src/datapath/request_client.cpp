@@ -56,6 +56,7 @@ void RequestClient::send_message(MessageKind kind, RequestSequence sequence, Byt
 void RequestClient::handle_answer(const Answer& answer) {
   if (answer.part == Answer::Part::kCounts) {
     for (; !count_times_ns_.empty() && !are_counts_answered(answer.sequence); ++first_count_sequence_) {
+      if (answer.value != 0) primary_overload_end_ns_ = count_times_ns_.front() + kSecondNs;
       sent_counts_.pop_message();
       count_times_ns_.pop_front();
     }

@@ -41,6 +41,10 @@ class RequestClient {
   [[nodiscard]] bool has_request_before(MonotonicNs arrival_ns) const {
     return !requests_.empty() && requests_.front()->arrival_ns < arrival_ns;
   }
+  // It stays true for a while, or a flood would resume as soon as dropping it had ended the overload.
+  [[nodiscard]] bool is_primary_overloaded(MonotonicNs now_ns) const {
+    return now_ns < primary_overload_end_ns_;
+  }
   // Further counts are lost, since the primary has answered none for seconds.
   [[nodiscard]] bool has_too_many_counts() const { return sent_counts_.get_bytes().size() > kMaxCountBytes; }
   // How long the primary has left a request unanswered. Only counts tell that, since a packet's request may
@@ -68,6 +72,7 @@ class RequestClient {
 
   nat::TrafficRecord open_counts_;
   MonotonicNs next_counts_ns_ = 0;
+  MonotonicNs primary_overload_end_ns_ = 0;
   MessageQueue sent_counts_;                // From first_count_sequence_ on. They are answered in order.
   std::deque<MonotonicNs> count_times_ns_;  // When each of them was first sent.
   RequestSequence first_count_sequence_ = 0;

@@ -14,8 +14,10 @@ constexpr std::size_t kMaxMessageLogBytes =
     kMaxRequestsPerMessage * (2 * nat::kTypicalStateRecordBytes + kMaxAnswerPartCount * sizeof(Answer)) +
     2 * log::kMaxRecordBytes;
 static_assert(kMaxMessageLogBytes < config::kMinStreamBytes);
-// A step serves about one full message from each node, so that a backlog does not delay the steady packets.
-constexpr std::size_t kMaxStepBytes = kGroupSize * kMaxRequestsPerMessage * sizeof(Request);
+constexpr std::size_t kMaxBacklogBytes = std::size_t{4} << 20;  // About what the holders can have waiting.
+// A step serves a little more than its own burst can add, so that a backlog does not delay the steady
+// packets.
+constexpr std::size_t kMaxStepBytes = kMaxRequestsPerMessage * sizeof(Request) * 5 / 4;
 
 bool is_hint(const Request& request) { return request.route_request.has_flag(nat::RouteRequest::kIsHint); }
 
@@ -52,6 +54,12 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   const GroupTimeMs now_ms = group_clock_.get_time(now_ns);
   executor_.set_durable_batch(permission_.get_durable_batch());
   const bool has_worked = run_disk_waits(now_ms) || run_backlog(now_ms);
+  const auto measure_backlog = [this] {
+    return static_cast<double>(backlog_.get_bytes().size()) / kMaxBacklogBytes;
+  };
+  refuses_connections_ =
+      detector_.update(now_ns, !backlog_.is_empty(), measure_backlog) || permission_.is_log_overloaded();
+  is_overloaded_ = refuses_connections_ || detector_.is_overloaded(now_ns);
   return run_background_work(now_ms) || has_worked;
 }
 
@@ -113,9 +121,14 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
     if (!request.route_request.is_valid() ||
         (!is_hint(request) && !accept_sequence(request.sequence, last_sequence)))
       return;
-    requests_.push_back(request);
+    nat::RouteRequest& route_request = requests_.emplace_back(request).route_request;
+    if (refuses_connections_) route_request.flags &= ~nat::RouteRequest::kMayCreate;
+    // Most of these are refused, which needs nothing of their subscribers.
+    const bool needs_subscriber =
+        request.subscriber < subscriber_count && (route_request.has_flag(nat::RouteRequest::kMayCreate) ||
+                                                  !nat::is_outbound_opening(route_request.input));
     prefetcher_.add_input(request.route_request.input.key,
-                          request.subscriber < subscriber_count ? request.subscriber : nat::kNoIndex);
+                          needs_subscriber ? request.subscriber : nat::kNoIndex);
   });
   executor_.get_stream().prefetch();
   prefetcher_.prefetch_inputs();
@@ -147,7 +160,8 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
 void RequestServer::run_counts(const MessageHeader& header, Bytes entries) {
   nat::TrafficRecord record;
   record.set_entries(entries);
-  answers_.push_back(Answer{.sequence = header.sequence, .part = Answer::Part::kCounts});
+  answers_.push_back(
+      Answer{.sequence = header.sequence, .value = is_overloaded_, .part = Answer::Part::kCounts});
   log_answers(header.holder, record.finish_record(), 0);
 }
 

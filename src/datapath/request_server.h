@@ -9,6 +9,7 @@
 #include <deque>
 #include <map>
 
+#include "base/overload_detector.h"
 #include "datapath/messages.h"
 #include "datapath/worker_environment.h"
 #include "nat/pool/idle_reserver.h"
@@ -84,6 +85,9 @@ class RequestServer {
   bool is_writing_ = false;  // As of the last run_step().
   GroupTimeMs trimmed_ms_ = 0;
   MessageQueue backlog_;
+  OverloadDetector detector_;
+  bool refuses_connections_ = false;
+  bool is_overloaded_ = false;
   std::map<std::pair<std::uint64_t, std::uint16_t>, LastSequences> last_sequences_;  // By node ID and worker.
   std::multimap<BatchIndex, DiskWait> disk_waits_;  // By the batch that must be durable, then by arrival.
   std::deque<OwnAnswer> own_answers_;

@@ -34,7 +34,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
               held_frames_, server_.get_backlog(), outbox_.get_unpublished()),
       output_(port_, counters_, client_, waits_for_counts_),
-      shedder_(port_, server_.get_executor(), held_frames_, output_, permission_, environment.random),
+      shedder_(port_, environment.state, held_frames_, output_, permission_, environment.random),
       processor_(environment.state, permission_, fragments, held_frames_, client_, output_,
                  environment.random()) {}
 
@@ -123,9 +123,9 @@ bool Worker::run_burst(MonotonicNs now_ns) {
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
       if (!waits_for_counts_) report_backlog(frame_count, now_ns);
-      const auto [frames, may_create] = shedder_.admit_burst(std::span(frames_).first(frame_count),
-                                                             GroupTimeMs{convert_to_whole_ms(now_ns)});
-      processor_.judge_frames(frames, may_create);
+      const auto [frames, may_create] = shedder_.admit_burst(std::span(frames_).first(frame_count), now_ns,
+                                                             client_.is_primary_overloaded(now_ns));
+      processor_.judge_frames(frames, may_create && !permission_.is_log_overloaded());
       has_worked = true;
     }
   }

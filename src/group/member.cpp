@@ -75,6 +75,7 @@ void Member::Protocol::advance_control() {
   if (!primary_) advance_replica(is_in_recovery);
   durability_.advance();
   advance_lease();
+  context_.host.set_log_overloaded(is_log_overloaded());
   advance_operation();
   if (context_.options.is_replicated) send_heartbeats();
   send_steering_heartbeat();
@@ -96,6 +97,20 @@ void Member::Protocol::advance_lease() {
   const bool has_committed_epoch = primary_ && primary_->get_sender().is_epoch_committed();
   lease_.renew_lease(has_committed_epoch ? context_.self : receiver_.get_primary());
   health_monitor_.update_health();
+}
+
+// The faster hot replica sets the pace. The other one withdraws if it falls behind.
+bool Member::Protocol::is_log_overloaded() const {
+  const auto is_overloaded = [this](NodeIndex peer) {
+    return membership_.has_recent_echo(peer) && membership_.get_heartbeat(peer).state.is_overloaded;
+  };
+  const auto keeps_up = [&](NodeIndex peer) {
+    return !detector_.is_suspected(peer) && !is_overloaded(peer) &&
+           membership_.get_heartbeat(peer).state.health > Health::kDegraded;
+  };
+  if (!primary_) return receiver_.get_primary() && is_overloaded(*receiver_.get_primary());
+  return context_.condition.is_dispatch_overloaded || (std::ranges::any_of(context_.peers, is_overloaded) &&
+                                                       std::ranges::none_of(context_.peers, keeps_up));
 }
 
 void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
@@ -178,6 +193,9 @@ void Member::Protocol::send_heartbeats() {
     }
     heartbeat.state.requests_recovery = requests_recovery();
     heartbeat.state.has_fault = context_.has_fault();
+    heartbeat.state.is_overloaded =
+        primary_ ? is_log_overloaded()
+                 : context_.condition.is_replay_overloaded || context_.condition.is_dispatch_overloaded;
     heartbeat.state.health = context_.health;
     SentHeartbeat& sent = sent_heartbeats_[peer];
     // The primary echoes a replica's read barrier at once, so it rarely needs a timer of its own.

@@ -20,6 +20,7 @@ constexpr std::array<std::uint8_t, 16> kMaxByteValues = {static_cast<std::uint8_
                                                          1,
                                                          1,
                                                          1,
+                                                         1,
                                                          1};
 static_assert(offsetof(Announcement, admission_state) + kMaxByteValues.size() == sizeof(Announcement));
 

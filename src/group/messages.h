@@ -65,7 +65,9 @@ struct Announcement {
   bool is_resigning = false;       // The sender is the primary, and asks to be replaced.
   bool requests_recovery = false;  // A bootstrap or `ftnat recover`.
   bool is_forced = false;          // The candidacy is part of a bootstrap or a recovery.
-  std::array<std::uint8_t, 5> reserved{};
+  // From a replica: it does not keep up with the log. From the primary: it refuses new connections.
+  bool is_overloaded = false;
+  std::array<std::uint8_t, 4> reserved{};
   bool operator==(const Announcement&) const = default;
 };
 

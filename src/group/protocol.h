@@ -36,6 +36,7 @@ class Member::Protocol final : public PeerListener {
   void send_heartbeats();
   void send_steering_heartbeat();
   void advance_lease();
+  [[nodiscard]] bool is_log_overloaded() const;
   void advance_drain();
   [[nodiscard]] std::uint16_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;

@@ -26,10 +26,12 @@ struct HostBacklog {
 struct HostCondition {
   // What keeps it from forwarding, such as "a worker is stalled". Empty if nothing does.
   std::string_view fault;
-  MonotonicNs stall_ns = 0;          // Of the worker that is the most overdue.
-  MonotonicNs request_delay_ns = 0;  // Of the oldest request to the primary.
-  bool is_cold_replica = false;      // Its rows do not follow the log.
-  bool can_promote = true;           // False while it undoes a lost tail.
+  MonotonicNs stall_ns = 0;             // Of the worker that is the most overdue.
+  MonotonicNs request_delay_ns = 0;     // Of the oldest request to the primary.
+  bool is_cold_replica = false;         // Its rows do not follow the log.
+  bool is_replay_overloaded = false;    // Its replay lag keeps growing.
+  bool is_dispatch_overloaded = false;  // Batches that wait for the counters or the disk fill its log.
+  bool can_promote = true;              // False while it undoes a lost tail.
 };
 
 // See group/read_lease.h.
@@ -91,6 +93,8 @@ class StateHost {
   [[nodiscard]] virtual MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const = 0;
   // Whether the workers may run requests and change the state. Not before the epoch's first batch commits.
   virtual void set_writable(bool is_writable) = 0;
+  // In every role: whether the workers must refuse new connections, so that the log grows more slowly.
+  virtual void set_log_overloaded(bool is_overloaded) = 0;
   // On the primary: `body` follows the RequestsHeader of a message from `peer`.
   virtual void handle_requests(NodeIndex peer, Bytes body) = 0;
   // In every role: requests that were sent to `peer` may be lost.

@@ -35,8 +35,9 @@ class PortQueue {
   virtual void wait_for_frames(std::uint32_t timeout_us) = 0;
   // Any thread. Ends the running wait_for_frames(), or else the next one.
   virtual void wake() = 0;
-  // Whether the receive backlog was above three quarters of its capacity at the last receive().
-  [[nodiscard]] virtual bool is_congested() const = 0;
+  // The share of the queue, from 0 to about 1, that the last receive() left waiting. Cheap if that receive()
+  // did not fill its span.
+  [[nodiscard]] virtual double measure_backlog() const = 0;
   [[nodiscard]] virtual std::size_t get_buffer_count() const = 0;
   // Any thread. Frames that transmit() accepted, and that were then dropped for lack of a next hop.
   [[nodiscard]] virtual std::uint64_t get_unresolved_frame_count() const { return 0; }

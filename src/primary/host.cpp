@@ -43,6 +43,8 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
           .request_delay_ns = request_ns,
           // Its last lease must end before it applies a snapshot.
           .is_cold_replica = epoch_ == 0 && !follower_.replay.is_hot(now_ns + read_lease_ns_),
+          .is_replay_overloaded = follower_.replay.is_overloaded(now_ns),
+          .is_dispatch_overloaded = follower_.dispatcher.is_overloaded(now_ns),
           .can_promote = !follower_.state.has_lost_tail()};
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 // Folding and delivery alternate at this size, so that a backlog of one hardly delays the other.
 constexpr std::size_t kStepBytes = std::size_t{512} << 10;
+// No packet waits for this task, so a backlog matters only once it takes this share of the log.
+constexpr double kMinBacklogFill = 0.05;
 
 }  // namespace
 
@@ -29,8 +31,14 @@ MonotonicNs CommitDispatcher::step(MonotonicNs /*now_ns*/) {
   size_bytes += fold_batches();
   // The rows contain every folded batch, so replay has finished with these too.
   log_.release_batches(std::min(get_folded_batch(), get_delivered_batch()));
+  const bool has_unfolded_batches =
+      state_.has_valid_rows() && get_folded_batch() < state_.get_applied_batch();
+  const double fill =
+      log_.compute_fill_after(has_unfolded_batches ? log_.get_evictable_batch() : get_delivered_batch());
   lock.unlock();
-  return clock_.get_monotonic_ns() + choose_poll_delay_ns(size_bytes, mutex_);
+  const MonotonicNs end_ns = clock_.get_monotonic_ns();
+  backpressure_.update(end_ns, size_bytes >= kStepBytes && fill > kMinBacklogFill, fill);
+  return end_ns + choose_poll_delay_ns(size_bytes, mutex_);
 }
 
 void CommitDispatcher::dispatch_to_end() {

@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/task.h"
 #include "replica/event_recorder.h"
+#include "replica/log_reading.h"
 #include "replica/replica_state.h"
 
 namespace ftnat::replica {
@@ -46,6 +47,7 @@ class CommitDispatcher final : public Task {
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
   [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }
+  [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return backpressure_.is_active(now_ns); }
   // Advances in each step, and while fold_applied_batches() keeps the steps waiting.
   [[nodiscard]] const Counter& get_progress_counter() const { return progress_count_; }
   // Whether a snapshot's installation waits for the running step. A promotion would wait for that too.
@@ -63,6 +65,7 @@ class CommitDispatcher final : public Task {
   const Clock& clock_;
   const StoreBatches store_batches_;
 
+  LogBackpressure backpressure_;
   StepMutex mutex_;
   Counter progress_count_;  // Written under mutex_.
   // Written under mutex_. Sequentially consistent: a reader also sees the effects of the batches.

@@ -3,6 +3,8 @@
 
 #include <vector>
 
+#include "base/overload_detector.h"
+#include "base/threads.h"
 #include "log/batch_log.h"
 #include "replica/step_mutex.h"
 
@@ -29,6 +31,24 @@ inline BatchRange read_batches(const log::BatchLog& log, BatchIndex after, Batch
   }
   return range;
 }
+
+// Whether a task that reads the log wants new connections to be refused.
+class LogBackpressure {
+ public:
+  // For the task, after each step. See OverloadDetector::update().
+  void update(MonotonicNs now_ns, bool has_backlog, double backlog) {
+    // A stalled task would gain nothing from refusals, so its request lapses.
+    constexpr MonotonicNs kLifetimeNs = 20 * kMillisecondNs;
+    end_ns_.set(detector_.update(now_ns, has_backlog, [backlog] { return backlog; }) ? now_ns + kLifetimeNs
+                                                                                     : 0);
+  }
+  // For any thread.
+  [[nodiscard]] bool is_active(MonotonicNs now_ns) const { return now_ns < end_ns_.get(); }
+
+ private:
+  OverloadDetector detector_;
+  Relaxed<MonotonicNs> end_ns_;
+};
 
 constexpr MonotonicNs kIdlePollDelayNs = 10 * kMillisecondNs;
 // Lets a waiter take the mutex of a task that has more work.

@@ -13,7 +13,7 @@ constexpr std::size_t kLagRecordsPerThread = 5'000;
 // small pool the threads mostly wait for each other, which takes seconds if they share their CPUs.
 constexpr std::size_t kAddressesPerThread = 32;
 // A takeover and a read barrier wait for the running step, so a hot replica's step is short.
-constexpr std::size_t kStepBytesPerThread = std::size_t{512} << 10;
+constexpr std::size_t kStepBytesPerThread = std::size_t{256} << 10;
 constexpr std::size_t kColdStepBytes = std::size_t{32} << 20;
 // A hot replica that has fetched its state is ready below this lag.
 constexpr std::size_t kReadyLagBytes = std::size_t{6} << 20;
@@ -25,6 +25,8 @@ constexpr std::size_t kExcessiveChangeCountPerThread = 750'000;
 constexpr double kMaxColdLogFill = 0.75;
 // While batches keep arriving, the task collects them for this long, and the link task need not wake it.
 constexpr MonotonicNs kCollectionIntervalNs = 200 * kMicrosecondNs;
+// In an overload, new connections are refused above this lag.
+constexpr MonotonicNs kMinBacklogLagNs = 2 * kMillisecondNs;
 constexpr MonotonicNs kWorkerPausePollNs = 10 * kMicrosecondNs;
 // A primary has nothing to replay, and demote() wakes the task.
 constexpr MonotonicNs kPrimaryStepIntervalNs = kSecondNs;
@@ -63,7 +65,10 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
     }
   }
   publish_lag();
-  lag_meter_.record_replay(state_.get_applied_batch(), clock_.get_monotonic_ns());
+  const MonotonicNs end_ns = clock_.get_monotonic_ns();
+  lag_meter_.record_replay(state_.get_applied_batch(), end_ns);
+  const MonotonicNs lag_ns = lag_meter_.get_lag_ns(end_ns);
+  backpressure_.update(end_ns, has_replayed && lag_ns > kMinBacklogLagNs, convert_to_s(lag_ns));
   awaits_workers_.set(pause_.has_value());
   if (pause_) return now_ns + kWorkerPausePollNs;
   if (!state_.has_valid_rows()) return now_ns + kIdlePollDelayNs;

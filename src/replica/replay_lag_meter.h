@@ -37,10 +37,14 @@ class ReplayLagMeter {
   // The replay thread, while the node is not expected to replay.
   void discard_samples() { begin_ = end_.load(); }
 
+  // Any thread. For how long the oldest committed batch has waited, or 0.
+  [[nodiscard]] MonotonicNs get_lag_ns(MonotonicNs now_ns) const {
+    const std::uint64_t begin = begin_;
+    return begin == end_ ? 0 : now_ns - samples_[begin % samples_.size()].commit_ns.get();
+  }
   // Any thread. The longest lag of the last one or two windows, a batch that still waits included, or 0.
   [[nodiscard]] MonotonicNs get_recent_lag_ns(MonotonicNs now_ns) const {
-    const std::uint64_t begin = begin_;
-    MonotonicNs lag_ns = begin == end_ ? 0 : now_ns - samples_[begin % samples_.size()].commit_ns.get();
+    MonotonicNs lag_ns = get_lag_ns(now_ns);
     for (const Window& window : windows_) {
       if (window.number.get() >= now_ns / kWindowNs - 1) lag_ns = std::max(lag_ns, window.max_lag_ns.get());
     }

@@ -23,7 +23,7 @@ class RecordingQueue final : public port::PortQueue {
   }
   std::optional<Frame> allocate() override { return std::nullopt; }
   void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
-  [[nodiscard]] bool is_congested() const override { return false; }
+  [[nodiscard]] double measure_backlog() const override { return 0; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 512; }
 
   std::vector<std::uint32_t> emitted;

@@ -79,7 +79,7 @@ struct SingleBufferQueue final : port::PortQueue {
   }
   void wait_for_frames(std::uint32_t) override {}
   void wake() override {}
-  [[nodiscard]] bool is_congested() const override { return false; }
+  [[nodiscard]] double measure_backlog() const override { return 0; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 1; }
 
   std::array<std::uint8_t, 1000> buffer{};

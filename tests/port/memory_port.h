@@ -62,7 +62,7 @@ class MemoryQueue final : public port::PortQueue {
   }
   void wait_for_frames(std::uint32_t) override {}
   void wake() override {}
-  [[nodiscard]] bool is_congested() const override { return false; }
+  [[nodiscard]] double measure_backlog() const override { return 0; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 65536; }
 
   std::function<void()> before_receive;

@@ -212,21 +212,20 @@ TEST_F(RingPortTest, RecycledLaneHasAllBuffersAndNoOldFrames) {
   EXPECT_EQ(receive_frames(port).size(), 64U);
 }
 
-TEST_F(RingPortTest, CongestionStartsAtThreeQuartersOfTheQueue) {
+TEST_F(RingPortTest, TheBacklogIsWhatTheLastReceiveLeftWaiting) {
   const auto port = create_port();
-  fill_queue();
+  const PortQueue& queue = port.queues->get_queue(0);
+  const auto count_waiting_frames = [&] {
+    return queue.measure_backlog() * static_cast<double>(queue.get_buffer_count());
+  };
+  ASSERT_EQ(fill_queue(), 64U);
   EXPECT_TRUE(link.is_backlogged());
   receive_frames(port, 1);
-  EXPECT_TRUE(port.queues->get_queue(0).is_congested());
+  EXPECT_EQ(count_waiting_frames(), 63);
   receive_frames(port, 39);
-  EXPECT_FALSE(port.queues->get_queue(0).is_congested());
-}
-
-TEST_F(RingPortTest, QueuesThatAreAllBackloggedAreCongestedAtTheirShare) {
-  const auto port = create_port();
-  for (std::uint32_t count = 0; send(count, count % 2);) ++count;
-  receive_frames(port, 1);
-  EXPECT_TRUE(port.queues->get_queue(0).is_congested());
+  EXPECT_EQ(count_waiting_frames(), 24);
+  receive_frames(port, 24);
+  EXPECT_EQ(count_waiting_frames(), 0);
 }
 
 TEST_F(RingPortTest, SendWakesABlockedWorker) {

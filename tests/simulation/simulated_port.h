@@ -24,7 +24,9 @@ class SimulatedQueue final : public port::PortQueue {
   std::optional<Frame> allocate() override;
   void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
   void wake() override {}
-  [[nodiscard]] bool is_congested() const override { return waiting_frames_.size() > kCapacity * 3 / 4; }
+  [[nodiscard]] double measure_backlog() const override {
+    return static_cast<double>(waiting_frames_.size()) / kCapacity;
+  }
   [[nodiscard]] std::size_t get_buffer_count() const override { return kCapacity; }
 
  private:

@@ -29,6 +29,7 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
   if (slot == kNoSlot) {
     const Decision located = locate_subscriber(state_, input.key);
     if (located.drop_reason != packet::DropReason::kNone) return located;
+    if (!may_create && is_outbound_opening(input)) return {.drop_reason = packet::DropReason::kOverload};
     return process_locked({.subscriber = located.subscriber, .input = input, .time_ms = now}, may_create);
   }
   if (version.row.is_live(now) && !version.row.has_flag(Connection::kWaitsForDisk)) {

@@ -11,6 +11,12 @@ namespace ftnat::nat {
 // The subscriber that could own the connection of a key that has none, or a reason to drop. Takes no lock.
 Decision locate_subscriber(const NatState& state, const packet::FlowKey& key);
 
+// Whether `input` opens a connection from the inside, if its key has none.
+inline bool is_outbound_opening(const packet::FlowInput& input) {
+  return input.key.side == Side::kInside &&
+         (input.key.protocol != packet::Protocol::kTcp || TcpTracker::is_opening_segment(input.tcp));
+}
+
 class Executor {
  public:
   Executor(NatState& state, log::Stream& stream, std::size_t writer)

@@ -7,12 +7,18 @@ LocalVerdict refuse_unless_stale(packet::DropReason reason) {
   return {.kind = LocalVerdict::Kind::kRefusedUnlessStale, .route = {.drop_reason = reason}};
 }
 
-LocalVerdict judge_without_connection(const NatState& state, const packet::FlowKey& key,
+LocalVerdict judge_without_connection(const NatState& state, const RouteRequest& request,
                                       BatchIndex readable_batch) {
+  const packet::FlowKey& key = request.input.key;
   const Decision located = locate_subscriber(state, key);
   if (located.drop_reason != packet::DropReason::kNone) {
     if (key.side == Side::kOutside) return refuse_unless_stale(located.drop_reason);
     return {.kind = LocalVerdict::Kind::kDecided, .route = {.drop_reason = located.drop_reason}};
+  }
+  if (!request.has_flag(RouteRequest::kMayCreate) && is_outbound_opening(request.input)) {
+    // Only a SYN shows by itself that its connection is new.
+    if (key.protocol != packet::Protocol::kTcp) return refuse_unless_stale(packet::DropReason::kOverload);
+    return {.kind = LocalVerdict::Kind::kDecided, .route = {.drop_reason = packet::DropReason::kOverload}};
   }
   if (key.side == Side::kOutside &&
       !state.get_policy().find_static_mapping(key.side, key.protocol, {key.local_address, key.local_port})) {
@@ -85,7 +91,7 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
   const packet::FlowInput& input = request.input;
   const Side side = input.key.side;
   const auto [slot, version] = state.find_connection(input.key);
-  if (slot == kNoSlot) return judge_without_connection(state, input.key, readable_batch);
+  if (slot == kNoSlot) return judge_without_connection(state, request, readable_batch);
   Connection connection = version.row;
   LocalVerdict verdict{.subscriber = connection.subscriber};
   if (version.batch > readable_batch || connection.has_flag(Connection::kHairpin)) return verdict;

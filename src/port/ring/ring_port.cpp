@@ -31,8 +31,6 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
         layout_(file.get_layout()),
         capacity_(file.get_ring_capacity()),
         generation_(generation),
-        congested_share_(layout_.get_channel_share() / 4 * 3),
-        congested_limit_(layout_.get_channel_limit() / 4 * 3),
         buffers_(file.get_buffers(lane)),
         sleep_flag_(file.get_sleep_flag(lane, queue)),
         first_own_buffer_(layout_.buffer_count + queue * layout_.node_buffer_count),
@@ -50,13 +48,11 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
       prefetch_for_read(get_receive_slot(channels_[link], 0));
     }
     std::size_t count = 0;
-    const Channel* channel = nullptr;
     for (std::uint32_t visited = 0; visited < layout_.link_count && count < frames.size(); ++visited) {
-      channel = &channels_[next_link_];
       count += receive_from_link(next_link_, frames.subspan(count));
       if (++next_link_ == layout_.link_count) next_link_ = 0;
     }
-    backlogged_channel_ = count == frames.size() ? channel : nullptr;
+    has_filled_burst_ = count == frames.size();
     return count;
   }
 
@@ -107,12 +103,16 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     wake_worker(sleep_flag_);
   }
 
-  // A channel's capacity is its limit, or only its share when the other queues need theirs too.
-  [[nodiscard]] bool is_congested() const override {
-    const Channel* channel = backlogged_channel_;
-    return channel != nullptr && has_more_than(*channel, congested_share_) &&
-           (get_receive_slot(*channel, congested_share_)->load().sender_state != 0 ||
-            has_more_than(*channel, congested_limit_));
+  [[nodiscard]] double measure_backlog() const override {
+    if (!has_filled_burst_) return 0;
+    std::size_t frame_count = 0;
+    for (const Channel& channel : std::span(channels_).first(layout_.link_count)) {
+      std::uint32_t count = 0;
+      for (std::uint32_t step = capacity_ / 2; step > 0; step /= 2)
+        count += has_more_than(channel, count + step - 1) ? step : 0;
+      frame_count += count;
+    }
+    return static_cast<double>(frame_count) / static_cast<double>(get_buffer_count());
   }
 
   [[nodiscard]] std::size_t get_buffer_count() const override {
@@ -223,14 +223,12 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   const RingLayout layout_;
   const std::uint32_t capacity_;
   const std::uint32_t generation_;
-  const std::uint32_t congested_share_;
-  const std::uint32_t congested_limit_;
   std::uint8_t* const buffers_;
   std::atomic<std::uint32_t>& sleep_flag_;
   const std::uint32_t first_own_buffer_;
   std::uint32_t next_own_buffer_ = 0;
   std::uint32_t next_link_ = 0;
-  const Channel* backlogged_channel_ = nullptr;  // The channel that filled the last burst.
+  bool has_filled_burst_ = false;
   std::vector<bool> is_allocated_;
   std::array<Channel, kMaxRingLinkCount> channels_;
   // Sequentially consistent, like sleep_flag_: either the worker sees this, or wake() sees the flag.

@@ -103,9 +103,9 @@ void DataSocket::fill_slots() {
   slot_index_ = 0;
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
-  is_congested_ = slot_count_ == kSlotCount &&
-                  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size) == 0 &&
-                  memory[SK_MEMINFO_RMEM_ALLOC] > memory[SK_MEMINFO_RCVBUF] / 4 * 3;
+  const bool has_backlog = slot_count_ == kSlotCount &&
+                           getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size) == 0;
+  backlog_ = has_backlog ? static_cast<double>(memory[SK_MEMINFO_RMEM_ALLOC]) / memory[SK_MEMINFO_RCVBUF] : 0;
 }
 
 void DataSocket::start_next_datagram() {

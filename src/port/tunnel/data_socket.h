@@ -45,7 +45,8 @@ class DataSocket {
   std::size_t receive_frames(std::span<Frame> frames);
   // Whether receive_frames() has more to do even if the socket is not readable.
   [[nodiscard]] bool has_buffered_input() const { return decoder_.has_input() || slot_index_ < slot_count_; }
-  [[nodiscard]] bool is_congested() const { return is_congested_; }
+  // See PortQueue::measure_backlog().
+  [[nodiscard]] double get_backlog() const { return backlog_; }
   [[nodiscard]] std::uint64_t get_incomplete_frame_count() const {
     return decoder_.get_dropped_frame_count();
   }
@@ -72,7 +73,7 @@ class DataSocket {
   std::size_t slot_count_ = 0;
   std::size_t slot_index_ = 0;
   std::size_t slot_offset_ = 0;
-  bool is_congested_ = false;
+  double backlog_ = 0;
 };
 
 // The MTU of the route to `destination`, at most max_mtu. 1500 stands in for a missing route's.

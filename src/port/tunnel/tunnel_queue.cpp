@@ -150,8 +150,11 @@ void TunnelQueue::wait_for_frames(std::uint32_t timeout_us) {
     waker_.wait(descriptors_, convert_us_to_ns(timeout_us));
 }
 
-bool TunnelQueue::is_congested() const {
-  return std::ranges::any_of(connections_, &DataSocket::is_congested, &QueueConnection::get_socket);
+double TunnelQueue::measure_backlog() const {
+  double backlog = 0;
+  for (const QueueConnection& connection : connections_)
+    backlog = std::max(backlog, connection.get_socket().get_backlog());
+  return backlog;
 }
 
 }  // namespace ftnat::port

@@ -87,7 +87,7 @@ class TunnelQueue final : public PortQueue {
   std::optional<Frame> allocate() override;
   void wait_for_frames(std::uint32_t timeout_us) override;
   void wake() override { waker_.wake(); }
-  [[nodiscard]] bool is_congested() const override;
+  [[nodiscard]] double measure_backlog() const override;
   [[nodiscard]] std::size_t get_buffer_count() const override { return kBufferCount; }
 
  private:

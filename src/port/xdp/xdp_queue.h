@@ -22,7 +22,7 @@ class XdpQueue final : public PortQueue {
   std::optional<Frame> allocate() override { return sockets_.allocate(); }
   void wait_for_frames(std::uint32_t timeout_us) override;
   void wake() override { sockets_.wake(); }
-  [[nodiscard]] bool is_congested() const override { return sockets_.is_congested(); }
+  [[nodiscard]] double measure_backlog() const override { return sockets_.get_backlog(); }
   [[nodiscard]] std::size_t get_buffer_count() const override { return sockets_.get_buffer_count(); }
   [[nodiscard]] std::uint64_t get_unresolved_frame_count() const override {
     return unresolved_frame_count_.get();

@@ -34,7 +34,7 @@ const char* explain_bind_error(int error) {
 
 // The entries that the consumer has not taken yet.
 template <class Ring>
-std::uint32_t get_backlog(const Ring& ring) {
+std::uint32_t count_waiting_frames(const Ring& ring) {
   // Relaxed: the result is a hint, and no entry is read because of it.
   return __atomic_load_n(ring.producer, __ATOMIC_RELAXED) - __atomic_load_n(ring.consumer, __ATOMIC_RELAXED);
 }
@@ -97,15 +97,17 @@ void XdpSockets::bind_socket(Socket& socket, const QueueBinding& binding, bool a
 
 std::size_t XdpSockets::receive(std::span<Frame> frames) {
   flush();
-  is_congested_ = false;
+  backlog_ = 0;
   std::size_t frame_count = 0;
   first_socket_index_ = (first_socket_index_ + 1) % sockets_.size();
   for (std::size_t step = 0; step < sockets_.size(); ++step) {
     Socket& socket = sockets_[(first_socket_index_ + step) % sockets_.size()];
-    is_congested_ |= get_backlog(socket.receive_ring) > kReceiveRingSize / 4 * 3;
+    const auto waiting_count = count_waiting_frames(socket.receive_ring);
     std::uint32_t position = 0;
     const std::uint32_t count =
         xsk_ring_cons__peek(&socket.receive_ring, frames.size() - frame_count, &position);
+    if (waiting_count > count)
+      backlog_ = std::max(backlog_, static_cast<double>(waiting_count - count) / kReceiveRingSize);
     for (std::uint32_t index = 0; index < count; ++index) {
       const xdp_desc& descriptor = *xsk_ring_cons__rx_desc(&socket.receive_ring, position + index);
       frames[frame_count++] = {memory_.data() + descriptor.addr,
@@ -157,10 +159,11 @@ void XdpSockets::flush() {
   for (Socket& socket : std::span(sockets_).first(2)) {
     if (socket.transmit_count == 0) continue;
     // In copy mode each call transmits up to 32 frames. One that makes no progress is repeated next time.
-    std::uint32_t backlog = get_backlog(socket.transmit_ring);
+    std::uint32_t backlog = count_waiting_frames(socket.transmit_ring);
     while (backlog != 0 && xsk_ring_prod__needs_wakeup(&socket.transmit_ring)) {
       sendto(xsk_socket__fd(socket.handle.get()), nullptr, 0, MSG_DONTWAIT, nullptr, 0);
-      const std::uint32_t previous_backlog = std::exchange(backlog, get_backlog(socket.transmit_ring));
+      const std::uint32_t previous_backlog =
+          std::exchange(backlog, count_waiting_frames(socket.transmit_ring));
       if (is_zero_copy_ || backlog == previous_backlog) break;
     }
     reclaim_buffers(socket);

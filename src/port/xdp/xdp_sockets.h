@@ -36,7 +36,8 @@ class XdpSockets {
   std::optional<Frame> allocate();
   void wait_for_frames(std::uint32_t timeout_us) { waker_.wait(poll_events_, convert_us_to_ns(timeout_us)); }
   void wake() { waker_.wake(); }
-  [[nodiscard]] bool is_congested() const { return is_congested_; }
+  // See PortQueue::measure_backlog().
+  [[nodiscard]] double get_backlog() const { return backlog_; }
   [[nodiscard]] std::size_t get_buffer_count() const { return buffer_count_; }
   [[nodiscard]] bool is_zero_copy() const { return is_zero_copy_; }
 
@@ -68,7 +69,7 @@ class XdpSockets {
   std::vector<pollfd> poll_events_;
   std::vector<std::uint32_t> free_buffers_;
   std::size_t first_socket_index_ = 0;  // Rotates, so that no socket starves.
-  bool is_congested_ = false;
+  double backlog_ = 0;
   bool is_zero_copy_ = false;
 };
 

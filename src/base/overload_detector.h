@@ -1,0 +1,56 @@
+// Tells an overload of one thread from a backlog that drains by itself, as after a scheduling gap or a
+// takeover.
+//
+// The thread samples its backlog while it has one. An overload begins once the backlog has grown in ten more
+// samples than it has shrunk in; a gap, however long, is only one sample. From then on the thread sheds load
+// whenever it has any backlog, which keeps it busy and its queue short. The overload ends when that has
+// become rare (journal/overload-control.md).
+#pragma once
+
+#include <utility>
+
+#include "base/types.h"
+
+namespace ftnat {
+
+class OverloadDetector {
+ public:
+  // Call it in each step. measure_backlog() gives the share of the queue that is full, in any unit that is 1
+  // for a full queue. Returns whether to shed load now.
+  template <class MeasureBacklog>
+  bool update(MonotonicNs now_ns, bool has_backlog, const MeasureBacklog& measure_backlog) {
+    const MonotonicNs elapsed_ns = now_ns - std::exchange(updated_ns_, now_ns);
+    if (!has_backlog) {
+      growth_ = 0;
+      next_sample_ns_ = now_ns + kSampleIntervalNs;
+    } else if (is_overloaded(now_ns)) {
+      end_ns_ = std::min(end_ns_ + kMinSheddingShareDivisor * elapsed_ns, now_ns + kMaxDurationNs);
+    } else if (now_ns >= next_sample_ns_) {
+      next_sample_ns_ = now_ns + kSampleIntervalNs;
+      const double backlog = measure_backlog();
+      const bool has_shrunk = backlog < std::exchange(backlog_, backlog);
+      // A queue that overflows cannot grow, and shrinks in half of the samples.
+      growth_ = std::max(0.0, growth_ + (!has_shrunk ? 1 : backlog < 0.5 ? -1 : -0.5));
+      if (growth_ >= kMinGrowth) end_ns_ = now_ns + kMaxDurationNs;
+    }
+    return has_backlog && is_overloaded(now_ns);
+  }
+  [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return now_ns < end_ns_; }
+  // Whether an overload may be about to begin.
+  [[nodiscard]] bool is_growing() const { return growth_ >= 2; }
+
+ private:
+  static constexpr MonotonicNs kSampleIntervalNs = kMillisecondNs;
+  static constexpr double kMinGrowth = 10;
+  // An overload lasts while the thread sheds for a tenth of the time, and at most this long after that.
+  static constexpr int kMinSheddingShareDivisor = 10;
+  static constexpr MonotonicNs kMaxDurationNs = 50 * kMillisecondNs;
+
+  MonotonicNs updated_ns_ = 0;
+  MonotonicNs next_sample_ns_ = 0;
+  MonotonicNs end_ns_ = 0;
+  double backlog_ = 0;  // At the last sample.
+  double growth_ = 0;
+};
+
+}  // namespace ftnat
