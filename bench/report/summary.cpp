@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "bench/report/report.h"
+#include "bench/traffic/outage_detector.h"
 
 namespace ftnat::bench {
 namespace {
@@ -167,6 +168,15 @@ std::string format_verdict(const Report& report) {
                         format_value(report["connections_per_second"]),
                         format_value(report["nodes"].value("total_cores", Report())));
   }
+  if (report["is_overloaded_on_purpose"] == true) {
+    text += fmt::format(", {} connections/s, established p99 {} us, replay lag {} ms",
+                        format_value(report["connections_per_second"]),
+                        format_value(report["latency_us"]["established"]["p99"]),
+                        format_value(report["nodes"].value("max_replay_lag_ms", Report())));
+  }
+  // Such a run understates its outages.
+  if (!report["faults"].empty() && report["slow_threshold_us"] > OutageDetector::kMinSlowLatencyUs)
+    text += ", slow_threshold_us " + format_value(report["slow_threshold_us"]);
   if (!report["faults"].empty()) text += format_fault_costs(report["faults"]);
   if (report["passed"] == true) return "PASSED: no violations, " + text;
   const std::vector<std::string> failures = report["failures"];

@@ -7,6 +7,8 @@ namespace ftnat::bench {
 namespace {
 
 constexpr std::uint8_t kMaxAttemptCount = 4;
+// The warm-up overloads the NAT, which then refuses connections without an ICMP answer.
+constexpr std::uint8_t kMaxWarmUpAttemptCount = 15;
 constexpr MonotonicNs kRetryIntervalNs = kSecondNs;
 constexpr MonotonicNs kAttemptWindowNs = (kMaxAttemptCount + 1) * kRetryIntervalNs;
 // A quarter of the advertised window.
@@ -368,6 +370,7 @@ bool Endpoints::check_translation(const Delivery& delivery, Connection* connecti
 }
 
 void Endpoints::record_first_emission(Connection& connection, MonotonicNs now_ns) {
+  if (is_warming_up_ && !connection.has_emitted) connection.attempt_count = connection.lost_reply_count = 0;
   connection.has_emitted = connection.is_bound = true;
   for (std::uint8_t direction = 0; direction < connection.get_entry_count(); ++direction) {
     subscribers_.acquire_binding(connection.get_binding(direction), to_wrapping_ms(now_ns));
@@ -436,7 +439,8 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   const std::optional<Step> retry = get_rule(connection->step).retry;
   connection->lost_reply_count += connection->step != Step::kSyn && connection->step != Step::kQuery;
   if (!retry) return abandon_opening(*connection);
-  if (++connection->attempt_count == kMaxAttemptCount) {
+  const bool may_be_shed = is_warming_up_ && !connection->has_emitted && !checker_.has_seen_unreachable();
+  if (++connection->attempt_count >= (may_be_shed ? kMaxWarmUpAttemptCount : kMaxAttemptCount)) {
     const bool was_served = now_ns - checker_.get_last_disruption_ns() > kAttemptWindowNs;
     if (!connection->has_emitted || connection->lost_reply_count != kMaxAttemptCount || !was_served ||
         get_remaining_ms(*connection, now_ns) <= 0)

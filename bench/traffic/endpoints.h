@@ -51,6 +51,7 @@ class Endpoints {
 
   // 0 in a closed loop.
   void set_round_trip_ns(MonotonicNs round_trip_ns) { round_trip_ns_ = round_trip_ns; }
+  void set_warming_up(bool is_warming_up) { is_warming_up_ = is_warming_up; }
 
   void set_port_sample_limit(std::size_t limit) { port_sample_limit_ = limit; }
   // The count of packets sent since the last call that are part of the base packet rate but are not data.
@@ -118,6 +119,7 @@ class Endpoints {
   std::deque<Timer> answer_timers_;  // All one round trip long.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> retry_timers_;
   MonotonicNs round_trip_ns_ = 0;
+  bool is_warming_up_ = false;
   Epoch epoch_ = 0;
   MonotonicNs last_data_loss_ns_ = 0;
   std::uint32_t last_connection_id_ = 0;

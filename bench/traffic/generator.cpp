@@ -115,6 +115,7 @@ void Generator::run_warm_up() {
 
   may_sleep_ = !scenario_.options.is_busy_polling;
   endpoints_.set_round_trip_ns(0);
+  endpoints_.set_warming_up(true);
   run_closed_loop(live_count, [&](std::uint64_t, MonotonicNs time_ns) {
     scenario_.is_trace() ? trace_.open_next_flow(time_ns) : synthetic_.open_live_connection(time_ns);
     completed_count_.add();
@@ -126,6 +127,7 @@ void Generator::run_warm_up() {
     });
   }
   wait_until_settled();
+  endpoints_.set_warming_up(false);
 }
 
 void Generator::prepare_period(const PeriodSpec& spec) {

@@ -7,7 +7,6 @@ namespace {
 
 using Bin = PeriodRecorder::Bin;
 
-constexpr double kMinSlowLatencyUs = 1000;
 constexpr double kSlowLatencyFactor = 3;  // Over the median of the bins' highest latencies.
 // A disturbance ends after this many undisturbed milliseconds that hold this many valid packets.
 constexpr std::size_t kMinGapMs = 3;

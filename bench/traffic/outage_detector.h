@@ -13,6 +13,7 @@ class OutageDetector {
  public:
   // A fault also loses packets that were sent shortly before it.
   static constexpr std::size_t kInFlightMs = 50;
+  static constexpr double kMinSlowLatencyUs = 1000;
 
   OutageDetector(std::span<const PeriodRecorder::Bin> bins, MonotonicNs start_ns);
 

@@ -99,6 +99,8 @@ class PacketChecker {
   // When a queue was last found full, or found to have stopped.
   [[nodiscard]] MonotonicNs get_last_disruption_ns() const { return last_disruption_ns_; }
   [[nodiscard]] std::uint64_t get_delivered_count() const { return delivered_count_.get(); }
+  // Whether the NAT has answered a connection that a quota or the pool refused.
+  [[nodiscard]] bool has_seen_unreachable() const { return has_seen_unreachable_; }
   RunResult& get_totals() { return totals_; }
 
  private:
@@ -145,6 +147,7 @@ class PacketChecker {
   std::vector<PacketRecord> losses_;
   MonotonicNs optional_delay_ns_ = 0;
   MonotonicNs last_disruption_ns_ = 0;
+  bool has_seen_unreachable_ = false;
 
   PeriodRecorder* recorder_ = nullptr;
   std::uint8_t period_number_ = 1;

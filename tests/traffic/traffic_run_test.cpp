@@ -30,7 +30,7 @@ class TrafficRunTest : public testing::Test {
     workload.nat.external_address_count = 4;
   }
 
-  void start(Defect defect = Defect::kNone) {
+  void start(Defect defect = Defect::kNone, const ProgressCallback& report_progress = {}) {
     const std::filesystem::path path = fmt::format("/dev/shm/ftnat-traffic-test-{}", getpid());
     port::RingLayout layout = plan_ring_layout(workload, options);
     layout.lane_count = 1;
@@ -38,7 +38,7 @@ class TrafficRunTest : public testing::Test {
     nat.emplace(workload, path);
     nat->set_defect(defect);
     run.emplace(workload, *ring, options);
-    run->warm_up({});
+    run->warm_up(report_progress);
   }
 
   void start_period() {
@@ -386,6 +386,16 @@ TEST_F(TrafficRunTest, PeriodCanBeStoppedAndAnotherStarted) {
 TEST_F(TrafficRunTest, WarmUpFailsIfNothingIsEmitted) {
   options.stall_timeout_s = 0.2;
   EXPECT_THROW(start(Defect::kDropsAll), std::runtime_error);
+}
+
+TEST_F(TrafficRunTest, WarmUpOutlastsRefusalsWithoutAnAnswer) {
+  const MonotonicNs end_ns = get_monotonic_ns() + convert_s_to_ns(3.5);
+  start(Defect::kRefusesNew, [&](const Progress&) {
+    if (get_monotonic_ns() > end_ns) nat->set_defect(Defect::kNone);
+  });
+  totals = run->finish_run({});
+  expect_flawless_run();
+  EXPECT_EQ(totals.probed_connections, 1000U);
 }
 
 TEST_F(TrafficRunTest, FinalProbeEndsIfTheNatTakesNoPackets) {
