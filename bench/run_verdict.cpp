@@ -4,6 +4,7 @@
 
 #include "bench/faults/fault_plan.h"
 #include "bench/group/counter_reader.h"
+#include "bench/group/group_config.h"
 #include "bench/report/verdict.h"
 #include "bench/workload_file.h"
 

@@ -35,7 +35,8 @@ std::uint64_t count_crash_losses(const Measurement& measurement, const FaultReco
   };
   const std::size_t end = get_index(crash.started_at + kCrashWindowNs +
                                     (measurement.identifies_nodes ? kMaxPollDelayNs : kMaxTunnelDelayNs));
-  const MonotonicNs start_ns = find_isolation_start(crash, measurement.faults) - (measurement.is_pinned ? kMaxCountLossNs : kMaxUnpinnedCountLossNs);
+  const MonotonicNs start_ns = find_isolation_start(crash, measurement.faults) -
+                               (measurement.is_pinned ? kMaxCountLossNs : kMaxUnpinnedCountLossNs);
   std::uint64_t loss_count = 0;
   for (std::size_t index = get_index(start_ns); index < end; ++index) {
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
