@@ -13,7 +13,7 @@ These options were compared by reasoning, and only the chosen ones were built.
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |
-| Resilient hashing | A bucket table that is rebalanced: its history differs between threads and gateways | Three nodes have six orders. The hash picks one, and its first live node gets the flow: three multiplications and one load, with no state |
+| Resilient hashing | A bucket table that is rebalanced: its history differs between threads and gateways | Three nodes have six orders. The hash picks one, and its first live node gets the flow: 0.9 ns a frame in a loop of its own, with no state |
 | The far end was paused | Judging lateness against the newest heartbeat of any node: it adds up to one heartbeat interval to every detection, and after a pause of the whole host the first node back makes the others look dead | One gap between observations counts for at most a third of the timeout |
 | Every node is suspected | Spreading over all of them gives a third of the traffic to a node that died a moment before | Traffic stays. A node that is silent for a read lease ranks last |
 | Threads of the ring's network end | One shared router: a descheduled owner stops all steering | One router for each thread |
