@@ -155,6 +155,7 @@ bool Election::has_vote() const {
 Epoch Election::win_election() {
   FTNAT_ASSERT(!receiver_.is_fetching());
   membership_.adopt_epoch(candidate_epoch_);
+  update_commit_lag();  // Forgets the lag of the last primary.
   receiver_.follow_primary(std::nullopt);
   if (is_forced_) {
     membership_.set_admission_state(AdmissionState::kVoter);

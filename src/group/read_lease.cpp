@@ -7,7 +7,7 @@ void ReadLease::renew_lease(std::optional<NodeIndex> primary) {
                          membership_.get_admission_state() != AdmissionState::kStopped;
   if (!has_state && std::exchange(barrier_, std::nullopt)) context_.host.set_read_barrier(std::nullopt);
   const bool may_renew =
-      has_state && membership_.is_log_trusted() && primary && !context_.condition.is_cold_replica;
+      has_state && membership_.is_log_trusted() && primary && context_.condition.can_renew_lease;
   const Epoch epoch = membership_.get_adopted_epoch();
   if (std::exchange(pending_epoch_, epoch) != epoch || !may_renew) pending_barriers_.clear();
   if (!may_renew) return;

@@ -28,8 +28,9 @@ struct HostCondition {
   std::string_view fault;
   MonotonicNs stall_ns = 0;          // Of the worker that is the most overdue.
   MonotonicNs request_delay_ns = 0;  // Of the oldest request to the primary.
-  bool is_cold_replica = false;      // Its rows do not follow the log.
-  bool can_promote = true;           // False while it undoes a lost tail.
+  bool is_cold_replica = false;      // Its rows do not follow the log, or soon will not.
+  bool can_renew_lease = true;
+  bool can_promote = true;  // False while it undoes a lost tail.
 };
 
 // See group/read_lease.h.

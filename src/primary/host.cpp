@@ -41,8 +41,9 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   return {.fault = fault,
           .stall_ns = stall_ns,
           .request_delay_ns = request_ns,
-          // Its last lease must end before it applies a snapshot.
-          .is_cold_replica = epoch_ == 0 && !follower_.replay.is_hot(now_ns + read_lease_ns_),
+          .is_cold_replica = epoch_ == 0 && !follower_.replay.is_hot(now_ns + read_lease_ns_ * 3 / 2),
+          // Its last frames may need a barrier, and its last lease must end before it applies a snapshot.
+          .can_renew_lease = epoch_ != 0 || follower_.replay.is_hot(now_ns + read_lease_ns_),
           .can_promote = !follower_.state.has_lost_tail()};
 }
 
