@@ -96,7 +96,7 @@ TEST_F(DurabilityTest, DoesNotWaitForTheDiskOfACrashedNode) {
   get_process(2).stall_disk(2000 * kMillisecondNs);
   run_ms(600);
   get_process(0).crash();
-  ASSERT_TRUE(world_.run_until([&] { return get_status(1).is_serving; }, 2 * kRoundNs));
+  ASSERT_TRUE(world_.run_until([&] { return !get_status(1).peers[0].is_reachable; }, 2 * kRoundNs));
   expect_progress(1, 20, 1);
 }
 

@@ -193,16 +193,21 @@ class ScriptedFaults {
   // The primary is cut off while it takes a snapshot. It returns with a lease, and cannot undo its tail at
   // once.
   void delay_undo() {
-    world_.settings.stray_percent = 100;
-    scheduler_.run_for(kSecondNs - 2 * kRoundNs);
+    scheduler_.run_for(kSecondNs / 2 - 2 * kRoundNs);
+    world_.is_traffic_paused = true;  // The flows expire, so that only the lost tail has them.
+    scheduler_.run_for(kSecondNs / 2);
+    world_.is_traffic_paused = false;
+    world_.stray_node = primary_;
     isolate_node(primary_);
     run_rounds(2);
     get_process(primary_).stall_tasks("replay", scheduler_.draw_percent(50) ? 0 : 8 * kRoundNs);
     world_.links = {};
+    for (const NodeIndex peer : {first_, second_}) get_process(primary_).get_network().reset_connection(peer);
     // Its requests would repeat the lost changes.
     world_.change_links(primary_, true, false,
                         [](Link& link) { link.max_message_bytes = sizeof(group::Ack); });
     run_rounds(12);
+    world_.stray_node.reset();
     get_process(primary_).crash();
     world_.start_process(primary_);
   }
@@ -290,6 +295,8 @@ class ScriptedFaults {
   // Nothing frees the primary's log, or writes it to its disk.
   void stall_primary_dispatcher() {
     Process& primary = get_process(primary_);
+    // A small log would fill up during a long replay.
+    world_.settings.max_replay_ns = std::min(world_.settings.max_replay_ns, kRoundNs);
     primary.stall_tasks("dispatch", 1500 * kMillisecondNs);
     scheduler_.run_for(kWorkerStallTimeoutNs);
     wait_for_takeover();

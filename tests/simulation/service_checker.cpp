@@ -35,7 +35,8 @@ void ServiceChecker::check_cost(NodeIndex faulty_node, const Allowance& allowanc
   wait_for_protection(world_);
   check_traffic_counts(world_, allowance.disk_delay_ns);
 
-  check_packets(faulty_node, allowance);
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    check_packets(node, node == faulty_node || allowance.affects_all_nodes, allowance);
   if (world_.log_checker.get_epoch_count() > epoch_count_ + allowance.takeover_count)
     throw Violation("P5: a takeover has no cause");
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
@@ -55,22 +56,23 @@ MonotonicNs ServiceChecker::get_delay_limit_ns(PacketId id, bool is_at_faulty_no
          (needs_reservation || world_.settings.waits_for_disk ? allowance.disk_delay_ns : 0);
 }
 
-void ServiceChecker::check_packets(NodeIndex faulty_node, const Allowance& allowance) const {
+void ServiceChecker::check_packets(NodeIndex node, bool is_faulty, const Allowance& allowance) const {
   const PacketChecker& checker = world_.packet_checker;
   MonotonicNs outage_start_ns = 0;
   std::optional<MonotonicNs> outage_end_ns;
   for (PacketId id = first_id_; id < checker.get_next_packet_id(); ++id) {
     const PacketOutcome outcome = checker.get_outcome(id);
-    const MonotonicNs limit_ns = get_delay_limit_ns(id, outcome.node == faulty_node, allowance);
+    if (outcome.node != node) continue;
+    const MonotonicNs limit_ns = get_delay_limit_ns(id, is_faulty, allowance);
     if (outcome.end_ns - outcome.arrival_ns <= limit_ns || !checker.expects_verdict(id)) continue;
 
-    const bool is_at_fault = outcome.node == faulty_node &&
-                             (allowance.steering_ns > 0 || (outcome.is_stray && allowance.allows_loss));
+    const bool is_at_fault =
+        is_faulty && (allowance.steering_ns > 0 || (outcome.is_stray && allowance.allows_loss));
     if (outcome.end_ns == kNeverNs && !(is_at_fault && allowance.allows_loss))
-      throw Violation(fmt::format("P5: packet {} was lost at node {}", id, outcome.node));
+      throw Violation(fmt::format("P5: packet {} was lost at node {}", id, node));
     if (!is_at_fault) {
       throw Violation(fmt::format("P5: packet {} took {} us at node {}, which exceeds {} us", id,
-                                  (outcome.end_ns - outcome.arrival_ns) / kMicrosecondNs, outcome.node,
+                                  (outcome.end_ns - outcome.arrival_ns) / kMicrosecondNs, node,
                                   limit_ns / kMicrosecondNs));
     }
     if (outcome.is_stray) continue;
@@ -78,8 +80,8 @@ void ServiceChecker::check_packets(NodeIndex faulty_node, const Allowance& allow
       outage_start_ns = outcome.arrival_ns;
     outage_end_ns = outcome.arrival_ns;
     if (outcome.arrival_ns - outage_start_ns > allowance.steering_ns) {
-      throw Violation(fmt::format("P5: packet {} still goes to the faulty node {} after {} us", id,
-                                  outcome.node, allowance.steering_ns / kMicrosecondNs));
+      throw Violation(fmt::format("P5: packet {} still goes to the faulty node {} after {} us", id, node,
+                                  allowance.steering_ns / kMicrosecondNs));
     }
   }
 }

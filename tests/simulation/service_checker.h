@@ -16,8 +16,11 @@ struct Allowance {
   MonotonicNs faulty_delay_ns = 0;  // Of a packet at the faulty node, if that is more.
   // For this long at a time, the router may send packets to the faulty node that it serves later still.
   MonotonicNs steering_ns = 0;
-  bool allows_loss = false;       // Of those packets, and of the faulty node's stray ones.
-  bool allows_fetch = false;      // Of a snapshot, by the faulty node.
+  bool allows_loss = false;   // Of those packets, and of the faulty node's stray ones.
+  bool allows_fetch = false;  // Of a snapshot, by the faulty node.
+  // Each node counts as the faulty one. A replica cannot tell the primary's bad link from its own while the
+  // other replica commits.
+  bool affects_all_nodes = false;
   MonotonicNs disk_delay_ns = 0;  // Of a packet that waits for a disk.
 };
 
@@ -35,7 +38,7 @@ class ServiceChecker {
  private:
   [[nodiscard]] MonotonicNs get_delay_limit_ns(PacketId id, bool is_at_faulty_node,
                                                const Allowance& allowance) const;
-  void check_packets(NodeIndex faulty_node, const Allowance& allowance) const;
+  void check_packets(NodeIndex node, bool is_faulty, const Allowance& allowance) const;
 
   World& world_;
 

@@ -284,7 +284,9 @@ class SingleFaults {
     world_.trace("delay {} us", delay_ns / kMicrosecondNs);
     world_.change_links(node_, true, true, [&](Link& link) { link.extra_delay_ns = delay_ns; });
     scheduler_.run_for(duration_ns_);
-    return allow_slow_node();
+    Allowance allowance = allow_slow_node();
+    allowance.faulty_delay_ns += 4 * delay_ns;  // Its own timeouts grow with its round trip.
+    return allowance;
   }
 
   // The router may keep using a node whose packets are late by less than an outage.
@@ -299,7 +301,8 @@ class SingleFaults {
     fault_name_ += fmt::format(" {}", fault_index);
     change_drawn_links(create_half_working_link(static_cast<LinkFault>(fault_index)));
     duration_ns_ = std::min(3 * duration_ns_, kSecondNs);
-    const Allowance allowance = allow_slow_node();
+    Allowance allowance = allow_slow_node();
+    allowance.affects_all_nodes = node_ == primary_;
     const MonotonicNs delay_ns = measure_commit_delay(world_, duration_ns_);
     if (delay_ns > allowance.delay_ns + get_base_delay_ns(world_.settings))
       throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / kMicrosecondNs));

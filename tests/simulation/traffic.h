@@ -38,7 +38,7 @@ struct Packet {
 
   [[nodiscard]] bool is_hairpin() const { return flow.remote.address == kExternalPrefix.address; }
   [[nodiscard]] std::uint64_t count_legs() const { return is_hairpin() ? 2 : 1; }
- // The frame of this part of `datagram`.
+  // The frame of this part of `datagram`.
   [[nodiscard]] test::ByteVector build_frame(const test::PacketSpec& datagram) const;
 };
 
@@ -86,7 +86,7 @@ class Traffic {
   std::array<Flow, 2>
       hairpin_flows_;  // Through which the two hosts of a hairpin know their external endpoints.
   std::uint16_t next_identification_ = 0;
-  std::uint16_t next_remote_port_ = 1024;  // Each TCP connection has its own.
+  std::uint16_t next_remote_port_ = 1024;  // Most TCP connections have their own.
 };
 
 }  // namespace ftnat::simulation

@@ -41,13 +41,14 @@ void World::send_packet(Packet packet) {
   std::uint32_t hash = spec.source.address.value * 31 + spec.destination.address.value;
   if (packet.part == DatagramPart::kWhole) hash = (hash * 31 + spec.source.port) * 31 + spec.destination.port;
   const port::ForwarderSet forwarders = far_end.update_forwarders();
-  const bool is_stray = forwarders.is_empty() || scheduler.draw_percent(settings.stray_percent);
-  const NodeIndex node = is_stray ? scheduler.draw_below(kGroupSize) : forwarders.select_node(hash);
+  const bool is_stray = stray_node || forwarders.is_empty() || scheduler.draw_percent(settings.stray_percent);
+  const NodeIndex node =
+      is_stray ? stray_node.value_or(scheduler.draw_below(kGroupSize)) : forwarders.select_node(hash);
   const std::size_t worker_index =
       scheduler.draw_percent(20) ? scheduler.draw_below(kWorkerCount) : hash % kWorkerCount;
 
   count_checker.record_arrival(packet.count_legs());
- test::ByteVector frame = packet_checker.record_arrival(std::move(packet), node, is_stray);
+  test::ByteVector frame = packet_checker.record_arrival(std::move(packet), node, is_stray);
   trace_packet(PacketChecker::read_packet_id(frame), is_stray ? "strays" : "arrives");
   const Machine& machine = machines[node];
   const bool reaches_old_machine = is_stray && machine.replaced && scheduler.draw_percent(50);

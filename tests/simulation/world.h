@@ -102,6 +102,7 @@ class World {
   CountChecker count_checker;
   std::array<std::array<Link, kGroupSize>, kGroupSize> links;  // By sender, then receiver.
   MonotonicNs sync_delay_ns = 0;                               // Of every disk.
+  std::optional<NodeIndex> stray_node;                         // If set, it gets every packet.
   bool is_traffic_paused = false;
   MonotonicNs count_loss_ns = kNeverNs;  // A process that exits may lose the counts of so long.
   MonotonicNs counts_settled_ns = 0;

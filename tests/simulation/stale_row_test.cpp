@@ -1,0 +1,75 @@
+// A connection reuses the 5-tuple of a closed one, and a node that still has the closed row passes its last
+// ACK.
+#include "tests/mutants/mutant_switch.h"
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+class StaleRowTest : public MemberTest {
+ protected:
+  // Returns whether the server's data still passes after the timeout of an incomplete handshake.
+  bool reopen_and_idle() {
+    using packet::kTcpAck, packet::kTcpFin, packet::kTcpSyn;
+    world_.is_traffic_paused = true;
+    nat::NatSettings settings = create_nat_settings(0);
+    settings.timeouts.tcp_established_ms = 100 * kFlowTimeoutMs;
+    get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+    run_rounds(4);
+
+    start_handshake(1000, 2000);
+    send_segment(Side::kInside, kTcpAck, 1001, 2001);
+    send_segment(Side::kInside, kTcpFin | kTcpAck, 1001, 2001);
+    send_segment(Side::kOutside, kTcpFin | kTcpAck, 2001, 1002);
+    get_process(1).stall_tasks("replay", 8 * kRoundNs);
+    start_handshake(1100, 2100);
+    EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1101, 2101, 1));
+    world_.scheduler.run_for(convert_ms_to_ns(2 * kFlowTimeoutMs));
+    return send_segment(Side::kOutside, kTcpAck, 2101, 1101);
+  }
+
+ private:
+  static constexpr Flow kFlow{packet::Protocol::kTcp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
+
+  void start_handshake(std::uint32_t subscriber_isn, std::uint32_t server_isn) {
+    EXPECT_TRUE(send_segment(Side::kInside, packet::kTcpSyn, subscriber_isn, 0));
+    EXPECT_TRUE(
+        send_segment(Side::kOutside, packet::kTcpSyn | packet::kTcpAck, server_isn, subscriber_isn + 1));
+  }
+
+  // Returns whether it was emitted.
+  bool send_segment(Side side, std::uint8_t flags, std::uint32_t sequence, std::uint32_t acknowledgment,
+                    NodeIndex node = 0) {
+    Packet packet{kFlow,
+                  side,
+                  {.protocol = kFlow.protocol,
+                   .source = kFlow.inside,
+                   .destination = kFlow.remote,
+                   .tcp_flags = flags,
+                   .sequence = sequence,
+                   .acknowledgment = acknowledgment}};
+    if (side == Side::kOutside) {
+      const auto found = get_process(0).get_components().state.find_connection(kFlow.get_outbound_key());
+      packet.spec.source = std::exchange(packet.spec.destination, found.version.row.get_local_endpoint(side));
+    }
+    const std::uint64_t emitted_count = world_.packet_checker.get_emitted_count();
+    world_.stray_node = node;
+    world_.send_packet(packet);
+    return world_.run_until([&] { return world_.packet_checker.get_emitted_count() > emitted_count; },
+                            kRoundNs);
+  }
+};
+
+TEST_F(StaleRowTest, AReopenedConnectionOutlivesItsHandshake) {
+  start_group();
+  EXPECT_TRUE(reopen_and_idle());
+}
+
+TEST_F(StaleRowTest, ItEndsWithTheMutant) {
+  const mutants::ScopedMutant mutant("reopen_with_opening_timeout");
+  start_group();
+  EXPECT_FALSE(reopen_and_idle());
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
