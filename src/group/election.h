@@ -70,7 +70,6 @@ class Election {
   bool is_forced_ = false;
   NodeIndex successor_ = kNoNode;
   MonotonicNs successor_end_ns_ = 0;
-  std::uint64_t announced_switchover_id_ = 0;
   std::uint64_t switchover_id_ = 0;  // The last switchover for which this node advertised the next hop.
 };
 
