@@ -51,7 +51,7 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   }
   const GroupTimeMs now_ms = group_clock_.get_time(now_ns);
   executor_.set_durable_batch(permission_.get_durable_batch());
-  const bool has_worked = run_disk_waits(now_ms) || run_backlog(now_ms);
+  const bool has_worked = run_waiting_requests(now_ms);
   return run_background_work(now_ms) || has_worked;
 }
 

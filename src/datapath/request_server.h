@@ -30,6 +30,8 @@ class RequestServer {
   [[nodiscard]] bool is_active() const { return is_writing_ || permission_.get_writable_epoch() != 0; }
   // Call it within a burst of the WorkerGate. Returns whether there was work.
   bool run_step(MonotonicNs now_ns);
+  // The part of run_step() that serves requests. Returns whether it ran any.
+  bool run_waiting_requests(GroupTimeMs now_ms) { return run_disk_waits(now_ms) || run_backlog(now_ms); }
   // Passes the released answers to this worker's own requests to `client`. Returns whether there were any.
   bool deliver_own_answers(RequestClient& client);
   // `epoch` has begun, or its link was reset. Settles what earlier epochs have left.

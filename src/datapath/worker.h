@@ -34,6 +34,7 @@ class Worker final : public Task {
   // For whoever runs the task.
   [[nodiscard]] WaitReason get_wait_reason() const { return wait_reason_; }
   [[nodiscard]] port::PortQueue& get_queue() { return port_; }
+  [[nodiscard]] RequestServer& get_server() { return server_; }
 
   // For the link task.
   [[nodiscard]] Mailbox& get_inbox() { return inbox_; }

@@ -1,8 +1,9 @@
-// Random bursts through BurstProcessor give the frames, drops, state and counts that the Translator gives for
+// Random bursts through a worker give the frames, drops, state and counts that the Translator gives for
 // the same packets, one at a time.
 //
 // Only the packets of one flow and direction keep their order in a burst. So the frames are compared by flow,
-// and a burst has one direction of each connection.
+// and a burst has one direction of each connection. A steady segment is judged on arrival, before a change
+// that is ahead of it, so a flow's burst ends with any segment that changes its TCP state. Hints are lost.
 #include <map>
 #include <random>
 #include <set>
@@ -26,24 +27,28 @@ struct Flow {
   PacketSpec request;
   std::optional<PacketSpec> reply;  // Known once a request has passed.
   bool has_reply_passed = false;
-  bool is_replying = false;  // In the current burst.
+  // In the current burst.
+  bool is_replying = false;
+  bool has_ended_burst = false;
 };
 
-// For each tag, the frames in their order, with their sides and the commit index at which they leave.
-using FramesByTag = std::map<std::uint32_t, std::vector<std::tuple<ByteVector, Side, BatchIndex>>>;
+// For each tag, the frames in their order, with their sides.
+using FramesByTag = std::map<std::uint32_t, std::vector<std::pair<ByteVector, Side>>>;
 
-void group_frames(const nat::TranslationResult& result, BatchIndex committed_batch, FramesByTag& groups) {
-  for (const nat::EmittedFrame& frame : result.frames) {
-    groups[read_be(frame.bytes, kTagOffset, 2)].emplace_back(frame.bytes, frame.side,
-                                                             std::max(frame.required_batch, committed_batch));
-  }
+void group_frames(const nat::TranslationResult& result, FramesByTag& groups) {
+  for (const nat::EmittedFrame& frame : result.frames)
+    groups[read_be(frame.bytes, kTagOffset, 2)].emplace_back(frame.bytes, frame.side);
 }
 
-// Seals a batch, and returns the packet and byte counts of each subscriber and direction.
-std::vector<std::pair<std::uint64_t, std::uint64_t>> fold_counts(nat::StandaloneNat& nat) {
-  nat.seal_batch();
+// Seals the log up to last_batch, folds the batches after folded_batch, and returns the packet and byte
+// counts of each subscriber and direction.
+std::vector<std::pair<std::uint64_t, std::uint64_t>> fold_counts(nat::StandaloneNat& nat,
+                                                                 BatchIndex folded_batch,
+                                                                 BatchIndex last_batch) {
+  while (nat.get_log().get_last_batch() < last_batch) nat.seal_batch();
   nat::CounterTable& counters = nat.get_state().counters;
-  recovery::fold_counters(counters, std::array{nat.get_log().get_batch(nat.get_log().get_last_batch())});
+  while (folded_batch < last_batch)
+    recovery::fold_counters(counters, std::array{nat.get_log().get_batch(++folded_batch)});
   std::vector<std::pair<std::uint64_t, std::uint64_t>> counts;
   for (std::uint32_t subscriber = 1; subscriber <= kSubscriberCount; ++subscriber) {
     for (const Side side : {Side::kInside, Side::kOutside}) {
@@ -54,47 +59,58 @@ std::vector<std::pair<std::uint64_t, std::uint64_t>> fold_counts(nat::Standalone
   return counts;
 }
 
+// Node 0 owns epoch 3, and allocates the IP identifications that an OfflineTranslator does.
+nat::StandaloneNat& resume_on_first_node(nat::StandaloneNat& nat) {
+  nat.resume({2, nat.get_log().get_last_batch()});
+  return nat;
+}
+
 class BurstProperty : public testing::TestWithParam<std::uint64_t> {
  protected:
   BurstProperty() {
     for (Flow& flow : flows_) flow = draw_flow();
+    bursts_.loses_hints = true;
+    reference_nat_.seal_batch();
   }
 
   void check_burst() {
-    const GroupTimeMs gap_ms{draw_chance(30) ? random_() % 400'000 : random_() % 1500};
+    const GroupTimeMs gap_ms{2 + random_() % (draw_chance(30) ? 400'000 : 1500)};
     reference_.advance_time(gap_ms);
     burst_clock_.advance_time(gap_ms);
     for (Flow& flow : flows_) {
       if (draw_chance(40)) flow = draw_flow();
       flow.is_replying = flow.reply && draw_chance(2);
+      flow.has_ended_burst = false;
     }
     const BatchIndex last_batch = reference_nat_.get_log().get_last_batch();
-    const BatchIndex committed_batch =
-        last_batch - std::min<BatchIndex>(last_batch, BatchIndex{random_() % 8});
     std::vector<TestFrame> inputs(1 + random_() % datapath::kMaxBurstSize);
     FramesByTag expected_frames;
     std::vector<packet::DropReason> expected_drops;
     for (TestFrame& input : inputs) {
       const nat::TranslationResult expected = translate_random_packet(input);
-      group_frames(expected, committed_batch, expected_frames);
+      group_frames(expected, expected_frames);
       expected_drops.insert(expected_drops.end(), expected.drops.begin(), expected.drops.end());
     }
     std::ranges::sort(expected_drops);
 
-    const nat::TranslationResult actual =
-        bursts_.translate_burst(inputs, burst_clock_.get_time(), committed_batch);
+    const nat::TranslationResult actual = bursts_.translate_burst(inputs, burst_clock_.get_time());
     FramesByTag actual_frames;
-    group_frames(actual, committed_batch, actual_frames);
+    group_frames(actual, actual_frames);
     ASSERT_EQ(actual.drops, expected_drops);
     for (const auto& [tag, frames] : expected_frames) ASSERT_EQ(actual_frames[tag], frames) << "tag " << tag;
     ASSERT_EQ(actual_frames.size(), expected_frames.size());
-    ASSERT_EQ(fold_counts(burst_nat_), fold_counts(reference_nat_));
+    bursts_.flush_counts();
+    const BatchIndex end_batch = burst_nat_.get_log().get_last_batch() + 1;
+    ASSERT_EQ(fold_counts(burst_nat_, last_batch, end_batch),
+              fold_counts(reference_nat_, last_batch, end_batch));
     ASSERT_EQ(burst_nat_.get_state().compute_digest(), reference_nat_.get_state().compute_digest());
+    unheld_count += bursts_.get_unheld_frame_count();
     emitted_count += actual.frames.size();
     drop_reasons.insert(actual.drops.begin(), actual.drops.end());
   }
 
   std::size_t emitted_count = 0;
+  std::size_t unheld_count = 0;
   std::set<packet::DropReason> drop_reasons;
 
  private:
@@ -150,7 +166,8 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
 
   // Draws `input`, and returns what the reference makes of it.
   nat::TranslationResult translate_random_packet(TestFrame& input) {
-    const std::size_t flow_index = random_() % kFlowCount;
+    std::size_t flow_index = random_() % kFlowCount;
+    while (flows_[flow_index].has_ended_burst) flow_index = random_() % kFlowCount;
     Flow& flow = flows_[flow_index];
     const PacketSpec spec = draw_packet(flow);
     const bool is_unusual = draw_chance(8);
@@ -159,7 +176,11 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
     const std::size_t unique_tag = kFlowCount + ++packet_count_ % (UINT16_MAX - kFlowCount);
     write_be16(input.bytes, kTagOffset, is_unusual ? unique_tag : flow_index);
     write_be16(input.bytes, kErrorTagOffset, unique_tag);
+    const log::Stream& stream = reference_nat_.get_executor().get_stream();
+    const std::uint64_t start_bytes = stream.get_appended_bytes();
     nat::TranslationResult result = reference_.translate(input.bytes, input.side);
+    flow.has_ended_burst =
+        spec.protocol == packet::Protocol::kTcp && stream.get_appended_bytes() != start_bytes;
     if (is_unusual || !result.drops.empty()) return result;
     if (flow.is_replying) {
       flow.has_reply_passed = true;
@@ -186,13 +207,14 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
   nat::StandaloneNat burst_nat_{layout_, settings_, seed_};
   nat::OfflineTranslator reference_{reference_nat_, seed_};
   nat::OfflineTranslator burst_clock_{burst_nat_, seed_};  // Expires state at the same times as reference_.
-  BurstTranslator bursts_{burst_nat_, seed_};
+  BurstTranslator bursts_{resume_on_first_node(burst_nat_), seed_, seed_ >= 6};
 };
 
 TEST_P(BurstProperty, ABurstEqualsItsPacketsOneAtATime) {
   for (int burst = 0; burst < kBurstCount; ++burst)
     ASSERT_NO_FATAL_FAILURE(check_burst()) << "burst " << burst;
   EXPECT_GT(emitted_count, 10'000U);
+  EXPECT_GT(unheld_count, 2000U);
   EXPECT_GE(drop_reasons.size(), 6U);
 }
 

@@ -51,11 +51,13 @@ TEST_P(Bursts, DroppedPacketsLeaveTheirNeighboursAlone) {
 TEST_P(Bursts, APacketOfAnOldConnectionWaitsForTheLatestReload) {
   const PacketSpec request = make_udp(kSubscriberA, kServer);
   deliver(request);
-  const BatchIndex creation_batch = result.frames.at(0).required_batch;
+  readable_batch = get_nat().get_log().get_last_batch();
+  deliver(request);
+  EXPECT_EQ(has_unheld_frame(), GetParam().path != PacketPath::kTranslator);
   settings.outside_mtu = 1400;
   reload_settings();
   deliver(request);
-  EXPECT_GT(result.frames.at(0).required_batch, creation_batch);
+  EXPECT_FALSE(has_unheld_frame());
 }
 
 }  // namespace

@@ -2,50 +2,90 @@
 
 #include <gtest/gtest.h>
 
-#include "base/errors.h"
+#include "group/epoch.h"
 
 namespace ftnat::test {
 
-BurstTranslator::BurstTranslator(nat::StandaloneNat& nat, std::uint64_t seed)
+BurstTranslator::BurstTranslator(nat::StandaloneNat& nat, std::uint64_t seed, bool uses_replica)
     : nat_(nat),
-      fragments_(seed),
-      output_(queue_, counters_, std::mt19937_64(seed)),
-      processor_(nat.get_executor(), fragments_, output_, seed) {}
+      primary_{
+          group::get_epoch_owner(nat.get_epoch()), nat.get_state(), nat.get_sequencer(),    nat.get_log(),
+          uses_replica ? idle_port_ : port_,       clock_,          [seed] { return seed; }},
+      replica_(uses_replica
+                   ? new WorkerNode{(primary_.self + 1) % kGroupSize, nat.get_state(), nat.get_sequencer(),
+                                    nat.get_log(), port_, clock_, [seed] { return seed; }}
+                   : nullptr) {
+  clock_.now_ns = 0;
+  nat.seal_batch();
+}
 
-nat::TranslationResult BurstTranslator::translate_burst(const std::vector<TestFrame>& inputs, GroupTimeMs now,
-                                                        BatchIndex committed_batch) {
+nat::TranslationResult BurstTranslator::translate_burst(const std::vector<TestFrame>& inputs,
+                                                        GroupTimeMs now_ms, BatchIndex readable_batch) {
   FTNAT_ASSERT(inputs.size() <= datapath::kMaxBurstSize);
-  nat_.advance_time(now);
-  for (const TestFrame& input : inputs) queue_.add_input(input);
-  std::vector<Frame> frames(inputs.size());
-  queue_.receive(frames);
-  output_.release_committed(committed_batch, now);
-  output_.begin_burst(now, false);
-  processor_.process_burst(frames, now, true);
+  MemoryQueue& queue = port_.get_queue(0);
+  now_ms_ = now_ms;
+  nat_.advance_time(now_ms);
+  if (nat_.get_sequencer().has_records() && readable_batch == kMaxBatchIndex) nat_.seal_batch();
+  const MonotonicNs group_time_ns = convert_ms_to_ns(now_ms.get_value());
+  clock_.now_ns = std::max(clock_.now_ns, group_time_ns);
+  holder_.controller.set_read_barrier(group::ReadBarrier{clock_.now_ns, group_time_ns});
+  holder_.controller.set_committed_batch(nat_.get_log().get_last_batch());
+  holder_.controller.release_batches(readable_batch);
+  holder_.run_until_idle();
+  for (const TestFrame& input : inputs) queue.add_input(input);
+  holder_.run_until_idle();
+  unheld_frame_count_ = queue.get_output().size();
+  while (answer_requests()) {
+  }
 
+  EXPECT_EQ(queue.get_owned_count(), 0U) << "a buffer was neither transmitted nor released";
   nat::TranslationResult result;
-  const BatchIndex last_batch = output_.get_burst_dependency();
-  // Skipping to the batch before that of the only frame keeps a long test linear in its packets.
-  const BatchIndex first_batch = output_.get_held_count() == 1 ? last_batch - 1 : committed_batch;
-  transmit_frames(committed_batch, now, result);
-  for (BatchIndex batch = first_batch; batch <= last_batch; ++batch) transmit_frames(batch, now, result);
-  output_.drop_all(packet::DropReason::kHoldTimeout);  // No frame should be left. It resets the commit index.
-  EXPECT_EQ(queue_.get_owned_count(), 0U) << "a buffer was neither transmitted nor released";
+  for (TestFrame& frame : queue.take_output()) result.frames.push_back({std::move(frame.bytes), frame.side});
+  const auto previous_counts = std::exchange(drop_counts_, holder_.workers.get_statistics().drop_counts);
   for (std::size_t reason = 0; reason < packet::kDropReasonCount; ++reason) {
-    result.drops.insert(result.drops.end(), counters_.drops[reason].get(),
+    result.drops.insert(result.drops.end(), drop_counts_[reason] - previous_counts[reason],
                         static_cast<packet::DropReason>(reason));
-    counters_.drops[reason].set(0);
   }
   return result;
 }
 
-void BurstTranslator::transmit_frames(BatchIndex committed_batch, GroupTimeMs now,
-                                      nat::TranslationResult& result) {
-  output_.release_committed(committed_batch, now);
-  if (!output_.has_ready_frames()) return;
-  output_.transmit(1);
-  for (TestFrame& frame : queue_.take_output())
-    result.frames.push_back({std::move(frame.bytes), frame.side, committed_batch});
+void BurstTranslator::flush_counts() {
+  clock_.now_ns += kMillisecondNs;
+  answer_requests();
+}
+
+// The primary is not writable, so its worker does no background work: StandaloneNat expires the rows.
+bool BurstTranslator::answer_requests() {
+  holder_.commit_batches(nat_.get_log().get_last_batch());
+  holder_.run_until_idle();
+  primary_.commit_batches(nat_.get_log().get_last_batch());
+  primary_.receive_requests(holder_);
+  primary_.run_until_idle();
+  datapath::RequestServer& server = primary_.worker.get_server();
+  if (!server.has_waiting_requests()) return false;
+  if (loses_hints) discard_hints();
+  const std::size_t owned_count = port_.get_queue(0).get_owned_count();
+  server.run_waiting_requests(now_ms_);
+  server.get_executor().flush_traffic();
+  nat_.seal_batch();
+  holder_.run_until_idle();
+  EXPECT_EQ(port_.get_queue(0).get_owned_count(), owned_count) << "a frame did not wait for its commit";
+  return true;
+}
+
+void BurstTranslator::discard_hints() {
+  datapath::MessageQueue& backlog = primary_.worker.get_server().get_backlog();
+  for (auto messages = std::exchange(backlog, {}); !messages.is_empty(); messages.pop_message()) {
+    auto [header, body] = messages.get_first();
+    std::vector<datapath::Request> requests;
+    if (header.kind == datapath::MessageKind::kPackets) {
+      datapath::visit_array<datapath::Request>(body, [&](const datapath::Request& request) {
+        if (!request.route_request.has_flag(nat::RouteRequest::kIsHint)) requests.push_back(request);
+      });
+      body = datapath::get_array_bytes<datapath::Request>(requests);
+    }
+    backlog.push_message(header, body);
+  }
 }
 
 }  // namespace ftnat::test

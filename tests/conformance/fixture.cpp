@@ -38,13 +38,13 @@ FTNAT_INSTANTIATE_PATHS(Conformance);
 FTNAT_INSTANTIATE_STATEFUL(Stateful);
 
 void PrintTo(TestMode mode, std::ostream* stream) {
-  *stream << (mode.path == PacketPath::kBurst ? "burst_" : "translator_")
+  *stream << std::array{"translator_", "primary_", "replica_"}[static_cast<std::size_t>(mode.path)]
           << std::array{"undisturbed", "replay", "snapshot"}[static_cast<std::size_t>(mode.takeover)];
 }
 
 std::vector<TestMode> list_modes(const std::vector<Takeover>& takeovers) {
   std::vector<TestMode> modes;
-  for (const PacketPath path : {PacketPath::kTranslator, PacketPath::kBurst}) {
+  for (const PacketPath path : {PacketPath::kTranslator, PacketPath::kPrimary, PacketPath::kReplica}) {
     for (const Takeover takeover : takeovers) modes.push_back({path, takeover});
   }
   return modes;
@@ -88,7 +88,8 @@ void Conformance::start_nat(std::uint64_t seed) {
 
 void Conformance::create_translators(nat::StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms) {
   translator_ = std::make_unique<nat::OfflineTranslator>(nat, seed, start_ms);
-  if (GetParam().path == PacketPath::kBurst) burst_translator_ = std::make_unique<BurstTranslator>(nat, seed);
+  if (GetParam().path != PacketPath::kTranslator)
+    burst_translator_ = std::make_unique<BurstTranslator>(nat, seed, GetParam().path == PacketPath::kReplica);
 }
 
 void Conformance::reload_settings() { nat_->reload(settings); }
@@ -115,6 +116,7 @@ std::vector<log::BatchView> Conformance::get_batches() const {
 void Conformance::take_over() {
   if (nat_ == nullptr) start_nat();
   if (takeover == Takeover::kNone) return;
+  if (burst_translator_) burst_translator_->flush_counts();
   collect_batches();
   const LogPosition position = nat_->get_log().get_position();
   auto successor = std::make_unique<nat::StandaloneNat>(layout);
@@ -156,6 +158,7 @@ std::vector<nat::NatEvent> Conformance::get_events() {
 }
 
 nat::CounterRow Conformance::get_counter(std::uint32_t index) {
+  if (burst_translator_) burst_translator_->flush_counts();
   collect_batches();
   const std::vector<log::BatchView> batches = get_batches();
   recovery::fold_counters(get_state().counters,
@@ -169,9 +172,9 @@ Side Conformance::get_ingress(const PacketSpec& spec) const {
 
 void Conformance::send_burst(const std::vector<TestFrame>& frames) {
   if (nat_ == nullptr) start_nat();
-  result = burst_translator_ ? burst_translator_->translate_burst(frames, get_time())
+  result = burst_translator_ ? burst_translator_->translate_burst(frames, get_time(), readable_batch)
                              : translate_each(*translator_, frames);
-  collect_batches();  // One batch for each burst makes required_batch exact.
+  collect_batches();
 }
 
 std::string Conformance::send(const PacketSpec& spec, Side side) {

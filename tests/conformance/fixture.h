@@ -1,6 +1,6 @@
 // Sends built frames through the whole packet path and describes what comes out.
 //
-// Every test runs on both packet paths. A Stateful test runs three times on each: undisturbed, and with a
+// Every test runs on each packet path. A Stateful test runs three times on each: undisturbed, and with a
 // takeover before every packet, in which a fresh engine gets the state from the replayed log or from a
 // snapshot.
 #pragma once
@@ -39,7 +39,8 @@ PacketSpec make_next_segment(PacketSpec syn, std::uint8_t flags, const PacketSpe
 enum class Takeover : std::uint8_t { kNone, kReplay, kSnapshot };
 enum class PacketPath : std::uint8_t {
   kTranslator,  // nat::Translator alone, as in `ftnat translate`.
-  kBurst,       // BurstProcessor and OutputQueue, as in a worker.
+  kPrimary,     // A worker that runs its own requests.
+  kReplica,     // A worker that sends its requests to another node.
 };
 
 struct TestMode {
@@ -63,6 +64,11 @@ class Conformance : public testing::TestWithParam<TestMode> {
   // Replaces the engine now, as `takeover` says.
   void take_over();
   nat::NatState& get_state() { return nat_->get_state(); }
+  nat::StandaloneNat& get_nat() { return *nat_; }
+  // Whether a frame of the last burst left a worker before any commit.
+  [[nodiscard]] bool has_unheld_frame() const {
+    return burst_translator_ && burst_translator_->get_unheld_frame_count() > 0;
+  }
   void end_connection(const packet::FlowKey& outbound_key);
   void send_hint(packet::FlowInput input);
   std::vector<nat::NatEvent> get_events();
@@ -92,6 +98,7 @@ class Conformance : public testing::TestWithParam<TestMode> {
   Takeover takeover = GetParam().takeover;
   nat::TranslationResult result;
   PacketSpec received;
+  BatchIndex readable_batch = kMaxBatchIndex;  // See BurstTranslator::translate_burst().
 
  private:
   void create_translators(nat::StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms);
@@ -99,8 +106,8 @@ class Conformance : public testing::TestWithParam<TestMode> {
   [[nodiscard]] std::vector<log::BatchView> get_batches() const;
 
   std::unique_ptr<nat::StandaloneNat> nat_;
-  std::unique_ptr<nat::OfflineTranslator> translator_;  // Also keeps the time on PacketPath::kBurst.
-  std::unique_ptr<BurstTranslator> burst_translator_;   // Only on PacketPath::kBurst.
+  std::unique_ptr<nat::OfflineTranslator> translator_;  // Also keeps the time on the other paths.
+  std::unique_ptr<BurstTranslator> burst_translator_;   // Null on PacketPath::kTranslator.
   std::vector<ByteVector> batches_;                     // Of all epochs.
   std::size_t folded_batch_count_ = 0;
 };

@@ -180,7 +180,14 @@ TEST_P(Conformance, HairpinWaitsForBothLegsAndAReplyForItsConnection) {
   layout.filtering = nat::Filtering::kEndpointIndependent;
   const auto get_required_batch = [&](const PacketSpec& spec) {
     deliver(spec);
-    return result.frames.at(0).required_batch;
+    const bool is_outbound = get_ingress(spec) == Side::kInside;
+    const Endpoint local = is_outbound ? spec.source : spec.destination;
+    const Endpoint remote = is_outbound ? spec.destination : spec.source;
+    const packet::FlowKey key{local.address, remote.address, local.port,
+                              remote.port,   spec.protocol,  get_ingress(spec)};
+    return nat::decide_route(get_nat().get_executor(), nat::FragmentCache().get_identifications(), {{key}},
+                             get_time())
+        .required_batch;
   };
   const BatchIndex first_batch = get_required_batch(make_udp(kSubscriberB, kServer));
   const PacketSpec request = received;

@@ -18,7 +18,7 @@ using simulation::MemoryDisk;
 // Opens a state directory with the calls of Node's constructor.
 struct StartedNode {
   StartedNode(DiskImage image, const nat::NatLayout& layout)
-      : disk(std::move(image), [] {}), state(layout, 1) {
+      : disk(std::move(image), [](bool) {}), state(layout, 1) {
     replica::EventRecorder recorder(state, nullptr, nullptr,
                                     storage::migrate_node_state(disk, layout, 1, nullptr));
     log::BatchLog log(std::size_t{1} << 16);
@@ -88,7 +88,7 @@ DiskImage read_image(MemoryDisk& disk) {
 TEST(StateCorruption, ANodeStartsFromACommittedStateAndCatchesUp) {
   const nat::NatLayout layout = RandomPrimary::create_layout(200, nat::Filtering::kAddressDependent);
   RandomPrimary primary(layout, 1);
-  MemoryDisk disk({}, [] {});
+  MemoryDisk disk({}, [](bool) {});
   recovery::DiskStore store(disk);
   std::map<BatchIndex, std::uint64_t> digests{{BatchIndex{0}, nat::NatState(layout, 1).compute_digest()}};
   const auto run_steps = [&](int count) {

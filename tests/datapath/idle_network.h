@@ -5,7 +5,7 @@
 namespace ftnat::test {
 
 // A peer network without peers, which counts the calls of wake().
-class IdleNetwork final : public group::PeerNetwork {
+class IdleNetwork : public group::PeerNetwork {
  public:
   bool send_message(NodeIndex /*peer*/, Bytes /*header*/, Bytes /*body*/) override { return false; }
   void reset_connection(NodeIndex /*peer*/) override {}

@@ -5,11 +5,9 @@
 #include <deque>
 #include <random>
 
-#include "datapath/emit_controller.h"
-#include "datapath/worker_pool.h"
 #include "nat/policy/policy_change.h"
 #include "tests/base/manual_clock.h"
-#include "tests/datapath/idle_network.h"
+#include "tests/datapath/worker_node.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat::test {
@@ -42,14 +40,15 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
   [[nodiscard]] bool has_backlog() const { return !queue_.empty(); }
 
   std::size_t receive(std::span<Frame> frames) override {
-    before_receive();
     is_congested_ = queue_.size() > kQueueCapacity / 4 * 3;
     std::size_t count = 0;
     for (; count < frames.size() && !queue_.empty(); queue_.pop_front())
       frames[count++] = create_frame(std::move(queue_.front()));
     return count;
   }
-  std::size_t transmit(std::span<const Frame> frames, Epoch /*epoch*/) override {
+  port::FenceToken take_fence_token(MonotonicNs /*now_ns*/) override { return {}; }
+  void wake() override {}
+  std::size_t transmit(std::span<const Frame> frames, port::FenceToken /*token*/) override {
     for (const Frame& frame : frames) {
       const Traffic traffic = frames_.at(frame.handle).traffic;
       ++emitted_counts[traffic];
@@ -72,7 +71,6 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
 
   port::PortQueue& get_queue(std::size_t /*worker_index*/) override { return *this; }
 
-  std::function<void()> before_receive;
   double time = 0;
   double drop_cost = 0.25;
   std::array<std::size_t, kTrafficCount> sent_counts{};
@@ -110,12 +108,11 @@ class LoadShedding : public testing::Test {
         .static_mappings = {{packet::Protocol::kTcp, kHeavyEndpoint, kStaticEndpoint}}};
     const auto policy = nat::derive_policy(state_, settings, {});
     sequencer_.open_batch(1);
-    nat::append_policy(state_, sequencer_, log_, {}, policy, nat::encode_policy(policy->get_data()));
-    emit_controller_.begin_epoch(1);
-    emit_controller_.confirm_fence(1);
-    emit_controller_.set_lease_deadline(MonotonicNs{INT64_MAX});
-    emit_controller_.set_durable_batch(kMaxBatchIndex);
-    workers_.set_mode(datapath::WorkerMode::kRun);
+    nat::append_policy(state_, sequencer_, log_, {.position = {3, 0}}, policy,
+                       nat::encode_policy(policy->get_data()));
+    node_.commit_batches(1);
+    node_.controller.set_writable_epoch(3);
+    node_.controller.set_durable_batch(kMaxBatchIndex, 0);
     for (std::uint32_t index = 0; index < kQuietSubscriberCount; ++index)
       port_.add_arrival({build_frame({.source = {{kInsideBase + index}, 1000}, .destination = kServer})});
     for (std::uint16_t port = 0; port < 1000; ++port)
@@ -129,11 +126,12 @@ class LoadShedding : public testing::Test {
   void run_worker(const Load& load, double duration, const std::function<Arrival()>& make_heavy_arrival) {
     double arrival_time = port_.time = 0;
     double seal_time = 0;
+    double step_time = 0;
     std::deque<std::pair<double, BatchIndex>> commits;
-    bool has_ended = false;
-    port_.before_receive = [&] {
+    do {
       clock_.now_ns = convert_ms_to_ns(now_ms_ + std::llround(port_.time) / 1000);
-      if (!port_.has_backlog()) port_.time += 16;
+      if (!port_.has_backlog() || port_.time == step_time) port_.time += 16;
+      step_time = port_.time;
       const double rate = load.quiet_rate + load.heavy_rate;
       for (; arrival_time < std::min(port_.time, duration); arrival_time += 1 / rate) {
         if (std::bernoulli_distribution(load.heavy_rate / rate)(random_)) {
@@ -142,19 +140,16 @@ class LoadShedding : public testing::Test {
           add_quiet_arrivals();
         }
       }
-      if (port_.time >= seal_time && sequencer_.seal_batch({}, log_)) {
+      if (port_.time >= seal_time && sequencer_.seal_batch({.position = {3, 0}}, log_)) {
         seal_time = port_.time + load.seal_interval;
         commits.emplace_back(port_.time + load.commit_delay, log_.get_last_batch());
         log_.release_batches(log_.get_last_batch());
       }
       for (; !commits.empty() && commits.front().first <= port_.time; commits.pop_front())
-        emit_controller_.set_committed_batch(commits.front().second);
-      has_ended = port_.time >= duration && port_.is_idle();
-    };
-    while (!has_ended) {
-      const MonotonicNs next_step_ns = workers_.get_worker(0).step(clock_.now_ns);
-      clock_.now_ns = std::max(clock_.now_ns, next_step_ns);
-    }
+        node_.commit_batches(commits.front().second);
+      node_.renew_lease();
+      node_.run_step();
+    } while (port_.time < duration || !port_.is_idle());
     now_ms_ += std::llround(port_.time) / 1000 + 1;
   }
 
@@ -225,17 +220,12 @@ class LoadShedding : public testing::Test {
   std::uint32_t serial_ = 0;
   std::int64_t now_ms_ = 1000;
   std::vector<Endpoint> external_;  // Of the quiet subscribers, then of the heavy one's connections.
-  const config::Config config_{.datapath = {.worker_count = 1, .busy_poll_us = 0}};
   nat::NatState state_{{{{{kInsideBase}, 16}}, 64, 1'000'000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   SimulatedPort port_;
-  IdleNetwork network_;
   ManualClock clock_;
-  datapath::EmitController emit_controller_{config_.replication};
-  datapath::GroupClock group_clock_;
-  datapath::WorkerPool workers_{{config_, state_, sequencer_, port_, network_, clock_, std::mt19937_64(1),
-                                 emit_controller_.get_permission(), group_clock_}};
+  WorkerNode node_{0, state_, sequencer_, log_, port_, clock_};
 };
 
 TEST_F(LoadShedding, AnOutboundElephantFlowLosesItsOwnPackets) {

@@ -2,12 +2,12 @@
 // order. There is no port and no second core, so these are lower bounds for `ftnat bench`.
 #include <benchmark/benchmark.h>
 
-#include "datapath/emit_controller.h"
-#include "datapath/load_shedder.h"
 #include "nat/policy/policy_change.h"
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
 #include "recovery/row_loader.h"
+#include "tests/base/manual_clock.h"
+#include "tests/datapath/worker_node.h"
 #include "tests/packet/packet_builder.h"
 
 namespace ftnat::datapath {
@@ -18,16 +18,25 @@ constexpr std::size_t kFloodPacketCount = 1 << 21;
 constexpr std::size_t kHeaderBytes = 64;
 using Header = std::array<std::uint8_t, kHeaderBytes>;
 
-class DiscardingQueue final : public port::PortQueue {
+class DiscardingQueue final : public port::PortQueue, public port::QueueSet {
  public:
-  std::size_t receive(std::span<Frame> /*frames*/) override { return 0; }
-  std::size_t transmit(std::span<const Frame> frames, Epoch /*epoch*/) override { return frames.size(); }
+  port::PortQueue& get_queue(std::size_t /*worker_index*/) override { return *this; }
+  std::size_t receive(std::span<Frame> frames) override {
+    std::ranges::copy(input, frames.begin());
+    return std::exchange(input, {}).size();
+  }
+  port::FenceToken take_fence_token(MonotonicNs /*now_ns*/) override { return {}; }
+  std::size_t transmit(std::span<const Frame> frames, port::FenceToken /*token*/) override {
+    return frames.size();
+  }
+  void wake() override {}
   void release(std::span<const Frame> /*frames*/) override {}
   std::optional<Frame> allocate() override { return std::nullopt; }
   void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
   [[nodiscard]] bool is_congested() const override { return has_backlog; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 4 * kMaxBurstSize; }
 
+  std::span<const Frame> input;
   bool has_backlog = false;
 };
 
@@ -39,12 +48,16 @@ void prefault_state(const nat::NatState& state, const nat::Policy& policy) {
 class Fixture {
  public:
   Fixture() {
-    emit_controller_.begin_epoch(1);
     const auto policy = nat::derive_policy(state, {.external_prefixes = {{{0xC6120000}, 18}}}, {});
     prefault_state(state, *policy);
     log.prefault();
     sequencer_.open_batch(1);
-    nat::append_policy(state, sequencer_, log, {}, policy, nat::encode_policy(policy->get_data()));
+    nat::append_policy(state, sequencer_, log, header_, policy, nat::encode_policy(policy->get_data()));
+    node_.commit_batches(1);
+    node_.controller.set_writable_epoch(3);
+    node_.controller.set_durable_batch(kMaxBatchIndex, 0);
+    node_.renew_lease();
+    node_.run_until_idle();
   }
 
   // Runs the burst at `offset` in `headers`, and seals a batch. Returns how many packets were emitted.
@@ -55,14 +68,12 @@ class Fixture {
       buffers[index] = headers[offset + index];
       frames[index] = {buffers[index].data(), 0, kHeaderBytes, static_cast<Side>(buffers[index][0])};
     }
-    const std::uint64_t emitted_count = counters_.emitted.get();
-    output_.begin_burst(1, false);
-    processor_.process_burst(shedder_.admit_burst(frames, 1).frames, 1, true);
-    output_.release_committed(BatchIndex{UINT64_MAX}, 1);
-    output_.drop_expired(1);
-    output_.transmit(1);
-    sequencer_.seal_batch({}, log);
-    return counters_.emitted.get() - emitted_count;
+    const Counter& emitted = node_.worker.get_counters().emitted;
+    const std::uint64_t emitted_count = emitted.get();
+    port.input = frames;
+    node_.run_until_idle();
+    sequencer_.seal_batch(header_, log);
+    return emitted.get() - emitted_count;
   }
 
   [[nodiscard]] std::vector<log::BatchView> get_batches(BatchIndex after, BatchIndex last) const {
@@ -80,14 +91,11 @@ class Fixture {
 
  private:
   log::Sequencer sequencer_{1, log::Stream::kMaxCapacityBytes};
-  nat::Executor executor_{state, sequencer_.get_stream(0), 0};
-  PacketCounters counters_;
-  OutputQueue output_{port, counters_, generate_random_word};
-  EmitController emit_controller_{{.enabled = false}};
-  LoadShedder shedder_{port,  executor_,           output_, emit_controller_.get_permission(),
-                       false, generate_random_word};
-  nat::FragmentCache fragments_;
-  BurstProcessor processor_{executor_, fragments_, output_, generate_random_word()};
+  const log::BatchHeader header_{.position = {3, 0}};
+  ManualClock clock_;
+  test::WorkerNode node_{
+      0,    state,  sequencer_,         log,
+      port, clock_, std::mt19937_64(1), {.replication = {.enabled = false}, .datapath = {.worker_count = 1}}};
 };
 
 Fixture& get_fixture() {

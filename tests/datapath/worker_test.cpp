@@ -1,11 +1,9 @@
 // One worker, step by step.
 #include <gtest/gtest.h>
 
-#include "datapath/emit_controller.h"
-#include "datapath/worker_pool.h"
 #include "nat/policy/policy_change.h"
 #include "tests/base/manual_clock.h"
-#include "tests/datapath/idle_network.h"
+#include "tests/datapath/worker_node.h"
 #include "tests/packet/packet_builder.h"
 #include "tests/port/memory_port.h"
 
@@ -14,109 +12,159 @@ namespace {
 
 constexpr Ipv4Address kSubscriber{0x64400000};  // 100.64.0.0
 
-class WorkerTest : public testing::Test {
+constexpr MonotonicNs kHoldLimitNs = ForwardingLimits().get_usable_hold_ns();
+
+class WorkerTest : public testing::TestWithParam<config::OutputCommit> {
  protected:
   WorkerTest() {
     const auto policy = nat::derive_policy(state_, {.external_prefixes = {{{0xCB007100}, 30}}}, {});
     sequencer_.open_batch(1);
-    nat::append_policy(state_, sequencer_, log_, {}, policy, nat::encode_policy(policy->get_data()));
-    emit_controller_.begin_epoch(3);
-    emit_controller_.confirm_fence(3);
-    emit_controller_.set_lease_deadline(MonotonicNs{INT64_MAX});
-    emit_controller_.set_durable_batch(kMaxBatchIndex);
-    workers_.set_mode(WorkerMode::kRun);
-    queue_.add_input(
-        {test::build_frame({.source = {kSubscriber, 1000}, .destination = {{0xC0000201}, 443}})});
+    nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
+    node_.commit_batches(1);
+    node_.controller.set_writable_epoch(3);
+    node_.controller.set_durable_batch(kMaxBatchIndex, 0);
+    advance_time(0);
+    add_packet(1000);
   }
 
-  void run_step() { worker_.step(clock_.now_ns); }
+  void add_packet(std::uint16_t source_port) {
+    queue_.add_input({test::build_frame(
+        {.source = {kSubscriber, source_port}, .destination = {{0xC0000201}, source_port}})});
+  }
+  void advance_time(MonotonicNs duration_ns) {
+    clock_.now_ns += duration_ns;
+    node_.renew_lease();
+    node_.run_until_idle();
+  }
   void commit_batch() {
-    ASSERT_TRUE(sequencer_.seal_batch({}, log_));
-    emit_controller_.set_committed_batch(log_.get_last_batch());
+    ASSERT_TRUE(sequencer_.seal_batch(header_, log_));
+    node_.commit_batches(log_.get_last_batch());
+  }
+  // Commits what the held frames wait for, and runs no step after that.
+  void commit_answers() {
+    commit_batch();
+    if (GetParam() != config::OutputCommit::kAll) return;
+    node_.run_until_idle();
+    commit_batch();
+  }
+  [[nodiscard]] std::uint64_t count_drops(packet::DropReason reason) const {
+    return node_.workers.get_statistics().drop_counts[static_cast<std::size_t>(reason)];
   }
 
-  const config::Config config_{.datapath = {.worker_count = 1, .busy_poll_us = 0}};
+  const log::BatchHeader header_{.position = {3, 0}};
   nat::NatState state_{{.inside_prefixes = {{kSubscriber, 24}}, .max_connections = 1000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   MemoryPort port_;
   MemoryQueue& queue_ = port_.get_queue(0);
-  test::IdleNetwork network_;
   ManualClock clock_;
-  EmitController emit_controller_{config_.replication};
-  GroupClock group_clock_;
-  WorkerPool workers_{{config_, state_, sequencer_, port_, network_, clock_, std::mt19937_64(1),
-                       emit_controller_.get_permission(), group_clock_},
-                      1};
-  Worker& worker_ = workers_.get_worker(0);
+  test::WorkerNode node_{
+      0,
+      state_,
+      sequencer_,
+      log_,
+      port_,
+      clock_,
+      std::mt19937_64(1),
+      {.replication = {.output_commit = GetParam()}, .datapath = {.worker_count = 1, .busy_poll_us = 0}}};
 };
 
-TEST_F(WorkerTest, WakesTheLinkTaskAndEmitsAfterTheCommit) {
-  workers_.get_link_feedback().set_link_asleep(true);
-  run_step();
-  run_step();
-  EXPECT_EQ(network_.wake_count, 1U);
+TEST_P(WorkerTest, WakesTheLinkTaskAndEmitsAfterTheCommit) {
+  node_.workers.get_link_feedback().set_link_asleep(true);
+  node_.run_until_idle();
+  EXPECT_EQ(node_.network.wake_count, 1U);
+  commit_answers();
   EXPECT_TRUE(queue_.get_output().empty());
-  commit_batch();
-  run_step();
-  EXPECT_EQ(queue_.get_output().at(0).epoch, 3U);
-}
-
-TEST_F(WorkerTest, DoesNotTransmitIfTheLeaseEndsDuringAStep) {
-  run_step();
-  commit_batch();
-  const MonotonicNs step_start_ns = clock_.now_ns++;
-  emit_controller_.set_lease_deadline(clock_.now_ns);
-  worker_.step(step_start_ns);
-  EXPECT_TRUE(queue_.get_output().empty());
-  emit_controller_.set_lease_deadline(MonotonicNs{INT64_MAX});
-  run_step();
+  node_.run_step();
   EXPECT_EQ(queue_.get_output().size(), 1U);
 }
 
-TEST_F(WorkerTest, LeavesFramesInThePortDuringAPause) {
-  {
-    const WorkerPause pause(workers_);
-    EXPECT_TRUE(pause.is_complete());
-    run_step();
-    EXPECT_EQ(workers_.get_statistics().received_count, 0U);
-  }
-  run_step();
-  EXPECT_EQ(workers_.get_statistics().created_connection_count, 1U);
+TEST_P(WorkerTest, DoesNotTransmitIfTheLeaseEndsDuringAStep) {
+  node_.run_step();
+  commit_answers();
+  clock_.now_ns += ForwardingLimits().get_usable_lease_ns();
+  node_.worker.step(clock_.now_ns - 1);
+  EXPECT_TRUE(queue_.get_output().empty());
+  advance_time(0);
+  EXPECT_EQ(queue_.get_output().size(), 1U);
 }
 
-TEST_F(WorkerTest, APauseWaitsForTheRunningBurst) {
-  std::optional<WorkerPause> pause;
-  queue_.before_receive = [&] { EXPECT_FALSE(pause.emplace(workers_).is_complete()); };
-  run_step();
+TEST_P(WorkerTest, JudgesNoFrameDuringAPause) {
+  {
+    const log::WorkerPause pause(state_.worker_gate);
+    EXPECT_TRUE(pause.is_complete());
+    node_.run_until_idle();
+    EXPECT_EQ(node_.workers.get_statistics().created_connection_count, 0U);
+  }
+  node_.run_step();
+  EXPECT_EQ(node_.workers.get_statistics().created_connection_count, 1U);
+}
+
+TEST(WorkerGate, APauseWaitsForTheRunningBurst) {
+  log::WorkerGate gate(2);
+  std::optional<log::WorkerPause> pause;
+  gate.run_burst(1, [&] { EXPECT_FALSE(pause.emplace(gate).is_complete()); });
   EXPECT_TRUE(pause && pause->is_complete());
 }
 
-TEST_F(WorkerTest, ADrainEndsOnlyAfterTheHeldFramesHaveLeft) {
-  workers_.set_mode(WorkerMode::kDrain);
-  run_step();
-  clock_.now_ns += 10 * kMillisecondNs;
-  for (int step = 0; step < 100; ++step) run_step();
-  EXPECT_FALSE(workers_.have_stopped());
-  commit_batch();
-  for (int step = 0; step < 100; ++step) run_step();
-  EXPECT_TRUE(workers_.have_stopped());
+// Expiry and idle reservations are due in each of these steps.
+TEST_P(WorkerTest, ADrainWaitsForHeldFramesAndCountsButNotForBackgroundWork) {
+  node_.workers.drain_workers(clock_.now_ns);
+  for (int step = 0; step < 300; ++step) advance_time(kMillisecondNs);
+  for (int step = 0; step < 2; ++step) {
+    EXPECT_FALSE(node_.workers.drain_workers(clock_.now_ns));
+    commit_batch();
+    for (int repeat = 0; repeat < 2; ++repeat) {
+      clock_.now_ns += kMillisecondNs;
+      node_.run_step();
+    }
+  }
+  EXPECT_TRUE(node_.workers.drain_workers(clock_.now_ns));
   EXPECT_EQ(queue_.get_output().size(), 1U);
 }
 
-// Expiry and idle reservations are due in each millisecond, so a slow worker has work in every step.
-TEST_F(WorkerTest, BackgroundWorkDoesNotProlongADrain) {
-  workers_.set_mode(WorkerMode::kDrain);
-  run_step();
-  commit_batch();
-  for (int step = 0; step < 3; ++step) {
-    EXPECT_FALSE(workers_.have_stopped());
-    clock_.now_ns += kMillisecondNs;
-    run_step();
-  }
-  EXPECT_TRUE(workers_.have_stopped());
+TEST_P(WorkerTest, DropsAtTheHoldLimitEvenIfTheBatchCommitsThenAndTakesNoYoungerFrame) {
+  node_.run_until_idle();
+  add_packet(1001);
+  advance_time(200 * kMillisecondNs);
+  advance_time(kHoldLimitNs - 200 * kMillisecondNs);
+  EXPECT_EQ(count_drops(packet::DropReason::kHoldTimeout), 0U);
+  ++clock_.now_ns;
+  commit_answers();
+  node_.run_until_idle();
+  EXPECT_EQ(count_drops(packet::DropReason::kHoldTimeout), 1U);
+  ASSERT_EQ(queue_.get_output().size(), 1U);
+  EXPECT_EQ(test::read_translation({}, queue_.get_output()[0].bytes).destination.port, 1001);
+}
+
+TEST_P(WorkerTest, BoundsTheHeldFrames) {
+  const std::size_t capacity = queue_.get_buffer_count() / 2;
+  for (std::size_t count = 0; count < capacity + 1000; ++count) add_packet(1000 + count % 500);
+  advance_time(0);
+  advance_time(30 * kMillisecondNs);
+  EXPECT_GT(queue_.get_owned_count(), capacity / 2);
+  EXPECT_LE(queue_.get_owned_count(), capacity);
+}
+
+TEST_P(WorkerTest, AFrameWaitsUntilItsPortIsOnTheDisks) {
+  node_.controller.set_durable_batch(0, 0);
+  node_.run_until_idle();
+  commit_answers();
+  node_.run_until_idle();
+  EXPECT_TRUE(queue_.get_output().empty());
+  node_.controller.set_durable_batch(log_.get_last_batch(), 0);
+  node_.run_until_idle();
+  commit_answers();
+  node_.run_until_idle();
   EXPECT_EQ(queue_.get_output().size(), 1U);
 }
+
+INSTANTIATE_TEST_SUITE_P(OutputCommit, WorkerTest,
+                         testing::Values(config::ReplicationConfig().output_commit,
+                                         config::OutputCommit::kAll),
+                         [](const auto& test) {
+                           return test.param == config::OutputCommit::kAll ? "All" : "Default";
+                         });
 
 }  // namespace
 }  // namespace ftnat::datapath

@@ -6,11 +6,12 @@
 #include "base/errors.h"
 #include "group/member.h"
 #include "group/messages.h"
+#include "tests/group/idle_host.h"
 
 namespace ftnat {
 namespace {
 
-class Environment final : public group::PeerNetwork, public group::StateHost {
+class Environment final : public group::PeerNetwork, public test::IdleHost {
  public:
   explicit Environment(Bytes input) : input_(input) {}
   [[nodiscard]] bool has_input() const { return !input_.empty(); }
@@ -43,36 +44,28 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
   std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t) override { return nullptr; }
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex) const override { return std::nullopt; }
 
-  [[nodiscard]] group::StateStatus get_state_status() const override { return group::StateStatus::kReady; }
-  void follow_primary(NodeIndex) override {}
   bool fetch_state(NodeIndex, LogPosition position) override {
     log.reset(position);
     return true;
   }
-  [[nodiscard]] bool is_healthy() const override { return true; }
-  [[nodiscard]] group::HostBacklog get_backlog() const override { return {}; }
+  bool truncate_log(BatchIndex last_batch) override {
+    log.truncate_after(last_batch);
+    return true;
+  }
+  [[nodiscard]] BatchIndex get_applied_batch() const override { return log.get_evictable_batch(); }
   void set_committed_batch(BatchIndex batch) override {
     FTNAT_ASSERT(batch <= log.get_last_batch());
     log.release_batches(batch);
   }
-  [[nodiscard]] BatchIndex get_synced_batch() const override { return log.get_released_batch(); }
+  [[nodiscard]] BatchIndex get_synced_batch() const override { return log.get_evictable_batch(); }
   void set_durable_batch(BatchIndex batch, BatchIndex) override {
     FTNAT_ASSERT(batch <= log.get_last_batch());
   }
   void start_primary(Epoch epoch, bool) override { epoch_ = epoch; }
-  [[nodiscard]] std::uint64_t get_replay_progress() const override { return 0; }
   bool seal_batch() override {
     return log.append(
         log::BatchView(log::build_batch({.position = {epoch_, log.get_last_batch() + 1}}, {}).data()));
   }
-  void set_emit_deadline(MonotonicNs) override {}
-  bool stop_primary() override { return true; }
-  void begin_switchover() override {}
-  bool advertise_next_hop(Epoch) override { return true; }
-  bool drain_traffic() override { return true; }
-  bool discard_traffic() override { return true; }
-  void cancel_drain() override {}
-  [[nodiscard]] Epoch get_fence_epoch() const override { return 0; }
 
   log::BatchLog log{4096};
   MonotonicNs clock_ns = 1;
@@ -89,27 +82,30 @@ class Environment final : public group::PeerNetwork, public group::StateHost {
   static std::vector<std::uint8_t> copy_bytes(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
 
   std::vector<std::uint8_t> build_heartbeat(NodeIndex peer) {
-    group::Heartbeat heartbeat{.state_flags = static_cast<std::uint16_t>(draw_below(32)),
-                               .sequence = ++sequence_,
-                               .sent_ns = clock_ns,
-                               .echo_sent_ns = sent_.sent_ns,
-                               .position = draw_position(),
-                               .committed_batch = BatchIndex{draw_below(256)},
-                               .synced_batch = BatchIndex{draw_below(256)}};
+    group::Heartbeat heartbeat{
+        .state_flags = static_cast<std::uint16_t>(draw_below(256) + 256 * draw_below(4)),
+        .sequence = ++sequence_,
+        .sent_ns = clock_ns,
+        .echo_sent_ns = sent_.sent_ns,
+        .position = draw_position(),
+        .committed_batch = BatchIndex{draw_below(256)},
+        .synced_batch = BatchIndex{draw_below(256)}};
     const Epoch epoch = sent_.state.adopted_epoch + draw_below(2);
     heartbeat.state = {.incarnations = sent_.state.incarnations,
                        .adopted_epoch = epoch,
                        .claimed_epoch = epoch,
                        .echo_nonce = sent_.state.incarnations[0].nonce,
-                       .granted_epoch = sent_.state.claimed_epoch,
-                       .granted_request_ns = sent_.sent_ns,
+                       .voted_epoch = sent_.state.claimed_epoch,
                        .session = session_,
+                       .shared_limit = draw_position(),
                        .switchover_id = draw_below(2),
                        .admission_state = static_cast<group::AdmissionState>(draw_below(5)),
                        .election_state = static_cast<group::ElectionState>(draw_below(5)),
-                       .session_state = static_cast<group::SessionState>(draw_below(4)),
+                       .session_state = static_cast<group::SessionState>(draw_below(5)),
                        .is_eligible = draw_below(2) == 0,
-                       .requests_lease = draw_below(2) == 0,
+                       .health = static_cast<Health>(draw_below(3)),
+                       .is_serving = draw_below(2) == 0,
+                       .is_resigning = draw_below(8) == 1,
                        .requests_recovery = draw_below(2) == 0};
     heartbeat.state.incarnations[peer] = {1, peer};
     return copy_bytes(get_object_bytes(heartbeat));

@@ -26,7 +26,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (std::size_t offset = 0; offset + 3 <= std::min(size, 3 * kMaxEditCount); offset += 3)
     *bytes[load_unaligned<std::uint16_t>(&data[offset]) % bytes.size()] = data[offset + 2];
   std::ranges::for_each(units, repair_checksum);
-  simulation::MemoryDisk disk(std::move(image), [] {});
+  simulation::MemoryDisk disk(std::move(image), [](bool) {});
   try {
     recovery::migrate_state_directory(disk, get_version1_layout());
   } catch (const InputError&) {

@@ -25,9 +25,9 @@ TEST(BatchLogTest, KeepsEveryUnreleasedBatchWhileItWraps) {
     } else {
       ++refusal_count;
       log.release_batches(
-          std::min<BatchIndex>(log.get_released_batch() + random() % 8, log.get_last_batch()));
+          std::min<BatchIndex>(log.get_evictable_batch() + random() % 8, log.get_last_batch()));
     }
-    ASSERT_LE(log.get_first_batch(), log.get_released_batch() + 1);
+    ASSERT_LE(log.get_first_batch(), log.get_evictable_batch() + 1);
     for (BatchIndex index = log.get_first_batch(); index <= log.get_last_batch(); ++index) {
       ASSERT_TRUE(std::ranges::equal(log.get_batch(index).get_bytes(), batches[index.get_value()]));
     }

@@ -26,7 +26,7 @@ struct Loaded {
 };
 
 Loaded migrate_and_load(DiskImage image, const recovery::MigrationOptions& options = {}) {
-  MemoryDisk disk(std::move(image), [] {});
+  MemoryDisk disk(std::move(image), [](bool) {});
   recovery::migrate_state_directory(disk, get_version1_layout(), options);
   const std::size_t file_count = disk.list_files().size();
   nat::NatState state(get_version1_layout(), 1);
@@ -43,7 +43,7 @@ class Migration : public testing::Test {
     EXPECT_EQ(loaded.connection_count, connection_count);
   }
   void check_refusal(const nat::NatLayout& layout) {
-    MemoryDisk disk(image_, [] { ADD_FAILURE() << "a refused migration wrote to the disk"; });
+    MemoryDisk disk(image_, [](bool) { ADD_FAILURE() << "a refused migration wrote to the disk"; });
     EXPECT_THROW(recovery::migrate_state_directory(disk, layout), InputError);
   }
 
@@ -171,7 +171,7 @@ TEST_F(Migration, AnAuditTrailShowsItsOneRecovery) {
 TEST_F(Migration, NothingIsWrittenUntilTheAuditEventsAreFlushed) {
   std::size_t appended_count = 0;
   std::size_t flushed_count = 0;
-  MemoryDisk disk(image_, [&] { EXPECT_EQ(flushed_count, 28U); });
+  MemoryDisk disk(image_, [&](bool) { EXPECT_EQ(flushed_count, 28U); });
   recovery::MigrationOptions options{
       .append_events = [&](auto, auto&, auto events, auto) { appended_count += events.size(); },
       .flush_events = [] { throw std::system_error(ENOSPC, std::generic_category()); }};
@@ -194,7 +194,7 @@ TEST_F(Migration, APowerLossOrAFullDiskAtAnyWriteLosesNothing) {
       SCOPED_TRACE(testing::Message() << node << ", write " << failing_index);
       std::size_t write_index = 0;
       DiskImage crash_image;
-      MemoryDisk disk(image, [&] {
+      MemoryDisk disk(image, [&](bool) {
         if (write_index++ != failing_index) return;
         crash_image = disk.create_crash_image(scheduler_);
         throw std::system_error(ENOSPC, std::generic_category());

@@ -61,9 +61,8 @@ void relay_frames(port::NetworkLink& link, std::FILE* record) {
       send_entries(input.append(chunk.data(), size_bytes), link, record);
     }
     for (auto frames = link.receive(); !frames.empty(); frames = link.receive()) {
-      for (const auto& [frame, epoch] : frames) {
-        const EntryHeader header{get_monotonic_ns(), static_cast<std::uint32_t>(epoch.get_value()),
-                                 frame.length, frame.side, EntryKind::kEmitted};
+      for (const auto& [frame, node] : frames) {
+        const EntryHeader header{get_monotonic_ns(), node, frame.length, frame.side, EntryKind::kEmitted};
         for (std::FILE* file : {record, stdout}) write_entry(file, header, frame.data);
       }
     }

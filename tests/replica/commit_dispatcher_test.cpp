@@ -41,9 +41,9 @@ TEST_F(CommitDispatcherTest, DeliversButRetainsBatchesThatAreNotReplayed) {
   replica_.step_task(dispatcher_);
   EXPECT_EQ(dispatcher_.get_delivered_batch(), 3);
   EXPECT_EQ(replica_.get_packet_count(), 0);
-  EXPECT_EQ(replica_.log.get_released_batch(), 0);
+  EXPECT_EQ(replica_.log.get_evictable_batch(), 0);
   replica_.step_follower();
-  EXPECT_EQ(replica_.log.get_released_batch(), 3);
+  EXPECT_EQ(replica_.log.get_evictable_batch(), 3);
 }
 
 TEST_F(CommitDispatcherTest, FoldsButRetainsBatchesThatAreNotCommitted) {
@@ -51,7 +51,7 @@ TEST_F(CommitDispatcherTest, FoldsButRetainsBatchesThatAreNotCommitted) {
     node->follower.dispatcher.set_committed_batch(1);
     node->step_follower();
     EXPECT_EQ(node->get_packet_count(), 2);
-    EXPECT_EQ(node->log.get_released_batch(), 1);
+    EXPECT_EQ(node->log.get_evictable_batch(), 1);
   }
 }
 

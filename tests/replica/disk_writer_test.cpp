@@ -41,7 +41,7 @@ class DiskWriterTest : public testing::Test {
 
   // Expects that a power loss now leaves the primary's state, at `batch`.
   void check_restart(BatchIndex batch) {
-    simulation::MemoryDisk image(replica_->disk.create_crash_image(), [] {});
+    simulation::MemoryDisk image(replica_->disk.create_crash_image(), [](bool) {});
     nat::NatState loaded(SampleHistory::get_layout(), 1);
     EXPECT_EQ(recovery::DiskStore(image).load(loaded).position.batch, batch);
     EXPECT_EQ(loaded.compute_digest(), replica_->primary.nat.get_state().compute_digest());
@@ -195,7 +195,8 @@ TEST_F(DiskWriterTest, ASnapshotCompletesIfTheWritersOutrunTheDisk) {
   hook_chunk_writes([&] {
     for (std::uint32_t slot = 0; slot < 100'000; ++slot) {
       replica_->rows.captures.snapshots[0].preserve_row(1, log::make_row_address(nat::kConnectionTable, slot),
-                                              get_object_bytes(nat::Connection{}), 1, kMaxBatchIndex);
+                                                        get_object_bytes(nat::Connection{}), 1,
+                                                        kMaxBatchIndex);
     }
   });
   check_new_batch_is_durable();

@@ -146,7 +146,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
 
   // A restart adds the records of the batches that it replays to the trail.
   static void check_restart(PowerLoss& power_loss, const RecordSet& expected_records) {
-    simulation::MemoryDisk disk(power_loss.image, [] {});
+    simulation::MemoryDisk disk(power_loss.image, [](bool) {});
     nat::NatState state(SampleHistory::get_layout(), 1);
     const auto visit_batch = [&](LogPosition, log::BatchView batch) {
       add_records(power_loss.audit_records, batch);

@@ -13,7 +13,8 @@ class FaultyDisk final : public recovery::FileSystem {
   using FaultHook = std::function<void(Operation, const std::string& name)>;
 
   // before_write() runs before each change, while no other change can.
-  explicit FaultyDisk(std::function<void()> before_write) : disk_({}, std::move(before_write)) {}
+  explicit FaultyDisk(std::function<void()> before_write)
+      : disk_({}, [hook = std::move(before_write)](bool) { hook(); }) {}
 
   // `hook` runs before each change, and may throw or block. kRenameSync follows a rename.
   void set_fault_hook(FaultHook hook) {

@@ -44,6 +44,8 @@ struct LogNode {
   static constexpr Ipv4Address kSubscriberAddress{0x64400001};
   static constexpr Ipv4Address kExternalAddress{0xC6120001};
 
+  static constexpr MonotonicNs kReadLeaseNs = 5 * kMillisecondNs;
+
   static nat::NatSettings get_initial_settings() { return {.external_prefixes = {{kExternalAddress, 32}}}; }
   static packet::FlowKey get_key(std::uint16_t source_port) {
     return {kSubscriberAddress, {0xC6130001}, source_port, 80, packet::Protocol::kUdp};
@@ -62,7 +64,7 @@ struct LogNode {
                                    writer.prepare_epoch(end);
                                    if (during_promotion) std::exchange(during_promotion, nullptr)();
                                  },
-                             .on_promotion = [] {}},
+                             .on_role_change = [] {}},
                   .store_batches = [this](std::span<const log::BatchView> batches, std::uint64_t /*log_id*/) {
                     for (const log::BatchView batch : batches)
                       stored_batches.push_back(batch.get_header().position.batch);
@@ -100,6 +102,12 @@ struct LogNode {
     while (log.get_last_batch() < primary.log.get_last_batch())
       ASSERT_TRUE(log.append(primary.log.get_batch(log.get_last_batch() + 1)));
   }
+  // Also commits and replays them.
+  void follow_log(const LogNode& primary) {
+    receive_log(primary);
+    commit_log();
+    step_follower();
+  }
   [[nodiscard]] std::uint64_t get_packet_count() const {
     const std::uint32_t subscriber = rows.numbering.find_index(kSubscriberAddress).value_or(0);
     return rows.counters.load(nat::get_traffic_counter(subscriber, Side::kInside)).packet_count;
@@ -120,16 +128,16 @@ struct LogNode {
   nat::Executor executor{rows, sequencer.get_stream(0), 0};
   MemoryPort port;
   peer::ClockExchange network{std::make_unique<test::IdleNetwork>(), 0, clock, random()};
-  datapath::EmitController emit_controller{config.replication};
+  datapath::EmitController emit_controller{config.replication, {}, log};
   datapath::GroupClock group_clock;
   const datapath::WorkerEnvironment environment{
-      config, rows, sequencer, port, network, clock, random, emit_controller.get_permission(), group_clock};
-  datapath::WorkerPool workers{environment};
+      config,     0, {}, rows, sequencer, port, network, clock, random, emit_controller.get_permission(),
+      group_clock};
   EventRecorder recorder{rows, &audit_sink, nullptr};
   transfer::LogFollower follower;
   primary::LogWriter writer{environment, log,     follower,
                             group_clock, network, nat::derive_policy(rows, get_initial_settings(), {})};
-  primary::OperatorTask operator_task{rows, follower.state, writer, workers};
+  primary::OperatorTask operator_task{rows, follower.state, writer, {.read_lease_ns = kReadLeaseNs}};
 };
 
 }  // namespace ftnat::replica

@@ -123,21 +123,24 @@ TEST(LogWriterTest, StopLogsTheLastRecordsAndTheNodeFollowsFromThere) {
   second.open_epoch(2);
   second.send_packet(1001);
   ASSERT_TRUE(second.writer.seal_batch());
-  first.receive_log(second);
-  first.step_follower();
+  first.follow_log(second);
   EXPECT_EQ(first.rows.slots.get_used_count(), 2);
   EXPECT_EQ(first.get_packet_count(), 2);
   EXPECT_EQ(first.rows.compute_digest(), second.rows.compute_digest());
 }
 
-TEST(LogWriterTest, StopDiscardsAStateWhoseLastRecordsDoNotFitTheLog) {
+TEST(LogWriterTest, StopUndoesTheLastRecordsIfTheyDoNotFitTheLog) {
   LogNode node(config::Standby::kHot, std::size_t{1} << 20);
   node.open_epoch(1);
   do {
     node.send_packet(1000);
   } while (node.writer.seal_batch());
+  node.send_packet(1001);
+  ASSERT_EQ(node.rows.slots.get_used_count(), 2);
   ASSERT_TRUE(node.writer.stop());
-  EXPECT_EQ(node.follower.state.get_status(), group::StateStatus::kMissing);
+  node.step_follower();
+  EXPECT_EQ(node.rows.slots.get_used_count(), 1);
+  EXPECT_EQ(node.follower.state.get_status(), group::StateStatus::kReady);
 }
 
 }  // namespace

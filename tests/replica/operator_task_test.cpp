@@ -43,11 +43,8 @@ struct Primary : LogNode {
       return error.what();
     }
   }
-  // The worker has no lease, so its step changes no row.
   bool is_worker_paused() {
-    workers.set_mode(datapath::WorkerMode::kRun);
-    step_task(workers.get_worker(0));
-    return workers.get_worker(0).get_wait_reason() == datapath::WaitReason::kPause;
+    return !rows.worker_gate.run_burst(0, [] {});
   }
   [[nodiscard]] const nat::NatSettings& get_settings() const { return rows.get_policy().get_settings(); }
 
@@ -68,8 +65,7 @@ TEST(OperatorTaskTest, ReloadWithNewRulesReachesAReplicaInSmallBatches) {
   for (BatchIndex batch = 1; batch <= node.log.get_last_batch(); ++batch)
     EXPECT_LT(node.log.get_batch(batch).get_bytes().size(), 36'000);
   LogNode replica;
-  replica.receive_log(node);
-  replica.step_follower();
+  replica.follow_log(node);
   EXPECT_EQ(replica.rows.get_policy().get_settings(), create_settings_with_rules());
 }
 
@@ -84,8 +80,7 @@ TEST(OperatorTaskTest, StagedRulesSurviveACancelledPromotion) {
   replica.step_follower();
   ASSERT_TRUE(replica.writer.stop());
   ASSERT_EQ(node.run_request(std::move(future)), "");
-  replica.receive_log(node);
-  replica.step_follower();
+  replica.follow_log(node);
   EXPECT_EQ(replica.follower.state.get_divergence_count(), 0);
 }
 
@@ -165,8 +160,7 @@ TEST(OperatorTaskTest, ResultIsTrueIfTheEpochChangesAfterAnyStepOfAReload) {
     EXPECT_EQ(node.rows.rule_stage.get_rules().buffer, nullptr);
     ASSERT_EQ(node.run_request(node.operator_task.change_settings(settings)), "");
     LogNode replica;
-    replica.receive_log(node);
-    replica.step_follower();
+    replica.follow_log(node);
     EXPECT_EQ(replica.rows.get_policy().get_settings(), settings);
   }
 }
@@ -195,8 +189,7 @@ TEST(OperatorTaskTest, TerminationWaitsForAPendingBarrier) {
   EXPECT_EQ(node.run_request(std::move(termination)), "");
   EXPECT_EQ(count_live_connections(), 1);
   LogNode replica;
-  replica.receive_log(node);
-  replica.step_follower();
+  replica.follow_log(node);
   EXPECT_EQ(replica.rows.compute_digest(), node.rows.compute_digest());
 }
 

@@ -25,6 +25,9 @@ class ReplayDriverTest : public testing::TestWithParam<config::Standby> {
 
 TEST_P(ReplayDriverTest, OnlyAHotReplicaReplaysBeforeAPromotion) {
   replica_.step_follower();
+  EXPECT_EQ(state_.get_applied_batch(), 0);
+  replica_.commit_log();
+  replica_.step_follower();
   const bool is_hot = GetParam() == config::Standby::kHot;
   EXPECT_EQ(state_.get_applied_batch(), is_hot ? 2 : 0);
   EXPECT_EQ(replica_.follower.replay.get_lag_bytes(), is_hot ? 0 : replica_.log.count_bytes_after(0));
@@ -111,18 +114,22 @@ bool append_traffic(LogNode& node, std::size_t size_bytes, std::uint32_t record_
   return true;
 }
 
-TEST(HotReplayTest, PollIntervalDependsOnTheRateOfTheLog) {
+TEST(HotReplayTest, PollsWhileBatchesArriveAndIsWokenOnceIdle) {
   LogNode source(config::Standby::kCold);
   LogNode node;
+  ReplayDriver& replay = node.follower.replay;
   ASSERT_TRUE(append_traffic(node, 0));
-  const auto step_after = [&](MonotonicNs interval_ns) {
-    node.clock.now_ns += interval_ns;
+  const auto is_woken_by_commit = [&] {
     EXPECT_TRUE(append_traffic(source, 32'000, 1));
     node.receive_log(source);
-    return node.step_task(node.follower.replay);
+    node.commit_log();
+    replay.report_commit();
+    return replay.get_wakeup().take_signal();
   };
-  EXPECT_EQ(step_after(10'000'000), 10'000'000);
-  EXPECT_EQ(step_after(1'000'000), 1'000'000);
+  EXPECT_EQ(node.step_task(replay), 10 * kMillisecondNs);
+  EXPECT_TRUE(is_woken_by_commit());
+  EXPECT_LE(node.step_task(replay), 200 * kMicrosecondNs);
+  EXPECT_FALSE(is_woken_by_commit());
 }
 
 // A snapshot is installed only once the log has reached its cut, so a full log would never be released.

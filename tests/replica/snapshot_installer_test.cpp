@@ -44,7 +44,7 @@ class SnapshotInstallerTest : public testing::Test {
     EXPECT_EQ(state_.get_status(), group::StateStatus::kReady);
     EXPECT_EQ(replica_.rows.compute_digest(), primary_.rows.compute_digest());
     EXPECT_EQ(replica_.get_packet_count(), primary_.get_packet_count());
-    EXPECT_EQ(replica_.log.get_released_batch(), primary_.log.get_last_batch());
+    EXPECT_EQ(replica_.log.get_evictable_batch(), primary_.log.get_last_batch());
   }
 
   LogNode primary_;

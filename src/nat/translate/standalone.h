@@ -29,6 +29,8 @@ class StandaloneNat {
   Executor& get_executor() { return executor_; }
   NatState& get_state() { return state_; }
   log::BatchLog& get_log() { return log_; }
+  log::Sequencer& get_sequencer() { return sequencer_; }
+  [[nodiscard]] Epoch get_epoch() const { return header_.position.epoch; }
 
  private:
   void install_policy(const std::shared_ptr<Policy>& policy);
