@@ -132,6 +132,9 @@ void Election::prepare_switchover() {
 }
 
 void Election::name_successor(NodeIndex successor) {
+  // A degraded primary may have lagged itself.
+  if (context_.health <= Health::kDegraded)
+    backoff_end_ns_ = detector_.get_listening_ns() + kCommitBackoffResetNs;
   successor_ = successor;
   successor_end_ns_ = context_.now_ns + context_.get_delay_limit_ns();
 }
