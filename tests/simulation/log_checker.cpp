@@ -138,7 +138,7 @@ void LogChecker::record_emission(BatchIndex required_batch) {
       return is_prefix(required, {end.first, end.second});
     });
   };
-  if (std::ranges::count_if(stored_batches_, has_batch) < 2)
+  if (required_batch > committed_position_.batch || std::ranges::count_if(stored_batches_, has_batch) < 2)
     throw Violation(
         fmt::format("P1: a packet left before {} was on two machines", format_position(required)));
   emitted_position_ = std::max(emitted_position_, required);

@@ -97,8 +97,9 @@ std::vector<ConnectionUse> PacketChecker::record_emission(Frame frame, bool is_c
     add_use(Side::kOutside, {translated.protocol, translated.destination, translated.source},
             packet.spec.destination);
 
+  // A reload ends no connection, and one may have been opened after a recovery that lost its rule.
   const std::uint16_t port = packet.flow.remote.port;
-  if (is_current && id >= first_denied_id_ && port >= kFirstDeniedPort &&
+  if (is_current && id >= first_denied_id_ && port >= kFirstDeniedPort + lost_reload_count_ &&
       port < kFirstDeniedPort + denied_port_count_)
     throw Violation(fmt::format("P2: packet {} passes a rule that a confirmed reload added", id));
   return uses;

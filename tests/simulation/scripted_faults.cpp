@@ -198,6 +198,7 @@ class ScriptedFaults {
     scheduler_.run_for(kSecondNs / 2);
     world_.is_traffic_paused = false;
     world_.stray_node = primary_;
+    const MonotonicNs interval_ns = std::exchange(world_.settings.packet_interval_ns, kMillisecondNs / 5);
     isolate_node(primary_);
     run_rounds(2);
     get_process(primary_).stall_tasks("replay", scheduler_.draw_percent(50) ? 0 : 8 * kRoundNs);
@@ -208,6 +209,7 @@ class ScriptedFaults {
                         [](Link& link) { link.max_message_bytes = sizeof(group::Ack); });
     run_rounds(12);
     world_.stray_node.reset();
+    world_.settings.packet_interval_ns = interval_ns;
     get_process(primary_).crash();
     world_.start_process(primary_);
   }

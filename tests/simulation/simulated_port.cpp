@@ -30,12 +30,15 @@ std::size_t SimulatedQueue::receive(std::span<Frame> frames) {
   for (auto entry = buffers_.lower_bound(std::exchange(first_unjudged_handle_, next_handle_));
        entry != buffers_.end(); ++entry)
     entry->second.judged_ns = world_.scheduler.get_time_ns();
+  const bool needs_policy = !waiting_frames_.empty() && process_.get_host().has_lease();
+  const auto policy = needs_policy ? process_.get_components().state.share_policy() : nullptr;
   process_.reach_fault_point();
   if (process_.has_exited()) return 0;
   const std::size_t count = std::min(frames.size(), waiting_frames_.size());
   for (Frame& frame : frames.first(count)) {
     const PacketId id = PacketChecker::read_packet_id(waiting_frames_.front());
     frame = lend_buffer(std::move(waiting_frames_.front()), world_.packet_checker.get_packet(id).side);
+    buffers_.at(frame.handle).policy = policy;
     waiting_frames_.pop_front();
   }
   return count;
@@ -101,6 +104,11 @@ void SimulatedQueue::emit_frame(Frame frame, PacketId id, MonotonicNs checked_ns
   if (world_.settings.is_replicated && is_current(buffer, id)) {
     for (const ConnectionUse& use : uses)
       world_.log_checker.record_emission(world_.connection_checker.find_required_batch(use));
+    // Unless it is still the node's policy, it may have been lost.
+    if (const auto policy = buffer.policy.lock();
+        policy && process_.get_host().has_lease() &&
+        policy.get() == &process_.get_components().state.get_policy())
+      world_.log_checker.record_emission(policy->get_batch());
   }
   world_.traffic.deliver_packet(world_.packet_checker.get_packet(id),
                                 uses.empty() ? Endpoint() : uses.front().external);

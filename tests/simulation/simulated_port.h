@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "nat/policy/policy.h"
 #include "port/traffic_port.h"
 #include "tests/simulation/world.h"
 
@@ -35,6 +36,8 @@ class SimulatedQueue final : public port::PortQueue {
     test::ByteVector bytes;
     MonotonicNs judged_ns = kNeverNs;  // Not before the start of its hold limit.
     Epoch epoch = 0;                   // Of the node's log at its receipt.
+    // The policy at its receipt, if the node had a lease. That or a later one judges it.
+    std::weak_ptr<const nat::Policy> policy;
   };
 
   Frame lend_buffer(test::ByteVector bytes, Side side);

@@ -112,6 +112,7 @@ std::vector<Mutant> list_mutants() {
       {"emit_without_lease_check", get_script_seeds("outlast_read_lease"), "P6"},
       {"transmit_without_fence", get_script_seeds("pause_before_transmit"), "P6"},
       {"read_uncommitted_row", get_script_seeds("stall_primary_log"), "P1"},
+      {"use_uncommitted_policy", get_script_seeds("crash_with_uncommitted_changes"), "P1"},
       {"emit_before_refresh", get_script_seeds("stall_primary_log"), "P1"},
       {"release_before_commit", get_script_seeds("stall_primary_log"), "P1"},
       {"release_before_sync", power_losses, "P2"},

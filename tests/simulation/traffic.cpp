@@ -89,11 +89,16 @@ Packet Traffic::create_reply(const Flow& flow, Endpoint external) {
 void Traffic::advance_phase(TcpConnection& connection) {
   const MonotonicNs now_ns = scheduler_.get_time_ns();
   if (connection.phase == TcpPhase::kClosed || now_ns >= connection.abandon_ns) {
-    connection = {
-        .flow = {packet::Protocol::kTcp, draw_inside_endpoint(), {kServerAddress, next_remote_port_++}},
-        .phase = TcpPhase::kSyn,
-        .closing_side = static_cast<Side>(scheduler_.draw_below(2)),
-        .abandon_ns = now_ns + kTcpAbandonNs};
+    const bool reuses_flow = connection.flow.protocol == packet::Protocol::kTcp &&
+                             connection.phase == TcpPhase::kClosed && scheduler_.draw_percent(20);
+    const Flow flow =
+        reuses_flow
+            ? connection.flow
+            : Flow{packet::Protocol::kTcp, draw_inside_endpoint(), {kServerAddress, next_remote_port_++}};
+    connection = {.flow = flow,
+                  .phase = TcpPhase::kSyn,
+                  .closing_side = static_cast<Side>(scheduler_.draw_below(2)),
+                  .abandon_ns = now_ns + kTcpAbandonNs};
     for (std::uint32_t& sequence : connection.next_sequences) sequence = scheduler_.draw_word();
   } else if (connection.phase == TcpPhase::kData && scheduler_.draw_percent(5)) {
     connection.phase = scheduler_.draw_percent(30) ? TcpPhase::kReset : TcpPhase::kFin;

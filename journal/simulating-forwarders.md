@@ -1,0 +1,54 @@
+# Simulating a group whose nodes all forward
+
+## Finding what a frame depends on
+
+The simulator used to watch a frame's TTL: the worker rewrote the frame at its verdict, so the row's batch at that moment was
+the dependency. Frames now stay unmodified until they leave, and the verdict may come from another node.
+
+| Option | Result |
+| --- | --- |
+| Wrap `decide_route` with the linker | Not built. A request has no packet ID, and a steady packet makes no request |
+| Read the emitting node's row at the transmit | Not built. The row may be newer than the verdict, or not replayed yet |
+| Keep every version of every connection that a primary writes, and search for one that passes the packet | Chosen. The same history checks refreshes, terminations, staleness and the freeing of ports |
+
+The old outage ended when any later packet was served. Steady packets now pass throughout an election, so that figure would be
+zero. Each packet has a limit on its delay instead.
+
+A seed takes about 0.14 s instead of 0.055 s, since heartbeats are up to 12 times as frequent. The profile is flat: no function has more than 5%.
+
+## Bugs found
+
+The first 200 seeds of the new core broke a safety check in two ways. The rest are failures of liveness or of the limits.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| With `output_commit = "all"`, a packet left uncounted | A node that skips batches forgets its unanswered counts, which looked like their answer | It drops the frames that wait for them |
+| The log did not continue the state | A truncation released the dispatcher's lock before it moved the rows' position, so a step could fold removed batches | Both happen under the lock |
+| Two counts never arrived | Counts were sent only under a lease, which a demoted cold node never gets again | They are sent without one |
+| A primary with a stalled worker kept its role | The stall delays the replicas' requests, so they were degraded too, and refused the handover | A late worker is a fault of its node. A target needs only a recent barrier |
+| No election while Acks were lost | A replica commits what it stores, and took that for the primary's progress | It reads the primary's commit index |
+| A primary on a bad link won the next election | It has the longest log | It is ineligible for 20 ms after its term |
+| Two candidates for 16 ms | The deposed primary's batches still arrived, so each voter was ahead of the other's request | A candidate and its voter freeze their logs |
+| 293 epochs in 5 s on a network that is slow everywhere | The commit timeout had no back-off | Each successor of a lagging primary gets twice the grace period |
+| A second takeover after the first, or after a pause of all nodes | The primary compared its health with a peer's from before the event | The peer's heartbeat must answer one that was sent during the degradation |
+| A cold switchover delayed packets by up to 50 ms | It aborts an increment, whose worker pause lasted through the back-off | The pause covers only the writes |
+| A cold node lost its last inbound frames | It withdrew and stopped its barriers at the same moment | It withdraws half a lease earlier |
+| A cold primary's clean stop lost packets | Spread steering moved traffic among withdrawn nodes, and the drain ended before the successor's replay | Traffic stays, and the drain starts after the handover |
+| A 3 ms scheduling gap cost a cold group 370 ms | The 25 ms election timeout of cold standbys was missing | Added |
+
+## Wrong guesses
+
+- The back-off's first version left the lag flag set on the winner, so four forced elections 600 ms later raised the grace period to
+  150 ms (seed 12005). Clearing the flag made each long term reset its node's back-off. A term that ends degraded now continues it.
+- A refused reply (seed 796) looked like a stale node. The primary had paused, and its own clock, which was ahead of the last commit, had expired the flow.
+- The mutant that reads a lost tail survived at first: the new primary repeats the same requests, so a committed version passed the
+  packet too. Its script now lets the flows expire and blocks those requests.
+- Two mutants that grant a lease too early crashed at the bootstrap, where there is no policy yet, and so seemed to survive. They now spare the first batch.
+
+## Left as it is
+
+- A frame that the fence drops is counted, since its node cannot know.
+- If the primary's incoming link drops large messages, one replica's stream may stall while the other still commits. Traffic leaves that
+  replica after 20 ms, but the frames that it holds wait for the election or the hold limit.
+- A node on a slow link lengthens its own election timeout, and with it the delay at which it is degraded: one with a round trip of tens of
+  milliseconds called itself healthy while a packet took 66 ms.
