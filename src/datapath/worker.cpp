@@ -56,6 +56,7 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   flush_output(now_ns);
   // A pause of this node's workers is no delay of the primary's.
   request_delay_ns_.set(std::min(client_.get_delay_ns(now_ns), now_ns - last_pause_ns_));
+  if (has_stopped_receiving(now_ns)) is_drained_.set(!has_frames() && !client_.has_counts());
   const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
   wait_reason_ = wait.reason;
   return now_ns + wait.timeout_ns;
@@ -80,6 +81,10 @@ bool Worker::read_inbox() {
 
 std::size_t Worker::count_waiting_frames() const {
   return held_frames_.get_frame_count() + output_.get_counted_frame_count();
+}
+
+bool Worker::has_frames() const {
+  return unjudged_count_ + count_waiting_frames() > 0 || output_.has_ready_frames();
 }
 
 bool Worker::has_stopped_receiving(MonotonicNs now_ns) const {
@@ -160,13 +165,11 @@ void Worker::flush_output(MonotonicNs now_ns) {
 }
 
 Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
-  const bool has_frames = unjudged_count_ + count_waiting_frames() > 0 || output_.has_ready_frames();
-  is_drained_.set(has_stopped_receiving(now_ns) && !has_frames && !client_.has_counts());
   if (now_ns - last_input_ns_ < busy_poll_ns_) return {WaitReason::kBusyPoll};
   is_asleep_ = true;
   if (inbox_.has_messages()) return {};
   const bool is_waiting =
-      has_frames || server_.has_waiting_requests() || !outbox_.get_unpublished().is_empty();
+      has_frames() || server_.has_waiting_requests() || !outbox_.get_unpublished().is_empty();
   return {may_receive(now_ns) ? WaitReason::kFrames : WaitReason::kCommand, is_waiting ? kShortWaitNs
                                                                             : client_.has_counts()
                                                                                 ? kMillisecondNs

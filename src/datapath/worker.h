@@ -69,6 +69,7 @@ class Worker final : public Task {
   [[nodiscard]] bool may_receive(MonotonicNs now_ns) const;
   [[nodiscard]] bool has_stopped_receiving(MonotonicNs now_ns) const;
   [[nodiscard]] std::size_t count_waiting_frames() const;
+  [[nodiscard]] bool has_frames() const;
   void report_backlog(std::size_t burst_size, MonotonicNs now_ns);
   void notify_link_task();
   void flush_output(MonotonicNs now_ns);

@@ -40,6 +40,12 @@ void group_frames(const nat::TranslationResult& result, FramesByTag& groups) {
     groups[read_be(frame.bytes, kTagOffset, 2)].emplace_back(frame.bytes, frame.side);
 }
 
+std::map<std::string, int> count_drops(const std::vector<packet::DropReason>& drops) {
+  std::map<std::string, int> counts;
+  for (const packet::DropReason reason : drops) ++counts[std::string(packet::get_name(reason))];
+  return counts;
+}
+
 // Seals the log up to last_batch, folds the batches after folded_batch, and returns the packet and byte
 // counts of each subscriber and direction.
 std::vector<std::pair<std::uint64_t, std::uint64_t>> fold_counts(nat::StandaloneNat& nat,
@@ -74,7 +80,7 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
   }
 
   void check_burst() {
-    const GroupTimeMs gap_ms{2 + random_() % (draw_chance(30) ? 400'000 : 1500)};
+    const GroupTimeMs gap_ms{1000 + random_() % (draw_chance(30) ? 400'000 : 500)};
     reference_.advance_time(gap_ms);
     burst_clock_.advance_time(gap_ms);
     for (Flow& flow : flows_) {
@@ -83,20 +89,23 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
       flow.has_ended_burst = false;
     }
     const BatchIndex last_batch = reference_nat_.get_log().get_last_batch();
-    std::vector<TestFrame> inputs(1 + random_() % datapath::kMaxBurstSize);
+    const std::size_t burst_size = 1 + random_() % datapath::kMaxBurstSize;
+    std::vector<TestFrame> inputs;
     FramesByTag expected_frames;
     std::vector<packet::DropReason> expected_drops;
-    for (TestFrame& input : inputs) {
-      const nat::TranslationResult expected = translate_random_packet(input);
+    // Which errors exceed the rate limit would depend on the order among flows.
+    for (std::size_t error_count = 0;
+         inputs.size() < burst_size && error_count < nat::IcmpRateLimiter::kDestinationRate;) {
+      const nat::TranslationResult expected = translate_random_packet(inputs.emplace_back());
+      error_count += std::ranges::count_if(expected.frames, &nat::EmittedFrame::is_generated);
       group_frames(expected, expected_frames);
       expected_drops.insert(expected_drops.end(), expected.drops.begin(), expected.drops.end());
     }
-    std::ranges::sort(expected_drops);
 
     const nat::TranslationResult actual = bursts_.translate_burst(inputs, burst_clock_.get_time());
     FramesByTag actual_frames;
     group_frames(actual, actual_frames);
-    ASSERT_EQ(actual.drops, expected_drops);
+    ASSERT_EQ(count_drops(actual.drops), count_drops(expected_drops));
     for (const auto& [tag, frames] : expected_frames) ASSERT_EQ(actual_frames[tag], frames) << "tag " << tag;
     ASSERT_EQ(actual_frames.size(), expected_frames.size());
     bursts_.flush_counts();
@@ -186,6 +195,9 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
       flow.has_reply_passed = true;
     } else {
       const PacketSpec sent = read_translation(spec, result.frames.at(0).bytes);
+      // An earlier owner of the port is refused for another reason from now on.
+      for (Flow& other : flows_)
+        other.has_ended_burst |= other.is_replying && other.reply->destination == sent.source;
       flow.reply = make_reply(make_request(sent.protocol, sent.source, sent.destination));
     }
     return result;

@@ -51,9 +51,9 @@ TEST_P(Bursts, DroppedPacketsLeaveTheirNeighboursAlone) {
 TEST_P(Bursts, APacketOfAnOldConnectionWaitsForTheLatestReload) {
   const PacketSpec request = make_udp(kSubscriberA, kServer);
   deliver(request);
-  readable_batch = get_nat().get_log().get_last_batch();
   deliver(request);
   EXPECT_EQ(has_unheld_frame(), GetParam().path != PacketPath::kTranslator);
+  readable_batch = get_nat().get_log().get_last_batch();
   settings.outside_mtu = 1400;
   reload_settings();
   deliver(request);

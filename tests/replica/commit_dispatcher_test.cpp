@@ -39,6 +39,7 @@ TEST_F(CommitDispatcherTest, DeliversEachCommittedBatchOnce) {
 TEST_F(CommitDispatcherTest, DeliversButRetainsBatchesThatAreNotReplayed) {
   replica_.commit_log();
   replica_.step_task(dispatcher_);
+  replica_.step_task(dispatcher_);  // The policy takes a step of its own.
   EXPECT_EQ(dispatcher_.get_delivered_batch(), 3);
   EXPECT_EQ(replica_.get_packet_count(), 0);
   EXPECT_EQ(replica_.log.get_evictable_batch(), 0);
@@ -47,6 +48,7 @@ TEST_F(CommitDispatcherTest, DeliversButRetainsBatchesThatAreNotReplayed) {
 }
 
 TEST_F(CommitDispatcherTest, FoldsButRetainsBatchesThatAreNotCommitted) {
+  replica_.start_epoch(2);  // Only a promotion replays them.
   for (LogNode* node : {&replica_, &primary_}) {
     node->follower.dispatcher.set_committed_batch(1);
     node->step_follower();

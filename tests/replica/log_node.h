@@ -7,6 +7,7 @@
 #include "datapath/emit_controller.h"
 #include "nat/policy/policy_change.h"
 #include "primary/operator_task.h"
+#include "replica/log_reading.h"
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/idle_network.h"
 #include "tests/port/memory_port.h"
@@ -76,7 +77,7 @@ struct LogNode {
   void step_follower() {
     while (step_task(follower.replay) == 0) {
     }
-    while (step_task(follower.dispatcher) == 0) {
+    while (step_task(follower.dispatcher) < kIdlePollDelayNs) {
     }
   }
   void commit_log() { follower.dispatcher.set_committed_batch(log.get_last_batch()); }

@@ -61,9 +61,12 @@ class SteppedReplica : private transfer::PrimaryCuts {
     follower.dispatcher.set_committed_batch(log.get_last_batch());
     return log.get_last_batch();
   }
+  // A policy takes a step of its own.
   void step_follower() {
-    follower.replay.step(clock_.get_monotonic_ns());
-    follower.dispatcher.step(clock_.get_monotonic_ns());
+    for (int step = 0; step < 2; ++step) {
+      follower.replay.step(clock_.get_monotonic_ns());
+      follower.dispatcher.step(clock_.get_monotonic_ns());
+    }
   }
 
   nat::NatState rows{SampleHistory::get_layout(), 2};

@@ -28,6 +28,11 @@ LocalVerdict judge_without_connection(const NatState& state, const packet::FlowK
 
 }  // namespace
 
+bool is_own_destination(const NatState& state, const packet::FlowKey& key) {
+  return std::ranges::binary_search(state.layout.own_addresses, key.remote_address) &&
+         !state.get_policy().is_external(key.remote_address);
+}
+
 // An ICMP error changes no state (RFC 5508 REQ-6). Only its quote is judged (RFC 4787 REQ-12a), since a
 // router on either side may have any address.
 Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,
@@ -54,9 +59,7 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
   };
   if (key.side == Side::kInside) {
     const bool is_hairpin = policy.is_external(key.remote_address);
-    // No connection is opened to the group, a node or the gateway.
-    if (!is_icmp_error && !is_hairpin &&
-        std::ranges::binary_search(executor.get_state().layout.own_addresses, key.remote_address) &&
+    if (!is_icmp_error && is_own_destination(executor.get_state(), key) &&
         executor.find(key, now_ms).drop_reason != packet::DropReason::kNone) {
       route.drop_reason = packet::DropReason::kInvalidDestination;
       return route;

@@ -29,6 +29,9 @@ struct RouteRequest {
   std::uint32_t flags = 0;
 };
 
+// Whether the outbound `key` leads to the group, a node or a gateway. No connection is opened to those.
+bool is_own_destination(const NatState& state, const packet::FlowKey& key);
+
 // On the primary. After DropReason::kDiskWait, it can be repeated once the route's required_batch is durable.
 Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,
                    GroupTimeMs now_ms);

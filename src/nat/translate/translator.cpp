@@ -99,8 +99,10 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
   const bool is_query_to_pool = egress == Side::kInside && key.protocol == packet::Protocol::kIcmp;
   const packet::DropReason reason =
       is_query_to_pool ? packet::DropReason::kUnsolicited : check_ttl_and_mtu(frame, packet, egress);
-  return reason == packet::DropReason::kNone ? reason
-                                             : get_first_reason(check_addresses(policy, key), reason);
+  if (reason == packet::DropReason::kNone) return reason;
+  if (is_own_destination(state_, key) && state_.find_connection(key).slot == kNoSlot)
+    return packet::DropReason::kInvalidDestination;
+  return get_first_reason(check_addresses(policy, key), reason);
 }
 
 void Translator::apply_route(Frame frame, const packet::Packet& packet, Route route, GroupTimeMs now_ms) {
