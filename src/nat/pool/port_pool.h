@@ -114,6 +114,10 @@ class PortPool {
 
   // A free block of the address, whose lock the caller holds, or kNoIndex.
   [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash) const;
+  // Whether a block is not spare. The caller holds the lock of its owner.
+  [[nodiscard]] bool is_allocated(std::uint32_t block) const {
+    return blocks.get_derived(block).is_allocated;
+  }
   // The block after `block` in its owner's list of blocks with an unbound port, or kNoIndex.
   [[nodiscard]] std::uint32_t get_next_open_block(std::uint32_t block) const {
     return blocks.get_derived(block).next_open_block.get();

@@ -56,6 +56,7 @@ void PortTransaction::load_reservations() {
     const std::uint32_t block = pool_.get_block(set.group);
     const bool is_usable = is_on_paired_address(block) && pool_.get_owner(block) == record_.subscriber;
     set.bits &= is_usable ? get_free_ports(set.group) : 0;
+    if (set.bits != 0 && record_.type == RecordType::kPacket) break;  // A mapping needs only one set.
   }
   changes_.reservations.remove_empty_sets();
   changes_.first_new_set = changes_.reservations.sets[0].bits == 0 ? 0
@@ -108,7 +109,7 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
     for (std::uint32_t block = get_usage().first_open_block.get();
          block != kNoIndex && std::popcount(best.bits) < (block > last_needed_block ? 1 : expected_count);
          block = pool_.get_next_open_block(block)) {
-      if (is_on_paired_address(block) && pool_.is_spare(block) == is_spare) search_block(block);
+      if (is_on_paired_address(block) && pool_.is_allocated(block) != is_spare) search_block(block);
     }
   }
   return best;
@@ -124,7 +125,7 @@ std::uint32_t PortTransaction::find_last_needed_block() const {
   }
   std::uint32_t block_count = port_count / pool_.get_block_size() + 1;
   for (std::uint32_t block = first_block; block != kNoIndex; block = pool_.get_next_open_block(block)) {
-    if (is_on_paired_address(block) && !pool_.is_spare(block) && --block_count == 0) return block;
+    if (is_on_paired_address(block) && pool_.is_allocated(block) && --block_count == 0) return block;
   }
   return kNoIndex;
 }
@@ -149,7 +150,8 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   external_ = {get_policy().get_address(changes_.subscriber.paired_address - 1),
                pool_.get_port(ports.group, bit)};
   bound_block_ = pool_.get_block(ports.group);
-  if (pool_.is_spare(bound_block_)) {  // The pool access is the allocation's audit event.
+  // The pool access is the audit event of a spare block's allocation.
+  if (block_ == kNoIndex && !pool_.is_allocated(bound_block_)) {
     block_ = bound_block_;
     lock_address(changes_.subscriber.paired_address - 1);
   }
@@ -276,7 +278,7 @@ bool PortTransaction::plan_release() {
     if (pool_.get_block(set.group) == block) set.bits = 0;
   }
   changes_.reservations.remove_empty_sets();
-  const bool is_spare = pool_.is_spare(block);
+  const bool is_spare = !pool_.is_allocated(block);
   if (!is_spare) changes_.reservations.active_tick = get_tick_after(record_.time_ms);
   record_.type = is_spare && changes_.reservations.has_reported_spare_blocks == 0 ? RecordType::kSpareRelease
                                                                                   : RecordType::kBlockRelease;
@@ -314,7 +316,7 @@ void PortTransaction::plan_unbinding() {
     const ReservedPorts set = state_.reservations.load(record_.subscriber).row.sets[0];
     const std::uint32_t reserved_block = pool_.get_block(set.group);
     needs_reservation_ =
-        set.bits == 0 || !is_on_paired_address(reserved_block) || pool_.is_spare(reserved_block);
+        set.bits == 0 || !is_on_paired_address(reserved_block) || !pool_.is_allocated(reserved_block);
   }
   if (port_count != 1 || state_.mappings.count_references(get_mapping_key(connection)) != 1) {
     return;
