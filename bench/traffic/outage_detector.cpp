@@ -79,8 +79,14 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
   if (end == fault_index) return outage;
   outage.outage_ms = static_cast<double>(end) - outage.start_s * 1000;
   outage.has_ended = end < bins_.size();
+  // An earlier fault's outage that lasts only because of slow packets does not get this fault's losses.
+  bool is_earlier_outage_lossless = first >= kInFlightMs;
+  for (std::size_t index = first - std::min(first, kInFlightMs); index < first; ++index) {
+    is_earlier_outage_lossless &= fault_indexes_[index] == fault_indexes_[fault_index] &&
+                                  count_lost(bins_[index], criteria.refusal_share) == 0;
+  }
   for (std::size_t index = first; index < end; ++index) {
-    if (!is_in_outage(index)) fault_indexes_[index] = number;
+    if (is_earlier_outage_lossless || !is_in_outage(index)) fault_indexes_[index] = number;
   }
   return outage;
 }

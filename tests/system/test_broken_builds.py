@@ -16,7 +16,11 @@ duration_s = 1
 fault_interval_s = 0.3
 fault_sequence = [{ target = "primary", action = "kill", duration_s = 0.1, count = 4 }]
 """
-# A busy machine drops translated packets in a large warm-up. Their extra counts would offset missing ones.
+PAUSE_BEFORE_TRANSMIT = """
+duration_s = 1
+fault_interval_s = 0.2
+fault_sequence = [{ target = "primary", action = "pause", during = "transmit", duration_s = 0.6, count = 3 }]
+"""
 SMALL_WARM_UP = "live_connections = 500_000\nprefill_waiting_entries = false\n"
 RUNS = {
     "correct": ("none", SMALL_WARM_UP + STEADY_LOAD),
@@ -26,6 +30,7 @@ RUNS = {
     "lose_counts": ("lose_counts", SMALL_WARM_UP + STEADY_LOAD),
     "lose_counts_and_crash": ("lose_counts", SMALL_WARM_UP + CRASHES),
     "release_before_commit": ("release_before_commit", CRASHES),
+    "ring_ignores_fence": ("ring_ignores_fence", SMALL_WARM_UP + PAUSE_BEFORE_TRANSMIT),
 }
 
 
@@ -71,3 +76,7 @@ def test_a_build_that_loses_traffic_counts_fails(runs, name):
 def test_a_build_that_releases_packets_before_commit_fails_at_a_kill(runs):
     report = wait_for_failure(runs["release_before_commit"], "violations", "broken_connections")
     assert report["violations"]["broken_connections"] > 0
+
+
+def test_a_build_without_a_fence_fails_after_a_long_pause(runs):
+    wait_for_failure(runs["ring_ignores_fence"], "violations", "stale_epoch_packets")

@@ -9,6 +9,8 @@ from bench_process import FTNAT_MUTANT, ROOT, BenchRun
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
+REPLICA_FAULTS = "\n".join(line for line in SUITE_PATH.read_text().splitlines()
+                           if "target" not in line or 'target = "replica"' in line)
 HOLD_LIMIT_MS = 750
 LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
 MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"], ["primary"]))
@@ -32,6 +34,11 @@ def runs():
                            "--set", f"replication.standby={mode[1]}", "--set", f"datapath.steering={mode[2]}",
                            scale=SUITE_SCALE)
             for mode in MODES}
+        # With the adaptive timeout, a hot replica gets traffic whenever the primary waits for a CPU.
+        for output_commit in ("dependency", "all"):
+            started_runs[output_commit] = BenchRun(
+                REPLICA_FAULTS, "--set", f"replication.output_commit={output_commit}",
+                "--set", "replication.lease_ms=200", scale=SUITE_SCALE)
         for mutation in ("none", "release_before_commit"):
             started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, program=FTNAT_MUTANT,
                                               environment={"FTNAT_MUTATION": mutation})
@@ -51,7 +58,7 @@ def test_every_fault_is_survived(runs, mode):
         assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
         if mode[1] == "hot" and fault["is_single_failure"]:
             assert fault["lost_at_survivors"] == 0, fault
-        is_idle_replica = fault["target"] == "replica" and mode[2] == "primary"
+        is_idle_replica = fault["target"] == "replica" and mode[1] == "cold"
         if is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
             assert fault["lost_packets"] == 0, fault
         elif fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
@@ -59,6 +66,12 @@ def test_every_fault_is_survived(runs, mode):
         elif fault["action"] in ("lossy_link", "small_mtu", "throttled_link"):
             # Scheduling gaps lengthen only outage_ms. A stall loses packets until its last HOLD_LIMIT_MS.
             assert min(fault["outage_ms"], fault["loss_ms"] + HOLD_LIMIT_MS) < 1000, fault
+
+
+@pytest.mark.parametrize("output_commit", ["dependency", "all"])
+def test_a_hot_replica_that_gets_no_traffic_fails_without_loss(runs, output_commit):
+    report = runs[output_commit].wait_for_report()
+    assert [fault["lost_packets"] for fault in report["faults"]] == [0] * REPLICA_FAULTS.count("target")
 
 
 def test_a_crash_that_loses_log_in_flight_breaks_nothing(runs):

@@ -34,10 +34,10 @@ WORKLOADS = {
         nat.external_address_count = 1000
         burst = [{ at_s = 0.1, duration_s = 3, kind = "connections", rate = 30_000_000 }]
         fault = [{ at_s = 2.8, target = "primary", action = "kill" }]""",
-    # Each of a node's two workers carries at most 2,500 packets/s, and the burst brings the load to 15,000.
+    # Each of the six workers carries at most 2,500 packets/s, and the burst brings the load to 45,000.
     "overload": """
         duration_s = 5
-        burst = [{ at_s = 0.2, duration_s = 3, kind = "packets", rate = 10_000_000 }]
+        burst = [{ at_s = 0.2, duration_s = 3, kind = "packets", rate = 40_000_000 }]
         fault = [{ at_s = 0.2, duration_s = 3, target = "all", action = "slow_workers", delay_ms = 0.4 }]
         """,
     "syn_flood_and_scan": """

@@ -133,6 +133,16 @@ TEST(OutageAnalysisTest, RunsUntilTheBacklogHasDrained) {
   EXPECT_EQ(result.emitted_packets_by_node[0], 100'000U - 1034);
 }
 
+TEST(OutageAnalysisTest, SlowPacketsDoNotGiveAFaultTheLossesOfTheNext) {
+  const PeriodResult result = analyze_period({{kSecondNs}, {2 * kSecondNs}}, [](double time_ms, PacketClass) {
+    const bool is_lost = (time_ms >= 1000 && time_ms < 1003) || (time_ms >= 1999 && time_ms < 2001);
+    return is_lost ? std::nullopt : std::optional(time_ms >= 1000 && time_ms < 2100 ? 5 : 0.01);
+  });
+  EXPECT_DOUBLE_EQ(result.faults[0].outage_ms, 1100);
+  EXPECT_EQ(result.faults[0].lost_packets, 300U);
+  EXPECT_EQ(result.faults[1].lost_packets, 200U);
+}
+
 TEST(OutageAnalysisTest, RunsUntilNewConnectionsPass) {
   const PeriodResult result = analyze_period(kFault, [](double time_ms, PacketClass packet_class) {
     const double end_ms = packet_class == PacketClass::kFirst ? 1200 : 1030;
