@@ -34,6 +34,7 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
 | A cold switchover delayed packets by up to 50 ms | It aborts an increment, whose worker pause lasted through the back-off | The pause covers only the writes |
 | A cold node lost its last inbound frames | It withdrew and stopped its barriers at the same moment | It withdraws half a lease earlier |
 | A cold primary's clean stop lost packets | Spread steering moved traffic among withdrawn nodes, and the drain ended before the successor's replay | Traffic stays, and the drain starts after the handover |
+| A cold primary with a stalled worker waited for its successor's whole replay | It chose the first peer, although the other still forwarded | It prefers the healthier peer |
 | A 3 ms scheduling gap cost a cold group 370 ms | The 25 ms election timeout of cold standbys was missing | Added |
 
 ## Wrong guesses

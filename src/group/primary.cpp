@@ -27,7 +27,7 @@ void Primary::advance_term(bool is_recovering) {
   sender_.check_replicas();
   const bool is_degraded = is_writable_ && context_.health <= Health::kDegraded;
   degraded_since_ns_ = is_degraded ? std::min(degraded_since_ns_, context_.now_ns) : kNeverNs;
-  for (const NodeIndex peer : context_.peers) {
+  for (const NodeIndex peer : sort_peers_by_health()) {
     if (phase_ == Phase::kServing && is_writable_ && should_hand_over(peer)) start_switchover(peer);
   }
   if (successor_ && phase_ < Phase::kStopping) advance_switchover(*successor_);
@@ -93,6 +93,13 @@ void Primary::step_down() {
   phase_ = std::max(phase_, Phase::kStopping);
 }
 
+std::array<NodeIndex, 2> Primary::sort_peers_by_health() const {
+  const auto [first, second] = context_.peers;
+  const bool is_sorted =
+      membership_.get_heartbeat(first).state.health >= membership_.get_heartbeat(second).state.health;
+  return is_sorted ? context_.peers : std::array{second, first};
+}
+
 bool Primary::can_take_over(NodeIndex peer) const {
   const Announcement& state = membership_.get_heartbeat(peer).state;
   return sender_.is_caught_up(peer) && state.is_eligible && !state.has_fault;
@@ -116,9 +123,10 @@ std::optional<std::string> Primary::start_switchover(std::optional<NodeIndex> ta
   if (target == context_.self) {
     return fmt::format("{} is the primary already", context_.options.node_names[context_.self]);
   }
+  const std::array peers = sort_peers_by_health();
   const auto* successor = std::ranges::find_if(
-      context_.peers, [&](NodeIndex peer) { return peer == target.value_or(peer) && can_take_over(peer); });
-  if (successor == context_.peers.end()) {
+      peers, [&](NodeIndex peer) { return peer == target.value_or(peer) && can_take_over(peer); });
+  if (successor == peers.end()) {
     return target ? "the target is not a caught-up replica that could forward"
                   : "no replica is caught up and could forward";
   }

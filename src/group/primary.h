@@ -49,6 +49,8 @@ class Primary {
   void check_promotion();
   [[nodiscard]] bool has_newer_epoch() const;
   [[nodiscard]] bool has_admitted_peer() const;
+  // The better successor is first. Of two cold standbys, one may still forward.
+  [[nodiscard]] std::array<NodeIndex, 2> sort_peers_by_health() const;
   [[nodiscard]] bool can_take_over(NodeIndex peer) const;
   [[nodiscard]] bool should_hand_over(NodeIndex peer) const;
   void advance_switchover(NodeIndex target);

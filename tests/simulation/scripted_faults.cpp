@@ -190,8 +190,8 @@ class ScriptedFaults {
     isolate_node(first_);
   }
 
-  // The primary is cut off while it takes a snapshot. It returns with a lease, and cannot undo its tail at
-  // once.
+  // The primary is cut off while it takes a snapshot. It returns with a lease, and may be unable to undo its
+  // tail at once.
   void delay_undo() {
     scheduler_.run_for(kSecondNs / 2 - 2 * kRoundNs);
     world_.is_traffic_paused = true;  // The flows expire, so that only the lost tail has them.
@@ -201,12 +201,15 @@ class ScriptedFaults {
     const MonotonicNs interval_ns = std::exchange(world_.settings.packet_interval_ns, kMillisecondNs / 5);
     isolate_node(primary_);
     run_rounds(2);
-    get_process(primary_).stall_tasks("replay", scheduler_.draw_percent(50) ? 0 : 8 * kRoundNs);
     world_.links = {};
-    for (const NodeIndex peer : {first_, second_}) get_process(primary_).get_network().reset_connection(peer);
-    // Its requests would repeat the lost changes.
-    world_.change_links(primary_, true, false,
-                        [](Link& link) { link.max_message_bytes = sizeof(group::Ack); });
+    if (scheduler_.draw_percent(50)) {
+      get_process(primary_).stall_tasks("replay", 8 * kRoundNs);
+      for (const NodeIndex peer : {first_, second_})
+        get_process(primary_).get_network().reset_connection(peer);
+      // Its requests would repeat the lost changes.
+      world_.change_links(primary_, true, false,
+                          [](Link& link) { link.max_message_bytes = sizeof(group::Ack); });
+    }
     run_rounds(12);
     world_.stray_node.reset();
     world_.settings.packet_interval_ns = interval_ns;

@@ -87,6 +87,8 @@ class SingleFaults {
       scheduler_.run_for(scheduler_.draw_between(0, 4 * kRoundNs));
       world_.machines[primary_].process->request_switchover(node_);  // It may be refused or abandoned.
       allowance.delay_ns += allow_switchover().delay_ns;
+      // The frames that the node holds during the switchover are lost with it.
+      if (allowance.steering_ns > 0) allowance.steering_ns += allow_switchover().delay_ns;
       ++allowance.takeover_count;
     }
     scheduler_.run_for(duration_ns_ / 2);
