@@ -132,6 +132,9 @@ void Election::prepare_switchover() {
 }
 
 void Election::name_successor(NodeIndex successor) {
+  // A degraded primary may have lagged itself.
+  if (context_.health <= Health::kDegraded)
+    backoff_end_ns_ = detector_.get_listening_ns() + kCommitBackoffResetNs;
   successor_ = successor;
   successor_end_ns_ = context_.now_ns + context_.get_delay_limit_ns();
 }
@@ -155,6 +158,7 @@ bool Election::has_vote() const {
 Epoch Election::win_election() {
   FTNAT_ASSERT(!receiver_.is_fetching());
   membership_.adopt_epoch(candidate_epoch_);
+  update_commit_lag();  // Forgets the lag of the last primary.
   receiver_.follow_primary(std::nullopt);
   if (is_forced_) {
     membership_.set_admission_state(AdmissionState::kVoter);

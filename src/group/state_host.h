@@ -26,12 +26,13 @@ struct HostBacklog {
 struct HostCondition {
   // What keeps it from forwarding, such as "a worker is stalled". Empty if nothing does.
   std::string_view fault;
-  MonotonicNs stall_ns = 0;             // Of the worker that is the most overdue.
-  MonotonicNs request_delay_ns = 0;     // Of the oldest request to the primary.
-  bool is_cold_replica = false;         // Its rows do not follow the log.
+  MonotonicNs stall_ns = 0;          // Of the worker that is the most overdue.
+  MonotonicNs request_delay_ns = 0;  // Of the oldest request to the primary.
+  bool is_cold_replica = false;      // Its rows do not follow the log, or soon will not.
+  bool can_renew_lease = true;
+  bool can_promote = true;              // False while it undoes a lost tail.
   bool is_replay_overloaded = false;    // Its replay lag keeps growing.
   bool is_dispatch_overloaded = false;  // Batches that wait for the counters or the disk fill its log.
-  bool can_promote = true;              // False while it undoes a lost tail.
 };
 
 // See group/read_lease.h.

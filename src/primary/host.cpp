@@ -41,11 +41,12 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   return {.fault = fault,
           .stall_ns = stall_ns,
           .request_delay_ns = request_ns,
-          // Its last lease must end before it applies a snapshot.
-          .is_cold_replica = epoch_ == 0 && !follower_.replay.is_hot(now_ns + read_lease_ns_),
+          .is_cold_replica = epoch_ == 0 && !follower_.replay.is_hot(now_ns + read_lease_ns_ * 3 / 2),
+          // Its last frames may need a barrier, and its last lease must end before it applies a snapshot.
+          .can_renew_lease = epoch_ != 0 || follower_.replay.is_hot(now_ns + read_lease_ns_),
+          .can_promote = !follower_.state.has_lost_tail(),
           .is_replay_overloaded = follower_.replay.is_overloaded(now_ns),
-          .is_dispatch_overloaded = follower_.dispatcher.is_overloaded(now_ns),
-          .can_promote = !follower_.state.has_lost_tail()};
+          .is_dispatch_overloaded = follower_.dispatcher.is_overloaded(now_ns)};
 }
 
 bool Host::fetch_state(NodeIndex primary, LogPosition position) {

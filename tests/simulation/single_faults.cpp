@@ -87,6 +87,8 @@ class SingleFaults {
       scheduler_.run_for(scheduler_.draw_between(0, 4 * kRoundNs));
       world_.machines[primary_].process->request_switchover(node_);  // It may be refused or abandoned.
       allowance.delay_ns += allow_switchover().delay_ns;
+      // The frames that the node holds during the switchover are lost with it.
+      if (allowance.steering_ns > 0) allowance.steering_ns += allow_switchover().delay_ns;
       ++allowance.takeover_count;
     }
     scheduler_.run_for(duration_ns_ / 2);
@@ -284,7 +286,9 @@ class SingleFaults {
     world_.trace("delay {} us", delay_ns / kMicrosecondNs);
     world_.change_links(node_, true, true, [&](Link& link) { link.extra_delay_ns = delay_ns; });
     scheduler_.run_for(duration_ns_);
-    return allow_slow_node();
+    Allowance allowance = allow_slow_node();
+    allowance.faulty_delay_ns += 4 * delay_ns;  // Its own timeouts grow with its round trip.
+    return allowance;
   }
 
   // The router may keep using a node whose packets are late by less than an outage.
@@ -299,7 +303,8 @@ class SingleFaults {
     fault_name_ += fmt::format(" {}", fault_index);
     change_drawn_links(create_half_working_link(static_cast<LinkFault>(fault_index)));
     duration_ns_ = std::min(3 * duration_ns_, kSecondNs);
-    const Allowance allowance = allow_slow_node();
+    Allowance allowance = allow_slow_node();
+    allowance.affects_all_nodes = node_ == primary_;
     const MonotonicNs delay_ns = measure_commit_delay(world_, duration_ns_);
     if (delay_ns > allowance.delay_ns + get_base_delay_ns(world_.settings))
       throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / kMicrosecondNs));

@@ -1,0 +1,82 @@
+#include "base/overload_detector.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace ftnat {
+namespace {
+
+// A queue whose thread serves one unit of work each millisecond, and holds 40.
+class OverloadDetectorTest : public testing::TestWithParam<unsigned> {
+ protected:
+  struct Result {
+    double shedding_share = 0;
+    double idle_share = 0;
+    double max_backlog_ms = 0;
+  };
+
+  // While the thread sheds, base_load arrives instead of `load`.
+  Result run_queue(int duration_ms, double load, double base_load = 0.3) {
+    constexpr int kStepsPerMs = 10;
+    const double step_share = 1.0 / (duration_ms * kStepsPerMs);
+    Result result;
+    for (int step = 0; step < duration_ms * kStepsPerMs; ++step) {
+      now_ns_ += kMillisecondNs / kStepsPerMs;
+      const bool is_shedding =
+          detector_.update(now_ns_, backlog_ms_ > 0.1, [this] { return backlog_ms_ / 40; });
+      const double arrived_ms =
+          (is_shedding ? base_load : load) * std::uniform_real_distribution(0.8, 1.2)(random_);
+      const double backlog_ms = backlog_ms_ + (arrived_ms - 1) / kStepsPerMs;
+      backlog_ms_ = std::clamp(backlog_ms, 0.0, 40.0);
+      result.shedding_share += is_shedding ? step_share : 0;
+      result.idle_share += std::max(0.0, -backlog_ms) * kStepsPerMs * step_share;
+      result.max_backlog_ms = std::max(result.max_backlog_ms, backlog_ms_);
+    }
+    return result;
+  }
+  void pause_thread(int duration_ms, double load) {
+    now_ns_ += convert_ms_to_ns(duration_ms);
+    backlog_ms_ = std::min(backlog_ms_ + duration_ms * load, 40.0);
+  }
+
+ private:
+  OverloadDetector detector_;
+  std::mt19937 random_{GetParam()};
+  MonotonicNs now_ns_ = kSecondNs;
+  double backlog_ms_ = 0;
+};
+
+TEST_P(OverloadDetectorTest, SchedulingGapsShedNothingEvenBeforeTheLastBacklogHasDrained) {
+  for (const int gap_ms : {1, 4, 200, 3, 30, 3, 3}) {
+    pause_thread(gap_ms, 0.85);
+    EXPECT_EQ(run_queue(20, 0.85).shedding_share, 0) << gap_ms;
+  }
+}
+
+TEST_P(OverloadDetectorTest, AnOverloadKeepsTheThreadBusyAndTheQueueShort) {
+  for (const double load : {1.05, 2.0, 6.0}) {
+    run_queue(100, load);
+    const Result result = run_queue(1000, load);
+    EXPECT_LT(result.idle_share, 0.05) << load;
+    EXPECT_LT(result.max_backlog_ms, 1) << load;
+  }
+}
+
+TEST_P(OverloadDetectorTest, AQueueThatOverflowsAtOnceIsAnOverload) {
+  EXPECT_GT(run_queue(100, 100, 100).shedding_share, 0.8);
+}
+
+TEST_P(OverloadDetectorTest, FrequentShortGapsDoNotProlongAnOverload) {
+  run_queue(100, 2);
+  for (int gap = 0; gap < 20; ++gap) {
+    pause_thread(1, 0.5);
+    const Result result = run_queue(50, 0.5);
+    EXPECT_TRUE(gap < 4 || result.shedding_share == 0) << gap;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverloadDetectorTest, testing::Range(0U, 4U));
+
+}  // namespace
+}  // namespace ftnat
