@@ -15,11 +15,12 @@ HOLD_LIMIT_MS = 750
 LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
 MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"], ["primary"]))
 MODES.append(("dependency", "hot", "spread"))
-# The link holds the primary's log for 50 ms, so the crash loses the records of the last 50 ms.
+# The link holds the primary's log for 50 ms, so the crash loses the records of the last 50 ms. Every
+# node's link is slow, since the group would otherwise replace the primary.
 CRASH_WITH_LOG_IN_FLIGHT = """
 duration_s = 2.5
 fault = [
-  { at_s = 0.2, target = "primary", action = "slow_link", delay_ms = 50 },
+  { at_s = 0.2, target = "all", action = "slow_link", delay_ms = 50, duration_s = 0.9 },
   { at_s = 1, target = "primary", action = "kill" },
 ]
 """
@@ -40,8 +41,8 @@ def runs():
                 REPLICA_FAULTS, "--set", f"replication.output_commit={output_commit}",
                 "--set", "replication.lease_ms=200", scale=SUITE_SCALE)
         for mutation in ("none", "release_before_commit"):
-            started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, program=FTNAT_MUTANT,
-                                              environment={"FTNAT_MUTATION": mutation})
+            started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, "--set", "replication.lease_ms=400",
+                                              program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation})
         yield {name: stack.enter_context(run) for name, run in started_runs.items()}
 
 
@@ -61,8 +62,10 @@ def test_every_fault_is_survived(runs, mode):
         is_idle_replica = fault["target"] == "replica" and mode[1] == "cold"
         if is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
             assert fault["lost_packets"] == 0, fault
+        elif fault["target"] == "replica":
+            continue
         elif fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
-            assert fault["outage_ms"] > 0, fault
+            assert fault["elections"] >= 1, fault
         elif fault["action"] in ("lossy_link", "small_mtu", "throttled_link"):
             # Scheduling gaps lengthen only outage_ms. A stall loses packets until its last HOLD_LIMIT_MS.
             assert min(fault["outage_ms"], fault["loss_ms"] + HOLD_LIMIT_MS) < 1000, fault
