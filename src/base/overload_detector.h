@@ -19,7 +19,7 @@ class OverloadDetector {
   // for a full queue. Returns whether to shed load now.
   template <class MeasureBacklog>
   bool update(MonotonicNs now_ns, bool has_backlog, const MeasureBacklog& measure_backlog) {
-    const MonotonicNs elapsed_ns = now_ns - std::exchange(updated_ns_, now_ns);
+    const MonotonicNs elapsed_ns = std::min(now_ns - std::exchange(updated_ns_, now_ns), kSampleIntervalNs);
     if (!has_backlog) {
       growth_ = 0;
       next_sample_ns_ = now_ns + kSampleIntervalNs;
@@ -42,8 +42,8 @@ class OverloadDetector {
  private:
   static constexpr MonotonicNs kSampleIntervalNs = kMillisecondNs;
   static constexpr double kMinGrowth = 10;
-  // An overload lasts while the thread sheds for a tenth of the time, and at most this long after that.
-  static constexpr int kMinSheddingShareDivisor = 10;
+  // An overload lasts while the thread sheds for a twentieth of the time, and at most this long after that.
+  static constexpr int kMinSheddingShareDivisor = 20;
   static constexpr MonotonicNs kMaxDurationNs = 50 * kMillisecondNs;
 
   MonotonicNs updated_ns_ = 0;

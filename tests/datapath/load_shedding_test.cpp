@@ -334,9 +334,11 @@ TEST_F(LoadShedding, AnElephantFlowThatFillsTheHoldQueue) {
   });
 }
 
-TEST_F(LoadShedding, AnElephantFlowWhoseCountsFillTheStream) {
-  check_quiet_traffic_passes({.quiet_rate = 0.1, .heavy_rate = 0.85, .seal_interval = 50'000},
-                             [&] { return make_data(Side::kInside); });
+TEST_F(LoadShedding, CountsThatFillHalfOfTheStreamCostNobodyAPacket) {
+  run_worker({.quiet_rate = 0.1, .heavy_rate = 0.85, .seal_interval = 50'000}, 120'000,
+             [&] { return make_data(Side::kInside); });
+  EXPECT_GT(port_.sent_counts[kNew], 500U);
+  EXPECT_EQ(port_.emitted_counts, port_.sent_counts);
 }
 
 TEST_F(LoadShedding, AGeneralOverloadLosesNewConnectionsBeforeEstablishedOnes) {

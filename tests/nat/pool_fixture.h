@@ -46,7 +46,7 @@ class PoolTest : public testing::Test {
   }
 
   Decision send(std::uint32_t subscriber, std::uint16_t port, std::uint16_t remote_port = 80) {
-    if (!nat_->get_executor().has_space_for_creation()) seal_batch();
+    if (!nat_->get_executor().get_stream().has_space(log::Stream::kMaxCapacityBytes / 2)) seal_batch();
     return nat_->get_executor().process(
         {{{kFirstInside + subscriber}, {0xC6130001}, port, remote_port, packet::Protocol::kUdp}}, now_, true);
   }

@@ -91,7 +91,7 @@ bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, 
   const NatState& state = executor.get_state();
   const PortPool& pool = state.pool;
   for (const StaticMapping& mapping : policy.get_data().added_mappings) {
-    if (!executor.has_space_for_creation()) return false;
+    if (!executor.get_stream().has_space(executor.get_stream().get_capacity_bytes() / 2)) return false;
     const std::uint32_t block = pool.find_block(policy, mapping.external);
     release_if_spare(executor, block, now);
     const auto subscriber = state.numbering.find_index(mapping.inside.address);

@@ -78,8 +78,7 @@ Decision Executor::process_locked(StateRecord record, bool may_create) {
   for (bool may_retry = true;; may_retry = reclaim_blocks(*this, full_address, record.time_ms)) {
     if (!stream_.has_space(kMaxStateRecordBytes)) return {.drop_reason = packet::DropReason::kLogFull};
     Transaction transaction(state_, writer_, record, durable_batch_);
-    const bool is_change = transaction.plan(may_create && has_space_for_creation() ? CreationMode::kAllowed
-                                                                                   : CreationMode::kRefused);
+    const bool is_change = transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused);
     full_address = transaction.get_ports().get_full_address();
     if (full_address != kNoIndex && may_retry && may_reclaim_blocks(state_, full_address, record.time_ms))
       continue;

@@ -32,8 +32,6 @@ class Executor {
   // Two disks have the log up to `batch`. Nothing waits for them before the first call.
   void set_durable_batch(BatchIndex batch) { durable_batch_ = batch; }
   [[nodiscard]] BatchIndex get_durable_batch() const { return durable_batch_; }
-  // New connections leave half of the stream to the established ones.
-  [[nodiscard]] bool has_space_for_creation() { return stream_.has_space(stream_.get_capacity_bytes() / 2); }
 
   // Judges a packet. With may_create false, one that would open a connection is dropped as overload. After
   // DropReason::kDiskWait, it can be judged again once the decision's required_batch is durable.
