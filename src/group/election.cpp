@@ -7,8 +7,9 @@
 namespace ftnat::group {
 namespace {
 
-// The log may take this long to commit, plus three election timeouts.
+// The log may take this long to commit, plus an election timeout, plus a margin of two more up to this limit.
 constexpr MonotonicNs kCommitTimeoutNs = 10 * kMillisecondNs;
+constexpr MonotonicNs kMaxCommitMarginNs = 50 * kMillisecondNs;
 // On a network that is slow everywhere, no primary meets that. So each successor of a lagging primary gets a
 // grace period of twice the last one, until the log has not lagged for kCommitBackoffResetNs.
 constexpr MonotonicNs kMaxCommitGraceNs = 4 * kSecondNs;
@@ -98,7 +99,8 @@ void Election::update_commit_lag() {
   const bool expects_commit =
       !is_new_epoch && receiver_.awaits_log(owner) && !heartbeat.has_flag(Heartbeat::kReportsProgress);
   const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
-  commit_lag_.set_timeout(kCommitTimeoutNs + 3 * context_.election_timeout_ns);
+  commit_lag_.set_timeout(kCommitTimeoutNs + context_.election_timeout_ns +
+                          std::min(2 * context_.election_timeout_ns, kMaxCommitMarginNs));
   // Only the primary's own commit index shows that messages reach it.
   commit_lag_.update(heartbeat.committed_batch, expects_commit ? expected_batch : 0,
                      detector_.get_listening_ns());
