@@ -35,12 +35,14 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
 | A cold node lost its last inbound frames | It withdrew and stopped its barriers at the same moment | It withdraws half a lease earlier |
 | A cold primary's clean stop lost packets | Spread steering moved traffic among withdrawn nodes, and the drain ended before the successor's replay | Traffic stays, and the drain starts after the handover |
 | A cold primary with a stalled worker waited for its successor's whole replay | It chose the first peer, although the other still forwarded | It prefers the healthier peer |
+| A clean stop of all nodes lost counts | The idle nodes left first, and the busy one emitted without a quorum | A drained node waits for its draining peers |
 | A 3 ms scheduling gap cost a cold group 370 ms | The 25 ms election timeout of cold standbys was missing | Added |
 
 ## Wrong guesses
 
 - The back-off's first version left the lag flag set on the winner, so four forced elections 600 ms later raised the grace period to
   150 ms (seed 12005). Clearing the flag made each long term reset its node's back-off. A term that ends degraded now continues it.
+- The counts that a stop of all nodes lost were first put down to a stale disk in that seed, and allowed. The bench then lost 327 with intact disks.
 - A refused reply (seed 796) looked like a stale node. The primary had paused, and its own clock, which was ahead of the last commit, had expired the flow.
 - The mutant that reads a lost tail survived at first: the new primary repeats the same requests, so a committed version passed the
   packet too. Its script now lets the flows expire and blocks those requests.

@@ -82,14 +82,17 @@ void Member::Protocol::advance_control() {
 
 void Member::Protocol::advance_drain() {
   // A cold successor can take the traffic only after its replay.
-  if (primary_ && primary_->get_successor()) {
-    stop_request_ns_ = context_.now_ns;
-    return;
-  }
+  const bool is_handing_over = primary_ && primary_->get_successor();
+  if (is_handing_over) stop_request_ns_ = context_.now_ns;
+  is_draining_ = is_handing_over || !context_.host.drain_traffic();
+  const bool has_draining_peer = std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+    return membership_.has_recent_echo(peer) &&
+           membership_.get_heartbeat(peer).has_flag(Heartbeat::kIsDraining);
+  });
+  const bool has_drained =
+      (!is_draining_ && !has_draining_peer) || context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs);
   // A peer that has only just failed must count as down when the witness is chosen.
-  is_stopping_ =
-      (context_.host.drain_traffic() || context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs)) &&
-      membership_.has_polled_peers(stop_request_ns_);
+  is_stopping_ = has_drained && membership_.has_polled_peers(stop_request_ns_);
 }
 
 void Member::Protocol::advance_lease() {
@@ -159,6 +162,7 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
          (membership_.has_recent_echo(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
          (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |
+         (is_draining_ ? Heartbeat::kIsDraining : 0) |
          (receiver_.awaits_log(peer) ? Heartbeat::kAwaitsLog : 0) |
          (primary_ && explain_primary(*primary_).empty() ? Heartbeat::kIsProtected : 0);
 }

@@ -85,6 +85,9 @@ struct Heartbeat {
   static constexpr std::uint16_t kReachesThirdNode = 128;  // That node answers the sender in time.
   static constexpr std::uint16_t kCanForward = 256;        // Now or, as a cold replica, after a takeover.
   static constexpr std::uint16_t kIsProtected = 512;  // The sender is the primary, and any one node may fail.
+  // The sender is stopping, and still needs a quorum for its last frames and counts.
+  static constexpr std::uint16_t kIsDraining = 1024;
+
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
   std::uint32_t version = kGroupProtocolVersion;

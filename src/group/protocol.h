@@ -71,6 +71,7 @@ class Member::Protocol final : public PeerListener {
   std::uint64_t takeover_count_ = 0;
 
   MonotonicNs stop_request_ns_ = kNeverNs;
+  bool is_draining_ = false;
   bool is_stopping_ = false;
   std::optional<CleanStopState> clean_stop_state_;
 

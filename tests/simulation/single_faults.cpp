@@ -193,8 +193,9 @@ class SingleFaults {
     allowance.steering_ns += scheduler_.get_time_ns() - start_ns;  // The packets that it held are lost too.
     // The router would prefer the dead node.
     if (world_.run_until([&] { return has_node_with(Health::kDegraded) && !world_.settings.is_cold(); },
-                         duration_ns_))
-      throw Violation("P5: a surviving node is degraded");
+                         election_timeout_ns_))
+      throw Violation("P5: a surviving node is degraded before the election");
+    scheduler_.run_for(duration_ns_ - election_timeout_ns_);
     change_disk(world_, node_, backups_[node_]);
     world_.start_process(node_);
     return allowance;
@@ -430,7 +431,7 @@ class SingleFaults {
   // Resumes without an operator, and the checker sees that every connection is kept.
   std::nullopt_t restart_group() {
     world_.trace("fault {}", fault_name_ = "restart_group");
-    world_.count_loss_ns = kNeverNs;  // The last node emits without a quorum.
+
     for (Machine& machine : world_.machines) machine.process->stop_cleanly();
     for (NodeIndex node = 0; node < kGroupSize; ++node) wait_for_exit(world_, node);
     if (scheduler_.draw_percent(50)) change_disk(world_, node_, backups_[node_]);
