@@ -55,3 +55,5 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
   replica after 20 ms, but the frames that it holds wait for the election or the hold limit.
 - A node on a slow link lengthens its own election timeout, and with it the delay at which it is degraded: one with a round trip of tens of
   milliseconds called itself healthy while a packet took 66 ms.
+- A fault of the primary degrades every node, so for 500 ms the faulty one ranks equal to the others whenever its link works for a moment.
+  It then causes a second short outage (seed 100485).

@@ -12,7 +12,7 @@ constexpr MonotonicNs kSyncWaitNs = 8 * kMaxDiskWriteNs;
 constexpr MonotonicNs kReservationWaitNs =
     10 * kMillisecondNs + kSyncWaitNs + 2 * group::kMaxHeartbeatIntervalNs;
 // Late packets that are further apart belong to separate outages.
-constexpr MonotonicNs kOutageGapNs = 250 * kMillisecondNs;
+constexpr MonotonicNs kOutageGapNs = kMaxOutageNs;
 
 }  // namespace
 
