@@ -196,7 +196,11 @@ void AuditTrail::write_queue() {
   const bool had_error = has_write_error_.get();
   if (!run_write_round(group, completes_flush)) return;
   lock.lock();
-  if (had_error) is_backfill_pending_.set(true);  // A disk that returns may have lost files.
+  if (had_error) {  // A disk that returns may have lost files.
+    is_backfill_pending_.set(true);
+    is_backfill_urgent_ = true;
+    wakeup_.notify_all();
+  }
   has_write_error_.set(false);
   // The retry left new batches in queue_, so a pending flush needs another round.
   if (had_error && !completes_flush) ++requested_flush_count_;
