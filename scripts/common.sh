@@ -14,21 +14,24 @@ get_available_memory_kib() {
   echo "$memory_kib"
 }
 
-# Prints the number of parallel compiler processes: one for each core and for each 1.5 GiB of available memory.
+# Usage: get_job_count [MAX_COUNT]
+# Prints the number of parallel compiler processes: one for each 1.5 GiB of available memory, and at most MAX_COUNT
+# (default: one for each core).
+# shellcheck disable=SC2120
 get_job_count() {
-  local job_count=$(($(get_available_memory_kib) / (1536 * 1024)))
-  job_count=$((job_count > $(nproc) ? $(nproc) : job_count))
+  local job_count=$(($(get_available_memory_kib) / (1536 * 1024))) max_count=${1:-$(nproc)}
+  job_count=$((job_count > max_count ? max_count : job_count))
   echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((job_count < 1 ? 1 : job_count))}"
 }
 
+# Usage: configure_preset PRESET BUILD_TESTS
+configure_preset() { cmake --preset "$1" -DFTNAT_BUILD_TESTS="$2" --log-level=WARNING > /dev/null; }
+
 # Usage: build_targets PRESET BUILD_TESTS TARGET...
 build_targets() {
-  cmake --preset "$1" -DFTNAT_BUILD_TESTS="$2" --log-level=WARNING > /dev/null
+  configure_preset "$1" "$2"
   cmake --build "build/$1" --parallel "$(get_job_count)" --target "${@:3}"
 }
 
-# Usage: run_tests PRESET CTEST_OPTION...
-run_tests() {
-  # Many tests start several threads or processes.
-  ctest --test-dir "build/$1" --output-on-failure --no-tests=error --parallel $((($(nproc) + 3) / 4)) "${@:2}"
-}
+# Prints the directories under tests/ that have C++ tests or fuzzers.
+list_test_layers() { dirname tests/*/*_{test,fuzzer}.cpp | cut --delimiter=/ --fields=2 | sort --unique; }

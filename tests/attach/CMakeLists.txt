@@ -1,1 +1,1 @@
-add_layer_tests(attach ftnat_node)
+add_layer_tests(attach ftnat_node CPU_COUNT 4)

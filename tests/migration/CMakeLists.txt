@@ -5,5 +5,5 @@ find_program(PYTEST pytest-3 REQUIRED)
 
 add_dependencies(migration_tests ftnat promise_wire)  # Upgrade has the same label.
 add_test(NAME Upgrade COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_upgrade.py)
-set_tests_properties(Upgrade PROPERTIES TIMEOUT 300 LABELS migration ENVIRONMENT
+set_tests_properties(Upgrade PROPERTIES TIMEOUT 300 LABELS migration PROCESSORS 4 COST 100 ENVIRONMENT
   "FTNAT=$<TARGET_FILE:ftnat>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/promise;PYTHONDONTWRITEBYTECODE=1")

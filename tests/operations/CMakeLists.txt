@@ -1,9 +1,10 @@
 # Tests of the operator's commands on real node processes.
-add_layer_tests(operations ftnat_node)
+add_layer_tests(operations ftnat_node CPU_COUNT 4)
 add_dependencies(operations_tests ftnat)
 target_compile_definitions(operations_tests PRIVATE FTNAT_PROGRAM="$<TARGET_FILE:ftnat>"
                                                     FTNAT_ALERTS_FILE="${PROJECT_SOURCE_DIR}/packaging/alerts.yml")
 target_sources(operations_tests PRIVATE running_group.cpp)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/test_properties.cmake)
 
 add_executable(skewed_node skewed_node.cpp)
 target_include_directories(skewed_node PRIVATE ${PROJECT_SOURCE_DIR})

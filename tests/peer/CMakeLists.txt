@@ -1,4 +1,4 @@
-add_layer_tests(peer ftnat_peer rapidcheck)
+add_layer_tests(peer ftnat_peer rapidcheck CPU_COUNT 4)
 
 find_package(benchmark REQUIRED)
 add_executable(network_benchmark network_benchmark.cpp)

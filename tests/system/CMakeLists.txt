@@ -5,6 +5,9 @@ find_program(PYTEST pytest-3 REQUIRED)
 add_executable(ftnat_mutant)
 target_link_libraries(ftnat_mutant PRIVATE ftnat_bench_cli ftnat_mutants)
 
+# `ftnat bench` executes ftnat-bench, so `scripts/test PATTERN` must build it with this directory.
+add_custom_target(system_programs ALL DEPENDS ftnat-bench)
+
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})
   string(REGEX REPLACE ".*/test_(.*)\\.py" "System.\\1" name ${script})
