@@ -242,7 +242,7 @@ TEST_P(Conformance, ErrorQuotesTheSubscribersOwnIdentification) {
     PacketSpec expected = enlarge(request).with(&PacketSpec::ttl, sent.ttl);
     const auto is_quote_translated = [&] {
       return is_translated_to(make_icmp_error(sent.destination.address, 3, 3, sent),
-                              make_icmp_error(destination.address, 3, 3, expected));
+                              make_icmp_error(request.destination.address, 3, 3, expected));
     };
     EXPECT_TRUE(is_quote_translated());
     // Another datagram, which left whole and by chance has the allocated identification, keeps it.
