@@ -31,9 +31,11 @@ struct GroupSummary {
   WallTimeMs end_ms = 0;
 };
 
+enum class ReplyStatus : std::uint8_t { kComplete, kTruncated, kHasUnwrittenRecords };
+
 struct Reply {
   std::vector<AuditFile> files;
-  bool is_truncated = false;
+  ReplyStatus status = ReplyStatus::kComplete;
   std::vector<GroupSummary> groups;
 };
 
@@ -137,7 +139,7 @@ Reply request_files(const BackfillOptions& options, RequestHeader header, const 
   const Bytes trailer = channel->receive();
   if (trailer.size() % sizeof(GroupSummary) != 1)
     throw std::runtime_error("an audit backfill reply has an invalid list of groups");
-  reply.is_truncated = trailer[0] != 0;
+  reply.status = ReplyStatus{trailer[0]};
   for (std::size_t offset = 1; offset < trailer.size(); offset += sizeof(GroupSummary))
     reply.groups.push_back(load_unaligned<GroupSummary>(&trailer[offset]));
   return reply;
@@ -152,9 +154,11 @@ std::size_t copy_group(AuditStore& store, const BackfillOptions& options, Reques
     std::vector<AuditSpan> spans = compute_coverage(reply.files).get_spans();
     spans.insert(spans.end(), coverage.get_spans().begin(), coverage.get_spans().end());
     const AuditCoverage previous = std::exchange(coverage, AuditCoverage(std::move(spans)));
-    has_more = reply.is_truncated && coverage.get_spans() != previous.get_spans();
+    has_more = reply.status == ReplyStatus::kTruncated && coverage.get_spans() != previous.get_spans();
     file_count += reply.files.size();
     store.add_files(local_id, std::move(reply.files));
+    if (reply.status == ReplyStatus::kHasUnwrittenRecords && local_id == options.group_id)
+      throw std::runtime_error("the peer has records that its disk has not stored");
   }
   return file_count;
 }
@@ -193,7 +197,8 @@ std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& option
   return file_count;
 }
 
-void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Bytes request) {
+void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Bytes request,
+                         bool has_unwritten_records) {
   const AuditCoverage coverage(
       decode_message(request.subspan(std::min(request.size(), 1 + sizeof(RequestHeader)))).spans);
   const auto header = load_unaligned<RequestHeader>(&request[1]);
@@ -201,8 +206,10 @@ void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Byte
   const auto requested = std::ranges::find(groups, std::optional(header.group_id), &GroupFiles::id);
   const bool is_complete =
       requested == groups.end() || send_missing_files(channel, *requested, coverage, header.limit);
+  ReplyStatus status = has_unwritten_records ? ReplyStatus::kHasUnwrittenRecords : ReplyStatus::kComplete;
+  if (!is_complete) status = ReplyStatus::kTruncated;
   send_block(channel, {.is_index = true});
-  std::vector<std::uint8_t> trailer{!is_complete};
+  std::vector<std::uint8_t> trailer{static_cast<std::uint8_t>(status)};
   for (const GroupFiles& group : groups) {
     if (!group.id || group.coverage.get_spans().empty()) continue;
     const AuditSpan& last = group.coverage.get_spans().back();
@@ -210,6 +217,11 @@ void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Byte
                   trailer);
   }
   channel.send(trailer);
+}
+
+void serve_no_records(peer::BlockingChannel& channel) {
+  send_block(channel, {.is_index = true});
+  channel.send(get_object_bytes(ReplyStatus::kComplete));
 }
 
 }  // namespace ftnat::audit

@@ -5,8 +5,8 @@
 //
 //   request: kAuditChannelTag | GroupId | LogPosition limit | a block with the requester's ranges
 //   reply:   for each file with other spans up to the limit, blocks of records and then a block of spans;
-//            an index block; a last message that says whether files were left out, and lists the peer's
-//            groups
+//            an index block; a last message that says whether files or records were left out, and lists the
+//            peer's groups
 //
 // A block with neither records nor spans is a keepalive.
 #pragma once
@@ -31,10 +31,14 @@ struct BackfillOptions {
 };
 
 // All throw std::runtime_error if the channel or the disk fails or a message is invalid.
-// These two return the count of new files.
+// These two return the count of new files. The first also throws, after it has copied the files, if the peer
+// has records that are only in memory.
 std::size_t copy_current_group(AuditStore& store, const BackfillOptions& options);
 // Leaves out the groups that retention would remove.
 std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& options);
-void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Bytes request);
+void serve_audit_records(peer::BlockingChannel& channel, AuditStore& store, Bytes request,
+                         bool has_unwritten_records = false);
+// The reply of a node whose trail is disabled.
+void serve_no_records(peer::BlockingChannel& channel);
 
 }  // namespace ftnat::audit

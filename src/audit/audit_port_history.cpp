@@ -151,8 +151,8 @@ void PortHistory::check_ends(LookupResult& result) const {
 void PortHistory::check_baseline(LookupResult& result) const {
   const AuditSpan* baseline = history_.find_baseline();
   if (!baseline) return;
-  // A lossy baseline may hide the recent removal of a static mapping.
-  const bool may_hide_removal = baseline->has_flag(AuditSpan::kLossy);
+  // The baseline may hide the recent removal of a static mapping.
+  const bool may_hide_removal = baseline->has_flag(AuditSpan::kLossy | AuditSpan::kIncomplete);
   const WallTimeMs horizon_ms =
       timeline_.get_last_bounds(*baseline).last_ms + (may_hide_removal ? kRemovalDelayMs : 0);
   const bool has_older_holding = std::ranges::any_of(
@@ -173,7 +173,8 @@ void PortHistory::check_gaps(LookupResult& result) const {
     const auto [start_ms, end_ms] = std::minmax({timeline_.get_bounds(gap.start, gap.start_ms).first_ms,
                                                  timeline_.get_bounds(gap.end, gap.end_ms).last_ms});
     if (start_ms > query_.time.last_ms) continue;
-    if (end_ms < query_.time.first_ms && is_determined_after(gap.end, result)) continue;
+    const WallTimeMs delay_ms = static_protocols_.empty() ? 0 : kRemovalDelayMs;
+    if (end_ms + delay_ms < query_.time.first_ms && is_determined_after(gap.end, result)) continue;
     result.warnings.push_back(fmt::format("the audit trail has a gap from {} to {}",
                                           start_ms == INT64_MIN ? "its start" : format_wall_time(start_ms),
                                           format_wall_time(end_ms)));

@@ -1,9 +1,7 @@
 #include "audit/audit_store.h"
 
-#include <fcntl.h>
 #include <xxhash.h>
 
-#include "base/files.h"
 #include "base/hash.h"
 
 namespace ftnat::audit {
@@ -34,7 +32,6 @@ std::optional<fs::path> AuditStore::find_directory(GroupId id) const {
 void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files, WallTimeMs now_wall_ms) {
   fs::create_directories(directory_);
   std::optional<AuditGroup> label = read_group_label(directory_);
-  if (!label) open_file(directory_ / kNewDirectoryMarkerName, O_WRONLY | O_CREAT, 0640);
   if (label && label->id == group.id) {
     group.static_ports.insert(label->static_ports.begin(), label->static_ports.end());
     if (group != *label) write_group_label(directory_, group);

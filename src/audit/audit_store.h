@@ -12,10 +12,6 @@
 
 namespace ftnat::audit {
 
-// An empty file in a directory that was new or had lost its label. It stays until every peer has answered a
-// backfill, since nothing else shows that an archive is missing.
-constexpr std::string_view kNewDirectoryMarkerName = "backfill-pending";
-
 struct GroupFiles {
   std::filesystem::path directory;
   std::optional<GroupId> id;     // Empty only for an audit directory without a label.

@@ -150,7 +150,10 @@ bool AuditTrail::is_flushed(std::uint64_t ticket) const {
 
 bool AuditTrail::flush() {
   const std::uint64_t ticket = request_flush();
-  if (!options_.has_threads) return false;
+  if (!options_.has_threads) {
+    write_queue();
+    return is_flushed(ticket);
+  }
   std::unique_lock lock(mutex_);
   return wakeup_.wait_for(lock, writer_thread_.get_stop_token(), kFlushTimeout,
                           [&] { return completed_flush_count_ >= ticket; });
@@ -161,8 +164,7 @@ void AuditTrail::serve_backfill(peer::BlockingChannel& channel, Bytes request) {
     throw std::runtime_error("earlier audit transfers wait for the disk");
   const auto release = [](auto* semaphore) { semaphore->release(); };
   const std::unique_ptr<decltype(serving_semaphore_), decltype(release)> guard(&serving_semaphore_);
-  flush();
-  serve_audit_records(channel, store_, request);
+  serve_audit_records(channel, store_, request, /*has_unwritten_records=*/!flush());
 }
 
 void AuditTrail::run_writer(const std::stop_token& stop_token) {
@@ -404,19 +406,21 @@ void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups, Epoch bra
 // Asks the peers even without a gap: after `ftnat recover` they may hold batches that the log has lost.
 // Returns whether the next attempt can wait for the maintenance interval.
 bool AuditTrail::backfill_from_peers(BackfillOptions options) {
-  std::size_t answer_count = 0;
-  std::size_t file_count = 0;
-  for (const NodeIndex peer : options_.peers) {
-    try {
-      if (options.stop_token.stop_requested()) break;
-      options.open_channel = [&] { return options_.open_channel(peer); };
-      std::size_t count = copy_current_group(store_, options);
-      count += copy_earlier_groups(store_, options);
-      if (count != 0) log_info("audit trail: copied {} files from node[{}]", count, peer);
-      file_count += count;
-      ++answer_count;
-    } catch (const std::runtime_error& error) {
-      log_debug("audit trail: no backfill from node[{}]: {}", peer, error.what());
+  // A pass that copies files proves nothing: meanwhile, others may have moved from the second peer to the
+  // first.
+  bool has_all_peer_files = true;
+  for (const auto copy_files : {copy_current_group, copy_earlier_groups}) {
+    for (const NodeIndex peer : options_.peers) {
+      if (options.stop_token.stop_requested()) return false;
+      try {
+        options.open_channel = [&] { return options_.open_channel(peer); };
+        const std::size_t count = copy_files(store_, options);
+        if (count == 0) continue;
+        log_info("audit trail: copied {} files from node[{}]", count, peer);
+      } catch (const std::runtime_error& error) {
+        log_debug("audit trail: incomplete backfill from node[{}]: {}", peer, error.what());
+      }
+      has_all_peer_files = false;
     }
   }
   const AuditCoverage coverage = store_.list_groups().front().coverage;
@@ -424,16 +428,10 @@ bool AuditTrail::backfill_from_peers(BackfillOptions options) {
   const bool has_reached_limit = coverage.get_end(options.limit.epoch) >= options.limit;
   const std::size_t gap_count = coverage.count_gaps() + (has_reached_limit ? 0 : 1);
   statistics_.gap_count.set(gap_count);
-  // While files were copied, others may have moved from the second peer to the first.
-  if (!has_reached_limit || options.limit.batch == 0 || file_count != 0) return false;
-  const bool have_peers_answered = answer_count == options_.peers.size();
-  const std::filesystem::path marker_path = options_.directory / kNewDirectoryMarkerName;
-  if (have_peers_answered) std::filesystem::remove(marker_path);
-  if (have_peers_answered || (gap_count == 0 && !std::filesystem::exists(marker_path))) {
-    const std::scoped_lock lock(mutex_);
-    if (options.limit == backfill_limit_) is_backfill_pending_.set(false);
-  }
-  return have_peers_answered && gap_count == 0;
+  if (!has_all_peer_files || !has_reached_limit || options.limit.batch == 0) return false;
+  const std::scoped_lock lock(mutex_);
+  if (options.limit == backfill_limit_) is_backfill_pending_.set(false);
+  return gap_count == 0;
 }
 
 }  // namespace ftnat::audit

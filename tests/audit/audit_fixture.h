@@ -24,24 +24,26 @@ inline Endpoint get_block_endpoint(std::uint32_t block) {
 // Serves a request from a directory at once, and queues the replies.
 class DirectoryChannel : public peer::BlockingChannel {
  public:
+  using Server = std::function<void(peer::BlockingChannel&, Bytes request)>;
+
+  explicit DirectoryChannel(Server serve_request) : serve_request_(std::move(serve_request)) {}
   explicit DirectoryChannel(const std::shared_ptr<audit::AuditStore>& store)
-      : serve_request_([this, store](Bytes request) { audit::serve_audit_records(*this, *store, request); }) {
-  }
+      : serve_request_([store](BlockingChannel& channel, Bytes request) {
+          audit::serve_audit_records(channel, *store, request);
+        }) {}
   explicit DirectoryChannel(const std::filesystem::path& directory)
       : DirectoryChannel(std::make_shared<audit::AuditStore>(directory)) {}
-  explicit DirectoryChannel(audit::AuditTrail& trail)
-      : serve_request_([this, &trail](Bytes request) { trail.serve_backfill(*this, request); }) {}
   void send(Bytes message) override {
     if (std::exchange(has_request_, true)) {
       replies_.emplace_back(message.begin(), message.end());
     } else {
-      serve_request_(message);
+      serve_request_(*this, message);
     }
   }
   Bytes receive() override { return replies_.at(next_reply_++); }
 
  private:
-  std::function<void(Bytes)> serve_request_;
+  Server serve_request_;
   bool has_request_ = false;
   std::vector<std::vector<std::uint8_t>> replies_;
   std::size_t next_reply_ = 0;

@@ -1,9 +1,13 @@
 // The trail under pressure: frequent elections, an alternating clock error, a slow backfill and a full disk.
+#include <dlfcn.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
+#include "base/files.h"
 #include "peer/clock_vote.h"
 #include "tests/audit/audit_fixture.h"
 
@@ -102,6 +106,35 @@ TEST_F(AuditLimits, NewNodeLacksRecordsUntilEveryPeerHasSentItsArchives) {
   }
 }
 
+TEST_F(AuditLimits, NodeLacksRecordsWhileAPeerHasThemOnlyInMemory) {
+  add_random_batches(10);
+  // Opening a FIFO for writing blocks until it has a reader.
+  const std::filesystem::path fifo = make_options("peer").directory / "group.json.tmp";
+  std::filesystem::create_directories(fifo.parent_path());
+  ASSERT_EQ(mkfifo(fifo.c_str(), 0600), 0);
+  AuditTrail peer_trail(make_options("peer"));
+  peer_trail.set_group(group_, true);
+  append_batches(peer_trail, 1, 10);
+  std::atomic<int> request_count = 0;
+  AuditOptions options = make_options("a");
+  options.peers = {1, 2};
+  options.open_channel = [&](NodeIndex peer) {
+    return std::make_unique<DirectoryChannel>([&, peer](auto& channel, Bytes request) {
+      if (peer == 2) return serve_no_records(channel);
+      ++request_count;
+      peer_trail.serve_backfill(channel, request);
+    });
+  };
+  AuditTrail trail(options);
+  append_batches(trail, 5, 10);
+  EXPECT_TRUE(wait_until([&] { return request_count >= 3; }));
+  EXPECT_TRUE(trail.lacks_records());
+  const FileDescriptor reader = open_file(fifo, O_RDWR);
+  std::filesystem::remove(fifo);
+  ASSERT_TRUE(wait_until([&] { return !trail.lacks_records(); }));
+  EXPECT_EQ(check_lookups("a"), 0U);
+}
+
 // In namespaces of this process, which must have one thread.
 void mount_small_disk(const std::filesystem::path& directory) {
   const std::string user_map = "0 " + std::to_string(getuid()) + " 1";
@@ -115,9 +148,7 @@ void mount_small_disk(const std::filesystem::path& directory) {
 }
 
 TEST_F(AuditLimits, StopWithAFullDiskKeepsThePendingRecordsOrLeavesAGap) {
-#ifdef __SANITIZE_THREAD__
-  GTEST_SKIP() << "the sanitizer's background thread prevents unshare()";
-#endif
+  if (dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr) GTEST_SKIP() << "the thread of TSan prevents unshare()";
   add_batch();
   for (std::uint32_t index = 0; index < 10; ++index) add_batch({{index, index + 1}});
   const auto record_on_full_disk = [&](const std::string& node) {

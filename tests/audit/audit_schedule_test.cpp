@@ -82,7 +82,9 @@ class Schedule {
   std::unique_ptr<peer::BlockingChannel> open_channel(NodeIndex peer) {
     if (!nodes_[peer].trail || (has_lossy_links_ && draw(6) == 0))
       throw std::runtime_error("the peer is unreachable");
-    return std::make_unique<DirectoryChannel>(*nodes_[peer].trail);
+    return std::make_unique<DirectoryChannel>([&node = nodes_[peer]](auto& channel, Bytes request) {
+      node.use_disk([&] { node.trail->serve_backfill(channel, request); });
+    });
   }
 
   void check_packet(const Packet& packet, NodeIndex index, bool expects_certainty) {
@@ -324,9 +326,9 @@ struct SweepResult {
   std::size_t certain_count = 0;
 };
 
-SweepResult run_schedules(FaultLevel level) {
+SweepResult run_schedules(FaultLevel level, const char* default_seeds = "1:30") {
   const char* const variable = secure_getenv("FTNAT_AUDIT_SEEDS");
-  const std::string seeds = variable != nullptr ? variable : "1:30";
+  const std::string seeds = variable != nullptr ? variable : default_seeds;
   const std::uint64_t end_seed = std::stoull(seeds) + std::stoull(seeds.substr(seeds.find(':') + 1));
   SweepResult result;
   for (std::uint64_t seed = std::stoull(seeds); seed < end_seed && result.violation.empty(); ++seed) {
@@ -358,7 +360,8 @@ TEST(AuditSchedule, EveryAnswerIsCertainAfterSingleFaults) {
 TEST(AuditSchedule, MutantsGiveWrongAnswers) {
   for (const char* name : {"claim_time_between_branches", "mix_audit_branches", "trust_median_clock"}) {
     const mutants::ScopedMutant mutant(name);
-    EXPECT_THAT(run_schedules(FaultLevel::kMultiple).violation, testing::HasSubstr("certain and wrong"))
+    EXPECT_THAT(run_schedules(FaultLevel::kMultiple, "1:300").violation,
+                testing::HasSubstr("certain and wrong"))
         << name;
   }
 }

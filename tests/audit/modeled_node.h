@@ -93,7 +93,7 @@ class ModeledNode final : public Clock {
   void use_disk(const std::function<void()>& function) const {
     rlimit limit{};
     getrlimit(RLIMIT_FSIZE, &limit);
-    const rlimit lowered{is_disk_full ? 100 : limit.rlim_cur, limit.rlim_max};
+    const rlimit lowered{is_disk_full ? 100 : limit.rlim_max, limit.rlim_max};
     const auto handler = std::signal(SIGXFSZ, SIG_IGN);
     setrlimit(RLIMIT_FSIZE, &lowered);
     function();

@@ -75,7 +75,7 @@ class AuditCorruption : public AuditTest {
   void visit_corrupt_directories(bool modifies_files, int random_count,
                                  const std::function<void()>& check_node) const {
     for (const auto& entry : fs::recursive_directory_iterator(peer_directory_)) {
-      if (entry.is_directory() || entry.file_size() == 0) continue;
+      if (entry.is_directory()) continue;
       SCOPED_TRACE(entry.path());
       const FileBytes original = read_bytes(entry.path());
       const auto offsets = modifies_files ? std::vector<std::size_t>() : list_header_offsets(original);
