@@ -57,3 +57,5 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
   milliseconds called itself healthy while a packet took 66 ms.
 - A fault of the primary degrades every node, so for 500 ms the faulty one ranks equal to the others whenever its link works for a moment.
   It then causes a second short outage (seed 100485).
+- A node whose restored disk its witness confirms exits as superseded, if the other peer knows of a later run that was never admitted
+  (seed 242). It cannot tell that run from a replacement machine. The next start succeeds.

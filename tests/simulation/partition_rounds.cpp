@@ -31,13 +31,13 @@ class PartitionRounds {
     start_processes();
   }
 
- private:
   void start_processes() {
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       if (!world_.machines[node].process) world_.start_process(node);
     }
   }
 
+ private:
   [[nodiscard]] bool do_others_have_state(NodeIndex node) const {
     return std::ranges::all_of(world_.machines, [&](const Machine& machine) {
       return machine.process &&
@@ -78,6 +78,9 @@ void run_partition_rounds(World& world, RunResult& result) {
   PartitionRounds rounds(world);
   for (; result.fault_count < kRoundCount; ++result.fault_count) rounds.run_round();
   world.links = {};
+  // A node that has started from a restored disk exits now, if the other peer knows of a later run.
+  world.scheduler.run_for(kRoundNs);
+  rounds.start_processes();
   restore_service(world, result, true);
 }
 
