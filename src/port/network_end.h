@@ -20,6 +20,7 @@ struct OfferedFrame {
   bool can_wait = false;
   std::uint32_t flow_hash = 0;    // With SteeringMode::kSpread, frames with equal hashes go to the same node.
   NodeIndex node = kNoForwarder;  // Set by acquire(), even if that node's queue is full.
+  bool is_pinned = false;         // acquire() keeps `node`, like a router that has not noticed its failure.
 };
 
 struct EmittedFrame {

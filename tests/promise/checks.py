@@ -44,17 +44,13 @@ def check_duplicates(record):
 
 
 def check_order(record):
+    """Frames of one flow and direction leave a node in order."""
     last_serials = {}
     for transit in record.emissions:
-        if transit.sent.serial < last_serials.get(transit.sent[:3], 0):
-            yield f"emitted after serial {last_serials[transit.sent[:3]]} of its flow: {transit}"
-        last_serials[transit.sent[:3]] = transit.sent.serial
-
-
-def check_epochs(record):
-    for previous, transit in zip(record.emissions, record.emissions[1:]):
-        if transit.epoch < previous.epoch:
-            yield f"emitted after a frame of epoch {previous.epoch}: {transit}"
+        key = transit.node, transit.sent[:3]
+        if transit.sent.serial < last_serials.get(key, 0):
+            yield f"emitted after serial {last_serials[key]} of its flow: {transit}"
+        last_serials[key] = transit.sent.serial
 
 
 def find_conflicts(record, get_key, get_value, extra_s=0.0):
@@ -98,7 +94,8 @@ def check_recovery_quarantine(record):
     """
     for recovery in record.find_events("may_lose_state"):
         end_s = recovery["request_s"] + max(settings.TIMEOUTS_S.values()) * 1.125 - CLOCK_TOLERANCE_S
-        earlier = [binding for binding in record.bindings if binding.transit.epoch < recovery["epoch"]]
+        earlier = [binding for binding in record.bindings
+                   if binding.transit.received_s < recovery["request_s"]]
         live = [binding for binding in earlier
                 if binding.expiry_s > earlier[-1].transit.received_s + MAX_LOST_TAIL_S]
         ports = {(binding.transit.sent.protocol, binding.external): binding for binding in live}
@@ -241,9 +238,9 @@ def check_live_connections(record):
     emitted, openers, seen_keys = defaultdict(list), defaultdict(list), set()
     for transit in record.transits.values():
         if transit.emitted:
-            emitted[transit.queue_index].append(transit)
+            emitted[transit.queue].append(transit)
             if transit.side == INSIDE and transit.outbound_key not in seen_keys:
-                openers[transit.queue_index].append(transit)
+                openers[transit.queue].append(transit)
         seen_keys.add(transit.sent[:3])
     backlog_ends_s = {
         index: list(accumulate((item.received_s if item.received_s - item.sent_s > PROMPT_S else 0
@@ -255,7 +252,7 @@ def check_live_connections(record):
     for transit, binding in find_lost_packets(record):
         if any(stop["start_s"] < transit.sent_s < stop["stopped_s"] for stop in group_stops):
             continue
-        earlier, later = emitted[transit.queue_index], openers[transit.queue_index]
+        earlier, later = emitted[transit.queue], openers[transit.queue]
         earlier_count, later_index = (
             bisect.bisect(items, transit.sent.serial, key=lambda item: item.sent.serial)
             for items in (earlier, later))
@@ -266,7 +263,7 @@ def check_live_connections(record):
                 and after.generation == binding.transit.generation
                 and transit.sent_s > intact_times_s.get(
                     (after.generation, binding.inside, binding.remote, transit.sent.protocol), 0)):
-            is_behind_backlog = transit.sent_s <= backlog_ends_s[transit.queue_index][earlier_count - 1]
+            is_behind_backlog = transit.sent_s <= backlog_ends_s[transit.queue][earlier_count - 1]
             overflow = next((period for period in overflows if period["count"] > 0
                              and overlaps(period, transit.sent_s, after.received_s)), None)
             if is_behind_backlog and overflow:
@@ -286,7 +283,8 @@ def check_lossless_events(record):
         is_prompt = all(transit.received_s - transit.sent_s < PROMPT_S for transit in nearby)
         if is_prompt and len({transit.epoch for transit in nearby}) == 1 + event.get("epoch_changes", 0):
             yield from (f"{event['name']} lost {transit}"
-                        for transit in lost if start_s < transit.sent_s < end_s)
+                        for transit in lost if start_s < transit.sent_s < end_s
+                        and settings.NODE_NAMES[transit.node] != event.get("node"))
 
 
 def find_outages(record, gaps):
@@ -322,7 +320,7 @@ def check_counters(record):
                              else owners[transit.sent.destination])
                 keys += [(address, "inbound") for address in addresses]
             is_required = transit.received_s < event["read_s"] and not any(
-                start_s < transit.received_s and transit.epoch < recovery["epoch"]
+                start_s < transit.received_s < recovery["request_s"]
                 and recovery["start_s"] < event["read_s"] for start_s, recovery in lost_tails)
             for key in keys:
                 for bound in (lower, upper) if is_required else (upper,):
@@ -339,7 +337,7 @@ def check_counters(record):
 def is_uncertain_for_recovery(record, transit, reply):
     """The packet was emitted just before a recovery, and the trail gives that as its only uncertainty."""
     return (any(overlaps(event, transit.received_s, transit.received_s + MAX_LOST_TAIL_S)
-                and transit.epoch < event["epoch"] for event in record.find_events("epoch"))
+                and transit.received_s < event["request_s"] for event in record.find_events("epoch"))
             and reply["warnings"] and all("until the recovery" in warning or "had reserved" in warning
                                           for warning in reply["warnings"]))
 

@@ -9,11 +9,12 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 import settings
 from group import wait_until
 from recoveries import describe_recovery
-from settings import DISK_TIMEOUT_S, LEASE_S, NODE_NAMES
+from settings import DISK_TIMEOUT_S, NODE_NAMES
 from traffic import ACTIVE_SUBSCRIBER_COUNT
 
 DISK_THREAD_NAMES = ("disk", "disk-log", "audit-writer")
 MAX_POWER_LOSS_ATTEMPTS = 50
+LEASE_S = 0.2  # The unit of the faults' durations.
 
 
 class Faults:
@@ -95,7 +96,7 @@ class Faults:
 
     def pause_replica(self, _, replicas):
         self._pause_nodes(replicas[:1], self._random.uniform(0.2, 3) * LEASE_S)
-        return {"is_lossless": True}
+        return {"is_lossless": True, "node": replicas[0]}
 
     def pause_both_replicas(self, _, replicas):
         self._pause_nodes(replicas, self._random.uniform(0.5, 3) * LEASE_S)

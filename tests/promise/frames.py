@@ -10,7 +10,8 @@ INSIDE, OUTSIDE = 0, 1
 FIN, SYN, ACK = 1, 2, 16
 ECHO_REPLY, UNREACHABLE, ECHO_REQUEST = 0, 3, 8
 SENT, REFUSED, EMITTED = range(3)
-ENTRY_HEADER = struct.Struct("<QIHBB")  # wire.cpp's EntryHeader.
+ENTRY_HEADER = struct.Struct("<QQHHBBBB")  # wire.cpp's EntryHeader.
+ANY_NODE = 3
 ETHERNET_HEADER = bytes.fromhex("020000000001" "020000000002" "0800")
 IP_HEADER = struct.Struct("!BBHHHBBHII")
 CHECKSUM_OFFSETS = {ICMP: 2, TCP: 16, UDP: 6}
@@ -80,13 +81,13 @@ def has_valid_checksums(frame):
 
 
 def split_entries(data):
-    """Returns the complete entries as (time_s, queue_or_epoch, side, kind, frame), and the remainder."""
+    """Returns the complete entries as (time_s, epoch, node, queue_index, side, kind, frame), and the rest."""
     entries, offset = [], 0
     while len(data) - offset >= ENTRY_HEADER.size:
-        time_ns, queue_or_epoch, length, side, kind = ENTRY_HEADER.unpack_from(data, offset)
+        time_ns, epoch, _, length, queue_index, node, side, kind = ENTRY_HEADER.unpack_from(data, offset)
         end = offset + ENTRY_HEADER.size + length
         if end > len(data):
             break
-        entries.append((time_ns / 1e9, queue_or_epoch, side, kind, data[end - length:end]))
+        entries.append((time_ns / 1e9, epoch, node, queue_index, side, kind, data[end - length:end]))
         offset = end
     return entries, data[offset:]

@@ -25,8 +25,8 @@ def sample_packets(options, record, outbound):
               for transit in generator.sample(population, min(sample_size, len(population)))]
     # The records of the packets just before a recovery are the likeliest to be lost.
     for recovery in record.find_events("epoch"):
-        tail = [transit for transit in outbound if transit.epoch < recovery["epoch"]
-                and recovery["start_s"] - MAX_LOST_TAIL_S < transit.received_s]
+        tail = [transit for transit in outbound
+                if recovery["start_s"] - MAX_LOST_TAIL_S < transit.received_s < recovery["request_s"]]
         new_uses = [transit for transit in tail if first_uses[get_block_use(record, transit)] is transit]
         sample += new_uses + generator.sample(tail, min(sample_size // 2, len(tail)))
     return sample

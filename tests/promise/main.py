@@ -42,6 +42,8 @@ def parse_options():
     add("--output-commit", choices=["all", "dependency"], default="dependency",
         help="replication.output_commit")
     add("--standby", choices=["cold", "hot"], default="hot", help="replication.standby")
+    add("--steering", choices=["primary", "spread"], default="spread", help="datapath.steering")
+    add("--lease-ms", type=int, help="replication.lease_ms: a fixed election timeout")
     add("--wait-for-disk", action="store_true", help="replication.wait_for_disk: no recovery may lose state")
     add("--port", choices=["ring", "tunnel"], default="ring", help="datapath.port of a local group")
     add("--max-outage-ms", type=int, default=1000, help="the longest allowed outage")
@@ -74,12 +76,11 @@ def record_traffic(options):
     """Yields the Traffic and the dictionary of run.json, and saves both even if the run fails."""
     run = {"events": [], "output_commit": options.output_commit, "max_outage_s": options.max_outage_ms / 1000,
            "wall_offset_s": time.time() - time.monotonic(), "hold_queue_overflows": [],
-           "block_size": options.block_size,
+           "block_size": options.block_size, "standby": options.standby, "port": options.port,
            "significant_loss_count": 3 if options.action == "remote" else 1}  # A real network loses packets.
     gateway = None
     try:
-        with Traffic(options.wire, options.directory, options.seed, options.rate,
-                     options.block_size) as traffic:
+        with Traffic(options) as traffic:
             if options.port == "tunnel":
                 with open(options.directory / "gateway.log", "a") as log:
                     gateway = subprocess.Popen([options.ftnat, "gateway", "--config",

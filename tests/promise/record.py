@@ -14,14 +14,19 @@ class Transit:
     """One sent packet. The NAT processed it, if at all, between sent_s and received_s."""
     sent: Packet
     side: int
+    node: int  # Behind a tunnel, the gateway's index.
     queue_index: int
     sent_s: float
     size_bytes: int
     emitted: Packet = None
     emitted_side: int = None
-    epoch: int = 0
+    epoch: int = 0  # The highest of any heartbeat at received_s.
     received_s: float = math.inf
     generation: int = 0  # The number of earlier recoveries that may have lost state.
+
+    @property
+    def queue(self):
+        return self.node, self.queue_index
 
     @property
     def is_inbound(self):
@@ -70,12 +75,12 @@ class Record:
         self.invalid_frames = []
         self.error_count = 0
         entries, _ = split_entries((directory / "frames.bin").read_bytes())
-        for time_s, queue_or_epoch, side, kind, frame in entries:
+        for time_s, epoch, node, queue_index, side, kind, frame in entries:
             packet = parse_frame(frame)
             if kind != EMITTED:
                 # A frame that the wire refused has no queue.
-                queue_index = -1 if kind else queue_or_epoch
-                self.transits[packet.serial] = Transit(packet, side, queue_index, time_s, len(frame) - 14)
+                self.transits[packet.serial] = Transit(packet, side, node, -1 if kind else queue_index,
+                                                       time_s, len(frame) - 14)
             elif packet is None and side == INSIDE and frame[30:34] == frame[54:58]:
                 self.error_count += 1  # Addressed to the source that it quotes.
             elif packet is None or packet.serial not in self.transits or not has_valid_checksums(frame):
@@ -83,14 +88,14 @@ class Record:
             else:
                 transit = self.transits[packet.serial]
                 transit.emitted, transit.emitted_side = packet, side
-                transit.epoch, transit.received_s = queue_or_epoch, time_s
+                transit.epoch, transit.received_s = epoch, time_s
                 self.emissions.append(transit)
         self.assign_generations()
 
     def assign_generations(self):
-        recovery_epochs = [event["epoch"] for event in self.find_events("may_lose_state")]
+        recovery_times_s = [event["request_s"] for event in self.find_events("may_lose_state")]
         for transit in self.emissions:
-            transit.generation = sum(transit.epoch >= epoch for epoch in recovery_epochs)
+            transit.generation = sum(transit.received_s >= time_s for time_s in recovery_times_s)
 
     def get_block_index(self, endpoint):
         return settings.get_block_index(endpoint[1], self.run["block_size"])

@@ -25,7 +25,7 @@ def import_recoveries(record, lines, waits_for_disk):
     for line in lines:
         wall_time, reply = line.split(" ", 1)
         event = describe_recovery(json.loads(reply), float(wall_time) - wall_offset_s, wall_offset_s)
-        count = bisect.bisect_left(record.emissions, event["epoch"], key=lambda transit: transit.epoch)
+        count = bisect.bisect_left(record.emissions, event["request_s"], key=lambda item: item.received_s)
         if not 0 < count < len(record.emissions):
             raise ValueError(f"no frames before or after the recovery of epoch {event['epoch']}")
         failure_s = record.emissions[count - 1].received_s

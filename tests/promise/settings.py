@@ -10,7 +10,8 @@ MAX_PORTS = 14
 MAX_CONNECTIONS = 16
 TIMEOUTS_S = {UDP: 1.5, TCP: 2.0, ICMP: 1.2}
 QUARANTINE_S = 0.7
-LEASE_S = 0.2
+READ_LEASE_S = 0.5
+HOLD_LIMIT_S = 0.75
 DISK_TIMEOUT_S = 0.5  # After which the group leaves a disk out.
 WORKER_COUNT = 3
 FIRST_DENIED_PORT = 7000  # Policy version v denies the remote ports from this one to this one plus v.
@@ -48,7 +49,7 @@ destination_ports = "{FIRST_DENIED_PORT}-{FIRST_DENIED_PORT + policy_version}"
 [replication]
 output_commit = "{options.output_commit}"
 standby = "{options.standby}"
-lease_ms = {round(LEASE_S * 1000)}
+{f"lease_ms = {options.lease_ms}" if options.lease_ms else ""}
 log_buffer_mb = 16
 cold_snapshot_interval_ms = 150
 disk_snapshot_interval_s = 1
@@ -56,6 +57,7 @@ wait_for_disk = {str(options.wait_for_disk).lower()}
 [datapath]
 worker_count = {WORKER_COUNT}
 busy_poll_us = 0
+steering = "{options.steering}"
 port = "{options.port}"
 [tunnel]
 gateway = "{options.gateway}"

@@ -10,9 +10,8 @@ import time
 from dataclasses import dataclass, field
 
 import settings
-from frames import (ACK, ECHO_REPLY, ECHO_REQUEST, ENTRY_HEADER, FIN, ICMP, INSIDE, OUTSIDE, SENT, SYN, TCP,
-                    UDP,
-                    Packet, build_frame, parse_frame, split_entries)
+from frames import (ACK, ANY_NODE, ECHO_REPLY, ECHO_REQUEST, ENTRY_HEADER, FIN, ICMP, INSIDE, OUTSIDE, SENT,
+                    SYN, TCP, UDP, Packet, build_frame, parse_frame, split_entries)
 
 FLOW_COUNT = 240
 ACTIVE_SUBSCRIBER_COUNT = 36  # A window that slides over the subscribers, so that blocks change their owner.
@@ -38,14 +37,14 @@ class Flow:
 class Traffic:
     """A context manager that sends `rate` packets a second on its own thread while is_paused is false."""
 
-    def __init__(self, wire_path, directory, seed, rate, block_size):
+    def __init__(self, options):
         self.is_paused = True
         self.policy_version = 0
         self.block_transfer_event = threading.Event()  # Set whenever a block is seen with another owner.
         self._block_owners = {}
-        self._block_size = block_size
-        self._rate = rate
-        self._random = random.Random(seed)
+        self._block_size = options.block_size
+        self._rate = options.rate
+        self._random = random.Random(options.seed)
         self._is_stopping = False
         self._serial = 0
         self._output = []
@@ -58,9 +57,10 @@ class Traffic:
             Flow(UDP, (settings.INSIDE_BASE + index, 999), (settings.REMOTE_BASE + index, 999), 0,
                  is_closed_loop=True) for index in CLOSED_LOOP_SUBSCRIBERS]
         self._wire = subprocess.Popen(
-            [wire_path, directory / "group.ring", str(settings.WORKER_COUNT), directory / "frames.bin"],
+            [options.wire, options.directory / "group.ring", str(settings.WORKER_COUNT), options.steering,
+             options.directory / "frames.bin"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert os.read(self._wire.stdout.fileno(), 1) == b"\n", f"{wire_path} did not start"
+        assert os.read(self._wire.stdout.fileno(), 1) == b"\n", f"{options.wire} did not start"
         for pipe in self._wire.stdin, self._wire.stdout:
             fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, 1 << 20)
         os.set_blocking(self._wire.stdout.fileno(), False)
@@ -173,8 +173,9 @@ class Traffic:
         self._pending.pop(self._serial - 100_000, None)
         frame = build_frame(
             Packet(flow.protocol, *endpoints, self._serial, flags, sequence % 2**32, acknowledgment % 2**32))
-        queue_index = hash(endpoints) % settings.WORKER_COUNT
-        self._output.append(ENTRY_HEADER.pack(0, queue_index, len(frame), side, SENT) + frame)
+        flow_hash = hash(endpoints) & 0xFFFF  # The two directions of a connection are steered independently.
+        self._output.append(ENTRY_HEADER.pack(0, 0, flow_hash, len(frame), flow_hash % settings.WORKER_COUNT,
+                                              ANY_NODE, side, SENT) + frame)
 
     def _receive_packet(self, packet):
         if packet is None or packet.serial not in self._pending:

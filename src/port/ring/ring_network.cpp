@@ -50,7 +50,8 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
     for (OfferedFrame& offered : frames) {
       Frame& frame = offered.frame;
       frame.data = nullptr;
-      offered.node = forwarders.is_empty() ? kNoForwarder : forwarders.select_node(offered.flow_hash);
+      if (!offered.is_pinned)
+        offered.node = forwarders.is_empty() ? kNoForwarder : forwarders.select_node(offered.flow_hash);
       Lane* lane = node_lanes_[offered.node];
       if (lane == nullptr || lane->free_buffers.size() <= (offered.can_wait ? cold_buffer_count_ : 0))
         continue;
