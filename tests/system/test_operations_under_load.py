@@ -34,7 +34,7 @@ def count_listed_connections(run):
 
 
 def test_operations_lose_no_packet():
-    scale, duration_s = ((), "45") if IS_FULL_SCALE else (SMALL_SCALE, "5")
+    scale, duration_s = ((), "45") if IS_FULL_SCALE else (SMALL_SCALE, "10")
     with BenchRun(ROOT / "workloads/kenmare.toml", "--duration", duration_s, scale=scale) as run:
         run.wait_for_output("measuring")
         nodes = tomllib.loads(run.config_path.read_text())["node"]
