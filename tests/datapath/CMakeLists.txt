@@ -1,4 +1,4 @@
-add_layer_tests(datapath ftnat_datapath)
+add_layer_tests(datapath ftnat_datapath ftnat_recovery)
 
 find_package(benchmark REQUIRED)
 add_executable(packet_path_benchmark packet_path_benchmark.cpp)

@@ -127,7 +127,7 @@ class LoadShedding : public testing::Test {
   void run_worker(const Load& load, double duration, const std::function<Arrival()>& make_heavy_arrival) {
     double arrival_time = port_.time = 0;
     double seal_time = 0;
-    double step_time = 0;
+    double step_time = -1;
     std::deque<std::pair<double, BatchIndex>> commits;
     do {
       clock_.now_ns = convert_ms_to_ns(now_ms_ + std::llround(port_.time) / 1000);

@@ -58,5 +58,28 @@ TEST(BatchViewTest, RejectsEveryBitFlipAndTruncation) {
   }
 }
 
+TEST(BatchLog, TheSharedLimitIsTheLastPositionThatIsNotAfterTheEnd) {
+  std::mt19937 random(1);
+  BatchLog log(4096);
+  std::vector<LogPosition> positions(1);  // By batch.
+  for (int round = 0; round < 5000; ++round) {
+    positions.push_back({positions.back().epoch + random() % 8 / 3, BatchIndex{positions.size()}});
+    ASSERT_TRUE(log.append(BatchView(build_filled_batch(positions.back(), 8).data())));
+    if (random() % 4 == 0) {
+      positions.pop_back();
+      log.truncate_after(positions.back().batch);
+    }
+    log.release_batches(log.get_last_batch());
+    const LogPosition near =
+        positions[positions.size() - 1 - random() % std::min<std::size_t>(positions.size(), 30)];
+    const LogPosition end{near.epoch + random() % 4, near.batch + random() % 4};
+    const LogPosition expected = *std::find_if(
+        positions.rbegin(), positions.rend(),
+        [&](LogPosition position) { return position.epoch <= end.epoch && position.batch <= end.batch; });
+    ASSERT_EQ(log.find_shared_limit(end),
+              expected.batch + 1 >= log.get_first_batch() ? std::optional(expected) : std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace ftnat::log

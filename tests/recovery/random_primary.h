@@ -28,22 +28,30 @@ class RandomPrimary {
   }
 
   // Appends a batch of records, and sometimes a reload or a recovery. Calls visit_batch after each batch.
-  void run_step(const std::function<void(log::BatchView)>& visit_batch) {
+  void run_step(const std::function<void(log::BatchView)>& visit_batch, bool may_log_policy = true) {
     now_ += draw(20) == 0 ? 1500 : draw(100);
     for (std::uint32_t count = draw(60); count > 0; --count) run_input();
     std::shared_ptr<nat::Policy> policy;
-    if (log.get_last_batch() > 10 && draw(10) == 0) {
+    if (may_log_policy && log.get_last_batch() > 10 && draw(10) == 0) {
       policy = nat::derive_policy(state, draw_settings(), {});
       FTNAT_ASSERT(nat::release_conflicting_spare_blocks(executors_[0], *policy, now_));
     }
     for (nat::Executor& executor : executors_) executor.flush_traffic();
     FTNAT_ASSERT(sequencer_.seal_batch(get_header(), log));
     visit_batch(log.get_batch(log.get_last_batch()));
-    if (!policy && draw(15) == 0) policy = nat::derive_recovery_policy(state, now_);
+    if (may_log_policy && !policy && draw(15) == 0) policy = nat::derive_recovery_policy(state, now_);
     if (policy && append_policy(policy)) visit_batch(log.get_batch(log.get_last_batch()));
     if (draw(3) != 0) {
       for (nat::Executor& executor : executors_) executor.set_durable_batch(log.get_last_batch());
     }
+  }
+
+  // The caller undoes the rows.
+  void truncate_log(BatchIndex last_batch) {
+    log.truncate_after(last_batch);
+    sequencer_.open_batch(last_batch + 1);
+    for (nat::Executor& executor : executors_)
+      executor.set_durable_batch(std::min(executor.get_durable_batch(), last_batch));
   }
 
   nat::NatState state;

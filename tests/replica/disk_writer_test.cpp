@@ -222,6 +222,7 @@ TEST_F(DiskWriterTest, ASnapshotWaitsUntilItsCutIsCommitted) {
   replica_->primary.run_batch();
   replica_->store_batches(replica_->primary);
   replica_->follower.dispatcher.set_committed_batch(committed_batch);
+  ASSERT_TRUE(replica_->follower.replay.replay_to_end());
   replica_->step_follower();
   runner_.run_for(1000);
   EXPECT_EQ(replica_->writer.get_last_snapshot_ns(), 0);
