@@ -20,6 +20,7 @@ nlohmann::json send_admin_request(const std::filesystem::path& socket_path, cons
     if (text.find(R"("ok")") != std::string_view::npos || text.find(R"("error")") != std::string_view::npos) {
       nlohmann::json line = parse_admin_line(text);
       if (line.contains("is_input_error")) throw InputError(line.value("error", ""));
+      if (line.contains("needs_primary")) throw NotPrimaryError(line.value("error", ""));
       if (line.contains("error")) throw std::runtime_error(line["error"].get<std::string>());
       if (line.erase("ok") != 0) return line;
     }

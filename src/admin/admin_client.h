@@ -9,7 +9,7 @@ constexpr std::uint32_t kDefaultAdminTimeoutMs = 2000;
 
 // Sends a request such as {"command": "status"} and returns the reply's last line, without its "ok". Throws
 // std::runtime_error if the node is unreachable, is silent for timeout_ms, or replies with an error; an
-// InputError stays one.
+// InputError or a NotPrimaryError keeps its type.
 nlohmann::json send_admin_request(const std::filesystem::path& socket_path, const nlohmann::json& request,
                                   std::uint32_t timeout_ms = kDefaultAdminTimeoutMs,
                                   const AdminLineSink& handle_line = {});

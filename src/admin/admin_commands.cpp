@@ -1,6 +1,7 @@
 #include "admin/admin_commands.h"
 
 #include "admin/admin_queries.h"
+#include "admin/connection_listing.h"
 #include "audit/wall_time.h"
 #include "base/errors.h"
 #include "base/logging.h"
@@ -10,9 +11,6 @@
 
 namespace ftnat::admin {
 namespace {
-
-// The slots that one read of the state scans.
-constexpr std::uint32_t kScanSlotCount = 16384;
 
 // Returns the changed keys that take effect at this node's next start. Throws InputError for a key that all
 // nodes must agree on.
@@ -35,13 +33,17 @@ std::vector<std::string> find_restart_keys(const config::Config& running, config
   return keys;
 }
 
-void apply_settings(NodeControl& node, Epoch epoch, const nat::NatSettings& settings) {
+// Returns false if this node is not the primary, and has tried nothing.
+bool apply_settings(NodeControl& node, const nat::NatSettings& settings) {
+  if (!node.get_member_status().is_serving) return false;
   std::shared_ptr<const nat::Policy> policy;
-  node.read_state(
-      [&](const nat::NatState& state, const nat::Policy& /*policy*/) { policy = state.share_policy(); });
-  if (policy->get_settings() != settings) return node.get_operator_task().change_settings(settings).get();
   // An earlier reload that timed out may have installed these settings without a commit.
-  node.wait_for_commit({epoch, policy->get_batch()});
+  node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
+    policy = state.share_policy();
+    return policy->get_batch();
+  });
+  if (policy->get_settings() != settings) node.get_operator_task().change_settings(settings).get();
+  return true;
 }
 
 }  // namespace
@@ -49,7 +51,7 @@ void apply_settings(NodeControl& node, Epoch epoch, const nat::NatSettings& sett
 nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
   const std::string command = request.at("command");
   if (command == "status") return get_status();
-  if (command == "connections") return list_connections(request, write_line);
+  if (command == "connections") return list_connections(node_, request, write_line);
   if (command == "counters") return list_counters(write_line);
   if (command == "subscriber") return show_subscriber(request);
   if (command == "reload") return reload_config(request);
@@ -91,45 +93,14 @@ nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
   return {{"primary", node_.get_config().nodes[status.primary].name}, {"epoch", status.epoch}};
 }
 
-// Not a snapshot: a connection that opens or ends during the scan may or may not be listed.
-nlohmann::json AdminCommands::list_connections(const nlohmann::json& request,
-                                               const AdminLineSink& write_line) {
-  const ConnectionFilter filter = ConnectionFilter::parse(request);
-  const std::uint64_t limit = request.value("limit", UINT64_MAX);
-  const bool should_end = request.value("end", false);
-  const Epoch epoch = node_.get_open_epoch();
-  std::uint64_t count = 0;
-  for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit; slot += kScanSlotCount) {
-    if (node_.get_open_epoch() != epoch) throw std::runtime_error("the primary changed during the listing");
-    const GroupTimeMs now = node_.get_group_time();
-    QueryResult<std::vector<nat::Connection>> found;
-    node_.read_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
-      found = find_connections(state, filter, now, slot, kScanSlotCount);
-      end_slot = state.get_connection_end_slot();
-    });
-    found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
-    count += found.value.size();
-    node_.wait_for_commit({epoch, found.batch});
-    if (should_end && !found.value.empty()) {
-      std::vector<packet::FlowKey> keys;
-      for (const nat::Connection& connection : found.value) keys.push_back(connection.get_key(Side::kInside));
-      node_.get_operator_task().terminate_connections(std::move(keys)).get();
-    }
-    for (const nat::Connection& connection : found.value) write_line(format_connection(connection, now));
-  }
-  if (should_end) log_info("the operator ended {} connections", count);
-  return {{"count", count}};
-}
-
 nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   const std::optional<Ipv4Address> address = parse_address(request.value("address", ""));
   if (!address) throw InputError(R"("address" is not an IPv4 address)");
-  const Epoch epoch = node_.get_open_epoch();
   QueryResult<nlohmann::json> result;
-  node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
+  node_.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
     result = describe_subscriber(state, policy, *address, node_.get_group_time());
+    return result.batch;
   });
-  node_.wait_for_commit({epoch, result.batch});
   return result.value;
 }
 
@@ -143,11 +114,10 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
   config::check_memory(next);
   if (next.replication.key_file != running.replication.key_file)
     peer::load_shared_key(next.replication.key_file);
-  const group::MemberStatus member = node_.get_member_status();
-  bool is_in_force = member.is_serving;
-  if (member.is_serving) {
-    apply_settings(node_, member.epoch, next.nat);
-  } else if (member.role == group::Role::kReplica) {
+  const group::Role role = wait_for_settled_status().role;
+  const bool is_applied = apply_settings(node_, next.nat);
+  bool is_in_force = is_applied;
+  if (!is_applied && role == group::Role::kReplica) {
     const auto policy = node_.wait_for_current_policy();
     is_in_force = policy && policy->get_settings() == next.nat;
   }
@@ -155,7 +125,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
   log_info("reloaded {}", running.path.string());
   return {{"node", running.nodes[node_.get_index()].name},
           {"path", running.path.string()},
-          {"is_applied", member.is_serving},
+          {"is_applied", is_applied},
           {"is_pending", !is_in_force},
           {"settings_digest", config::compute_settings_digest(next.nat)},
           {"restart_keys", restart_keys}};

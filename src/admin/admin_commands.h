@@ -19,7 +19,8 @@ class AdminCommands {
   metrics::NodeStatus get_status();
 
  private:
-  nlohmann::json list_connections(const nlohmann::json& request, const AdminLineSink& write_line);
+  // Waits briefly for a running election to end, since that interrupts no service.
+  group::MemberStatus wait_for_settled_status();
   nlohmann::json list_counters(const AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
   // In these two, the request's "text" stands for the file's contents.
@@ -27,7 +28,7 @@ class AdminCommands {
   // Applies only the peer addresses of the file, whatever else it holds.
   nlohmann::json reload_peers(const nlohmann::json& request);
   void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
-  // The external addresses of the primary's policy, once that is committed.
+  // The external addresses of the primary's policy, once that is committed. Elsewhere the epoch is 0.
   nlohmann::json list_addresses();
   nlohmann::json recover_group();
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.
@@ -35,7 +36,8 @@ class AdminCommands {
 
   NodeControl& node_;
   ConfigMonitor config_monitor_;
-  std::mutex reload_mutex_;  // One reload at a time.
+  Relaxed<bool> was_protected_;  // In the last settled status.
+  std::mutex reload_mutex_;      // One reload at a time.
   std::mutex nodes_mutex_;
   std::vector<config::NodeConfig> nodes_
       GUARDED_BY(nodes_mutex_);  // With the peer addresses of the last reload.

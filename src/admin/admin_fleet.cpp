@@ -31,14 +31,12 @@ nlohmann::json AdminCommands::reload_peers(const nlohmann::json& request) {
 nlohmann::json AdminCommands::list_addresses() {
   // A reload whose client has timed out may still add addresses.
   const std::scoped_lock reload_lock(reload_mutex_);
-  const Epoch epoch = node_.get_open_epoch();
+  const group::MemberStatus member = node_.get_member_status();
   std::vector<nat::PoolRange> ranges;
-  BatchIndex policy_batch = 0;
-  node_.read_state([&](const nat::NatState& /*state*/, const nat::Policy& policy) {
+  node_.read_committed_state([&](const nat::NatState& /*state*/, const nat::Policy& policy) {
     ranges = policy.get_data().address_ranges;
-    policy_batch = policy.get_batch();
+    return policy.get_batch();
   });
-  node_.wait_for_commit({epoch, policy_batch});
   std::ranges::sort(ranges, {}, &nat::PoolRange::first);
   const auto format_addresses = [&](nat::AddressState state) {
     AddressSet addresses;
@@ -47,7 +45,7 @@ nlohmann::json AdminCommands::list_addresses() {
     }
     return to_string(addresses);
   };
-  return {{"epoch", epoch},
+  return {{"epoch", member.is_serving ? member.epoch : Epoch{0}},
           {"active", format_addresses(nat::AddressState::kActive)},
           {"draining", format_addresses(nat::AddressState::kDraining)}};
 }

@@ -70,6 +70,8 @@ void AdminServer::serve_client(AdminConnection& connection) const {
     last_line["ok"] = true;
   } catch (const InputError& error) {
     last_line = {{"error", error.what()}, {"is_input_error", true}};
+  } catch (const NotPrimaryError& error) {
+    last_line = {{"error", error.what()}, {"needs_primary", true}};
   } catch (const std::exception& error) {
     last_line = {{"error", error.what()}};
   }

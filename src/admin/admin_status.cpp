@@ -53,6 +53,8 @@ metrics::CommonStatus describe_node(const NodeControl& node, const group::Member
           .role = member.role,
           .epoch = member.epoch,
           .is_serving = member.is_serving,
+          .health = member.health,
+          .election_timeout_ms = convert_to_s(member.election_timeout_ns) * 1000,
           .can_take_over = member.can_take_over,
           .is_protected = member.is_protected && explanation.empty(),
           .reason = explanation,
@@ -97,8 +99,22 @@ void add_telemetry_status(const NodeStatistics& statistics, metrics::NodeStatus&
 
 }  // namespace
 
+group::MemberStatus AdminCommands::wait_for_settled_status() {
+  constexpr MonotonicNs kMaxElectionNs = 80 * kMillisecondNs;
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kMaxElectionNs;
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    group::MemberStatus status = node_.get_member_status();
+    const bool has_primary = status.is_serving || status.role == group::Role::kReplica;
+    if ((has_primary && (status.is_protected || !was_protected_.get())) ||
+        status.health == Health::kWithdrawn || get_monotonic_ns() >= deadline_ns) {
+      was_protected_.set(status.is_protected);
+      return status;
+    }
+  }
+}
+
 metrics::NodeStatus AdminCommands::get_status() {
-  const group::MemberStatus member = node_.get_member_status();
+  const group::MemberStatus member = wait_for_settled_status();
   const NodeStatistics statistics = node_.get_statistics();
   metrics::NodeStatus status{describe_node(node_, member, statistics), statistics.snapshot_age_s};
   status.config_mismatch = config_monitor_.get_mismatch();

@@ -36,7 +36,7 @@ class NodeControl {
   [[nodiscard]] virtual NodeIndex get_index() const = 0;
   [[nodiscard]] virtual group::MemberStatus get_member_status() = 0;
   [[nodiscard]] virtual NodeStatistics get_statistics() const = 0;
-  // The group clock. Meaningful on the primary.
+  // The group clock. Meaningful on the primary, and on a node with a read lease.
   [[nodiscard]] virtual GroupTimeMs get_group_time() const = 0;
   // When the last committed batch that this node has seen was sealed, or 0.
   [[nodiscard]] virtual WallTimeMs get_last_wall_time_ms() const = 0;
@@ -47,6 +47,11 @@ class NodeControl {
   // snapshot load waits for it. Throws std::runtime_error if the node has no state.
   virtual void read_state(
       const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const = 0;
+  // Like read_state(), on the primary or any node with a read lease. `function` returns the newest batch that
+  // it has seen, and is repeated if that does not commit. Returns the identity of the rows. Throws
+  // NotPrimaryError if they do not follow the log, and std::runtime_error if nothing commits.
+  virtual replica::StateIdentity read_committed_state(
+      const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const = 0;
   // On a replica: the policy of the last barrier in its log, which a cold one installs only with its next
   // snapshot. Null if that takes too long.
   [[nodiscard]] virtual std::shared_ptr<const nat::Policy> wait_for_current_policy() const = 0;
@@ -55,12 +60,7 @@ class NodeControl {
   virtual void switch_over(std::optional<NodeIndex> target) = 0;
   virtual void recover() = 0;
 
-  // The epoch in which this node accepts the operator's changes. Throws std::runtime_error if there is none.
-  [[nodiscard]] virtual Epoch get_open_epoch() const = 0;
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
-  // For a reader that has seen the effects of position.batch in position.epoch. It does not depend on the
-  // OperatorTask, which may be compiling a policy. Throws as CommitWait does.
-  virtual void wait_for_commit(LogPosition position) const = 0;
 };
 
 }  // namespace ftnat::admin

@@ -14,6 +14,12 @@ class InputError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A request failed because its node is not, or is no longer, the primary. Repeating it there is safe.
+class NotPrimaryError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Returns `result`, or throws std::system_error with errno and `operation` if it is negative.
 template <class Result>
 Result check_system_call(Result result, const std::string& operation) {

@@ -31,25 +31,31 @@ void print_connection(std::string_view line) {
 void list_connections(const ConnectionsArguments& options) {
   const std::string_view protocol =
       options.protocol == packet::Protocol::kNone ? "" : packet::get_name(options.protocol);
-  const nlohmann::json request = {{"command", "connections"},     {"inside", options.inside},
-                                  {"external", options.external}, {"remote", options.remote},
-                                  {"protocol", protocol},         {"limit", options.limit},
-                                  {"end", options.should_end}};
+  nlohmann::json request = {{"command", "connections"},     {"inside", options.inside},
+                            {"external", options.external}, {"remote", options.remote},
+                            {"protocol", protocol},         {"limit", options.limit},
+                            {"end", options.should_end}};
   admin::ConnectionFilter::parse(request);
   if (options.should_end && !options.is_all && (options.inside + options.external + options.remote).empty()) {
     throw InputError("--end needs --inside, --external, --remote or --all");
   }
-  const std::filesystem::path socket_path = find_primary_socket(query_nodes(options.common));
-  if (options.common.is_json) {
-    admin::send_admin_request(socket_path, request, kOperationTimeoutMs,
-                              [](std::string_view line) { fmt::print("{}\n", line); });
-    return;
-  }
-  fmt::print(kRowFormat, "PROTOCOL", "INSIDE", "EXTERNAL", "REMOTE", "STATE", "EXPIRES_IN_S");
-  const nlohmann::json reply =
-      admin::send_admin_request(socket_path, request, kOperationTimeoutMs, print_connection);
-  fmt::print("{}: {}\n", options.should_end ? "Connections ended" : "Connections",
-             format_cell(reply["count"]));
+  std::uint64_t count = 0;
+  const auto print_line = [&](std::string_view line) {
+    ++count;
+    options.common.is_json ? fmt::print("{}\n", line) : print_connection(line);
+  };
+  bool needs_heading = !options.common.is_json;
+  run_across_elections(options.common, [&](const std::vector<NodeReply>& nodes) {
+    if (count > 0 && !options.should_end)
+      throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
+    const auto socket_path = options.should_end ? find_primary_socket(nodes) : find_reader_socket(nodes);
+    if (std::exchange(needs_heading, false))
+      fmt::print(kRowFormat, "PROTOCOL", "INSIDE", "EXTERNAL", "REMOTE", "STATE", "EXPIRES_IN_S");
+    request["limit"] = options.limit - count;
+    admin::send_admin_request(socket_path, request, kOperationTimeoutMs, print_line);
+  });
+  if (!options.common.is_json)
+    fmt::print("{}: {}\n", options.should_end ? "Connections ended" : "Connections", count);
 }
 
 const CommandRegistration kConnectionsCommand([](CLI::App& app) {

@@ -38,11 +38,14 @@ struct NodeReply {
 std::vector<NodeReply> query_nodes(const OperatorOptions& options);
 // The primary, or else a node with the highest epoch. It has a status.
 const NodeReply& find_newest_node(const std::vector<NodeReply>& nodes);
-// For an error message, from the status of a node that is not the primary.
-std::string describe_primary_location(const metrics::NodeStatus& status);
-// The admin socket of the primary. Throws std::runtime_error, which names the primary if it is on another
-// host.
+// The admin socket of the primary. Throws NotPrimaryError if it is not among `nodes`.
 std::filesystem::path find_primary_socket(const std::vector<NodeReply>& nodes);
+// For a command that only reads: the same, or else the socket of a node that forwards.
+std::filesystem::path find_reader_socket(const std::vector<NodeReply>& nodes);
+// Calls command(query_nodes()), and again after a NotPrimaryError while one of those nodes is the primary.
+// Otherwise it throws std::runtime_error, which names the primary.
+void run_across_elections(const OperatorOptions& options,
+                          const std::function<void(std::vector<NodeReply>)>& command);
 
 void print_json(const nlohmann::json& value);
 std::string format_cell(const nlohmann::json& value);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "admin/admin_client.h"
+#include "base/errors.h"
 #include "cli/operator_options.h"
 #include "config/nat_config.h"
 
@@ -19,12 +20,8 @@ void print_reply(const nlohmann::json& reply) {
 
 // The command succeeds only if the settings of every file involved are the group's.
 void check_outcome(const OperatorOptions& options, const std::optional<std::string>& digest,
-                   const nlohmann::json& replies, const metrics::NodeStatus& newest_status) {
-  const auto is_pending = [](const nlohmann::json& reply) { return reply["is_pending"] == true; };
+                   const nlohmann::json& replies) {
   const nlohmann::json& first = replies[0];
-  if (first["is_applied"] == false && std::ranges::any_of(replies, is_pending))
-    throw std::runtime_error("[nat] and [firewall] were not applied: " +
-                             describe_primary_location(newest_status));
   const auto reject_file = [&](const std::string& path) {
     throw std::runtime_error(
         fmt::format("[nat] and [firewall] of {} were not applied: they differ from those of {}, "
@@ -38,23 +35,39 @@ void check_outcome(const OperatorOptions& options, const std::optional<std::stri
   }
 }
 
-void reload_nodes(const OperatorOptions& options) {
-  std::optional<std::string> digest;
-  if (options.socket_path.empty())
-    digest = config::compute_settings_digest(config::load_config(options.config_path).nat);
-  std::vector<NodeReply> nodes = query_nodes(options);
+// Returns the replies of the nodes that answer. That of a node that has applied its file is first.
+nlohmann::json send_reloads(std::vector<NodeReply> nodes) {
   std::erase_if(nodes, [](const NodeReply& entry) { return !entry.status; });
   // The primary goes first, so that no other node changes if it refuses.
   std::stable_partition(nodes.begin(), nodes.end(),
                         [](const NodeReply& entry) { return entry.status.value().is_primary(); });
-  nlohmann::json replies;
+  nlohmann::json replies = nlohmann::json::array();
   for (const NodeReply& entry : nodes) {
-    replies.push_back(
-        admin::send_admin_request(entry.node.admin_socket, {{"command", "reload"}}, kOperationTimeoutMs));
-    if (!options.is_json) print_reply(replies.back());
+    const nlohmann::json reply =
+        admin::send_admin_request(entry.node.admin_socket, {{"command", "reload"}}, kOperationTimeoutMs);
+    replies.insert(reply["is_applied"] == true ? replies.begin() : replies.end(), reply);
   }
-  if (options.is_json) print_json(replies);
-  check_outcome(options, digest, replies, find_newest_node(nodes).status.value());
+  return replies;
+}
+
+void reload_nodes(const OperatorOptions& options) {
+  std::optional<std::string> digest;
+  if (options.socket_path.empty())
+    digest = config::compute_settings_digest(config::load_config(options.config_path).nat);
+  nlohmann::json replies;
+  run_across_elections(options, [&](std::vector<NodeReply> nodes) {
+    replies = send_reloads(std::move(nodes));
+    const auto is_pending = [](const nlohmann::json& reply) { return reply["is_pending"] == true; };
+    if (replies[0]["is_applied"] == true || std::ranges::none_of(replies, is_pending)) return;
+    if (!options.is_json) std::ranges::for_each(replies, print_reply);
+    throw NotPrimaryError("[nat] and [firewall] were not applied");
+  });
+  if (options.is_json) {
+    print_json(replies);
+  } else {
+    std::ranges::for_each(replies, print_reply);
+  }
+  check_outcome(options, digest, replies);
 }
 
 const CommandRegistration kReloadCommand([](CLI::App& app) {

@@ -5,6 +5,7 @@
 #include "admin/admin_client.h"
 #include "base/clock.h"
 #include "base/clock_error.h"
+#include "base/threads.h"
 #include "cli/operator_options.h"
 
 namespace ftnat::cli {
@@ -39,11 +40,38 @@ std::optional<Rates> measure_rates(const std::filesystem::path& socket_path) {
                get_rate(&NodeStatus::created_connections), get_rate(&NodeStatus::log_bytes)};
 }
 
+// Any node may forward or, for a part of the interval, be the primary. All have the same log.
+std::optional<Rates> measure_total_rates(const std::vector<NodeReply>& nodes) {
+  std::vector<std::optional<Rates>> node_rates(nodes.size());
+  run_on_threads(nodes.size(), [&](std::size_t index) {
+    if (nodes[index].status) node_rates[index] = measure_rates(nodes[index].node.admin_socket);
+  });
+  std::optional<Rates> total;
+  for (const std::optional<Rates>& rates : node_rates) {
+    if (!rates) continue;
+    const Rates sum = total.value_or(Rates{});
+    total = {sum.received_packets + rates->received_packets, sum.emitted_packets + rates->emitted_packets,
+             sum.created_connections + rates->created_connections, std::max(sum.log_bytes, rates->log_bytes)};
+  }
+  return total;
+}
+
+metrics::NamedCounts sum_drops(const std::vector<NodeReply>& nodes) {
+  metrics::NamedCounts drops;
+  for (const NodeReply& entry : nodes) {
+    if (!entry.status) continue;
+    for (const auto& [reason, count] : entry.status->drops) drops[reason] += count;
+  }
+  return drops;
+}
+
 // A local node describes itself. The primary describes the others.
 json build_node_row(const NodeReply& entry, const NodeStatus& newest) {
   json row;
   if (entry.status) {
     row = *entry.status;
+    row["forwards"] = entry.status->is_forwarding();
+    row["timeout_ms"] = entry.status->election_timeout_ms;
     row["replay_debt_mb"] = entry.status->replay_debt_bytes / kMegabyte;
     row["memory_mb"] = entry.status->resident_bytes / kMegabyte;
   } else {
@@ -139,14 +167,15 @@ json build_json_output(const std::vector<NodeReply>& nodes, const NodeStatus& ne
 void show_status(const OperatorOptions& options) {
   const std::vector<NodeReply> nodes = query_nodes(options);
   const NodeReply& newest = find_newest_node(nodes);
-  const NodeStatus& status = newest.status.value();
-  const std::optional<Rates> rates = measure_rates(newest.node.admin_socket);
+  NodeStatus status = newest.status.value();
+  status.drops = sum_drops(nodes);
+  const std::optional<Rates> rates = measure_total_rates(nodes);
   if (options.is_json) return print_json(build_json_output(nodes, status, rates));
   fmt::print("{}\n\n", summarize_group(status));
   json rows = json::array();
   for (const NodeReply& entry : nodes) rows.push_back(build_node_row(entry, status));
-  print_table(rows, {"node", "role", "epoch", "pid", "lag_batches", "replay_debt_mb", "snapshot_age_s",
-                     "memory_mb", "reason"});
+  print_table(rows, {"node", "role", "health", "forwards", "epoch", "timeout_ms", "pid", "lag_batches",
+                     "replay_debt_mb", "snapshot_age_s", "memory_mb", "reason"});
   for (const NodeReply& entry : nodes) {
     if (entry.status) print_warnings(*entry.status);
   }

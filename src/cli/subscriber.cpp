@@ -10,9 +10,11 @@ namespace {
 void show_subscriber(const OperatorOptions& options, const std::string& address) {
   if (!parse_address(address))
     throw InputError(fmt::format("expected an IPv4 address, found \"{}\"", address));
-  const nlohmann::json reply =
-      admin::send_admin_request(find_primary_socket(query_nodes(options)),
-                                {{"command", "subscriber"}, {"address", address}}, kOperationTimeoutMs);
+  nlohmann::json reply;
+  run_across_elections(options, [&](const std::vector<NodeReply>& nodes) {
+    reply = admin::send_admin_request(find_reader_socket(nodes),
+                                      {{"command", "subscriber"}, {"address", address}}, kOperationTimeoutMs);
+  });
   if (options.is_json) return print_json(reply);
   fmt::print("Subscriber   {}\nConnections  {} of {}\nPorts        {} of {}\n", address,
              format_cell(reply["connections"]), format_cell(reply["max_connections"]),

@@ -9,8 +9,10 @@ namespace {
 void switch_over(const OperatorOptions& options, const CLI::Option& target) {
   nlohmann::json request = {{"command", "switchover"}};
   if (!target.empty()) request["target"] = target.as<std::string>();
-  const nlohmann::json reply =
-      admin::send_admin_request(find_primary_socket(query_nodes(options)), request, kOperationTimeoutMs);
+  nlohmann::json reply;
+  run_across_elections(options, [&](const std::vector<NodeReply>& nodes) {
+    reply = admin::send_admin_request(find_primary_socket(nodes), request, kOperationTimeoutMs);
+  });
   if (options.is_json) return print_json(reply);
   fmt::print("Node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));

@@ -235,8 +235,8 @@ void check_shard_change(const std::string& name, const config::Config& current, 
   changed.nat = current.nat;
   changed.layout.max_connections = current.layout.max_connections;  // See StopKeys.
   for (const std::string& key : config::find_changed_keys(current, changed)) {
-    for (const char* fixed_key : {"nat.", "replication.lease_ms", "datapath.worker_count", "datapath.port",
-                                  "datapath.xdp", "tunnel.gateway"}) {
+    for (const char* fixed_key :
+         {"nat.", "datapath.worker_count", "datapath.port", "datapath.xdp", "tunnel.gateway"}) {
       if (!key.starts_with(fixed_key)) continue;
       throw InputError(
           fmt::format("{}: shard {} is running, so its {} cannot change", next.path.string(), name, key));

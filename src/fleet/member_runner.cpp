@@ -216,7 +216,11 @@ void MemberRunner::reload_settings(const MemberAssignment& assignment) {
   const Epoch epoch = std::exchange(pool_epoch_, {});
   report_.pool = {};
   next_reload_ns_ = get_monotonic_ns() + kRetryIntervalNs;
-  if (send_config("reload").at("is_applied") == true) reloaded_epoch_ = epoch;
+  try {
+    if (send_config("reload").at("is_applied") == true) reloaded_epoch_ = epoch;
+  } catch (const NotPrimaryError&) {
+    next_reload_ns_ = 0;  // The next primary's agent repeats it, and this node may be that one.
+  }
 }
 
 }  // namespace ftnat::fleet

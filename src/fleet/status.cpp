@@ -3,9 +3,23 @@
 #include <fmt/format.h>
 
 #include "fleet/address_planner.h"
+#include "group/epoch.h"
 
 namespace ftnat::fleet {
 namespace {
+
+// The agents poll at different times, so a replica may report an epoch before its primary does.
+void infer_new_primary(const ShardPlacement& placement, ShardHealth& health) {
+  const auto is_settled = [&](const MemberReport* report) {
+    return report != nullptr && report->is_protected && report->reason.empty() &&
+           report->generation == placement.get_generation();
+  };
+  if (!std::ranges::all_of(health.reports, is_settled)) return;
+  health.epoch = std::ranges::max(health.reports, {}, &MemberReport::epoch)->epoch;
+  health.primary = group::get_epoch_owner(health.epoch);
+  health.is_serving = true;
+  health.is_caught_up = health.is_confirmed = {true, true, true};
+}
 
 std::string describe_member_problem(const FleetState& state, const std::string& machine,
                                     const MemberReport* report, bool is_confirmed) {
@@ -28,7 +42,8 @@ ShardStatus make_shard_status(const FleetState& state, const std::string& name,
         .reason = address_reason.empty() ? "waiting for free slots in 3 failure domains" : address_reason};
   }
   const ShardPlacement& placement = state.placement.shards.at(name);
-  const ShardHealth health = get_shard_health(state, name);
+  ShardHealth health = get_shard_health(state, name);
+  if (!health.primary) infer_new_primary(placement, health);
   std::vector<PlacedMemberStatus> members;
   std::vector<std::string> problems;
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
@@ -37,7 +52,9 @@ ShardStatus make_shard_status(const FleetState& state, const std::string& name,
     members.push_back({.id = member.id,
                        .machine = member.machine,
                        .slot = member.slot,
-                       .role = report ? report->role : "unknown",
+                       .role = index == health.primary ? "primary"
+                               : report                ? report->role
+                                                       : "unknown",
                        .is_caught_up = health.is_caught_up[index]});
     problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index]));
   }

@@ -46,7 +46,12 @@ void add_role_metrics(MetricList& list, const NodeStatus& status) {
                   {"role", std::string(group::get_role_name(status.role))},
                   {"version", status.version}});
   list.add_value("epoch", status.epoch.get_value(), "The newest epoch that the node knows.");
-  list.add_value("serving", status.is_serving, "1 if the node emits packets.");
+  list.add_value("serving", status.is_serving, "1 on a primary that has a quorum.");
+  list.add_value("forwarding", status.is_forwarding(), "1 if the node accepts traffic.");
+  list.add_value("health", static_cast<int>(status.health),
+                 "0 withdrawn, 1 degraded, 2 recovering, 3 healthy.");
+  list.add_value("election_timeout_seconds", status.election_timeout_ms / 1000,
+                 "The current election timeout.");
   list.add_value("protected", status.is_protected, "1 if any one node of the group may fail.");
   list.add_value("can_take_over", status.can_take_over, "1 if this node is a replica that could take over.");
   list.add_value("takeovers_total", status.takeover_count, "Epochs that this process started as primary.");

@@ -21,6 +21,8 @@ void write_health(const NodeStatus& status, httplib::Response& response) {
   response.status = status.is_healthy() ? kOk : kServiceUnavailable;
   const nlohmann::json body = {{"node", status.node},
                                {"role", group::get_role_name(status.role)},
+                               {"health", get_health_name(status.health)},
+                               {"is_forwarding", status.is_forwarding()},
                                {"is_serving", status.is_serving},
                                {"is_protected", status.is_protected},
                                {"reason", status.reason}};

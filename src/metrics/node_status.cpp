@@ -12,6 +12,18 @@ struct nlohmann::adl_serializer<ftnat::group::Role> {
   }
 };
 
+template <>
+struct nlohmann::adl_serializer<ftnat::Health> {
+  static void to_json(json& name, ftnat::Health health) { name = ftnat::get_health_name(health); }
+  static void from_json(const json& name, ftnat::Health& health) {
+    for (int value = 0; value <= static_cast<int>(ftnat::Health::kHealthy); ++value) {
+      health = static_cast<ftnat::Health>(value);
+      if (name.get<std::string>() == ftnat::get_health_name(health)) return;
+    }
+    throw std::runtime_error("unknown health " + name.dump());
+  }
+};
+
 namespace ftnat::metrics {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerStatus, name, is_reachable, is_caught_up, lag_batches, refusal)
@@ -27,7 +39,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch
                                    max_snapshot_stall_us, disk_error, dropped_log_messages, received_packets,
                                    emitted_packets, created_connections, disk_waits, drops,
                                    wall_clock_offset_ms, config_mismatch, recent_replay_lag_ms,
-                                   is_snapshot_running, served_requests)
+                                   is_snapshot_running, served_requests, health, election_timeout_ms)
 
 namespace {
 
@@ -44,6 +56,7 @@ void visit_optional_members(auto& status, const auto& visit) {
 
 void to_json(nlohmann::json& json, const NodeStatus& status) {
   json = static_cast<const CommonStatus&>(status);
+  json["is_forwarding"] = status.is_forwarding();
   json["is_disk_failing"] = status.is_disk_failing();
   json["snapshot_age_s"] = status.snapshot_age_s ? nlohmann::json(*status.snapshot_age_s) : nlohmann::json();
   visit_optional_members(status, [&](const char* key, const auto& member) {

@@ -56,7 +56,9 @@ struct CommonStatus {
   std::string version;
   group::Role role = group::Role::kWaiting;
   Epoch epoch = 0;
-  bool is_serving = false;     // The node may emit, and the fence has accepted its epoch.
+  bool is_serving = false;  // This node is the primary, has a quorum and runs requests.
+  Health health = Health::kWithdrawn;
+  double election_timeout_ms = 0;
   bool can_take_over = false;  // This node is a replica that could serve within a second.
   bool is_protected = false;   // Any one node of the group may fail.
   std::string reason;          // Why is_protected is false.
@@ -88,8 +90,9 @@ struct CommonStatus {
 
   [[nodiscard]] bool is_primary() const { return role == group::Role::kPrimary; }
   [[nodiscard]] bool is_disk_failing() const { return !disk_error.empty(); }
-  // A primary is healthy if it serves, and another node if it could take over.
-  [[nodiscard]] bool is_healthy() const { return is_primary() ? is_serving : can_take_over; }
+  [[nodiscard]] bool is_forwarding() const { return health != Health::kWithdrawn; }
+  // A cold replica does not forward.
+  [[nodiscard]] bool is_healthy() const { return is_forwarding() || can_take_over; }
 };
 
 // In JSON, an empty snapshot_age_s is null, and any other empty member has no key.

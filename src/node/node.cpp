@@ -160,10 +160,19 @@ admin::NodeStatistics Node::get_statistics() const {
   return statistics;
 }
 
-GroupTimeMs Node::get_group_time() const { return components_.group_clock.get_time(get_monotonic_ns()); }
+GroupTimeMs Node::get_group_time() const {
+  const datapath::EmitPermission& permission = components_.emit_controller.get_permission();
+  const MonotonicNs now_ns = get_monotonic_ns();
+  const bool has_barriers = components_.config.replication.enabled && permission.has_lease(now_ns);
+  return has_barriers ? permission.estimate_group_time(now_ns) : components_.group_clock.get_time(now_ns);
+}
 
 void Node::switch_over(std::optional<NodeIndex> target) {
-  run_operation([target](group::Member& member) { return member.request_switchover(target); });
+  run_operation([target](group::Member& member) {
+    if (member.get_status().role != group::Role::kPrimary)
+      throw NotPrimaryError("this node is not the primary");
+    return member.request_switchover(target);
+  });
 }
 
 void Node::recover() {
@@ -191,10 +200,31 @@ std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
   return nullptr;
 }
 
-void Node::wait_for_commit(LogPosition position) const {
-  primary::CommitWait wait(position);
-  while (!wait.poll_commit(components_.writer, get_monotonic_ns()))
+replica::StateIdentity Node::read_committed_state(
+    const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const {
+  const replica::ReplicaState& state = components_.follower.state;
+  const auto get_version = [&] { return std::pair(state.get_identity(), state.get_lost_tail_count()); };
+  const MonotonicNs deadline_ns = get_monotonic_ns() + primary::kCommitTimeoutNs;
+  auto version = get_version();
+  std::optional<BatchIndex> batch;
+  do {
+    if (!batch && !state.has_lost_tail()) {
+      if (!state.is_writing() && !components_.emit_controller.get_permission().has_lease(get_monotonic_ns()))
+        throw NotPrimaryError("this node's state does not follow the log");
+      read_state(
+          [&](const nat::NatState& rows, const nat::Policy& policy) { batch = function(rows, policy); });
+    }
+    // The version is read second: a commit index that it confirms is of the log that the rows had.
+    const bool is_committed = batch && *batch <= components_.follower.dispatcher.get_committed_batch();
+    if (const auto current = get_version(); current != version) {
+      version = current;
+      batch.reset();
+    } else if (is_committed) {
+      return version.first;
+    }
     std::this_thread::sleep_for(std::chrono::nanoseconds(primary::kCommitPollIntervalNs.get_value()));
+  } while (get_monotonic_ns() < deadline_ns);
+  throw std::runtime_error("no replica has confirmed the state that this node would show");
 }
 
 void Node::read_state(const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const {

@@ -37,9 +37,9 @@ class Node final : public admin::NodeControl {
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const override;
   void switch_over(std::optional<NodeIndex> target) override;
   void recover() override;
-  [[nodiscard]] Epoch get_open_epoch() const override { return components_.writer.get_open_epoch(); }
   [[nodiscard]] primary::OperatorTask& get_operator_task() override { return components_.operator_task; }
-  void wait_for_commit(LogPosition position) const override;
+  replica::StateIdentity read_committed_state(
+      const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const override;
 
  private:
   NodeEnvironment prepare_environment(const config::Config& config, NodeIndex self);

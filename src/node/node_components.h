@@ -85,7 +85,7 @@ class NodeComponents {
   transfer::LogFollower follower;
   primary::LogWriter writer{worker_environment,  log,           follower, group_clock,
                             environment.network, initial_policy};
-  primary::OperatorTask operator_task{state, follower.state, writer, environment.limits};
+  primary::OperatorTask operator_task{state, follower, writer, environment.limits};
   primary::WriterCuts cuts{writer, state.worker_gate};
   transfer::SnapshotSource snapshot_source{state, follower, cuts,
                                            environment.sizes.snapshot_chunk_entry_count};

@@ -21,7 +21,7 @@ std::optional<MonotonicNs> ConnectionTermination::step(MonotonicNs now_ns) {
       last_batch_ = std::max(last_batch_, batch);
     }
   });
-  if (!is_open) throw std::runtime_error("the primary changed; some connections may have been ended");
+  if (!is_open) throw NotPrimaryError("the primary changed; some connections may have been ended");
   if (next_index_ == keys_.size()) return std::nullopt;
   const bool is_stream_full = next_index_ < end_index;
   return is_stream_full ? now_ns + kCommitPollIntervalNs : now_ns;

@@ -178,7 +178,7 @@ BatchIndex LogWriter::withdraw_barrier(const nat::Policy& policy) {
 
 Epoch LogWriter::get_open_epoch() const {
   const Epoch epoch = open_epoch_;
-  if (epoch == 0) throw std::runtime_error("this node is not the primary");
+  if (epoch == 0) throw NotPrimaryError("this node is not the primary");
   return epoch;
 }
 

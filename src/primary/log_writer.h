@@ -57,7 +57,7 @@ class LogWriter {
   BatchIndex withdraw_barrier(const nat::Policy& policy);
 
   // Any thread calls the rest.
-  // Throws std::runtime_error if no epoch is open.
+  // Throws NotPrimaryError if no epoch is open.
   [[nodiscard]] Epoch get_open_epoch() const;
   [[nodiscard]] bool is_epoch_open(Epoch epoch) const { return epoch != 0 && open_epoch_ == epoch; }
   // Whether position.epoch is open and its log is committed up to position.batch.

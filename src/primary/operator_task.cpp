@@ -43,6 +43,8 @@ MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
   try {
     if (retirement_.valid() && retirement_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
       retirement_.get();
+  } catch (const NotPrimaryError&) {
+    log_debug("the next primary retires the drained addresses");
   } catch (const std::runtime_error& error) {
     log_warning("the policy is not updated yet: {}", error.what());
   }
@@ -62,7 +64,7 @@ MonotonicNs OperatorTask::poll_commits(MonotonicNs now_ns) {
     try {
       // now_ns precedes this step, so it may precede a commit that this step sees.
       if (commit.is_committed && !commit.visible_ns) commit.visible_ns = now_ns + limits_.read_lease_ns;
-      commit.is_committed = commit.is_committed || commit.wait.poll_commit(writer_, now_ns);
+      commit.is_committed = commit.is_committed || commit.wait.poll_commit(history_, now_ns);
       if (commit.visible_ns && now_ns >= *commit.visible_ns) {
         commit.result.set_value();
         continue;

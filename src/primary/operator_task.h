@@ -12,14 +12,18 @@ namespace ftnat::primary {
 
 class OperatorTask final : public Task {
  public:
-  OperatorTask(nat::NatState& rows, const replica::ReplicaState& state, LogWriter& writer,
+  OperatorTask(nat::NatState& rows, const transfer::LogFollower& follower, LogWriter& writer,
                ForwardingLimits limits)
-      : rows_(rows), state_(state), writer_(writer), limits_(limits) {}
+      : rows_(rows),
+        state_(follower.state),
+        history_(follower.dispatcher.get_history()),
+        writer_(writer),
+        limits_(limits) {}
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
   // Any thread may submit a request. Its future becomes ready once the change is visible. It holds a
-  // std::runtime_error if this node is not the primary, stops being it, or gets no commit in time.
+  // NotPrimaryError if the change needs another node, and another std::runtime_error if nothing commits.
   // Changes the policy, all or nothing. The error is an InputError on a conflict with the state.
   std::future<void> change_settings(nat::NatSettings settings);
   // Ends the live connections with these outbound keys.
@@ -47,6 +51,7 @@ class OperatorTask final : public Task {
 
   nat::NatState& rows_;
   const replica::ReplicaState& state_;
+  const replica::CommitHistory& history_;
   LogWriter& writer_;
   const ForwardingLimits limits_;
 

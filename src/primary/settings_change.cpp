@@ -15,21 +15,19 @@ constexpr MonotonicNs kRuleStepIntervalNs = kMillisecondNs;
 
 constexpr const char* kEpochEndedMessage = "the primary changed; nothing was applied";
 constexpr const char* kLogFullMessage = "the log does not accept changes now; nothing was applied";
-constexpr const char* kRulesNotStoredMessage =
-    "the primary changed, or no replica stored the rules; nothing was applied";
 
 }  // namespace
 
 SettingsChange::SettingsChange(LogWriter& writer, nat::NatState& rows,
                                std::optional<nat::NatSettings> settings)
     : OperatorChange(writer), rows_(rows), previous_policy_(rows.share_policy()) {
-  if (previous_policy_ == nullptr) throw std::runtime_error(kEpochEndedMessage);
+  if (previous_policy_ == nullptr) throw NotPrimaryError(kEpochEndedMessage);
   settings_ = std::move(settings).value_or(previous_policy_->get_settings());
   if (settings_.firewall_rules == previous_policy_->get_settings().firewall_rules) return;
   rules_.buffer = std::make_shared<std::vector<std::uint8_t>>(nat::encode_rules(settings_.firewall_rules));
   rules_.size_bytes = rules_.buffer->size();
   const std::optional<BatchIndex> last_cut = writer_.stage_rules(epoch_, rules_);
-  if (!last_cut) throw std::runtime_error(kRulesNotStoredMessage);
+  if (!last_cut) throw NotPrimaryError(kEpochEndedMessage);
   last_batch_ = *last_cut;
   phase_ = Phase::kLogRules;
 }
@@ -48,17 +46,18 @@ std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
       pause_.emplace(rows_.worker_gate);
       return enter_phase(Phase::kPauseWorkers, now_ns);
     case Phase::kPauseWorkers:
-      if (!writer_.is_epoch_open(epoch_)) throw std::runtime_error(kEpochEndedMessage);
+      if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
       if (!pause_->is_complete()) break;
       return enter_phase(Phase::kSubmitBarrier, now_ns);
     case Phase::kSubmitBarrier:
       if (!release_conflicting_blocks(now_ns)) break;  // The few that the workers have taken since.
       if (!writer_.submit_barrier(epoch_, {barrier_.policy, std::move(barrier_.body)}))
-        throw std::runtime_error(kEpochEndedMessage);
+        throw NotPrimaryError(kEpochEndedMessage);
       return enter_phase(Phase::kAwaitBarrier, now_ns);
     case Phase::kAwaitBarrier:
       if (!poll_barrier(now_ns)) break;
       pause_.reset();
+      if (rules_.buffer) rows_.rule_compiler.discard_rules();
       return std::nullopt;
   }
   return now_ns + kPollIntervalNs;
@@ -72,8 +71,9 @@ MonotonicNs SettingsChange::enter_phase(Phase phase, MonotonicNs now_ns) {
 
 MonotonicNs SettingsChange::log_rules(MonotonicNs now_ns) {
   if (!writer_.is_committed({epoch_, last_batch_})) {
-    if (!writer_.is_epoch_open(epoch_) || has_timed_out(now_ns, kCommitTimeoutNs))
-      throw std::runtime_error(kRulesNotStoredMessage);
+    if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
+    if (has_timed_out(now_ns, kCommitTimeoutNs))
+      throw std::runtime_error("no replica stored the rules; nothing was applied");
     return now_ns + kCommitPollIntervalNs;
   }
   const bool is_open =
@@ -83,15 +83,17 @@ MonotonicNs SettingsChange::log_rules(MonotonicNs now_ns) {
         while (logged_rule_bytes_ < end_offset && stream.has_space(log::kMaxRecordBytes))
           last_batch_ = stream.append(rules_.build_record(logged_rule_bytes_), 0);
       });
-  if (!is_open) throw std::runtime_error(kRulesNotStoredMessage);
+  if (!is_open) throw NotPrimaryError(kEpochEndedMessage);
   if (logged_rule_bytes_ == rules_.size_bytes) return enter_phase(Phase::kDerivePolicy, now_ns);
   wait_start_ns_.reset();
   return now_ns + kRuleStepIntervalNs;
 }
 
 void SettingsChange::derive_barrier() {
-  if (!writer_.is_epoch_open(epoch_)) throw std::runtime_error(kEpochEndedMessage);
-  barrier_.policy = nat::derive_policy(rows_, settings_, {});
+  const auto compiled =
+      rules_.buffer ? rows_.rule_compiler.compile_rules(rows_.layout, rules_).get() : nullptr;
+  if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
+  barrier_.policy = nat::derive_policy(rows_, settings_, {}, {}, compiled.get());
   rows_.pool.prefault(*barrier_.policy);
   barrier_.body = nat::encode_policy(barrier_.policy->get_data(),
                                      rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,
@@ -103,7 +105,7 @@ bool SettingsChange::release_conflicting_blocks(MonotonicNs now_ns) {
   const bool is_open = writer_.run_operator_inputs(epoch_, [&](nat::Executor& executor, GroupTimeMs now) {
     is_complete = nat::release_conflicting_spare_blocks(executor, *barrier_.policy, now);
   });
-  if (!is_open) throw std::runtime_error(kEpochEndedMessage);
+  if (!is_open) throw NotPrimaryError(kEpochEndedMessage);
   if (!is_complete && has_timed_out(now_ns, kAppendTimeoutNs)) throw std::runtime_error(kLogFullMessage);
   return is_complete;
 }
@@ -114,6 +116,7 @@ bool SettingsChange::poll_barrier(MonotonicNs now_ns) {
     return false;
   }
   last_batch_ = writer_.withdraw_barrier(*barrier_.policy);
+  if (last_batch_ == 0 && !writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
   if (last_batch_ == 0) throw std::runtime_error(kLogFullMessage);
   return true;
 }

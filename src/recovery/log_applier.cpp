@@ -47,10 +47,11 @@ void LogApplier::compile_policy(log::BatchView batch) {
   if (std::exchange(compiled_position_, position) == position && compiled_policy_) return;
   compiled_policy_.reset();
   const auto previous = state_.share_policy();
-  compile_staged_rules();
-  const auto staged_policy = staged_policy_.valid() ? staged_policy_.get() : nullptr;
-  auto data = nat::decode_policy(batch.get_body(), previous.get(),
-                                 std::exchange(compiled_rules_, {}).get_bytes(), staged_policy.get());
+  const nat::RuleCompiler::Result compilation = compile_staged_rules();
+  const auto staged_policy = compilation.valid() ? compilation.get() : nullptr;
+  if (compilation.valid()) state_.rule_compiler.discard_rules();
+  auto data = nat::decode_policy(batch.get_body(), previous.get(), state_.rule_stage.get_rules().get_bytes(),
+                                 staged_policy.get());
   if (!data) return;
   const nat::Policy* const compiled_policy =
       data->resets_rule_counters && staged_policy ? staged_policy.get() : previous.get();
@@ -77,19 +78,10 @@ bool LogApplier::apply_barrier(log::BatchView batch) {
   }
 }
 
-void LogApplier::compile_staged_rules() {
+nat::RuleCompiler::Result LogApplier::compile_staged_rules() {
   const nat::StagedRules rules = state_.rule_stage.get_rules();
-  if (!rules.buffer || rules.size_bytes < rules.buffer->size() || rules.buffer == compiled_rules_.buffer)
-    return;
-  compiled_rules_ = rules;
-  // A few rules compile in less time than a thread takes to start.
-  const auto launch = rules.size_bytes > log::kMaxRecordBytes ? std::launch::async : std::launch::deferred;
-  staged_policy_ = std::async(launch, [rules, layout = state_.layout]() -> std::unique_ptr<nat::Policy> {
-    auto decoded = nat::decode_rules(rules.get_bytes());
-    if (!decoded) return nullptr;
-    return std::make_unique<nat::Policy>(
-        layout, nat::PolicyData{.settings = {.firewall_rules = std::move(*decoded)}});
-  });
+  if (!rules.buffer || rules.size_bytes < rules.buffer->size()) return {};
+  return state_.rule_compiler.compile_rules(state_.layout, rules);
 }
 
 bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,

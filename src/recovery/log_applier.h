@@ -59,7 +59,7 @@ class LogApplier {
   bool apply_barrier(log::BatchView batch);
   // Starts to compile the staged rules, once they are complete, on another thread. So replay, and the disk
   // log behind it, goes on until their barrier, and a takeover before that does not wait for them.
-  void compile_staged_rules();
+  nat::RuleCompiler::Result compile_staged_rules();
   bool apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
                    const ReplayOptions& options);
   void divide_records(Lane& lane, std::span<const log::BatchView> batches) const;
@@ -71,8 +71,6 @@ class LogApplier {
   nat::NatState& state_;
   const RecordFunction apply_record_;
   std::vector<Lane> lanes_;
-  nat::StagedRules compiled_rules_;
-  std::future<std::unique_ptr<nat::Policy>> staged_policy_;  // Of compiled_rules_. Null if they are invalid.
   LogPosition compiled_position_;
   std::shared_ptr<nat::Policy>
       compiled_policy_;                  // Of the batch at compiled_position_. Null if it is invalid.

@@ -98,6 +98,7 @@ std::size_t CommitDispatcher::deliver_batches(BatchIndex last_batch) {
   if (batches.empty()) return 0;
   recorder_.set_primary(!state_.is_following());
   for (const log::BatchView batch : batches) {
+    history_.record_commit(batch.get_header().position);
     if (batch.get_header().position.batch < log_.get_recovery_batch()) {
       recorder_.hold_batch(batch);
     } else {

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/task.h"
+#include "replica/commit_history.h"
 #include "replica/event_recorder.h"
 #include "replica/replica_state.h"
 
@@ -46,6 +47,8 @@ class CommitDispatcher final : public Task {
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
   [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }
+  // Of the delivered batches.
+  [[nodiscard]] const CommitHistory& get_history() const { return history_; }
   // Advances in each step, and while fold_applied_batches() keeps the steps waiting.
   [[nodiscard]] const Counter& get_progress_counter() const { return progress_count_; }
   // Whether a snapshot's installation waits for the running step. A promotion would wait for that too.
@@ -63,6 +66,7 @@ class CommitDispatcher final : public Task {
   const Clock& clock_;
   const StoreBatches store_batches_;
 
+  CommitHistory history_;
   StepMutex mutex_;
   Counter progress_count_;  // Written under mutex_.
   // Written under mutex_. Sequentially consistent: a reader also sees the effects of the batches.

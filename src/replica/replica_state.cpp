@@ -61,6 +61,7 @@ void ReplicaState::mark_lost_tail() {
   for (std::atomic<BatchIndex>& kept_batch : kept_batches_)
     kept_batch = std::min(kept_batch.load(), position_batch_.load());
   has_lost_tail_ = true;
+  ++lost_tail_count_;
 }
 
 void ReplicaState::retreat_to(LogPosition end) {

@@ -45,6 +45,8 @@ class ReplicaState {
   [[nodiscard]] bool is_following() const { return role_ == Role::kFollowing; }
   [[nodiscard]] bool is_writing() const { return role_ == Role::kWriting; }
   [[nodiscard]] bool has_lost_tail() const { return has_lost_tail_; }
+  // Rises after has_lost_tail() has become true, and before a batch that replaces the tail commits.
+  [[nodiscard]] std::uint64_t get_lost_tail_count() const { return lost_tail_count_; }
   // The snapshot with capture_index is about to choose its cut.
   void watch_cut(std::size_t capture_index) { kept_batches_[capture_index] = kMaxBatchIndex; }
   // Whether `cut` has been in a lost tail since watch_cut().
@@ -125,6 +127,7 @@ class ReplicaState {
   std::atomic<group::StateStatus> status_{group::StateStatus::kReady};
   std::atomic<bool> has_valid_rows_{true};
   std::atomic<bool> has_lost_tail_{false};
+  std::atomic<std::uint64_t> lost_tail_count_{0};
   std::atomic<std::uint64_t> log_id_;
   std::atomic<std::uint64_t> slot_layout_id_;
 };

@@ -118,7 +118,6 @@ TEST(FleetFile, RejectsChangesThatRunningMembersCannotFollow) {
       {"port_block_size = 32", "port_block_size = 16", "its nat.port_block_size cannot change"},
       {"nat.port_block_size = 32", "nat.port_block_size = 32\nvlan = 9",
        "its datapath.xdp.vlans cannot change"},
-      {"[nat]", "replication.lease_ms = 99\n[nat]", "its replication.lease_ms cannot change"},
       {"\"north\"", "\"east\"", "198.18.0.0/24 of shard east is still used by shard north"},
   };
   for (const RejectedEdit& edit : edits) {

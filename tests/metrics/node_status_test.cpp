@@ -21,6 +21,7 @@ const json kPrimaryStatus = R"({
   "dropped_log_messages": 17, "received_packets": 18, "emitted_packets": 19, "created_connections": 20,
   "config_mismatch": "differs", "disk_waits": 21, "drops": {"overload": 22}, "wall_clock_offset_ms": -23000,
   "recent_replay_lag_ms": 0.5, "is_snapshot_running": true, "served_requests": 99,
+  "health": "recovering", "is_forwarding": true, "election_timeout_ms": 250.0,
   "primary": {"name": "a", "address": "192.0.2.1:7400"}, "firewall_hits": {"0": 24},
   "pool": {"addresses": 25, "total_blocks": 26, "used_blocks": 27, "spare_blocks": 28,
            "draining_addresses": 29, "draining_blocks": 30, "recovery_quarantine_s": 31.5},
@@ -66,6 +67,9 @@ TEST(Metrics, EachHasTheValueOfItsStatusMember) {
   EXPECT_EQ(format_samples(kPrimaryStatus), R"(ftnat_node_info{node="a",role="primary",version="1.2.3"} 1
 ftnat_epoch 3
 ftnat_serving 1
+ftnat_forwarding 1
+ftnat_health 2
+ftnat_election_timeout_seconds 0.25
 ftnat_protected 0
 ftnat_can_take_over 0
 ftnat_takeovers_total 4

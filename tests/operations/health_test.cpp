@@ -10,7 +10,7 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::Not;
 
-// A lease without a fence: the gateway accepts no epoch.
+// The gateway does not answer.
 TEST_F(OperationsHealth, APrimaryThatEmitsNothingIsUnhealthyAndSaysWhy) {
   config_.datapath.port = config::PortKind::kTunnel;
   config_.tunnel.gateways = {to_string(find_free_address())};
@@ -25,7 +25,7 @@ TEST_F(OperationsHealth, APrimaryThatEmitsNothingIsUnhealthyAndSaysWhy) {
     });
   }));
   const config::NodeConfig& primary = config_.nodes[config::find_node(config_, status.node)];
-  EXPECT_FALSE(status.is_serving);
+  EXPECT_FALSE(status.is_forwarding());
   EXPECT_FALSE(status.is_protected);
   EXPECT_THAT(
       run_program({"curl", "--silent", "--include", "--noproxy", "*", primary.metrics_address + "/health"})

@@ -138,7 +138,7 @@ struct LogNode {
   transfer::LogFollower follower;
   primary::LogWriter writer{environment, log,     follower,
                             group_clock, network, nat::derive_policy(rows, get_initial_settings(), {})};
-  primary::OperatorTask operator_task{rows, follower.state, writer, {.read_lease_ns = kReadLeaseNs}};
+  primary::OperatorTask operator_task{rows, follower, writer, {.read_lease_ns = kReadLeaseNs}};
 };
 
 }  // namespace ftnat::replica

@@ -29,6 +29,7 @@ struct Primary : LogNode {
       step_task(operator_task);
       if (is_sealing) writer.seal_batch();
       if (is_committing) commit_log();
+      step_task(follower.dispatcher);
       clock.now_ns += kStepNs;
     }
   }
@@ -98,7 +99,7 @@ TEST(OperatorTaskTest, UncommittedRulesStopTheReload) {
   Primary node;
   node.is_committing = false;
   EXPECT_EQ(node.run_request(node.operator_task.change_settings(create_settings_with_rules())),
-            "the primary changed, or no replica stored the rules; nothing was applied");
+            "no replica stored the rules; nothing was applied");
   EXPECT_EQ(node.log.get_last_batch(), 2);
   EXPECT_EQ(node.get_settings(), LogNode::get_initial_settings());
 }
@@ -201,14 +202,31 @@ TEST(OperatorTaskTest, DemotionInterruptsATermination) {
   EXPECT_EQ(node.run_request(std::move(future)), "the primary changed; some connections may have been ended");
 }
 
-TEST(OperatorTaskTest, OnlyTheSameEpochConfirmsACommit) {
-  Primary node;
-  EXPECT_TRUE(primary::CommitWait({1, 1}).poll_commit(node.writer, node.clock.now_ns));
-  primary::CommitWait wait({1, 2});
-  EXPECT_FALSE(wait.poll_commit(node.writer, node.clock.now_ns));
-  ASSERT_TRUE(node.writer.stop());
-  node.open_epoch(4);
-  EXPECT_THROW(wait.poll_commit(node.writer, node.clock.now_ns), std::runtime_error);
+TEST(OperatorTaskTest, ADeposedPrimaryReportsWhetherItsSuccessorKeptTheChange) {
+  for (const bool is_kept : {false, true}) {
+    Primary node;
+    LogNode successor;
+    node.send_packet(1000);
+    node.run_steps(1);
+    successor.receive_log(node);
+    node.is_committing = false;
+    auto future = node.operator_task.terminate_connections({LogNode::get_key(1000)});
+    node.run_steps(20);
+    ASSERT_TRUE(node.writer.stop());
+    node.run_steps(20);
+    EXPECT_FALSE(is_ready(future));
+    if (is_kept) {
+      successor.receive_log(node);
+    } else {
+      ASSERT_TRUE(node.follower.installer.try_truncate(successor.log.get_last_batch()));
+    }
+    successor.open_epoch(2);
+    successor.step_follower();
+    node.follow_log(successor);
+    EXPECT_EQ(node.run_request(std::move(future)),
+              is_kept ? "" : "the primary changed before the change was committed");
+    EXPECT_EQ(node.rows.compute_digest(), successor.rows.compute_digest());
+  }
 }
 
 TEST(OperatorTaskTest, RetiresADrainedAddress) {

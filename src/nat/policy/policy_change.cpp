@@ -54,7 +54,8 @@ std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const 
 }  // namespace
 
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
-                                      const HashKey& hash_key, std::optional<RecoveryQuarantine> recovery) {
+                                      const HashKey& hash_key, std::optional<RecoveryQuarantine> recovery,
+                                      const Policy* compiled_rules) {
   const auto previous = state.share_policy();
   const NatSettings no_settings;
   const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
@@ -68,7 +69,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
           .added_mappings = subtract_mappings(settings, previous_settings),
           .removed_mappings = subtract_mappings(previous_settings, settings)},
-      previous.get());
+      compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now) {

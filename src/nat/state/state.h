@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "log/worker_gate.h"
-#include "nat/policy/rule_stage.h"
+#include "nat/policy/rule_compiler.h"
 #include "nat/pool/port_pool.h"
 #include "nat/pool/port_reservations.h"
 #include "nat/state/counter_table.h"
@@ -92,6 +92,7 @@ class NatState {
   SlotAllocator slots;
   ExpirySchedule expiries;  // By connection slot.
   RuleStage rule_stage;
+  RuleCompiler rule_compiler;
 
  private:
   [[nodiscard]] bool has_permission(const Connection& connection) const;

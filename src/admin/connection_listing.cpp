@@ -1,0 +1,86 @@
+#include "admin/connection_listing.h"
+
+#include "admin/admin_queries.h"
+#include "base/logging.h"
+
+namespace ftnat::admin {
+namespace {
+
+// The slots that one read of the state scans.
+constexpr std::uint32_t kScanSlotCount = 16384;
+// A termination takes a read lease to become visible, so it collects this many connections first.
+constexpr std::size_t kConnectionsPerTermination = 500'000;
+
+void write_connections(const std::vector<nat::Connection>& connections, GroupTimeMs now_ms,
+                       const AdminLineSink& write_line) {
+  for (const nat::Connection& connection : connections) write_line(format_connection(connection, now_ms));
+}
+
+std::vector<nat::Connection> find_ended_connections(const NodeControl& node,
+                                                    const std::vector<nat::Connection>& connections) {
+  std::vector<nat::Connection> ended;
+  node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
+    const GroupTimeMs now_ms = node.get_group_time();
+    BatchIndex batch = 0;
+    ended.clear();
+    for (const nat::Connection& connection : connections) {
+      const auto [slot, version] = state.find_connection(connection.get_key(Side::kInside));
+      if (slot == nat::kNoSlot || !version.row.is_live(now_ms)) ended.push_back(connection);
+      batch = std::max({batch, version.batch, state.subscribers.get_batch(connection.subscriber)});
+    }
+    return batch;
+  });
+  return ended;
+}
+
+void end_connections(NodeControl& node, const std::vector<nat::Connection>& connections,
+                     const AdminLineSink& write_line) {
+  std::vector<packet::FlowKey> keys;
+  keys.reserve(connections.size());
+  for (const nat::Connection& connection : connections) keys.push_back(connection.get_key(Side::kInside));
+  try {
+    node.get_operator_task().terminate_connections(std::move(keys)).get();
+  } catch (const NotPrimaryError&) {
+    // The part that the next primary commits must be visible too when the client ends.
+    std::this_thread::sleep_for(std::chrono::nanoseconds(ForwardingLimits().read_lease_ns.get_value()));
+    write_connections(find_ended_connections(node, connections), node.get_group_time(), write_line);
+    throw;
+  }
+}
+
+}  // namespace
+
+nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request,
+                                const AdminLineSink& write_line) {
+  const ConnectionFilter filter = ConnectionFilter::parse(request);
+  const std::uint64_t limit = request.value("limit", UINT64_MAX);
+  const bool should_end = request.value("end", false);
+  std::uint64_t count = 0;
+  std::optional<replica::StateIdentity> first_identity;
+  std::vector<nat::Connection> connections;
+  for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit;) {
+    QueryResult<std::vector<nat::Connection>> found;
+    GroupTimeMs now_ms = 0;
+    const auto identity =
+        node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
+          now_ms = node.get_group_time();
+          found = find_connections(state, filter, now_ms, slot, kScanSlotCount);
+          end_slot = state.get_connection_end_slot();
+          return found.batch;
+        });
+    if (std::exchange(first_identity, identity).value_or(identity) != identity)
+      throw std::runtime_error("the node fetched a snapshot during the listing, which is incomplete");
+    found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
+    count += found.value.size();
+    slot += kScanSlotCount;
+    connections.insert(connections.end(), found.value.begin(), found.value.end());
+    if (should_end && slot < end_slot && count < limit && connections.size() < kConnectionsPerTermination)
+      continue;
+    if (should_end && !connections.empty()) end_connections(node, connections, write_line);
+    write_connections(std::exchange(connections, {}), now_ms, write_line);
+  }
+  if (should_end) log_info("the operator ended {} connections", count);
+  return {{"count", count}};
+}
+
+}  // namespace ftnat::admin

@@ -1,0 +1,65 @@
+// The operator's commands while the primary keeps changing.
+#include "tests/nat/large_rules.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+class OperationsElections : public RunningGroup {
+ protected:
+  // Each node that is the primary hands over after interval_ms.
+  std::jthread start_elections(std::uint32_t interval_ms) {
+    return std::jthread([this, interval_ms, nodes = config_.nodes](const std::stop_token& stop_token) {
+      for (std::size_t index = 0; !stop_token.stop_requested(); ++index) {
+        try {
+          admin::send_admin_request(nodes[index % kGroupSize].admin_socket, {{"command", "switchover"}});
+          ++election_count_;
+          std::this_thread::sleep_for(std::chrono::milliseconds(interval_ms));
+        } catch (const std::runtime_error&) {
+          std::this_thread::sleep_for(std::chrono::milliseconds(1));
+        }
+      }
+    });
+  }
+
+  void expect_success(const std::vector<std::string>& arguments, const std::string& text) const {
+    const CommandResult result = run_command(arguments);
+    EXPECT_EQ(result.exit_code, 0) << result.output;
+    EXPECT_THAT(result.output, testing::HasSubstr(text));
+  }
+
+  std::atomic<int> election_count_{0};
+};
+
+TEST_F(OperationsElections, NoCommandFails) {
+  start_group();
+  ASSERT_EQ(send_datagrams(make_requests(0, 200), Side::kInside).size(), 200U);
+  const std::jthread elections = start_elections(20);
+  for (std::uint16_t round = 1; round <= 6; ++round) {
+    config_.nat.firewall_rules.push_back({.destinations = {{{0xC6130100U + round}, 32}}});
+    write_config();
+    expect_success({"reload"}, "");
+    EXPECT_THAT(
+        send_datagrams({{make_requests(0, 1)[0].source, {{0xC6130100U + round}, 1}}}, Side::kInside, 50),
+        testing::IsEmpty());
+    expect_success({"connections", "--end", "--all", "--limit", "10"}, "Connections ended: 10\n");
+    expect_success({"connections"}, "Connections: " + std::to_string(200 - 10 * round) + "\n");
+    expect_success({"subscriber", "100.64.0.1"}, "Subscriber");
+  }
+  EXPECT_GT(election_count_, 20);
+}
+
+TEST_F(OperationsElections, ASlowReloadEnds) {
+  start_group();
+  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 8);
+  write_config();
+  const std::jthread elections = start_elections(1000);
+  expect_success({"reload"}, "");
+  const Endpoint source = make_requests(0, 1)[0].source;
+  const Endpoint denied{kServer.address, config_.nat.firewall_rules.back().destination_ports.back().first};
+  EXPECT_THAT(send_datagrams({{source, denied}, {source, kServer}}, Side::kInside, 1000),
+              testing::ElementsAre(testing::Key(1)));
+}
+
+}  // namespace
+}  // namespace ftnat
