@@ -3,11 +3,11 @@ groups:
   - name: ftnat
     rules:
       - alert: FtnatNotServing
-        expr: max by (job) (ftnat_serving) == 0 or max by (job) (up{job=~"ftnat.*"}) == 0
+        expr: max by (job) (ftnat_forwarding) == 0 or max by (job) (up{job=~"ftnat.*"}) == 0
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "No node of {{ $labels.job }} serves traffic. `ftnat status` gives the reason."
+          summary: "No node of {{ $labels.job }} forwards traffic. `ftnat status` gives the reason."
       - alert: FtnatNodeDown
         expr: up{job=~"ftnat.*"} == 0
         for: 1m
@@ -15,24 +15,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
       - alert: FtnatDegraded
-        expr: ftnat_serving == 1 and ftnat_protected == 0
+        expr: max by (job) (ftnat_protected) == 0 and max by (job) (ftnat_forwarding) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} lacks a replica. One more failure stops the service."
-      - alert: FtnatFrequentTakeovers
-        expr: sum by (job) (increase(ftnat_takeovers_total[15m])) > 3
+      - alert: FtnatNodeLate
+        expr: quantile_over_time(0.5, ftnat_health[5m]) < 3 and ftnat_forwarding == 1
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.job }} changes its primary often. replication.lease_ms may be too short."
+          summary: "The links or threads of {{ $labels.instance }} are often late, so traffic avoids it."
       - alert: FtnatPoolNearlyFull
-        expr: ftnat_pool_used_blocks / ftnat_pool_blocks > 0.9 and ftnat_serving == 1
+        expr: max by (job) (last_over_time(ftnat_pool_used_blocks[2m]) / last_over_time(ftnat_pool_blocks[2m])) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Over 90% of the port blocks of {{ $labels.job }} are in use. Add external prefixes."
       - alert: FtnatTableNearlyFull
-        expr: ftnat_table_entries / ftnat_table_capacity > 0.9 and ftnat_serving == 1
+        expr: max by (job) (ftnat_table_entries / ftnat_table_capacity) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:
