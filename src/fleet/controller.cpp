@@ -59,7 +59,7 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
   std::vector<std::pair<Epoch, MemberId>> versions;
   for (const auto& [name, shard] : state.placement.shards) {
     const ShardHealth health = get_shard_health(state, name);
-    versions.emplace_back(health.epoch, shard.get_generation());
+    versions.emplace_back(shard.switchover_epoch, shard.get_generation());
     for (NodeIndex index = 0; health.primary && index < kGroupSize; ++index) {
       if (health.is_caught_up[index]) continue;
       const MemberId id = shard.members[index].id;

@@ -16,7 +16,7 @@ class ControllerTimers {
  private:
   std::optional<MonotonicNs> unplaced_since_;
   std::map<MemberId, MonotonicNs> behind_since_;
-  std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's epoch and generation.
+  std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's switchover and generation.
   MonotonicNs unchanged_since_ = 0;
 };
 

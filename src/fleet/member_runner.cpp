@@ -4,6 +4,7 @@
 
 #include "admin/admin_client.h"
 #include "base/clock.h"
+#include "base/errors.h"
 #include "base/files.h"
 
 namespace ftnat::fleet {

@@ -15,8 +15,8 @@ namespace ftnat::fleet {
 // What the controller derives from the passage of time.
 struct ExpiredTimers {
   bool may_place_without_lost_machines = false;  // New shards have waited machine_timeout_s for them.
-  bool may_rebalance = false;          // No primary and no member has changed for rebalance_delay_s.
-  std::set<MemberId> stalled_members;  // Not caught up for member_timeout_s.
+  bool may_rebalance = false;                    // No switchover and no new member for rebalance_delay_s.
+  std::set<MemberId> stalled_members;            // Not caught up for member_timeout_s.
 };
 
 // The next placement. Every member of state.placement is in a slot of a machine of `fleet`, unless its shard

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "fleet/address_planner.h"
-#include "group/epoch.h"
 
 namespace ftnat::fleet {
 namespace {

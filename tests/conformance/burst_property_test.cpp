@@ -190,14 +190,18 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
     nat::TranslationResult result = reference_.translate(input.bytes, input.side);
     flow.has_ended_burst =
         spec.protocol == packet::Protocol::kTcp && stream.get_appended_bytes() != start_bytes;
+    // A late reply to an earlier owner of the port is refused for another reason from now on.
+    const packet::FlowKey key{spec.source.address, spec.destination.address, spec.source.port,
+                              spec.destination.port, spec.protocol};
+    const Endpoint external =
+        reference_nat_.get_state().find_connection(key).version.row.get_local_endpoint(Side::kOutside);
+    for (Flow& other : flows_)
+      other.has_ended_burst |= other.is_replying && other.reply && other.reply->destination == external;
     if (is_unusual || !result.drops.empty()) return result;
     if (flow.is_replying) {
       flow.has_reply_passed = true;
     } else {
       const PacketSpec sent = read_translation(spec, result.frames.at(0).bytes);
-      // An earlier owner of the port is refused for another reason from now on.
-      for (Flow& other : flows_)
-        other.has_ended_burst |= other.is_replying && other.reply->destination == sent.source;
       flow.reply = make_reply(make_request(sent.protocol, sent.source, sent.destination));
     }
     return result;
