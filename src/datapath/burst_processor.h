@@ -67,7 +67,7 @@ class BurstProcessor {
   std::deque<HeldFrame*> barrier_waits_;  // Oldest first.
   std::array<GroupTimeMs, 256>
       hint_times_ms_{};  // By flow hash. A flow sends one hint a millisecond at most.
-  std::array<std::uint64_t, 512> datagram_flow_hashes_{};
+  std::array<std::uint64_t, 8192> datagram_flow_hashes_{};
   std::array<Item, kMaxBurstSize> items_{};
 };
 

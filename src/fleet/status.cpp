@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "fleet/address_planner.h"
+#include "group/epoch.h"
 
 namespace ftnat::fleet {
 namespace {

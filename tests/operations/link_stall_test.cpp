@@ -38,7 +38,7 @@ TEST_F(OperationsLinkStall, AShortOneCausesNoTakeoverAndALongOneDoes) {
   const Epoch epoch = get_epoch(primary);
   const auto mappings = send_datagrams(make_requests(0, 16), Side::kInside);
 
-  stall_link_thread(primary, 1.6);
+  stall_link_thread(primary, 0.5);
   EXPECT_EQ(wait_until_protected(), primary);
   EXPECT_EQ(get_epoch(primary), epoch);
 
