@@ -4,6 +4,7 @@
 #include "admin/connection_listing.h"
 #include "audit/wall_time.h"
 #include "base/errors.h"
+#include "base/files.h"
 #include "base/logging.h"
 #include "config/host_check.h"
 #include "config/nat_config.h"
@@ -107,9 +108,11 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
 nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
   const std::scoped_lock reload_lock(reload_mutex_);
   const config::Config& running = node_.get_config();
-  const config::Config next = request.contains("text")
-                                  ? config::parse_config(request["text"].get<std::string>(), running.path)
-                                  : config::load_config(running.path);
+  std::string text = request.contains("text") ? request["text"].get<std::string>()
+                                              : read_input_file(running.path, config::kMaxFileBytes);
+  if (!pending_file_ || pending_file_->text != text)
+    pending_file_ = ParsedFile{config::parse_config(text, running.path), std::move(text)};
+  const config::Config next = pending_file_->config;
   const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
   config::check_memory(next);
   if (next.replication.key_file != running.replication.key_file)
@@ -121,6 +124,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
     const auto policy = node_.wait_for_current_policy();
     is_in_force = policy && policy->get_settings() == next.nat;
   }
+  if (is_in_force) pending_file_.reset();
   set_peer_addresses(next.nodes);
   log_info("reloaded {}", running.path.string());
   return {{"node", running.nodes[node_.get_index()].name},

@@ -19,6 +19,11 @@ class AdminCommands {
   metrics::NodeStatus get_status();
 
  private:
+  struct ParsedFile {
+    config::Config config;
+    std::string text;
+  };
+
   // Waits briefly for a running election to end, since that interrupts no service.
   group::MemberStatus wait_for_settled_status();
   nlohmann::json list_counters(const AdminLineSink& write_line);
@@ -38,6 +43,8 @@ class AdminCommands {
   ConfigMonitor config_monitor_;
   Relaxed<bool> was_protected_;  // In the last settled status.
   std::mutex reload_mutex_;      // One reload at a time.
+  // Of the last reload, until it is in force. Parsing a large file again could outlast each primary.
+  std::optional<ParsedFile> pending_file_ GUARDED_BY(reload_mutex_);
   std::mutex nodes_mutex_;
   std::vector<config::NodeConfig> nodes_
       GUARDED_BY(nodes_mutex_);  // With the peer addresses of the last reload.

@@ -10,7 +10,6 @@
 namespace ftnat::config {
 namespace {
 
-constexpr std::size_t kMaxFileBytes = std::size_t{64} << 20;
 constexpr std::size_t kMaxQuotedValueLength = 80;
 
 std::string describe_node(const toml::node& node) {

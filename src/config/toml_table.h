@@ -21,6 +21,8 @@
 
 namespace ftnat::config {
 
+constexpr std::size_t kMaxFileBytes = std::size_t{64} << 20;
+
 class TomlDocument;
 
 class TomlTable {

@@ -61,6 +61,10 @@ void RunningGroup::TearDown() {
   const std::filesystem::path log_path = directory_.get_path() / "nodes.log";
   if (!HasFailure() || !std::filesystem::exists(log_path)) return;
   std::cerr << read_input_file(log_path, kMaxOutputBytes) << run_command({"status"}).output;
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    if (const auto exit_code = nodes_[index] ? nodes_[index]->wait_for_exit(0) : std::nullopt)
+      std::cerr << "node " << index << " has ended with exit code " << *exit_code << '\n';
+  }
 }
 
 void RunningGroup::write_config() const { replace_file(config_.path, config::format_config(config_)); }
