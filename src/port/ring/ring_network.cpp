@@ -97,6 +97,7 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
   std::span<const EmittedFrame> receive() override {
     recycle_received_frames();
     const bool polls_idle_lanes = ++poll_count_ % kIdleLanePollInterval == 0;
+    if (polls_idle_lanes) update_steering();  // The router measures silence only while it runs.
     for (Lane& lane : lanes_) {
       if (lane.free_buffers.size() != link_buffer_count_ || polls_idle_lanes) collect_lane(lane);
     }
