@@ -155,6 +155,8 @@ struct Workload {
   double connections_per_second = 200'000;
   bool is_overload = false;  // The rates are above the NAT's capacity on purpose.
   bool is_strict = false;    // Any avoidable loss, refusal or snapshot fetch fails the run.
+  // The network hashes a first fragment with its ports, so a datagram's fragments reach different nodes.
+  bool hashes_fragment_ports = false;
   double subscriber_skew = 0.7;
   std::uint32_t max_connections_per_subscriber = 1000;
   double flow_skew = 0.9;

@@ -252,6 +252,7 @@ void bind_workload(config::TomlTable& root, Workload& workload) {
   root.bind_number("connections_per_second", workload.connections_per_second, 0, kMaxRate);
   root.bind_bool("is_overload", workload.is_overload);
   root.bind_bool("is_strict", workload.is_strict);
+  root.bind_bool("hashes_fragment_ports", workload.hashes_fragment_ports);
   root.bind_number("subscriber_skew", workload.subscriber_skew, 0, kMaxSkew);
   root.bind_integer("max_connections_per_subscriber", workload.max_connections_per_subscriber, 1,
                     nat::kMaxConnectionsPerSubscriber);

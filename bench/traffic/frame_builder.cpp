@@ -234,10 +234,11 @@ std::optional<Ipv4Address> parse_host_unreachable(Bytes frame) {
   return is_valid ? std::optional(Ipv4Address{read_32(ip + 16)}) : std::nullopt;
 }
 
-std::uint64_t compute_receive_hash(const PacketSpec& spec) {
+std::uint64_t compute_receive_hash(const PacketSpec& spec, bool hashes_fragment_ports) {
   const Tuple& tuple = spec.tuple;
-  const std::uint64_t ports =
-      spec.form <= PacketForm::kUdp ? tuple.source_port << 16 | tuple.destination_port : 0;
+  const bool has_ports =
+      spec.form <= PacketForm::kUdp || (hashes_fragment_ports && spec.form == PacketForm::kFirstFragment);
+  const std::uint64_t ports = has_ports ? tuple.source_port << 16 | tuple.destination_port : 0;
   return mix_bits((std::uint64_t{tuple.source_address} << 32 | tuple.destination_address) +
                   ports * 0x9E3779B97F4A7C15);
 }

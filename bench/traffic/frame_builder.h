@@ -80,7 +80,8 @@ std::optional<Ipv4Address> parse_host_unreachable(Bytes frame);
 
 // What a NIC's receive hashing would compute: of the addresses and ports, or the addresses alone for
 // fragments and ICMP. It is not symmetric. The low half selects the queue, and the high half the node.
-std::uint64_t compute_receive_hash(const PacketSpec& spec);
+// With hashes_fragment_ports, a first fragment is hashed like a whole datagram.
+std::uint64_t compute_receive_hash(const PacketSpec& spec, bool hashes_fragment_ports = false);
 std::string to_string(const PacketSpec& spec);
 
 }  // namespace ftnat::bench

@@ -124,7 +124,7 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
   for (std::size_t index = 0; index < staged_.size(); ++index) {
     PacketRecord& record = staged_[index];
     if (index >= hashed_count) {
-      const std::uint64_t hash = compute_receive_hash(record.spec);
+      const std::uint64_t hash = compute_receive_hash(record.spec, scenario_.workload.hashes_fragment_ports);
       record.queue_index = scale_bits(static_cast<std::uint32_t>(hash), scenario_.queue_count);
       offered_[index].flow_hash = hash >> 32;
     }

@@ -8,13 +8,14 @@ using VerdictKind = nat::LocalVerdict::Kind;
 
 BurstProcessor::BurstProcessor(const nat::NatState& state, const EmitPermission& permission,
                                nat::FragmentCache& fragments, HoldQueue& held_frames, RequestClient& client,
-                               OutputQueue& output, std::uint64_t seed)
+                               OutputQueue& output, MessageQueue& outbox, std::uint64_t seed)
     : state_(state),
       permission_(permission),
       held_frames_(held_frames),
       client_(client),
       output_(output),
-      translator_(state, fragments, output, seed) {}
+      translator_(state, fragments, output, seed),
+      exchange_(fragments, outbox) {}
 
 bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
   const nat::Policy& policy = state_.get_policy();
@@ -106,9 +107,7 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
 
 // A collision only sends a later fragment to the FragmentCache before the first one.
 std::uint64_t& BurstProcessor::get_datagram_flow_hash(const Frame& frame, const packet::Packet& packet) {
-  packet::FlowKey key = packet.flow.key;
-  key.local_port = packet::load_be16(frame.data + packet.ip_offset + packet::kIpIdentificationOffset);
-  key.remote_port = 0;
+  const packet::FlowKey key = packet::get_datagram_key(frame, packet);
   return datagram_flow_hashes_[state_.flow_index.compute_hash(key) % datagram_flow_hashes_.size()];
 }
 
@@ -150,6 +149,12 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
 // The Translator's state is not logged, so it takes this node's clock, which never steps back.
 void BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route) {
   translator_.apply_route(frame, packet, route, GroupTimeMs{convert_to_whole_ms(now_ns_)});
+}
+
+bool BurstProcessor::release_fragments() {
+  output_.record_arrival(now_ns_);
+  translator_.emit_copies(GroupTimeMs{convert_to_whole_ms(now_ns_)});
+  return exchange_.exchange_reports(translator_, now_ns_, now_ms_);
 }
 
 void BurstProcessor::expire_frames(MonotonicNs min_arrival_ns) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "datapath/emit_permission.h"
+#include "datapath/fragment_exchange.h"
 #include "datapath/output_queue.h"
 
 namespace ftnat::datapath {
@@ -18,15 +19,23 @@ class BurstProcessor {
  public:
   // `seed` is that of the Translator.
   BurstProcessor(const nat::NatState& state, const EmitPermission& permission, nat::FragmentCache& fragments,
-                 HoldQueue& held_frames, RequestClient& client, OutputQueue& output, std::uint64_t seed);
+                 HoldQueue& held_frames, RequestClient& client, OutputQueue& output, MessageQueue& outbox,
+                 std::uint64_t seed);
 
-  // Precedes the next two in each burst of the WorkerGate. The node has a lease at now_ns, which is after the
-  // frames' arrival. Returns false if the policy is not released yet, so that no frame can be judged.
+  // Precedes the next three in each burst of the WorkerGate. The node has a lease at now_ns, which is after
+  // the frames' arrival. Returns false if the policy is not released yet, so that no frame can be judged.
   bool begin_burst(MonotonicNs now_ns);
   // Takes at most kMaxBurstSize frames.
   void judge_frames(std::span<const Frame> frames, bool may_create);
   // Translates or drops held frames that are decided. Returns whether there were any.
   bool release_frames(MonotonicNs min_arrival_ns);
+  // Ends the burst: exchanges reports with the peers, and emits the fragments that waited for one or for a
+  // buffer. Returns whether there was work.
+  bool release_fragments();
+
+  void add_fragment_reports(NodeIndex peer, Bytes reports) { exchange_.add_received_reports(peer, reports); }
+  // Whether release_fragments() has work, now or soon.
+  [[nodiscard]] bool has_fragment_work() const { return exchange_.has_reports() || translator_.has_copies(); }
 
   // Drops the held frames that arrived before min_arrival_ns. It does not use the state.
   void expire_frames(MonotonicNs min_arrival_ns);
@@ -55,6 +64,7 @@ class BurstProcessor {
   RequestClient& client_;
   OutputQueue& output_;
   nat::Translator translator_;
+  FragmentExchange exchange_;
 
   // For the current burst.
   MonotonicNs now_ns_ = 0;

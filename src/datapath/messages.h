@@ -26,10 +26,11 @@ struct Holder {
 };
 
 enum class MessageKind : std::uint32_t {
-  kPackets,  // The body is Requests.
-  kCounts,   // The body is the entries of a traffic record.
-  kAnswers,  // The body is Answers.
-  kEpoch,    // The body is an EpochNotice.
+  kPackets,    // The body is Requests.
+  kCounts,     // The body is the entries of a traffic record.
+  kFragments,  // The body is nat::FragmentReports, from any node to both others. It has no answer.
+  kAnswers,    // The body is Answers.
+  kEpoch,      // The body is an EpochNotice.
 };
 
 struct MessageHeader {

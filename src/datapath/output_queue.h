@@ -37,7 +37,8 @@ class OutputQueue final : public nat::FrameSink {
   std::optional<Frame> allocate() override { return port_.allocate(); }
 
   // Precedes the emit() of a frame that arrived at arrival_ns.
-  void record_arrival(MonotonicNs arrival_ns) { translated_.record_arrival(arrival_ns); }
+  void record_arrival(MonotonicNs arrival_ns) override { translated_.record_arrival(arrival_ns); }
+  [[nodiscard]] MonotonicNs get_arrival_ns() const override { return translated_.oldest_arrival_ns; }
   // Makes the frames ready that may leave, and frees the dropped ones. Returns whether any is ready.
   bool prepare_frames(MonotonicNs now_ns);
   // Drops the frames that arrived before min_arrival_ns. The ready ones expire together, with their oldest.

@@ -38,11 +38,31 @@ bool RequestRelay::relay_messages(BatchIndex released_batch) {
       has_relayed = true;
     }
     worker.get_outbox().take_messages([this](const MessageQueue::Message& message) {
-      if (message.header.generation == generation_)
+      if (message.header.kind == MessageKind::kFragments) {
+        unsent_reports_.insert(unsent_reports_.end(), message.body.begin(), message.body.end());
+      } else if (message.header.generation == generation_) {
         unsent_requests_.push_message(message.header, message.body);
+      }
     });
   }
+  if (!unsent_reports_.empty()) send_reports();
   return send_requests() || has_relayed;
+}
+
+void RequestRelay::send_reports() {
+  for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
+    if (peer != self_)
+      network_.send_message(peer, get_object_bytes(group::FragmentsHeader()), unsent_reports_);
+  }
+  unsent_reports_.clear();
+}
+
+void RequestRelay::handle_fragment_reports(NodeIndex peer, Bytes reports) {
+  MessageQueue& inbox = get_inbox(report_message_count_++ % workers_.get_worker_count());
+  if (inbox.get_bytes().size() + reports.size() <= FragmentExchange::kMaxQueueBytes) {
+    inbox.push_message(
+        {.kind = MessageKind::kFragments, .holder = {.node = static_cast<std::uint16_t>(peer)}}, reports);
+  }
 }
 
 bool RequestRelay::send_requests() {

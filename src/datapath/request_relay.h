@@ -3,6 +3,8 @@
 //
 // Requests go to the owner of the epoch of the last released batch. A worker thus has every answer of the
 // earlier epochs before it repeats a request to a new primary.
+//
+// Fragment reports go to both peers in any role, and are discarded wherever a queue is full.
 #pragma once
 
 #include "datapath/worker_pool.h"
@@ -15,8 +17,9 @@ class RequestRelay {
 
   // Does what is due, with the log released up to released_batch. Returns whether it passed a message on.
   bool relay_messages(BatchIndex released_batch);
-  // See group::StateHost for these two.
+  // See group::StateHost for these three.
   void handle_requests(NodeIndex peer, Bytes messages);
+  void handle_fragment_reports(NodeIndex peer, Bytes reports);
   void handle_connection_reset(NodeIndex peer);
   // The log was emptied.
   void skip_to_log_end();
@@ -27,6 +30,7 @@ class RequestRelay {
   // Makes the workers repeat their requests in `epoch`, and discards what they have sent so far.
   void restart_requests(Epoch epoch);
   bool send_requests();
+  void send_reports();
   MessageQueue& get_inbox(std::size_t worker) {
     return workers_.get_worker(worker).get_inbox().get_unpublished();
   }
@@ -40,6 +44,8 @@ class RequestRelay {
   Epoch epoch_ = 0;
   std::uint32_t generation_ = 0;
   MessageQueue unsent_requests_;
+  std::vector<std::uint8_t> unsent_reports_;
+  std::size_t report_message_count_ = 0;  // The workers share one FragmentCache, and take turns.
   // A later request of the same connection must not overtake one that was discarded.
   std::array<bool, kGroupSize> discards_requests_{};
 };

@@ -36,7 +36,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       output_(port_, counters_, client_, waits_for_counts_),
       shedder_(port_, server_.get_executor(), held_frames_, output_, permission_, environment.random),
       processor_(environment.state, permission_, fragments, held_frames_, client_, output_,
-                 environment.random()) {}
+                 outbox_.get_unpublished(), environment.random()) {}
 
 // The port is called outside of the gate, so that a port that blocks keeps no pause waiting.
 MonotonicNs Worker::step(MonotonicNs now_ns) {
@@ -56,7 +56,8 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   flush_output(now_ns);
   // A pause of this node's workers is no delay of the primary's.
   request_delay_ns_.set(std::min(client_.get_delay_ns(now_ns), now_ns - last_pause_ns_));
-  if (has_stopped_receiving(now_ns)) is_drained_.set(!has_frames() && !client_.has_counts());
+  if (has_stopped_receiving(now_ns))
+    is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts());
   const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
   wait_reason_ = wait.reason;
   return now_ns + wait.timeout_ns;
@@ -73,6 +74,8 @@ bool Worker::read_inbox() {
       if (notice.has_skipped_batches != 0) output_.expire_frames(std::numeric_limits<MonotonicNs>::max());
       server_.handle_epoch(header.epoch, notice, client_);
       client_.handle_epoch(header, notice);
+    } else if (header.kind == MessageKind::kFragments) {
+      processor_.add_fragment_reports(header.holder.node, body);
     } else {
       server_.get_backlog().push_message(header, body);
     }
@@ -85,6 +88,10 @@ std::size_t Worker::count_waiting_frames() const {
 
 bool Worker::has_frames() const {
   return unjudged_count_ + count_waiting_frames() > 0 || output_.has_ready_frames();
+}
+
+bool Worker::has_fragment_work(MonotonicNs now_ns) const {
+  return processor_.has_fragment_work() && permission_.has_lease(now_ns);
 }
 
 bool Worker::has_stopped_receiving(MonotonicNs now_ns) const {
@@ -123,7 +130,8 @@ bool Worker::receive_frames(MonotonicNs now_ns) {
 bool Worker::run_burst(MonotonicNs now_ns) {
   bool has_worked = false;
   // The lease is read again inside the gate: without one, the state may be incomplete.
-  if (permission_.has_lease(now_ns) && (unjudged_count_ > 0 || held_frames_.get_frame_count() > 0) &&
+  if (permission_.has_lease(now_ns) &&
+      (unjudged_count_ > 0 || held_frames_.get_frame_count() > 0 || processor_.has_fragment_work()) &&
       processor_.begin_burst(now_ns)) {
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
@@ -133,6 +141,7 @@ bool Worker::run_burst(MonotonicNs now_ns) {
       processor_.judge_frames(frames, may_create);
       has_worked = true;
     }
+    has_worked |= processor_.release_fragments();
   }
   client_.send_requests(now_ns);
   if (!server_.is_active() || !server_.run_step(now_ns)) return has_worked;
@@ -168,8 +177,8 @@ Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
   if (now_ns - last_input_ns_ < busy_poll_ns_) return {WaitReason::kBusyPoll};
   is_asleep_ = true;
   if (inbox_.has_messages()) return {};
-  const bool is_waiting =
-      has_frames() || server_.has_waiting_requests() || !outbox_.get_unpublished().is_empty();
+  const bool is_waiting = has_frames() || server_.has_waiting_requests() ||
+                          !outbox_.get_unpublished().is_empty() || has_fragment_work(now_ns);
   return {may_receive(now_ns) ? WaitReason::kFrames : WaitReason::kCommand, is_waiting ? kShortWaitNs
                                                                             : client_.has_counts()
                                                                                 ? kMillisecondNs

@@ -70,6 +70,7 @@ class Worker final : public Task {
   [[nodiscard]] bool has_stopped_receiving(MonotonicNs now_ns) const;
   [[nodiscard]] std::size_t count_waiting_frames() const;
   [[nodiscard]] bool has_frames() const;
+  [[nodiscard]] bool has_fragment_work(MonotonicNs now_ns) const;
   void report_backlog(std::size_t burst_size, MonotonicNs now_ns);
   void notify_link_task();
   void flush_output(MonotonicNs now_ns);

@@ -23,7 +23,9 @@ void Member::Protocol::handle_datagram(NodeIndex peer, Bytes payload) {
 }
 
 void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
-  if (primary_) {
+  if (parse_fragments_header(payload)) {
+    context_.host.handle_fragment_reports(peer, payload.subspan(sizeof(FragmentsHeader)));
+  } else if (primary_) {
     if (const auto ack = parse_ack(payload)) primary_->get_sender().handle_ack(peer, *ack);
     if (parse_requests_header(payload))
       context_.host.handle_requests(peer, payload.subspan(sizeof(RequestsHeader)));

@@ -66,4 +66,8 @@ std::optional<RequestsHeader> parse_requests_header(Bytes payload) {
   return parse_message<RequestsHeader>(payload);
 }
 
+std::optional<FragmentsHeader> parse_fragments_header(Bytes payload) {
+  return parse_message<FragmentsHeader>(payload);
+}
+
 }  // namespace ftnat::group

@@ -105,7 +105,13 @@ struct Heartbeat {
 };
 static_assert(sizeof(Heartbeat) == 208 && std::has_unique_object_representations_v<Heartbeat>);
 
-enum class MessageKind : std::uint32_t { kBatches = 1, kAck = 2, kPadding = 3, kRequests = 4 };
+enum class MessageKind : std::uint32_t {
+  kBatches = 1,
+  kAck = 2,
+  kPadding = 3,
+  kRequests = 4,
+  kFragments = 5
+};
 
 // From the primary. Whole batches with consecutive indexes follow.
 struct BatchesHeader {
@@ -136,6 +142,12 @@ struct RequestsHeader {
   MessageKind kind = MessageKind::kRequests;
 };
 
+// From any node. The host's reports about IP fragments follow.
+struct FragmentsHeader {
+  std::uint32_t version = kGroupProtocolVersion;
+  MessageKind kind = MessageKind::kFragments;
+};
+
 // From the primary, and ignored. It fills a packet, so that a link with a too small MTU stalls at once and
 // not at the first burst of traffic.
 struct Padding {
@@ -149,5 +161,6 @@ std::optional<Heartbeat> parse_heartbeat(Bytes payload);
 std::optional<BatchesHeader> parse_batches_header(Bytes payload);
 std::optional<Ack> parse_ack(Bytes payload);
 std::optional<RequestsHeader> parse_requests_header(Bytes payload);
+std::optional<FragmentsHeader> parse_fragments_header(Bytes payload);
 
 }  // namespace ftnat::group

@@ -94,6 +94,8 @@ class StateHost {
   virtual void set_writable(bool is_writable) = 0;
   // On the primary: `body` follows the RequestsHeader of a message from `peer`.
   virtual void handle_requests(NodeIndex peer, Bytes body) = 0;
+  // In every role: `body` follows a FragmentsHeader.
+  virtual void handle_fragment_reports(NodeIndex peer, Bytes body) = 0;
   // In every role: requests that were sent to `peer` may be lost.
   virtual void handle_connection_reset(NodeIndex peer) = 0;
   // Ends the epoch. It waits for no worker: records that are not sealed yet are undone. Must be repeated

@@ -14,6 +14,14 @@ struct FragmentRange {
 
 FragmentRange get_fragment_range(const Frame& frame, const Packet& packet);
 
+// What all fragments of a datagram have in common. The identification is the key's local port.
+inline FlowKey get_datagram_key(const Frame& frame, const Packet& packet) {
+  FlowKey key = packet.flow.key;
+  key.local_port = load_be16(frame.data + packet.ip_offset + kIpIdentificationOffset);
+  key.remote_port = 0;
+  return key;
+}
+
 // A fragment's share of the sum that the transport checksum covers. The first fragment's includes the
 // pseudo-header, and is empty for UDP without a checksum. A valid datagram's shares fold to 0xFFFF.
 std::optional<std::uint16_t> sum_fragment(const Frame& frame, const Packet& packet);

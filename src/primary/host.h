@@ -58,6 +58,9 @@ class Host final : public group::StateHost {
   }
   void set_writable(bool is_writable) override;
   void handle_requests(NodeIndex peer, Bytes body) override { relay_.handle_requests(peer, body); }
+  void handle_fragment_reports(NodeIndex peer, Bytes body) override {
+    relay_.handle_fragment_reports(peer, body);
+  }
   void handle_connection_reset(NodeIndex peer) override { relay_.handle_connection_reset(peer); }
   bool stop_primary() override;
 

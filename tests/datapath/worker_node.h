@@ -6,19 +6,25 @@
 
 #include "datapath/emit_controller.h"
 #include "datapath/request_relay.h"
+#include "group/messages.h"
 #include "tests/datapath/idle_network.h"
 
 namespace ftnat::test {
 
 // Keeps the bodies of the messages that the node sends.
 struct RecordingNetwork final : IdleNetwork {
-  bool send_message(NodeIndex /*peer*/, Bytes /*header*/, Bytes body) override {
-    messages.emplace_back(body.begin(), body.end());
+  bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
+    if (group::parse_fragments_header(header)) {
+      fragment_reports.emplace_back(peer, std::vector(body.begin(), body.end()));
+    } else {
+      messages.emplace_back(body.begin(), body.end());
+    }
     return true;
   }
   void reset_connection(NodeIndex /*peer*/) override { ++reset_count; }
 
   std::deque<std::vector<std::uint8_t>> messages;
+  std::deque<std::pair<NodeIndex, std::vector<std::uint8_t>>> fragment_reports;  // With their receivers.
   std::size_t reset_count = 0;
 };
 

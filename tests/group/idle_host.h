@@ -27,6 +27,7 @@ struct IdleHost : group::StateHost {
   [[nodiscard]] MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const override { return time_ns; }
   void set_writable(bool) override {}
   void handle_requests(NodeIndex, Bytes) override {}
+  void handle_fragment_reports(NodeIndex, Bytes) override {}
   void handle_connection_reset(NodeIndex) override {}
   bool stop_primary() override { return true; }
 };

@@ -52,12 +52,14 @@ class MemoryQueue final : public port::PortQueue {
     for (const Frame& frame : frames)
       output_.push_back({{frame.data, frame.data + frame.length}, frame.side});
     release(frames);
+    allocation_count_ = 0;
     return frames.size();
   }
   void release(std::span<const Frame> frames) override {
     for (const Frame& frame : frames) buffers_.erase(frame.handle);
   }
   std::optional<Frame> allocate() override {
+    if (allocation_count_++ >= max_allocation_count) return std::nullopt;
     return create_frame(std::vector<std::uint8_t>(kFrameCapacity, 0xEE), Side::kInside);
   }
   void wait_for_frames(std::uint32_t) override {}
@@ -66,6 +68,7 @@ class MemoryQueue final : public port::PortQueue {
   [[nodiscard]] std::size_t get_buffer_count() const override { return 65536; }
 
   std::function<void()> before_receive;
+  std::size_t max_allocation_count = SIZE_MAX;  // Between two calls of transmit().
 
  private:
   Frame create_frame(std::vector<std::uint8_t> bytes, Side side) {
@@ -78,6 +81,7 @@ class MemoryQueue final : public port::PortQueue {
   std::vector<TestFrame> output_;
   std::map<std::uint32_t, std::vector<std::uint8_t>> buffers_;
   std::uint32_t last_handle_ = 0;
+  std::size_t allocation_count_ = 0;
 };
 
 struct MemoryPort final : port::QueueSet, port::Steering {

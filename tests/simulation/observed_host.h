@@ -66,6 +66,9 @@ class ObservedHost final : public group::StateHost {
 
   void set_writable(bool is_writable) override { host_.set_writable(is_writable); }
   void handle_requests(NodeIndex peer, Bytes body) override { host_.handle_requests(peer, body); }
+  void handle_fragment_reports(NodeIndex peer, Bytes body) override {
+    host_.handle_fragment_reports(peer, body);
+  }
   void handle_connection_reset(NodeIndex peer) override { host_.handle_connection_reset(peer); }
 
  private:

@@ -32,11 +32,9 @@ GroupTimeMs PacketChecker::get_flow_end_ms(const Packet& packet) const {
   return peer_flow.external == packet.flow.remote ? std::min(flow.end_ms, peer_flow.end_ms) : 0;
 }
 
-bool PacketChecker::expects_verdict(PacketId id) const {
-  const PacketRecord& record = packets_[id];
-  if (record.packet.part != DatagramPart::kLaterFragment) return true;
-  const auto datagram = datagrams_.find(record.packet.spec.identification);
-  return datagram != datagrams_.end() && datagram->second.first_fragment_node == record.outcome.node;
+std::optional<PacketId> PacketChecker::find_first_fragment(PacketId id) const {
+  const auto datagram = datagrams_.find(packets_[id].packet.spec.identification);
+  return datagram == datagrams_.end() ? std::nullopt : datagram->second.first_fragment;
 }
 
 void PacketChecker::record_refusal(PacketId id, bool is_current, GroupTimeMs primary_ms) {
@@ -64,7 +62,7 @@ test::PacketSpec PacketChecker::check_frame(PacketId id, Frame frame) {
     Datagram& datagram = datagrams_.try_emplace(packet.spec.identification, emitted).first->second;
     if (datagram.header != emitted.header)
       throw Violation(fmt::format("P4: fragment {} is translated unlike the rest of its datagram", id));
-    if (packet.part == DatagramPart::kFirstFragment) datagram.first_fragment_node = packets_[id].outcome.node;
+    if (packet.part == DatagramPart::kFirstFragment) datagram.first_fragment = id;
   }
   const test::ByteVector expected_frame = packet.build_frame(expected);
   if (frame.side != egress ||

@@ -41,8 +41,8 @@ class PacketChecker {
   [[nodiscard]] const Packet& get_packet(PacketId id) const { return packets_[id].packet; }
   [[nodiscard]] const PacketOutcome& get_outcome(PacketId id) const { return packets_[id].outcome; }
 
-  // False for a later fragment whose first one has not left the same node.
-  [[nodiscard]] bool expects_verdict(PacketId id) const;
+  // For a later fragment: the first fragment of its datagram, if that has left.
+  [[nodiscard]] std::optional<PacketId> find_first_fragment(PacketId id) const;
 
   // In these two, is_current says that no recovery has abandoned the log of the packet's node.
   // A verdict drops the packet. primary_ms is its node's group clock, or 0 on a replica.
@@ -81,7 +81,7 @@ class PacketChecker {
   // A datagram of which a fragment has left.
   struct Datagram {
     std::tuple<Ipv4Address, Ipv4Address, std::uint16_t> header;  // Its addresses and identification.
-    std::optional<NodeIndex> first_fragment_node;
+    std::optional<PacketId> first_fragment;
   };
   struct Binding {
     Endpoint inside;

@@ -35,8 +35,7 @@ void ServiceChecker::check_cost(NodeIndex faulty_node, const Allowance& allowanc
   wait_for_protection(world_);
   check_traffic_counts(world_, allowance.disk_delay_ns);
 
-  for (NodeIndex node = 0; node < kGroupSize; ++node)
-    check_packets(node, node == faulty_node || allowance.affects_all_nodes, allowance);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) check_packets(node, faulty_node, allowance);
   if (world_.log_checker.get_epoch_count() > epoch_count_ + allowance.takeover_count)
     throw Violation("P5: a takeover has no cause");
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
@@ -56,7 +55,21 @@ MonotonicNs ServiceChecker::get_delay_limit_ns(PacketId id, bool is_at_faulty_no
          (needs_reservation || world_.settings.waits_for_disk ? allowance.disk_delay_ns : 0);
 }
 
-void ServiceChecker::check_packets(NodeIndex node, bool is_faulty, const Allowance& allowance) const {
+// A later fragment on another node than its first needs a report, which the fault of either node may lose.
+std::optional<MonotonicNs> ServiceChecker::find_start_ns(PacketId id, NodeIndex faulty_node) const {
+  const PacketChecker& checker = world_.packet_checker;
+  const PacketOutcome& outcome = checker.get_outcome(id);
+  if (checker.get_packet(id).part != DatagramPart::kLaterFragment) return outcome.arrival_ns;
+  const std::optional<PacketId> first_id = checker.find_first_fragment(id);
+  if (!first_id) return std::nullopt;
+  const PacketOutcome& first = checker.get_outcome(*first_id);
+  if (first.node == outcome.node) return outcome.arrival_ns;
+  if (first.node == faulty_node || outcome.node == faulty_node) return std::nullopt;
+  return first.end_ns;
+}
+
+void ServiceChecker::check_packets(NodeIndex node, NodeIndex faulty_node, const Allowance& allowance) const {
+  const bool is_faulty = node == faulty_node || allowance.affects_all_nodes;
   const PacketChecker& checker = world_.packet_checker;
   MonotonicNs outage_start_ns = 0;
   std::optional<MonotonicNs> outage_end_ns;
@@ -64,7 +77,8 @@ void ServiceChecker::check_packets(NodeIndex node, bool is_faulty, const Allowan
     const PacketOutcome outcome = checker.get_outcome(id);
     if (outcome.node != node) continue;
     const MonotonicNs limit_ns = get_delay_limit_ns(id, is_faulty, allowance);
-    if (outcome.end_ns - outcome.arrival_ns <= limit_ns || !checker.expects_verdict(id)) continue;
+    const std::optional<MonotonicNs> start_ns = find_start_ns(id, faulty_node);
+    if (!start_ns || outcome.end_ns - *start_ns <= limit_ns) continue;
 
     const bool is_at_fault =
         is_faulty && (allowance.steering_ns > 0 || (outcome.is_stray && allowance.allows_loss));

@@ -38,7 +38,9 @@ class ServiceChecker {
  private:
   [[nodiscard]] MonotonicNs get_delay_limit_ns(PacketId id, bool is_at_faulty_node,
                                                const Allowance& allowance) const;
-  void check_packets(NodeIndex node, bool is_faulty, const Allowance& allowance) const;
+  // When the delay of a packet starts. Empty if it needs no verdict.
+  [[nodiscard]] std::optional<MonotonicNs> find_start_ns(PacketId id, NodeIndex faulty_node) const;
+  void check_packets(NodeIndex node, NodeIndex faulty_node, const Allowance& allowance) const;
 
   World& world_;
 

@@ -35,11 +35,14 @@ void World::handle_recovery(Loss loss) {
   if (!keeps_counts && packet_checker.get_emitted_count() > 0) count_checker.allow_any_loss();
 }
 
-// A router hashes each direction separately, and a fragment without its ports.
+// A router hashes each direction separately, and a fragment without its ports. Some routers do use those of a
+// first fragment, as this one does for every other datagram.
 void World::send_packet(Packet packet) {
   const test::PacketSpec& spec = packet.spec;
   std::uint32_t hash = spec.source.address.value * 31 + spec.destination.address.value;
-  if (packet.part == DatagramPart::kWhole) hash = (hash * 31 + spec.source.port) * 31 + spec.destination.port;
+  if (packet.part == DatagramPart::kWhole ||
+      (packet.part == DatagramPart::kFirstFragment && spec.identification % 2 == 0))
+    hash = (hash * 31 + spec.source.port) * 31 + spec.destination.port;
   const port::ForwarderSet forwarders = far_end.update_forwarders();
   const bool is_stray = stray_node || forwarders.is_empty() || scheduler.draw_percent(settings.stray_percent);
   const NodeIndex node =

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "packet/checksum.h"
@@ -40,6 +41,16 @@ bool FragmentCache::Datagram::add_fragment(const Fragment& fragment) {
   return fragment.is_duplicate || !has_only_duplicates;
 }
 
+bool FragmentCache::Datagram::is_verified_by(const Fragment& fragment) const {
+  return sum && fragment.sum && received_bytes + fragment.range.end - fragment.range.begin == total_bytes &&
+         packet::fold_sum(*sum + *fragment.sum) == 0xFFFF;
+}
+
+bool FragmentCache::Datagram::is_complete() const {
+  return total_bytes != 0 &&
+         std::accumulate(peer_bytes.begin(), peer_bytes.end(), received_bytes) >= total_bytes;
+}
+
 bool FragmentCache::Arrival::is_close_to(Arrival earlier) const {
   const std::uint32_t max_distance =
       time_ms < earlier.time_ms + kReorderingTimeoutMs ? kMaxDistance : kMaxDistanceAfterReordering;
@@ -52,6 +63,11 @@ bool FragmentCache::Shard::record_digest(std::uint32_t digest, Arrival arrival) 
   });
   recent_digests[digest_count++ % kDigestCount] = {digest, arrival};
   return is_recent;
+}
+
+std::size_t FragmentCache::Shard::find_position(const packet::FlowKey& key) const {
+  const auto used_slots = std::span(slots).first(used_count);
+  return std::ranges::find(used_slots, key, &Slot::key) - used_slots.begin();
 }
 
 FragmentCache::Shard::Shard() {
@@ -95,15 +111,138 @@ FragmentCache::FragmentCache(std::uint64_t seed, NodeIndex node_index, std::size
       host_pair_counts_(shard_count * kHostPairCountersPerShard),
       identifications_(seed, node_index, shard_count * kOriginalIdentificationsPerShard) {}
 
+std::uint64_t FragmentCache::hash_key(const packet::FlowKey& key) const {
+  return XXH3_64bits_withSeed(&key, sizeof key, seed_);
+}
+
+std::atomic<std::uint32_t>& FragmentCache::get_host_pair_count(packet::FlowKey key) {
+  key.local_port = 0;
+  return host_pair_counts_[hash_key(key) % host_pair_counts_.size()];
+}
+
+std::size_t FragmentCache::find_slot(Shard& shard, const packet::FlowKey& key, GroupTimeMs now_ms,
+                                     Result& result) {
+  while (shard.used_count > 0 && shard.slots[0].first_arrival.time_ms + kTimeoutMs <= now_ms)
+    result.expired_count += remove_slot(shard, 0);
+  const std::size_t position = shard.find_position(key);
+  if (position == shard.used_count) return position;
+  const std::optional<GroupTimeMs> end_ms = shard.get_datagram(position).peer_route_end_ms;
+  if (!end_ms || now_ms < *end_ms) return position;
+  remove_slot(shard, position);
+  return shard.used_count;
+}
+
+std::size_t FragmentCache::insert_fragment(Shard& shard, std::size_t position, const packet::FlowKey& key,
+                                           Fragment fragment, GroupTimeMs now_ms, Result& result) {
+  auto& host_pair_count = get_host_pair_count(key);
+  const Arrival arrival{now_ms, host_pair_count.load(std::memory_order_relaxed)};
+  fragment.is_duplicate = shard.record_digest(fragment.digest, arrival);
+  bool is_ambiguous = false;
+  if (position < shard.used_count) {
+    Datagram& datagram = shard.get_datagram(position);
+    const Arrival first_arrival = shard.slots[position].first_arrival;
+    if (arrival.is_close_to(first_arrival) && datagram.add_fragment(fragment)) return position;
+    is_ambiguous = !datagram.route && !datagram.has_only_duplicates &&
+                   now_ms < first_arrival.time_ms + kReorderingTimeoutMs;
+    result.evicted_count += remove_slot(shard, position);
+  }
+  if (shard.used_count == kDatagramsPerShard) result.evicted_count += evict_datagram(shard, false);
+  position = shard.used_count++;
+  Slot& slot = shard.slots[position];
+  host_pair_count.fetch_add(1, std::memory_order_relaxed);
+  slot = {key, arrival, slot.datagram_index, usage_->find_account(key)};
+  usage_->add_bytes(slot.account, FragmentUsage::kDatagramBytes);
+  shard.get_datagram(position).is_ambiguous = is_ambiguous;
+  shard.get_datagram(position).add_fragment(fragment);
+  return position;
+}
+
+void FragmentCache::set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route,
+                              Result& result) {
+  Datagram& datagram = shard.get_datagram(position);
+  datagram.route = route;
+  datagram.first = first;
+  result.released.swap(datagram.held);
+  shard.slots[position].is_admitted = route.drop_reason == packet::DropReason::kNone;
+  set_held_bytes(shard, position, 0);
+}
+
+FragmentReport FragmentCache::create_report(Shard& shard, std::size_t position, const Route& route) const {
+  const Slot& slot = shard.slots[position];
+  const Datagram& datagram = shard.get_datagram(position);
+  const Fragment& first = datagram.first;
+  FragmentReport report{.key = slot.key,
+                        .first_digest = first.digest,
+                        .first_bytes = first.range.end,
+                        .first_sum = first.sum.value_or(0),
+                        .later_bytes = static_cast<std::uint16_t>(datagram.received_bytes - first.range.end),
+                        .total_bytes = static_cast<std::uint16_t>(datagram.total_bytes)};
+  report.set_route(route);
+  if (first.sum) report.flags |= FragmentReport::kHasSum;
+  if (datagram.is_complete()) {
+    report.flags |= FragmentReport::kIsComplete;
+  } else if (usage_->is_heavy_sender(slot.account)) {
+    report.flags |= FragmentReport::kHasHeavySender;
+  }
+  return report;
+}
+
+std::optional<FragmentReport> FragmentCache::share_route(const packet::FlowKey& key) {
+  Shard& shard = shards_[hash_key(key) % shards_.size()];
+  const std::scoped_lock lock(shard.mutex);
+  const std::size_t position = shard.find_position(key);
+  if (position == shard.used_count || !shard.slots[position].is_admitted) return std::nullopt;
+  Datagram& datagram = shard.get_datagram(position);
+  if (std::exchange(datagram.is_shared, true) || !datagram.route) return std::nullopt;
+  return create_report(shard, position, *datagram.route);
+}
+
+FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentReport& report,
+                                                GroupTimeMs now_ms) {
+  Fragment first{.range = {.end = report.first_bytes}, .digest = report.first_digest};
+  if (report.has_flag(FragmentReport::kHasSum)) first.sum = report.first_sum;
+  const Route route = report.get_route();
+  Shard& shard = shards_[hash_key(report.key) % shards_.size()];
+  Result result{.route = route};
+
+  const std::scoped_lock lock(shard.mutex);
+  std::size_t position = find_slot(shard, report.key, now_ms, result);
+  const Datagram* const cached = position < shard.used_count ? &shard.get_datagram(position) : nullptr;
+  const bool has_route = cached != nullptr && cached->route;
+  const bool has_same_route = has_route && cached->first.digest == first.digest;
+  if (report.has_flag(FragmentReport::kIsComplete)) {
+    // The third node's report of this datagram may still arrive, and then counts as a late duplicate.
+    shard.record_digest(first.digest,
+                        {now_ms, get_host_pair_count(report.key).load(std::memory_order_relaxed)});
+    if (has_same_route) remove_slot(shard, position);
+    return result;
+  }
+  if (has_route && !has_same_route) {
+    // Either datagram may be the newer one, so neither route is safe.
+    remove_slot(shard, position);
+    return result;
+  }
+  if (!has_route) {
+    if (cached != nullptr && cached->is_ambiguous && !cached->is_verified_by(first)) return result;
+    position = insert_fragment(shard, position, report.key, first, now_ms, result);
+    set_route(shard, position, first, route, result);
+  }
+
+  Datagram& datagram = shard.get_datagram(position);
+  datagram.is_shared = true;
+  if (!has_route || datagram.peer_route_end_ms) datagram.peer_route_end_ms = now_ms + kReportTimeoutMs;
+  datagram.peer_bytes.at(peer) = std::max(datagram.peer_bytes.at(peer), report.later_bytes);
+  if (datagram.total_bytes == 0) datagram.total_bytes = report.total_bytes;
+  if (!result.released.empty()) result.report = create_report(shard, position, route);
+  if (datagram.is_complete()) remove_slot(shard, position);
+  return result;
+}
+
 FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const packet::Packet& packet,
                                                   const std::optional<Route>& first_route,
                                                   GroupTimeMs now_ms) {
-  packet::FlowKey key = packet.flow.key;
-  key.local_port = key.remote_port = 0;
-  auto& host_pair_count =
-      host_pair_counts_[XXH3_64bits_withSeed(&key, sizeof key, seed_) % host_pair_counts_.size()];
-  key.local_port = packet::load_be16(frame.data + packet.ip_offset + packet::kIpIdentificationOffset);
-  const std::uint64_t key_hash = XXH3_64bits_withSeed(&key, sizeof key, seed_);
+  const packet::FlowKey key = packet::get_datagram_key(frame, packet);
+  const std::uint64_t key_hash = hash_key(key);
   Fragment fragment{.range = packet::get_fragment_range(frame, packet),
                     .sum = packet::sum_fragment(frame, packet)};
   fragment.digest = XXH3_64bits_withSeed(frame.data + packet.transport_offset, packet.get_transport_length(),
@@ -112,27 +251,8 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
   Result result;
 
   const std::scoped_lock lock(shard.mutex);
-  const Arrival arrival{now_ms, host_pair_count.load(std::memory_order_relaxed)};
-  fragment.is_duplicate = shard.record_digest(fragment.digest, arrival);
-  while (shard.used_count > 0 && shard.slots[0].first_arrival.time_ms + kTimeoutMs <= now_ms)
-    result.expired_count += remove_slot(shard, 0);
-  const auto used_slots = std::span(shard.slots).first(shard.used_count);
-  std::size_t position = std::ranges::find(used_slots, key, &Slot::key) - used_slots.begin();
-  if (position < shard.used_count && (!arrival.is_close_to(shard.slots[position].first_arrival) ||
-                                      !shard.get_datagram(position).add_fragment(fragment))) {
-    result.evicted_count += remove_slot(shard, position);
-    position = shard.used_count;
-  }
-  if (position == shard.used_count) {
-    if (shard.used_count == kDatagramsPerShard) result.evicted_count += evict_datagram(shard, false);
-    position = shard.used_count++;
-    Slot& slot = shard.slots[position];
-    host_pair_count.fetch_add(1, std::memory_order_relaxed);
-    slot = {key, arrival, slot.datagram_index, usage_->find_account(key)};
-    usage_->add_bytes(slot.account, FragmentUsage::kDatagramBytes);
-    shard.get_datagram(position).add_fragment(fragment);
-  }
-
+  const std::size_t position =
+      insert_fragment(shard, find_slot(shard, key, now_ms, result), key, fragment, now_ms, result);
   Datagram& datagram = shard.get_datagram(position);
   if (first_route && datagram.route && datagram.route->drop_reason == packet::DropReason::kNone) {
     // A duplicate has its own verdict, but all fragments of a datagram leave with one identification.
@@ -140,20 +260,21 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
     result.route->identification = datagram.route->identification;
     return result;
   }
-  if (first_route) {
-    datagram.route = first_route;
-    result.released.swap(datagram.held);
-    shard.slots[position].is_admitted = first_route->drop_reason == packet::DropReason::kNone;
-    set_held_bytes(shard, position, 0);
-  }
+  if (first_route) set_route(shard, position, fragment, *first_route, result);
   result.route = datagram.route;
   if (!datagram.route) {
     datagram.held.push_back({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}});
     set_held_bytes(shard, position,
                    datagram.held_bytes + sizeof(HeldFragment) + datagram.held.back().bytes.size());
     while (shard.held_bytes > kHeldBytesPerShard) result.evicted_count += evict_datagram(shard, true);
-  } else if (datagram.received_bytes == datagram.total_bytes) {
+    return result;
+  }
+  if (datagram.peer_route_end_ms) datagram.peer_route_end_ms = now_ms + kReportTimeoutMs;
+  if (datagram.is_shared) result.report = create_report(shard, position, *datagram.route);
+  if (datagram.is_complete()) {
     remove_slot(shard, position);
+  } else if (first_route && shard.slots[position].is_admitted) {
+    result.incomplete_key = key;
   }
   return result;
 }

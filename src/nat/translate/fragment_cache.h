@@ -11,6 +11,10 @@
 //     they belong together;
 //   - the two hosts have exchanged too many datagrams since (RFC 4963).
 //
+// Fragments may reach different nodes. The node with the first one then *shares* the route in a
+// FragmentReport, which a peer's cache takes as that fragment. From then on each node reports the bytes that
+// it passes, so that all three forget the datagram when it is complete.
+//
 // The cache is the only unlogged state: losing it drops fragments and misdelivers none. It is bounded, and a
 // full shard evicts a datagram of whoever uses most of the cache, the oldest among equals. So real datagrams
 // pass even during a flood of fragments that never complete (RFC 4787 REQ-14).
@@ -23,9 +27,9 @@
 #include <random>
 #include <vector>
 
+#include "nat/translate/fragment_report.h"
 #include "nat/translate/fragment_usage.h"
 #include "nat/translate/identification_table.h"
-#include "nat/translate/route.h"
 #include "packet/fragment.h"
 
 namespace ftnat::nat {
@@ -34,6 +38,8 @@ namespace ftnat::nat {
 class FragmentCache {
  public:
   static constexpr GroupTimeMs kTimeoutMs = 5000;  // From a datagram's first arrival.
+  // A report is void after this long in transit, and a peer's route after this long without a fragment.
+  static constexpr GroupTimeMs kReportTimeoutMs = 250;
   static constexpr std::size_t kShardCount = 512;
   static constexpr std::size_t kDatagramsPerShard = 32;
   static constexpr std::size_t kHeldBytesPerShard = 128 << 10;
@@ -48,6 +54,9 @@ class FragmentCache {
     std::vector<HeldFragment> released;  // Earlier fragments of this datagram, which take `route`.
     std::size_t expired_count = 0;       // Held fragments of any datagram that this call deleted ...
     std::size_t evicted_count = 0;       // ... after kTimeoutMs, or for space.
+    // A first fragment has passed. Call share_route() with this key once the others should have arrived.
+    std::optional<packet::FlowKey> incomplete_key;
+    std::optional<FragmentReport> report;  // For both peers.
   };
 
   // `seed` keys the hash and the identifications. Each shard takes about 40 KB at once.
@@ -58,9 +67,14 @@ class FragmentCache {
   Result add_fragment(const Frame& frame, const packet::Packet& packet,
                       const std::optional<Route>& first_route, GroupTimeMs now_ms);
 
+  // Records a valid report of `peer`.
+  Result add_report(NodeIndex peer, const FragmentReport& report, GroupTimeMs now_ms);
+  // The first report of a datagram. Empty if it is complete, refused or already shared.
+  std::optional<FragmentReport> share_route(const packet::FlowKey& key);
+
   IdentificationTable& get_identifications() { return identifications_; }
 
-  // Forgets every datagram and returns the number of held fragments deleted. Call it when the epoch changes.
+  // Forgets every datagram and returns the number of held fragments deleted.
   std::size_t clear();
 
  private:
@@ -96,8 +110,17 @@ class FragmentCache {
     bool add_range(packet::FragmentRange range);
     // Returns false if `fragment` belongs to another datagram. This one must then be deleted.
     bool add_fragment(const Fragment& fragment);
+    // Whether `fragment` is all that is missing, and the transport checksum proves that it belongs here.
+    [[nodiscard]] bool is_verified_by(const Fragment& fragment) const;
+    [[nodiscard]] bool is_complete() const;
 
     std::optional<Route> route;
+    Fragment first;  // With a route.
+    bool is_shared = false;
+    // It has replaced a datagram whose report may still arrive.
+    bool is_ambiguous = false;
+    std::optional<GroupTimeMs> peer_route_end_ms;        // Set if the route is from a report.
+    std::array<std::uint16_t, kGroupSize> peer_bytes{};  // FragmentReport::later_bytes, by node.
     std::vector<HeldFragment> held;
     std::size_t held_bytes = 0;
     std::uint32_t received_bytes = 0;
@@ -122,6 +145,8 @@ class FragmentCache {
   struct alignas(kCacheLineBytes) Shard {
     Shard();
     Datagram& get_datagram(std::size_t position) { return datagrams[slots[position].datagram_index]; }
+    // Returns used_count if no datagram has `key`.
+    [[nodiscard]] std::size_t find_position(const packet::FlowKey& key) const;
     // Returns whether `digest` is among the shard's latest, with an arrival that `arrival` is close to.
     bool record_digest(std::uint32_t digest, Arrival arrival);
 
@@ -135,6 +160,17 @@ class FragmentCache {
     std::array<std::pair<std::uint32_t, Arrival>, kDigestCount> recent_digests;
   };
 
+  [[nodiscard]] std::uint64_t hash_key(const packet::FlowKey& key) const;
+  std::atomic<std::uint32_t>& get_host_pair_count(packet::FlowKey key);
+  // Deletes what has timed out, and returns the position of `key`, or used_count.
+  std::size_t find_slot(Shard& shard, const packet::FlowKey& key, GroupTimeMs now_ms, Result& result);
+  // Adds `fragment` to the datagram at find_slot()'s `position`, or to a new one. Returns its position.
+  std::size_t insert_fragment(Shard& shard, std::size_t position, const packet::FlowKey& key,
+                              Fragment fragment, GroupTimeMs now_ms, Result& result);
+  // Moves the held fragments to `result`.
+  void set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route,
+                 Result& result);
+  FragmentReport create_report(Shard& shard, std::size_t position, const Route& route) const;
   // These two return the number of held fragments deleted.
   std::size_t remove_slot(Shard& shard, std::size_t position);
   // With needs_bytes, only a datagram that holds fragments is a candidate.

@@ -46,15 +46,23 @@ class FragmentUsage {
   // base, so that age decides among ordinary senders.
   [[nodiscard]] int compute_eviction_rank(Account account, bool is_admitted) const {
     constexpr std::uint64_t kBaseScore = 32 * kDatagramBytes;
-    const std::uint64_t sender_bytes =
-        std::min(sender_bytes_[account.sender[0]].load(std::memory_order_relaxed),
-                 sender_bytes_[account.sender[1]].load(std::memory_order_relaxed));
+    const std::uint64_t sender_bytes = get_sender_bytes(account);
     const std::uint64_t local_bytes =
         local_address_bytes_[account.local_address].load(std::memory_order_relaxed);
     return std::bit_width(4 * sender_bytes + (is_admitted ? kBaseScore : 4 * kBaseScore + local_bytes));
   }
 
+  // Whether the sender has more incomplete datagrams than ordinary traffic leaves.
+  [[nodiscard]] bool is_heavy_sender(Account account) const {
+    return get_sender_bytes(account) > 256 * kDatagramBytes;
+  }
+
  private:
+  [[nodiscard]] std::int32_t get_sender_bytes(Account account) const {
+    return std::min(sender_bytes_[account.sender[0]].load(std::memory_order_relaxed),
+                    sender_bytes_[account.sender[1]].load(std::memory_order_relaxed));
+  }
+
   using Counters = std::array<std::atomic<std::int32_t>, UINT16_MAX + 1>;
 
   std::uint64_t seed_;

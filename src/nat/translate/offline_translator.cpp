@@ -39,6 +39,7 @@ TranslationResult OfflineTranslator::translate(Bytes bytes, Side side) {
     if (route.drop_reason == packet::DropReason::kNone && packet.kind != packet::PacketKind::kLaterFragment)
       route = decide_route(nat_.get_executor(), fragments_.get_identifications(), request, now_);
     translator_.apply_route(frame, packet, route, now_);
+    translator_.get_unsent_reports() = {};
   }
   FTNAT_ASSERT(std::ranges::all_of(buffers_, [](const auto& buffer) { return buffer == nullptr; }));
   return std::exchange(result_, {});

@@ -9,6 +9,10 @@ bool is_fragment(const Frame& frame, const packet::Packet& packet) {
   return packet::is_ip_fragment(frame.data + packet.ip_offset);
 }
 
+Frame get_frame(FragmentCache::HeldFragment& held, const Route& route) {
+  return {held.bytes.data(), 0, static_cast<std::uint16_t>(held.bytes.size()), route.get_egress()};
+}
+
 // These two name the fault of a packet that the state machine does not judge, as it would (RFC 6598).
 packet::DropReason check_source(const Policy& policy, const packet::FlowKey& key) {
   if (key.side == Side::kInside) {
@@ -118,7 +122,7 @@ void Translator::apply_route(Frame frame, const packet::Packet& packet, Route ro
     route.drop_reason = check_ttl_and_mtu(frame, packet, route.get_egress());
   if (route.drop_reason != packet::DropReason::kNone) send_icmp_error(frame, packet, route, now_ms);
   if (is_fragment(frame, packet)) return translate_fragment(frame, packet, route, now_ms);
-  forward(frame, packet, route);
+  forward_frame(frame, packet, route, now_ms);
 }
 
 packet::DropReason Translator::check_ttl_and_mtu(const Frame& frame, const packet::Packet& packet,
@@ -142,34 +146,47 @@ Side Translator::get_egress(const packet::FlowKey& key) const {
 
 void Translator::translate_fragment(Frame frame, const packet::Packet& packet,
                                     const std::optional<Route>& first_route, GroupTimeMs now) {
-  const FragmentCache::Result result = fragments_.add_fragment(frame, packet, first_route, now);
+  FragmentCache::Result result = fragments_.add_fragment(frame, packet, first_route, now);
+  if (result.route) {
+    forward_frame(frame, packet, *result.route, now);
+  } else {
+    sink_.discard(frame);
+  }
+  apply_cache_result(result, now);
+}
+
+void Translator::apply_report(NodeIndex peer, const FragmentReport& report, GroupTimeMs now_ms) {
+  if (!report.is_valid(state_.numbering.get_count())) return;
+  FragmentCache::Result result = fragments_.add_report(peer, report, now_ms);
+  apply_cache_result(result, now_ms);
+}
+
+void Translator::apply_cache_result(FragmentCache::Result& result, GroupTimeMs now_ms) {
   for (std::size_t index = 0; index < result.expired_count + result.evicted_count; ++index) {
     sink_.count_drop(index < result.expired_count ? packet::DropReason::kFragmentTimeout
                                                   : packet::DropReason::kFragmentCacheFull);
   }
-  if (!result.route) return sink_.discard(frame);
-  forward(frame, packet, *result.route);
-  for (const FragmentCache::HeldFragment& held : result.released) forward_held_fragment(held, *result.route);
-}
-
-void Translator::forward_held_fragment(const FragmentCache::HeldFragment& held, const Route& route) {
-  if (route.drop_reason != packet::DropReason::kNone) return sink_.count_drop(route.drop_reason);
-  std::optional<Frame> frame = sink_.allocate();
-  if (!frame) return sink_.count_drop(packet::DropReason::kNoBuffer);
-  if (frame->length < held.bytes.size()) return sink_.drop(*frame, packet::DropReason::kNoBuffer);
-  frame->length = held.bytes.size();
-  std::ranges::copy(held.bytes, frame->data);
-  forward(*frame, held.packet, route);
-}
-
-void Translator::forward(Frame frame, const packet::Packet& packet, const Route& route) {
-  if (route.drop_reason != packet::DropReason::kNone) return sink_.drop(frame, route.drop_reason);
-  frame.side = route.get_egress();
-  // A later fragment has its own TTL and length.
-  if (const packet::DropReason reason = check_ttl_and_mtu(frame, packet, frame.side);
-      reason != packet::DropReason::kNone) {
-    return sink_.drop(frame, reason);
+  if (result.incomplete_key) unsent_reports_.incomplete_keys.push_back(*result.incomplete_key);
+  if (result.report) unsent_reports_.reports.push_back(*result.report);
+  if (!result.route) return;
+  const Route& route = *result.route;
+  for (FragmentCache::HeldFragment& held : result.released) {
+    const packet::DropReason reason = rewrite_frame(get_frame(held, route), held.packet, route);
+    if (reason == packet::DropReason::kNone) {
+      add_copy(std::move(held), route, now_ms);
+    } else {
+      sink_.count_drop(reason);
+    }
   }
+}
+
+packet::DropReason Translator::rewrite_frame(Frame frame, const packet::Packet& packet,
+                                             const Route& route) const {
+  // A later fragment has its own TTL and length.
+  const packet::DropReason reason = route.drop_reason != packet::DropReason::kNone
+                                        ? route.drop_reason
+                                        : check_ttl_and_mtu(frame, packet, frame.side);
+  if (reason != packet::DropReason::kNone) return reason;
   std::uint8_t* ip = frame.data + packet.ip_offset;
   packet::ChecksumDelta delta = packet::decrement_ttl(ip);
   for (const auto& [side, leg] :
@@ -183,24 +200,65 @@ void Translator::forward(Frame frame, const packet::Packet& packet, const Route&
   if (route.identification)
     delta += packet::replace_be16(ip + packet::kIpIdentificationOffset, *route.identification);
   packet::adjust_checksum(ip + packet::kIpChecksumOffset, delta);
-  if (packet.ip_length <= get_mtu(frame.side)) {
-    sink_.emit(frame);
-  } else if (!emit_fragments(frame, packet)) {
-    return sink_.drop(frame, packet::DropReason::kNoBuffer);
+  return packet::DropReason::kNone;
+}
+
+void Translator::forward_frame(Frame frame, const packet::Packet& packet, const Route& route,
+                               GroupTimeMs now_ms) {
+  frame.side = route.get_egress();
+  if (const packet::DropReason reason = rewrite_frame(frame, packet, route);
+      reason != packet::DropReason::kNone)
+    return sink_.drop(frame, reason);
+  if (packet.ip_length > get_mtu(frame.side)) {
+    add_copy({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}}, route, now_ms);
+    return sink_.discard(frame);
   }
+  sink_.emit(frame);
+  count_traffic(packet, route);
+}
+
+void Translator::count_traffic(const packet::Packet& packet, const Route& route) {
   if (route.outbound) sink_.count_traffic(route.outbound->subscriber, Side::kInside, packet.ip_length);
   if (route.inbound) sink_.count_traffic(route.inbound->subscriber, Side::kOutside, packet.ip_length);
 }
 
-// RFC 4787 REQ-13a: in order.
-bool Translator::emit_fragments(Frame frame, const packet::Packet& packet) {
-  for (std::size_t offset = 0; offset < packet.get_transport_length();) {
-    std::optional<Frame> fragment = sink_.allocate();
-    if (!fragment) return false;
-    offset = packet::build_fragment(frame, packet, offset, get_mtu(frame.side), *fragment);
-    sink_.emit(*fragment);
+void Translator::add_copy(FragmentCache::HeldFragment translated, const Route& route, GroupTimeMs now_ms) {
+  if (copies_.size() == kMaxCopyCount) return sink_.count_drop(packet::DropReason::kNoBuffer);
+  copies_.push_back({std::move(translated), route, now_ms + kCopyTimeoutMs, sink_.get_arrival_ns()});
+  if (copies_.size() == 1) emit_copies(now_ms);
+}
+
+void Translator::emit_copies(GroupTimeMs now_ms) {
+  for (; !copies_.empty(); copies_.pop_front()) {
+    if (now_ms >= copies_.front().deadline_ms) {
+      sink_.count_drop(packet::DropReason::kNoBuffer);
+    } else if (!emit_copy(copies_.front())) {
+      return;
+    }
   }
-  sink_.discard(frame);
+}
+
+// RFC 4787 REQ-13a: fragments leave in order.
+bool Translator::emit_copy(Copy& copy) {
+  const Frame source = get_frame(copy.translated, copy.route);
+  const packet::Packet& packet = copy.translated.packet;
+  do {
+    std::optional<Frame> frame = sink_.allocate();
+    if (!frame) return false;
+    if (copy.emitted_bytes == 0 && packet.ip_length <= get_mtu(source.side) &&
+        source.length <= frame->length) {
+      std::ranges::copy(copy.translated.bytes, frame->data);
+      frame->length = source.length;
+      frame->side = source.side;
+      copy.emitted_bytes = packet.get_transport_length();
+    } else {
+      copy.emitted_bytes =
+          packet::build_fragment(source, packet, copy.emitted_bytes, get_mtu(source.side), *frame);
+    }
+    sink_.record_arrival(copy.arrival_ns);
+    sink_.emit(*frame);
+  } while (copy.emitted_bytes < packet.get_transport_length());
+  count_traffic(packet, copy.route);
   return true;
 }
 

@@ -4,6 +4,8 @@
 // The burst loop handles the common packet itself and passes all others here.
 #pragma once
 
+#include <deque>
+
 #include "nat/translate/fragment_cache.h"
 #include "nat/translate/icmp_rate_limiter.h"
 #include "nat/translate/route_request.h"
@@ -27,6 +29,9 @@ class FrameSink {
   virtual void count_drop(packet::DropReason reason) = 0;
   // A buffer with `length` set to its capacity, at least kMinFrameCapacity. Empty if none is free.
   virtual std::optional<Frame> allocate() = 0;
+  // For a sink that limits the age of frames: a packet that waits for a buffer keeps its time of arrival.
+  [[nodiscard]] virtual MonotonicNs get_arrival_ns() const { return 0; }
+  virtual void record_arrival(MonotonicNs /*arrival_ns*/) {}
 
   static constexpr std::size_t kMinFrameCapacity = 256;
 };
@@ -34,6 +39,16 @@ class FrameSink {
 // One for each worker.
 class Translator {
  public:
+  // Packets that leave in allocated buffers wait for them within these limits.
+  static constexpr std::size_t kMaxCopyCount = 4096;
+  static constexpr GroupTimeMs kCopyTimeoutMs = 100;
+
+  // What the FragmentCache's results had for the peers. The caller clears both.
+  struct UnsentReports {
+    std::vector<packet::FlowKey> incomplete_keys;
+    std::vector<FragmentReport> reports;
+  };
+
   Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed);
 
   // `packet` is what parse_packet() made of `frame`. Returns why the policy refuses it. Otherwise it
@@ -43,19 +58,40 @@ class Translator {
   // Consumes `frame`. `route` is the released answer to the request, or has only prepare_request()'s reason.
   // now_ms times the fragment cache and the ICMP limits, so any clock serves that does not step back.
   void apply_route(Frame frame, const packet::Packet& packet, Route route, GroupTimeMs now_ms);
+  // Emits the cached fragments that `report` has the route for. Ignores an invalid one.
+  void apply_report(NodeIndex peer, const FragmentReport& report, GroupTimeMs now_ms);
+  [[nodiscard]] UnsentReports& get_unsent_reports() { return unsent_reports_; }
+
+  // Whether packets wait for FrameSink::allocate(): fragments from the cache, or packets to be fragmented.
+  [[nodiscard]] bool has_copies() const { return !copies_.empty(); }
+  // Emits as many of them as there are buffers for.
+  void emit_copies(GroupTimeMs now_ms);
 
  private:
+  struct Copy {
+    FragmentCache::HeldFragment translated;
+    Route route;
+    GroupTimeMs deadline_ms;
+    MonotonicNs arrival_ns;
+    std::size_t emitted_bytes = 0;  // Of the IP payload.
+  };
+
   [[nodiscard]] packet::DropReason check_ttl_and_mtu(const Frame& frame, const packet::Packet& packet,
                                                      Side egress) const;
   [[nodiscard]] std::uint16_t get_mtu(Side egress) const;
   [[nodiscard]] Side get_egress(const packet::FlowKey& key) const;
   void translate_fragment(Frame frame, const packet::Packet& packet, const std::optional<Route>& first_route,
                           GroupTimeMs now);
-  void forward_held_fragment(const FragmentCache::HeldFragment& held, const Route& route);
+  void apply_cache_result(FragmentCache::Result& result, GroupTimeMs now_ms);
+  // Translates `frame` in place, or returns why it is dropped.
+  [[nodiscard]] packet::DropReason rewrite_frame(Frame frame, const packet::Packet& packet,
+                                                 const Route& route) const;
   // Consumes `frame`: drops it, or translates and emits it.
-  void forward(Frame frame, const packet::Packet& packet, const Route& route);
-  // Consumes `frame`, unless it returns false because no buffer is free.
-  bool emit_fragments(Frame frame, const packet::Packet& packet);
+  void forward_frame(Frame frame, const packet::Packet& packet, const Route& route, GroupTimeMs now_ms);
+  void add_copy(FragmentCache::HeldFragment translated, const Route& route, GroupTimeMs now_ms);
+  // Returns false if it must be called again, because no buffer is free.
+  bool emit_copy(Copy& copy);
+  void count_traffic(const packet::Packet& packet, const Route& route);
   // Tells the sender why `route` drops its packet, if that reason has an ICMP error.
   void send_icmp_error(const Frame& frame, const packet::Packet& packet, const Route& route, GroupTimeMs now);
 
@@ -63,6 +99,8 @@ class Translator {
   FragmentCache& fragments_;
   FrameSink& sink_;
   IcmpRateLimiter icmp_limiter_;
+  UnsentReports unsent_reports_;
+  std::deque<Copy> copies_;
 };
 
 }  // namespace ftnat::nat
