@@ -28,10 +28,23 @@ FragmentRange get_fragment_range(const Frame& frame, const Packet& packet) {
           !(field & kIpMoreFragments)};
 }
 
+// compute_checksum() adds 4 bytes at a time, which suits headers.
+static std::uint64_t sum_payload(Bytes bytes) {
+  using Words [[gnu::vector_size(16)]] = std::uint64_t;
+  Words sums{};
+#pragma GCC unroll 4
+  for (; bytes.size() >= sizeof sums; bytes = bytes.subspan(sizeof sums)) {
+    Words words;
+    std::memcpy(&words, bytes.data(), sizeof words);
+    sums += (words & 0xFFFFFFFF) + (words >> 32);
+  }
+  return fold_sum(sums[0] + sums[1] + (compute_checksum(bytes) ^ 0xFFFFU));
+}
+
 std::optional<std::uint16_t> sum_fragment(const Frame& frame, const Packet& packet) {
   const Bytes payload(frame.data + packet.transport_offset, packet.get_transport_length());
   const Protocol protocol = packet.flow.key.protocol;
-  std::uint64_t sum = compute_checksum(payload) ^ 0xFFFFU;
+  std::uint64_t sum = sum_payload(payload);
   if (protocol == Protocol::kIcmp) return sum;
   sum += __builtin_bswap16(payload.size());  // The pseudo-header's length is the sum of the fragments'.
   if (packet.kind != PacketKind::kLaterFragment) {

@@ -58,10 +58,14 @@ bool FragmentCache::Arrival::is_close_to(Arrival earlier) const {
 }
 
 bool FragmentCache::Shard::record_digest(std::uint32_t digest, Arrival arrival) {
-  const bool is_recent = std::ranges::any_of(recent_digests, [&](const auto& recent) {
-    return recent.first == digest && arrival.is_close_to(recent.second);
-  });
-  recent_digests[digest_count++ % kDigestCount] = {digest, arrival};
+  // A match is rare, and a loop without an exit is vectorized.
+  std::uint32_t match_count = 0;
+  for (const std::uint32_t recent : recent_digests) match_count += recent == digest ? 1 : 0;
+  bool is_recent = false;
+  for (std::size_t index = 0; match_count > 0 && index < kDigestCount; ++index)
+    is_recent |= recent_digests[index] == digest && arrival.is_close_to(recent_arrivals[index]);
+  recent_digests[digest_count % kDigestCount] = digest;
+  recent_arrivals[digest_count++ % kDigestCount] = arrival;
   return is_recent;
 }
 

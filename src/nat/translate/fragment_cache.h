@@ -157,7 +157,8 @@ class FragmentCache {
     std::array<Datagram, kDatagramsPerShard> datagrams;
     std::size_t digest_count = 0;
     // A ring, which outlives the datagrams.
-    std::array<std::pair<std::uint32_t, Arrival>, kDigestCount> recent_digests;
+    std::array<std::uint32_t, kDigestCount> recent_digests{};
+    std::array<Arrival, kDigestCount> recent_arrivals{};
   };
 
   [[nodiscard]] std::uint64_t hash_key(const packet::FlowKey& key) const;
