@@ -28,6 +28,7 @@ struct IdleHost : group::StateHost {
   void set_log_overloaded(bool) override {}
   void set_writable(bool) override {}
   void handle_requests(NodeIndex, Bytes) override {}
+  void handle_fragment_reports(NodeIndex, Bytes) override {}
   void handle_connection_reset(NodeIndex) override {}
   bool stop_primary() override { return true; }
 };

@@ -50,7 +50,8 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
     for (OfferedFrame& offered : frames) {
       Frame& frame = offered.frame;
       frame.data = nullptr;
-      offered.node = forwarders.is_empty() ? kNoForwarder : forwarders.select_node(offered.flow_hash);
+      if (!offered.is_pinned)
+        offered.node = forwarders.is_empty() ? kNoForwarder : forwarders.select_node(offered.flow_hash);
       Lane* lane = node_lanes_[offered.node];
       if (lane == nullptr || lane->free_buffers.size() <= (offered.can_wait ? cold_buffer_count_ : 0))
         continue;
@@ -96,6 +97,7 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
   std::span<const EmittedFrame> receive() override {
     recycle_received_frames();
     const bool polls_idle_lanes = ++poll_count_ % kIdleLanePollInterval == 0;
+    if (polls_idle_lanes) update_steering();  // The router measures silence only while it runs.
     for (Lane& lane : lanes_) {
       if (lane.free_buffers.size() != link_buffer_count_ || polls_idle_lanes) collect_lane(lane);
     }
