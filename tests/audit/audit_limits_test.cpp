@@ -17,7 +17,7 @@ namespace {
 using AuditLimits = AuditTest;
 
 TEST_F(AuditLimits, AlternatingClockErrorStartsFewSpans) {
-  std::set<ClockError> errors;
+  std::vector<ClockError> errors;
   {
     AuditOptions options = make_options("a");
     options.flush_interval_ms = 200;
@@ -28,7 +28,7 @@ TEST_F(AuditLimits, AlternatingClockErrorStartsFewSpans) {
       const MonotonicNs now_ns = convert_ms_to_ns(time_ms) + time_ms % 2 * 900'000;
       if (time_ms % 100 == 1) vote.add_sample(1, now_ns, now_ns, kStartMs + time_ms + 100);
       const peer::VotedTime time = vote.get_time(now_ns, kStartMs + time_ms);
-      errors.insert(time.error);
+      errors.push_back(time.error);
       trail.append({.clock_error = time.error,
                     .position = {1, BatchIndex{time_ms}},
                     .group_time_ms = GroupTimeMs{time_ms},
@@ -36,12 +36,16 @@ TEST_F(AuditLimits, AlternatingClockErrorStartsFewSpans) {
                    {});
     }
   }
-  ASSERT_EQ(errors.size(), 2U);
+  ASSERT_EQ(std::set(errors.begin(), errors.end()).size(), 2U);
   const AuditCoverage coverage =
       compute_coverage(read_audit_directory(make_options("a").directory, kNoAddresses));
   EXPECT_EQ(coverage.get_end().batch, 60'000);
   EXPECT_LE(coverage.get_spans().size(), 2U);
-  EXPECT_EQ(coverage.get_spans().front().clock_error, *errors.rbegin());
+  for (const AuditSpan& span : coverage.get_spans()) {
+    const auto span_errors =
+        std::span(errors).first(span.last.batch.get_value()).subspan(span.predecessor.batch.get_value());
+    EXPECT_EQ(span.clock_error, std::ranges::max(span_errors));
+  }
 }
 
 // Release 0.2.0 wrote such files. Their spans exceed the limit of one message.
