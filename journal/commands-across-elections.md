@@ -1,0 +1,26 @@
+# Operator commands across elections
+
+## Problem
+
+With the adaptive timeout an election is routine, and each one failed a running command: 13 of 24 `ftnat reload` and `ftnat connections`
+during `workloads/false-alarms.toml`. Every wait asked whether the command's epoch was still open.
+
+## Decisions
+
+| Concern | Chosen | Rejected |
+| --- | --- | --- |
+| A change's outcome | `CommitHistory` has the committed batches of each recent epoch, so a deposed primary learns whether its position survived | Reading the log: only the link thread may, and it evicts batches |
+| Reads | Any node with a lease waits until the newest batch that it saw commits, and reads again after a lost tail | Restarting a listing at the new primary: slots differ between nodes, and a full listing outlasts many epochs |
+| Repeating a change | The command follows the primary among the sockets of its host, or names it | Forwarding it to the primary: a new peer request that carries up to 20 MB of rules. On separate machines the operator therefore still repeats an interrupted change |
+| A slow reload | Each node keeps the rules that it compiled (`RuleCompiler`) and the file that it parsed, so a repetition only logs the rules again | Compiling before logging: the replicas would compile at the policy batch, stop replaying and lose their leases |
+| The status | It waits up to 80 ms for an election to end | |
+
+## Results
+
+On a 32-core VM with a load average of 60 to 85, all 19 of those commands that ran during the same workload succeeded.
+Three reloads of 32,000 rules on an idle group took 20.6 s with 5 elections and no lost lease. The 14.3 s between them had 3 elections.
+
+## Wrong guess
+
+Keeping the compiled rules seemed enough. Under ASan, with an election every second, a reload still had not ended after 120 s. Each attempt
+parsed the file again, which took longer than a primary's term.
