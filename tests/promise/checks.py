@@ -4,28 +4,21 @@ A packet's processing time is known only as an interval, so each check takes the
 favors the NAT. A slow machine therefore cannot cause a violation, except of the outage bound.
 """
 import bisect
-import heapq
 import ipaddress
-import math
 from collections import Counter, defaultdict
 from itertools import accumulate
 
+import loss_checks
 import settings
 from frames import ICMP, INSIDE, OUTSIDE, TCP, UDP
+from record import CLOCK_TOLERANCE_S, MAX_LOST_TAIL_S, PROMPT_S, get_complete_time, overlaps
 
-CLOCK_TOLERANCE_S = 0.005  # The group clock counts whole milliseconds, and a takeover rounds it up.
-PROMPT_S = 0.04  # Well below the NAT's hold limit.
 MAX_QUEUEING_S = 0.5  # Beyond the gaps in service: for a packet that was processed late and then lost.
-MAX_LOST_TAIL_S = 0.1  # From the last batch that a recovery has to the failure.
-
-
-def overlaps(event, start_s, end_s):
-    return event["start_s"] <= end_s and start_s <= event["end_s"]
 
 
 def check_frames(record):
     """Every emitted frame is a sent frame with only its local endpoints, TTL and checksums changed."""
-    yield from (f"unknown or corrupt frame {frame.hex()}" for frame in record.invalid_frames)
+    yield from (f"unknown, corrupt or repeated frame {frame.hex()}" for frame in record.invalid_frames)
     for transit in record.emissions:
         sent, emitted = transit.sent, transit.emitted
         expected = sent._replace(ttl=sent.ttl - 1)
@@ -46,11 +39,50 @@ def check_duplicates(record):
 def check_order(record):
     """Frames of one flow and direction leave a node in order."""
     last_serials = {}
-    for transit in record.emissions:
+    is_tunnel = record.run["port"] == "tunnel"
+    election_times_s = {transit.epoch: transit.received_s for transit in reversed(record.emissions)}.values()
+    for transit in record.emissions if record.run["identifies_queues"] else []:
         key = transit.node, transit.sent[:3]
-        if transit.sent.serial < last_serials.get(key, 0):
+        if transit.sent.serial < last_serials.get(key, 0) and not (is_tunnel and any(
+                transit.sent_s - PROMPT_S < time_s < transit.received_s + PROMPT_S
+                for time_s in election_times_s)):
             yield f"emitted after serial {last_serials[key]} of its flow: {transit}"
         last_serials[key] = transit.sent.serial
+
+
+def check_fence(record):
+    """A node that crashed, or has reached no peer for a read lease, emits nothing until it reaches one."""
+    transits = [*record.emissions, *record.last_fragments.values()] if record.run["port"] == "ring" else []
+    for event in record.find_events("lease_end_s"):
+        # The fence passes a frame for one read lease after its node checked the lease.
+        fence_s = event["last_check_s"] + settings.READ_LEASE_S + PROMPT_S
+        yield from (f"emitted without a lease during {event['name']}: {transit}" for transit in transits
+                    if transit.received_s < event["heal_s"]
+                    and (transit.sent_s > event["lease_end_s"] or transit.received_s > fence_s)
+                    and record.may_be_at(transit, event["failed_nodes"]))
+
+
+def check_hold_limit(record):
+    """No frame leaves a worker after one that arrived more than the hold limit later."""
+    queues = defaultdict(list)  # The emissions that were sent later than all before them.
+    for transit in record.emissions if record.run["port"] == "ring" else []:
+        newest = queues[transit.queue]
+        if not newest or newest[-1].sent_s <= transit.sent_s:
+            newest.append(transit)
+            continue
+        arrival_s = newest[bisect.bisect(newest, transit.sent_s, key=lambda item: item.sent_s)].received_s
+        if newest[-1].sent_s > arrival_s + settings.HOLD_LIMIT_S:
+            yield f"held for over {newest[-1].sent_s - arrival_s:.3f} s: {transit}"
+
+
+def get_release_time(record, binding, extra_s):
+    """Only the recovery quarantine keeps the port of a lost tail's TCP connection beyond tcp_transitory."""
+    transit, release_s = binding.transit, binding.expiry_s + extra_s
+    for recovery in record.lossy_recoveries if transit.sent.protocol == TCP else []:
+        if get_complete_time(recovery) < transit.received_s < recovery["request_s"]:
+            return min(release_s, max(transit.sent_s + settings.TIMEOUTS_S[TCP] + extra_s,
+                                      record.get_quarantine_end(recovery)))
+    return release_s
 
 
 def find_conflicts(record, get_key, get_value, extra_s=0.0):
@@ -60,7 +92,7 @@ def find_conflicts(record, get_key, get_value, extra_s=0.0):
         transit, value = binding.transit, get_value(binding)
         holders = latest[get_key(binding)]
         for other_value, other in list(holders.items()):
-            if transit.received_s + CLOCK_TOLERANCE_S >= other.expiry_s + extra_s:
+            if transit.received_s + CLOCK_TOLERANCE_S >= get_release_time(record, other, extra_s):
                 del holders[other_value]
             elif other_value != value and other.transit.received_s < max(
                     transit.sent_s, binding.expiry_s + extra_s):
@@ -93,7 +125,7 @@ def check_recovery_quarantine(record):
     `double_binding` counts the outage toward a timeout, so a long outage leaves it nothing to compare.
     """
     for recovery in record.find_events("may_lose_state"):
-        end_s = recovery["request_s"] + max(settings.TIMEOUTS_S.values()) * 1.125 - CLOCK_TOLERANCE_S
+        end_s = record.get_quarantine_end(recovery) - CLOCK_TOLERANCE_S
         earlier = [binding for binding in record.bindings
                    if binding.transit.received_s < recovery["request_s"]]
         live = [binding for binding in earlier
@@ -139,20 +171,35 @@ def get_service_time(record, start_s, end_s):
                                  if gap_start_s - 0.1 < end_s and start_s < gap_end_s)
 
 
+def get_last_processing_time(record, delays, transit):
+    """A node that is paused or cut off can deliver a packet's request or hint when that fault ends."""
+    return max([transit.received_s if transit.emitted else transit.sent_s]
+               + [event["end_s"] for event in delays
+                  if overlaps(event, transit.sent_s, transit.sent_s + PROMPT_S)
+                  and record.may_be_at(transit, event["delayed_nodes"])])
+
+
 def check_unsolicited(record):
     """An inbound packet needs a connection that its receiver opened, and that is still live."""
-    refreshes = defaultdict(list)
+    refreshes, endings = defaultdict(list), defaultdict(list)
     for transit in record.transits.values():
         if transit.side == INSIDE:
             refreshes[transit.outbound_key].append(transit)
-    endings = {parse_connection_key(row): event for event in record.find_events("connections")
-               for row in event["connections"]}
+    for event in record.find_events("connections"):
+        for row in event["connections"]:
+            endings[parse_connection_key(row)].append(event)
+    delays = record.find_events("delayed_nodes")
+    refresh_times_s = {
+        key: list(accumulate((get_last_processing_time(record, delays, item) for item in items), max))
+        for key, items in refreshes.items()}
     tcp_activity_s = defaultdict(float)  # Inbound segments refresh too, even those that are lost later.
     for transit in record.transits.values():
         if not transit.is_inbound:
             continue
         previous_s = tcp_activity_s[transit.sent[:3]]
-        tcp_activity_s[transit.sent[:3]] = transit.sent_s if transit.sent.protocol == TCP else 0
+        if transit.sent.protocol == TCP:
+            processing_s = get_last_processing_time(record, delays, transit)
+            tcp_activity_s[transit.sent[:3]] = max(previous_s, processing_s)
         if not transit.emitted:
             continue
         outbound = refreshes[transit.inbound_key]
@@ -160,15 +207,28 @@ def check_unsolicited(record):
         if count == 0:
             yield f"no outbound packet opened its connection: {transit}"
             continue
-        last = outbound[count - 1]
+        last, refresh_s = outbound[count - 1], refresh_times_s[transit.inbound_key][count - 1]
         if transit.generation > last.generation:
             continue
-        idle_s = get_service_time(record, max(last.sent_s, previous_s), transit.sent_s)
-        if idle_s > settings.TIMEOUTS_S[transit.sent.protocol] * 1.125 + MAX_QUEUEING_S:
+        is_tcp = transit.sent.protocol == TCP
+        timeout_s = settings.ESTABLISHED_TIMEOUT_S if is_tcp else settings.TIMEOUTS_S[transit.sent.protocol]
+        idle_s = get_service_time(record, max(refresh_s, previous_s), transit.sent_s)
+        if idle_s > timeout_s * 1.125 + MAX_QUEUEING_S:
             yield f"its connection had been idle for {idle_s:.3f} s: {transit}"
-        ending = endings.get(transit.inbound_key)
-        if ending and last.received_s < ending["start_s"] and ending["end_s"] < transit.sent_s:
+        if any(max(refresh_s, last.received_s) < ending["start_s"] and ending["end_s"] < transit.sent_s
+               for ending in endings[transit.inbound_key]):
             yield f"the operator had ended its connection: {transit}"
+
+
+def check_reloads(record):
+    """A packet that was sent after a reload had returned obeys that policy's MTU, on every node."""
+    large = [transit for transit in record.emissions if transit.size_bytes > loss_checks.MIN_MTU_BYTES]
+    for event in record.find_events("policy_version"):
+        mtu_bytes = settings.get_outside_mtu(event["policy_version"])
+        yield from (f"exceeds outside_mtu {mtu_bytes}: {transit}" for transit in large
+                    if transit.size_bytes > mtu_bytes and transit.sent_s > event["end_s"]
+                    and not any(overlaps(event, get_complete_time(recovery), recovery["request_s"])
+                                for recovery in record.find_events("complete_until_s")))
 
 
 def check_firewall(record):
@@ -186,107 +246,6 @@ def check_firewall(record):
             yield f"the firewall denies {transit}"
 
 
-def find_lost_packets(record):
-    """Yields (transit, binding) for each packet that was not emitted although `binding` admits it."""
-    timeline = heapq.merge(
-        ((binding.transit.received_s, binding) for binding in record.bindings if binding.expiry_s > 0),
-        ((transit.sent_s, transit) for transit in record.transits.values() if not transit.emitted),
-        key=lambda item: item[0])
-    latest = {}
-    for time_s, item in timeline:
-        if hasattr(item, "expiry_s"):
-            protocol = item.transit.sent.protocol
-            latest[protocol, item.inside, item.remote] = latest[protocol, item.remote, item.external] = item
-        elif not (item.side == INSIDE and item.is_inbound) and (binding := latest.get(item.sent[:3])):
-            if time_s + PROMPT_S + CLOCK_TOLERANCE_S < binding.expiry_s:
-                yield item, binding
-
-
-def get_complete_time(recovery):
-    """The time until which `ftnat recover` said that it had every change."""
-    return recovery.get("complete_until_s", recovery["start_s"] - MAX_LOST_TAIL_S) - CLOCK_TOLERANCE_S
-
-
-def find_rolled_back_connections(record):
-    """Maps each TCP connection whose window a lost tail may have moved to when it proved to be intact.
-
-    The key is (generation, inside, remote, TCP). The recovered window can be too far behind in one direction
-    while the other still passes, so the proof is a packet in each direction.
-    """
-    recoveries = record.find_events("may_lose_state")
-    first_times_s = {(binding.transit.generation, binding.inside, binding.remote, binding.expiry_s > 0):
-                     binding.transit.received_s
-                     for binding in reversed(record.bindings) if binding.transit.sent.protocol == TCP}
-    return {(generation, binding.inside, binding.remote, TCP):
-            max(first_times_s.get((generation, binding.inside, binding.remote, is_outbound), math.inf)
-                for is_outbound in (False, True))
-            for index, recovery in enumerate(recoveries) for binding in record.bindings
-            if binding.transit.sent.protocol == TCP and binding.transit.generation == index
-            and get_complete_time(recovery) < binding.transit.received_s
-            for generation in range(index + 1, len(recoveries) + 1)}
-
-
-def check_live_connections(record):
-    """No early expiry, and no connection or verdict is forgotten: a packet of a live connection passes.
-
-    A packet may be lost in a failure. It was certainly judged, though, if its queue served an earlier packet
-    in the same epoch as a later one that opened a connection, and so waited for a commit, without delay.
-    Behind the backlog of a pause it may instead have found the hold queue full. Each drop that the nodes
-    counted for that reason at the time explains one such packet. While all three nodes stop, the primary
-    can steer packets to a switchover's target, and serve its queue again in the same epoch once that ends.
-    """
-    emitted, openers, seen_keys = defaultdict(list), defaultdict(list), set()
-    for transit in record.transits.values():
-        if transit.emitted:
-            emitted[transit.queue].append(transit)
-            if transit.side == INSIDE and transit.outbound_key not in seen_keys:
-                openers[transit.queue].append(transit)
-        seen_keys.add(transit.sent[:3])
-    backlog_ends_s = {
-        index: list(accumulate((item.received_s if item.received_s - item.sent_s > PROMPT_S else 0
-                                for item in items), max))
-        for index, items in emitted.items()}
-    overflows = [dict(period) for period in record.run.get("hold_queue_overflows", [])]
-    loss_counts, intact_times_s = Counter(), find_rolled_back_connections(record)
-    group_stops = record.find_events("stopped_s")
-    for transit, binding in find_lost_packets(record):
-        if any(stop["start_s"] < transit.sent_s < stop["stopped_s"] for stop in group_stops):
-            continue
-        earlier, later = emitted[transit.queue], openers[transit.queue]
-        earlier_count, later_index = (
-            bisect.bisect(items, transit.sent.serial, key=lambda item: item.sent.serial)
-            for items in (earlier, later))
-        if earlier_count == 0 or later_index == len(later):
-            continue
-        before, after = earlier[earlier_count - 1], later[later_index]
-        if (before.epoch == after.epoch and after.received_s - before.sent_s < PROMPT_S
-                and after.generation == binding.transit.generation
-                and transit.sent_s > intact_times_s.get(
-                    (after.generation, binding.inside, binding.remote, transit.sent.protocol), 0)):
-            is_behind_backlog = transit.sent_s <= backlog_ends_s[transit.queue][earlier_count - 1]
-            overflow = next((period for period in overflows if period["count"] > 0
-                             and overlaps(period, transit.sent_s, after.received_s)), None)
-            if is_behind_backlog and overflow:
-                overflow["count"] -= 1
-                continue
-            loss_counts[transit.sent[:3]] += 1
-            if loss_counts[transit.sent[:3]] == record.run["significant_loss_count"]:
-                yield f"dropped {transit} despite {binding}"
-
-
-def check_lossless_events(record):
-    """A switchover or a replica's failure loses no packet, unless the machine also delayed the primary."""
-    lost = [transit for transit, _ in find_lost_packets(record)]
-    for event in record.find_events("is_lossless"):
-        start_s, end_s = event["start_s"], event["end_s"]
-        nearby = [transit for transit in record.emissions if start_s - 0.05 < transit.sent_s < end_s + 0.3]
-        is_prompt = all(transit.received_s - transit.sent_s < PROMPT_S for transit in nearby)
-        if is_prompt and len({transit.epoch for transit in nearby}) == 1 + event.get("epoch_changes", 0):
-            yield from (f"{event['name']} lost {transit}"
-                        for transit in lost if start_s < transit.sent_s < end_s
-                        and settings.NODE_NAMES[transit.node] != event.get("node"))
-
-
 def find_outages(record, gaps):
     """The gaps that no more than one failure explains."""
     excused = record.find_events("may_stop_service")
@@ -301,17 +260,26 @@ def check_outages(record):
                 yield f"no {subject} for {end_s - start_s:.3f} s from {start_s:.3f}, during {names}"
 
 
-def check_counters(record):
-    """A counter includes no packet twice and, with output_commit = "all", every emitted packet.
+def may_lose_count(record, event, transit):
+    """Whether the failure in `event` may have lost the count of an emitted frame."""
+    if record.run["output_commit"] == "all":
+        return (event.get("may_lose_state")
+                and get_complete_time(event) < transit.received_s < event["request_s"])
+    if event.get("lacks_primary_memory"):  # The log on disk has no counts.
+        return transit.received_s < event["request_s"]
+    return (overlaps(event, transit.sent_s, transit.received_s + MAX_LOST_TAIL_S)
+            and record.may_be_at(transit, event["killed_nodes"]))
 
-    Without wait_for_disk, a recovery may lose those that were emitted after its last batch.
-    """
-    lost_tails = [(get_complete_time(event), event) for event in record.find_events("may_lose_state")]
+
+def check_counters(record):
+    """A counter includes each emitted frame once, and another frame only if a failure lost it."""
+    owners, judge = defaultdict(set), loss_checks.LossJudge(record)
+    for binding in record.bindings:
+        owners[binding.external].add(binding.inside[0])
     for event in record.find_events("counters"):
-        lower, upper, owners = Counter(), Counter(), defaultdict(set)
-        for binding in record.bindings:
-            owners[binding.external].add(binding.inside[0])
-        for transit in record.transits.values():
+        lower, upper = Counter(), Counter()
+        crashes = [item for item in record.find_events("killed_nodes") if item["start_s"] < event["read_s"]]
+        for serial, transit in record.transits.items():
             if transit.sent_s > event["read_s"]:
                 break
             keys = [(transit.sent.source[0], "outbound")] if transit.side == INSIDE else []
@@ -319,17 +287,19 @@ def check_counters(record):
                 addresses = ([transit.emitted.destination[0]] if transit.emitted
                              else owners[transit.sent.destination])
                 keys += [(address, "inbound") for address in addresses]
-            is_required = transit.received_s < event["read_s"] and not any(
-                start_s < transit.received_s < recovery["request_s"]
-                and recovery["start_s"] < event["read_s"] for start_s, recovery in lost_tails)
-            for key in keys:
-                for bound in (lower, upper) if is_required else (upper,):
-                    bound[key, 0] += 1
-                    bound[key, 1] += transit.size_bytes
+            for frame in filter(None, (transit, record.last_fragments.get(serial))):
+                if frame.received_s < event["read_s"]:
+                    is_optional = any(may_lose_count(record, crash, frame) for crash in crashes)
+                elif not (is_optional := judge.is_explained(frame, frame.sent_s + settings.HOLD_LIMIT_S)):
+                    continue
+                for key in keys:
+                    for bound in (upper,) if is_optional else (lower, upper):
+                        bound[key, 0] += 1
+                        bound[key, 1] += frame.size_bytes
         for address, direction, *counts in event["counters"]:
             for index, count in enumerate(counts):
                 key = (address, direction), index
-                if not (lower[key] if record.run["output_commit"] == "all" else 0) <= count <= upper[key]:
+                if not lower[key] <= count <= upper[key]:
                     yield (f"{ipaddress.ip_address(address)} has {count} {direction}"
                            f" {('packets', 'bytes')[index]}, expected {lower[key]} to {upper[key]}")
 
@@ -356,6 +326,14 @@ def check_lookups(record):
             yield f"expected {expected} for {transit}, got {replies}"
 
 
+def check_reservations(record):
+    """No audit trail is certain that a subscriber who never sent a packet held a port."""
+    addresses = {transit.sent.source[0] for transit in record.transits.values() if transit.side == INSIDE}
+    senders = {str(ipaddress.ip_address(address)) for address in addresses}
+    yield from (f"a spare block is allocated: {reply}" for reply in record.run.get("random_lookups", [])
+                if reply["is_certain"] and {holding["subscriber"] for holding in reply["holdings"]} - senders)
+
+
 def check_coverage(record):
     """The record has every situation that the other checks judge."""
     block_owners = defaultdict(set)
@@ -364,9 +342,16 @@ def check_coverage(record):
     kinds = {(transit.sent.protocol, transit.side, transit.is_inbound) for transit in record.emissions}
     situations = {"each protocol in each direction, and a hairpin": len(kinds) == 7,
                   "a block that changed its owner": max(map(len, block_owners.values()), default=0) > 1,
-                  "a refusal at a limit": record.error_count > 0}
+                  "a refusal at a limit": record.refusal_times_s,
+                  "a fragment": any(last.datagram_key for last in record.last_fragments.values())}
+    if (record.run["port"], record.run["standby"]) == ("ring", "hot"):
+        nodes = defaultdict(list)
+        for binding in record.bindings:
+            if binding.transit.sent.protocol == TCP:
+                nodes[binding.remote].append(binding.transit.node)
+        situations["a handshake on three nodes"] = any(len({*items[:3]}) == 3 for items in nodes.values())
     yield from (f"the record lacks {name}" for name, is_present in situations.items() if not is_present)
 
 
 CHECKS = {name.removeprefix("check_"): function
-          for name, function in globals().items() if name.startswith("check_")}
+          for name, function in (globals() | vars(loss_checks)).items() if name.startswith("check_")}

@@ -9,19 +9,34 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 import settings
 from group import wait_until
 from recoveries import describe_recovery
-from settings import DISK_TIMEOUT_S, NODE_NAMES
-from traffic import ACTIVE_SUBSCRIBER_COUNT
+from settings import DISK_TIMEOUT_S, NODE_NAMES, READ_LEASE_S
+from traffic import ACTIVE_SUBSCRIBER_COUNT, INBOUND_PROBE_ADDRESS
 
 DISK_THREAD_NAMES = ("disk", "disk-log", "audit-writer")
 MAX_POWER_LOSS_ATTEMPTS = 50
-LEASE_S = 0.2  # The unit of the faults' durations.
+PROBE_S = 0.15  # For the traffic to probe a node in a state.
+
+
+def list_peers(name):
+    return [peer for peer in NODE_NAMES if peer != name]
+
+
+def describe_delay(names, start_s):
+    """The event fields of a pause that ends now. One that is well within the read lease loses nothing."""
+    is_short = time.monotonic() - start_s < READ_LEASE_S * 0.6
+    return {"delayed_nodes": names, "failed_nodes": [] if is_short else names}
 
 
 class Faults:
     """Each method in FAULT_NAMES and MEMORY_LOSS_FAULT_NAMES takes the primary's name and the replicas'.
 
-    Event fields: `may_stop_service` beyond one failure, `may_lose_state` after a recovery that lacks the
-    primary's memory, and `is_lossless` where no packet may be lost.
+    Event fields:
+      may_stop_service: more than one failure.
+      may_lose_state: a recovery that lacks the primary's memory, without wait_for_disk.
+      failed_nodes: these may lose the packets that they get. stopped_nodes: only the pinned ones.
+      killed_nodes: these may lose their last counts. delayed_nodes: their requests may arrive late.
+      lease_end_s, heal_s: failed_nodes may emit no frame that is sent between the two.
+      last_check_s: the last time at which they can have found their lease valid.
     """
 
     def __init__(self, group, traffic, options, run):
@@ -32,9 +47,9 @@ class Faults:
 
     def apply_fault(self, name):
         primary = self._group.wait_for_protection()
-        replicas = self._random.sample([node for node in NODE_NAMES if node != primary], 2)
+        replicas = self._random.sample(list_peers(primary), 2)
         self.record_overflows()
-        with self._record_event(name, primary=primary) as event:
+        with self._record_event(name, primary=primary, pool=self._group.primary_status["pool"]) as event:
             event.update(getattr(self, name)(primary, replicas) or {})
             self._group.wait_for_protection()
         self.record_overflows()
@@ -61,78 +76,152 @@ class Faults:
         finally:
             event["end_s"] = time.monotonic()
 
+    def _choose_node(self):
+        return self._random.choice(NODE_NAMES)
+
     def _pause_nodes(self, names, duration_s):
+        start_s = time.monotonic()
         self._group.signal_nodes(names, SIGSTOP)
         time.sleep(duration_s)
         self._group.signal_nodes(names, SIGCONT)
+        return describe_delay(names, start_s)
+
+    def _stall_thread(self, name, thread_name):
+        start_s = time.monotonic()
+        self._group.freeze_threads(name, [thread_name])
+        time.sleep(self._random.choice([0.1, 0.4, 1, 1.8]) * READ_LEASE_S)
+        self._group.thaw_threads(name)
+        return describe_delay([name], start_s)
 
     def _restart_node(self, name, signal_number):
         disk = self._random.choice(["kept", "empty", "stale", "stale"])
         self._group.stop_nodes([name], signal_number)
         self._group.replace_disk(name, disk)
-        time.sleep(self._random.choice([0, 0, 2 * LEASE_S]))
+        time.sleep(self._random.choice([0, 0, 1.2 * READ_LEASE_S]))
         self._group.start_node(name)
-        return {"node": name, "disk": disk}
+        keys = ["stopped_nodes"] if signal_number == SIGTERM else ["failed_nodes", "killed_nodes"]
+        return {"disk": disk, **dict.fromkeys(keys, [name])}
 
-    def _cut_links(self, links):
-        self._group.cut_links(links)
-        time.sleep(self._random.uniform(1, 3) * LEASE_S)
+    def _cut_links(self, links, loss_percent=100):
+        self._group.cut_links(links, loss_percent)
+        time.sleep(self._random.uniform(0.2, 2) * READ_LEASE_S)
         self._group.cut_links([])
-        return {"links": links}
+
+    @contextmanager
+    def _isolate_node(self, name):
+        """Cuts the node's links in one or both directions. Yields the event's fields."""
+        self._group.cut_links(self._choose_links(name))
+        lease_end_s = time.monotonic() + READ_LEASE_S
+        fields = {"failed_nodes": [name], "delayed_nodes": [name], "lease_end_s": lease_end_s,
+                  "last_check_s": lease_end_s}
+        yield fields
+        fields["heal_s"] = time.monotonic()
+        self._group.cut_links([])
+
+    def _choose_links(self, name):
+        outgoing = [(name, peer) for peer in list_peers(name)]
+        incoming = [link[::-1] for link in outgoing]
+        return self._random.choice([outgoing, incoming, outgoing + incoming])
+
+    def raise_false_alarms(self, *_):
+        for _ in range(5):
+            with self._record_event("false_alarm") as event:
+                primary = self._group.wait_for_protection()
+                event.update(self._pause_nodes([primary], self._random.uniform(0.005, 0.06)))
+                time.sleep(0.05)
 
     def pause_primary_briefly(self, primary, _):
-        self._pause_nodes([primary], self._random.uniform(0.2, 1) * LEASE_S)
+        return self._pause_nodes([primary], self._random.uniform(0.08, 0.5) * READ_LEASE_S)
 
     def pause_primary(self, primary, _):
-        self._pause_nodes([primary], self._random.uniform(1, 3) * LEASE_S)
-
-    def stall_link_thread(self, primary, _):
-        """Shorter or longer than the 2.5 leases for which another thread repeats the lease requests."""
-        lease_count = self._random.uniform(0.5, 4.5)
-        self._group.freeze_threads(primary, ["link"])
-        time.sleep(lease_count * LEASE_S)
-        self._group.thaw_threads(primary)
-        return {"lease_count": lease_count}
+        return self._pause_nodes([primary], self._random.uniform(0.5, 2) * READ_LEASE_S)
 
     def pause_replica(self, _, replicas):
-        self._pause_nodes(replicas[:1], self._random.uniform(0.2, 3) * LEASE_S)
-        return {"is_lossless": True, "node": replicas[0]}
+        return self._pause_nodes(replicas[:1], self._random.uniform(0.08, 2) * READ_LEASE_S)
 
     def pause_both_replicas(self, _, replicas):
-        self._pause_nodes(replicas, self._random.uniform(0.5, 3) * LEASE_S)
-        return {"may_stop_service": True}
+        self._pause_nodes(replicas, self._random.uniform(0.2, 2) * READ_LEASE_S)
+        return {"may_stop_service": True, "delayed_nodes": list(NODE_NAMES)}
+
+    def pause_and_isolate_node(self, *_):
+        """P6: the node continues after its lease has ended, and cannot learn what it has missed."""
+        self._group.pause_nodes([name := self._choose_node()])
+        pause_s = time.monotonic()
+        with self._isolate_node(name) as fields:
+            time.sleep(max(0, pause_s + READ_LEASE_S - time.monotonic()))
+            self._group.signal_nodes([name], SIGCONT)
+            time.sleep(PROBE_S)
+        return {**fields, "lease_end_s": pause_s, "last_check_s": pause_s}
+
+    def stall_link_thread(self, primary, _):
+        return self._stall_thread(primary, "link")
+
+    def stall_replay_thread(self, _, replicas):
+        """The replica's rows go stale, and it gets the replies of connections that it does not know."""
+        return self._stall_thread(replicas[0], "replay")
+
+    def stall_worker(self, *_):
+        return self._stall_thread(self._choose_node(), "worker-1")
 
     def kill_primary(self, primary, _):
         return self._restart_node(primary, SIGKILL)
 
     def kill_replica(self, _, replicas):
-        return {"is_lossless": True, **self._restart_node(replicas[0], SIGKILL)}
+        return self._restart_node(replicas[0], SIGKILL)
+
+    def kill_and_isolate_node(self, *_):
+        """P6: the node starts again from its disk, and cannot catch up."""
+        self._group.stop_nodes([name := self._choose_node()], SIGKILL)
+        crash_s = time.monotonic()
+        with self._isolate_node(name) as fields:
+            self._group.start_node(name)
+            wait_until(lambda: self._group.send_request(name, command="status"), f"status of node {name}")
+            time.sleep(PROBE_S)
+        return {**fields, "killed_nodes": [name], "lease_end_s": crash_s, "last_check_s": crash_s}
 
     def stop_primary(self, primary, _):
         return self._restart_node(primary, SIGTERM)
 
     def stop_replica(self, _, replicas):
-        return {"is_lossless": True, **self._restart_node(replicas[0], SIGTERM)}
+        return self._restart_node(replicas[0], SIGTERM)
 
-    def isolate_primary(self, primary, replicas):
-        outgoing, incoming = [(primary, name) for name in replicas], [(name, primary) for name in replicas]
-        return self._cut_links(self._random.choice([outgoing, incoming, outgoing + incoming]))
+    def isolate_primary(self, primary, _):
+        with self._isolate_node(primary) as fields:
+            time.sleep(self._random.uniform(0.4, 2.4) * READ_LEASE_S)
+        return fields
 
-    def cut_one_link(self, primary, replicas):
-        link = tuple(self._random.sample([primary, *replicas], 2))
-        return {"is_lossless": True, **self._cut_links(self._random.choice([[link], [link, link[::-1]]]))}
+    def isolate_replica(self, _, replicas):
+        return self.isolate_primary(replicas[0], None)
+
+    def cut_one_link(self, primary, _):
+        """Only a replica that is cut off from the primary may lose packets."""
+        link, epoch = tuple(self._random.sample(NODE_NAMES, 2)), self._group.primary_status["epoch"]
+        self._cut_links(self._random.choice([[link], [link, link[::-1]]]))
+        self._group.wait_for_protection()
+        names = link
+        if self._group.primary_status["epoch"] == epoch:
+            names = [name for name in link if primary in link and name != primary]
+        return {"link": link, "failed_nodes": names, "delayed_nodes": names}
+
+    def make_links_lossy(self, *_):
+        self._cut_links(self._choose_links(name := self._choose_node()), loss_percent=20)
+        return {"failed_nodes": [name], "delayed_nodes": [name]}
 
     def isolate_and_kill_primary(self, primary, replicas):
         """P1: whatever the primary emits while nothing reaches the replicas must not need its memory."""
         self._group.cut_links([(primary, name) for name in replicas])
-        time.sleep(LEASE_S / 2)
+        time.sleep(self._random.uniform(0, 0.1))
         self._group.stop_nodes([primary], SIGKILL)
         self._group.cut_links([])
         self._group.start_node(primary)
+        return {"failed_nodes": [primary], "killed_nodes": [primary]}
 
     def switch_over(self, primary, replicas):
-        reply = self._group.send_request(primary, command="switchover", target=replicas[0])
-        return {"is_lossless": bool(reply), "epoch_changes": 1}
+        epoch = self._group.primary_status["epoch"]
+        if self._group.send_request(primary, command="switchover", target=replicas[0]):
+            self._group.wait_for_protection()
+            # One election raises the epoch by at most the number of nodes.
+            return {"epoch_step": (self._group.primary_status["epoch"] - epoch) % len(NODE_NAMES)}
 
     def _start_switchover(self, primary, target):
         """Returns the thread that waits for the reply, at a random point of the switchover."""
@@ -144,40 +233,67 @@ class Faults:
 
     def pause_during_switchover(self, primary, replicas):
         thread = self._start_switchover(primary, replicas[0])
-        self._pause_nodes([self._random.choice([primary, replicas[0]])],
-                          self._random.uniform(0.5, 2) * LEASE_S)
+        fields = self._pause_nodes([self._random.choice([primary, replicas[0]])],
+                                   self._random.uniform(0.2, 1.2) * READ_LEASE_S)
         thread.join()
         self._group.send_request(self._group.wait_for_protection(), command="switchover", target=replicas[0])
+        return fields
 
     def reload_during_switchover(self, primary, replicas):
         thread = self._start_switchover(primary, replicas[0])
-        self._reload_policy(primary)
+        self._reload_policy(NODE_NAMES)
         thread.join()
 
     def pause_primary_during_catch_up(self, primary, replicas):
-        self._restart_node(replicas[0], SIGKILL)
+        fields = self._restart_node(replicas[0], SIGKILL)
         wait_until(lambda: self._group.send_request(replicas[0], command="status"), "status")
         self.pause_primary(primary, replicas)
-        return {"may_stop_service": True}
+        return {**fields, "may_stop_service": True, "delayed_nodes": list(NODE_NAMES)}
 
     def reload_and_kill_primary(self, primary, _):
-        self._reload_policy(primary)
+        self._reload_policy(NODE_NAMES)
         return self._restart_node(primary, SIGKILL)
 
-    def _reload_policy(self, primary):
+    def _reload_policy(self, names):
         version = self._traffic.policy_version = self._traffic.policy_version + 1
         self._group.write_config(version)
         with self._record_event("reload") as event:
-            reply = self._group.send_request(primary, command="reload")
+            reply = self._group.send_to_primary(names, command="reload")
             event["policy_version"] = version if reply and reply[0]["is_applied"] else 0
 
-    def end_connections_and_pause_primary(self, primary, replicas):
-        address = self._traffic.get_active_subscriber(self._random.randrange(ACTIVE_SUBSCRIBER_COUNT // 2))
+    def _end_connections(self, names, address):
         with self._record_event("end_connections", subscriber=address) as event:
-            reply = self._group.send_request(
-                primary, command="connections", inside=str(ipaddress.ip_address(address)), end=True)
+            reply = self._group.send_to_primary(
+                names, command="connections", inside=str(ipaddress.ip_address(address)), end=True)
             event["connections"] = (reply or [])[:-1]
-        self.pause_primary(primary, replicas)
+
+    def end_connections_and_pause_primary(self, primary, replicas):
+        offset = self._random.randrange(ACTIVE_SUBSCRIBER_COUNT // 2)
+        self._end_connections(NODE_NAMES, self._traffic.get_active_subscriber(offset))
+        return self.pause_primary(primary, replicas)
+
+    def _change_without_node(self, apply_change):
+        """Calls apply_change(peers) while one node is cut off, and in half of the cases also paused."""
+        name = self._choose_node()
+        paused_names = self._random.choice([[], [name]])
+        with self._isolate_node(name) as fields:
+            self._group.signal_nodes(paused_names, SIGSTOP)
+            apply_change(list_peers(name))
+            self._group.signal_nodes(paused_names, SIGCONT)
+            time.sleep(PROBE_S)
+        return fields
+
+    def reload_without_node(self, *_):
+        return self._change_without_node(self._reload_policy)
+
+    def end_connections_without_node(self, *_):
+        self._traffic.refreshes_inbound_probe = False
+        time.sleep(PROBE_S)
+        start_s = time.monotonic()
+        fields = self._change_without_node(lambda peers: self._end_connections(peers, INBOUND_PROBE_ADDRESS))
+        self._group.wait_for_protection()
+        self._traffic.refreshes_inbound_probe = True
+        return {**fields, "start_s": start_s}
 
     def restart_group(self, primary, replicas):
         names = self._random.sample([primary, *replicas], 3)
@@ -197,16 +313,18 @@ class Faults:
             self._group.start_node(name)
         for name in names:
             wait_until(lambda: self._group.send_request(name, command="status"), f"status of node {name}")
-        time.sleep(2 * LEASE_S)
+        time.sleep(self._random.uniform(0.2, 1.2) * READ_LEASE_S)
         request_s = time.monotonic()
         reply, = wait_until(lambda: self._group.send_request(names[0], command="recover"), "recovery")
-        return describe_recovery(reply, request_s, self._run["wall_offset_s"])
+        return {"killed_nodes": names, "delayed_nodes": list(NODE_NAMES),
+                **describe_recovery(reply, request_s, self._run["wall_offset_s"])}
 
     def kill_both_replicas(self, _, replicas):
         return self._kill_and_recover(replicas)
 
     def _recover_without_primary(self, names):
-        return {"may_lose_state": not self._waits_for_disk, **self._kill_and_recover(names)}
+        return {"lacks_primary_memory": True, "may_lose_state": not self._waits_for_disk,
+                **self._kill_and_recover(names)}
 
     def kill_primary_and_replica(self, primary, replicas):
         return self._recover_without_primary([primary, replicas[0]])
@@ -252,7 +370,7 @@ class Faults:
 
         with self._record_event("read_counters", may_stop_service=True) as event:
             self._traffic.is_paused = True
-            time.sleep(LEASE_S)
+            time.sleep(0.2)
             event["counters"] = wait_until(lambda: (first := read_all()) == read_all() and first,
                                            "stable counters")
             event["read_s"] = time.monotonic()
@@ -266,6 +384,8 @@ FAULT_NAMES = [
     "isolate_and_kill_primary",
     "switch_over", "reload_and_kill_primary", "end_connections_and_pause_primary", "restart_group",
     "kill_both_replicas", "pause_during_switchover", "reload_during_switchover",
-    "pause_primary_during_catch_up", "stall_link_thread"]
+    "pause_primary_during_catch_up", "stall_link_thread", "stall_replay_thread", "stall_worker",
+    "raise_false_alarms", "pause_and_isolate_node", "kill_and_isolate_node", "isolate_replica",
+    "make_links_lossy", "reload_without_node", "end_connections_without_node"]
 # It survives these only with replication.wait_for_disk.
 MEMORY_LOSS_FAULT_NAMES = ["kill_primary_and_replica", "kill_group", "lose_power"]

@@ -48,6 +48,7 @@ class Group:
     def __init__(self, options):
         self._options = options
         self._processes = {}
+        self.primary_status = {}  # From the last find_primary().
         self._frozen_thread_ids = defaultdict(list)  # By node name.
         self.config_path = options.directory / "group.toml"
         self.write_config(0)
@@ -76,6 +77,12 @@ class Group:
     def signal_nodes(self, names, signal_number):
         for name in names:
             self._processes[name].send_signal(signal_number)
+
+    def pause_nodes(self, names):
+        """Returns when every thread has stopped."""
+        self.signal_nodes(names, signal.SIGSTOP)
+        for name in names:
+            os.waitid(os.P_PID, self._processes[name].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def freeze_threads(self, name, thread_names):
         """Stops the first thread of each name, until thaw_threads() or the node's death."""
@@ -121,10 +128,10 @@ class Group:
         else:
             self.save_disk(name)
 
-    def cut_links(self, links):
+    def cut_links(self, links, loss_percent=100):
         """Drops the packets of each (sender, receiver) in `links`, and of no other link."""
         for name in NODE_NAMES:
-            rules = "".join(f"ip saddr {ADDRESSES[sender]} drop;"
+            rules = "".join(f"ip saddr {ADDRESSES[sender]} numgen random mod 100 <= {loss_percent - 1} drop;"
                             for sender, receiver in links if receiver == name)
             run_shell(f"nsenter --net=/run/netns/{name} nft 'flush ruleset;"
                       f"table ip cut {{ chain input {{ type filter hook input priority 0; {rules} }}; }}'")
@@ -147,12 +154,18 @@ class Group:
             pass
         return None
 
-    def find_primary(self, must_be_protected=True):
-        for name in self._processes:
+    def find_primary(self, names=NODE_NAMES, must_be_protected=True):
+        for name in names:
             status = (self.send_request(name, command="status") or [{}])[0]
-            if status.get("is_serving") and (status["is_protected"] or not must_be_protected):
+            if (status.get("role") == "primary" and status["is_serving"]
+                    and (status["is_protected"] or not must_be_protected)):
+                self.primary_status = status
                 return name
         return None
+
+    def send_to_primary(self, names, **request):
+        primary = wait_until(lambda: self.find_primary(names, must_be_protected=False), f"primary in {names}")
+        return self.send_request(primary, **request)
 
     def wait_for_protection(self):
         return wait_until(self.find_primary, "protected primary")

@@ -3,12 +3,14 @@ import json
 import random
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 
 import settings
-from checks import MAX_LOST_TAIL_S
 from frames import INSIDE
+from record import MAX_LOST_TAIL_S
 
 LOOKUP_COUNT = 100
+RANDOM_LOOKUP_COUNT = 10
 
 
 def get_block_use(record, transit):
@@ -49,12 +51,14 @@ def find_use_boundaries(record, outbound):
 
 def look_up_ports(options, record, audit_directories):
     """Asks each trail who held the external port of a packet when it was emitted."""
-    def look_up(transit):
-        command = [options.ftnat, "lookup", f"203.0.113.1:{transit.emitted.source[1]}", "--json",
-                   "--at", f"{transit.received_s + record.run['wall_offset_s'] + 0.001:.3f}", "--directory"]
-        return transit.sent.serial, [json.loads(subprocess.run([*command, directory],
-                                                               stdout=subprocess.PIPE).stdout)
-                                     for directory in audit_directories]
+    def look_up_port(port, time_s):
+        command = [options.ftnat, "lookup", f"203.0.113.1:{port}", "--json",
+                   "--at", f"{time_s + record.run['wall_offset_s'] + 0.001:.3f}", "--directory"]
+        return [json.loads(subprocess.run([*command, directory], stdout=subprocess.PIPE).stdout)
+                for directory in audit_directories]
+
+    def look_up_packet(transit):
+        return transit.sent.serial, look_up_port(transit.emitted.source[1], transit.received_s)
 
     outbound = [transit for transit in record.emissions
                 if transit.side == INSIDE and transit.received_s - transit.sent_s < settings.QUARANTINE_S]
@@ -62,5 +66,8 @@ def look_up_ports(options, record, audit_directories):
     if options.all_lookups:
         sample += find_use_boundaries(record, outbound)
     with ThreadPoolExecutor(4) as pool:
-        record.run["lookups"] = list(pool.map(look_up, sample))
+        record.run["lookups"] = list(pool.map(look_up_packet, sample))
+        # At the start, most blocks are the spare blocks of idle subscribers.
+        ports = random.Random(options.seed).sample(range(1024, 65536), RANDOM_LOOKUP_COUNT)
+        record.run["random_lookups"] = sum(pool.map(look_up_port, ports, repeat(outbound[0].received_s)), [])
     (options.directory / "run.json").write_text(json.dumps(record.run))

@@ -77,7 +77,10 @@ def record_traffic(options):
     run = {"events": [], "output_commit": options.output_commit, "max_outage_s": options.max_outage_ms / 1000,
            "wall_offset_s": time.time() - time.monotonic(), "hold_queue_overflows": [],
            "block_size": options.block_size, "standby": options.standby, "port": options.port,
-           "significant_loss_count": 3 if options.action == "remote" else 1}  # A real network loses packets.
+           # Behind a tunnel the node is unknown, so it must be one that changes only at a failure.
+           "identifies_queues": options.port == "ring" or (options.steering == "primary"
+                                                           and (options.lease_ms or 0) >= 200),
+           "is_remote": options.action == "remote"}  # A real network loses packets.
     gateway = None
     try:
         with Traffic(options) as traffic:

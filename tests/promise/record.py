@@ -6,7 +6,13 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import settings
-from frames import EMITTED, INSIDE, Packet, has_valid_checksums, parse_frame, split_entries
+from frames import (ACK, EMITTED, FIN, FIRST_FRAGMENT, FRAGMENTATION_NEEDED, INSIDE, LAST_FRAGMENT, TCP,
+                    Packet, get_datagram_key, get_fragment_field, get_serial, has_valid_checksums,
+                    parse_frame, split_entries)
+
+CLOCK_TOLERANCE_S = 0.005  # The group clock counts whole milliseconds, and a takeover rounds it up.
+PROMPT_S = 0.04  # Well below the NAT's hold limit.
+MAX_LOST_TAIL_S = 0.1  # From the last batch that a recovery has to the failure.
 
 
 @dataclass(slots=True)
@@ -20,9 +26,11 @@ class Transit:
     size_bytes: int
     emitted: Packet = None
     emitted_side: int = None
-    epoch: int = 0  # The highest of any heartbeat at received_s.
+    epoch: int = 0  # The highest of any heartbeat at received_s, or at sent_s if it was not emitted.
     received_s: float = math.inf
     generation: int = 0  # The number of earlier recoveries that may have lost state.
+    is_pinned: bool = False  # The sender chose the node, and not the router.
+    datagram_key: bytes = None  # Of an emitted fragment.
 
     @property
     def queue(self):
@@ -54,10 +62,20 @@ class Binding:
     expiry_s: float
 
 
-def find_gaps(sent, emitted):
-    """(start_s, end_s) of each period over 20 ms with a transit of `sent` and none of `emitted`."""
+def overlaps(event, start_s, end_s):
+    return event["start_s"] <= end_s and start_s <= event["end_s"]
+
+
+def get_complete_time(recovery):
+    """The time until which `ftnat recover` said that it had every change."""
+    return recovery.get("complete_until_s", recovery["start_s"] - MAX_LOST_TAIL_S) - CLOCK_TOLERANCE_S
+
+
+def find_gaps(sent, emitted, answer_times_s=()):
+    """(start_s, end_s) of each period over 20 ms with a transit of `sent` and no emission or answer."""
     times = sorted([(transit.sent_s, False) for transit in sent]
-                   + [(transit.received_s, True) for transit in emitted])
+                   + [(transit.received_s, True) for transit in emitted]
+                   + [(time_s, True) for time_s in answer_times_s])
     gaps, start_s = [], None
     for time_s, is_emission in times + [(times[-1][0], True)]:
         if is_emission and start_s and time_s - start_s > 0.02:
@@ -70,38 +88,76 @@ class Record:
     def __init__(self, directory):
         self.run = json.loads((directory / "run.json").read_text())
         self.events = self.run["events"]
-        self.transits = {}  # By serial number.
+        self.transits = {}  # By serial number. A datagram's transit is that of its first fragment.
+        self.last_fragments = {}  # Their transits, by serial number.
         self.emissions = []  # The transits in the order of their emitted frames.
         self.invalid_frames = []
-        self.error_count = 0
+        self.refusal_times_s = []
         entries, _ = split_entries((directory / "frames.bin").read_bytes())
-        for time_s, epoch, node, queue_index, side, kind, frame in entries:
-            packet = parse_frame(frame)
+        for time_s, epoch, is_pinned, queue_index, node, side, kind, frame in entries:
+            is_last_fragment = get_fragment_field(frame) == LAST_FRAGMENT
+            packet = None if is_last_fragment else parse_frame(frame)
             if kind != EMITTED:
                 # A frame that the wire refused has no queue.
-                self.transits[packet.serial] = Transit(packet, side, node, -1 if kind else queue_index,
-                                                       time_s, len(frame) - 14)
-            elif packet is None and side == INSIDE and frame[30:34] == frame[54:58]:
-                self.error_count += 1  # Addressed to the source that it quotes.
-            elif packet is None or packet.serial not in self.transits or not has_valid_checksums(frame):
+                (self.last_fragments if is_last_fragment else self.transits)[get_serial(frame)] = Transit(
+                    packet, side, node, -1 if kind else queue_index, time_s, len(frame) - 14, epoch=epoch,
+                    is_pinned=is_pinned)
+            elif packet or is_last_fragment:
+                self._add_emission(frame, packet, side, epoch, time_s)
+            elif side != INSIDE or frame[30:34] != frame[54:58]:  # Not to the source that it quotes.
                 self.invalid_frames.append(frame)
-            else:
-                transit = self.transits[packet.serial]
-                transit.emitted, transit.emitted_side = packet, side
-                transit.epoch, transit.received_s = epoch, time_s
-                self.emissions.append(transit)
+            elif frame[35] != FRAGMENTATION_NEEDED:
+                self.refusal_times_s.append(time_s)
         self.assign_generations()
 
+    def _add_emission(self, frame, packet, side, epoch, time_s):
+        transit = (self.transits if packet else self.last_fragments).get(get_serial(frame))
+        if (not transit or transit.size_bytes != len(frame) - 14 or not has_valid_checksums(frame)
+                or transit.datagram_key):
+            self.invalid_frames.append(frame)
+            return
+        transit.emitted, transit.emitted_side, transit.epoch, transit.received_s = packet, side, epoch, time_s
+        if get_fragment_field(frame) in (FIRST_FRAGMENT, LAST_FRAGMENT):
+            transit.datagram_key = get_datagram_key(frame)
+        if packet:
+            self.emissions.append(transit)
+
+    def get_generation(self, time_s):
+        return sum(time_s >= recovery["request_s"] for recovery in self.lossy_recoveries)
+
     def assign_generations(self):
-        recovery_times_s = [event["request_s"] for event in self.find_events("may_lose_state")]
+        self.lossy_recoveries = self.find_events("may_lose_state")
         for transit in self.emissions:
-            transit.generation = sum(transit.received_s >= time_s for time_s in recovery_times_s)
+            transit.generation = self.get_generation(transit.received_s)
 
     def get_block_index(self, endpoint):
         return settings.get_block_index(endpoint[1], self.run["block_size"])
 
     def find_events(self, field):
         return [event for event in self.events if event.get(field)]
+
+    def may_be_at(self, transit, node_names):
+        """Behind a tunnel, the record does not show which node had a packet."""
+        return any(self.run["port"] == "tunnel" or settings.NODE_NAMES.index(name) == transit.node
+                   for name in node_names)
+
+    def get_quarantine_end(self, recovery):
+        """On an address that would otherwise refuse connections, tcp_established does not count."""
+        can_refuse = self.run["block_size"] > settings.MAX_SPARSE_BLOCK_SIZE
+        timeout_s = max(settings.TIMEOUTS_S.values()) if can_refuse else settings.ESTABLISHED_TIMEOUT_S
+        return recovery["request_s"] + timeout_s * 1.125
+
+    def _get_expiry(self, transit):
+        """Of the connection of an emitted outbound packet. The clients send an ACK only after a SYN-ACK."""
+        if (transit.sent.protocol != TCP or transit.sent.flags != ACK
+                or transit.sent.destination in self._closed_remotes):
+            return transit.sent_s + settings.TIMEOUTS_S[transit.sent.protocol]
+        return transit.sent_s + settings.ESTABLISHED_TIMEOUT_S
+
+    @cached_property
+    def _closed_remotes(self):
+        return {transit.sent.destination for transit in self.transits.values()
+                if transit.side == INSIDE and transit.sent.protocol == TCP and transit.sent.flags & FIN}
 
     @cached_property
     def bindings(self):
@@ -115,7 +171,7 @@ class Record:
             if transit.side == INSIDE:
                 ending_times_s = [event["start_s"] for event in endings[sent.source[0]]
                                   if transit.sent_s < event["end_s"]]
-                expiry_s = min([transit.sent_s + settings.TIMEOUTS_S[sent.protocol], *ending_times_s])
+                expiry_s = min([self._get_expiry(transit), *ending_times_s])
                 bindings.append(Binding(transit, sent.source, emitted.source, sent.destination, expiry_s))
             if transit.is_inbound:
                 bindings.append(Binding(transit, emitted.destination, sent.destination, emitted.source,
@@ -130,12 +186,12 @@ class Record:
     def opening_gaps(self):
         """The gaps among the packets that open a connection. Established flows hide a stalled log.
 
-        There are none in a pool that the traffic exhausts, since it refuses connections at any time.
+        In a pool that the traffic exhausts, a refusal ends a gap too, since it is an answer from the log.
         """
-        if self.run["block_size"] > settings.MAX_AMPLE_BLOCK_SIZE:
-            return []
+        is_ample = self.run["block_size"] <= settings.MAX_AMPLE_BLOCK_SIZE
         first_emissions = {transit.outbound_key: transit for transit in reversed(self.emissions)
                            if transit.side == INSIDE}
         first_transits = {transit.outbound_key: transit for transit in reversed(self.transits.values())
                           if transit.side == INSIDE}
-        return find_gaps(first_transits.values(), first_emissions.values())
+        return find_gaps(first_transits.values(), first_emissions.values(),
+                         () if is_ample else self.refusal_times_s)

@@ -6,9 +6,11 @@ EXTERNAL_ADDRESS = 0xCB007101  # 203.0.113.1
 REMOTE_BASE = 0xC6120000  # 198.18.0.0/15
 BLOCK_SIZE = 1024  # The default of --block-size: 63 blocks.
 MAX_AMPLE_BLOCK_SIZE = 256  # 252 blocks, which the traffic cannot exhaust.
+MAX_SPARSE_BLOCK_SIZE = 64  # 1,008 blocks, which spare and quarantined blocks cannot fill either.
 MAX_PORTS = 14
 MAX_CONNECTIONS = 16
 TIMEOUTS_S = {UDP: 1.5, TCP: 2.0, ICMP: 1.2}
+ESTABLISHED_TIMEOUT_S = 2.5
 QUARANTINE_S = 0.7
 READ_LEASE_S = 0.5
 HOLD_LIMIT_S = 0.75
@@ -22,6 +24,11 @@ def get_block_index(port, block_size):
     return (port - 1024) // block_size
 
 
+def get_outside_mtu(policy_version):
+    """Unlike a firewall rule, an MTU also applies to the packets that a node passes alone."""
+    return 1496 - 4 * policy_version
+
+
 def format_config(options, node_addresses, policy_version=0):
     nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{address}"\nmetrics_address = ""\n'
                     for name, address in zip(NODE_NAMES, node_addresses))
@@ -30,11 +37,12 @@ def format_config(options, node_addresses, policy_version=0):
 inside_prefixes = "100.64.0.0/24"
 external_prefixes = "203.0.113.1"
 port_block_size = {options.block_size}
+outside_mtu = {get_outside_mtu(policy_version)}
 max_connections = 20000
 max_ports_per_subscriber = {MAX_PORTS}
 max_connections_per_subscriber = {MAX_CONNECTIONS}
 [nat.timeouts]
-tcp_established = {TIMEOUTS_S[TCP]}
+tcp_established = {ESTABLISHED_TIMEOUT_S}
 tcp_transitory = {TIMEOUTS_S[TCP]}
 tcp_closed = {TIMEOUTS_S[TCP]}
 udp = {TIMEOUTS_S[UDP]}

@@ -9,16 +9,19 @@ from pathlib import Path
 import pytest
 
 import settings
-from checks import CHECKS, get_complete_time
-from frames import INSIDE, OUTSIDE, TCP, UDP
+from checks import CHECKS
+from frames import ACK, INSIDE, OUTSIDE, TCP, UDP
 from lookups import find_use_boundaries
-from record import Record
+from record import Record, get_complete_time
 from recoveries import import_recoveries
+from traffic import INBOUND_PROBE_ADDRESS
 
 FAULTS_BY_MODE = {
     ("all", "cold"): "pause_primary_briefly,reload_and_kill_primary,switch_over,isolate_primary,"
                      "restart_group,end_connections_and_pause_primary",
-    ("dependency", "hot"): "isolate_and_kill_primary,kill_replica,pause_primary,stop_primary,cut_one_link"}
+    ("dependency", "hot"): "isolate_and_kill_primary,kill_replica,raise_false_alarms,stop_primary,"
+                           "cut_one_link,pause_and_isolate_node,reload_without_node,"
+                           "end_connections_without_node"}
 
 
 @pytest.fixture(scope="module", name="run_mode")
@@ -42,6 +45,11 @@ def create_mode_runner(tmp_path_factory):
 @pytest.fixture(scope="module", name="valid_record")
 def load_valid_record(run_mode):
     return Record(run_mode("all", "cold")[1])
+
+
+@pytest.fixture(scope="module", name="valid_hot_record")
+def load_valid_hot_record(run_mode):
+    return Record(run_mode("dependency", "hot")[1])
 
 
 @pytest.mark.parametrize("mode", FAULTS_BY_MODE, ids="-".join)
@@ -71,7 +79,9 @@ def change_packet(record, field, side=INSIDE, **packet_fields):
 
 
 def swap_packets(record):
-    first, second = map(record.emissions.index, select_packets(record)[:2])
+    packets = select_packets(record)
+    packets = [transit for transit in packets if transit.node == packets[-1].node]
+    first, second = map(record.emissions.index, packets[:2])
     record.emissions[first], record.emissions[second] = record.emissions[second], record.emissions[first]
 
 
@@ -97,14 +107,51 @@ def drop_inbound_packets(record):
         record.transits[serial].emitted = None
 
 
-def drop_packet_in_lossless_event(record):
-    outbound = select_packets(record)[0]
-    lost = copy.copy(outbound)
-    outbound = copy.copy(outbound)
-    outbound.received_s = outbound.sent_s
-    lost.emitted, lost.sent_s = None, outbound.sent_s + 0.01
-    record.emissions, record.transits = [outbound], {1: outbound, 2: lost}
-    record.events = [{"name": "kill_replica", "is_lossless": True, "start_s": outbound.sent_s, "end_s": 1e12}]
+def drop_reply(record, is_pinned=False, **event_fields):
+    """Node b drops the reply to a packet that node a has emitted, during an event."""
+    request = dataclasses.replace(select_packets(record)[0], node=0, sent_s=10, received_s=10)
+    reply = dataclasses.replace(select_packets(record, OUTSIDE)[0], node=1, sent_s=10.001, emitted=None,
+                                received_s=math.inf, is_pinned=is_pinned)
+    record.emissions, record.transits = [request], {1: request, 2: reply}
+    record.events, record.run["standby"] = [{"start_s": 9, "end_s": 11, **event_fields}], "hot"
+
+
+def hold_packet_too_long(record):
+    first = select_packets(record)[0]
+    record.emissions = [dataclasses.replace(first, sent_s=sent_s, received_s=received_s)
+                        for sent_s, received_s in [(10.001, 10.002), (10.76, 10.761), (10, 10.761)]]
+
+
+def change_last_fragments(record, **fields):
+    record.last_fragments = {serial: dataclasses.replace(transit, **fields)
+                             for serial, transit in record.last_fragments.items() if transit.datagram_key}
+
+
+def pass_probe(record, fault_name, is_selected):
+    """The node that the fault has cut off emits its last selected probe at once."""
+    event, = (event for event in record.events if event["name"] == fault_name)
+    *_, probe = (transit for transit in record.transits.values()
+                 if is_selected(transit) and transit.sent_s < event["heal_s"] < transit.received_s
+                 and record.may_be_at(transit, event["failed_nodes"]))
+    emitted = next(transit.emitted for transit in record.emissions if is_selected(transit))
+    record.transits[probe.sent.serial] = dataclasses.replace(probe, emitted=emitted, received_s=probe.sent_s)
+    record.emissions.append(record.transits[probe.sent.serial])
+
+
+def is_inbound_probe(transit):
+    return transit.sent.source == (settings.REMOTE_BASE + INBOUND_PROBE_ADDRESS % 256, 999)
+
+
+def rebind_established_port(record, block_size, last_use_s, rebind_s):
+    """A TCP connection's port gets another endpoint. The lost tail is from 10 s to a recovery at 10.1 s."""
+    first = select_packets(record)[0]
+    record.events = [{"may_lose_state": True, "start_s": 10, "complete_until_s": 10, "request_s": 10.1}]
+    record.run["block_size"] = block_size
+    record.emissions = [
+        dataclasses.replace(first, sent=first.sent._replace(protocol=TCP, flags=ACK, source=(1, port)),
+                            sent_s=time_s, received_s=time_s)
+        for port, time_s in enumerate([last_use_s, rebind_s])]
+    record.assign_generations()
 
 
 def stop_service(record):
@@ -236,7 +283,15 @@ CORRUPTIONS = [
     ("live_connections", drop_inbound_packets),
     ("live_connections", drop_packet_behind_backlog),
     ("live_connections", drop_packet_after_lost_tail),
-    ("lossless_events", drop_packet_in_lossless_event),
+    ("losses", drop_reply),
+    ("losses", lambda record: drop_reply(record, failed_nodes=["a"])),
+    ("losses", lambda record: drop_reply(record, stopped_nodes=["b"])),
+    ("hold_limit", hold_packet_too_long),
+    ("double_binding", lambda record: rebind_established_port(record, 64, 10.05, 12.4)),
+    ("double_binding", lambda record: rebind_established_port(record, 512, 9.99, 12.4)),
+    ("double_binding", lambda record: rebind_established_port(record, 512, 10.05, 12.3)),
+    ("reservations", lambda record: record.run["random_lookups"][0].update(
+        is_certain=True, holdings=[{"subscriber": "100.64.0.150"}])),
     ("outages", stop_service),
     ("outages", stop_new_connections),
     ("counters", lambda record: change_counter(record, count_emitted_packets(record) - 1)),
@@ -246,11 +301,19 @@ CORRUPTIONS = [
     ("lookups", blame_absent_recovery),
     ("lookups", lambda record: lose_audit_record(record, [])),
     ("lookups", lambda record: lose_audit_record(record, [{"subscriber": "100.64.0.1"}])),
-    ("coverage", lambda record: setattr(record, "error_count", 0))]
+    ("coverage", lambda record: setattr(record, "refusal_times_s", []))]
+HOT_CORRUPTIONS = [
+    ("fence", lambda record: pass_probe(record, "pause_and_isolate_node", is_inbound_probe)),
+    ("fence", lambda record: pass_probe(record, "reload_without_node", is_inbound_probe)),
+    ("unsolicited", lambda record: pass_probe(record, "end_connections_without_node", is_inbound_probe)),
+    ("reloads", lambda record: pass_probe(record, "reload_without_node", lambda item: item.size_bytes > 576)),
+    ("fragments", lambda record: change_last_fragments(record, datagram_key=b"another identification")),
+    ("fragments", lambda record: change_last_fragments(record, datagram_key=None)),
+    ("losses", drop_inbound_packets),
+    ("counters", lambda record: change_counter(record, count_emitted_packets(record) // 2))]
 
 
-@pytest.fixture(name="record")
-def copy_valid_record(valid_record):
+def copy_record(valid_record):
     record = copy.copy(valid_record)
     record.run = copy.deepcopy(record.run)
     record.events, record.transits, record.emissions = (
@@ -258,10 +321,32 @@ def copy_valid_record(valid_record):
     return record
 
 
+@pytest.fixture(name="record")
+def copy_valid_record(valid_record):
+    return copy_record(valid_record)
+
+
+@pytest.mark.parametrize("name, corrupt_record", HOT_CORRUPTIONS, ids=[name for name, _ in HOT_CORRUPTIONS])
+def test_check_reports_a_broken_promise_of_a_forwarding_replica(valid_hot_record, name, corrupt_record):
+    corrupt_record(record := copy_record(valid_hot_record))
+    assert next(iter(CHECKS[name](record)), None)
+
+
 @pytest.mark.parametrize("name, corrupt_record", CORRUPTIONS, ids=[name for name, _ in CORRUPTIONS])
 def test_check_reports_a_broken_promise(record, name, corrupt_record):
     corrupt_record(record)
     assert next(iter(CHECKS[name](record)), None)
+
+
+@pytest.mark.parametrize("fields", [{"failed_nodes": ["b"]}, {"stopped_nodes": ["b"], "is_pinned": True}])
+def test_a_failure_of_its_own_node_explains_a_loss(record, fields):
+    drop_reply(record, **fields)
+    assert not list(CHECKS["losses"](record))
+
+
+def test_a_full_address_may_rebind_the_port_of_a_lost_tcp_connection(record):
+    rebind_established_port(record, 512, 10.05, 12.4)
+    assert not list(CHECKS["double_binding"](record))
 
 
 def test_a_counted_overflow_explains_a_drop_behind_a_backlog(record):
@@ -305,4 +390,4 @@ def test_a_pause_of_a_quarantine_ends_a_use_of_a_block(record):
 
 
 def test_every_check_has_a_corruption():
-    assert {name for name, _ in CORRUPTIONS} == set(CHECKS)
+    assert {name for name, _ in CORRUPTIONS + HOT_CORRUPTIONS} == set(CHECKS)

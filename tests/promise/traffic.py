@@ -10,8 +10,9 @@ import time
 from dataclasses import dataclass, field
 
 import settings
-from frames import (ACK, ANY_NODE, ECHO_REPLY, ECHO_REQUEST, ENTRY_HEADER, FIN, ICMP, INSIDE, OUTSIDE, SENT,
-                    SYN, TCP, UDP, Packet, build_frame, parse_frame, split_entries)
+from frames import (ACK, ECHO_REPLY, ECHO_REQUEST, ENTRY_HEADER, FIN, ICMP, INSIDE, LAST_FRAGMENT, OUTSIDE,
+                    SENT, SYN, TCP, UDP, Packet, build_frame, get_fragment_field, parse_frame, split_entries,
+                    split_frame)
 
 FLOW_COUNT = 240
 ACTIVE_SUBSCRIBER_COUNT = 36  # A window that slides over the subscribers, so that blocks change their owner.
@@ -19,6 +20,10 @@ SUBSCRIBER_COUNT = 128
 SUBSCRIBERS_PER_S = 8
 CLOSED_LOOP_SUBSCRIBERS = range(200, 204)  # One packet in flight, so their counters have tight bounds.
 RETRY_S = 0.25
+PINNED_SHARE = 0.1  # Of the packets: these go to a random node, whatever its state.
+FRAGMENTED_SHARE = 0.05  # Of the UDP packets.
+NODE_PROBE_INTERVAL_S = 0.01
+INBOUND_PROBE_ADDRESS, MTU_PROBE_ADDRESS = settings.INSIDE_BASE + 210, settings.INSIDE_BASE + 211
 
 
 @dataclass
@@ -40,6 +45,7 @@ class Traffic:
     def __init__(self, options):
         self.is_paused = True
         self.policy_version = 0
+        self.refreshes_inbound_probe = True
         self.block_transfer_event = threading.Event()  # Set whenever a block is seen with another owner.
         self._block_owners = {}
         self._block_size = options.block_size
@@ -56,6 +62,11 @@ class Traffic:
         self._closed_loop_flows = [
             Flow(UDP, (settings.INSIDE_BASE + index, 999), (settings.REMOTE_BASE + index, 999), 0,
                  is_closed_loop=True) for index in CLOSED_LOOP_SUBSCRIBERS]
+        self._can_pin = options.port == "ring"
+        self._node_probe_s = 0
+        self._inbound_probe_flow, self._mtu_probe_flow = (
+            Flow(UDP, (address, 999), (settings.REMOTE_BASE + address % 256, 999), 0)
+            for address in (INBOUND_PROBE_ADDRESS, MTU_PROBE_ADDRESS))
         self._wire = subprocess.Popen(
             [options.wire, options.directory / "group.ring", str(settings.WORKER_COUNT), options.steering,
              options.directory / "frames.bin"],
@@ -88,7 +99,8 @@ class Traffic:
             previous_s, self._now_s = self._now_s, time.monotonic()
             entries, remainder = split_entries(remainder + (self._wire.stdout.read() or b""))
             for *_, frame in entries:
-                self._receive_packet(parse_frame(frame))
+                if get_fragment_field(frame) != LAST_FRAGMENT:
+                    self._receive_packet(parse_frame(frame))
             if not self.is_paused:
                 credit = min(credit + (self._now_s - previous_s) * self._rate, self._rate / 50)
                 for _ in range(int(credit)):
@@ -154,8 +166,22 @@ class Traffic:
                 flow.end_time_s = self._now_s + RETRY_S
                 self._send_packet(flow, OUTSIDE if flow.is_established else INSIDE)
                 flow.is_established = False
+        if self._now_s > self._node_probe_s:
+            self._node_probe_s = self._now_s + NODE_PROBE_INTERVAL_S
+            self._probe_nodes()
 
-    def _send_packet(self, flow, side, extra_flags=0):
+    def _probe_nodes(self):
+        """Sends each node two packets that it could pass alone, one of them only by the previous policy."""
+        if self.refreshes_inbound_probe:
+            self._send_packet(self._inbound_probe_flow, INSIDE)
+        self._send_packet(self._mtu_probe_flow, INSIDE)
+        for node in range(len(settings.NODE_NAMES)):
+            if self._inbound_probe_flow.external:
+                self._send_packet(self._inbound_probe_flow, OUTSIDE, node=node)
+            self._send_packet(self._mtu_probe_flow, INSIDE, node=node,
+                              payload_bytes=settings.get_outside_mtu(self.policy_version - 1) - 28)
+
+    def _send_packet(self, flow, side, extra_flags=0, node=None, payload_bytes=20):
         flags = sequence = acknowledgment = 0
         if flow.protocol == ICMP:
             flags = ECHO_REQUEST if side == INSIDE else ECHO_REPLY
@@ -172,10 +198,20 @@ class Traffic:
         self._pending[self._serial] = flow, side, sequence
         self._pending.pop(self._serial - 100_000, None)
         frame = build_frame(
-            Packet(flow.protocol, *endpoints, self._serial, flags, sequence % 2**32, acknowledgment % 2**32))
-        flow_hash = hash(endpoints) & 0xFFFF  # The two directions of a connection are steered independently.
-        self._output.append(ENTRY_HEADER.pack(0, 0, flow_hash, len(frame), flow_hash % settings.WORKER_COUNT,
-                                              ANY_NODE, side, SENT) + frame)
+            Packet(flow.protocol, *endpoints, self._serial, flags, sequence % 2**32, acknowledgment % 2**32),
+            payload_bytes)
+        frames, is_ordinary = [frame], node is None and not flow.is_closed_loop
+        if is_ordinary and flow.protocol == UDP and self._random.random() < FRAGMENTED_SHARE:
+            frames = self._random.sample(split_frame(frame, self._serial & 0xFFFF), 2)
+        is_scattered = is_ordinary and self._random.random() < PINNED_SHARE
+        for frame in frames:
+            if is_scattered:
+                node = self._random.randrange(len(settings.NODE_NAMES))
+            # The directions of a connection, and the fragments of a datagram, are steered independently.
+            flow_hash = hash((endpoints, get_fragment_field(frame) == LAST_FRAGMENT))
+            self._output.append(
+                ENTRY_HEADER.pack(0, 0, len(frame), flow_hash & 0xFF, self._can_pin and node is not None,
+                                  flow_hash % settings.WORKER_COUNT, node or 0, side, SENT) + frame)
 
     def _receive_packet(self, packet):
         if packet is None or packet.serial not in self._pending:

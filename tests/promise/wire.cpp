@@ -19,10 +19,11 @@ enum class EntryKind : std::uint8_t { kSent, kRefused, kEmitted };
 struct EntryHeader {
   MonotonicNs time_ns;  // Before a frame is sent, or after it is received.
   Epoch epoch;          // The highest of any heartbeat so far.
-  std::uint16_t flow_hash;
   std::uint16_t length;
+  std::uint8_t flow_hash;
+  bool is_pinned;  // The sender chooses `node`, and not the router.
   std::uint8_t queue_index;
-  std::uint8_t node;  // On standard input, kNoForwarder leaves the choice to the router.
+  std::uint8_t node;
   Side side;
   EntryKind kind;
 };
@@ -52,7 +53,7 @@ void send_entries(std::string& input, port::NetworkEnd& network, std::FILE* reco
                              .queue_index = header.queue_index,
                              .flow_hash = header.flow_hash,
                              .node = header.node,
-                             .is_pinned = header.node != port::kNoForwarder};
+                             .is_pinned = header.is_pinned};
     header.time_ns = get_time_ns();
     link.acquire({&offer, 1});
     header.epoch = network.get_fence_epoch();
