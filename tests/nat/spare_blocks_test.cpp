@@ -147,6 +147,7 @@ TEST_P(SpareBlocksOfSize, CauseRefusalsOnlyUntilTheEarlyEndOfARecoveryQuarantine
     start_nat();
     run_idle(1000);
     const std::uint32_t spare_count = get_pool().count_spare_blocks(0);
+    EXPECT_NEAR(spare_count, block_count * 0.88, block_count * 0.02);
     start_recovery();
     for (int round = 0; round < 3; ++round) {
       EXPECT_EQ(count_refusals(65'536 - block_count, block_count, 1), spare_count);
