@@ -59,3 +59,5 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
   It then causes a second short outage (seed 100485).
 - A node whose restored disk its witness confirms exits as superseded, if the other peer knows of a later run that was never admitted
   (seed 242). It cannot tell that run from a replacement machine. The next start succeeds.
+- If a cold takeover outlasts the read lease, spread steering divides the traffic between both standbys. The winner serves its share late,
+  and the other's is lost, as it would have been at the dead primary (seed 304095).

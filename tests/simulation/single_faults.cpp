@@ -144,7 +144,9 @@ class SingleFaults {
             .takeover_count = is_primary ? 1U : 0U,
             .steering_ns = detection_ns + cold_ns,
             .allows_loss = !is_false_alarm,
-            .allows_fetch = !is_false_alarm};
+            .allows_fetch = !is_false_alarm,
+            // After a read lease, the router tries both cold standbys instead of the silent primary.
+            .affects_all_nodes = is_primary && detection_ns + cold_ns > settings.limits.read_lease_ns};
   }
 
   // The node's heartbeats stop. A timeout starts at the last answer, and clocks drift.
