@@ -43,7 +43,8 @@ bool apply_settings(NodeControl& node, const nat::NatSettings& settings) {
     policy = state.share_policy();
     return policy->get_batch();
   });
-  if (policy->get_settings() != settings) node.get_operator_task().change_settings(settings).get();
+  if (policy->get_settings() != settings)
+    primary::wait_for_change(node.get_operator_task().change_settings(settings));
   return true;
 }
 

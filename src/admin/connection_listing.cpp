@@ -39,7 +39,7 @@ void end_connections(NodeControl& node, const std::vector<nat::Connection>& conn
   keys.reserve(connections.size());
   for (const nat::Connection& connection : connections) keys.push_back(connection.get_key(Side::kInside));
   try {
-    node.get_operator_task().terminate_connections(std::move(keys)).get();
+    primary::wait_for_change(node.get_operator_task().terminate_connections(std::move(keys)));
   } catch (const NotPrimaryError&) {
     // The part that the next primary commits must be visible too when the client ends.
     std::this_thread::sleep_for(std::chrono::nanoseconds(ForwardingLimits().read_lease_ns.get_value()));

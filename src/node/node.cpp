@@ -168,11 +168,9 @@ GroupTimeMs Node::get_group_time() const {
 }
 
 void Node::switch_over(std::optional<NodeIndex> target) {
-  run_operation([target](group::Member& member) {
-    if (member.get_status().role != group::Role::kPrimary)
-      throw NotPrimaryError("this node is not the primary");
-    return member.request_switchover(target);
-  });
+  if (get_member_status().role != group::Role::kPrimary)
+    throw NotPrimaryError("this node is not the primary");
+  run_operation([target](group::Member& member) { return member.request_switchover(target); });
 }
 
 void Node::recover() {

@@ -97,4 +97,14 @@ MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
   return now_ns;
 }
 
+void wait_for_change(const std::shared_future<void>& result) try {
+  result.get();
+} catch (const InputError& error) {
+  throw InputError(error.what());
+} catch (const NotPrimaryError& error) {
+  throw NotPrimaryError(error.what());
+} catch (const std::exception& error) {
+  throw std::runtime_error(error.what());
+}
+
 }  // namespace ftnat::primary

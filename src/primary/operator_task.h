@@ -64,4 +64,8 @@ class OperatorTask final : public Task {
   MonotonicNs next_retirement_ns_ = 0;
 };
 
+// Like result.get(), but throws a copy of the error. ThreadSanitizer cannot see the reference count of an
+// exception that two threads share.
+void wait_for_change(const std::shared_future<void>& result);
+
 }  // namespace ftnat::primary
