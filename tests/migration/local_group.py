@@ -93,7 +93,8 @@ class LocalGroup:
         self.write_config(policy)
         subprocess.run([program, "keygen", directory / "group.key"], check=True, capture_output=True)
         self._wire = subprocess.Popen(
-            [self.program.parent / "tests/promise/promise_wire", directory / "group.ring", "2", os.devnull],
+            [self.program.parent / "tests/promise/promise_wire", directory / "group.ring", "2", "primary",
+             os.devnull],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         assert self._wire.stdout.read(1) == b"\n"
 
