@@ -148,14 +148,13 @@ class Mailbox {
   bool take_messages(Visitor visit) {
     if (!has_messages()) return false;
     for (; !published_.is_empty(); published_.pop_message()) visit(published_.get_first());
-    has_messages_.store(false, std::memory_order_release);  // Release: returns published_ to the sender.
+    has_messages_ = false;
     return true;
   }
 
  private:
   alignas(kCacheLineBytes) MessageQueue unpublished_;
-  // Set with sequential consistency: either the sender sees that the receiver sleeps, or the receiver sees
-  // this.
+  // Sequentially consistent: either its writer sees that the other thread sleeps, or that thread sees this.
   alignas(kCacheLineBytes) std::atomic<bool> has_messages_{false};
   MessageQueue published_;  // The receiver's while has_messages_.
 };

@@ -43,6 +43,7 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   step_count_.add();
   if (wait_reason_ >= WaitReason::kFrames) is_asleep_ = false;
   const bool has_messages = read_inbox();
+  if (has_messages) link_feedback_.report_work();  // The link task may have more for the emptied inbox.
   bool has_worked = receive_frames(now_ns) || has_messages;
   // A frame or a request is judged at a time after its arrival, however long this thread was descheduled.
   if (has_worked) last_input_ns_ = now_ns = clock_.get_monotonic_ns();
@@ -77,7 +78,7 @@ bool Worker::read_inbox() {
     } else if (header.kind == MessageKind::kFragments) {
       processor_.add_fragment_reports(header.holder.node, body);
     } else {
-      server_.get_backlog().push_message(header, body);
+      server_.add_message(header, body);
     }
   });
 }

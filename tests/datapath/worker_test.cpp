@@ -79,6 +79,52 @@ TEST_P(WorkerTest, WakesTheLinkTaskAndEmitsAfterTheCommit) {
   EXPECT_EQ(queue_.get_output().size(), 1U);
 }
 
+TEST_P(WorkerTest, WakesTheLinkTaskForMessagesThatFoundTheInboxFull) {
+  node_.run_until_idle();
+  for (int count = 0; count < 2; ++count) {
+    node_.relay.handle_fragment_reports(1, {});
+    EXPECT_EQ(node_.relay.relay_messages(1), count == 0);
+  }
+  node_.workers.get_link_feedback().set_link_asleep(true);
+  node_.worker.step(clock_.now_ns);
+  EXPECT_EQ(node_.network.wake_count, 1U);
+}
+
+TEST_P(WorkerTest, BoundsTheRequestsThatItCannotRun) {
+  node_.controller.set_writable_epoch(0);
+  MessageQueue message;
+  message.push_message({.epoch = 3, .holder = {.node = 1}},
+                       get_array_bytes<Request>(std::vector<Request>(kMaxRequestsPerMessage)));
+  for (std::size_t bytes = 0; bytes < std::size_t{32} << 20; bytes += message.get_bytes().size()) {
+    node_.relay.handle_requests(1, message.get_bytes());
+    node_.run_step();
+  }
+  EXPECT_LT(node_.worker.get_server().get_backlog().get_bytes().size(), std::size_t{17} << 20);
+  EXPECT_EQ(node_.network.reset_count, 0U);
+}
+
+TEST_P(WorkerTest, NoValueInAPeersRequestStopsTheWorker) {
+  std::mt19937 random(1);
+  for (std::uint32_t count = 0; count < 20'000; ++count) {
+    const auto protocol = count % 2 == 0 ? packet::Protocol::kTcp : packet::Protocol::kUdp;
+    Request request{.sequence = count};
+    request.route_request.flags = nat::RouteRequest::kMayCreate;
+    request.route_request.input.key = {{kSubscriber.value + 1}, {0xC0000201}, 2000, 80, protocol};
+    request.route_request.input.tcp.flags = packet::kTcpSyn;
+    MessageQueue message;
+    message.push_message({.epoch = 3, .holder = {count, 1}}, get_object_bytes(request));
+    std::vector bytes(message.get_bytes().begin(), message.get_bytes().end());
+    for (int change = 0; change < 2; ++change) bytes[random() % bytes.size()] = random();
+    node_.relay.handle_requests(1, bytes);
+    node_.relay.handle_connection_reset(1);
+    node_.run_step();
+    node_.worker.get_server().get_backlog().clear();  // A message of a later epoch would block the rest.
+    if (count % 256 == 0) commit_batch();
+  }
+  node_.run_until_idle();
+  EXPECT_GT(node_.workers.get_statistics().remote_request_count, 5000U);
+}
+
 TEST_P(WorkerTest, DoesNotTransmitIfTheLeaseEndsDuringAStep) {
   node_.run_step();
   commit_answers();
