@@ -1,4 +1,5 @@
 // The operator's commands while the primary keeps changing.
+#include "base/files.h"
 #include "tests/nat/large_rules.h"
 #include "tests/operations/running_group.h"
 
@@ -47,6 +48,29 @@ TEST_F(OperationsElections, NoCommandFails) {
     expect_success({"subscriber", "100.64.0.1"}, "Subscriber");
   }
   EXPECT_GT(election_count_, 20);
+}
+
+// Node 0 has a ring of its own, without traffic. As the primary, its one worker serves two of each replica.
+TEST_F(OperationsElections, NodesMayDifferInTheirWorkerCount) {
+  start_group();
+  config::Config config = config_;
+  config.path = directory_.get_path() / "one-worker.toml";
+  config.datapath.worker_count = 1;
+  config.datapath.ring_file = directory_.get_path() / "one-worker.ring";
+  replace_file(config.path, config::format_config(config));
+  const port::RingNetwork ring(config.datapath.ring_file, {});
+  nodes_[0].reset();
+  std::swap(config, config_);
+  start_node(0);
+  std::swap(config, config_);
+  wait_until_protected();
+  run_under_load([&] {
+    for (const NodeIndex target : {0, 1, 0}) {
+      if (wait_until_protected() != target)
+        expect_success({"switchover", "--to", config_.nodes[target].name}, "");
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
+  });
 }
 
 TEST_F(OperationsElections, ASlowReloadEnds) {

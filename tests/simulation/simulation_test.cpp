@@ -122,6 +122,7 @@ std::vector<Mutant> list_mutants() {
       {"run_request_twice", get_script_seeds("lose_answers"), "P2"},
       {"answer_by_index", get_script_seeds("restart_beside_old_primary"), "P2"},
       {"repeat_before_epoch_commit", get_script_seeds("depose_primaries_with_tails"), "P2"},
+      {"drop_fragment_reports", single, "P5"},
       {"drop_held_at_takeover", single, "P5"},
       {"drop_counts_at_takeover", get_script_seeds("depose_primaries_with_tails"), "P2"},
       {"overtake_held_frames", get_script_seeds("lose_answers"), "P4"},

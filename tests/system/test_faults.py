@@ -15,6 +15,11 @@ HOLD_LIMIT_MS = 750
 LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
 MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"], ["primary"]))
 MODES.append(("dependency", "hot", "spread"))
+SPLIT_DATAGRAMS = """
+duration_s = 2
+hashes_fragment_ports = true
+packet_extras = { fragmented = 0.1 }
+"""
 # The link holds the primary's log for 50 ms, so the crash loses the records of the last 50 ms. Every
 # node's link is slow, since the group would otherwise replace the primary.
 CRASH_WITH_LOG_IN_FLIGHT = """
@@ -43,6 +48,8 @@ def runs():
         for mutation in ("none", "release_before_commit"):
             started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, "--set", "replication.lease_ms=400",
                                               program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation})
+        started_runs["fragments"] = BenchRun(SPLIT_DATAGRAMS, "--set", "datapath.steering=spread",
+                                             scale=SUITE_SCALE)
         yield {name: stack.enter_context(run) for name, run in started_runs.items()}
 
 
@@ -75,6 +82,12 @@ def test_every_fault_is_survived(runs, mode):
 def test_a_hot_replica_that_gets_no_traffic_fails_without_loss(runs, output_commit):
     report = runs[output_commit].wait_for_report()
     assert [fault["lost_packets"] for fault in report["faults"]] == [0] * REPLICA_FAULTS.count("target")
+
+
+def test_fragments_that_reach_different_nodes_are_delivered(runs):
+    report = runs["fragments"].wait_for_report()
+    assert report["lost_packets"] == 0
+    assert not any(report["violations"].values())
 
 
 def test_a_crash_that_loses_log_in_flight_breaks_nothing(runs):
