@@ -102,14 +102,15 @@ std::string format_fault_costs(const Report& faults) {
   for (const Report& fault : faults) {
     costs.emplace_back(fault["lost_packets"], fault["outage_ms"]);
     longest_outage_ms = std::max(longest_outage_ms, costs.back().second);
-    if (fault["lost_at_survivors"].is_number())
+    if (fault.value("lost_at_survivors", Report()).is_number())
       survivor_count += fault["lost_at_survivors"].get<std::uint64_t>();
-    wrong_role_count += fault["target"] == (fault["was_primary"] == true ? "replica" : "primary");
+    if (fault.contains("was_primary"))  // A fleet's outages have neither key.
+      wrong_role_count += fault["target"] == (fault["was_primary"] == true ? "replica" : "primary");
   }
   std::string text =
       fmt::format(", longest outage {:.1f} ms, median {:.1f} ms and {} packets", longest_outage_ms,
                   get_median(faults, "outage_ms"), format_count(get_median(faults, "lost_packets")));
-  if (faults.front()["lost_at_survivors"].is_number())
+  if (faults.front().value("lost_at_survivors", Report()).is_number())
     text += fmt::format(", {} lost at survivors", survivor_count);
   if (wrong_role_count > 0) text += fmt::format(", {} faults hit another role", wrong_role_count);
   text += "; ms/packets of ";
