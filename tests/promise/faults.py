@@ -23,8 +23,10 @@ def list_peers(name):
 
 def describe_delay(names, start_s):
     """The event fields of a pause that ends now. One that is well within the read lease loses nothing."""
-    is_short = time.monotonic() - start_s < READ_LEASE_S * 0.6
-    return {"delayed_nodes": names, "failed_nodes": [] if is_short else names}
+    duration_s = time.monotonic() - start_s
+    return {"delayed_nodes": names, "failed_nodes": names if duration_s > READ_LEASE_S * 0.6 else [],
+            "slow_links": [(name, peer) for name in names for peer in list_peers(name)
+                           if duration_s > settings.SHARED_ROUTE_TIMEOUT_S * 0.6]}
 
 
 class Faults:
@@ -35,6 +37,8 @@ class Faults:
       may_lose_state: a recovery that lacks the primary's memory, without wait_for_disk.
       failed_nodes: these may lose the packets that they get. stopped_nodes: only the pinned ones.
       killed_nodes: these may lose their last counts. delayed_nodes: their requests may arrive late.
+      holding_nodes: these may hold a packet until the hold limit while they pass later ones.
+      slow_links: pairs of nodes between which the route of a first fragment may be lost.
       lease_end_s, heal_s: failed_nodes may emit no frame that is sent between the two.
       last_check_s: the last time at which they can have found their lease valid.
     """
@@ -158,7 +162,8 @@ class Faults:
 
     def stall_replay_thread(self, _, replicas):
         """The replica's rows go stale, and it gets the replies of connections that it does not know."""
-        return self._stall_thread(replicas[0], "replay")
+        fields = self._stall_thread(replicas[0], "replay")
+        return {**fields, "holding_nodes": fields["failed_nodes"]}
 
     def stall_worker(self, *_):
         return self._stall_thread(self._choose_node(), "worker-1")
@@ -201,7 +206,7 @@ class Faults:
         names = link
         if self._group.primary_status["epoch"] == epoch:
             names = [name for name in link if primary in link and name != primary]
-        return {"link": link, "failed_nodes": names, "delayed_nodes": names}
+        return {"slow_links": [link], "failed_nodes": names, "delayed_nodes": names}
 
     def make_links_lossy(self, *_):
         self._cut_links(self._choose_links(name := self._choose_node()), loss_percent=20)

@@ -93,7 +93,10 @@ def check_live_connections(record):
         # A node without a lease drops some packets and holds others, which leave when it has one again.
         has_lease = any(0 < transit.sent_s - item.received_s < PROMPT_S
                         for item in earlier[max(0, earlier_count - 100):earlier_count])
-        if not has_lease and judge.has_failed(transit, transit.sent_s):
+        is_held = any(overlaps(event, transit.sent_s, after.received_s)
+                      and record.may_be_at(transit, event["holding_nodes"])
+                      for event in record.find_events("holding_nodes"))
+        if is_held or not has_lease and judge.has_failed(transit, transit.sent_s):
             continue
         if (before.epoch == after.epoch and after.received_s - before.sent_s < PROMPT_S
                 and after.generation == binding.transit.generation
@@ -131,8 +134,10 @@ class LossJudge:
     def has_failed(self, transit, end_s):
         """Its node had a fault that may lose it. A node that stops cleanly serves what the router sent it."""
         keys = ["failed_nodes", "stopped_nodes"] if transit.is_pinned else ["failed_nodes"]
+        # A worker may still be discarding its stale queue when the group is protected again.
         return any(event.get("may_stop_service") or self._record.may_be_at(transit, event.get(key, []))
-                   for event in self._record.events if overlaps(event, transit.sent_s, end_s) for key in keys)
+                   for event in self._record.events if overlaps(event, transit.sent_s - PROMPT_S, end_s)
+                   for key in keys)
 
     def is_explained(self, transit, end_s):
         index = bisect.bisect(self._stall_times_s, transit.sent_s - 2 * settings.HOLD_LIMIT_S)
@@ -184,6 +189,10 @@ def check_fragments(record):
         if (first.datagram_key, first.emitted_side) == (last.datagram_key, last.emitted_side):
             continue
         verdict_s = max(map(judge.get_verdict_time, (first, last)))
-        is_explained = any(judge.is_explained(transit, verdict_s) for transit in (first, last))
+        is_explained = any(judge.is_explained(transit, verdict_s) for transit in (first, last)) or any(
+            overlaps(event, first.sent_s - PROMPT_S, verdict_s)
+            and record.may_be_at(first, [sender]) and record.may_be_at(last, [receiver])
+            for event in record.find_events("slow_links")
+            for link in event["slow_links"] for sender, receiver in (link, link[::-1]))
         if first.datagram_key and last.datagram_key or not is_explained:
             yield f"the last fragment of {first} is {last}"

@@ -14,6 +14,7 @@ ESTABLISHED_TIMEOUT_S = 2.5
 QUARANTINE_S = 0.7
 READ_LEASE_S = 0.5
 HOLD_LIMIT_S = 0.75
+SHARED_ROUTE_TIMEOUT_S = 0.25  # After which a node ignores a peer's route for a fragment.
 DISK_TIMEOUT_S = 0.5  # After which the group leaves a disk out.
 WORKER_COUNT = 3
 FIRST_DENIED_PORT = 7000  # Policy version v denies the remote ports from this one to this one plus v.
