@@ -170,7 +170,8 @@ class LocalGroup:
         frame = build_frame(packet)
         if window_scale is not None:
             frame = add_window_scale(frame, packet, window_scale)
-        self._wire.stdin.write(ENTRY_HEADER.pack(0, self._serial % 2, len(frame), side, 0) + frame)
+        header = ENTRY_HEADER.pack(0, 0, len(frame), 0, False, self._serial % 2, 0, side, 0)
+        self._wire.stdin.write(header + frame)
         while select.select([self._wire.stdout], [], [], timeout_s)[0]:
             entries, self._received = split_entries(self._received + self._wire.stdout.read(65536))
             for *_, emitted_frame in entries:
