@@ -130,10 +130,12 @@ void BurstProcessor::judge_barrier_waits() {
 }
 
 bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
+  constexpr std::size_t kReleaseGroupSize = 64;  // Prefetched together.
   judge_barrier_waits();
   std::size_t count = 0;
   // More than a burst can add, so that a backlog shrinks.
   for (; count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr; ++count) {
+    if (count % kReleaseGroupSize == 0) held_frames_.prefetch_releasable(kReleaseGroupSize);
     const HeldFrame& held = *held_frames_.get_releasable();
     if (held.arrival_ns < min_arrival_ns) {
       output_.drop(held.frame, packet::DropReason::kHoldTimeout);

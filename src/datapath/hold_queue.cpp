@@ -1,5 +1,7 @@
 #include "datapath/hold_queue.h"
 
+#include "base/prefetch_list.h"
+
 namespace ftnat::datapath {
 
 HeldFrame** HoldQueue::find_last(std::uint64_t flow_hash) {
@@ -15,6 +17,7 @@ HeldFrame* HoldQueue::add_frame(std::uint64_t flow_hash) {
   }
   HeldFrame* const held = free_frames_.back();
   free_frames_.pop_back();
+  if (free_frames_.size() >= 2) free_frames_.end()[-2]->prefetch_lines();
   HeldFrame* const previous = std::exchange(*find_last(flow_hash), held);
   held->flow_hash_ = flow_hash;
   held->next_of_flow_ = nullptr;
@@ -30,6 +33,17 @@ void HoldQueue::mark_decided(HeldFrame& held) {
   FTNAT_ASSERT(!held.is_decided_);
   held.is_decided_ = true;
   if (held.is_first_of_flow_) releasable_.push_back(&held);
+}
+
+void HoldQueue::prefetch_releasable(std::size_t max_count) const {
+  const std::size_t count = std::min(max_count, releasable_.size());
+  std::for_each_n(releasable_.begin(), count, [](const HeldFrame* held) { held->prefetch_lines(); });
+  PrefetchList list;
+  std::for_each_n(releasable_.begin(), count, [&](const HeldFrame* held) {
+    list.add_write(held->frame.data);
+    list.add_write(&buckets_[held->flow_hash_ % kBucketCount]);
+  });
+  list.issue();
 }
 
 void HoldQueue::pop_releasable() {

@@ -20,6 +20,13 @@ class HeldFrame {
   Request request;
   nat::Route route;  // Complete once the frame is decided.
 
+  void prefetch_lines() const {
+    const Bytes bytes(reinterpret_cast<const std::uint8_t*>(this), sizeof *this);
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes)
+      prefetch_for_write(&bytes[offset]);
+    prefetch_for_write(&bytes.back());
+  }
+
  private:
   friend class HoldQueue;
 
@@ -58,6 +65,8 @@ class HoldQueue {
     return releasable_.empty() ? nullptr : releasable_.front();
   }
   void pop_releasable();
+  // Prefetches what the release of the next max_count frames needs, which a round trip's work has evicted.
+  void prefetch_releasable(std::size_t max_count) const;
 
  private:
   static constexpr std::size_t kBucketCount = 4096;

@@ -64,6 +64,10 @@ void RequestClient::handle_answer(const Answer& answer) {
   }
   const RequestSequence index = answer.sequence - first_request_sequence_;
   if (index >= requests_.size()) return;  // It has expired.
+  // Answers mostly come in the order of their requests.
+  if (const std::size_t later_index = index + 8;
+      later_index < requests_.size() && requests_[later_index] != nullptr)
+    requests_[later_index]->prefetch_lines();
   HeldFrame*& held = requests_[index];
   if (held == nullptr) return;
   nat::Route& route = held->route;
