@@ -134,7 +134,7 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
     const bool needs_subscriber =
         request.subscriber < subscriber_count && (route_request.has_flag(nat::RouteRequest::kMayCreate) ||
                                                   !nat::is_outbound_opening(route_request.input));
-    prefetcher_.add_input(request.route_request.input.key,
+    prefetcher_.add_input(request.route_request.input,
                           needs_subscriber ? request.subscriber : nat::kNoIndex);
   });
   executor_.get_stream().prefetch();

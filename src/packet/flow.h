@@ -1,6 +1,9 @@
 // What the state machine knows of a packet. All fields are in host byte order.
 #pragma once
 
+#include <array>
+#include <bit>
+
 #include "base/address.h"
 
 namespace ftnat::packet {
@@ -36,6 +39,15 @@ struct FlowKey {
   bool operator==(const FlowKey&) const = default;
 };
 static_assert(sizeof(FlowKey) == 16);
+
+// Builds the key in registers, as the two words that a hash reads: those loads would wait for stores of
+// single fields.
+inline FlowKey make_flow_key(Endpoint local, Endpoint remote, Protocol protocol, Side side) {
+  return std::bit_cast<FlowKey>(std::array<std::uint64_t, 2>{
+      local.address.value | std::uint64_t{remote.address.value} << 32,
+      local.port | std::uint64_t{remote.port} << 16 | static_cast<std::uint64_t>(protocol) << 32 |
+          static_cast<std::uint64_t>(side) << 40});
+}
 
 // All zero unless the protocol is TCP.
 struct TcpSegment {

@@ -153,7 +153,8 @@ bool LogApplier::execute_group(Lane& lane, std::span<const RecordReference> grou
   std::array<nat::RowRecordView, kPrefetchGroupSize> records;
   for (std::size_t index = 0; index < group.size(); ++index) {
     const std::uint8_t* data = group[index].data;
-    const auto record = nat::RowRecordView::parse(
+    // Not const: g++ 12 keeps a const aggregate in memory, where its copy waits for the stores of its fields.
+    auto record = nat::RowRecordView::parse(
         {data, load_unaligned<log::RecordHeader>(data).word_count * log::kLogWordBytes});
     if (!record || record->get_header().subscriber >= state_.numbering.get_count()) return false;
     records[index] = *record;

@@ -20,7 +20,7 @@ void add_pool_prefetches(const nat::NatState& state, const nat::PoolAccess& acce
       pool.find_block(state.get_policy(), {access.external_address, access.first_port});
   if (block == nat::kNoIndex) return;
   list.add_write(pool.blocks.locate(block));
-  list.add_write(pool.addresses.locate(pool.get_address_index(block)));
+  pool.add_allocation_prefetches(block, list);
 }
 
 }  // namespace
@@ -48,9 +48,7 @@ void prefetch_records(const nat::NatState& state, std::span<const nat::RowRecord
       const nat::Connection connection = record.get_inserted_keys(state.numbering);
       state.add_link_prefetches(connection, list);
       for (const Side side : {Side::kInside, Side::kOutside}) add_lookup(connection.get_key(side), change);
-      const std::uint32_t slot = state.slots.peek(writer, insertion_count++);
-      list.add_write(state.connections.locate(slot));
-      list.add_write(state.expiries.locate(slot));
+      state.add_new_slot_prefetches(writer, insertion_count++, list);
       continue;
     }
     list.add_write(state.subscribers.locate(header.subscriber));
@@ -75,7 +73,7 @@ void prefetch_records(const nat::NatState& state, std::span<const nat::RowRecord
     lookup.slot = state.flow_index.find(lookup.hash, [](std::uint32_t /*slot*/) { return true; });
     if (lookup.slot == nat::kNoSlot) continue;
     list.add_write(state.connections.locate(lookup.slot));
-    if (lookup.is_tcp) list.add_write(state.expiries.locate(lookup.slot));  // For a close.
+    if (lookup.is_tcp) state.expiries.add_prefetches(lookup.slot, list);  // For a close.
   }
   list.issue();
 

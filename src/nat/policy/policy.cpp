@@ -54,17 +54,16 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
                     ? previous->firewall_
                     : std::make_shared<Firewall>(data_.settings.firewall_rules)) {
   for (const PoolRange& range : data_.address_ranges) {
-    if (addresses_.size() + range.count > get_max_address_count(layout)) {
+    if (address_states_.size() + range.count > get_max_address_count(layout)) {
       throw InputError(
           fmt::format("nat.external_prefixes: with port_block_size = {}, the pool can have at most {} "
                       "addresses, including those that a reload removed",
                       layout.port_block_size, get_max_address_count(layout)));
     }
-    sorted_ranges_.push_back({range.first.value, range.count, get_address_count()});
-    for (std::uint32_t offset = 0; offset < range.count; ++offset)
-      addresses_.push_back({range.first.value + offset});
-    address_states_.resize(addresses_.size(), range.state);
+    ranges_.push_back({range.first.value, range.count, get_address_count()});
+    address_states_.resize(address_states_.size() + range.count, range.state);
   }
+  sorted_ranges_ = ranges_;
   std::ranges::sort(sorted_ranges_, {}, &IndexedRange::first_address);
   const auto is_overlap = [](const IndexedRange& range, const IndexedRange& next) {
     return next.first_address - range.first_address < range.count;

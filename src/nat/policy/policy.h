@@ -110,8 +110,8 @@ class Policy {
   [[nodiscard]] bool is_exempt(Ipv4Address address) const;
   [[nodiscard]] Ipv4Address get_first_external_address() const;
 
-  [[nodiscard]] std::uint32_t get_address_count() const { return addresses_.size(); }
-  [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const { return addresses_[index]; }
+  [[nodiscard]] std::uint32_t get_address_count() const { return address_states_.size(); }
+  [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const;
   [[nodiscard]] AddressState get_address_state(std::uint32_t index) const { return address_states_[index]; }
   [[nodiscard]] std::optional<std::uint32_t> find_address_index(Ipv4Address address) const;
 
@@ -137,9 +137,9 @@ class Policy {
   AddressNumbering subscribers_;
   std::vector<Ipv4Prefix> exempt_prefixes_;  // Sorted and disjoint.
   std::shared_ptr<const Firewall> firewall_;
-  std::vector<Ipv4Address> addresses_;
   std::vector<AddressState> address_states_;
-  std::vector<IndexedRange> sorted_ranges_;
+  std::vector<IndexedRange> ranges_;         // By index.
+  std::vector<IndexedRange> sorted_ranges_;  // By address.
   std::unordered_map<std::uint64_t, const StaticMapping*> static_mappings_;
   std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
 };
@@ -156,6 +156,11 @@ inline std::optional<std::uint32_t> AddressNumbering::find_index(Ipv4Address add
 inline Ipv4Address AddressNumbering::get_address(std::uint32_t index) const {
   const std::size_t run = std::ranges::upper_bound(first_indexes_, index) - first_indexes_.begin() - 1;
   return {first_addresses_[run].value + (index - first_indexes_[run])};
+}
+
+inline Ipv4Address Policy::get_address(std::uint32_t index) const {
+  const IndexedRange& range = *(std::ranges::upper_bound(ranges_, index, {}, &IndexedRange::first_index) - 1);
+  return {range.first_address + (index - range.first_index)};
 }
 
 inline std::optional<std::uint32_t> Policy::find_address_index(Ipv4Address address) const {

@@ -110,7 +110,7 @@ std::size_t PortPool::estimate_size_bytes(std::size_t address_count) const {
 }
 
 std::uint32_t PortPool::find_block(const Policy& policy, Endpoint external) const {
-  const auto address_index = policy.find_address_index(external.address);
+  auto address_index = policy.find_address_index(external.address);
   if (!address_index || external.port < kFirstDynamicPort) return kNoIndex;
   const std::uint32_t offset = (external.port - kFirstDynamicPort) / block_size_;
   return offset < blocks_per_address_ ? *address_index * blocks_per_address_ + offset : kNoIndex;
@@ -118,7 +118,8 @@ std::uint32_t PortPool::find_block(const Policy& policy, Endpoint external) cons
 
 bool PortPool::is_active(std::uint32_t address_index) const {
   return address_index < policy_->get_address_count() &&
-         policy_->get_address_state(address_index) == AddressState::kActive;
+         (active_addresses_.size() == policy_->get_address_count() ||  // Saves a cache miss.
+          policy_->get_address_state(address_index) == AddressState::kActive);
 }
 
 // The availability bits are relaxed: hints, except under the address's lock, which orders them.

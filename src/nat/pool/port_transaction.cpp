@@ -30,20 +30,22 @@ std::uint64_t compute_port_hash(const Policy& policy, Endpoint inside, std::uint
                                    inside.port);
 }
 
-// Finds the byte first, without a branch: a loop over up to 63 bits was half of a reservation's time.
+// Finds the byte and then the bit, without a branch: a loop's random length would be mispredicted.
 std::uint32_t choose_bit(std::uint64_t bits, std::uint64_t hash) {
   constexpr std::uint64_t kEveryByte = 0x0101010101010101;
+  const auto count_bytes_up_to = [](std::uint64_t bytes, std::uint64_t limit) {
+    return (((limit | 0x80) * kEveryByte - bytes) >> 7 & kEveryByte) * kEveryByte >> 56;
+  };
   std::uint64_t counts = bits - (bits >> 1 & 0x55 * kEveryByte);
   counts = (counts & 0x33 * kEveryByte) + (counts >> 2 & 0x33 * kEveryByte);
   // Byte i has the number of bits in bytes 0 to i.
   const std::uint64_t sums = ((counts + (counts >> 4)) & 0x0F * kEveryByte) * kEveryByte;
-  std::uint64_t rank = reduce_hash(hash << 32, sums >> 56);
-  // The low bit of each byte whose sum is at most `rank`.
-  const std::uint64_t skipped_bytes = ((rank | 0x80) * kEveryByte - sums) >> 7 & kEveryByte;
-  const std::uint32_t shift = (skipped_bytes * kEveryByte >> 56) * 8 % 64;
-  bits >>= shift;
-  for (rank -= sums << 8 >> shift & 0xFF; rank > 0; --rank) bits &= bits - 1;
-  return shift + std::countr_zero(bits);
+  const std::uint64_t rank = reduce_hash(hash << 32, sums >> 56);
+  const std::uint32_t shift = count_bytes_up_to(sums, rank) * 8 % 64;
+  // Byte i is 1 if the chosen byte has bit i.
+  const std::uint64_t spread_bits =
+      (((bits >> shift & 0xFF) * kEveryByte & 0x8040201008040201) + 0x7F * kEveryByte) >> 7 & kEveryByte;
+  return shift + count_bytes_up_to(spread_bits * kEveryByte, rank - (sums << 8 >> shift & 0xFF));
 }
 
 // Leaves out the ports that a new mapping may not take.

@@ -10,7 +10,7 @@
 #include <atomic>
 #include <vector>
 
-#include "base/memory.h"
+#include "base/prefetch_list.h"
 
 namespace ftnat::nat {
 
@@ -53,7 +53,11 @@ class ExpirySchedule {
   void collect_page(std::size_t page, Tick now, std::vector<DueSlot>& due_slots);
   [[nodiscard]] bool is_scheduled(std::uint32_t slot) const { return ticks_[slot] != kNoTick; }
 
-  [[nodiscard]] const void* locate(std::uint32_t slot) const { return &ticks_[slot]; }
+  // The lines that schedule() needs.
+  void add_prefetches(std::uint32_t slot, PrefetchList& list) const {
+    list.add_write(&ticks_[slot]);
+    list.add_read(&page_ticks_[slot / kPageSlots]);
+  }
   void prefetch_page(std::size_t page, Tick now) const;
   void prefault(std::size_t slot_count) const { ticks_.prefault(slot_count); }
   void clear(std::size_t slot_count) const {

@@ -187,12 +187,9 @@ packet::FlowKey RowRecordView::get_key(const AddressNumbering& numbering) const 
   const bool is_outside = header.parts.has_outside_key;
   const Ipv4Address address =
       is_outside ? load_unaligned<Ipv4Address>(data + sizeof key) : numbering.get_address(header.subscriber);
-  const std::uint64_t port = is_outside ? key.local_ports[1] : key.local_ports[0];
-  // In registers, as the two words that the hash reads: those loads would wait for stores of single fields.
-  return std::bit_cast<packet::FlowKey>(std::array<std::uint64_t, 2>{
-      address.value | std::uint64_t{key.remote_address.value} << 32,
-      port | std::uint64_t{key.remote_port} << 16 | static_cast<std::uint64_t>(key.protocol) << 32 |
-          std::uint64_t{is_outside} << 40});
+  return packet::make_flow_key({address, is_outside ? key.local_ports[1] : key.local_ports[0]},
+                               {key.remote_address, key.remote_port}, key.protocol,
+                               is_outside ? Side::kOutside : Side::kInside);
 }
 
 Connection RowRecordView::get_inserted_keys(const AddressNumbering& numbering) const {

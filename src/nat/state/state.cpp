@@ -157,6 +157,12 @@ void NatState::add_link_prefetches(const Connection& connection, PrefetchList& l
   if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
 }
 
+void NatState::add_new_slot_prefetches(std::size_t writer, std::size_t distance, PrefetchList& list) const {
+  const std::uint32_t slot = slots.peek(writer, distance);
+  list.add_write(connections.locate(slot));
+  expiries.add_prefetches(slot, list);
+}
+
 void NatState::add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const {
   const SubscriberUsage& usage = subscribers.get_derived(subscriber);
   const std::uint32_t open_block = usage.first_open_block.get();

@@ -45,6 +45,8 @@ class NatState {
   void link_connection(std::uint32_t slot, const Connection& connection);
   void unlink_connection(std::uint32_t slot, const Connection& connection);
   void add_link_prefetches(const Connection& connection, PrefetchList& list) const;
+  // The slot that `writer` allocates after `distance` others.
+  void add_new_slot_prefetches(std::size_t writer, std::size_t distance, PrefetchList& list) const;
   // The blocks in which the subscriber binds and reserves ports next. Reads its two rows.
   void add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const;
   // Updates what is derived from a connection's flags: its filter permission and the unverified count.

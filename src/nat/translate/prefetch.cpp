@@ -4,9 +4,10 @@
 
 namespace ftnat::nat {
 
-void TransactionPrefetcher::add_input(const packet::FlowKey& key, std::uint32_t subscriber) {
+void TransactionPrefetcher::add_input(const packet::FlowInput& input, std::uint32_t subscriber) {
   if (subscriber != kNoIndex) list_.add_write(state_.subscribers.locate(subscriber));
-  inputs_.push_back({key, state_.flow_index.compute_hash(key), subscriber, kNoSlot});
+  inputs_.push_back({input.key, state_.flow_index.compute_hash(input.key), subscriber, kNoSlot,
+                     (input.tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0});
   list_.add_read(state_.flow_index.locate(inputs_.back().hash));
 }
 
@@ -33,8 +34,7 @@ void TransactionPrefetcher::add_second_level(Input& input) {
   input.slot = state_.flow_index.find(input.hash, [](std::uint32_t /*slot*/) { return true; });
   if (input.slot != kNoSlot) {
     list_.add_write(state_.connections.locate(input.slot));
-    if (input.key.protocol == packet::Protocol::kTcp)
-      list_.add_write(state_.expiries.locate(input.slot));  // For a close.
+    if (input.may_close_connection) state_.expiries.add_prefetches(input.slot, list_);
     return;
   }
   if (!input.may_open_connection()) return;
@@ -45,9 +45,7 @@ void TransactionPrefetcher::add_second_level(Input& input) {
 }
 
 void TransactionPrefetcher::add_third_level(Input& input, std::size_t index) {
-  const std::uint32_t slot = state_.slots.peek(writer_, index);
-  list_.add_write(state_.connections.locate(slot));
-  list_.add_write(state_.expiries.locate(slot));
+  state_.add_new_slot_prefetches(writer_, index, list_);
   state_.add_open_block_prefetches(input.subscriber, list_);
   const ReservedPorts set = state_.reservations.load(input.subscriber).row.sets[0];
   const std::uint32_t block = state_.pool.get_block(set.group);
@@ -56,11 +54,10 @@ void TransactionPrefetcher::add_third_level(Input& input, std::size_t index) {
   const Policy& policy = state_.get_policy();
   const std::uint64_t port_hash = compute_port_hash(policy, {input.key.local_address, input.key.local_port},
                                                     state_.subscribers.load(input.subscriber).row.sequence);
-  packet::FlowKey inbound_key = input.key;
-  inbound_key.side = Side::kOutside;
-  inbound_key.local_address = policy.get_address(state_.pool.get_address_index(block));
-  inbound_key.local_port = state_.pool.get_port(set.group, choose_bit(set.bits, port_hash));
-  input.hash = state_.flow_index.compute_hash(inbound_key);
+  const Endpoint external{policy.get_address(state_.pool.get_address_index(block)),
+                          state_.pool.get_port(set.group, choose_bit(set.bits, port_hash))};
+  input.hash = state_.flow_index.compute_hash(packet::make_flow_key(
+      external, {input.key.remote_address, input.key.remote_port}, input.key.protocol, Side::kOutside));
   list_.add_write(state_.flow_index.locate(input.hash));
 }
 

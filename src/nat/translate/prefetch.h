@@ -12,7 +12,7 @@ class TransactionPrefetcher {
   TransactionPrefetcher(const NatState& state, std::size_t writer) : state_(state), writer_(writer) {}
 
   // `subscriber` is in range, or kNoIndex if it is not known.
-  void add_input(const packet::FlowKey& key, std::uint32_t subscriber);
+  void add_input(const packet::FlowInput& input, std::uint32_t subscriber);
   // Prefetches for the inputs that were added since the last call.
   void prefetch_inputs();
 
@@ -22,6 +22,7 @@ class TransactionPrefetcher {
     std::uint64_t hash;
     std::uint32_t subscriber;
     std::uint32_t slot;
+    bool may_close_connection;
 
     [[nodiscard]] bool may_open_connection() const {
       return slot == kNoSlot && subscriber != kNoIndex && key.side == Side::kInside;
