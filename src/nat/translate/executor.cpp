@@ -32,16 +32,9 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
     if (!may_create && is_outbound_opening(input)) return {.drop_reason = packet::DropReason::kOverload};
     return process_locked({.subscriber = located.subscriber, .input = input, .time_ms = now}, may_create);
   }
-  if (version.row.is_live(now) && !version.row.has_flag(Connection::kWaitsForDisk)) {
-    Connection advanced = version.row;
-    const packet::DropReason reason = advanced.advance(input, now, policy.get_timeouts());
-    if (advanced == version.row) {
-      Decision decision =
-          get_passing_decision(advanced, input.key.side, get_later_batch(version.batch, policy.get_batch()));
-      decision.drop_reason = reason;
-      return decision;
-    }
-  }
+  if (!input.is_hint && version.row.is_steady(input, now, policy.get_timeouts()))
+    return get_passing_decision(version.row, input.key.side,
+                                get_later_batch(version.batch, policy.get_batch()));
   return process_locked({.subscriber = version.row.subscriber, .input = input, .time_ms = now}, may_create);
 }
 

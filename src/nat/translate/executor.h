@@ -1,4 +1,4 @@
-// One thread's access to the state for live traffic. A packet that changes nothing is judged without a lock.
+// One thread's access to the state for live traffic. A steady packet is judged without a lock.
 // Any other input runs as a Transaction, whose record enters the thread's stream before the locks are
 // released.
 #pragma once
