@@ -122,7 +122,6 @@ bool RequestServer::run_backlog(GroupTimeMs now_ms) {
 
 void RequestServer::run_packets(const Holder& holder, Bytes body,
                                 std::optional<RequestSequence>& last_sequence, GroupTimeMs now_ms) {
-  const std::uint32_t subscriber_count = executor_.get_state().numbering.get_count();
   requests_.clear();
   visit_array<Request>(body, [&](const Request& request) {
     if (!request.route_request.is_valid() ||
@@ -130,24 +129,32 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
       return;
     nat::RouteRequest& route_request = requests_.emplace_back(request).route_request;
     if (refuses_connections_) route_request.flags &= ~nat::RouteRequest::kMayCreate;
+  });
+  if (holder.node != self_) remote_request_count_.add(requests_.size());
+  run_requests(holder, now_ms);
+}
+
+void RequestServer::prefetch_requests(std::span<const Request> requests) {
+  const std::uint32_t subscriber_count = executor_.get_state().numbering.get_count();
+  for (const Request& request : requests.first(std::min(requests.size(), nat::kPrefetchGroupSize))) {
+    const nat::RouteRequest& route_request = request.route_request;
     // Most of these are refused, which needs nothing of their subscribers.
     const bool needs_subscriber =
         request.subscriber < subscriber_count && (route_request.has_flag(nat::RouteRequest::kMayCreate) ||
                                                   !nat::is_outbound_opening(route_request.input));
-    prefetcher_.add_input(request.route_request.input,
-                          needs_subscriber ? request.subscriber : nat::kNoIndex);
-  });
+    prefetcher_.add_input(route_request.input, needs_subscriber ? request.subscriber : nat::kNoIndex);
+  }
   executor_.get_stream().prefetch();
   prefetcher_.prefetch_inputs();
-  if (holder.node != self_) remote_request_count_.add(requests_.size());
-  run_requests(holder, now_ms);
 }
 
 void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
   const log::Stream& stream = executor_.get_stream();
   const std::uint64_t start_bytes = stream.get_appended_bytes();
   BatchIndex dependency = 0;
-  for (const Request& request : requests_) {
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    if (index % nat::kPrefetchGroupSize == 0) prefetch_requests(std::span(requests_).subspan(index));
+    const Request& request = requests_[index];
     const nat::Route route = nat::decide_route(executor_, identifications_, request.route_request, now_ms);
     if (is_hint(request)) continue;
     if (route.drop_reason == packet::DropReason::kDiskWait) {

@@ -66,6 +66,8 @@ class RequestServer {
   bool run_backlog(GroupTimeMs now_ms);
   void run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence,
                    GroupTimeMs now_ms);
+  // For the first nat::kPrefetchGroupSize of them.
+  void prefetch_requests(std::span<const Request> requests);
   // Runs and answers requests_.
   void run_requests(const Holder& holder, GroupTimeMs now_ms);
   void run_counts(const MessageHeader& header, Bytes entries);

@@ -132,9 +132,9 @@ bool LogApplier::execute_lane(Lane& lane, std::size_t records_per_yield) {
   lane.waiting.clear();
   for (const Lane& source : std::span(lanes_).first(round_thread_count_)) {
     for (std::span<const RecordReference> rest = source.outputs[lane.index]; !rest.empty();) {
-      const auto group = rest.first(std::min(rest.size(), kPrefetchGroupSize));
+      const auto group = rest.first(std::min(rest.size(), nat::kPrefetchGroupSize));
       rest = rest.subspan(group.size());
-      for (const RecordReference& next : rest.first(std::min(rest.size(), kPrefetchGroupSize))) {
+      for (const RecordReference& next : rest.first(std::min(rest.size(), nat::kPrefetchGroupSize))) {
         prefetch_for_read(next.data);
         prefetch_for_read(next.data + nat::kTypicalStateRecordBytes - 1);
       }
@@ -150,7 +150,7 @@ bool LogApplier::execute_lane(Lane& lane, std::size_t records_per_yield) {
 }
 
 bool LogApplier::execute_group(Lane& lane, std::span<const RecordReference> group) {
-  std::array<nat::RowRecordView, kPrefetchGroupSize> records;
+  std::array<nat::RowRecordView, nat::kPrefetchGroupSize> records;
   for (std::size_t index = 0; index < group.size(); ++index) {
     const std::uint8_t* data = group[index].data;
     // Not const: g++ 12 keeps a const aggregate in memory, where its copy waits for the stores of its fields.

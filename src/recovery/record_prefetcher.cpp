@@ -28,9 +28,9 @@ void add_pool_prefetches(const nat::NatState& state, const nat::PoolAccess& acce
 // Each level reads the lines that the level before it has fetched for the whole group.
 void prefetch_records(const nat::NatState& state, std::span<const nat::RowRecordView> records,
                       std::size_t writer) {
-  FTNAT_ASSERT(records.size() <= kPrefetchGroupSize);
+  FTNAT_ASSERT(records.size() <= nat::kPrefetchGroupSize);
   PrefetchList list;
-  std::array<Lookup, 2 * kPrefetchGroupSize> lookup_buffer;
+  std::array<Lookup, 2 * nat::kPrefetchGroupSize> lookup_buffer;
   std::size_t lookup_count = 0;
   const auto add_lookup = [&](const packet::FlowKey& key, nat::ConnectionChange change) {
     const std::uint64_t hash = state.flow_index.compute_hash(key);

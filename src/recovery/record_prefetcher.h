@@ -6,9 +6,8 @@
 
 namespace ftnat::recovery {
 
-constexpr std::size_t kPrefetchGroupSize = 64;
-
-// There are at most kPrefetchGroupSize records, and their subscribers are in range. It reads without locks.
+// There are at most nat::kPrefetchGroupSize records, and their subscribers are in range. It reads without
+// locks.
 void prefetch_records(const nat::NatState& state, std::span<const nat::RowRecordView> records,
                       std::size_t writer);
 

@@ -15,6 +15,10 @@
 
 namespace ftnat::nat {
 
+// The inputs whose lines are prefetched together. Each has up to ten, on as many pages, so a larger group
+// evicts its own lines and TLB entries (journal/connection-cost.md).
+constexpr std::size_t kPrefetchGroupSize = 64;
+
 // The result of a look-up. `slot` is kNoSlot after a miss.
 struct FoundConnection {
   std::uint32_t slot = kNoSlot;
