@@ -100,12 +100,20 @@ class RowTable {
   };
   static_assert(sizeof(Slot) <= kCacheLineBytes);
 
+  // Copies two words at a time, as the compiler does when the caller copies the row again. A load that spans
+  // two recent stores cannot be forwarded, and waits until every earlier store has reached the cache.
   [[gnu::always_inline]] static void copy_row(const Slot& slot, Row& row) {
-#pragma GCC unroll 8
-    for (std::size_t index = 0; index < slot.words.size(); ++index) {
-      // Acquire: a word of a later write implies that write's stamp.
-      const std::uint64_t word = slot.words[index].load(std::memory_order_acquire);
-      std::memcpy(reinterpret_cast<std::uint8_t*>(&row) + index * sizeof word, &word, sizeof word);
+    auto* const output = reinterpret_cast<std::uint8_t*>(&row);
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index + 1 < slot.words.size(); index += 2) {
+      // Every x86-64 load is an acquire: a word of a later write implies that write's stamp.
+      __m128i pair;
+      asm volatile("movdqu %1, %0" : "=x"(pair) : "m"(slot.words[index]) : "memory");
+      std::memcpy(output + index * sizeof(std::uint64_t), &pair, sizeof pair);
+    }
+    if constexpr (std::tuple_size_v<Words> % 2 != 0) {
+      const std::uint64_t word = slot.words.back().load(std::memory_order_acquire);  // Acquire: as above.
+      std::memcpy(output + sizeof row - sizeof word, &word, sizeof word);
     }
   }
 
