@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kLagRecordsPerThread = 5'000;
 // And for each of this many external addresses at most. An address's block records run in order, so in a
 // small pool the threads mostly wait for each other, which takes seconds if they share their CPUs.
-constexpr std::size_t kAddressesPerThread = 32;
+constexpr std::size_t kAddressesPerThread = 512;
 // A takeover and a read barrier wait for the running step, so a hot replica's step is short.
 constexpr std::size_t kStepBytesPerThread = std::size_t{256} << 10;
 constexpr std::size_t kColdStepBytes = std::size_t{32} << 20;
