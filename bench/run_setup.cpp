@@ -86,6 +86,7 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
   const config::Config requested = override_config(build_workload_config(workload, traffic), overrides);
   setup.cpus = divide_cpus(options, setup.plan, requested);
   traffic.identifies_nodes = requested.datapath.port == config::PortKind::kRing;
+  traffic.forwarding_node_count = count_forwarding_nodes(requested);
   traffic.thread_count = setup.cpus.generator_thread_count;
   traffic.cpus = setup.cpus.generator_cpus;
   traffic.is_busy_polling = setup.cpus.is_pinned();

@@ -33,6 +33,7 @@ TrafficPlan fit_plan(TrafficPlan plan, const fleet::Fleet& fleet, const std::str
   plan.traffic.addresses.first_external = config.nat.external_prefixes.front().address;
   plan.workload.seed += plan.traffic.addresses.first_external.value;
   plan.workload.nat.worker_count = config.datapath.worker_count;
+  plan.traffic.forwarding_node_count = count_forwarding_nodes(config);
   config::Config expected = build_workload_config(plan.workload, plan.traffic);
   expected.layout.max_connections = config.layout.max_connections;
   if (config.layout != expected.layout || config.nat != expected.nat ||

@@ -91,7 +91,7 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
   return outage;
 }
 
-std::vector<Outage> OutageDetector::find_unmarked_outages() const {
+std::vector<Outage> OutageDetector::find_unmarked_outages(std::uint32_t forwarding_node_count) const {
   std::vector<Outage> outages;
   const Criteria criteria{slow_latency_us_, get_refusal_share(0, bins_.size())};
   std::size_t next = 0;
@@ -99,7 +99,9 @@ std::vector<Outage> OutageDetector::find_unmarked_outages() const {
   while (const auto losses = find_disturbance(next, bins_.size(), {INFINITY, criteria.refusal_share})) {
     next = losses->end;
     if (is_in_outage(losses->first)) continue;
-    if (losses->lost_count < kMinUnmarkedLossCount || 2 * losses->lost_count < losses->valid_count) continue;
+    if (losses->lost_count < kMinUnmarkedLossCount ||
+        2 * losses->lost_count * forwarding_node_count < losses->valid_count)
+      continue;
     const Disturbance outage = find_disturbance(losses->first, bins_.size(), criteria).value();
     next = outage.end;
     outages.push_back({.start_s = static_cast<double>(outage.first) / 1000,

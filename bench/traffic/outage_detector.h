@@ -20,8 +20,8 @@ class OutageDetector {
   // One outage for each fault, in the same order. Call it once, before the other methods. No method
   // sets an outage's lost_packets or loss_ms, which the caller adds up from the bins.
   std::vector<Outage> measure_faults(const std::vector<MarkedFault>& faults);
-  // The other disturbances that lost at least half of their valid packets.
-  [[nodiscard]] std::vector<Outage> find_unmarked_outages() const;
+  // The other disturbances that lost at least half of one forwarding node's share of their valid packets.
+  [[nodiscard]] std::vector<Outage> find_unmarked_outages(std::uint32_t forwarding_node_count) const;
   // Whether the losses of a bin belong to a marked fault.
   [[nodiscard]] bool is_in_outage(std::size_t bin_index) const {
     return fault_indexes_[bin_index] != kNoFault;

@@ -116,14 +116,15 @@ void PeriodRecorder::add_slow_count(std::size_t selection, std::size_t slice, st
 }
 
 PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedFault>& faults,
-                                     const std::vector<RefusalWindow>& refusals) const {
+                                     const std::vector<RefusalWindow>& refusals,
+                                     std::uint32_t forwarding_node_count) const {
   PeriodResult result;
   result.duration_s = elapsed_s;
   result.connections_per_second = static_cast<double>(hairpin_count_);
   const std::vector<Bin> bins = remove_refusals(bins_, start_ns_, faults, refusals);
   OutageDetector detector(bins, start_ns_);
   result.faults = detector.measure_faults(faults);
-  result.unmarked_outages = detector.find_unmarked_outages();
+  result.unmarked_outages = detector.find_unmarked_outages(forwarding_node_count);
   result.slow_threshold_us = detector.get_slow_latency_us();
   result.full_queue_packets = full_queue_count_;
   result.reordered_packets = reordered_count_;

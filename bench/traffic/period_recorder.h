@@ -85,7 +85,8 @@ class PeriodRecorder {
   void merge(const PeriodRecorder& other);
   // Fills every field that follows from the counts. The rates are over elapsed_s.
   [[nodiscard]] PeriodResult analyze(double elapsed_s, const std::vector<MarkedFault>& faults,
-                                     const std::vector<RefusalWindow>& refusals) const;
+                                     const std::vector<RefusalWindow>& refusals,
+                                     std::uint32_t forwarding_node_count = 1) const;
 
   // Of the packets scheduled in one millisecond, except for the fields that say otherwise.
   struct Bin {

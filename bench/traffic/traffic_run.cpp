@@ -181,7 +181,8 @@ PeriodResult TrafficRun::finish_period(const RefusalSource& list_refusals) {
     end_ns = std::max(end_ns, part.last_send_ns - kIgnoredFinalLagNs);
   }
   PeriodResult result = sum.analyze(convert_to_s(end_ns - state.period_start_ns), state.faults,
-                                    list_refusals ? list_refusals() : std::vector<RefusalWindow>(1));
+                                    list_refusals ? list_refusals() : std::vector<RefusalWindow>(1),
+                                    state.scenario.options.forwarding_node_count);
   for (const PeriodPart& part : state.parts) {
     result.live_connections += part.live_count;
     result.is_generator_behind |= part.is_behind;

@@ -57,6 +57,7 @@ struct TrafficOptions {
   bool is_headers_only = false;    // Every data packet has the smallest size that holds its tag.
   // The network names the node of each frame. Behind a gateway it cannot, so no check concerns one node.
   bool identifies_nodes = false;
+  std::uint32_t forwarding_node_count = 1;  // The nodes that share the traffic.
   AddressPlan addresses;
   std::uint32_t port_sample_count = 0;  // RunResult::port_samples has up to this many, over all periods.
   double stall_timeout_s = 20;          // The warm-up and the final probe wait this long for the NAT.

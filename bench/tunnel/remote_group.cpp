@@ -48,6 +48,7 @@ RunSetup plan_remote_setup(const BenchOptions& options, const RunDirectory& dire
   workload.duration_s = setup.plan.min_duration_s;
   workload.nat.worker_count = config.datapath.worker_count;
   setup.cpus.generator_thread_count = std::max(options.generator_thread_count, 1U);
+  setup.plan.traffic.forwarding_node_count = count_forwarding_nodes(config);
   setup.plan.traffic.thread_count = setup.cpus.generator_thread_count;
   setup.plan.traffic.is_busy_polling = !options.is_pinning_disabled;
   config.path = directory.get_path() / "ftnat.toml";
@@ -135,7 +136,8 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   const auto check_gateway = [&] { gateway_restart_count += gateway.restart_if_killed() ? 1 : 0; };
   traffic.warm_up(make_progress_printer("warming up", check_gateway));
 
-  const WallTimeMs start_wall_time_ms = get_wall_time_ms();
+  const WallTimeMs ready_wall_time_ms = get_wall_time_ms();
+  const MonotonicNs ready_ns = get_monotonic_ns();
   print_progress("the measured period starts");
   PeriodRunner runner(plan, traffic, check_gateway);
   std::optional<MaxRateResult> search;
@@ -149,7 +151,7 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   check_service(report, report, {.max_outage_ms = options.max_outage_ms, .has_external_faults = true});
   if (search) add_search_result(report, *search);
   report["setup"] = describe_setup(options, setup);
-  report["start_wall_time_ms"] = start_wall_time_ms;
+  report["start_wall_time_ms"] = ready_wall_time_ms + (measurement.start_ns - ready_ns) / kMillisecondNs;
   report["gateway_restarts"] = gateway_restart_count;
   report["nodes"] = {{"takeovers", epochs.size() - 1},
                      {"elections", epochs.size() - 1},

@@ -92,7 +92,8 @@ TEST(BindingTableTest, AgreesWithAMap) {
 // latency of the packet scheduled at time_ms, or nothing if it is lost. The nodes take turns.
 PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
                             const std::function<std::optional<double>(double, PacketClass)>& get_latency_ms,
-                            const std::vector<RefusalWindow>& refusals = {}) {
+                            const std::vector<RefusalWindow>& refusals = {},
+                            std::uint32_t forwarding_node_count = 1) {
   PeriodRecorder recorder(0, 3);
   for (int index = 0; index < 300'000; ++index) {
     const MonotonicNs time_ns = index * (10 * kMicrosecondNs);
@@ -107,7 +108,7 @@ PeriodResult analyze_period(const std::vector<MarkedFault>& faults,
       recorder.record_lost(packet, 1);
     }
   }
-  return recorder.analyze(3, faults, refusals);
+  return recorder.analyze(3, faults, refusals, forwarding_node_count);
 }
 
 const std::vector<MarkedFault> kFault = {{kSecondNs}};
@@ -141,6 +142,23 @@ TEST(OutageAnalysisTest, SlowPacketsDoNotGiveAFaultTheLossesOfTheNext) {
   EXPECT_DOUBLE_EQ(result.faults[0].outage_ms, 1100);
   EXPECT_EQ(result.faults[0].lost_packets, 300U);
   EXPECT_EQ(result.faults[1].lost_packets, 200U);
+}
+
+TEST(OutageAnalysisTest, UnmarkedLossOfOneForwardingNodeIsAnOutage) {
+  const auto find_outages = [](int packets_per_loss, std::uint32_t forwarding_node_count) {
+    const auto get_latency_ms = [packets_per_loss](double time_ms, PacketClass) {
+      const bool is_lost =
+          time_ms >= 1000 && time_ms < 1012 && std::lround(time_ms * 100) % packets_per_loss == 0;
+      return is_lost ? std::nullopt : std::optional(0.01);
+    };
+    return analyze_period({}, get_latency_ms, {}, forwarding_node_count).unmarked_outages;
+  };
+  const std::vector<Outage> outages = find_outages(3, kGroupSize);
+  ASSERT_EQ(outages.size(), 1U);
+  EXPECT_DOUBLE_EQ(outages[0].outage_ms, 12);
+  EXPECT_EQ(outages[0].lost_packets, 400U);
+  EXPECT_TRUE(find_outages(3, 1).empty());
+  EXPECT_TRUE(find_outages(7, kGroupSize).empty());
 }
 
 TEST(OutageAnalysisTest, RunsUntilNewConnectionsPass) {
