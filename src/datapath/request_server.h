@@ -27,6 +27,9 @@ class RequestServer {
 
   // The kPackets and kCounts messages that have not run yet.
   [[nodiscard]] MessageQueue& get_backlog() { return backlog_; }
+  // Adds a peer's message to the backlog. If that is full, packet requests are left to expire at their
+  // holder.
+  void add_message(const MessageHeader& header, Bytes body);
   // Whether run_step() could have anything to do.
   [[nodiscard]] bool is_active() const { return is_writing_ || permission_.get_writable_epoch() != 0; }
   // Call it within a burst of the WorkerGate. Returns whether there was work.
@@ -63,6 +66,8 @@ class RequestServer {
   bool run_backlog(GroupTimeMs now_ms);
   void run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence,
                    GroupTimeMs now_ms);
+  // For the first nat::kPrefetchGroupSize of them.
+  void prefetch_requests(std::span<const Request> requests);
   // Runs and answers requests_.
   void run_requests(const Holder& holder, GroupTimeMs now_ms);
   void run_counts(const MessageHeader& header, Bytes entries);
