@@ -67,8 +67,9 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
   publish_lag();
   const MonotonicNs end_ns = clock_.get_monotonic_ns();
   lag_meter_.record_replay(state_.get_applied_batch(), end_ns);
-  const MonotonicNs lag_ns = lag_meter_.get_lag_ns(end_ns);
-  backpressure_.update(end_ns, has_replayed && lag_ns > kMinBacklogLagNs, convert_to_s(lag_ns));
+  // Growth is judged in bytes: after a burst of commits, the lag in time rises while the backlog drains.
+  backpressure_.update(end_ns, has_replayed && lag_meter_.get_lag_ns(end_ns) > kMinBacklogLagNs,
+                       log_.compute_fill_after(state_.get_applied_batch()));
   awaits_workers_.set(pause_.has_value());
   if (pause_) return now_ns + kWorkerPausePollNs;
   if (!state_.has_valid_rows()) return now_ns + kIdlePollDelayNs;
