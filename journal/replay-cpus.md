@@ -51,7 +51,7 @@ With all four: 23.8, 22.5 and 27.7 Mpps against 20.2, 24.0 and 24.0. They were n
 
 The records that take blocks of one address run in order. With few addresses, parallel replay hands over between threads at nearly
 every record, and on oversubscribed CPUs a replica lagged by 8-16 s. Background replay now adds one thread for each 32 addresses at most.
-That lag was not measured again.
+That lag was not measured again. [The limit is now 512](connection-cost.md#small-pools).
 
 ## Wrong guesses
 
