@@ -145,6 +145,9 @@ void Member::Protocol::advance_replica(bool is_recovering) {
   } else if (receiver_.is_ready()) {
     epoch = get_next_owned_epoch(membership_.get_highest_epoch(), context_.self);
     membership_.adopt_epoch(*epoch);
+    // No peer can admit this node, and no other log exists. A lease and a clean stop need both.
+    membership_.set_admission_state(AdmissionState::kVoter);
+    membership_.trust_log();
   }
   if (!epoch) return;
   ++takeover_count_;

@@ -20,7 +20,10 @@ bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
 
 Membership::Membership(GroupContext& context) : context_(context), clean_disk_(context.options.clean_stop) {
   incarnations_[context_.self].nonce = context_.create_id();
-  if (!clean_disk_ || clean_disk_->position != context_.log.get_position()) forget_clean_disk();
+  // A node that ran without replication has no number, and knows nothing of its peers.
+  if (!clean_disk_ || clean_disk_->position != context_.log.get_position() ||
+      clean_disk_->incarnations[context_.self].number == 0)
+    forget_clean_disk();
 }
 
 void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {

@@ -1,4 +1,5 @@
 // Clean restarts that resume without `ftnat recover`, with every connection.
+#include "base/files.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -76,6 +77,28 @@ TEST_F(OperationsRestart, GroupResumesAfterItsAdminSocketsCouldNotBeOpened) {
   config_.nodes = nodes;
   restart_group();
   check_connections();
+}
+
+using OperationsSingleNode = RunningGroup;
+
+TEST_F(OperationsSingleNode, ANodeWithoutReplicationForwardsAfterARestart) {
+  config_.replication.enabled = false;
+  write_config();
+  network_ = std::make_unique<port::RingNetwork>(config_.datapath.ring_file,
+                                                 port::RingLayout{.queue_count = 2, .link_count = 2});
+  const std::vector<Datagram> requests = make_requests(0, 1);
+  std::optional<Endpoint> external;
+  for (const int signal : {SIGTERM, SIGKILL, SIGTERM}) {
+    start_node(0);
+    ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(1, 1), Side::kInside, 100).empty(); }));
+    const Endpoint destination = external ? *external : send_datagrams(requests, Side::kInside).at(0).source;
+    external = destination;
+    EXPECT_EQ(send_datagrams({{kServer, destination}}, Side::kOutside).at(0).destination, requests[0].source);
+    nodes_[0]->send_signal(signal);
+    ASSERT_TRUE(nodes_[0]->wait_for_exit(30'000));
+  }
+  EXPECT_THAT(read_input_file(directory_.get_path() / "nodes.log", 1 << 20),
+              testing::HasSubstr("saved the state"));
 }
 
 }  // namespace
