@@ -12,10 +12,10 @@
 namespace ftnat::bench {
 namespace {
 
-constexpr int kFleetReportFormatVersion = 1;
+constexpr int kFleetReportFormatVersion = 2;
 constexpr std::size_t kMaxReportBytes = std::size_t{1} << 30;
 constexpr std::int64_t kMaxStartSkewMs = 1000;
-constexpr std::array kLatencyKinds = {"all", "first_packet"};
+constexpr std::array kLatencyKinds = {"all", "first_packet", "established"};
 
 Report encode_histogram(const LatencyHistogram& histogram) {
   Report buckets = Report::object();
@@ -50,6 +50,8 @@ void add_shard(PeriodResult& period, RunResult& totals, const std::string& name,
   add_figure(period.lost_packets, shard.at("lost_packets"));
   totals.is_probe_complete &= shard.at("is_probe_complete") == true;
   add_figure(period.lost_first_packets, shard.at("lost_first_packets"));
+  add_figure(period.lost_established_packets, shard.at("lost_established_packets"));
+  add_figure(period.reordered_packets, shard.at("reordered_packets"));
   add_figure(period.valid_packets, shard.at("valid_packets"));
   add_figure(period.refusal_packets, shard.at("refused_packets"));
   period.slow_threshold_us = std::max(period.slow_threshold_us, shard.at("slow_threshold_us").get<double>());
@@ -64,6 +66,7 @@ void add_shard(PeriodResult& period, RunResult& totals, const std::string& name,
   }
   period.latency_all.merge(decode_histogram(shard.at("latency_buckets").at(kLatencyKinds[0])));
   period.latency_first_packet.merge(decode_histogram(shard.at("latency_buckets").at(kLatencyKinds[1])));
+  period.latency_established.merge(decode_histogram(shard.at("latency_buckets").at(kLatencyKinds[2])));
 }
 
 // P3 across shards. Within a shard, its checker has tested every port of these addresses.
@@ -133,7 +136,8 @@ Report build_shard_report(const PeriodResult& period, const RunResult& totals,
   for (const char* key : {"setup", "nodes", "time_series"}) report.erase(key);
   report["start_wall_time_ms"] = start_wall_time_ms;
   report["latency_buckets"] = {{kLatencyKinds[0], encode_histogram(period.latency_all)},
-                               {kLatencyKinds[1], encode_histogram(period.latency_first_packet)}};
+                               {kLatencyKinds[1], encode_histogram(period.latency_first_packet)},
+                               {kLatencyKinds[2], encode_histogram(period.latency_established)}};
   Report& addresses = report["external_addresses"] = Report::array();
   for (const Ipv4Address address : totals.external_addresses) addresses.push_back(to_string(address));
   return report;

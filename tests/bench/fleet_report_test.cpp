@@ -23,6 +23,8 @@ std::vector<std::string> get_failures(const std::vector<Report>& parts) {
 TEST(FleetReport, AddsRatesAndMergesLatencyDistributions) {
   PeriodResult fast{.delivered_pps = 300};
   PeriodResult slow{.delivered_pps = 100};
+  fast.lost_established_packets = slow.lost_established_packets = slow.reordered_packets = 1;
+  slow.latency_established.record(9000);
   for (int index = 0; index < 3; ++index) fast.latency_all.record(50);
   slow.latency_all.record(9000);
   const Report report =
@@ -30,6 +32,9 @@ TEST(FleetReport, AddsRatesAndMergesLatencyDistributions) {
   EXPECT_EQ(report.at("passed"), true);
   EXPECT_EQ(report.at("delivered_pps"), 400);
   EXPECT_EQ(report.at("checked_packets"), 20);
+  EXPECT_EQ(report.at("lost_established_packets"), 2);
+  EXPECT_EQ(report.at("reordered_packets"), 1);
+  EXPECT_EQ(report.at("latency_us").at("established").at("p99"), 9);
   EXPECT_EQ(report.at("latency_us").at("all").at("p50"), 0.05);
   EXPECT_EQ(report.at("latency_us").at("all").at("p99"), 9);
 }
