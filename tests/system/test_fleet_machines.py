@@ -109,7 +109,8 @@ def test_agents_start_nodes_after_their_program_is_replaced():
 def test_a_shard_grows_its_table_and_keeps_its_connections():
     with create_fleet() as fleet:
         fleet.start_all()
-        generators = [fleet.start_generator(shard, "--report", f"{shard}.json") for shard in SHARDS]
+        generators = [fleet.start_generator(shard, "--report", f"{shard}.json", "--max-outage-ms", "60000")
+                      for shard in SHARDS]
         fleet.wait_for_traffic("s0")
         machines = fleet.wait_for_balance()["machines"]
         other_pids = fleet.find_node_pids(machines, ["s1"])
@@ -121,9 +122,13 @@ def test_a_shard_grows_its_table_and_keeps_its_connections():
         assert fleet.find_node_pids(machines, ["s1"]) == other_pids
         generators[0].terminate()
         generators[0].wait(60)
-        # The restart loses packets, so the bench's own verdict may fail.
         report = json.loads((fleet.directory / "s0.json").read_text())
         assert report["probed_connections"] > 3000 and not any(report["violations"].values())
+        # For up to a read lease before the outage, the last node to stop passes steady packets and loses
+        # those that need a commit, which are at most 16%. Nothing else may fail.
+        assert all("outside outages" in failure for failure in report["failures"])
+        outage_loss_count = sum(outage["lost_packets"] for outage in report["faults"])
+        assert report["lost_packets"] - outage_loss_count <= report["offered_pps"] * 0.5 * 0.16
 
 
 def test_a_shard_and_its_gateway_turn_encryption_on():
