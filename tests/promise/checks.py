@@ -39,13 +39,15 @@ def check_duplicates(record):
 def check_order(record):
     """Frames of one flow and direction leave a node in order."""
     last_serials = {}
-    is_tunnel = record.run["port"] == "tunnel"
-    election_times_s = {transit.epoch: transit.received_s for transit in reversed(record.emissions)}.values()
+    moves = []  # Behind a tunnel, the periods in which a flow may have changed its node.
+    if record.run["port"] == "tunnel":
+        election_times_s = {transit.epoch: transit.received_s for transit in reversed(record.emissions)}
+        moves = [{"start_s": time_s - PROMPT_S, "end_s": time_s + PROMPT_S}
+                 for time_s in election_times_s.values()] + record.find_events("delayed_nodes")
     for transit in record.emissions if record.run["identifies_queues"] else []:
         key = transit.node, transit.sent[:3]
-        if transit.sent.serial < last_serials.get(key, 0) and not (is_tunnel and any(
-                transit.sent_s - PROMPT_S < time_s < transit.received_s + PROMPT_S
-                for time_s in election_times_s)):
+        if transit.sent.serial < last_serials.get(key, 0) and not any(
+                overlaps(move, transit.sent_s, transit.received_s) for move in moves):
             yield f"emitted after serial {last_serials[key]} of its flow: {transit}"
         last_serials[key] = transit.sent.serial
 

@@ -39,6 +39,7 @@ class Faults:
       killed_nodes: these may lose their last counts. delayed_nodes: their requests may arrive late.
       holding_nodes: these may hold a packet until the hold limit while they pass later ones.
       slow_links: pairs of nodes between which the route of a first fragment may be lost.
+      backoff_s: how much longer they stay slow, since TCP backs off for up to the length of a cut.
       lease_end_s, heal_s: failed_nodes may emit no frame that is sent between the two.
       last_check_s: the last time at which they can have found their lease valid.
     """
@@ -108,18 +109,20 @@ class Faults:
 
     def _cut_links(self, links, loss_percent=100):
         self._group.cut_links(links, loss_percent)
-        time.sleep(self._random.uniform(0.2, 2) * READ_LEASE_S)
+        time.sleep(duration_s := self._random.uniform(0.2, 2) * READ_LEASE_S)
         self._group.cut_links([])
+        return {"slow_links": links, "backoff_s": duration_s}
 
     @contextmanager
     def _isolate_node(self, name):
         """Cuts the node's links in one or both directions. Yields the event's fields."""
-        self._group.cut_links(self._choose_links(name))
+        self._group.cut_links(links := self._choose_links(name))
         lease_end_s = time.monotonic() + READ_LEASE_S
         fields = {"failed_nodes": [name], "delayed_nodes": [name], "lease_end_s": lease_end_s,
                   "last_check_s": lease_end_s}
         yield fields
-        fields["heal_s"] = time.monotonic()
+        heal_s = time.monotonic()
+        fields.update(heal_s=heal_s, slow_links=links, backoff_s=heal_s - lease_end_s + READ_LEASE_S)
         self._group.cut_links([])
 
     def _choose_links(self, name):
@@ -201,16 +204,16 @@ class Faults:
     def cut_one_link(self, primary, _):
         """Only a replica that is cut off from the primary may lose packets."""
         link, epoch = tuple(self._random.sample(NODE_NAMES, 2)), self._group.primary_status["epoch"]
-        self._cut_links(self._random.choice([[link], [link, link[::-1]]]))
+        fields = self._cut_links(self._random.choice([[link], [link, link[::-1]]]))
         self._group.wait_for_protection()
         names = link
         if self._group.primary_status["epoch"] == epoch:
             names = [name for name in link if primary in link and name != primary]
-        return {"slow_links": [link], "failed_nodes": names, "delayed_nodes": names}
+        return {**fields, "failed_nodes": names, "delayed_nodes": names}
 
     def make_links_lossy(self, *_):
-        self._cut_links(self._choose_links(name := self._choose_node()), loss_percent=20)
-        return {"failed_nodes": [name], "delayed_nodes": [name]}
+        fields = self._cut_links(self._choose_links(name := self._choose_node()), loss_percent=20)
+        return {**fields, "failed_nodes": [name], "delayed_nodes": [name]}
 
     def isolate_and_kill_primary(self, primary, replicas):
         """P1: whatever the primary emits while nothing reaches the replicas must not need its memory."""

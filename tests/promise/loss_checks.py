@@ -90,9 +90,9 @@ def check_live_connections(record):
         if earlier_count == 0 or later_index == len(later):
             continue
         before, after = earlier[earlier_count - 1], later[later_index]
-        # A node without a lease drops some packets and holds others, which leave when it has one again.
-        has_lease = any(0 < transit.sent_s - item.received_s < PROMPT_S
-                        for item in earlier[max(0, earlier_count - 100):earlier_count])
+        # A node that regains its lease emits the packets that it held, and discards a stale queue.
+        has_lease = any(PROMPT_S < transit.sent_s - item.received_s < 2 * PROMPT_S
+                        for item in earlier[max(0, earlier_count - 1000):earlier_count])
         is_held = any(overlaps(event, transit.sent_s, after.received_s)
                       and record.may_be_at(transit, event["holding_nodes"])
                       for event in record.find_events("holding_nodes"))
@@ -190,7 +190,7 @@ def check_fragments(record):
             continue
         verdict_s = max(map(judge.get_verdict_time, (first, last)))
         is_explained = any(judge.is_explained(transit, verdict_s) for transit in (first, last)) or any(
-            overlaps(event, first.sent_s - PROMPT_S, verdict_s)
+            overlaps(event, first.sent_s - PROMPT_S - event.get("backoff_s", 0), verdict_s)
             and record.may_be_at(first, [sender]) and record.may_be_at(last, [receiver])
             for event in record.find_events("slow_links")
             for link in event["slow_links"] for sender, receiver in (link, link[::-1]))

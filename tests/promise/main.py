@@ -142,17 +142,16 @@ def check_record(options):
     outage_s, opening_outage_s = (
         max((end_s - start_s for start_s, end_s in checks.find_outages(record, gaps)), default=0)
         for gaps in (record.gaps, record.opening_gaps))
+    failures = {name: violations for name, check in checks.CHECKS.items()
+                if (violations := list(check(record)))}
     print(f"{options.directory}: {len(record.transits)} packets sent, {len(record.emissions)} emitted,"
           f" {len(record.events)} events, {len({transit.epoch for transit in record.emissions})} epochs,"
           f" {len(record.run.get('lookups', []))} lookups, longest outage {outage_s * 1000:.0f} ms"
           + (f", and {opening_outage_s * 1000:.0f} ms for new connections" if opening_outage_s else ""))
-    failed_count = 0
-    for name, check in checks.CHECKS.items():
-        if violations := list(check(record)):
-            failed_count += 1
-            print(f"FAILED {name}: {len(violations)} violations", *violations[:3], sep="\n  ")
-    print(f"{len(checks.CHECKS) - failed_count} checks passed, {failed_count} failed")
-    return 1 if failed_count else 0
+    for name, violations in failures.items():
+        print(f"FAILED {name}: {len(violations)} violations", *violations[:3], sep="\n  ")
+    print(f"{len(checks.CHECKS) - len(failures)} checks passed, {len(failures)} failed", flush=True)
+    return 1 if failures else 0
 
 
 def main():
