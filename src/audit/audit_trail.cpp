@@ -67,7 +67,7 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
 
   const std::scoped_lock lock(mutex_);
   if (position.epoch != backfill_limit_.epoch) backfill_limit_ = position;
-  if (header.kind == log::BatchKind::kBarrier && group_) add_static_ports(events);
+  if (header.kind == log::BatchKind::kPolicy && group_) add_static_ports(events);
   if (queued_record_count_ + events.size() > options_.max_queued_record_count ||
       queue_.size() >= kMaxQueuedBlockCount) {
     statistics_.dropped_record_count.add(events.size());

@@ -80,7 +80,7 @@ bool LogSender::seal_batch_if_due() {
 
 void LogSender::record_policy_batch() {
   const log::BatchHeader header = context_.log.get_batch(context_.log.get_position().batch).get_header();
-  if (header.kind != log::BatchKind::kBarrier) return;
+  if (header.kind != log::BatchKind::kPolicy) return;
   policy_batch_ = header.position.batch;
   policy_transit_end_ns_ =
       std::max(policy_transit_end_ns_, context_.running_ns) + header.size_bytes * kPolicyByteNs;

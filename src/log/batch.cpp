@@ -43,7 +43,7 @@ std::optional<BatchView> BatchView::parse(Bytes bytes) {
       header.size_bytes % kLogWordBytes != 0 || header.checksum != compute_checksum(batch.get_bytes())) {
     return std::nullopt;
   }
-  const bool is_valid = header.kind == BatchKind::kBarrier ||
+  const bool is_valid = header.kind == BatchKind::kPolicy ||
                         (header.kind == BatchKind::kRecords && has_valid_segments(batch.get_body()));
   return is_valid ? std::optional(batch) : std::nullopt;
 }

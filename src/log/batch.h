@@ -22,7 +22,7 @@ constexpr std::size_t kLogWordBytes = 8;
 
 enum class BatchKind : std::uint8_t {
   kRecords = 0,  // The body is segments.
-  kBarrier = 1,  // The body is one opaque change that is ordered against every stream.
+  kPolicy = 1,   // The body is one opaque change that is ordered against every stream.
 };
 
 struct BatchHeader {
@@ -83,7 +83,7 @@ class BatchView {
   [[nodiscard]] Bytes get_bytes() const { return {data_, get_header().size_bytes}; }
   [[nodiscard]] Bytes get_body() const { return get_bytes().subspan(sizeof(BatchHeader)); }
 
-  // Calls visit(Bytes segment) for each segment. A barrier batch has none.
+  // Calls visit(Bytes segment) for each segment. A policy batch has none.
   template <class Visitor>
   void visit_segments(Visitor visit) const {
     if (get_header().kind != BatchKind::kRecords) return;

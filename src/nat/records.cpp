@@ -145,7 +145,7 @@ Bytes TrafficRecord::finish_record() {
 
 void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
   const log::BatchHeader header = batch.get_header();
-  if (header.kind == log::BatchKind::kBarrier) return extract_static_mapping_events(batch, events);
+  if (header.kind == log::BatchKind::kPolicy) return extract_static_mapping_events(batch, events);
   struct PoolRecord {
     PoolAccess access;
     NatEventKind kind;
@@ -182,7 +182,7 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
 // The streams become one segment. Records collect in a small buffer, so that `output` grows in large steps.
 bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts) {
   const Bytes bytes = batch.get_bytes();
-  if (batch.get_header().kind == log::BatchKind::kBarrier) {
+  if (batch.get_header().kind == log::BatchKind::kPolicy) {
     output.insert(output.end(), bytes.begin(), bytes.end());
     return false;
   }

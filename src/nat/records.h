@@ -28,10 +28,11 @@ enum class RecordType : std::uint8_t {
   kSpareRelease = 10,        // Returns the spare block in the PoolAccess.
   kQuarantineEnd = 11,       // Ends the recovery quarantine of the block in the PoolAccess early.
   // Unordered.
-  kTraffic = 6,    // A TrafficHeader and its entries.
-  kNotice = 7,     // A NoticeRecord.
-  kRuleBytes = 8,  // Part of the next barrier's firewall rules, in the order of its stream. See rule_stage.h.
-  kAnswers = 32,   // To the requests of a worker. See datapath/messages.h. They never reach a disk.
+  kTraffic = 6,  // A TrafficHeader and its entries.
+  kNotice = 7,   // A NoticeRecord.
+  kRuleBytes =
+      8,  // Part of the next policy batch's firewall rules, in the order of its stream. See rule_stage.h.
+  kAnswers = 32,  // To the requests of a worker. See datapath/messages.h. They never reach a disk.
 };
 
 constexpr bool is_state_record(std::uint8_t type) {

@@ -193,7 +193,7 @@ std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
   for (; get_monotonic_ns() < deadline_ns; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
     if (components_.follower.dispatcher.get_delivered_batch() < last_batch) continue;
     auto policy = components_.state.share_policy();
-    if (policy && policy->get_batch() >= components_.recorder.get_last_barrier_batch()) return policy;
+    if (policy && policy->get_batch() >= components_.recorder.get_last_policy_batch()) return policy;
   }
   return nullptr;
 }

@@ -36,7 +36,7 @@ class Host final : public group::StateHost {
   void set_committed_batch(BatchIndex batch) override;
   [[nodiscard]] BatchIndex get_applied_batch() const override { return follower_.state.get_applied_batch(); }
   [[nodiscard]] BatchIndex get_synced_batch() const override {
-    return disk_log_.is_paused() ? 0 : disk_log_.get_durable_batch(follower_.state.get_identity().log_id);
+    return disk_log_.is_paused() ? 0 : disk_log_.get_synced_batch(follower_.state.get_identity().log_id);
   }
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override {
     emit_controller_.set_durable_batch(batch, newest_synced_batch);

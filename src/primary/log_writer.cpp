@@ -38,13 +38,13 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   const auto previous = rows_.share_policy();
   std::shared_ptr<nat::Policy> policy = previous ? nullptr : initial_policy_;
   if (previous && is_recovery_) policy = nat::derive_recovery_policy(rows_, end.group_time_ms);
-  std::optional<Barrier> barrier;
+  std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.pool.prefault(*policy);
   if (policy)
-    barrier = {policy, nat::encode_policy(policy->get_data(),
-                                          previous ? nat::RuleSource::kPrevious : nat::RuleSource::kInline)};
+    policy_batch = {policy, nat::encode_policy(policy->get_data(), previous ? nat::RuleSource::kPrevious
+                                                                            : nat::RuleSource::kInline)};
   const std::lock_guard guard(seal_mutex_);
-  first_barrier_ = std::move(barrier);
+  first_policy_batch_ = std::move(policy_batch);
 }
 
 void LogWriter::begin_epoch(MonotonicNs now_ns) {
@@ -54,8 +54,8 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
   group_clock_.continue_after(end_.group_time_ms, now_ns);
   // Of a reload that the last primary did not finish. After a cancelled promotion, replay may need them.
   rows_.rule_stage.set_rules({});
-  barrier_ = std::exchange(first_barrier_, std::nullopt);
-  needs_batch_ = !barrier_;
+  policy_batch_ = std::exchange(first_policy_batch_, std::nullopt);
+  needs_batch_ = !policy_batch_;
   last_batch_ns_ = now_ns;
   has_begun_epoch_ = true;
 }
@@ -73,9 +73,9 @@ bool LogWriter::seal_batch() {
 
 bool LogWriter::append_batch(MonotonicNs now_ns) {
   const bool has_batch =
-      !is_flushed() || (!barrier_ && now_ns - last_batch_ns_ >= kMaxBatchIntervalNs &&
+      !is_flushed() || (!policy_batch_ && now_ns - last_batch_ns_ >= kMaxBatchIntervalNs &&
                         follower_.dispatcher.get_committed_batch() >= log_.get_last_batch());
-  if (!has_batch && !barrier_) return false;
+  if (!has_batch && !policy_batch_) return false;
   const peer::VotedTime time = wall_clock_.get_time(now_ns);
   const bool follows_recovery = is_recovery_ && end_.position.epoch != epoch_;
   const log::BatchHeader header{
@@ -88,8 +88,9 @@ bool LogWriter::append_batch(MonotonicNs now_ns) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;
   } else {
-    if (!nat::append_policy(rows_, sequencer_, log_, header, barrier_->policy, barrier_->body)) return false;
-    barrier_.reset();
+    if (!nat::append_policy(rows_, sequencer_, log_, header, policy_batch_->policy, policy_batch_->body))
+      return false;
+    policy_batch_.reset();
   }
   end_ = {log_.get_position(), header.group_time_ms};
   last_batch_ns_ = now_ns;
@@ -102,7 +103,7 @@ bool LogWriter::stop() {
   const std::unique_lock operator_lock(operator_mutex_, std::try_to_lock);
   const std::unique_lock seal_lock(seal_mutex_, std::try_to_lock);
   if (!operator_lock || !seal_lock) return false;
-  barrier_.reset();
+  policy_batch_.reset();
   if (has_begun_epoch_ && !is_flushed()) append_batch(clock_.get_monotonic_ns());
   follower_.replay.demote(has_begun_epoch_ ? std::optional(end_) : std::nullopt);
   has_begun_epoch_ = false;
@@ -115,7 +116,8 @@ bool LogWriter::stop() {
 bool LogWriter::arm_cut(const std::function<void(const recovery::StatePosition&)>& arm) {
   {
     const std::lock_guard guard(seal_mutex_);
-    if (!has_begun_epoch_ || open_epoch_ == 0) return false;  // A cut must not precede the first barrier.
+    if (!has_begun_epoch_ || open_epoch_ == 0)
+      return false;  // A cut must not precede the first policy batch.
     requested_cut_ = sequencer_.get_open_batch();
     arm({{epoch_, requested_cut_}, group_clock_.get_time(clock_.get_monotonic_ns())});
     needs_batch_ = true;
@@ -157,20 +159,20 @@ std::optional<BatchIndex> LogWriter::stage_rules(Epoch epoch, const nat::StagedR
   return last_cut;
 }
 
-bool LogWriter::submit_barrier(Epoch epoch, Barrier barrier) {
+bool LogWriter::submit_policy(Epoch epoch, PolicyBatch policy_batch) {
   return run_in_epoch(epoch, [&] {
-    nat::check_policy_conflicts(rows_, *barrier.policy);
+    nat::check_policy_conflicts(rows_, *policy_batch.policy);
     const std::lock_guard guard(seal_mutex_);
-    FTNAT_ASSERT(!barrier_);
-    barrier_ = std::move(barrier);
+    FTNAT_ASSERT(!policy_batch_);
+    policy_batch_ = std::move(policy_batch);
   });
 }
 
-BatchIndex LogWriter::withdraw_barrier(const nat::Policy& policy) {
+BatchIndex LogWriter::withdraw_policy(const nat::Policy& policy) {
   {
     const std::lock_guard guard(seal_mutex_);
-    // Another barrier is the first one of a later epoch.
-    if (barrier_ && barrier_->policy.get() == &policy) barrier_.reset();
+    // Another policy batch is the first one of a later epoch.
+    if (policy_batch_ && policy_batch_->policy.get() == &policy) policy_batch_.reset();
   }
   network_.wake();
   return policy.get_batch();

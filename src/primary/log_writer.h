@@ -1,5 +1,5 @@
-// The primary's end of the log: starts an epoch, seals the writers' streams into batches, and orders barriers
-// and snapshot cuts among them.
+// The primary's end of the log: starts an epoch, seals the writers' streams into batches, and orders policy
+// batches and snapshot cuts among them.
 //
 // An epoch is open from its first batch until stop(). Only then does it accept cuts and the operator's
 // inputs. Atomics are sequentially consistent.
@@ -15,7 +15,7 @@ namespace ftnat::primary {
 class LogWriter {
  public:
   // A batch that installs `policy`, of which `body` is the encoding.
-  struct Barrier {
+  struct PolicyBatch {
     std::shared_ptr<nat::Policy> policy;
     std::vector<std::uint8_t> body;
   };
@@ -35,8 +35,8 @@ class LogWriter {
   // while another task is in one of the functions below.
   bool stop();
 
-  // For ReplayDriver. Builds the barrier, if any, with which the epoch starts after `end`. A large policy
-  // takes longer than an election timeout, so the link task cannot.
+  // For ReplayDriver. Builds the policy batch, if any, with which the epoch starts after `end`. A large
+  // policy takes longer than an election timeout, so the link task cannot.
   void prepare_epoch(recovery::StatePosition end);
 
   // For snapshots. Calls arm(cut) so that no record after the cut exists yet, and has the cut sealed. Returns
@@ -50,11 +50,12 @@ class LogWriter {
   bool run_operator_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function);
   // Adds `rules` to later snapshots. Returns the last cut, which lacks them: their records must follow it.
   std::optional<BatchIndex> stage_rules(Epoch epoch, const nat::StagedRules& rules);
-  // Has `barrier` appended after the pending records. No writer may run until withdraw_barrier(). Throws
+  // Has `policy batch` appended after the pending records. No writer may run until withdraw_policy(). Throws
   // InputError if its policy conflicts with the rows.
-  bool submit_barrier(Epoch epoch, Barrier barrier);
-  // Cancels the barrier of `policy` if it is still pending. Returns its batch, or 0 if it was not appended.
-  BatchIndex withdraw_barrier(const nat::Policy& policy);
+  bool submit_policy(Epoch epoch, PolicyBatch policy_batch);
+  // Cancels the policy batch of `policy` if it is still pending. Returns its batch, or 0 if it was not
+  // appended.
+  BatchIndex withdraw_policy(const nat::Policy& policy);
 
   // Any thread calls the rest.
   // Throws NotPrimaryError if no epoch is open.
@@ -87,8 +88,9 @@ class LogWriter {
   std::mutex operator_mutex_;
   std::mutex seal_mutex_;
   nat::Executor operator_executor_ GUARDED_BY(operator_mutex_);
-  std::optional<Barrier> first_barrier_ GUARDED_BY(seal_mutex_);  // From prepare_epoch() to begin_epoch().
-  std::optional<Barrier> barrier_ GUARDED_BY(seal_mutex_);
+  std::optional<PolicyBatch> first_policy_batch_
+      GUARDED_BY(seal_mutex_);  // From prepare_epoch() to begin_epoch().
+  std::optional<PolicyBatch> policy_batch_ GUARDED_BY(seal_mutex_);
   bool has_begun_epoch_ GUARDED_BY(seal_mutex_) = false;
   BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
   recovery::StatePosition end_ GUARDED_BY(seal_mutex_);

@@ -39,7 +39,7 @@ std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
     case Phase::kLogRules:
       return log_rules(now_ns);
     case Phase::kDerivePolicy:  // After the rules, so that the replicas compile them while this node does.
-      derive_barrier();
+      derive_policy_batch();
       return enter_phase(Phase::kReleaseBlocks, now_ns);
     case Phase::kReleaseBlocks:
       if (!release_conflicting_blocks(now_ns)) break;
@@ -48,14 +48,14 @@ std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
     case Phase::kPauseWorkers:
       if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
       if (!pause_->is_complete()) break;
-      return enter_phase(Phase::kSubmitBarrier, now_ns);
-    case Phase::kSubmitBarrier:
+      return enter_phase(Phase::kSubmitPolicy, now_ns);
+    case Phase::kSubmitPolicy:
       if (!release_conflicting_blocks(now_ns)) break;  // The few that the workers have taken since.
-      if (!writer_.submit_barrier(epoch_, {barrier_.policy, std::move(barrier_.body)}))
+      if (!writer_.submit_policy(epoch_, {policy_batch_.policy, std::move(policy_batch_.body)}))
         throw NotPrimaryError(kEpochEndedMessage);
-      return enter_phase(Phase::kAwaitBarrier, now_ns);
-    case Phase::kAwaitBarrier:
-      if (!poll_barrier(now_ns)) break;
+      return enter_phase(Phase::kAwaitPolicy, now_ns);
+    case Phase::kAwaitPolicy:
+      if (!poll_policy_batch(now_ns)) break;
       pause_.reset();
       if (rules_.buffer) rows_.rule_compiler.discard_rules();
       return std::nullopt;
@@ -89,33 +89,33 @@ MonotonicNs SettingsChange::log_rules(MonotonicNs now_ns) {
   return now_ns + kRuleStepIntervalNs;
 }
 
-void SettingsChange::derive_barrier() {
+void SettingsChange::derive_policy_batch() {
   const auto compiled =
       rules_.buffer ? rows_.rule_compiler.compile_rules(rows_.layout, rules_).get() : nullptr;
   if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
-  barrier_.policy = nat::derive_policy(rows_, settings_, {}, {}, compiled.get());
-  rows_.pool.prefault(*barrier_.policy);
-  barrier_.body = nat::encode_policy(barrier_.policy->get_data(),
-                                     rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,
-                                     rules_.get_bytes());
+  policy_batch_.policy = nat::derive_policy(rows_, settings_, {}, {}, compiled.get());
+  rows_.pool.prefault(*policy_batch_.policy);
+  policy_batch_.body = nat::encode_policy(
+      policy_batch_.policy->get_data(), rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,
+      rules_.get_bytes());
 }
 
 bool SettingsChange::release_conflicting_blocks(MonotonicNs now_ns) {
   bool is_complete = false;
   const bool is_open = writer_.run_operator_inputs(epoch_, [&](nat::Executor& executor, GroupTimeMs now) {
-    is_complete = nat::release_conflicting_spare_blocks(executor, *barrier_.policy, now);
+    is_complete = nat::release_conflicting_spare_blocks(executor, *policy_batch_.policy, now);
   });
   if (!is_open) throw NotPrimaryError(kEpochEndedMessage);
   if (!is_complete && has_timed_out(now_ns, kAppendTimeoutNs)) throw std::runtime_error(kLogFullMessage);
   return is_complete;
 }
 
-bool SettingsChange::poll_barrier(MonotonicNs now_ns) {
-  if (rows_.share_policy() != barrier_.policy && writer_.is_epoch_open(epoch_) &&
+bool SettingsChange::poll_policy_batch(MonotonicNs now_ns) {
+  if (rows_.share_policy() != policy_batch_.policy && writer_.is_epoch_open(epoch_) &&
       !has_timed_out(now_ns, kAppendTimeoutNs)) {
     return false;
   }
-  last_batch_ = writer_.withdraw_barrier(*barrier_.policy);
+  last_batch_ = writer_.withdraw_policy(*policy_batch_.policy);
   if (last_batch_ == 0 && !writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
   if (last_batch_ == 0) throw std::runtime_error(kLogFullMessage);
   return true;

@@ -1,7 +1,7 @@
-// A reload on the primary: replaces the policy at one barrier batch, all or nothing.
+// A reload on the primary: replaces the policy at one policy batch, all or nothing.
 //
 // The slow parts, which are the transfer of new firewall rules and their compilation, happen while the
-// workers run. The workers pause only for the last check for conflicts and the barrier itself.
+// workers run. The workers pause only for the last check for conflicts and the policy batch itself.
 #pragma once
 
 #include "primary/operator_change.h"
@@ -23,19 +23,19 @@ class SettingsChange final : public OperatorChange {
     kDerivePolicy,
     kReleaseBlocks,
     kPauseWorkers,
-    kSubmitBarrier,
-    kAwaitBarrier,
+    kSubmitPolicy,
+    kAwaitPolicy,
   };
 
   // These return the time of the next step.
   MonotonicNs enter_phase(Phase phase, MonotonicNs now_ns);
   MonotonicNs log_rules(MonotonicNs now_ns);
 
-  void derive_barrier();
+  void derive_policy_batch();
   // Returns false, and must be repeated, if the operator's stream is full.
   bool release_conflicting_blocks(MonotonicNs now_ns);
-  // Returns whether the barrier is in the log.
-  bool poll_barrier(MonotonicNs now_ns);
+  // Returns whether the policy batch is in the log.
+  bool poll_policy_batch(MonotonicNs now_ns);
   // Whether timeout_ns has passed since the first call for the current wait.
   bool has_timed_out(MonotonicNs now_ns, MonotonicNs timeout_ns);
 
@@ -46,7 +46,7 @@ class SettingsChange final : public OperatorChange {
   std::optional<MonotonicNs> wait_start_ns_;
   nat::StagedRules rules_;  // Empty unless the firewall rules change.
   std::size_t logged_rule_bytes_ = 0;
-  LogWriter::Barrier barrier_;
+  LogWriter::PolicyBatch policy_batch_;
   std::optional<log::WorkerPause> pause_;
 };
 

@@ -64,7 +64,7 @@ void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> 
       buffer.apply_additions();
       counters.copy_cuts_before(header.position.batch);
     }
-    if (header.kind == log::BatchKind::kBarrier) {
+    if (header.kind == log::BatchKind::kPolicy) {
       buffer.apply_additions();
       const auto policy = nat::decode_policy_differences(batch.get_body());
       if (policy && policy->resets_rule_counters) counters.reset_rule_counters();

@@ -57,7 +57,7 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   const auto lock = acquire_lock();
   chain_log_id_ = result.log_id;
   chain_end_ = result.last_snapshot;
-  durable_batch_ = result.end.position.batch;
+  synced_batch_ = result.end.position.batch;
   return result.end;
 }
 
@@ -89,7 +89,7 @@ void DiskStore::append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_
   log_file_ = std::move(file);
   range.last_batch = last_batch;
   log_range_ = range;
-  update_durable_batch();
+  update_synced_batch();
 }
 
 void DiskStore::sync_log() {
@@ -108,21 +108,21 @@ void DiskStore::sync_log_file() {
     throw;
   }
   log_range_.synced_batch = log_range_.last_batch;
-  update_durable_batch();
+  update_synced_batch();
 }
 
 // The caller holds mutex_.
-void DiskStore::update_durable_batch() {
+void DiskStore::update_synced_batch() {
   FTNAT_ASSERT(log_range_.synced_batch <= log_range_.last_batch);
-  const bool extends_chain = log_range_.log_id == chain_log_id_ && log_range_.base_batch <= durable_batch_;
-  if (extends_chain) durable_batch_ = std::max(durable_batch_.load(), log_range_.synced_batch);
+  const bool extends_chain = log_range_.log_id == chain_log_id_ && log_range_.base_batch <= synced_batch_;
+  if (extends_chain) synced_batch_ = std::max(synced_batch_.load(), log_range_.synced_batch);
   gap_end_batch_ =
       extends_chain || log_range_.last_batch == 0 ? 0 : std::max<BatchIndex>(log_range_.base_batch, 1);
 }
 
-BatchIndex DiskStore::get_durable_batch(std::uint64_t log_id) const {
+BatchIndex DiskStore::get_synced_batch(std::uint64_t log_id) const {
   if (chain_log_id_ != log_id) return 0;
-  const BatchIndex batch = durable_batch_;
+  const BatchIndex batch = synced_batch_;
   return chain_log_id_ == log_id ? batch : 0;
 }
 
@@ -137,8 +137,8 @@ void DiskStore::remove_log() {
   auto lock = acquire_lock();
   log_file_.reset();
   log_range_ = {};
-  durable_batch_ = chain_end_.position.batch;
-  update_durable_batch();
+  synced_batch_ = chain_end_.position.batch;
+  update_synced_batch();
   remove_files_if(lock, [](const StoredFile& file) { return file.is_log; });
 }
 
@@ -163,7 +163,7 @@ void DiskStore::forget_missing_files() {
   chain_log_id_ = 0;
   log_file_.reset();
   log_range_ = {};
-  update_durable_batch();
+  update_synced_batch();
 }
 
 void DiskStore::begin_snapshot() {
@@ -200,11 +200,11 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   const bool is_full = info.base_batch == 0;
   if (chain_log_id_ != log_id) {
     chain_log_id_ = 0;
-    durable_batch_ = 0;
+    synced_batch_ = 0;
   }
-  durable_batch_ = std::max(durable_batch_.load(), info.position.batch);
+  synced_batch_ = std::max(synced_batch_.load(), info.position.batch);
   chain_log_id_ = log_id;
-  update_durable_batch();
+  update_synced_batch();
   chain_end_ = info;
   if (is_full) full_bytes_ = snapshot_bytes_;
   increment_bytes_ = is_full ? 0 : increment_bytes_ + snapshot_bytes_;

@@ -31,7 +31,7 @@ class DiskStore {
   // These queries take no lock, so they do not wait for the disk.
   // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only with remove_log(),
   // or when a snapshot finds that files have disappeared.
-  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t log_id) const;
+  [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const;
   // Whether the log that was last written cannot be replayed until there is a newer snapshot.
   [[nodiscard]] bool has_log_gap() const { return get_gap_end_batch() != 0; }
   // The earliest cut of such a snapshot, or 0.
@@ -74,7 +74,7 @@ class DiskStore {
   };
 
   [[nodiscard]] std::unique_lock<std::mutex> acquire_lock() const;
-  void update_durable_batch();
+  void update_synced_batch();
   void forget_missing_files();
   void sync_log_file();
   StoredFile create_name(std::uint64_t log_id, bool is_log);
@@ -92,10 +92,10 @@ class DiskStore {
   std::uint64_t log_bytes_ GUARDED_BY(mutex_) = 0;
   LogRange log_range_ GUARDED_BY(mutex_);
 
-  // Written under mutex_, and read without it. Sequentially consistent: get_durable_batch() reads the batch
+  // Written under mutex_, and read without it. Sequentially consistent: get_synced_batch() reads the batch
   // between two reads of the log ID.
   std::atomic<std::uint64_t> chain_log_id_{0};  // Of the snapshots that load() would use; 0 while it changes.
-  std::atomic<BatchIndex> durable_batch_{0};
+  std::atomic<BatchIndex> synced_batch_{0};
   std::atomic<BatchIndex> gap_end_batch_{0};
 
   // Owned by the thread that writes snapshots.

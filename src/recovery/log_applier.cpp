@@ -24,14 +24,13 @@ bool LogApplier::apply_batches(std::span<const log::BatchView> batches, const Re
       std::min(kMaxRoundBytes, spare_slot_count / 2 * nat::kMinInsertionRecordBytes);
   while (!batches.empty()) {
     std::size_t count = 1;
-    if (batches[0].get_header().kind == log::BatchKind::kBarrier) {
-      if (!apply_barrier(batches[0])) return false;
+    if (batches[0].get_header().kind == log::BatchKind::kPolicy) {
+      if (!apply_policy_batch(batches[0])) return false;
     } else {
       std::size_t size_bytes = batches[0].get_bytes().size();
       for (; count < batches.size(); ++count) {
         const log::BatchHeader header = batches[count].get_header();
-        if (header.kind == log::BatchKind::kBarrier || size_bytes + header.size_bytes > max_round_bytes)
-          break;
+        if (header.kind == log::BatchKind::kPolicy || size_bytes + header.size_bytes > max_round_bytes) break;
         size_bytes += header.size_bytes;
       }
       if (!apply_round(batches.first(count), size_bytes, options)) return false;
@@ -64,7 +63,7 @@ void LogApplier::compile_policy(log::BatchView batch) {
   state_.pool.prefault(*compiled_policy_);
 }
 
-bool LogApplier::apply_barrier(log::BatchView batch) {
+bool LogApplier::apply_policy_batch(log::BatchView batch) {
   compile_policy(batch);
   const std::shared_ptr<nat::Policy> policy = std::move(compiled_policy_);
   state_.rule_stage.set_rules({});

@@ -1,6 +1,6 @@
 // Applies batches to a state in the recorded order, on any number of threads. It installs the policies of the
-// barriers, and passes each state record to a function: one that runs its input (replayer.h), or one that
-// stores its rows (row_loader.h).
+// policy batches, and passes each state record to a function: one that runs its input (replayer.h), or one
+// that stores its rows (row_loader.h).
 //
 // Subscribers are divided among the threads. A record runs when its subscriber, and its address if it has a
 // pool access, have reached the recorded sequence numbers; so threads wait for each other only at the port
@@ -30,8 +30,8 @@ class LogApplier {
   LogApplier(nat::NatState& state, RecordFunction apply_record)
       : state_(state), apply_record_(apply_record), lanes_(state.get_writer_count()) {}
 
-  // `batches` are consecutive and follow the state. Returns false if a record or a barrier does not fit the
-  // state, which is then unusable. Traffic counters are left to fold_counters().
+  // `batches` are consecutive and follow the state. Returns false if a record or a policy batch does not fit
+  // the state, which is then unusable. Traffic counters are left to fold_counters().
   bool apply_batches(std::span<const log::BatchView> batches, const ReplayOptions& options = {});
   // Does the slow part of applying the policy batch that follows the state, and changes nothing that the
   // workers read. apply_batches() does it otherwise.
@@ -56,9 +56,9 @@ class LogApplier {
   };
   enum class Readiness : std::uint8_t { kReady, kWaitsForSubscriber, kWaitsForAddress };
 
-  bool apply_barrier(log::BatchView batch);
+  bool apply_policy_batch(log::BatchView batch);
   // Starts to compile the staged rules, once they are complete, on another thread. So replay, and the disk
-  // log behind it, goes on until their barrier, and a takeover before that does not wait for them.
+  // log behind it, goes on until their policy batch, and a takeover before that does not wait for them.
   nat::RuleCompiler::Result compile_staged_rules();
   bool apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
                    const ReplayOptions& options);

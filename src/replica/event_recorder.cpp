@@ -10,7 +10,7 @@ EventRecorder::EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_
 
 void EventRecorder::record_batch(log::BatchView batch) {
   const log::BatchHeader header = batch.get_header();
-  if (header.kind == log::BatchKind::kBarrier) last_barrier_batch_ = header.position.batch;
+  if (header.kind == log::BatchKind::kPolicy) last_policy_batch_ = header.position.batch;
   record_held_batches(header);
   if (audit_sink_ == nullptr && ipfix_exporter_ == nullptr) return;
   events_.clear();
@@ -35,7 +35,7 @@ void EventRecorder::hold_batch(log::BatchView batch) {
 }
 
 void EventRecorder::skip_to(LogPosition position, bool is_from_disk) {
-  last_barrier_batch_ = 0;
+  last_policy_batch_ = 0;
   const LogPosition trail_position = cursor_.skip_to(position, is_from_disk);
   if (audit_sink_ != nullptr) audit_sink_->skip_to(trail_position);
 }

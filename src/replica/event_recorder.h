@@ -33,8 +33,8 @@ class EventRecorder {
   [[nodiscard]] audit::AuditCursor& get_cursor() { return cursor_; }
   // When the last recorded batch was sealed, or 0.
   [[nodiscard]] WallTimeMs get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
-  // The last barrier recorded since skip_to(), or 0.
-  [[nodiscard]] BatchIndex get_last_barrier_batch() const { return last_barrier_batch_; }
+  // The last policy batch recorded since skip_to(), or 0.
+  [[nodiscard]] BatchIndex get_last_policy_batch() const { return last_policy_batch_; }
 
  private:
   void report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events);
@@ -45,7 +45,7 @@ class EventRecorder {
   audit::AuditCursor cursor_;
   std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
   Relaxed<WallTimeMs> last_wall_time_ms_;
-  std::atomic<BatchIndex> last_barrier_batch_{0};
+  std::atomic<BatchIndex> last_policy_batch_{0};
 };
 
 }  // namespace ftnat::replica

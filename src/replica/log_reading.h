@@ -23,7 +23,7 @@ inline BatchRange read_batches(const log::BatchLog& log, BatchIndex after, Batch
   BatchRange range;
   for (BatchIndex index = after + 1; index <= last && range.size_bytes < max_bytes; ++index) {
     const log::BatchView batch = log.get_batch(index);
-    const bool is_policy = batch.get_header().kind == log::BatchKind::kBarrier;
+    const bool is_policy = batch.get_header().kind == log::BatchKind::kPolicy;
     if (is_policy && !range.batches.empty()) break;
     range.batches.push_back(batch);
     range.size_bytes += batch.get_bytes().size();

@@ -186,7 +186,7 @@ bool ReplayDriver::replay_batches(BatchIndex last_batch, std::size_t max_bytes,
     return false;
   }
   const log::BatchHeader header = batches.back().get_header();
-  if (header.kind == log::BatchKind::kBarrier) {
+  if (header.kind == log::BatchKind::kPolicy) {
     replayer_.compile_policy(batches.back());
     if (!poll_worker_pause()) return false;
   }

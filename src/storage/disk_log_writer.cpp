@@ -60,7 +60,7 @@ MonotonicNs DiskLogWriter::get_write_duration_ns() const {
 }
 
 bool DiskLogWriter::is_current(std::uint64_t log_id) const {
-  return !is_paused_ && get_durable_batch(log_id) != 0 && !store_.has_log_gap() &&
+  return !is_paused_ && get_synced_batch(log_id) != 0 && !store_.has_log_gap() &&
          get_write_duration_ns() < kSlowWriteNs;
 }
 

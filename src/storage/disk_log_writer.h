@@ -37,8 +37,8 @@ class DiskLogWriter final : public Task {
   bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // `log_id` is the node's current one.
-  [[nodiscard]] BatchIndex get_durable_batch(std::uint64_t log_id) const {
-    return store_.get_durable_batch(log_id);
+  [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const {
+    return store_.get_synced_batch(log_id);
   }
   // How long the running write and sync have taken so far, or 0.
   [[nodiscard]] MonotonicNs get_write_duration_ns() const;

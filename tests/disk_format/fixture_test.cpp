@@ -35,7 +35,7 @@ TEST_P(DiskFormat, OpensWholeWithoutTheRules) {
       [&](LogPosition, log::BatchView batch) {
         events += describe_events(batch);
         parts |= collect_record_parts(batch);
-        barrier_count += batch.get_header().kind == log::BatchKind::kBarrier ? 1 : 0;
+        barrier_count += batch.get_header().kind == log::BatchKind::kPolicy ? 1 : 0;
       },
       GetParam());
   EXPECT_EQ(events + describe_state(state, result.end.position),

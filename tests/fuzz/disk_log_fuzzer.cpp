@@ -35,7 +35,7 @@ void edit_batches(Batches& batches, Bytes edits) {
     auto& batch = batches[edits[offset] % batches.size()];
     const auto header = load_unaligned<log::BatchHeader>(batch.data());
     const auto body = std::span(batch).subspan(sizeof header);
-    if (body.empty() || header.kind == log::BatchKind::kBarrier) continue;
+    if (body.empty() || header.kind == log::BatchKind::kPolicy) continue;
     body[load_unaligned<std::uint16_t>(&edits[offset + 1]) % body.size()] = edits[offset + 3];
     log::finish_batch(header, batch);
   }

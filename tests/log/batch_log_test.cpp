@@ -9,7 +9,7 @@ namespace ftnat::log {
 namespace {
 
 std::vector<std::uint8_t> build_filled_batch(LogPosition position, std::size_t body_bytes) {
-  return build_batch({.kind = BatchKind::kBarrier, .position = position},
+  return build_batch({.kind = BatchKind::kPolicy, .position = position},
                      std::vector<std::uint8_t>(body_bytes, position.batch.get_value()));
 }
 

@@ -96,7 +96,7 @@ TEST_F(DiskStoreTest, ARestartExtendsTheLogOnlyIfNoFileIsDamaged) {
   store_batch(restarted, history_.run_batch());
   restarted.sync_log();
   digests_[get_last_batch()] = history_.nat.get_state().compute_digest();
-  EXPECT_EQ(restarted.get_durable_batch(kTestLogId), get_last_batch());
+  EXPECT_EQ(restarted.get_synced_batch(kTestLogId), get_last_batch());
   EXPECT_EQ(load_and_check(), get_last_batch());
 
   files_->create_file("0000000009-0000000000000007.snapshot");
@@ -112,9 +112,9 @@ TEST_F(DiskStoreTest, RemovingALoadedLogLowersTheDurableBatch) {
   nat::NatState state(SampleHistory::get_layout(), 1);
   DiskStore restarted(*files_);
   restarted.load(state);
-  EXPECT_EQ(restarted.get_durable_batch(kTestLogId), get_last_batch());
+  EXPECT_EQ(restarted.get_synced_batch(kTestLogId), get_last_batch());
   restarted.remove_log();
-  EXPECT_EQ(restarted.get_durable_batch(kTestLogId), load_and_check());
+  EXPECT_EQ(restarted.get_synced_batch(kTestLogId), load_and_check());
 }
 
 TEST_F(DiskStoreTest, StartsAgainOnADiskThatComesBackEmpty) {
@@ -123,10 +123,10 @@ TEST_F(DiskStoreTest, StartsAgainOnADiskThatComesBackEmpty) {
   write_batches(2);
   std::filesystem::remove_all(directory_.get_path());
   store_.begin_snapshot();
-  EXPECT_EQ(store_.get_durable_batch(kTestLogId), 0);
+  EXPECT_EQ(store_.get_synced_batch(kTestLogId), 0);
   write_snapshot();
   write_batches(2);
-  EXPECT_EQ(store_.get_durable_batch(kTestLogId), get_last_batch());
+  EXPECT_EQ(store_.get_synced_batch(kTestLogId), get_last_batch());
   EXPECT_EQ(load_and_check(), get_last_batch());
 }
 

@@ -31,7 +31,7 @@ class StagedRulesTest : public testing::Test {
       primary_snapshots_.push_back(history_.take_snapshot(0));
     }
     log::BatchHeader header = log::BatchView(batches_.back().data()).get_header();
-    header.kind = log::BatchKind::kBarrier;
+    header.kind = log::BatchKind::kPolicy;
     ++header.position.batch;
     batches_.push_back(
         log::build_batch(header, nat::encode_policy(policy_->get_data(), nat::RuleSource::kStaged, *buffer)));

@@ -33,7 +33,7 @@ TEST_F(CommitDispatcherTest, DeliversEachCommittedBatchOnce) {
   EXPECT_EQ(replica_.stored_batches, (BatchIndexes{1, 2, 3}));
   EXPECT_EQ(replica_.audit_sink.batches, replica_.stored_batches);
   EXPECT_GT(replica_.audit_sink.event_count, 0);
-  EXPECT_EQ(replica_.recorder.get_last_barrier_batch(), 1);
+  EXPECT_EQ(replica_.recorder.get_last_policy_batch(), 1);
 }
 
 TEST_F(CommitDispatcherTest, DeliversButRetainsBatchesThatAreNotReplayed) {

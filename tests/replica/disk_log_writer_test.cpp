@@ -73,7 +73,7 @@ class DiskLogWriterTest : public testing::Test {
     writer_.step(clock_.get_monotonic_ns());
     EXPECT_EQ(std::exchange(sync_count_, 0), expects_error ? 0 : 1);
     EXPECT_EQ(std::exchange(error_count_, 0), expects_error ? 1 : 0);
-    return writer_.get_durable_batch(kHistory);
+    return writer_.get_synced_batch(kHistory);
   }
   void write_snapshot(const std::vector<std::uint8_t>& snapshot) {
     store_.begin_snapshot();
@@ -136,7 +136,7 @@ TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
     const auto batch = log::build_batch({.position = {1, ++last_batch}}, body);
     writer.queue_batches(std::array{log::BatchView(batch.data())}, kHistory);
   };
-  const auto is_durable = [&] { return writer.get_durable_batch(kHistory) == last_batch; };
+  const auto is_durable = [&] { return writer.get_synced_batch(kHistory) == last_batch; };
   queue_record(false);
   EXPECT_TRUE(writer.get_wakeup().take_signal());
   writer.step(1);
@@ -177,7 +177,7 @@ TEST_F(DiskLogWriterTest, ASnapshotOfTheOldHistoryKeepsTheLogOfTheNewOne) {
   EXPECT_EQ(write_batch(), 0);
   write_snapshot(snapshot);
   check_log_is_durable();
-  EXPECT_EQ(writer_.get_durable_batch(kHistory + 1), 0);
+  EXPECT_EQ(writer_.get_synced_batch(kHistory + 1), 0);
 }
 
 }  // namespace

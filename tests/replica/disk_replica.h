@@ -55,8 +55,8 @@ class DiskReplica final : public SteppedReplica {
                                                  primary.take_snapshot(held ? held->position.batch : 0)));
   }
 
-  BatchIndex get_durable_batch() {
-    return writer.get_log().get_durable_batch(follower.state.get_identity().log_id);
+  BatchIndex get_synced_batch() {
+    return writer.get_log().get_synced_batch(follower.state.get_identity().log_id);
   }
 
   SampleHistory primary;

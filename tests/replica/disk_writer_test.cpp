@@ -50,7 +50,7 @@ class DiskWriterTest : public testing::Test {
   // Expects that a new batch becomes durable without more snapshots from the primary than the disk asks for.
   void check_new_batch_is_durable() {
     const BatchIndex batch = replica_->append_batch();
-    EXPECT_TRUE(run_until([&] { return replica_->get_durable_batch() >= batch; }));
+    EXPECT_TRUE(run_until([&] { return replica_->get_synced_batch() >= batch; }));
     check_restart(batch);
   }
 
@@ -87,7 +87,7 @@ class DiskErrorTest : public DiskWriterTest, public testing::WithParamInterface<
 TEST_P(DiskErrorTest, TheBacklogIsWrittenOnceTheDiskReturns) {
   start_replica(config::Standby::kHot, kHourS);
   check_new_batch_is_durable();
-  const BatchIndex last_durable_batch = replica_->get_durable_batch();
+  const BatchIndex last_durable_batch = replica_->get_synced_batch();
   fail_disk(GetParam());
   BatchIndex last_batch = 0;
   for (int step = 0; step < 60; ++step) {
@@ -95,10 +95,10 @@ TEST_P(DiskErrorTest, TheBacklogIsWrittenOnceTheDiskReturns) {
     runner_.run_for(10);
   }
   EXPECT_NE(get_error(), "");
-  EXPECT_LE(replica_->get_durable_batch(), last_durable_batch);
+  EXPECT_LE(replica_->get_synced_batch(), last_durable_batch);
   EXPECT_LE(replica_->disk.list_files().size(), 3) << "each retry must not leave a file";
   replica_->disk.set_fault_hook({});
-  EXPECT_TRUE(run_until([&] { return replica_->get_durable_batch() == last_batch; }));
+  EXPECT_TRUE(run_until([&] { return replica_->get_synced_batch() == last_batch; }));
   EXPECT_EQ(get_error(), "");
   check_new_batch_is_durable();
 }
@@ -210,7 +210,7 @@ TEST_F(DiskWriterTest, ASnapshotWaitsForTheAuditTrailFor30Seconds) {
   EXPECT_EQ(get_error(), "");
   runner_.run_for(200);
   EXPECT_THAT(get_error(), HasSubstr("cannot write the audit trail"));
-  EXPECT_EQ(replica_->get_durable_batch(), 0);
+  EXPECT_EQ(replica_->get_synced_batch(), 0);
   audit_sink_.is_blocked = false;
   EXPECT_TRUE(runner_.run_until([&] { return get_error().empty(); }, 5100));
   check_new_batch_is_durable();

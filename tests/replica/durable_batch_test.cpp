@@ -93,7 +93,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
     const BatchIndex batch = replica_->append_batch();
     ASSERT_TRUE(wait_until([&] {
       run_batches(1);
-      return replica_->get_durable_batch() >= batch;
+      return replica_->get_synced_batch() >= batch;
     }));
   }
 
@@ -133,7 +133,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
   }
 
   void record_power_loss() {
-    const BatchIndex durable_batch = replica_->get_durable_batch();
+    const BatchIndex durable_batch = replica_->get_synced_batch();
     const BatchIndex highest_batch = power_losses_.empty() ? 0 : power_losses_.back().highest_durable_batch;
     RecordSet records;
     for (const audit::AuditFile& file :

@@ -16,7 +16,7 @@ TEST(LogWriterTest, EpochOpensWithItsFirstBatch) {
   EXPECT_FALSE(node.writer.arm_cut([](const recovery::StatePosition& /*cut*/) {}));
   ASSERT_TRUE(node.writer.seal_batch());
   EXPECT_EQ(node.writer.get_open_epoch(), 1);
-  EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kBarrier);
+  EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kPolicy);
   EXPECT_EQ(node.rows.get_policy().get_settings(), LogNode::get_initial_settings());
 }
 
@@ -46,7 +46,7 @@ TEST(LogWriterTest, OnlyTheFirstBatchOfARecoveryHasTheFlagAndStartsABranch) {
   node.writer.start(5001, true);
   node.step_follower();
   ASSERT_TRUE(node.writer.seal_batch());
-  EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kBarrier);
+  EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kPolicy);
   const std::uint64_t second_flags = get_last_header(node).get_branch_id()
                                      << log::BatchHeader::kBranchIdShift;
   EXPECT_NE(second_flags, first_flags);

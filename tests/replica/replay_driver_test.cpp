@@ -66,7 +66,7 @@ TEST_P(ReplayDriverTest, ACancelledPromotionDoesNotCompleteALaterOne) {
 
 TEST_P(ReplayDriverTest, DivergenceDiscardsTheStateAndPreventsThePromotion) {
   const std::vector<std::uint8_t> invalid_policy(8, 0xFF);
-  const auto batch = log::build_batch({.kind = log::BatchKind::kBarrier, .position = {1, 3}}, invalid_policy);
+  const auto batch = log::build_batch({.kind = log::BatchKind::kPolicy, .position = {1, 3}}, invalid_policy);
   ASSERT_TRUE(replica_.log.append(log::BatchView(batch.data())));
   replica_.start_epoch(2);
   replica_.step_follower();

@@ -211,7 +211,7 @@ void ObservedHost::report_batch(LogPosition parent, LogPosition position) {
   record.time = {
       batch.get_header().group_time_ms,
       std::max(record.time.latest_ms, components.group_clock.get_time(process_.get_clock().peek_ns()))};
-  if (batch.get_header().kind == log::BatchKind::kBarrier) record.digest.reset();
+  if (batch.get_header().kind == log::BatchKind::kPolicy) record.digest.reset();
   batch.visit_segments([&](Bytes segment) {
     log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
       if (type == static_cast<std::uint8_t>(nat::RecordType::kTraffic)) {

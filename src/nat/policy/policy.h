@@ -1,5 +1,5 @@
 // The configuration as replicated state: the settings, the numbering of the external addresses and the key of
-// the port hash, with the look-up structures for them. Immutable once installed. A barrier batch replaces it.
+// the port hash, with the look-up structures for them. Immutable once installed. A policy batch replaces it.
 #pragma once
 
 #include <algorithm>
@@ -43,7 +43,7 @@ struct RecoveryQuarantine {
 };
 static_assert(sizeof(RecoveryQuarantine) == 8, "an encoded policy has its bytes");
 
-// What a barrier batch and a snapshot store.
+// What a policy batch and a snapshot store.
 struct PolicyData {
   HashKey hash_key{};
   NatSettings settings;

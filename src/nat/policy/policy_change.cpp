@@ -87,7 +87,7 @@ bool has_drained_address(const NatState& state, const Policy& policy) {
 
 bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& log, log::BatchHeader header,
                    std::shared_ptr<Policy> policy, Bytes body) {
-  header.kind = log::BatchKind::kBarrier;
+  header.kind = log::BatchKind::kPolicy;
   header.position.batch = sequencer.get_open_batch();
   if (!log.append(log::BatchView(log::build_batch(header, body).data()))) return false;
   sequencer.open_batch(header.position.batch + 1);

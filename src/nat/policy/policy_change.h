@@ -1,4 +1,4 @@
-// Derives the next policy from new settings, and installs a policy as a barrier in the log.
+// Derives the next policy from new settings, and installs a policy as a batch of the log.
 #pragma once
 
 #include "log/sequencer.h"
@@ -20,8 +20,8 @@ std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeM
 // Whether a draining address has no port block left, so that deriving the policy again would retire it.
 bool has_drained_address(const NatState& state, const Policy& policy);
 
-// Appends the barrier with `body`, the encoding of `policy`, and installs it. No writer may be running and
-// the sequencer has no records. Returns false if the log is full.
+// Appends the policy batch with `body`, the encoding of `policy`, and installs it. No writer may be running
+// and the sequencer has no records. Returns false if the log is full.
 bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& log, log::BatchHeader header,
                    std::shared_ptr<Policy> policy, Bytes body);
 

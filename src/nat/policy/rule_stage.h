@@ -1,6 +1,6 @@
-// Firewall rules on their way to a barrier. They can take 20 MB, and nothing commits while one batch of that
-// size crosses a link. So the primary logs their encoding as small records among the traffic, and the barrier
-// then refers to it. Until then the bytes are logged state, which no verdict reads.
+// Firewall rules on their way to a policy batch. They can take 20 MB, and nothing commits while one batch of
+// that size crosses a link. So the primary logs their encoding as small records among the traffic, and the
+// policy batch then refers to it. Until then the bytes are logged state, which no verdict reads.
 #pragma once
 
 #include <memory>
@@ -32,7 +32,7 @@ class RuleStage {
   // Does nothing if other rules are staged by now.
   void remove_rules(const StagedRules& rules);
   // `record` is of type kRuleBytes. One that does not continue the staged bytes is ignored: either a
-  // primary's snapshot had them already, or the barrier will find that its hash differs.
+  // primary's snapshot had them already, or the policy batch will find that its hash differs.
   void apply_record(Bytes record);
 
  private:

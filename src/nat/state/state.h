@@ -39,7 +39,7 @@ class NatState {
 
   // For writers and workers, which never run during install_policy(). There must be a policy.
   [[nodiscard]] const Policy& get_policy() const { return *policy_; }
-  // For other threads. Null before the first barrier.
+  // For other threads. Null before the first policy batch.
   [[nodiscard]] std::shared_ptr<const Policy> share_policy() const;
   void install_policy(std::shared_ptr<const Policy> policy);
 

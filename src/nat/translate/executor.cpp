@@ -89,7 +89,7 @@ Decision Executor::process_locked(StateRecord record, bool may_create) {
 }
 
 Decision Executor::decide(Transaction& transaction, const StateRecord& record, bool is_change) {
-  const BatchIndex batch = is_change ? commit(transaction) : transaction.get_dependency();
+  const BatchIndex batch = is_change ? append_and_apply(transaction) : transaction.get_dependency();
   if (transaction.is_insertion()) created_count_.add();
   if (transaction.get_rule() != kNoIndex) add_traffic_entry(transaction.get_rule(), 0);
   Decision decision = get_passing_decision(transaction.get_connection(), record.input.key.side, batch);
@@ -105,7 +105,7 @@ Decision Executor::decide(Transaction& transaction, const StateRecord& record, b
 BatchIndex Executor::execute(StateRecord record) {
   if (!stream_.has_space(kMaxStateRecordBytes)) return 0;
   std::optional<Transaction> transaction(std::in_place, state_, writer_, record);
-  const BatchIndex batch = transaction->plan(CreationMode::kRefused) ? commit(*transaction) : 0;
+  const BatchIndex batch = transaction->plan(CreationMode::kRefused) ? append_and_apply(*transaction) : 0;
   const bool needs_reservation = transaction->get_ports().needs_reservation();
   transaction.reset();
   if (needs_reservation) reserve_ports(record.subscriber, record.time_ms);
@@ -119,7 +119,7 @@ bool Executor::reserve_ports(std::uint32_t subscriber, GroupTimeMs now) {
     if (!stream_.has_space(kMaxStateRecordBytes)) return kNoIndex;
     StateRecord record{.type = RecordType::kReservation, .subscriber = subscriber, .time_ms = now};
     Transaction transaction(state_, writer_, record);
-    has_reserved |= transaction.plan(CreationMode::kRefused) && commit(transaction) != 0;
+    has_reserved |= transaction.plan(CreationMode::kRefused) && append_and_apply(transaction) != 0;
     return transaction.get_ports().get_full_address();
   };
   const std::uint32_t full_address = try_reserve();
@@ -138,7 +138,7 @@ bool Executor::execute_for_block(RecordType type, std::uint32_t block, GroupTime
          execute({.type = type, .subscriber = owner, .time_ms = now, .pool = access}) != 0;
 }
 
-BatchIndex Executor::commit(Transaction& transaction) {
+BatchIndex Executor::append_and_apply(Transaction& transaction) {
   StateRecordBuffer buffer;
   const BatchIndex batch = stream_.append(transaction.encode_record(buffer), transaction.get_dependency());
   transaction.apply(batch);

@@ -61,7 +61,7 @@ class Executor {
   }
   Decision process_locked(StateRecord record, bool may_create);
   Decision decide(Transaction& transaction, const StateRecord& record, bool is_change);
-  BatchIndex commit(Transaction& transaction);
+  BatchIndex append_and_apply(Transaction& transaction);
   void report_refusal(packet::DropReason reason, const StateRecord& record);
 
   NatState& state_;

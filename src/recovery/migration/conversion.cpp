@@ -133,8 +133,8 @@ log::BatchHeader convert_batch_header(const version1::Batch& batch) {
   const version1::BatchHeader& header = batch.header;
   const bool follows_recovery =
       header.batch > 1 && header.epoch >= batch.predecessor_epoch + kVersion1RecoveryEpochGap;
-  return {.kind = header.kind == version1::BatchHeader::kBarrier ? log::BatchKind::kBarrier
-                                                                 : log::BatchKind::kRecords,
+  return {.kind = header.kind == version1::BatchHeader::kPolicy ? log::BatchKind::kPolicy
+                                                                : log::BatchKind::kRecords,
 
           .position = {Epoch{header.epoch}, BatchIndex{header.batch}},
           .group_time_ms = GroupTimeMs{header.group_time_ms},

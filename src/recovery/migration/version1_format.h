@@ -37,7 +37,7 @@ struct UnitHeader {
 };
 
 struct BatchHeader : UnitHeader {
-  static constexpr std::uint16_t kRecords = 0, kBarrier = 1;
+  static constexpr std::uint16_t kRecords = 0, kPolicy = 1;
   std::uint64_t epoch;
   std::uint64_t batch;
   std::uint64_t group_time_ms;

@@ -154,7 +154,7 @@ void State::replay_log(Bytes file, const std::function<void(const Batch&)>& visi
     Bytes body = take_bytes(file, unit->size_bytes);
     const auto header = take_value<BatchHeader>(body);
     if (header.batch != info.batch + 1 || header.epoch < info.epoch) continue;
-    if (header.kind == BatchHeader::kBarrier) {
+    if (header.kind == BatchHeader::kPolicy) {
       replay_pending_records();
       install_policy(body);
       info.policy_batch = header.batch;

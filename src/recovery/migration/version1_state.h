@@ -30,7 +30,7 @@ struct Rows {
   std::vector<CounterRow> counters;
 };
 
-// A batch with its policy if it is a barrier, and else with its records that change state.
+// A batch with its policy if it is a policy batch, and else with its records that change state.
 struct Batch {
   BatchHeader header;
   std::uint64_t predecessor_epoch;
@@ -61,7 +61,7 @@ class State {
   std::size_t thread_count_;
   Rows rows_;
   std::vector<ConnectionRow> connection_slots_;  // Until finish_snapshots().
-  std::vector<Record> pending_records_;          // Whole batches since the last barrier.
+  std::vector<Record> pending_records_;          // Whole batches since the last policy batch.
 };
 
 }  // namespace ftnat::recovery::version1
