@@ -87,6 +87,7 @@ void Host::start_primary(Epoch epoch, bool is_recovery) {
 
 void Host::set_writable(bool is_writable) {
   FTNAT_ASSERT(epoch_ != 0);
+  if (is_writable) writer_.mark_epoch_committed();
   emit_controller_.set_writable_epoch(is_writable ? epoch_ : 0);
 }
 

@@ -52,8 +52,6 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
   FTNAT_ASSERT(end_.position == log_.get_position() && end_.position.epoch < epoch_);
   sequencer_.open_batch(end_.position.batch + 1);
   group_clock_.continue_after(end_.group_time_ms, now_ns);
-  // Of a reload that the last primary did not finish. After a cancelled promotion, replay may need them.
-  rows_.rule_stage.set_rules({});
   barrier_ = std::exchange(first_barrier_, std::nullopt);
   needs_batch_ = !barrier_;
   last_batch_ns_ = now_ns;
@@ -94,6 +92,12 @@ bool LogWriter::append_batch(MonotonicNs now_ns) {
   end_ = {log_.get_position(), header.group_time_ms};
   last_batch_ns_ = now_ns;
   return true;
+}
+
+void LogWriter::mark_epoch_committed() {
+  if (committed_epoch_ == epoch_) return;
+  rows_.rule_stage.set_rules({});  // Of a reload that an earlier primary did not finish.
+  committed_epoch_ = epoch_.load();
 }
 
 bool LogWriter::stop() {
@@ -176,9 +180,9 @@ BatchIndex LogWriter::withdraw_barrier(const nat::Policy& policy) {
   return policy.get_batch();
 }
 
-Epoch LogWriter::get_open_epoch() const {
-  const Epoch epoch = open_epoch_;
-  if (epoch == 0) throw NotPrimaryError("this node is not the primary");
+Epoch LogWriter::get_committed_epoch() const {
+  const Epoch epoch = committed_epoch_;
+  if (!is_epoch_open(epoch)) throw NotPrimaryError("this node is not the primary");
   return epoch;
 }
 

@@ -1,8 +1,8 @@
 // The primary's end of the log: starts an epoch, seals the writers' streams into batches, and orders barriers
 // and snapshot cuts among them.
 //
-// An epoch is open from its first batch until stop(). Only then does it accept cuts and the operator's
-// inputs. Atomics are sequentially consistent.
+// An epoch is open from its first batch until stop(). Only then does it accept cuts, and the operator's
+// inputs only once that batch is committed. Atomics are sequentially consistent.
 #pragma once
 
 #include "datapath/worker_environment.h"
@@ -29,6 +29,9 @@ class LogWriter {
   // For the link task; see StateHost. None of them blocks.
   void start(Epoch epoch, bool is_recovery);
   bool seal_batch();
+  // Until this call, a truncation may replace the epoch by the rest of an earlier primary's reload, whose
+  // replay needs the staged rules unchanged.
+  void mark_epoch_committed();
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
   // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated,
@@ -57,8 +60,8 @@ class LogWriter {
   BatchIndex withdraw_barrier(const nat::Policy& policy);
 
   // Any thread calls the rest.
-  // Throws NotPrimaryError if no epoch is open.
-  [[nodiscard]] Epoch get_open_epoch() const;
+  // Throws NotPrimaryError unless an epoch is open and committed.
+  [[nodiscard]] Epoch get_committed_epoch() const;
   [[nodiscard]] bool is_epoch_open(Epoch epoch) const { return epoch != 0 && open_epoch_ == epoch; }
   // Whether position.epoch is open and its log is committed up to position.batch.
   [[nodiscard]] bool is_committed(LogPosition position) const;
@@ -79,9 +82,10 @@ class LogWriter {
   const peer::ClockExchange& wall_clock_;
   const std::shared_ptr<nat::Policy> initial_policy_;
 
-  std::atomic<Epoch> epoch_{0};           // From start() until stop() succeeds, and 0 otherwise.
-  std::atomic<Epoch> open_epoch_{0};      // epoch_ while it is open, and 0 otherwise.
-  std::atomic<bool> is_recovery_{false};  // Of epoch_.
+  std::atomic<Epoch> epoch_{0};            // From start() until stop() succeeds, and 0 otherwise.
+  std::atomic<Epoch> open_epoch_{0};       // epoch_ while it is open, and 0 otherwise.
+  std::atomic<Epoch> committed_epoch_{0};  // epoch_ at the last mark_epoch_committed().
+  std::atomic<bool> is_recovery_{false};   // Of epoch_.
 
   // The link task only tries to lock these two, so whoever unlocks one wakes it. operator_mutex_ comes first.
   std::mutex operator_mutex_;

@@ -8,7 +8,7 @@ namespace ftnat::primary {
 class OperatorChange {
  public:
   // Throws std::runtime_error if this node is not the primary.
-  explicit OperatorChange(LogWriter& writer) : writer_(writer), epoch_(writer.get_open_epoch()) {}
+  explicit OperatorChange(LogWriter& writer) : writer_(writer), epoch_(writer.get_committed_epoch()) {}
   virtual ~OperatorChange() = default;
 
   // Returns the time of the next step, or nothing once the whole change is logged. Throws std::runtime_error

@@ -89,6 +89,7 @@ struct LogNode {
     step_follower();
     ASSERT_TRUE(writer.seal_batch());
     commit_log();
+    writer.mark_epoch_committed();
   }
   // On the primary: logs one counted packet of get_key(source_port), without sealing it.
   nat::Decision send_packet(std::uint16_t source_port) {

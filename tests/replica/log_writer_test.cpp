@@ -15,7 +15,7 @@ TEST(LogWriterTest, EpochOpensWithItsFirstBatch) {
   EXPECT_FALSE(node.writer.is_epoch_open(1));
   EXPECT_FALSE(node.writer.arm_cut([](const recovery::StatePosition& /*cut*/) {}));
   ASSERT_TRUE(node.writer.seal_batch());
-  EXPECT_EQ(node.writer.get_open_epoch(), 1);
+  EXPECT_TRUE(node.writer.is_epoch_open(1));
   EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kBarrier);
   EXPECT_EQ(node.rows.get_policy().get_settings(), LogNode::get_initial_settings());
 }

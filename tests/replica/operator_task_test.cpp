@@ -85,6 +85,30 @@ TEST(OperatorTaskTest, StagedRulesSurviveACancelledPromotion) {
   EXPECT_EQ(replica.follower.state.get_divergence_count(), 0);
 }
 
+TEST(OperatorTaskTest, StagedRulesSurviveATruncatedEpochAndItsReload) {
+  Primary node;
+  auto future = node.operator_task.change_settings(create_settings_with_rules());
+  node.run_steps(2);
+  LogNode replica;
+  replica.receive_log(node);
+  const BatchIndex common_batch = replica.log.get_last_batch();
+  replica.start_epoch(2);
+  replica.step_follower();
+  ASSERT_TRUE(replica.writer.seal_batch());
+  nat::NatSettings other_settings = LogNode::get_initial_settings();
+  other_settings.firewall_rules.emplace_back();
+  const auto refused_reload = replica.operator_task.change_settings(other_settings);
+  replica.step_task(replica.operator_task);
+  EXPECT_TRUE(is_ready(refused_reload));
+  ASSERT_TRUE(replica.writer.stop());
+  ASSERT_TRUE(replica.follower.installer.try_truncate(common_batch));
+
+  ASSERT_EQ(node.run_request(std::move(future)), "");
+  replica.follow_log(node);
+  EXPECT_EQ(replica.follower.state.get_divergence_count(), 0);
+  EXPECT_TRUE(replica.rows.get_policy().get_settings() == create_settings_with_rules());
+}
+
 TEST(OperatorTaskTest, NewEpochDiscardsTheStagedRulesOfAnUnfinishedReload) {
   Primary node;
   auto future = node.operator_task.change_settings(create_settings_with_rules());
