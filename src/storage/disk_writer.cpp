@@ -7,8 +7,9 @@ namespace {
 
 constexpr MonotonicNs kIdleIntervalNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kPollIntervalNs = kMillisecondNs;
-// After a disk error the task waits a multiple of the failed attempt's duration, within these limits.
-constexpr std::int64_t kRetryDelayFactor = 4;
+// After a disk error the task waits so long for each byte that the failed attempt scanned, within these
+// limits.
+constexpr MonotonicNs kRetryDelayPerByteNs = 20;
 constexpr MonotonicNs kMinRetryDelayNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kMaxRetryDelayNs = 5 * kSecondNs;
 constexpr MonotonicNs kHangingWriteNs = 5 * kSecondNs;
@@ -47,9 +48,8 @@ MonotonicNs DiskWriter::step(MonotonicNs now_ns) {
   } catch (const std::system_error& error) {
     if (is_final_) throw;
     handle_error(error);
-    const MonotonicNs end_ns = clock_.get_monotonic_ns();
-    retry_time_ns_ = end_ns + std::clamp(kRetryDelayFactor * (end_ns - attempt_start_ns_), kMinRetryDelayNs,
-                                         kMaxRetryDelayNs);
+    retry_time_ns_ = clock_.get_monotonic_ns() +
+                     std::clamp(attempt_bytes_ * kRetryDelayPerByteNs, kMinRetryDelayNs, kMaxRetryDelayNs);
   }
   if (phase_ == Phase::kIdle || phase_ == Phase::kStopped) return now_ns + kIdleIntervalNs;
   return has_progressed ? now_ns : now_ns + kPollIntervalNs;
@@ -92,6 +92,7 @@ void DiskWriter::begin_final_snapshot() {
 bool DiskWriter::start_attempt(MonotonicNs now_ns) {
   if (now_ns < retry_time_ns_ || (log_.is_paused() && now_ns < next_resume_ns_)) return false;
   attempt_start_ns_ = now_ns;
+  attempt_bytes_ = 0;
   if (!log_.is_paused()) {
     if (is_snapshot_due(now_ns)) start_snapshot();
   } else if (is_disk_full_) {
@@ -167,6 +168,7 @@ void DiskWriter::start_snapshot() {
 bool DiskWriter::scan_chunk() try {
   const std::optional<Bytes> chunk = scan_->poll_chunk();
   if (!chunk) return false;
+  attempt_bytes_ += chunk->size();
   if (chunk->empty()) {
     snapshot_info_ = std::exchange(scan_, nullptr)->get_info();
     buffers_chunks_ = false;

@@ -103,7 +103,8 @@ class DiskWriter final : public Task {
   Phase phase_ = Phase::kIdle;
   bool is_final_ = false;
   MonotonicNs attempt_start_ns_ = 0;  // When the task last left kIdle.
-  MonotonicNs retry_time_ns_ = 0;     // It stays in kIdle until then.
+  std::size_t attempt_bytes_ = 0;     // Scanned since then.
+  MonotonicNs retry_time_ns_ = 0;     // The task stays in kIdle until then.
   MonotonicNs next_resume_ns_ = 0;    // A paused log stays paused until then.
   std::optional<AuditFlush> audit_flush_;
   std::uint64_t stored_log_id_ = 0;  // Of the last snapshot; 0 if a snapshot is needed whatever the log ID.

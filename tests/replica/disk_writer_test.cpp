@@ -124,6 +124,19 @@ TEST_F(DiskWriterTest, TheErrorIsClearedIfAPeriodicSnapshotPrecedesTheResumedLog
   EXPECT_EQ(get_error(), "");
 }
 
+TEST_F(DiskWriterTest, APauseDuringAFailedSnapshotDoesNotDelayTheRetry) {
+  start_replica(config::Standby::kHot, kHourS);
+  hook_chunk_writes([&] {
+    runner_.now_ns += kSecondNs;
+    throw std::system_error(EIO, std::generic_category());
+  });
+  replica_->append_batch();
+  ASSERT_TRUE(run_until([&] { return !get_error().empty(); }));
+  replica_->disk.set_fault_hook({});
+  runner_.run_for(400);
+  EXPECT_EQ(get_error(), "");
+}
+
 TEST_F(DiskWriterTest, AHangingDiskIsReportedAndDoesNotStopTheFollower) {
   start_replica(config::Standby::kHot, 1);
   check_new_batch_is_durable();
