@@ -55,7 +55,6 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   is_writing_ = epoch_ != 0 && permission_.get_writable_epoch() == epoch_;
   if (!is_writing_) {
     sweeper_.return_due_slots();
-    executor_.discard_traffic();
     return false;
   }
   const GroupTimeMs now_ms = group_clock_.get_time(now_ns);
@@ -79,7 +78,6 @@ bool RequestServer::run_background_work(GroupTimeMs now_ms) {
   if (std::exchange(trimmed_ms_, now_ms) != now_ms) {
     executor_.get_state().captures.undo_log.trim_entries(executor_.get_writer(),
                                                          permission_.get_readable_batch());
-    executor_.flush_traffic();
   }
   if ((!sweeper_.is_due(now_ms) && !reserver_.is_due(now_ms)) || !has_space()) return false;
   sweeper_.set_reclaimable_batch(permission_.get_reclaimable_batch());
@@ -165,6 +163,7 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
     dependency = get_later_batch(dependency, route.required_batch);
     add_answer(request.sequence, route);
   }
+  executor_.flush_traffic();  // The hits of firewall rules, which then commit no later than the answers.
   const bool has_own_batch = holder.node == self_ && stream.get_appended_bytes() != start_bytes &&
                              stream.get_last_batch() >= dependency;
   if (has_own_batch) return keep_own_answers(stream.get_last_batch());

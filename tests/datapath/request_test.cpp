@@ -19,7 +19,8 @@ class RequestTest : public testing::TestWithParam<std::uint64_t> {
   static constexpr Ipv4Address kSender{0x64400000};  // 100.64.0.0
 
   RequestTest() {
-    const auto policy = nat::derive_policy(state_, {.external_prefixes = {{{0xCB007100}, 30}}}, {});
+    const auto policy = nat::derive_policy(
+        state_, {.external_prefixes = {{{0xCB007100}, 30}}, .firewall_rules = {{.is_allowed = true}}}, {});
     sequencer_.open_batch(1);
     nat::append_policy(state_, sequencer_, log_, {.position = {epoch_, 0}}, policy,
                        nat::encode_policy(policy->get_data()));
@@ -123,6 +124,19 @@ TEST_P(RequestTest, EachPacketLeavesAndCountsOnceAcrossEpochsAndLinkResets) {
   for (BatchIndex batch = 1; batch <= log_.get_last_batch(); ++batch)
     recovery::fold_counters(state_.counters, std::array{log_.get_batch(batch)});
   EXPECT_EQ(state_.counters.load(nat::get_traffic_counter(0, Side::kInside)).packet_count, sent_count_);
+}
+
+TEST_P(RequestTest, ARuleHitSurvivesADemotionRightAfterItsRequest) {
+  run_without_faults();
+  send_packet(get_primary().self);
+  get_primary().run_until_idle();
+  seal_batch();
+  committed_batch_ = log_.get_last_batch();
+  change_epoch();
+  run_without_faults();
+  for (BatchIndex batch = 1; batch <= log_.get_last_batch(); ++batch)
+    recovery::fold_counters(state_.counters, std::array{log_.get_batch(batch)});
+  EXPECT_EQ(state_.counters.load(0).packet_count, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RequestTest, testing::Range<std::uint64_t>(0, 16));

@@ -52,7 +52,6 @@ class Executor {
   }
   // Logs the counts since the last call. Those for which the stream has no space are lost.
   void flush_traffic();
-  void discard_traffic() { traffic_record_.clear(); }
 
  private:
   void add_traffic_entry(std::uint32_t counter, std::uint16_t ip_length) {
