@@ -17,6 +17,7 @@ EmitController::EmitController(const config::ReplicationConfig& config, Forwardi
 
 void EmitController::set_read_barrier(std::optional<group::ReadBarrier> barrier) {
   if (!barrier) return EmitPermission::store(permission_.lease_end_ns_, 0);
+  EmitPermission::store(permission_.barrier_clock_ns_, std::max<MonotonicNs>(barrier->group_clock_ns, 0));
   EmitPermission::store(permission_.clock_offset_ns_,
                         barrier->group_clock_ns - EmitPermission::add_drift(barrier->start_ns));
   // The rows of a node that runs alone are never stale.

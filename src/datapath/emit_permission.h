@@ -14,9 +14,12 @@ class EmitPermission {
   // The readable rows contain every change that was committed before this time.
   [[nodiscard]] MonotonicNs get_barrier_ns() const { return load(barrier_ns_); }
   // With a lease: a time that is not before the group clock, although the two machines' clocks drift.
+  // A descheduled worker's now_ns may precede the barrier, and the group clock may have stood still in
+  // between.
   [[nodiscard]] GroupTimeMs estimate_group_time(MonotonicNs now_ns) const {
-    return GroupTimeMs{
-        std::max<std::int64_t>(convert_to_whole_ms(add_drift(now_ns) + load(clock_offset_ns_)), 0)};
+    const MonotonicNs time_ns =
+        add_drift(now_ns) + load(clock_offset_ns_);  // First: the controller stores it second.
+    return GroupTimeMs{convert_to_whole_ms(std::max(time_ns, load(barrier_clock_ns_)))};
   }
   // A row or a policy of no later batch is released, and may decide a packet without the primary.
   [[nodiscard]] BatchIndex get_readable_batch() const { return load(readable_batch_); }
@@ -56,6 +59,7 @@ class EmitPermission {
   // These change with each heartbeat, and are read for each burst.
   alignas(kCacheLineBytes) std::atomic<MonotonicNs> lease_end_ns_{0};
   std::atomic<MonotonicNs> barrier_ns_{0};
+  std::atomic<MonotonicNs> barrier_clock_ns_{0};
   std::atomic<MonotonicNs> clock_offset_ns_{0};
   std::atomic<Epoch> writable_epoch_{0};
   std::atomic<BatchIndex> durable_batch_{0};

@@ -31,6 +31,15 @@ TEST_F(EmitControllerTest, ALeaseRunsFromTheStartOfItsBarrier) {
   EXPECT_FALSE(permission.has_lease(100));
 }
 
+// A worker reads its clock and is descheduled. The group clock then stands still for 50 ms of an outage.
+TEST_F(EmitControllerTest, ALaterBarrierDoesNotMoveAGroupTimeBack) {
+  EmitController controller({}, limits_, log_);
+  controller.set_read_barrier(group::ReadBarrier{kSecondNs, 7 * kSecondNs});
+  const GroupTimeMs arrival_ms = controller.get_permission().estimate_group_time(kSecondNs);
+  controller.set_read_barrier(group::ReadBarrier{1200 * kMillisecondNs, 7150 * kMillisecondNs});
+  EXPECT_GE(controller.get_permission().estimate_group_time(kSecondNs), arrival_ms);
+}
+
 TEST_F(EmitControllerTest, ReleasesOnlyWhatCommitsInItsOwnEpoch) {
   EmitController controller({}, limits_, log_);
   const EmitPermission& permission = controller.get_permission();
