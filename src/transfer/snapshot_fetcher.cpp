@@ -84,7 +84,9 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   loader_.reset();
   pause_.reset();  // A switchover or a takeover may need the workers now.
   phase_ = Phase::kBackingOff;
-  deadline_ns_ = clock_.get_monotonic_ns() + kRetryDelayNs;
+  // The log of a newer fetch is filling already.
+  const bool is_superseded = follower_.state.get_identity().log_id != job_.log_id;
+  deadline_ns_ = clock_.get_monotonic_ns() + (is_superseded ? 0 : kRetryDelayNs);
   return deadline_ns_;
 }
 

@@ -195,6 +195,13 @@ TEST_F(SnapshotTransferTest, ALogResetReplacesTheRunningFetch) {
   fetch_state();
 }
 
+TEST_F(SnapshotTransferTest, AFetchThatReplacesAnotherStartsWithoutABackOff) {
+  request_state();
+  run_into_transfer();
+  request_state();
+  EXPECT_TRUE(runner_.run_until([&] { return base_batches_.size() == 2; }, 25));
+}
+
 TEST_F(SnapshotTransferTest, ALogResetOfTheSenderFailsTheFetch) {
   request_state();
   run_into_transfer();
