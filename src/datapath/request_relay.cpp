@@ -39,22 +39,24 @@ bool RequestRelay::relay_messages(BatchIndex released_batch) {
     }
     worker.get_outbox().take_messages([this](const MessageQueue::Message& message) {
       if (message.header.kind == MessageKind::kFragments) {
-        unsent_reports_.insert(unsent_reports_.end(), message.body.begin(), message.body.end());
+        for (auto& [peer, reports] : unsent_reports_)
+          reports.insert(reports.end(), message.body.begin(), message.body.end());
       } else if (message.header.generation == generation_) {
         unsent_requests_.push_message(message.header, message.body);
       }
     });
   }
-  if (!unsent_reports_.empty()) send_reports();
+  send_reports();
   return send_requests() || has_relayed;
 }
 
 void RequestRelay::send_reports() {
-  for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
-    if (peer != self_)
-      network_.send_message(peer, get_object_bytes(group::FragmentsHeader()), unsent_reports_);
+  for (auto& [peer, reports] : unsent_reports_) {
+    if (reports.empty()) continue;
+    if (network_.send_message(peer, get_object_bytes(group::FragmentsHeader()), reports) ||
+        reports.size() > kMaxSendBytes)
+      reports.clear();
   }
-  unsent_reports_.clear();
 }
 
 void RequestRelay::handle_fragment_reports(NodeIndex peer, Bytes reports) {

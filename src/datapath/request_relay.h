@@ -44,7 +44,9 @@ class RequestRelay {
   Epoch epoch_ = 0;
   std::uint32_t generation_ = 0;
   MessageQueue unsent_requests_;
-  std::vector<std::uint8_t> unsent_reports_;
+  // By peer. They wait while its connection is full or absent.
+  std::map<NodeIndex, std::vector<std::uint8_t>> unsent_reports_{{(self_ + 1) % kGroupSize, {}},
+                                                                 {(self_ + 2) % kGroupSize, {}}};
   std::size_t report_message_count_ = 0;  // The workers share one FragmentCache, and take turns.
   // A later request of the same connection must not overtake one that was discarded.
   std::array<bool, kGroupSize> discards_requests_{};

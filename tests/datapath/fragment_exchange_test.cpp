@@ -119,6 +119,16 @@ class FragmentExchangeTest : public testing::Test {
   std::size_t report_count_ = 0;  // One report counts once for each peer.
 };
 
+TEST_F(FragmentExchangeTest, AReportWaitsForSpaceInTheConnection) {
+  const test::PacketSpec spec = create_inbound(0);
+  nodes_[0].network.is_full = true;
+  add_datagram(spec, {0, 1, 2});
+  run_nodes();
+  nodes_[0].network.is_full = false;
+  run_nodes();
+  EXPECT_EQ(take_output(), build_output(spec, 0));
+}
+
 // The datagrams have one identification and no checksum, so a leftover on any node would splice two.
 TEST_F(FragmentExchangeTest, EveryPlacementAndOrderIsDeliveredAndLeavesNothingBehind) {
   std::uint32_t subscriber = 0;

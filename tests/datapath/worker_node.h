@@ -14,6 +14,7 @@ namespace ftnat::test {
 // Keeps the bodies of the messages that the node sends.
 struct RecordingNetwork final : IdleNetwork {
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
+    if (is_full) return false;
     if (group::parse_fragments_header(header)) {
       fragment_reports.emplace_back(peer, std::vector(body.begin(), body.end()));
     } else {
@@ -26,6 +27,7 @@ struct RecordingNetwork final : IdleNetwork {
   std::deque<std::vector<std::uint8_t>> messages;
   std::deque<std::pair<NodeIndex, std::vector<std::uint8_t>>> fragment_reports;  // With their receivers.
   std::size_t reset_count = 0;
+  bool is_full = false;
 };
 
 struct WorkerNode {
