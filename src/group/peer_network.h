@@ -24,6 +24,7 @@ class PeerListener {
   // Within one connection, messages arrive in order and without gaps.
   virtual void handle_message(NodeIndex peer, Bytes payload) = 0;
   // The message connection with `peer` was established, replaced or lost. Messages in flight may be lost.
+  // No message is sent on a new connection before this call.
   virtual void handle_connection_reset(NodeIndex peer) = 0;
 };
 

@@ -102,6 +102,7 @@ void SimulatedNetwork::replace_connection(NodeIndex peer, Connection connection)
       add_arrival({Arrival::Kind::kMessage, peer, {}, stream->shared_from_this()});
     });
   }
+  ++unannounced_reset_counts_[peer];
   add_arrival({Arrival::Kind::kReset, peer});
 }
 
@@ -144,7 +145,8 @@ void SimulatedNetwork::send_datagram(NodeIndex peer, Bytes payload) {
 bool SimulatedNetwork::send_message(NodeIndex peer, Bytes header, Bytes body) {
   process_.reach_fault_point();
   SimulatedStream* stream = connections_[peer].outgoing.get();
-  if (process_.has_exited() || stream == nullptr || stream->is_full()) return false;
+  if (process_.has_exited() || stream == nullptr || unannounced_reset_counts_[peer] > 0 || stream->is_full())
+    return false;
   process_.get_host().report_stored();
   Message message(header.begin(), header.end());
   message.insert(message.end(), body.begin(), body.end());
@@ -161,7 +163,10 @@ bool SimulatedNetwork::poll(group::PeerListener& listener, std::uint32_t timeout
   const std::vector<Arrival> arrivals = std::exchange(arrivals_, {});
   for (const Arrival& arrival : arrivals) {
     if (arrival.kind == Arrival::Kind::kDatagram) listener.handle_datagram(arrival.peer, arrival.datagram);
-    if (arrival.kind == Arrival::Kind::kReset) listener.handle_connection_reset(arrival.peer);
+    if (arrival.kind == Arrival::Kind::kReset) {
+      --unannounced_reset_counts_[arrival.peer];
+      listener.handle_connection_reset(arrival.peer);
+    }
     if (arrival.kind == Arrival::Kind::kMessage)
       listener.handle_message(arrival.peer, arrival.stream->receive().value());
   }

@@ -53,6 +53,7 @@ class SimulatedNetwork final : public group::PeerNetwork {
   NodeIndex self_;
   std::array<Connection, kGroupSize> connections_;
   std::vector<Arrival> arrivals_;
+  std::array<std::size_t, kGroupSize> unannounced_reset_counts_{};  // By peer.
   std::deque<std::unique_ptr<group::BulkChannel>> accepted_channels_;
   std::array<std::optional<std::string>, kGroupSize> refusals_;
   MonotonicNs last_sent_ns_ = 0;
