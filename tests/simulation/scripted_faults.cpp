@@ -225,12 +225,14 @@ class ScriptedFaults {
     get_process(first_).get_network().reset_connection(primary_);
   }
 
-  // Packets arrive while a worker holds an old reading of its clock.
+  // Packets arrive while a worker holds an old reading of its clock, and no new barrier corrects it.
   void stall_workers() {
     world_.settings.stray_percent = 100;
     for (int count = 0; count < 8; ++count) {
-      for (const NodeIndex node : {first_, second_})
+      for (const NodeIndex node : {first_, second_}) {
         get_process(node).stall_tasks_at_any_step("worker", 4 * kRoundNs);
+        get_process(node).stall_tasks("replay", 4 * kRoundNs + kMillisecondNs);
+      }
       run_rounds(5);
     }
   }
