@@ -25,6 +25,7 @@ struct GroupContext {
 
   // Set by the FailureDetector.
   MonotonicNs election_timeout_ns = 0;
+  MonotonicNs median_timeout_ns = 0;  // Of the three nodes' election timeouts.
   MonotonicNs heartbeat_interval_ns = 0;
   // As of the latest control step.
   HostCondition condition;
@@ -46,8 +47,9 @@ struct GroupContext {
 
   // A read barrier, a request or a worker is late beyond this. An election ends sooner, or all traffic would
   // stay at a dead primary while its replicas are degraded.
-  [[nodiscard]] MonotonicNs get_delay_limit_ns() const {
-    return std::max(20 * kMillisecondNs, 2 * election_timeout_ns);
+  [[nodiscard]] MonotonicNs get_delay_limit_ns() const { return compute_delay_limit_ns(election_timeout_ns); }
+  static MonotonicNs compute_delay_limit_ns(MonotonicNs timeout_ns) {
+    return std::max(20 * kMillisecondNs, 2 * timeout_ns);
   }
   // Whether another node would be a better primary. A late worker delays the requests of every node.
   [[nodiscard]] bool has_fault() const {

@@ -7,7 +7,6 @@ constexpr MonotonicNs kMinGapTimeoutNs = 2 * kMillisecondNs;
 constexpr MonotonicNs kMaxGapTimeoutNs = 20 * kMillisecondNs;
 // A raise by an eighth and this time constant balance at about two long gaps a second.
 constexpr MonotonicNs kTimeoutDecayNs = 4 * kSecondNs;
-constexpr int kHeartbeatsPerTimeout = 4;
 
 }  // namespace
 
@@ -54,14 +53,13 @@ void FailureDetector::update_timeout() {
       context_.options.election_timeout_ms != 0
           ? convert_ms_to_ns(context_.options.election_timeout_ms)
           : gap_timeout_ns_ + std::min(peers_[first].round_trip_ns, peers_[second].round_trip_ns);
+  std::array timeouts_ns = {context_.election_timeout_ns,
+                            membership_.get_heartbeat(first).election_timeout_ns,
+                            membership_.get_heartbeat(second).election_timeout_ns};
+  std::ranges::sort(timeouts_ns);
+  context_.median_timeout_ns = timeouts_ns[1];
   context_.heartbeat_interval_ns =
-      std::min({get_required_interval_ns(), membership_.get_heartbeat(first).required_interval_ns,
-                membership_.get_heartbeat(second).required_interval_ns});
-}
-
-MonotonicNs FailureDetector::get_required_interval_ns() const {
-  return std::clamp(context_.election_timeout_ns / kHeartbeatsPerTimeout, kMinHeartbeatIntervalNs,
-                    kMaxHeartbeatIntervalNs);
+      std::clamp(timeouts_ns[0] / kHeartbeatsPerTimeout, kMinHeartbeatIntervalNs, kMaxHeartbeatIntervalNs);
 }
 
 }  // namespace ftnat::group

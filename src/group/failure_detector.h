@@ -13,13 +13,11 @@ class FailureDetector {
  public:
   FailureDetector(GroupContext& context, const Membership& membership);
 
-  // Reads the latest heartbeats, and sets the context's election timeout and heartbeat interval.
+  // Reads the latest heartbeats, and sets the context's election timeouts and heartbeat interval.
   void update_suspicions();
   [[nodiscard]] bool is_suspected(NodeIndex peer) const { return peers_[peer].is_suspected; }
   // The time since the start, without the time in which this thread was late and could have heard nothing.
   [[nodiscard]] MonotonicNs get_listening_ns() const { return listening_ns_; }
-  // The heartbeat interval that this node needs from its peers.
-  [[nodiscard]] MonotonicNs get_required_interval_ns() const;
 
  private:
   struct Peer {

@@ -19,8 +19,11 @@ class HealthMonitor {
     const bool is_withdrawn = condition.is_cold_replica || !condition.fault.empty() ||
                               barrier_age_ns > context_.options.limits.read_lease_ns / 5 * 4;
     context_.has_recent_barrier = barrier_age_ns <= context_.get_delay_limit_ns();
-    if (is_withdrawn || std::max({barrier_age_ns, condition.stall_ns, condition.request_delay_ns}) >
-                            context_.get_delay_limit_ns()) {
+    // A slow link lengthens the timeout of its own node, which must not excuse that node's delay.
+    const MonotonicNs limit_ns = GroupContext::compute_delay_limit_ns(
+        std::min(context_.election_timeout_ns, context_.median_timeout_ns));
+    if (is_withdrawn ||
+        std::max({barrier_age_ns, condition.stall_ns, condition.request_delay_ns}) > limit_ns) {
       context_.health = is_withdrawn ? Health::kWithdrawn : Health::kDegraded;
       recovery_end_ns_ = context_.now_ns + kRecoveryNs;
     } else {

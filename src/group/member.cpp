@@ -190,7 +190,7 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
 void Member::Protocol::send_heartbeats() {
   for (const NodeIndex peer : context_.peers) {
     Heartbeat heartbeat{.sent_ns = context_.now_ns,
-                        .required_interval_ns = detector_.get_required_interval_ns(),
+                        .election_timeout_ns = context_.election_timeout_ns,
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch,
                         .synced_batch = context_.host.get_synced_batch()};

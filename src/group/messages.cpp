@@ -31,7 +31,7 @@ bool is_in_range(const Heartbeat& heartbeat) {
        static_cast<std::uint64_t>(heartbeat.echo_sent_ns.get_value()),
        static_cast<std::uint64_t>(heartbeat.group_clock_ns.get_value()), heartbeat.position.batch.get_value(),
        std::ranges::max(state.incarnations, {}, &Incarnation::number).number});
-  return counter < kMaxCounter && heartbeat.required_interval_ns >= kMinHeartbeatIntervalNs &&
+  return counter < kMaxCounter && heartbeat.election_timeout_ns > 0 &&
          std::max({state.adopted_epoch, state.claimed_epoch, heartbeat.position.epoch}) < kMaxEpoch;
 }
 

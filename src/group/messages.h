@@ -14,6 +14,7 @@ namespace ftnat::group {
 
 constexpr std::uint32_t kGroupProtocolVersion = 3;
 constexpr std::uint8_t kNoNode = kGroupSize;
+constexpr int kHeartbeatsPerTimeout = 4;
 constexpr MonotonicNs kMinHeartbeatIntervalNs = 250 * kMicrosecondNs;
 // An inbound packet without a connection waits for a read barrier, which takes up to two intervals.
 constexpr MonotonicNs kMaxHeartbeatIntervalNs = 2 * kMillisecondNs;
@@ -96,9 +97,9 @@ struct Heartbeat {
   std::uint16_t state_flags = 0;
   std::uint16_t reserved = 0;
   std::uint64_t sequence = 0;
-  MonotonicNs sent_ns = 0;                                     // On the sender's clock, not after the send.
-  MonotonicNs echo_sent_ns = 0;                                // Of the last heartbeat from the receiver.
-  MonotonicNs required_interval_ns = kMaxHeartbeatIntervalNs;  // Between the receiver's heartbeats.
+  MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
+  MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.
+  MonotonicNs election_timeout_ns = kHeartbeatsPerTimeout * kMaxHeartbeatIntervalNs;
   MonotonicNs group_clock_ns = 0;  // From a primary whose position is in its epoch.
   LogPosition position;            // The position that the sender votes by.
   BatchIndex committed_batch = 0;

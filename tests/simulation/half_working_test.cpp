@@ -48,6 +48,15 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(LinkFault::kLoss, LinkFault::kSmallMtu, LinkFault::kThrottle),
                      testing::Values(std::pair(true, false), std::pair(false, true), std::pair(true, true))));
 
+TEST_F(MemberTest, AReplicaOnASlowLinkStaysDegraded) {
+  start_group({.log_bytes = 4 << 20});
+  world_.is_traffic_paused = true;
+  world_.change_links(1, true, true, [](Link& link) { link.extra_delay_ns = 15 * kMillisecondNs; });
+  run_rounds(2);
+  EXPECT_FALSE(world_.run_until([&] { return get_status(1).health > Health::kDegraded; }, kSecondNs));
+  EXPECT_GT(get_status(1).election_timeout_ns, 30 * kMillisecondNs);
+}
+
 class CommitLagTest : public MemberTest {
  protected:
   void set_outgoing_links(NodeIndex node, const Link& link) {

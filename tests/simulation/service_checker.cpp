@@ -13,6 +13,8 @@ constexpr MonotonicNs kReservationWaitNs =
     10 * kMillisecondNs + kSyncWaitNs + 2 * group::kMaxHeartbeatIntervalNs;
 // Late packets that are further apart belong to separate outages.
 constexpr MonotonicNs kOutageGapNs = kMaxOutageNs;
+// A faulty primary degrades every node, so it ranks equal to them when its link works for a moment.
+constexpr int kMaxOutageCount = 2;
 
 }  // namespace
 
@@ -71,6 +73,7 @@ std::optional<MonotonicNs> ServiceChecker::find_start_ns(PacketId id, NodeIndex 
 void ServiceChecker::check_packets(NodeIndex node, NodeIndex faulty_node, const Allowance& allowance) const {
   const bool is_faulty = node == faulty_node || allowance.affects_all_nodes;
   const PacketChecker& checker = world_.packet_checker;
+  int outage_count = 0;
   MonotonicNs outage_start_ns = 0;
   std::optional<MonotonicNs> outage_end_ns;
   for (PacketId id = first_id_; id < checker.get_next_packet_id(); ++id) {
@@ -90,8 +93,11 @@ void ServiceChecker::check_packets(NodeIndex node, NodeIndex faulty_node, const 
                                   limit_ns / kMicrosecondNs));
     }
     if (outcome.is_stray) continue;
-    if (!outage_end_ns || outcome.arrival_ns - *outage_end_ns > kOutageGapNs)
+    if (!outage_end_ns || outcome.arrival_ns - *outage_end_ns > kOutageGapNs) {
+      if (++outage_count > kMaxOutageCount)
+        throw Violation(fmt::format("P5: node {} causes {} outages", node, outage_count));
       outage_start_ns = outcome.arrival_ns;
+    }
     outage_end_ns = outcome.arrival_ns;
     if (outcome.arrival_ns - outage_start_ns > allowance.steering_ns) {
       throw Violation(fmt::format("P5: packet {} still goes to the faulty node {} after {} us", id, node,

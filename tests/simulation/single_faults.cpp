@@ -155,6 +155,7 @@ class SingleFaults {
   }
 
   // The heartbeats still pass. kMaxOutageNs holds with the default election timeout on a fast network.
+  // The commit timeout has three election timeouts, and a LagDetector may need two probes.
   [[nodiscard]] Allowance allow_outage(bool is_primary) const {
     const MonotonicNs excess_ns = std::max<MonotonicNs>(election_timeout_ns_ - kDefaultElectionTimeoutNs, 0);
     Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}) + 6 * excess_ns, is_primary);
@@ -195,9 +196,8 @@ class SingleFaults {
     allowance.steering_ns += scheduler_.get_time_ns() - start_ns;  // The packets that it held are lost too.
     // The router would prefer the dead node.
     if (world_.run_until([&] { return has_node_with(Health::kDegraded) && !world_.settings.is_cold(); },
-                         election_timeout_ns_))
-      throw Violation("P5: a surviving node is degraded before the election");
-    scheduler_.run_for(duration_ns_ - election_timeout_ns_);
+                         duration_ns_))
+      throw Violation("P5: a surviving node is degraded");
     change_disk(world_, node_, backups_[node_]);
     world_.start_process(node_);
     return allowance;
@@ -289,9 +289,7 @@ class SingleFaults {
     world_.trace("delay {} us", delay_ns / kMicrosecondNs);
     world_.change_links(node_, true, true, [&](Link& link) { link.extra_delay_ns = delay_ns; });
     scheduler_.run_for(duration_ns_);
-    Allowance allowance = allow_slow_node();
-    allowance.faulty_delay_ns += 4 * delay_ns;  // Its own timeouts grow with its round trip.
-    return allowance;
+    return allow_slow_node();
   }
 
   // The router may keep using a node whose packets are late by less than an outage.
