@@ -38,7 +38,8 @@ std::optional<Epoch> Election::advance(bool is_recovering) {
   follow_primary();
   update_commit_lag();
   const AdmissionState admission_state = membership_.get_admission_state();
-  const bool is_alive = is_primary_alive();
+  // A vote may be on its way, and deposes the primary even if its candidate has withdrawn.
+  const bool is_alive = election_state_ != ElectionState::kCandidate && is_primary_alive();
   if (is_alive) primary_alive_ns_ = context_.now_ns;
   const bool has_discarded_log = receiver_.is_fetching() && receiver_.get_vote_position() != LogPosition();
   if (is_alive || (has_discarded_log && primary_alive_ns_ &&
@@ -188,7 +189,7 @@ void Election::cast_vote(bool is_recovering) {
     if (!is_voter || !is_complete) membership_.set_admission_state(AdmissionState::kJoining);
     membership_.adopt_epoch(request.state.claimed_epoch);
     receiver_.follow_primary(std::nullopt);
-    successor_end_ns_ = 0;
+    successor_ = kNoNode;
     vote_ = {request.state.claimed_epoch, request.state.incarnations[peer].nonce};
     election_state_ = ElectionState::kFollowing;
     return;

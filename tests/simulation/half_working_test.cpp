@@ -57,6 +57,31 @@ TEST_F(MemberTest, AReplicaOnASlowLinkStaysDegraded) {
   EXPECT_GT(get_status(1).election_timeout_ns, 30 * kMillisecondNs);
 }
 
+TEST_F(MemberTest, ACandidateWinsAlthoughItHearsThePrimaryAgain) {
+  start_group({.election_timeout_ms = 10});
+  world_.is_traffic_paused = true;
+  world_.links[1][2].extra_delay_ns = world_.links[2][1].extra_delay_ns = 3 * kMillisecondNs;
+  run_rounds(2);
+  world_.links[0][2].is_cut = world_.links[2][0].is_cut = world_.links[0][1].drops_datagrams = true;
+  ASSERT_TRUE(world_.run_until([&] { return get_status(1).role == group::Role::kCandidate; }, kRoundNs,
+                               10 * kMicrosecondNs));
+  world_.links[0][1] = {};
+  run_rounds(1);
+  EXPECT_EQ(get_status(1).role, group::Role::kPrimary);
+  EXPECT_EQ(get_process(1).get_member().get_adopted_epoch(), 4);
+}
+
+TEST_F(MemberTest, AFormerPrimaryStaysIneligibleAfterAWastedVote) {
+  start_group({.delay_ns = 700 * kMicrosecondNs});
+  ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
+  ASSERT_TRUE(world_.run_until([&] { return get_process(0).get_member().get_adopted_epoch() == 4; }, kRoundNs,
+                               kMicrosecondNs));
+  ASSERT_EQ(get_status(1).role, group::Role::kCandidate);
+  get_process(1).crash();
+  run_rounds(1);
+  EXPECT_EQ(get_status(2).role, group::Role::kPrimary);
+}
+
 class CommitLagTest : public MemberTest {
  protected:
   void set_outgoing_links(NodeIndex node, const Link& link) {
