@@ -37,6 +37,14 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
 | A cold primary with a stalled worker waited for its successor's whole replay | It chose the first peer, although the other still forwarded | It prefers the healthier peer |
 | A clean stop of all nodes lost counts | The idle nodes left first, and the busy one emitted without a quorum | A drained node waits for its draining peers |
 | A 3 ms scheduling gap cost a cold group 370 ms | The 25 ms election timeout of cold standbys was missing | Added |
+| Replay diverged after a truncation | A new primary dropped the staged rules. Its epoch was then replaced by the rest of that reload | The stage changes only in a committed epoch |
+| A packet left ahead of its refresh (2 of 86,400 seeds) | A descheduled worker applied a newer barrier to its old clock reading. The group clock had stood still in between, so the result was 21 ms before the arrival | No estimate precedes the barrier's clock |
+| No snapshot on disk for 4 s | A retry waited four times the failed attempt's duration, which included a pause | The delay follows the attempt's bytes |
+| A fetch never ended | A replaced fetch backed off for 50 ms, in which the next one's small log filled | No back-off after a replacement |
+| A fragment was lost between two healthy nodes | Probably a full connection, which dropped the report. Both seeds had a burst after a pause | Reports wait, up to 128 KiB for each peer |
+| A demotion lost 1 ms of rule hits | They were flushed by a timer | They are logged with their requests |
+| A node with a round trip of 30 ms called itself healthy | Its delay limit grew with its own election timeout | The median of the three timeouts caps it |
+| Two takeovers for one bad link (2 of 9,600 such faults) | A candidate that heard the primary again withdrew after its vote. A vote made the faulty former primary eligible | Neither happens |
 
 ## Wrong guesses
 
@@ -47,14 +55,17 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
 - The mutant that reads a lost tail survived at first: the new primary repeats the same requests, so a committed version passed the
   packet too. Its script now lets the flows expire and blocks those requests.
 - Two mutants that grant a lease too early crashed at the bootstrap, where there is no policy yet, and so seemed to survive. They now spare the first batch.
+- The early packet was put down to the 1 ms by which each epoch advances the clock, and then to a version that the checker had missed.
+- Another packet that left uncounted (seed 316651) had nothing to do with its two replaced machines. The simulated network carried messages on a
+  new connection before it announced it, so count 32 followed count 17. `SocketNetwork` does both in one step.
+- Four times the election timeout's excess is too little for an outage: 7 of 800 seeds with only half-working links fail, against 1 with six times.
+  The commit timeout has three election timeouts, and its detector may need two probes.
 
 ## Left as it is
 
 - A frame that the fence drops is counted, since its node cannot know.
 - If the primary's incoming link drops large messages, one replica's stream may stall while the other still commits. Traffic leaves that
   replica after 20 ms, but the frames that it holds wait for the election or the hold limit.
-- A node on a slow link lengthens its own election timeout, and with it the delay at which it is degraded: one with a round trip of tens of
-  milliseconds called itself healthy while a packet took 66 ms.
 - A fault of the primary degrades every node, so for 500 ms the faulty one ranks equal to the others whenever its link works for a moment.
   It then causes a second short outage (seed 100485).
 - A node whose restored disk its witness confirms exits as superseded, if the other peer knows of a later run that was never admitted

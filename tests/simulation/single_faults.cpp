@@ -194,9 +194,12 @@ class SingleFaults {
     wait_for_exit(world_, node_);
     Allowance allowance = allow_lost_memory();
     allowance.steering_ns += scheduler_.get_time_ns() - start_ns;  // The packets that it held are lost too.
-    // The router would prefer the dead node.
-    if (world_.run_until([&] { return has_node_with(Health::kDegraded) && !world_.settings.is_cold(); },
-                         duration_ns_))
+    // The router would prefer the dead node. The requests that waited for a takeover may be late after it.
+    const auto has_degraded_survivor = [&] {
+      return has_node_with(Health::kDegraded) && !world_.settings.is_cold() &&
+             (node_ != primary_ || world_.find_primary() == nullptr);
+    };
+    if (world_.run_until(has_degraded_survivor, duration_ns_))
       throw Violation("P5: a surviving node is degraded");
     change_disk(world_, node_, backups_[node_]);
     world_.start_process(node_);
