@@ -41,8 +41,8 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.pool.prefault(*policy);
   if (policy)
-    policy_batch = {policy, nat::encode_policy(policy->get_data(), previous ? nat::RuleSource::kPrevious
-                                                                            : nat::RuleSource::kInline)};
+    policy_batch = {policy, nat::encode_policy(policy->get_data(),
+                                          previous ? nat::RuleSource::kPrevious : nat::RuleSource::kInline)};
   const std::lock_guard guard(seal_mutex_);
   first_policy_batch_ = std::move(policy_batch);
 }
@@ -52,8 +52,6 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
   FTNAT_ASSERT(end_.position == log_.get_position() && end_.position.epoch < epoch_);
   sequencer_.open_batch(end_.position.batch + 1);
   group_clock_.continue_after(end_.group_time_ms, now_ns);
-  // Of a reload that the last primary did not finish. After a cancelled promotion, replay may need them.
-  rows_.rule_stage.set_rules({});
   policy_batch_ = std::exchange(first_policy_batch_, std::nullopt);
   needs_batch_ = !policy_batch_;
   last_batch_ns_ = now_ns;
@@ -88,13 +86,18 @@ bool LogWriter::append_batch(MonotonicNs now_ns) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;
   } else {
-    if (!nat::append_policy(rows_, sequencer_, log_, header, policy_batch_->policy, policy_batch_->body))
-      return false;
+    if (!nat::append_policy(rows_, sequencer_, log_, header, policy_batch_->policy, policy_batch_->body)) return false;
     policy_batch_.reset();
   }
   end_ = {log_.get_position(), header.group_time_ms};
   last_batch_ns_ = now_ns;
   return true;
+}
+
+void LogWriter::mark_epoch_committed() {
+  if (committed_epoch_ == epoch_) return;
+  rows_.rule_stage.set_rules({});  // Of a reload that an earlier primary did not finish.
+  committed_epoch_ = epoch_.load();
 }
 
 bool LogWriter::stop() {
@@ -116,8 +119,7 @@ bool LogWriter::stop() {
 bool LogWriter::arm_cut(const std::function<void(const recovery::StatePosition&)>& arm) {
   {
     const std::lock_guard guard(seal_mutex_);
-    if (!has_begun_epoch_ || open_epoch_ == 0)
-      return false;  // A cut must not precede the first policy batch.
+    if (!has_begun_epoch_ || open_epoch_ == 0) return false;  // A cut must not precede the first policy batch.
     requested_cut_ = sequencer_.get_open_batch();
     arm({{epoch_, requested_cut_}, group_clock_.get_time(clock_.get_monotonic_ns())});
     needs_batch_ = true;
@@ -178,9 +180,9 @@ BatchIndex LogWriter::withdraw_policy(const nat::Policy& policy) {
   return policy.get_batch();
 }
 
-Epoch LogWriter::get_open_epoch() const {
-  const Epoch epoch = open_epoch_;
-  if (epoch == 0) throw NotPrimaryError("this node is not the primary");
+Epoch LogWriter::get_committed_epoch() const {
+  const Epoch epoch = committed_epoch_;
+  if (!is_epoch_open(epoch)) throw NotPrimaryError("this node is not the primary");
   return epoch;
 }
 
