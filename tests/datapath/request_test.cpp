@@ -128,6 +128,7 @@ TEST_P(RequestTest, EachPacketLeavesAndCountsOnceAcrossEpochsAndLinkResets) {
 
 TEST_P(RequestTest, ARuleHitSurvivesADemotionRightAfterItsRequest) {
   run_without_faults();
+  get_primary().run_until_idle();  // The periodic work of this millisecond.
   send_packet(get_primary().self);
   get_primary().run_until_idle();
   seal_batch();
