@@ -41,8 +41,8 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.pool.prefault(*policy);
   if (policy)
-    policy_batch = {policy, nat::encode_policy(policy->get_data(),
-                                          previous ? nat::RuleSource::kPrevious : nat::RuleSource::kInline)};
+    policy_batch = {policy, nat::encode_policy(policy->get_data(), previous ? nat::RuleSource::kPrevious
+                                                                            : nat::RuleSource::kInline)};
   const std::lock_guard guard(seal_mutex_);
   first_policy_batch_ = std::move(policy_batch);
 }
@@ -86,7 +86,8 @@ bool LogWriter::append_batch(MonotonicNs now_ns) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;
   } else {
-    if (!nat::append_policy(rows_, sequencer_, log_, header, policy_batch_->policy, policy_batch_->body)) return false;
+    if (!nat::append_policy(rows_, sequencer_, log_, header, policy_batch_->policy, policy_batch_->body))
+      return false;
     policy_batch_.reset();
   }
   end_ = {log_.get_position(), header.group_time_ms};
@@ -119,7 +120,8 @@ bool LogWriter::stop() {
 bool LogWriter::arm_cut(const std::function<void(const recovery::StatePosition&)>& arm) {
   {
     const std::lock_guard guard(seal_mutex_);
-    if (!has_begun_epoch_ || open_epoch_ == 0) return false;  // A cut must not precede the first policy batch.
+    if (!has_begun_epoch_ || open_epoch_ == 0)
+      return false;  // A cut must not precede the first policy batch.
     requested_cut_ = sequencer_.get_open_batch();
     arm({{epoch_, requested_cut_}, group_clock_.get_time(clock_.get_monotonic_ns())});
     needs_batch_ = true;
