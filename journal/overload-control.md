@@ -1,0 +1,40 @@
+# Overload control
+
+## Problem
+
+0.2.0 began to shed when a receive queue was three quarters full, which is tens of milliseconds of delay for every packet. Nothing stopped
+the primary from accepting more than a replica could replay: a storm left 5M records of lag, and a takeover of seconds.
+
+A threshold on the delay alone is wrong too. A scheduling gap or a takeover leaves a backlog of 10-50 ms that drains by itself, and must
+refuse nothing.
+
+## Design
+
+One class, `OverloadDetector`, serves a worker's receive queue, the primary's requests, replay and commit dispatch. An overload begins when
+the backlog has grown in ten more samples than it has shrunk in. A gap, however long, is one sample. During an overload any backlog refuses
+new connections, so the thread stays busy and its queue short. A replica reports it in its heartbeat, and the faster replica sets the pace.
+
+It replaces the shedder's fill thresholds and [the tuned yields](replay-cpus.md).
+
+## Measurements
+
+Single runs on a 32-vCPU AMD EPYC VM.
+
+| Commit | Workload | Result |
+| --- | --- | --- |
+| b0dbcd9, without it | `connection-storm.toml` | The group collapsed |
+| d5b1422 | `connection-storm.toml` | No established packet lost, but only about 1.0M of 2M connections a second accepted. Replay lag 50-300 ms, and outages of 1.1-2.5 s |
+| d5b1422 | The same with `--replay-cpus 1` | Replay lag 1 s |
+| d5b1422 | `overload-crash.toml` | Failed. The clients' retries made about 10M SYNs a second, more than two workers can refuse |
+| 0807e28 | `single-faults.toml` and `crash-after-false-alarm.toml` with `"spread"` | 10,053 and 2,272 first packets refused at the reference load |
+
+## Wrong guesses
+
+- **Replay's backlog can be measured in time.** The age of the oldest batch rises while a burst drains, since the whole burst has nearly
+  one commit time. So a replica that catches up after a pause looked overloaded. Growth is now judged in bytes.
+- **Back pressure is enough for the storm.** It protects established packets. But [a connection's cost](connection-cost.md) limits replay to
+  about half of the storm's rate, now that it no longer borrows the workers' CPUs.
+
+## Open
+
+Replay takes one sample in each step of 256 KiB for each thread. Ten such steps can take longer than the 20 ms of lag that is the target.
