@@ -94,8 +94,10 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock)),
       ipfix_exporter_(audit::create_ipfix_exporter(config.telemetry)),
-      components_(config, self, prepare_environment(config, self)) {
-  components_.join_group(components_.host, options.bootstrap);
+      components_(config, self, prepare_environment(config, self)) {}
+
+void Node::join_group(bool bootstrap) {
+  components_.join_group(components_.host, bootstrap);
   threads_.emplace(components_, replay_cpu_clock_);
 }
 
@@ -123,6 +125,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
 }
 
 void Node::stop() {
+  if (!threads_) return;
   call_member(*components_.link_task, [](group::Member& member) { member.request_stop(); });
   while (!call_member(*components_.link_task, [](group::Member& member) { return member.has_stopped(); })) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));

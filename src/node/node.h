@@ -14,8 +14,10 @@ namespace ftnat::node {
 // Any thread may call its functions.
 class Node final : public admin::NodeControl {
  public:
-  // Commits all memory, loads the state from disk and joins the group.
+  // Commits all memory and loads the state from disk.
   Node(const config::Config& config, NodeIndex self, const NodeOptions& options);
+  // Starts the threads. It precedes every other call except stop().
+  void join_group(bool bootstrap);
   // Hands over if this node is the primary, leaves the group and saves the state for a clean restart.
   void stop();
 

@@ -1,5 +1,7 @@
 #include "node/run_node.h"
 
+#include <future>
+
 #include "admin/admin_commands.h"
 #include "admin/admin_server.h"
 #include "base/logging.h"
@@ -55,15 +57,27 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   Node node(config, self, options);
   try {
     admin::AdminCommands commands(node);
-    const admin::AdminServer admin(config.nodes[self].admin_socket,
-                                   std::bind_front(&admin::AdminCommands::handle_request, &commands));
+    std::optional<admin::AdminServer> admin;
     std::optional<metrics::MetricsServer> metrics;
+    // The node joins only once its sockets are open, so that a failure to open one leaves its clean stop
+    // unused. Requests wait for the join, and fail if the task is destroyed first.
+    std::packaged_task<void()> join_group([&] { node.join_group(options.bootstrap); });
+    const std::shared_future<void> join_result = join_group.get_future();
+    admin.emplace(config.nodes[self].admin_socket, [&commands, join_result](const auto&... arguments) {
+      join_result.get();
+      return commands.handle_request(arguments...);
+    });
     if (const std::string& address = config.nodes[self].metrics_address; !address.empty()) {
-      metrics.emplace(address, [&commands] { return commands.get_status(); });
+      metrics.emplace(address, [&commands, join_result] {
+        join_result.get();
+        return commands.get_status();
+      });
     }
+    join_group();
+    join_result.get();
     supervise_node(node);
   } catch (const std::runtime_error&) {
-    node.stop();  // Or an admin socket that cannot be opened would cost a recovery.
+    node.stop();
     throw;
   }
   node.stop();
