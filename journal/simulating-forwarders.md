@@ -45,6 +45,7 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
 | A demotion lost 1 ms of rule hits | They were flushed by a timer | They are logged with their requests |
 | A node with a round trip of 30 ms called itself healthy | Its delay limit grew with its own election timeout | The median of the three timeouts caps it |
 | Two takeovers for one bad link (2 of 9,600 such faults) | A candidate that heard the primary again withdrew after its vote. A vote made the faulty former primary eligible | Neither happens |
+| `ftnat recover` was refused for good after one attempt had timed out | The restarted nodes had adopted the primary's epoch, and counted as its quorum | Only an admitted follower counts |
 
 ## Wrong guesses
 
@@ -63,6 +64,8 @@ The first 200 seeds of the new core broke a safety check in two ways. The rest a
 
 ## Left as it is
 
+- With `wait_for_disk`, a node's log can evict batches before they are released. The node then forgets its unanswered counts, as after a fetch.
+  Seed 512676 lost 15 with two failing disks and a log of 433 batches. The checker does not allow this, so such a seed fails.
 - A frame that the fence drops is counted, since its node cannot know.
 - If the primary's incoming link drops large messages, one replica's stream may stall while the other still commits. Traffic leaves that
   replica after 20 ms, but the frames that it holds wait for the election or the hold limit.

@@ -46,15 +46,19 @@ std::optional<std::string> Member::Protocol::request_switchover(std::optional<No
 std::optional<std::string> Member::Protocol::request_recover() {
   if (!context_.options.is_replicated) return "replication is disabled";
   if (operation_.state == OperationStatus::State::kRunning) return "a switchover or a recovery is running";
-  bool has_primary =
-      primary_ ? primary_->has_quorum() : election_.get_election_state() == ElectionState::kFollowing;
+  const auto gives_quorum = [](ElectionState election_state, AdmissionState admission_state) {
+    return election_state == ElectionState::kFollowing && is_admitted(admission_state);
+  };
+  bool has_primary = primary_
+                         ? primary_->has_quorum()
+                         : gives_quorum(election_.get_election_state(), membership_.get_admission_state());
   bool has_state = receiver_.is_ready() && receiver_.get_vote_position() != LogPosition();
   bool has_peer = false;
   for (const NodeIndex peer : context_.peers) {
     if (!membership_.has_recent_echo(peer)) continue;
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     has_peer = true;
-    has_primary |= heartbeat.state.election_state == ElectionState::kFollowing ||
+    has_primary |= gives_quorum(heartbeat.state.election_state, heartbeat.state.admission_state) ||
                    (heartbeat.state.is_serving && peer == receiver_.get_primary());
     has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }

@@ -81,6 +81,26 @@ TEST_F(MemberTest, BootstrapFlagDoesNotReplaceAGroupThatHasState) {
   EXPECT_FALSE(get_status(0).is_serving);
 }
 
+// The restarted nodes have adopted the fence's epoch in the first attempt, and so follow its primary.
+TEST_F(MemberTest, ARecoveryThatHasTimedOutCanBeRepeated) {
+  start_group();
+  for (const NodeIndex node : {1, 2}) {
+    get_process(node).crash();
+    world_.machines[node].disk.clear();
+  }
+  for (const NodeIndex node : {1, 2}) world_.start_process(node);
+  run_rounds(4);
+  world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+  ASSERT_EQ(get_process(2).request_recover(), std::nullopt);
+  ASSERT_TRUE(world_.run_until(
+      [&] { return get_status(2).operation.state == group::OperationStatus::State::kFailed; },
+      10 * kSecondNs));
+  world_.links = {};
+  run_rounds(2);
+  EXPECT_EQ(get_process(2).request_recover(), std::nullopt);
+  wait_for_protection(world_);
+}
+
 // The checker is not told of the recovery, so it would report any lost record.
 TEST_F(MemberTest, RecoveryFromTheSurvivingPrimaryLosesNothing) {
   start_group();
