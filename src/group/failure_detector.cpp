@@ -62,4 +62,15 @@ void FailureDetector::update_timeout() {
       std::clamp(timeouts_ns[0] / kHeartbeatsPerTimeout, kMinHeartbeatIntervalNs, kMaxHeartbeatIntervalNs);
 }
 
+// Traffic moves a heartbeat sooner than the role, since a wrong guess costs even less. The peers' timeouts
+// move the role, and they are shorter than this node's if the delays are on its machine.
+MonotonicNs FailureDetector::get_steering_timeout_ns() const {
+  MonotonicNs timeout_ns = context_.election_timeout_ns;
+  for (const NodeIndex peer : context_.peers) {
+    if (!is_suspected(peer))
+      timeout_ns = std::min(timeout_ns, membership_.get_heartbeat(peer).election_timeout_ns);
+  }
+  return timeout_ns / kHeartbeatsPerTimeout * (kHeartbeatsPerTimeout - 1);
+}
+
 }  // namespace ftnat::group

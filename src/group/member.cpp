@@ -223,8 +223,7 @@ void Member::Protocol::send_heartbeats() {
 
 void Member::Protocol::send_steering_heartbeat() {
   const Epoch epoch = membership_.get_adopted_epoch();
-  // Traffic moves a heartbeat sooner than the role, since a wrong guess costs even less.
-  SteeringHeartbeat heartbeat{.adopted_epoch = epoch, .timeout_ns = context_.election_timeout_ns / 4 * 3};
+  SteeringHeartbeat heartbeat{.adopted_epoch = epoch, .timeout_ns = detector_.get_steering_timeout_ns()};
   heartbeat.nodes[context_.self] = {context_.health, false, primary_ && primary_->is_serving() ? epoch : 0};
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = membership_.get_heartbeat(peer).state;

@@ -23,7 +23,9 @@ class FailureDetectorTest : public testing::Test {
   bool answer_after(MonotonicNs gap_ns) {
     for (; gap_ns > 0; gap_ns -= kTickNs) advance_time(kTickNs);
     const bool was_suspected = detector_.is_suspected(1);
-    Heartbeat heartbeat{.sequence = ++sequence_, .echo_sent_ns = context_.now_ns - kTickNs / 2};
+    Heartbeat heartbeat{.sequence = ++sequence_,
+                        .echo_sent_ns = context_.now_ns - kTickNs / 2,
+                        .election_timeout_ns = peer_timeout_ns_};
     heartbeat.state.incarnations[1] = {1, 1};
     heartbeat.state.echo_nonce = membership_.get_incarnation().nonce;
     membership_.handle_heartbeat(1, heartbeat);
@@ -43,6 +45,7 @@ class FailureDetectorTest : public testing::Test {
 
   std::mt19937 random_{1};
   std::uint64_t sequence_ = 0;
+  MonotonicNs peer_timeout_ns_ = kNeverNs;
   test::IdleNetwork network_;
   log::BatchLog log_{4096};
   test::IdleHost host_;
@@ -64,6 +67,18 @@ TEST_F(FailureDetectorTest, TheTimeoutFollowsTheGapsUpAndDown) {
   EXPECT_LT(context_.election_timeout_ns, 10 * kMillisecondNs);
   run_gaps(10 * kSecondNs, 10);
   EXPECT_LT(context_.election_timeout_ns, 3 * kMillisecondNs);
+}
+
+TEST_F(FailureDetectorTest, TrafficMovesBeforeALivePeerStartsAnElection) {
+  context_.options.election_timeout_ms = 20;
+  answer_after(kTickNs);
+  EXPECT_EQ(detector_.get_steering_timeout_ns(), 15 * kMillisecondNs);
+  peer_timeout_ns_ = 4 * kMillisecondNs;
+  answer_after(kTickNs);
+  EXPECT_EQ(detector_.get_steering_timeout_ns(), 3 * kMillisecondNs);
+  EXPECT_EQ(context_.heartbeat_interval_ns, kMillisecondNs);
+  while (!detector_.is_suspected(1)) advance_time(kTickNs);
+  EXPECT_EQ(detector_.get_steering_timeout_ns(), 15 * kMillisecondNs);
 }
 
 TEST_F(FailureDetectorTest, ItsOwnPauseIsNoFaultOfThePeer) {
