@@ -19,7 +19,7 @@ These were settled by reasoning and by the property tests, not by building each 
 | Bootstrap | Pass the flag until the controller sees the shard serve; or claim it once | Claim once. With the first, three members that crash while etcd is down would serve an empty table. The price: if all three first processes die before they meet, the shard needs `ftnat recover` |
 | Switchover requests | A preferred primary; or a request bound to an epoch | Bound to an epoch. It runs at most once, and a stale agent cannot repeat it |
 | Spreading primaries | Move when two machines differ by 2; or chains of switchovers | Chains, by breadth-first search. Single moves stop at counts such as 2, 1, 0 when the outer two machines share no shard |
-| Changes from etcd | A watch; or polling revisions | Polling. A watch through the JSON gateway is a stream that needs its own reconnect and compaction handling. The cost is in docs/performance.md |
+| Changes from etcd | A watch; or polling revisions | Polling. A watch through the JSON gateway is a stream that needs its own reconnect and compaction handling. The cost is in journal/figures-0.2.0.md |
 | Copy rate | Bytes a second; or copies at a time | Copies at a time: one for each machine and 4 for the fleet. A slower copy only lengthens the time without redundancy, and the log must be retained meanwhile |
 
 Placing each shard on the least loaded machines can fail on a file that fits: it can use up the small failure domains

@@ -1,7 +1,7 @@
 # The rate targets that are still short
 
 The targets are 8 Mpps for each core, 50 Mpps for a group, and 10% given up for protection. The figures are in
-[Performance](../docs/performance.md).
+[the figures of 0.2.0](figures-0.2.0.md).
 
 ## Profile
 
@@ -64,4 +64,4 @@ frames. Three runs on A, each of three windows, alternated with ftnat:
 | Bytes for each entry | 468 | 238 |
 
 This overstated the gap, as does the "three to four" above. On a quiet host, and with each worker given only the flows that it owns,
-VPP does 2.2-3.1 Mpps for each core. The table also leaves out the replicas' cores. docs/performance.md has the corrected comparison.
+VPP does 2.2-3.1 Mpps for each core. The table also leaves out the replicas' cores. journal/figures-0.2.0.md has the corrected comparison.

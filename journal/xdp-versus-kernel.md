@@ -1,6 +1,6 @@
 # AF_XDP against kernel NAT on veth
 
-`docs/performance.md` has the final figures, from an idle 8-core VM at 686b1d3. The runs below were on a VM that other builds
+`journal/figures-0.2.0.md` has the final figures, from an idle 8-core VM at 686b1d3. The runs below were on a VM that other builds
 were using. A repeat at 8979bff met a VM whose host took half of its CPU time: the kernel had 0.23-0.24 Mpps from one sender
 and 5.4-6.8 Gbit/s on four streams, and ftnat 0.39-0.40 Mpps and 2.2-2.3 Gbit/s.
 
