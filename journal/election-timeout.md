@@ -18,7 +18,8 @@ No fixed value does that: a quiet host allows 2 ms, and virtual machines with a 
 - A gap of over three timeouts is a fault, and teaches nothing. Otherwise a false alarm would slow the real crash that follows it.
 - Time counts only while the detecting thread runs: a step that is late adds at most 1.5 heartbeat intervals. A node that was paused
   therefore does not suspect both peers when it resumes.
-- Each heartbeat names the interval that its sender needs, and a node uses the shortest. So the nodes need not agree on the timeout.
+- Each heartbeat has its sender's timeout. The shortest sets the heartbeat interval, so the nodes need not agree on the timeout.
+  The shortest among the live nodes also [times the steering](power-loss.md#the-steering-timeout).
 
 ## Measurements
 

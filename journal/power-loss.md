@@ -126,3 +126,111 @@ resumed the group, 2.5 to 4.8 s later. So the second loss fell in the first one'
 | `true` | 1-3 ms | 84% | 0 | 0 | 6.9 |
 
 The first packet's p99, which includes the seconds after each recovery, is 170-230 ms with the fast disks and 470-480 ms with the capped ones.
+
+## One machine's power loss, when every node forwards
+
+The targets, on separate machines with default settings: the nodes drop nothing in 10 minutes, and a power loss of the primary costs at most 20 ms.
+
+A group is three nodes and a generator with the gateway, each on an 8-vCPU AMD EPYC (Zen 5) VM. There were four such sets of machines, W to Z. The
+virtual network has an MTU of 60,000 and a round trip of about 2 ms, and takes half a core of each machine. The hosts withheld up to about
+one vCPU in eight. The election timeout was mostly 7-16 ms, and 22 ms at worst.
+
+```sh
+ftnat bench workloads/kenmare.toml --scale S --duration D --workers 2 --group group.toml \
+  --nodes m1:7471,m2:7471,m3:7471 --gateway m4:7470 --set datapath.steering=MODE
+ftnat run --config group.toml --node a --bootstrap    # On m1; b on m2, c on m3.
+ftnat bench workloads/kenmare.toml --scale S --duration D --group group.toml --headers-only --report report.json
+```
+
+`--scale 0.02` is 100,000 packets and 4,000 new connections a second. The builds had two uncommitted additions: a dump of the
+bench's 1 ms bins, and in some fault runs a log line for each step of an election. No run whose report was read had a violation or a refusal.
+A + after a commit means that the build also had the change of 3559549, [the steering timeout](#the-steering-timeout).
+
+### Ten minutes without a fault
+
+No node fetched a snapshot, or counted a drop other than those that the workload asks for.
+
+| Commit | Scale | Steering | Set | Valid packets | Lost | Elections | Latency in ms: median, p99, highest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 44d3118 | 0.02 | primary | Y | 59.7M | 0 | 10 | 2.7, 10, 71 |
+| 44d3118 | 0.02 | spread | Z | 59.7M | 0 | 11 | 3.1, 14, 88 |
+| bfe3dac | 0.05 | primary | Y | 149.2M | **22,904** | Not kept; the last epoch was 81 | Not kept |
+| bfe3dac | 0.05 | spread | Z | 149.2M | 0 | 9 | 3.3, 13, 318 |
+| 2cbe7ac+ | 0.05 | primary | Y | 149.2M | **35,149** | 8 | 2.7, 16, 266 |
+| 2cbe7ac+ | 0.05 | spread | Z | 149.2M | 0 | 11 | 2.7, 11, 75 |
+
+The third run's report was deleted unread, so its violations are unknown; its bins and counters remained. It lost packets in 11 bursts, and
+the five that were examined had latencies of 100-130 ms. No node, gateway, socket or interface counted those drops. So the virtual
+network probably lost them, on the one path that had all the traffic. The fifth run failed `loss`, again with no such drop at a node or the gateway.
+The sets were not exchanged, so the cause may be Y's machines and not the steering.
+
+### Power loss of the primary
+
+At `--scale 0.02`. The node's processes end without closing a connection, and its unsynced writes are dropped. It then restarts and gets the role back.
+The figure is `unplanned_outages[].outage_ms`. A replica's outage is listed where an election had moved the role first.
+
+| Commit | Steering | Set | Outages in ms | Packets lost in each | Replica's outage |
+| --- | --- | --- | --- | --- | --- |
+| 0aefc6b (0.2.0) | | Y | 40, 38, 39, 40, 36, 41, 35, 37, 46, 43; and 42 with no fault | 3,258-4,226 | |
+| 44d3118 | primary | W | **29**; one more lost nothing | 996 | |
+| 44d3118 | spread | X | 10, 20, 16, 11, from the bins | 245-397 | 12 |
+| 7869b18 | primary | W | 13, 11, 9, 13, 13, 10 | 735-1,054 | |
+| c8f33fe | spread | Z | 11, 8, 12, 10, 12, 10, 12, 11, 13 | 226-335 | 14 |
+| bfe3dac | primary | W | 13, 8, 11, 9, 19, 14, 14, 14; two more lost nothing | 514-1,045 | |
+| bfe3dac | spread | X | **25**, 20, 15, 12, 14, 12, 11, 16, **23** | 254-547 | 16 |
+| bfe3dac | primary | W | 18, 13, 17, **24**, 15, 16, **21**; three more lost nothing | 940-1,667 | |
+| bfe3dac | spread | X | 18, 12, 8, 13, 10, 14, 11, 9, 10, 8 | 170-322 | |
+| 2cbe7ac+ | primary | W | 10, 10, 9, 12, 10, 7, 10, 10, 9; one more lost nothing | 486-732 | |
+| 2cbe7ac+ | spread | X | 20, 19, 14, 17, 15, 20, 16, 17, **21** | 314-559 | 12 |
+
+Where nothing was lost, the traffic was presumably at another node: the gateway moved it about every other second.
+
+**The figure hides most of the election.** `slow_threshold_us` was 12-27 ms on this network, and 17 ms for 0.2.0, so a packet that waits less for
+the new primary does not count. At 2cbe7ac+ the gateway heard of a serving primary 17-24 ms after the first disturbed packet on W, and 26-42 ms on X.
+In two traced elections, 7 and 9 ms passed from the suspicion to the first commit. That is six one-way trips. A vote that also opened the log's session would
+save two; that was not built.
+
+### The steering timeout
+
+In the outages of 23 and 25 ms, the dead node lost all of its share for 17-19 ms, although its peers' timeouts were 9-13 ms. Traffic is meant to
+move before the role, but the gateway used three quarters of the dead node's own timeout. That node had begun to suspect a peer 89 times in the run, and
+the others 39 and 38 times: a stall of one machine's network is a gap from both of its peers, and raises its timeout twice.
+
+- The first guess was that a noisy replica raised everybody's timeout, and that a timeout for each peer would help. The noisy machine was the primary.
+- Since 3559549 a node gives the network three quarters of the shortest timeout among the live nodes.
+- The gain is not separated from the hosts' noise: there is one run for each steering, and W was at its quietest then and X at its noisiest.
+
+### Other faults
+
+One each at 7869b18, for 2 s. The figure is the disturbance in the bins, in ms, and the packets lost.
+
+| Fault | primary (W) | spread (X) |
+| --- | --- | --- |
+| The primary is cut off from everything | 13, 952 | 34, 115 |
+| From both peers | 21, 280 | 37, 143 |
+| From both peers, inbound only | 24, 254 | 40, 174 |
+| From one peer | No loss | 30, 128 |
+| From the gateway, inbound only | 30, 2,971 | 31, 956 |
+| From the gateway, outbound only | 12, 968 | 16, 446 |
+| The primary is paused | 16, 1,021 | 15, 341 |
+| A replica loses power, twice | No loss | 14, 354; 20, 403 |
+
+Both runs failed the bench's `loss` check, since with `--group` it excuses only the outages that it recognizes. It required the loss of half of the packets,
+and so saw no outage at all with "spread". Since c8f33fe half of one node's share suffices. A cut that loses only held packets is still not recognized.
+
+### The promise check
+
+The commands of tests/promise/README.md, with `--duration 90 --rate 10000 --block-size 64`, and `--all-lookups` on all three trails. chrony
+set the clocks. Each run has five kinds of cut, a pause, switchovers, a replica's power loss and two of node a, which was made the primary first.
+It returns with an empty disk from the second.
+
+| Commit | Steering | Seed | Sent | Emitted | Epochs | Lookups | Failed checks, of 21 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Shortly before c8f33fe | primary | 300 | 1,039,385 | 562,153 | 14 | 3,730 | None |
+| Shortly before c8f33fe | spread | 301 | 1,083,047 | 618,518 | 18 | 4,080 | None |
+| 2cbe7ac+ | primary | 310 | 1,066,745 | 600,420 | 14 | 3,702 | None |
+| 2cbe7ac+ | spread | 311 | 1,059,780 | 574,903 | 15 | 3,788 | None |
+| 5ec8855+; 55 s, two kinds of cut | primary | 322 | 641,978 | 360,317 | 11 | Not run | None |
+| 5ec8855+; 55 s, two kinds of cut | spread | 323 | 646,134 | 355,760 | 16 | Not run | None |
+
+A remote run does not judge `counters` or `lossless_events`.
