@@ -80,13 +80,17 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
   outage.outage_ms = static_cast<double>(end) - outage.start_s * 1000;
   outage.has_ended = end < bins_.size();
   // An earlier fault's outage that lasts only because of slow packets does not get this fault's losses.
-  bool is_earlier_outage_lossless = first >= kInFlightMs;
-  for (std::size_t index = first - std::min(first, kInFlightMs); index < first; ++index) {
-    is_earlier_outage_lossless &= fault_indexes_[index] == fault_indexes_[fault_index] &&
-                                  count_lost(bins_[index], criteria.refusal_share) == 0;
+  // They begin after the last kInFlightMs without a loss: a slow node holds packets for longer than that.
+  std::size_t gap_start = first;
+  std::size_t gap_end = first;
+  for (; gap_end - gap_start < kInFlightMs && gap_start > 0 && is_in_outage(fault_index) &&
+         fault_indexes_[gap_start - 1] == fault_indexes_[fault_index];
+       --gap_start) {
+    if (count_lost(bins_[gap_start - 1], criteria.refusal_share) != 0) gap_end = gap_start - 1;
   }
-  for (std::size_t index = first; index < end; ++index) {
-    if (is_earlier_outage_lossless || !is_in_outage(index)) fault_indexes_[index] = number;
+  const bool has_gap = gap_end - gap_start == kInFlightMs;
+  for (std::size_t index = has_gap ? gap_end : first; index < end; ++index) {
+    if (has_gap || !is_in_outage(index)) fault_indexes_[index] = number;
   }
   return outage;
 }
