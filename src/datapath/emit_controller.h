@@ -26,13 +26,16 @@ class EmitController {
     return waits_for_disk_ ? std::min(committed_batch_, synced_batch_) : committed_batch_;
   }
 
-  // See group::StateHost for these five.
+  // See group::StateHost for these six.
   void set_read_barrier(std::optional<group::ReadBarrier> barrier);
   void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch);
   void set_writable_epoch(Epoch epoch) { permission_.writable_epoch_ = epoch; }
   void set_log_overloaded(bool is_overloaded) {
     EmitPermission::store(permission_.is_log_overloaded_, is_overloaded);
+  }
+  void set_reserver_paused(bool is_paused) {
+    EmitPermission::store(permission_.is_reserver_paused_, is_paused);
   }
   // Publishes the released and the readable batch. The rows contain the log up to applied_batch.
   void release_batches(BatchIndex applied_batch);

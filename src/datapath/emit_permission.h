@@ -36,6 +36,7 @@ class EmitPermission {
   [[nodiscard]] BatchIndex get_durable_batch() const { return load(durable_batch_); }
   // New connections must be refused, since the log grows faster than the group can replay or store it.
   [[nodiscard]] bool is_log_overloaded() const { return load(is_log_overloaded_); }
+  [[nodiscard]] bool is_reserver_paused() const { return load(is_reserver_paused_); }
   // No node can still emit a packet that it judged by a row's value from before this batch.
   [[nodiscard]] BatchIndex get_reclaimable_batch() const { return load(reclaimable_batch_); }
 
@@ -65,6 +66,7 @@ class EmitPermission {
   std::atomic<BatchIndex> durable_batch_{0};
   std::atomic<BatchIndex> reclaimable_batch_{0};
   std::atomic<bool> is_log_overloaded_{false};
+  std::atomic<bool> is_reserver_paused_{false};
   // These change with each batch, and are read only when a frame needs them.
   alignas(2 * kCacheLineBytes) std::atomic<Epoch> released_epoch_{0};
   std::atomic<BatchIndex> released_batch_{0};

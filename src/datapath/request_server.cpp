@@ -79,10 +79,11 @@ bool RequestServer::run_background_work(GroupTimeMs now_ms) {
     executor_.get_state().captures.undo_log.trim_entries(executor_.get_writer(),
                                                          permission_.get_readable_batch());
   }
-  if ((!sweeper_.is_due(now_ms) && !reserver_.is_due(now_ms)) || !has_space()) return false;
+  const bool is_reserver_due = reserver_.is_due(now_ms) && !permission_.is_reserver_paused();
+  if ((!sweeper_.is_due(now_ms) && !is_reserver_due) || !has_space()) return false;
   sweeper_.set_reclaimable_batch(permission_.get_reclaimable_batch());
   if (sweeper_.is_due(now_ms)) sweeper_.sweep_step(now_ms);
-  if (reserver_.is_due(now_ms)) reserver_.run_step(now_ms);
+  if (is_reserver_due) reserver_.run_step(now_ms);
   return true;
 }
 

@@ -78,6 +78,7 @@ void Member::Protocol::advance_control() {
   durability_.advance();
   advance_lease();
   context_.host.set_log_overloaded(is_log_overloaded());
+  context_.host.set_reserver_paused(should_pause_reserver());
   advance_operation();
   if (context_.options.is_replicated) send_heartbeats();
   send_steering_heartbeat();
@@ -116,6 +117,17 @@ bool Member::Protocol::is_log_overloaded() const {
   if (!primary_) return receiver_.get_primary() && is_overloaded(*receiver_.get_primary());
   return context_.condition.is_dispatch_overloaded || (std::ranges::any_of(context_.peers, is_overloaded) &&
                                                        std::ranges::none_of(context_.peers, keeps_up));
+}
+
+// Reservations for idle subscribers must cost no replica its lease, and fill no log that cannot commit.
+bool Member::Protocol::should_pause_reserver() const {
+  const auto is_suspected = [this](NodeIndex peer) { return detector_.is_suspected(peer); };
+  const auto is_late = [&](NodeIndex peer) {
+    const Announcement& state = membership_.get_heartbeat(peer).state;
+    return !is_suspected(peer) && state.is_replay_late && state.health != Health::kWithdrawn;
+  };
+  return context_.options.is_replicated &&
+         (std::ranges::all_of(context_.peers, is_suspected) || std::ranges::any_of(context_.peers, is_late));
 }
 
 void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {

@@ -68,7 +68,8 @@ struct Announcement {
   bool is_forced = false;          // The candidacy is part of a bootstrap or a recovery.
   // From a replica: it does not keep up with the log. From the primary: it refuses new connections.
   bool is_overloaded = false;
-  std::array<std::uint8_t, 4> reserved{};
+  bool is_replay_late = false;  // See HostCondition.
+  std::array<std::uint8_t, 3> reserved{};
   bool operator==(const Announcement&) const = default;
 };
 

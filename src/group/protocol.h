@@ -37,6 +37,7 @@ class Member::Protocol final : public PeerListener {
   void send_steering_heartbeat();
   void advance_lease();
   [[nodiscard]] bool is_log_overloaded() const;
+  [[nodiscard]] bool should_pause_reserver() const;
   void advance_drain();
   [[nodiscard]] std::uint16_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;

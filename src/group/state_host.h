@@ -31,6 +31,7 @@ struct HostCondition {
   bool is_cold_replica = false;      // Its rows do not follow the log, or soon will not.
   bool can_renew_lease = true;
   bool can_promote = true;              // False while it undoes a lost tail.
+  bool is_replay_late = false;          // Its replay lag is high, whether or not it grows.
   bool is_replay_overloaded = false;    // Its replay lag keeps growing.
   bool is_dispatch_overloaded = false;  // Batches that wait for the counters or the disk fill its log.
 };
@@ -96,6 +97,8 @@ class StateHost {
   virtual void set_writable(bool is_writable) = 0;
   // In every role: whether the workers must refuse new connections, so that the log grows more slowly.
   virtual void set_log_overloaded(bool is_overloaded) = 0;
+  // Whether the primary postpones the reservations for idle subscribers.
+  virtual void set_reserver_paused(bool is_paused) = 0;
   // On the primary: `body` follows the RequestsHeader of a message from `peer`.
   virtual void handle_requests(NodeIndex peer, Bytes body) = 0;
   // In every role: `body` follows a FragmentsHeader.

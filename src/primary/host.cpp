@@ -45,6 +45,7 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
           // Its last frames may need a barrier, and its last lease must end before it applies a snapshot.
           .can_renew_lease = epoch_ != 0 || follower_.replay.is_hot(now_ns + read_lease_ns_),
           .can_promote = !follower_.state.has_lost_tail(),
+          .is_replay_late = follower_.replay.is_late(now_ns),
           .is_replay_overloaded = follower_.replay.is_overloaded(now_ns),
           .is_dispatch_overloaded = follower_.dispatcher.is_overloaded(now_ns)};
 }

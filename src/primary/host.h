@@ -57,6 +57,7 @@ class Host final : public group::StateHost {
     return group_clock_.get_time_ns(time_ns);
   }
   void set_writable(bool is_writable) override;
+  void set_reserver_paused(bool is_paused) override { emit_controller_.set_reserver_paused(is_paused); }
   void set_log_overloaded(bool is_overloaded) override { emit_controller_.set_log_overloaded(is_overloaded); }
   void handle_requests(NodeIndex peer, Bytes body) override { relay_.handle_requests(peer, body); }
   void handle_fragment_reports(NodeIndex peer, Bytes body) override {

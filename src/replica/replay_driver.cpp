@@ -27,6 +27,8 @@ constexpr double kMaxColdLogFill = 0.75;
 constexpr MonotonicNs kCollectionIntervalNs = 200 * kMicrosecondNs;
 // In an overload, new connections are refused above this lag.
 constexpr MonotonicNs kMinBacklogLagNs = 2 * kMillisecondNs;
+// Above this lag, the primary postpones the records that no packet needs.
+constexpr MonotonicNs kLateLagNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kWorkerPausePollNs = 10 * kMicrosecondNs;
 // A primary has nothing to replay, and demote() wakes the task.
 constexpr MonotonicNs kPrimaryStepIntervalNs = kSecondNs;
@@ -98,6 +100,10 @@ void ReplayDriver::report_commit() {
   if (measures_lag_.get() && previous_batch < reported_batch_)
     lag_meter_.record_commit(previous_batch + 1, clock_.get_monotonic_ns());
   if (is_idle_ && is_idle_.exchange(false)) wake();
+}
+
+bool ReplayDriver::is_late(MonotonicNs now_ns) const {
+  return measures_lag_.get() && lag_meter_.get_lag_ns(now_ns) > kLateLagNs;
 }
 
 void ReplayDriver::request_promotion() {
