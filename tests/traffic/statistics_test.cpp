@@ -245,6 +245,20 @@ TEST(OutageAnalysisTest, PacketsInFlightAtALaterFaultBelongToIt) {
   EXPECT_EQ(result.faults[1].lost_packets, 3200U);
 }
 
+TEST(OutageAnalysisTest, PacketsThatASlowNodeHeldBelongToItsOwnFault) {
+  const PeriodResult result =
+      analyze_period({{kSecondNs}, {1500 * kMillisecondNs}}, [](double time_ms, PacketClass) {
+        const auto is_within = [=](double start_ms, double end_ms) {
+          return time_ms >= start_ms && time_ms < end_ms;
+        };
+        const bool is_lost = is_within(1000, 1010) || is_within(1440, 1441) || is_within(1500, 1530);
+        return is_lost ? std::nullopt : std::optional(is_within(1000, 1530) ? 60 : 0.01);
+      });
+  EXPECT_EQ(result.faults[0].lost_packets, 1000U);
+  EXPECT_EQ(result.faults[1].lost_packets, 3100U);
+  EXPECT_EQ(result.lost_packets, 0U);
+}
+
 TEST(OutageAnalysisTest, LatencyOfASlowLinkIsNotAnOutage) {
   const PeriodResult result = analyze_period({{kSecondNs, 10}}, [](double time_ms, PacketClass) {
     return std::optional(time_ms >= 1000 && time_ms < 2000 ? 10.2 : 0.01);
