@@ -38,3 +38,9 @@ Single runs on a 32-vCPU AMD EPYC VM.
 ## Open
 
 Replay takes one sample in each step of 256 KiB for each thread. Ten such steps can take longer than the 20 ms of lag that is the target.
+
+## Idle reservations
+
+They ran at 200,000 a second whatever the replicas did. Under ThreadSanitizer replay manages about 57,000, so five operations tests
+failed: replicas lost their leases, and a primary without a quorum went on filling its log. No packet waits for these records, so they need
+no proof of an overload. They now pause while any forwarding replica lags by 10 ms, or no replica answers.
