@@ -16,7 +16,10 @@ fault = [{ at_s = 0.5, target = "primary", action = "kill", duration_s = 0.5, di
 
 
 def test_the_report_describes_the_load_and_the_crash():
-    with BenchRun(CRASH, "--html", "report.html", "--samples", "samples.csv", "--sample-count", "50") as run:
+    # The report must show a loss. With the adaptive timeout, the traffic can move to another node between
+    # the cut of the links and the kill, and then no established packet is lost.
+    with BenchRun(CRASH, "--html", "report.html", "--samples", "samples.csv", "--sample-count", "50",
+                  "--set", "replication.lease_ms=100") as run:
         report = run.wait_for_report()
         assert "kill primary" in (run.directory / "report.html").read_text()
         assert len((run.directory / "samples.csv").read_text().splitlines()) == 51
