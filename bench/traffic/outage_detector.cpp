@@ -83,12 +83,14 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
   // They begin after the last kInFlightMs without a loss: a slow node holds packets for longer than that.
   std::size_t gap_start = first;
   std::size_t gap_end = first;
-  for (; gap_end - gap_start < kInFlightMs && gap_start > 0 && is_in_outage(fault_index) &&
-         fault_indexes_[gap_start - 1] == fault_indexes_[fault_index];
+  const auto is_after_earlier_fault = [&](std::size_t index) {
+    return index >= kInFlightMs && is_in_outage(index) && is_in_outage(index - kInFlightMs);
+  };
+  for (; gap_end - gap_start < kInFlightMs && gap_start > 0 && is_after_earlier_fault(gap_start - 1);
        --gap_start) {
     if (count_lost(bins_[gap_start - 1], criteria.refusal_share) != 0) gap_end = gap_start - 1;
   }
-  const bool has_gap = gap_end - gap_start == kInFlightMs;
+  const bool has_gap = is_in_outage(fault_index) && gap_end - gap_start == kInFlightMs;
   for (std::size_t index = has_gap ? gap_end : first; index < end; ++index) {
     if (has_gap || !is_in_outage(index)) fault_indexes_[index] = number;
   }

@@ -246,8 +246,8 @@ TEST(OutageAnalysisTest, PacketsInFlightAtALaterFaultBelongToIt) {
 }
 
 TEST(OutageAnalysisTest, PacketsThatASlowNodeHeldBelongToItsOwnFault) {
-  const PeriodResult result =
-      analyze_period({{kSecondNs}, {1500 * kMillisecondNs}}, [](double time_ms, PacketClass) {
+  const PeriodResult result = analyze_period(
+      {{kSecondNs}, {1200 * kMillisecondNs}, {1500 * kMillisecondNs}}, [](double time_ms, PacketClass) {
         const auto is_within = [=](double start_ms, double end_ms) {
           return time_ms >= start_ms && time_ms < end_ms;
         };
@@ -255,8 +255,17 @@ TEST(OutageAnalysisTest, PacketsThatASlowNodeHeldBelongToItsOwnFault) {
         return is_lost ? std::nullopt : std::optional(is_within(1000, 1530) ? 60 : 0.01);
       });
   EXPECT_EQ(result.faults[0].lost_packets, 1000U);
-  EXPECT_EQ(result.faults[1].lost_packets, 3100U);
+  EXPECT_EQ(result.faults[1].lost_packets, 0U);
+  EXPECT_EQ(result.faults[2].lost_packets, 3100U);
   EXPECT_EQ(result.lost_packets, 0U);
+}
+
+TEST(OutageAnalysisTest, AFaultKeepsLossesThatContinueThroughALaterOne) {
+  const PeriodResult result =
+      analyze_period({{kSecondNs}, {1200 * kMillisecondNs}}, [](double time_ms, PacketClass) {
+        return time_ms >= 1000 && time_ms < 1300 ? std::nullopt : std::optional(0.01);
+      });
+  EXPECT_EQ(result.faults[0].lost_packets, 30'000U);
 }
 
 TEST(OutageAnalysisTest, LatencyOfASlowLinkIsNotAnOutage) {
