@@ -43,4 +43,5 @@ Replay takes one sample in each step of 256 KiB for each thread. Ten such steps 
 
 They ran at 200,000 a second whatever the replicas did. Under ThreadSanitizer replay manages about 57,000, so five operations tests
 failed: replicas lost their leases, and a primary without a quorum went on filling its log. No packet waits for these records, so they need
-no proof of an overload. They now pause while any forwarding replica lags by 10 ms, or no replica answers.
+no proof of an overload. They now pause while any forwarding replica lags by 2 ms, or no replica answers. With a higher limit than
+the detector's, they could start an overload themselves.

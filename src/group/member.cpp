@@ -217,6 +217,7 @@ void Member::Protocol::send_heartbeats() {
     heartbeat.state.is_overloaded =
         primary_ ? is_log_overloaded()
                  : context_.condition.is_replay_overloaded || context_.condition.is_dispatch_overloaded;
+    heartbeat.state.is_replay_late = context_.condition.is_replay_late;
     heartbeat.state.health = context_.health;
     SentHeartbeat& sent = sent_heartbeats_[peer];
     // The primary echoes a replica's read barrier at once, so it rarely needs a timer of its own.

@@ -25,10 +25,8 @@ constexpr std::size_t kExcessiveChangeCountPerThread = 750'000;
 constexpr double kMaxColdLogFill = 0.75;
 // While batches keep arriving, the task collects them for this long, and the link task need not wake it.
 constexpr MonotonicNs kCollectionIntervalNs = 200 * kMicrosecondNs;
-// In an overload, new connections are refused above this lag.
+// Above this lag, idle reservations pause. In an overload, new connections are refused too.
 constexpr MonotonicNs kMinBacklogLagNs = 2 * kMillisecondNs;
-// Above this lag, the primary postpones the records that no packet needs.
-constexpr MonotonicNs kLateLagNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kWorkerPausePollNs = 10 * kMicrosecondNs;
 // A primary has nothing to replay, and demote() wakes the task.
 constexpr MonotonicNs kPrimaryStepIntervalNs = kSecondNs;
@@ -103,7 +101,7 @@ void ReplayDriver::report_commit() {
 }
 
 bool ReplayDriver::is_late(MonotonicNs now_ns) const {
-  return measures_lag_.get() && lag_meter_.get_lag_ns(now_ns) > kLateLagNs;
+  return measures_lag_.get() && lag_meter_.get_lag_ns(now_ns) > kMinBacklogLagNs;
 }
 
 void ReplayDriver::request_promotion() {
