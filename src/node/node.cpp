@@ -209,11 +209,14 @@ replica::StateIdentity Node::read_committed_state(
   auto version = get_version();
   std::optional<BatchIndex> batch;
   do {
+    const BatchIndex earlier_committed_batch = components_.follower.dispatcher.get_committed_batch();
     if (!batch && !state.has_lost_tail()) {
       if (!state.is_writing() && !components_.emit_controller.get_permission().has_lease(get_monotonic_ns()))
         throw NotPrimaryError("this node's state does not follow the log");
       read_state(
           [&](const nat::NatState& rows, const nat::Policy& policy) { batch = function(rows, policy); });
+      // Otherwise frequent elections would repeat a slow read of committed rows without end.
+      if (batch <= earlier_committed_batch && state.get_identity() == version.first) return version.first;
     }
     // The version is read second: a commit index that it confirms is of the log that the rows had.
     const bool is_committed = batch && *batch <= components_.follower.dispatcher.get_committed_batch();
