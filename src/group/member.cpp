@@ -123,8 +123,9 @@ bool Member::Protocol::is_log_overloaded() const {
 bool Member::Protocol::should_pause_reserver() const {
   const auto is_suspected = [this](NodeIndex peer) { return detector_.is_suspected(peer); };
   const auto is_late = [&](NodeIndex peer) {
-    const Announcement& state = membership_.get_heartbeat(peer).state;
-    return !is_suspected(peer) && state.is_replay_late && state.health != Health::kWithdrawn;
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    return !is_suspected(peer) && heartbeat.has_flag(Heartbeat::kIsReplayLate) &&
+           heartbeat.state.health != Health::kWithdrawn;
   };
   return context_.options.is_replicated &&
          (std::ranges::all_of(context_.peers, is_suspected) || std::ranges::any_of(context_.peers, is_late));
@@ -191,6 +192,7 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   if (!receiver_.is_ready()) return 0;
   const HostBacklog backlog = context_.host.get_backlog();
   return Heartbeat::kHasState | (backlog.has_replay_lag ? Heartbeat::kHasReplayLag : 0) |
+         (context_.condition.is_replay_late ? Heartbeat::kIsReplayLate : 0) |
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
          (membership_.has_recent_echo(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
          (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |
@@ -217,7 +219,6 @@ void Member::Protocol::send_heartbeats() {
     heartbeat.state.is_overloaded =
         primary_ ? is_log_overloaded()
                  : context_.condition.is_replay_overloaded || context_.condition.is_dispatch_overloaded;
-    heartbeat.state.is_replay_late = context_.condition.is_replay_late;
     heartbeat.state.health = context_.health;
     SentHeartbeat& sent = sent_heartbeats_[peer];
     // The primary echoes a replica's read barrier at once, so it rarely needs a timer of its own.

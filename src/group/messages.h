@@ -68,8 +68,7 @@ struct Announcement {
   bool is_forced = false;          // The candidacy is part of a bootstrap or a recovery.
   // From a replica: it does not keep up with the log. From the primary: it refuses new connections.
   bool is_overloaded = false;
-  bool is_replay_late = false;  // See HostCondition.
-  std::array<std::uint8_t, 3> reserved{};
+  std::array<std::uint8_t, 4> reserved{};
   bool operator==(const Announcement&) const = default;
 };
 
@@ -91,6 +90,8 @@ struct Heartbeat {
   static constexpr std::uint16_t kIsProtected = 512;  // The sender is the primary, and any one node may fail.
   // The sender is stopping, and still needs a quorum for its last frames and counts.
   static constexpr std::uint16_t kIsDraining = 1024;
+  // HostCondition::is_replay_late. It changes too often to be announced at once.
+  static constexpr std::uint16_t kIsReplayLate = 2048;
 
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 

@@ -184,6 +184,17 @@ TEST_F(CommitLagTest, LargeBarrierGetsTheTimeThatItNeeds) {
   EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
 }
 
+TEST_F(CommitLagTest, IdleReservationsPauseWhileAReplicasReplayIsLate) {
+  start_group();
+  const auto is_paused = [this] {
+    return get_process(0).get_components().emit_controller.get_permission().is_reserver_paused();
+  };
+  EXPECT_FALSE(is_paused());
+  get_process(1).stall_tasks("replay", 300 * kMillisecondNs);
+  EXPECT_TRUE(world_.run_until(is_paused, 250 * kMillisecondNs));
+  EXPECT_TRUE(world_.run_until(std::not_fn(is_paused), kSecondNs));
+}
+
 TEST_F(CommitLagTest, LongPromotionIsNotInterrupted) {
   start_group({.min_replay_ns = 10 * kSecondNs, .max_replay_ns = 20 * kSecondNs, .log_bytes = 4 << 20});
   get_process(0).crash();
