@@ -3,6 +3,7 @@ import json
 import os
 import signal
 import struct
+import time
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from make_fixtures import DROP_TIMEOUT_S, copy_data_directories
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 VERSIONS = ["version1", "version2"]
+COUNT_DELAY_S = 0.5  # A packet is counted after it has left, normally within a few milliseconds.
 SIZE_OFFSET = 8
 VERSION_OFFSET = 12
 POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
@@ -85,6 +87,7 @@ def test_directories_open_whole(version, stop_kind, tmp_path):
             timeout_s = WAIT_TIMEOUT_S if translation else DROP_TIMEOUT_S
             assert group.translate_packet(side, packet, timeout_s) == translation, packet
 
+        time.sleep(COUNT_DELAY_S)
         # Each replica has replayed those packets on the state that it migrated, and the new files open too.
         state = group.describe_state()
         for name in NODE_NAMES.replace(group.wait_for_primary(), ""):
