@@ -24,6 +24,8 @@ class LagDetector {
     probe_batch_ = leader;
     probe_start_ns_ = now_ns;
   }
+  // For a caller that knows of an overdue batch which no probe has timed.
+  void begin_lag() { is_lagging_ = true; }
   void set_timeout(MonotonicNs timeout_ns) { timeout_ns_ = recovery_ns_ = timeout_ns; }
   [[nodiscard]] bool is_lagging() const { return is_lagging_; }
 
