@@ -31,7 +31,7 @@ class DurabilityTracker {
   const Membership& membership_;
   std::array<LagDetector, kGroupSize> disk_lags_;  // Behind the commit index, by node.
   // Times and commit indexes. The first is the last one that is older than the disks' timeout, if any is.
-  std::deque<std::pair<MonotonicNs, BatchIndex>> commit_samples_{{0, 0}};
+  std::deque<std::pair<MonotonicNs, BatchIndex>> commit_samples_{{MonotonicNs{0}, BatchIndex{0}}};
   BatchIndex durable_batch_ = 0;
   BatchIndex newest_synced_batch_ = 0;
 };
