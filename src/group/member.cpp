@@ -121,6 +121,7 @@ bool Member::Protocol::is_log_overloaded() const {
 
 // Reservations for idle subscribers must cost no replica its lease, and fill no log that cannot commit.
 bool Member::Protocol::should_pause_reserver() const {
+  if (primary_ && primary_->get_successor()) return true;  // Packets will wait for the successor's replay.
   const auto is_suspected = [this](NodeIndex peer) { return detector_.is_suspected(peer); };
   const auto is_late = [&](NodeIndex peer) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
