@@ -1,5 +1,6 @@
 #include "datapath/request_server.h"
 
+#include "base/copy_bytes.h"
 #include "config/log_size.h"
 #include "datapath/request_client.h"
 
@@ -201,9 +202,8 @@ void RequestServer::log_answers(const Holder& holder, Bytes record, BatchIndex d
       .worker = holder.worker,
       .node_id = holder.node_id};
   std::array<std::uint8_t, 2 * log::kMaxRecordBytes> buffer;
-  std::uint8_t* end = std::ranges::copy(record, buffer.data()).out;
-  if (!is_own || record.empty())
-    end = std::ranges::copy(answers, std::ranges::copy(get_object_bytes(header), end).out).out;
+  std::uint8_t* end = copy_bytes(record, buffer.data());
+  if (!is_own || record.empty()) end = copy_bytes(answers, copy_bytes(get_object_bytes(header), end));
   const Bytes records(buffer.data(), end);
   // Only an unusually large burst of records leaves no space. Its frames then expire at their holder.
   if (executor_.get_stream().has_space(records.size())) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "log/stall_timer.h"
 
 namespace ftnat::log {
@@ -51,7 +52,7 @@ void SnapshotCapture::save_pre_image(std::size_t writer, RowAddress address, Byt
   PreImage& pre_image = get_element(queue, head);
   pre_image.cut = cut;
   pre_image.address = address;
-  std::ranges::copy(row, pre_image.row.begin());
+  copy_bytes(row, pre_image.row.data());
   queue.head.store(head + 1, std::memory_order_release);  // Release: the element.
   if (head % kBlockSize + 2 < kBlockSize) prefetch_for_write(&pre_image + 2);
 }

@@ -1,5 +1,6 @@
 #include "nat/records.h"
 
+#include "base/copy_bytes.h"
 #include "nat/policy/policy.h"
 #include "packet/wire.h"
 
@@ -132,7 +133,7 @@ bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, 
 
 void TrafficRecord::set_entries(Bytes entries) {
   entry_count_ = std::min(entries.size() / kTrafficEntryBytes, kMaxTrafficEntryCount);
-  std::ranges::copy(entries.first(entry_count_ * kTrafficEntryBytes), &bytes_[sizeof(TrafficHeader)]);
+  copy_bytes(entries.first(entry_count_ * kTrafficEntryBytes), &bytes_[sizeof(TrafficHeader)]);
 }
 
 Bytes TrafficRecord::finish_record() {
@@ -203,7 +204,7 @@ bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, 
             copy_row_record(record, bytes.data() + bytes.size() - record.data(), &buffer[buffered_bytes]);
       } else if ((keeps_counts && type != static_cast<std::uint8_t>(RecordType::kAnswers)) ||
                  type == static_cast<std::uint8_t>(RecordType::kRuleBytes)) {
-        std::ranges::copy(record, &buffer[buffered_bytes]);
+        copy_bytes(record, &buffer[buffered_bytes]);
         buffered_bytes += record.size();
       }
       if (buffered_bytes > buffer.size() / 2) flush_buffer();

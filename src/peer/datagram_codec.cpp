@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "base/errors.h"
 
 namespace ftnat::peer {
@@ -75,7 +76,7 @@ Bytes DatagramCodec::seal_datagram(NodeIndex source, Bytes payload, MutableBytes
   DatagramHeader header{.sequence = ++send_sequence_, .source = source};
   FTNAT_ASSERT(sizeof header + payload.size() <= buffer.size());
   const MutableBytes ciphertext = buffer.subspan(sizeof header, payload.size());
-  std::ranges::copy(payload, ciphertext.begin());
+  copy_bytes(payload, ciphertext.data());
   header.tag = send_cipher_.encrypt_payload(header.sequence, get_authenticated_bytes(header), ciphertext);
   std::memcpy(buffer.data(), &header, sizeof header);
   return buffer.first(sizeof header + payload.size());

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "base/errors.h"
 #include "base/socket.h"
 #include "group/peer_network.h"
@@ -67,7 +68,7 @@ void MessageStream::send_frame(std::uint32_t length, Bytes header, Bytes body) {
   std::size_t record_size = 0;
   const auto gather_prefix = [&](Bytes part) {
     const std::size_t size = std::min(part.size(), record.size() - record_size);
-    std::ranges::copy(part.first(size), record.begin() + record_size);
+    copy_bytes(part.first(size), record.data() + record_size);
     record_size += size;
     return part.subspan(size);
   };

@@ -1,5 +1,6 @@
 #include "recovery/disk_store.h"
 
+#include "base/copy_bytes.h"
 #include "base/errors.h"
 #include "base/logging.h"
 
@@ -13,7 +14,7 @@ constexpr const char* kUnfinishedSnapshotName = "snapshot.tmp";
 
 void write_chunk_file(FileSystem& files, const std::string& name, Bytes contents) {
   std::vector<std::uint8_t> chunk(sizeof(ChunkHeader) + contents.size());
-  std::ranges::copy(contents, chunk.begin() + sizeof(ChunkHeader));
+  copy_bytes(contents, chunk.data() + sizeof(ChunkHeader));
   finish_chunk(ChunkKind::kEnd, 0, chunk);
   const auto file = files.create_file(name);
   file->append(chunk);

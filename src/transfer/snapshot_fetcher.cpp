@@ -1,5 +1,6 @@
 #include "transfer/snapshot_fetcher.h"
 
+#include "base/copy_bytes.h"
 #include "base/logging.h"
 
 namespace ftnat::transfer {
@@ -147,7 +148,7 @@ bool SnapshotFetcher::store_chunk(Bytes chunk) {
   const auto parsed = recovery::parse_chunk(chunk);
   if (!parsed || staged_bytes_ + chunk.size() > staging_.size())
     throw recovery::SnapshotError("a chunk is corrupt");
-  std::ranges::copy(chunk, &staging_[staged_bytes_]);
+  copy_bytes(chunk, &staging_[staged_bytes_]);
   staged_bytes_ += chunk.size();
   return parsed->header.kind == recovery::ChunkKind::kEnd;
 }
