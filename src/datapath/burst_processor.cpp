@@ -49,6 +49,27 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
   return true;
 }
 
+// About one key in a hundred has spilled from its home bucket. Those go through the stages one step later.
+void BurstProcessor::predict_slots(std::span<Item> items) const {
+  const nat::FlowIndex& index = state_.flow_index;
+  for (const Item& item : items) prefetch_for_read(item.bucket);
+  std::array<Item*, kMaxBurstSize> missed_items;
+  std::size_t missed_count = 0;
+  for (Item& item : items) {
+    item.slot = index.predict_slot(item.hash);
+    missed_items[missed_count] = &item;
+    missed_count += item.slot == nat::kNoSlot ? 1 : 0;
+  }
+  for (const Item* item : std::span(missed_items).first(missed_count)) {
+    if (const void* bucket = index.locate_spill(item->hash)) prefetch_for_read(bucket);
+  }
+  for (const Item& item : items) prefetch_for_read(state_.connections.locate(item.slot));
+  for (Item* item : std::span(missed_items).first(missed_count)) {
+    item->slot = index.find(item->hash, [](std::uint32_t /*slot*/) { return true; });
+    prefetch_for_read(state_.connections.locate(item->slot));
+  }
+}
+
 void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create) {
   FTNAT_ASSERT(frames.size() <= items_.size());
   const auto items = std::span(items_).first(frames.size());
@@ -60,9 +81,7 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
     item.hash = index.compute_hash(item.packet.flow.key);
     item.bucket = index.locate(item.hash);
   }
-  for (const Item& item : items) prefetch_for_read(item.bucket);
-  for (Item& item : items) item.slot = index.predict_slot(item.hash);
-  for (const Item& item : items) prefetch_for_read(state_.connections.locate(item.slot));
+  predict_slots(items);
   output_.record_arrival(now_ns_);
   for (std::size_t position = 0; position < frames.size(); ++position) {
     if (!forward_item(frames[position], items[position]))

@@ -49,6 +49,8 @@ class BurstProcessor {
     packet::DropReason parse_error;
   };
 
+  // Sets each Item::slot to the likely connection, and prefetches that.
+  void predict_slots(std::span<Item> items) const;
   // Returns false unless the packet is steady and needs nothing but a rewrite.
   bool forward_item(Frame frame, const Item& item);
   void judge_item(Frame frame, const Item& item, bool may_create);

@@ -25,7 +25,7 @@ HeldFrame* HoldQueue::add_frame(std::uint64_t flow_hash) {
   held->is_first_of_flow_ = previous == nullptr;
   held->is_decided_ = false;
   if (previous != nullptr) previous->next_of_flow_ = held;
-  used_buckets_[flow_hash % kBucketCount] = true;
+  bucket_filters_[flow_hash % kBucketCount] |= get_filter_bit(flow_hash);
   return held;
 }
 
@@ -58,7 +58,10 @@ void HoldQueue::pop_releasable() {
   }
   *find_last(held->flow_hash_) = held->next_in_bucket_;
   const std::size_t bucket = held->flow_hash_ % kBucketCount;
-  used_buckets_[bucket] = buckets_[bucket] != nullptr;
+  unsigned filter = 0;
+  for (const HeldFrame* other = buckets_[bucket]; other != nullptr; other = other->next_in_bucket_)
+    filter |= get_filter_bit(other->flow_hash_);
+  bucket_filters_[bucket] = filter;
 }
 
 }  // namespace ftnat::datapath

@@ -4,7 +4,6 @@
 // The frames of a flow form a chain in the order of their arrival, and a hash table finds each chain's end.
 #pragma once
 
-#include <bitset>
 #include <deque>
 
 #include "datapath/messages.h"
@@ -46,7 +45,7 @@ class HoldQueue {
   // A flow's keyed 64-bit hash identifies it. A collision would only order two flows with each other.
   // False only if no frame of the flow is held. It reads one bit.
   [[nodiscard]] bool may_have_flow(std::uint64_t flow_hash) const {
-    return used_buckets_[flow_hash % kBucketCount];
+    return (bucket_filters_[flow_hash % kBucketCount] & get_filter_bit(flow_hash)) != 0;
   }
   [[nodiscard]] bool has_flow(std::uint64_t flow_hash) {
     return may_have_flow(flow_hash) && *find_last(flow_hash) != nullptr;
@@ -71,12 +70,13 @@ class HoldQueue {
  private:
   static constexpr std::size_t kBucketCount = 4096;
 
+  static unsigned get_filter_bit(std::uint64_t flow_hash) { return 1U << flow_hash / kBucketCount % 8; }
   // The link to the flow's last frame, or the null link at the end of its bucket.
   HeldFrame** find_last(std::uint64_t flow_hash);
 
   const std::size_t capacity_;
-  std::bitset<kBucketCount> used_buckets_;
-  std::deque<HeldFrame> frames_;         // Grows to the most that were held at once.
+  std::array<std::uint8_t, kBucketCount> bucket_filters_{};  // The filter bits of each bucket's flows.
+  std::deque<HeldFrame> frames_;                             // Grows to the most that were held at once.
   std::vector<HeldFrame*> free_frames_;  // A stack: the one freed last is still in the cache.
   std::deque<HeldFrame*> releasable_;
   std::array<HeldFrame*, kBucketCount> buckets_{};

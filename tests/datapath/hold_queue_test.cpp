@@ -9,7 +9,7 @@
 namespace ftnat::datapath {
 namespace {
 
-// The 12 flows share 3 buckets.
+// The 12 flows share 3 buckets and 6 filter bits.
 TEST(HoldQueue, ReleasesExactlyTheDecidedPrefixOfEachFlowInOrder) {
   constexpr std::size_t kCapacity = 40;
   std::mt19937 random(1);
@@ -21,7 +21,7 @@ TEST(HoldQueue, ReleasesExactlyTheDecidedPrefixOfEachFlowInOrder) {
   std::size_t refusal_count = 0;
   for (int round = 0; round < 50'000; ++round) {
     if (undecided_frames.empty() || random() % 10 < (round / 500 % 2 == 0 ? 6U : 3U)) {
-      const std::uint64_t flow = random() % 3 + (random() % 4 << 32);
+      const std::uint64_t flow = random() % 3 + (random() % 2 << 12) + (random() % 2 << 32);
       HeldFrame* const held = queue.add_frame(flow);
       ASSERT_EQ(held == nullptr, undecided_frames.size() + decided_handles.size() == kCapacity);
       refusal_count += held == nullptr ? 1 : 0;
@@ -46,6 +46,7 @@ TEST(HoldQueue, ReleasesExactlyTheDecidedPrefixOfEachFlowInOrder) {
     }
     for (const auto& [flow, handles] : handles_by_flow) {
       ASSERT_EQ(queue.has_flow(flow), !handles.empty());
+      ASSERT_EQ(queue.may_have_flow(flow), !handles.empty() || queue.has_flow(flow ^ 1ULL << 32));
       ASSERT_TRUE(handles.empty() || !decided_handles.contains(handles.front()));
     }
   }
