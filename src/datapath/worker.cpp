@@ -12,7 +12,7 @@ constexpr MonotonicNs kDrainIdleTimeoutNs = 20 * kMillisecondNs;
 // If no other node takes the traffic, the queue is never idle.
 constexpr MonotonicNs kMaxDrainNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kMaxHoldWaitNs = 20 * kMillisecondNs;
-constexpr double kBacklogBurstSize = 48;
+constexpr double kBacklogBurstSize = 16;
 constexpr double kBurstSizeWindow = 64;  // Bursts.
 
 }  // namespace

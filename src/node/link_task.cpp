@@ -4,7 +4,7 @@ namespace ftnat::node {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
-constexpr MonotonicNs kBacklogBatchIntervalNs = 150 * kMicrosecondNs;
+constexpr MonotonicNs kBacklogBatchIntervalNs = 200 * kMicrosecondNs;
 
 }  // namespace
 
@@ -13,6 +13,7 @@ LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& env
     : member_(member),
       network_(environment.network),
       clock_(environment.clock),
+      permission_(environment.permission),
       host_(host),
       feedback_(feedback),
       busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)) {}
@@ -21,13 +22,21 @@ MonotonicNs LinkTask::step(MonotonicNs now_ns) {
   measure_iteration(now_ns);
   if (has_posted_functions_) run_posted_functions();
   // A worker wakes this task only if the flag is set, so one step after setting it must not wait.
-  const bool is_idle = now_ns - last_work_ns_ >= busy_poll_ns_;
+  const bool is_idle = now_ns >= poll_end_ns_;
   const bool was_asleep = feedback_.set_link_asleep(is_idle);
   const bool has_log_work = member_.step(is_idle && was_asleep && !has_relayed_ ? kIdleWaitUs : 0);
   has_relayed_ = host_.relay_messages();
-  if (has_log_work || has_relayed_) last_work_ns_ = clock_.get_monotonic_ns();
+  if (has_log_work || has_relayed_) record_work(clock_.get_monotonic_ns());
   if (member_.has_stopped()) return now_ns + convert_us_to_ns(kIdleWaitUs);
   return feedback_.has_backlog(now_ns) ? clock_.get_monotonic_ns() + kBacklogBatchIntervalNs : now_ns;
+}
+
+// A primary's work and a relayed message have an answer soon. A replica that only stores batches polls for
+// the next one only if that would have found this one.
+void LinkTask::record_work(MonotonicNs now_ns) {
+  const MonotonicNs interval_ns = now_ns - std::exchange(last_work_ns_, now_ns);
+  if (has_relayed_ || interval_ns < busy_poll_ns_ || permission_.get_writable_epoch() != 0)
+    poll_end_ns_ = now_ns + busy_poll_ns_;
 }
 
 void LinkTask::measure_iteration(MonotonicNs now_ns) {

@@ -22,17 +22,20 @@ class LinkTask final : public Task {
   MonotonicNs take_longest_iteration_ns() { return longest_iteration_ns_.exchange(0); }
 
  private:
+  void record_work(MonotonicNs now_ns);
   void measure_iteration(MonotonicNs now_ns);
   void run_posted_functions();
 
   group::Member& member_;
   group::PeerNetwork& network_;
   const Clock& clock_;
+  const datapath::EmitPermission& permission_;
   primary::Host& host_;
   datapath::LinkFeedback& feedback_;
   const MonotonicNs busy_poll_ns_;
   bool has_relayed_ = false;  // In the last step, which may have left more to relay.
   MonotonicNs last_work_ns_ = 0;
+  MonotonicNs poll_end_ns_ = 0;
   MonotonicNs last_step_ns_ = 0;
   std::atomic<MonotonicNs> longest_iteration_ns_{0};
   std::mutex mutex_;
