@@ -11,7 +11,9 @@ during `workloads/false-alarms.toml`. Every wait asked whether the command's epo
 | --- | --- | --- |
 | A change's outcome | `CommitHistory` has the committed batches of each recent epoch, so a deposed primary learns whether its position survived | Reading the log: only the link thread may, and it evicts batches |
 | Reads | Any node with a lease waits until the newest batch that it saw commits, and reads again after a lost tail | Restarting a listing at the new primary: slots differ between nodes, and a full listing outlasts many epochs |
-| Repeating a change | The command follows the primary among the sockets of its host, or names it | Forwarding it to the primary: a new peer request that carries up to 20 MB of rules. On separate machines the operator therefore still repeats an interrupted change |
+| Repeating a change | The node that got the command sends it to the primary on a bulk channel, and repeats it until one epoch has refused it for 3 s (`RequestForwarder`) | The first design: the command followed the primary among the sockets of its host. On separate machines every election therefore failed it |
+| Who asks for that | The request (`should_forward`). A fleet's agent must reload only in the epoch whose pool it has read | Always forwarding |
+| A primary that fails during a forwarded command | An error, as when the local node fails | Repeating it: `connections --end --limit` would end connections that it never lists, and a paused primary could apply a file after a later one |
 | A slow reload | Each node keeps the rules that it compiled (`RuleCompiler`) and the file that it parsed, so a repetition only logs the rules again | Compiling before logging: the replicas would compile at the policy batch, stop replaying and lose their leases |
 | The status | It waits up to 80 ms for an election to end | |
 

@@ -15,8 +15,13 @@ nlohmann::json send_admin_request(const std::filesystem::path& socket_path, cons
     // A server that refuses the request closes the socket after it has written the reason.
     if (error.code() != std::errc::broken_pipe && error.code() != std::errc::connection_reset) throw;
   }
+  return read_admin_reply([&] { return connection.read_line(kMaxReplyLineBytes); }, handle_line);
+}
+
+nlohmann::json read_admin_reply(const std::function<std::string_view()>& read_line,
+                                const AdminLineSink& handle_line) {
   while (true) {
-    const std::string_view text = connection.read_line(kMaxReplyLineBytes);
+    const std::string_view text = read_line();
     if (text.find(R"("ok")") != std::string_view::npos || text.find(R"("error")") != std::string_view::npos) {
       nlohmann::json line = parse_admin_line(text);
       if (line.contains("is_input_error")) throw InputError(line.value("error", ""));

@@ -13,6 +13,9 @@ constexpr std::uint32_t kDefaultAdminTimeoutMs = 2000;
 nlohmann::json send_admin_request(const std::filesystem::path& socket_path, const nlohmann::json& request,
                                   std::uint32_t timeout_ms = kDefaultAdminTimeoutMs,
                                   const AdminLineSink& handle_line = {});
+// The second half of send_admin_request(), for any transport.
+nlohmann::json read_admin_reply(const std::function<std::string_view()>& read_line,
+                                const AdminLineSink& handle_line);
 
 // The reply to `status`. Throws like send_admin_request().
 metrics::NodeStatus get_node_status(const std::filesystem::path& socket_path,

@@ -52,20 +52,45 @@ bool apply_settings(NodeControl& node, const nat::NatSettings& settings) {
 
 nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
   const std::string command = request.at("command");
+  const bool is_read_only =
+      command == "subscriber" || (command == "connections" && !request.value("end", false));
+  if (request.value("should_forward", false) &&
+      (is_read_only || command == "connections" || command == "switchover"))
+    return forwarder_.run_request(request, is_read_only, write_line);
+  return run_local_request(request, write_line);
+}
+
+nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
+                                                const AdminLineSink& write_line) {
+  const std::string command = request.at("command");
   if (command == "status") return get_status();
   if (command == "connections") return list_connections(node_, request, write_line);
   if (command == "counters") return list_counters(write_line);
   if (command == "subscriber") return show_subscriber(request);
   if (command == "reload") return reload_config(request);
+  if (command == "reload_settings") return reload_settings(request);
   if (command == "reload_peers") return reload_peers(request);
   if (command == "addresses") return list_addresses();
   if (command == "recover") return recover_group();
-  if (command != "switchover") throw InputError("unknown command: " + command);
-  const Epoch old_epoch = node_.get_member_status().epoch;
-  const std::string target = request.value("target", "");
-  node_.switch_over(target.empty() ? std::nullopt
-                                   : std::optional(config::find_node(node_.get_config(), target)));
-  return wait_for_new_primary(old_epoch);
+  if (command == "switchover") return switch_over(request);
+  throw InputError("unknown command: " + command);
+}
+
+nlohmann::json AdminCommands::switch_over(const nlohmann::json& request) {
+  const std::string name = request.value("target", "");
+  const auto target =
+      name.empty() ? std::nullopt : std::optional(config::find_node(node_.get_config(), name));
+  const bool is_repeatable = request.value("should_forward", false) && node_.get_config().replication.enabled;
+  const group::MemberStatus status = node_.get_member_status();
+  if (is_repeatable && status.is_serving && target == node_.get_index())
+    return {{"primary", name}, {"epoch", status.epoch}};
+  try {
+    node_.switch_over(target);
+  } catch (const std::runtime_error& error) {
+    if (is_repeatable) throw NotPrimaryError(error.what());  // An election can cause each of the refusals.
+    throw;
+  }
+  return wait_for_new_primary(status.epoch);
 }
 
 nlohmann::json AdminCommands::recover_group() {
@@ -106,22 +131,46 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   return result.value;
 }
 
-nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
-  const std::scoped_lock reload_lock(reload_mutex_);
-  const config::Config& running = node_.get_config();
-  std::string text = request.contains("text") ? request["text"].get<std::string>()
-                                              : read_input_file(running.path, config::kMaxFileBytes);
+const config::Config& AdminCommands::parse_file(const std::string& text) {
   if (!pending_file_ || pending_file_->text != text)
-    pending_file_ = ParsedFile{config::parse_config(text, running.path), std::move(text)};
-  const config::Config next = pending_file_->config;
+    pending_file_ = ParsedFile{config::parse_config(text, node_.get_config().path), text};
+  return pending_file_->config;
+}
+
+nlohmann::json AdminCommands::reload_settings(const nlohmann::json& request) {
+  const std::scoped_lock reload_lock(reload_mutex_);
+  const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
+  find_restart_keys(node_.get_config(), next, node_.get_index());
+  config::check_memory(next);
+  if (!apply_settings(node_, next.nat))
+    throw NotPrimaryError("[nat] and [firewall] were not applied: the primary is not serving");
+  pending_file_.reset();
+  return nlohmann::json::object();
+}
+
+nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
+  std::unique_lock reload_lock(reload_mutex_);
+  const config::Config& running = node_.get_config();
+  const std::string text = request.contains("text") ? request["text"].get<std::string>()
+                                                    : read_input_file(running.path, config::kMaxFileBytes);
+  const config::Config next = parse_file(text);
   const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
   config::check_memory(next);
   if (next.replication.key_file != running.replication.key_file)
     peer::load_shared_key(next.replication.key_file);
-  const group::Role role = wait_for_settled_status().role;
-  const bool is_applied = apply_settings(node_, next.nat);
+  const group::MemberStatus status = wait_for_settled_status();
+  bool is_applied = true;
+  if (request.value("should_forward", false)) {
+    // Without the new addresses there may be no quorum.
+    if (!status.is_serving && status.role != group::Role::kReplica) set_peer_addresses(next.nodes);
+    reload_lock.unlock();
+    forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {});
+    reload_lock.lock();
+  } else {
+    is_applied = apply_settings(node_, next.nat);
+  }
   bool is_in_force = is_applied;
-  if (!is_applied && role == group::Role::kReplica) {
+  if (!is_applied && status.role == group::Role::kReplica) {
     const auto policy = node_.wait_for_current_policy();
     is_in_force = policy && policy->get_settings() == next.nat;
   }

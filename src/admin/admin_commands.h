@@ -3,7 +3,7 @@
 
 #include "admin/admin_socket.h"
 #include "admin/config_monitor.h"
-#include "admin/node_control.h"
+#include "admin/request_forwarder.h"
 #include "metrics/node_status.h"
 
 namespace ftnat::admin {
@@ -12,7 +12,10 @@ namespace ftnat::admin {
 class AdminCommands {
  public:
   explicit AdminCommands(NodeControl& node)
-      : node_(node), config_monitor_(node), nodes_(node.get_config().nodes) {}
+      : node_(node),
+        config_monitor_(node),
+        nodes_(node.get_config().nodes),
+        forwarder_(node, std::bind_front(&AdminCommands::run_local_request, this)) {}
 
   // An AdminHandler.
   nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
@@ -24,17 +27,23 @@ class AdminCommands {
     std::string text;
   };
 
+  nlohmann::json run_local_request(const nlohmann::json& request, const AdminLineSink& write_line);
   // Waits briefly for a running election to end, since that interrupts no service.
   group::MemberStatus wait_for_settled_status();
   nlohmann::json list_counters(const AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
-  // In these two, the request's "text" stands for the file's contents.
+  // The caller holds reload_mutex_. The result is that of pending_file_.
+  const config::Config& parse_file(const std::string& text);
+  // In these three, the request's "text" stands for the file's contents.
   nlohmann::json reload_config(const nlohmann::json& request);
+  // The primary's part of a reload that any node has received: applies [nat] and [firewall].
+  nlohmann::json reload_settings(const nlohmann::json& request);
   // Applies only the peer addresses of the file, whatever else it holds.
   nlohmann::json reload_peers(const nlohmann::json& request);
   void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
   // The external addresses of the primary's policy, once that is committed. Elsewhere the epoch is 0.
   nlohmann::json list_addresses();
+  nlohmann::json switch_over(const nlohmann::json& request);
   nlohmann::json recover_group();
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
@@ -48,6 +57,7 @@ class AdminCommands {
   std::mutex nodes_mutex_;
   std::vector<config::NodeConfig> nodes_
       GUARDED_BY(nodes_mutex_);  // With the peer addresses of the last reload.
+  RequestForwarder forwarder_;   // Last, since its threads use the other members.
 };
 
 }  // namespace ftnat::admin

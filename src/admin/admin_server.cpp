@@ -60,13 +60,20 @@ void AdminServer::accept_clients(const std::stop_token& stop_token) {
 }
 
 void AdminServer::serve_client(AdminConnection& connection) const {
+  const auto read_request = [&] { return parse_admin_line(connection.read_line(kMaxAdminRequestBytes)); };
+  const auto write_line = [&](std::string_view line) { connection.write_line(line); };
+  send_last_line(connection, answer_admin_request(read_request, handler_, write_line));
+}
+
+nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_request,
+                                    const AdminHandler& handler, const AdminLineSink& write_line) {
   nlohmann::json last_line;
   try {
-    const nlohmann::json request = parse_admin_line(connection.read_line(kMaxAdminRequestBytes));
+    const nlohmann::json request = read_request();
     if (!request.contains("command") || !request["command"].is_string()) {
       throw std::runtime_error(R"(the request has no string "command")");
     }
-    last_line = handler_(request, [&](std::string_view line) { connection.write_line(line); });
+    last_line = handler(request, write_line);
     last_line["ok"] = true;
   } catch (const InputError& error) {
     last_line = {{"error", error.what()}, {"is_input_error", true}};
@@ -75,7 +82,7 @@ void AdminServer::serve_client(AdminConnection& connection) const {
   } catch (const std::exception& error) {
     last_line = {{"error", error.what()}};
   }
-  send_last_line(connection, last_line);
+  return last_line;
 }
 
 }  // namespace ftnat::admin

@@ -17,6 +17,10 @@ constexpr std::size_t kMaxAdminRequestBytes = std::size_t{8} << 20;  // A fleet'
 using AdminHandler =
     std::function<nlohmann::json(const nlohmann::json& request, const AdminLineSink& write_line)>;
 
+// Calls `handler` with read_request(), and returns the reply's last line, which has "ok" or "error".
+nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_request,
+                                    const AdminHandler& handler, const AdminLineSink& write_line);
+
 // Serves each client on its own thread, which inherits the constructing thread's CPU affinity.
 class AdminServer {
  public:

@@ -119,8 +119,7 @@ metrics::NodeStatus AdminCommands::get_status() {
   metrics::NodeStatus status{describe_node(node_, member, statistics), statistics.snapshot_age_s};
   status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
-  if (member.role == group::Role::kPrimary || member.role == group::Role::kReplica ||
-      member.role == group::Role::kJoining) {
+  if (member.has_primary()) {
     const std::scoped_lock lock(nodes_mutex_);
     const config::NodeConfig& primary = nodes_[member.primary];
     status.primary = {.name = primary.name, .address = fmt::format("{}:{}", primary.host, primary.port)};

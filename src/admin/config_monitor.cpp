@@ -41,9 +41,9 @@ void ConfigMonitor::compare_file() {
   std::string mismatch = file_error_;
   if (const auto policy = find_policy();
       mismatch.empty() && policy && policy->get_settings() != file_settings_) {
-    mismatch = fmt::format(
-        "[nat] and [firewall] of {} are not in force; correct the file, or run `ftnat reload` on the primary",
-        node_.get_config().path.string());
+    mismatch =
+        fmt::format("[nat] and [firewall] of {} are not in force; correct the file, or run `ftnat reload`",
+                    node_.get_config().path.string());
   }
   if (!mismatch.empty() && mismatch != mismatch_.get()) log_warning("{}", mismatch);
   mismatch_.set(std::move(mismatch));

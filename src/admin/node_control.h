@@ -7,6 +7,7 @@
 #include "datapath/worker_pool.h"
 #include "group/member_status.h"
 #include "primary/operator_task.h"
+#include "transfer/bulk_server.h"
 
 namespace ftnat::admin {
 
@@ -40,8 +41,10 @@ class NodeControl {
   [[nodiscard]] virtual GroupTimeMs get_group_time() const = 0;
   // When the last committed batch that this node has seen was sealed, or 0.
   [[nodiscard]] virtual WallTimeMs get_last_wall_time_ms() const = 0;
-  // Only for get_refusal() and set_peer_address().
+  // Only for get_refusal(), set_peer_address() and open_bulk_channel().
   [[nodiscard]] virtual group::PeerNetwork& get_network() const = 0;
+  // `handler` gets the bulk channels that start with kAdminChannelTag. If it is empty, they are closed.
+  virtual void set_admin_channel_handler(transfer::BulkServer::Handler handler) = 0;
 
   // Calls function(state, policy), which may read rows and counts but takes no lock, and must be brief: a
   // snapshot load waits for it. Throws std::runtime_error if the node has no state.

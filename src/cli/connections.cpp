@@ -44,16 +44,10 @@ void list_connections(const ConnectionsArguments& options) {
     ++count;
     options.common.is_json ? fmt::print("{}\n", line) : print_connection(line);
   };
-  bool needs_heading = !options.common.is_json;
-  run_across_elections(options.common, [&](const std::vector<NodeReply>& nodes) {
-    if (count > 0 && !options.should_end)
-      throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
-    const auto socket_path = options.should_end ? find_primary_socket(nodes) : find_reader_socket(nodes);
-    if (std::exchange(needs_heading, false))
-      fmt::print(kRowFormat, "PROTOCOL", "INSIDE", "EXTERNAL", "REMOTE", "STATE", "EXPIRES_IN_S");
-    request["limit"] = options.limit - count;
-    admin::send_admin_request(socket_path, request, kOperationTimeoutMs, print_line);
-  });
+  const std::vector<NodeReply> nodes = query_nodes(options.common);
+  if (!options.common.is_json)
+    fmt::print(kRowFormat, "PROTOCOL", "INSIDE", "EXTERNAL", "REMOTE", "STATE", "EXPIRES_IN_S");
+  send_group_request(nodes, request, print_line);
   if (!options.common.is_json)
     fmt::print("{}: {}\n", options.should_end ? "Connections ended" : "Connections", count);
 }

@@ -5,8 +5,6 @@
 #include <algorithm>
 
 #include "admin/admin_client.h"
-#include "base/clock.h"
-#include "base/errors.h"
 #include "base/threads.h"
 
 namespace ftnat::cli {
@@ -78,42 +76,11 @@ const NodeReply& find_newest_node(const std::vector<NodeReply>& nodes) {
   return *newest;
 }
 
-std::filesystem::path find_primary_socket(const std::vector<NodeReply>& nodes) {
-  const NodeReply& newest = find_newest_node(nodes);
-  if (!newest.status.value().is_primary()) throw NotPrimaryError("the command needs the primary");
-  return newest.node.admin_socket;
-}
-
-std::filesystem::path find_reader_socket(const std::vector<NodeReply>& nodes) {
-  const NodeReply& newest = find_newest_node(nodes);
-  return newest.status.value().is_forwarding() ? newest.node.admin_socket : find_primary_socket(nodes);
-}
-
-void run_across_elections(const OperatorOptions& options,
-                          const std::function<void(std::vector<NodeReply>)>& command) {
-  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_ms_to_ns(kOperationTimeoutMs);
-  for (std::vector<NodeReply> nodes = query_nodes(options);;) {
-    try {
-      return command(nodes);
-    } catch (const NotPrimaryError& error) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-      nodes = query_nodes(options);
-      const metrics::NodeStatus& status = find_newest_node(nodes).status.value();
-      if (!status.primary)
-        throw std::runtime_error(fmt::format("{}: no primary is known: {}", error.what(), status.reason));
-      const metrics::PrimaryLocation& primary = *status.primary;
-      const auto is_primary = [&](const NodeReply& entry) {
-        return entry.status && entry.status->node == primary.name;
-      };
-      if (std::ranges::none_of(nodes, is_primary)) {
-        throw std::runtime_error(fmt::format("{}: the primary is node {} at {}; run this command there",
-                                             error.what(), primary.name, primary.address));
-      }
-      if ((!status.is_serving && !status.is_forwarding()) || get_monotonic_ns() >= deadline_ns)
-        throw std::runtime_error(fmt::format(
-            "{}: {}", error.what(), status.reason.empty() ? "the primary keeps changing" : status.reason));
-    }
-  }
+nlohmann::json send_group_request(const std::vector<NodeReply>& nodes, nlohmann::json request,
+                                  const admin::AdminLineSink& handle_line) {
+  request["should_forward"] = true;
+  return admin::send_admin_request(find_newest_node(nodes).node.admin_socket, request, kOperationTimeoutMs,
+                                   handle_line);
 }
 
 void print_json(const nlohmann::json& value) { fmt::print("{}\n", value.dump(2)); }

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_socket.h"
 #include "cli/command.h"
 #include "config/config.h"
 #include "metrics/node_status.h"
@@ -38,14 +39,9 @@ struct NodeReply {
 std::vector<NodeReply> query_nodes(const OperatorOptions& options);
 // The primary, or else a node with the highest epoch. It has a status.
 const NodeReply& find_newest_node(const std::vector<NodeReply>& nodes);
-// The admin socket of the primary. Throws NotPrimaryError if it is not among `nodes`.
-std::filesystem::path find_primary_socket(const std::vector<NodeReply>& nodes);
-// For a command that only reads: the same, or else the socket of a node that forwards.
-std::filesystem::path find_reader_socket(const std::vector<NodeReply>& nodes);
-// Calls command(query_nodes()), and again after a NotPrimaryError while one of those nodes is the primary.
-// Otherwise it throws std::runtime_error, which names the primary.
-void run_across_elections(const OperatorOptions& options,
-                          const std::function<void(std::vector<NodeReply>)>& command);
+// Sends `request` to the newest of `nodes`, which forwards it to the primary if necessary.
+nlohmann::json send_group_request(const std::vector<NodeReply>& nodes, nlohmann::json request,
+                                  const admin::AdminLineSink& handle_line = {});
 
 void print_json(const nlohmann::json& value);
 std::string format_cell(const nlohmann::json& value);

@@ -9,9 +9,10 @@ namespace ftnat::cli {
 namespace {
 
 void print_reply(const nlohmann::json& reply) {
-  const char* outcome = reply["is_applied"] == true   ? "applied to the group"
-                        : reply["is_pending"] == true ? "read; only the primary applies [nat] and [firewall]"
-                                                      : "read; its [nat] and [firewall] are in force already";
+  const char* outcome = reply["is_applied"] == true ? "applied to the group"
+                        : reply["is_pending"] == true
+                            ? "read; its [nat] and [firewall] are not in force on this node"
+                            : "read; its [nat] and [firewall] are in force already";
   fmt::print("{}: {} {}\n", format_cell(reply["node"]), format_cell(reply["path"]), outcome);
   if (reply["restart_keys"].empty()) return;
   fmt::print("  These changes take effect when the node restarts: {}\n",
@@ -35,17 +36,14 @@ void check_outcome(const OperatorOptions& options, const std::optional<std::stri
   }
 }
 
-// Returns the replies of the nodes that answer. That of a node that has applied its file is first.
-nlohmann::json send_reloads(std::vector<NodeReply> nodes) {
-  std::erase_if(nodes, [](const NodeReply& entry) { return !entry.status; });
-  // The primary goes first, so that no other node changes if it refuses.
-  std::stable_partition(nodes.begin(), nodes.end(),
-                        [](const NodeReply& entry) { return entry.status.value().is_primary(); });
-  nlohmann::json replies = nlohmann::json::array();
+// Returns the replies of the nodes that answer. The first has applied its file to the group, so that no other
+// node changes if the group refuses that file.
+nlohmann::json send_reloads(const std::vector<NodeReply>& nodes) {
+  const nlohmann::json request = {{"command", "reload"}};
+  nlohmann::json replies = nlohmann::json::array({send_group_request(nodes, request)});
   for (const NodeReply& entry : nodes) {
-    const nlohmann::json reply =
-        admin::send_admin_request(entry.node.admin_socket, {{"command", "reload"}}, kOperationTimeoutMs);
-    replies.insert(reply["is_applied"] == true ? replies.begin() : replies.end(), reply);
+    if (entry.status && &entry != &find_newest_node(nodes))
+      replies.push_back(admin::send_admin_request(entry.node.admin_socket, request, kOperationTimeoutMs));
   }
   return replies;
 }
@@ -54,14 +52,7 @@ void reload_nodes(const OperatorOptions& options) {
   std::optional<std::string> digest;
   if (options.socket_path.empty())
     digest = config::compute_settings_digest(config::load_config(options.config_path).nat);
-  nlohmann::json replies;
-  run_across_elections(options, [&](std::vector<NodeReply> nodes) {
-    replies = send_reloads(std::move(nodes));
-    const auto is_pending = [](const nlohmann::json& reply) { return reply["is_pending"] == true; };
-    if (replies[0]["is_applied"] == true || std::ranges::none_of(replies, is_pending)) return;
-    if (!options.is_json) std::ranges::for_each(replies, print_reply);
-    throw NotPrimaryError("[nat] and [firewall] were not applied");
-  });
+  const nlohmann::json replies = send_reloads(query_nodes(options));
   if (options.is_json) {
     print_json(replies);
   } else {

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "admin/admin_client.h"
 #include "base/errors.h"
 #include "cli/operator_options.h"
 
@@ -10,11 +9,8 @@ namespace {
 void show_subscriber(const OperatorOptions& options, const std::string& address) {
   if (!parse_address(address))
     throw InputError(fmt::format("expected an IPv4 address, found \"{}\"", address));
-  nlohmann::json reply;
-  run_across_elections(options, [&](const std::vector<NodeReply>& nodes) {
-    reply = admin::send_admin_request(find_reader_socket(nodes),
-                                      {{"command", "subscriber"}, {"address", address}}, kOperationTimeoutMs);
-  });
+  nlohmann::json reply =
+      send_group_request(query_nodes(options), {{"command", "subscriber"}, {"address", address}});
   if (options.is_json) return print_json(reply);
   fmt::print("Subscriber   {}\nConnections  {} of {}\nPorts        {} of {}\n", address,
              format_cell(reply["connections"]), format_cell(reply["max_connections"]),

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "admin/admin_client.h"
 #include "cli/operator_options.h"
 
 namespace ftnat::cli {
@@ -9,10 +8,7 @@ namespace {
 void switch_over(const OperatorOptions& options, const CLI::Option& target) {
   nlohmann::json request = {{"command", "switchover"}};
   if (!target.empty()) request["target"] = target.as<std::string>();
-  nlohmann::json reply;
-  run_across_elections(options, [&](const std::vector<NodeReply>& nodes) {
-    reply = admin::send_admin_request(find_primary_socket(nodes), request, kOperationTimeoutMs);
-  });
+  const nlohmann::json reply = send_group_request(query_nodes(options), request);
   if (options.is_json) return print_json(reply);
   fmt::print("Node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));

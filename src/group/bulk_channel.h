@@ -41,9 +41,10 @@ class BulkTimeout {
     if (now_ns >= deadline_ns_)
       throw std::runtime_error("the bulk connection with the peer made no progress for 2 s");
   }
+  void restart() { progress_count_ = UINT64_MAX; }
 
  private:
-  std::optional<std::uint64_t> progress_count_;
+  std::uint64_t progress_count_ = UINT64_MAX;  // No channel reaches that value.
   MonotonicNs deadline_ns_ = 0;
 };
 

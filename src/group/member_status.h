@@ -55,6 +55,10 @@ struct MemberStatus {
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
   std::uint64_t takeover_count = 0;          // The epochs that this process started as the primary.
   OperationStatus operation;
+
+  [[nodiscard]] bool has_primary() const {
+    return role == Role::kPrimary || role == Role::kReplica || role == Role::kJoining;
+  }
 };
 
 }  // namespace ftnat::group

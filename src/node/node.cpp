@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/file.h>
 
+#include "admin/request_forwarder.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
@@ -110,7 +111,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .files = *files_,
       .audit_sink = audit_trail_.get(),
       .ipfix_exporter = ipfix_exporter_.get(),
-      .serve_audit_request = std::bind_front(&audit::BackfillServer::start_transfer, &backfill_server_),
+      .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),
       // Before the tables are committed, so that a migration has their memory.
       .migrated_wall_time_ms = storage::migrate_node_state(
           *files_, config.layout, get_background_replay(config.nodes[self]).thread_count, audit_trail_.get()),
@@ -122,6 +123,18 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
   peer::fill_random_bytes(environment.hash_key);
   log_info("committing {} MiB of tables and log", config::check_memory(config) >> 20);
   return environment;
+}
+
+void Node::set_admin_channel_handler(transfer::BulkServer::Handler handler) {
+  const std::scoped_lock lock(admin_channel_mutex_);
+  admin_channel_handler_ = std::move(handler);
+}
+
+void Node::dispatch_bulk_request(std::unique_ptr<group::BulkChannel> channel, Bytes request) {
+  if (request[0] != admin::kAdminChannelTag)
+    return backfill_server_.start_transfer(std::move(channel), request);
+  const std::scoped_lock lock(admin_channel_mutex_);
+  if (admin_channel_handler_) admin_channel_handler_(std::move(channel), request);
 }
 
 void Node::stop() {

@@ -34,6 +34,7 @@ class Node final : public admin::NodeControl {
     return components_.recorder.get_last_wall_time_ms();
   }
   [[nodiscard]] group::PeerNetwork& get_network() const override { return *network_; }
+  void set_admin_channel_handler(transfer::BulkServer::Handler handler) override;
   void read_state(
       const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const override;
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const override;
@@ -45,6 +46,7 @@ class Node final : public admin::NodeControl {
 
  private:
   NodeEnvironment prepare_environment(const config::Config& config, NodeIndex self);
+  void dispatch_bulk_request(std::unique_ptr<group::BulkChannel> channel, Bytes request);
   void run_operation(const std::function<std::optional<std::string>(group::Member&)>& request);
 
   const FileDescriptor directory_lock_;
@@ -54,6 +56,8 @@ class Node final : public admin::NodeControl {
   const std::unique_ptr<audit::AuditTrail> audit_trail_;
   const std::unique_ptr<audit::IpfixExporter> ipfix_exporter_;
   audit::BackfillServer backfill_server_{audit_trail_.get()};
+  std::mutex admin_channel_mutex_;
+  transfer::BulkServer::Handler admin_channel_handler_ GUARDED_BY(admin_channel_mutex_);
   ThreadCpuClock replay_cpu_clock_;
   NodeComponents components_;
   std::optional<NodeThreads> threads_;

@@ -34,7 +34,7 @@ struct NodeEnvironment {
   nat::HashKey hash_key{};                         // Of the port hash, if this node starts a new group.
   audit::AuditSink* audit_sink = nullptr;          // Null if disabled.
   audit::IpfixExporter* ipfix_exporter = nullptr;  // Null if disabled.
-  transfer::BulkServer::Handler serve_audit_request;
+  transfer::BulkServer::Handler dispatch_bulk_request;
   WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
   // See ReplayDriver::Options.
   recovery::ReplayOptions takeover_replay;
@@ -92,7 +92,7 @@ class NodeComponents {
   storage::DiskWriter disk_writer;
   transfer::SnapshotFetcher fetcher;
   transfer::BulkServer bulk_server{environment.network, snapshot_source, self,
-                                   environment.serve_audit_request};
+                                   environment.dispatch_bulk_request};
   primary::Host host;
   // Empty until join_group().
   std::optional<group::Member> member;

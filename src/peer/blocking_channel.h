@@ -1,6 +1,7 @@
 // A bulk channel for code that has a thread to block, such as the audit backfill.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/clock.h"
@@ -19,8 +20,10 @@ class BlockingChannel {
 
 class BlockingBulkChannel final : public BlockingChannel {
  public:
-  // Waits until `channel` is connected.
-  explicit BlockingBulkChannel(std::unique_ptr<group::BulkChannel> channel) : channel_(std::move(channel)) {
+  // Waits until `channel` is connected. The timeout restarts whenever is_peer_alive() is true.
+  explicit BlockingBulkChannel(std::unique_ptr<group::BulkChannel> channel,
+                               std::function<bool()> is_peer_alive = {})
+      : channel_(std::move(channel)), is_peer_alive_(std::move(is_peer_alive)) {
     retry_call([&] { return channel_->try_flush(); });
   }
 
@@ -39,11 +42,13 @@ class BlockingBulkChannel final : public BlockingChannel {
     constexpr MonotonicNs kCheckIntervalNs = 50 * kMillisecondNs;
     for (group::BulkTimeout timeout;; channel_->wait_until_ready(kCheckIntervalNs)) {
       if (auto result = function()) return result;
+      if (is_peer_alive_ && is_peer_alive_()) timeout.restart();
       timeout.check_progress(*channel_, get_monotonic_ns());
     }
   }
 
   std::unique_ptr<group::BulkChannel> channel_;
+  std::function<bool()> is_peer_alive_;
 };
 
 }  // namespace ftnat::peer

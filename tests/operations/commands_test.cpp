@@ -89,9 +89,8 @@ TEST_F(Operations, ListsAndEndsChosenConnections) {
   expect_output({"switchover", "--to", "z"}, 2, R"(no node "z"; its nodes are a, b, c)");
   const std::string replica = config_.nodes[(wait_until_protected() + 1) % kGroupSize].name;
   expect_output({"connections", "--node", replica}, 0, "Connections: 2\n");
-  expect_output({"connections", "--node", replica, "--end", "--all"}, 1, "the primary is node");
-
-  expect_output({"connections", "--inside", "100.64.0.1", "--end"}, 0, "Connections ended: 1\n");
+  expect_output({"connections", "--node", replica, "--inside", "100.64.0.1", "--end"}, 0,
+                "Connections ended: 1\n");
   expect_output({"switchover"}, 0, "is the primary");
   const auto replies =
       send_datagrams({{kServer, external}, {kServer, emitted.at(1).source}}, Side::kOutside, 1000);

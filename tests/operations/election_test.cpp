@@ -32,22 +32,47 @@ class OperationsElections : public RunningGroup {
   std::atomic<int> election_count_{0};
 };
 
-TEST_F(OperationsElections, NoCommandFails) {
+class OperationsForwarding : public OperationsElections,
+                             public testing::WithParamInterface<config::Standby> {};
+
+// As on separate machines, each command reaches only one node.
+TEST_P(OperationsForwarding, NoCommandFails) {
+  config_.replication.standby = GetParam();
   start_group();
   ASSERT_EQ(send_datagrams(make_requests(0, 200), Side::kInside).size(), 200U);
   const std::jthread elections = start_elections(20);
   for (std::uint16_t round = 1; round <= 6; ++round) {
     config_.nat.firewall_rules.push_back({.destinations = {{{0xC6130100U + round}, 32}}});
     write_config();
-    expect_success({"reload"}, "");
+    const std::string node = "--node=" + config_.nodes[round % kGroupSize].name;
+    expect_success({"reload", node}, "applied to the group");
     EXPECT_THAT(
         send_datagrams({{make_requests(0, 1)[0].source, {{0xC6130100U + round}, 1}}}, Side::kInside, 50),
         testing::IsEmpty());
-    expect_success({"connections", "--end", "--all", "--limit", "10"}, "Connections ended: 10\n");
-    expect_success({"connections"}, "Connections: " + std::to_string(200 - 10 * round) + "\n");
-    expect_success({"subscriber", "100.64.0.1"}, "Subscriber");
+    expect_success({"connections", node, "--end", "--all", "--limit", "10"}, "Connections ended: 10\n");
+    expect_success({"connections", node}, "Connections: " + std::to_string(200 - 10 * round) + "\n");
+    expect_success({"subscriber", node, "100.64.0.1"}, "Subscriber");
+    expect_success({"switchover", node, "--to", "b"}, "is the primary");
   }
   EXPECT_GT(election_count_, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OperationsForwarding,
+                         testing::Values(config::Standby::kHot, config::Standby::kCold), get_standby_name);
+
+TEST_F(OperationsElections, ACommandWaitsForACrashedPrimarysSuccessorAndFailsWithoutAQuorum) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  const std::string node = "--node=" + config_.nodes[(primary + 1) % kGroupSize].name;
+  config_.nat.firewall_rules = {{.destinations = {{kServer.address, 32}}}};
+  write_config();
+  nodes_[primary]->send_signal(SIGKILL);
+  expect_success({"reload", node}, "applied to the group");
+  EXPECT_THAT(send_datagrams(make_requests(0, 1), Side::kInside, 100), testing::IsEmpty());
+  nodes_[(primary + 2) % kGroupSize].reset();
+  config_.nat.firewall_rules = {};
+  write_config();
+  EXPECT_EQ(run_command({"reload", node}).exit_code, 1);
 }
 
 // Node 0 has a ring of its own, without traffic. As the primary, its one worker serves two of each replica.
@@ -66,8 +91,7 @@ TEST_F(OperationsElections, NodesMayDifferInTheirWorkerCount) {
   wait_until_protected();
   run_under_load([&] {
     for (const NodeIndex target : {0, 1, 0}) {
-      if (wait_until_protected() != target)
-        expect_success({"switchover", "--to", config_.nodes[target].name}, "");
+      expect_success({"switchover", "--to", config_.nodes[target].name}, "");
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
     }
   });

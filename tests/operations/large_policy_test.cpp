@@ -16,6 +16,12 @@ class OperationsLargePolicy : public RunningGroup, public testing::WithParamInte
             {kServer.address, config_.nat.firewall_rules.back().destination_ports.back().first}};
   }
 
+  void reload_node(NodeIndex node) const {
+    const nlohmann::json request = {{"command", "reload"}, {"should_forward", true}};
+    EXPECT_EQ(admin::send_admin_request(config_.nodes[node].admin_socket, request, 120'000)["is_applied"],
+              true);
+  }
+
   void expect_last_rule_in_force() {
     const Datagram denied = get_denied_request(60'000);
     const Endpoint source = denied.source;
@@ -34,9 +40,7 @@ TEST_P(OperationsLargePolicy, AReloadLosesNoPacketAndSurvivesACrash) {
   const Epoch epoch = admin::get_node_status(socket).epoch;
   config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 80);
   write_config();
-  run_under_load([&] {
-    EXPECT_EQ(admin::send_admin_request(socket, {{"command", "reload"}}, 120'000)["is_applied"], true);
-  });
+  run_under_load([&] { reload_node(primary); });
   EXPECT_EQ(admin::get_node_status(socket).epoch, epoch);
   nodes_[primary].reset();
   expect_last_rule_in_force();
@@ -56,11 +60,7 @@ TEST_P(OperationsLargePolicy, ACrashWhileTheRulesTravelAppliesNothingAndTheReloa
   EXPECT_THROW(reload.get(), std::runtime_error);
   EXPECT_TRUE(
       wait_until([&] { return send_datagrams({get_denied_request(1)}, Side::kInside, 100).size() == 1; }));
-  for (const NodeIndex offset : {1, 2}) {
-    const std::filesystem::path survivor = config_.nodes[(primary + offset) % kGroupSize].admin_socket;
-    if (admin::get_node_status(survivor).is_primary())
-      admin::send_admin_request(survivor, {{"command", "reload"}}, 120'000);
-  }
+  reload_node((primary + 1) % kGroupSize);
   expect_last_rule_in_force();
 }
 
@@ -71,10 +71,7 @@ TEST_P(OperationsLargePolicy, AGroupIsBootstrappedWithIt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, OperationsLargePolicy,
-                         testing::Values(config::Standby::kHot, config::Standby::kCold),
-                         [](const auto& test) {
-                           return test.param == config::Standby::kHot ? "Hot" : "Cold";
-                         });
+                         testing::Values(config::Standby::kHot, config::Standby::kCold), get_standby_name);
 
 }  // namespace
 }  // namespace ftnat

@@ -68,17 +68,21 @@ TEST_F(OperationsReload, ANodeReportsAFileThatIsNotInForceAndNeverAppliesIt) {
   EXPECT_TRUE(wait_for_mismatches(3));
 }
 
-TEST_F(OperationsReload, FailsOnAColdReplicaThatStillHoldsTheFilesOlderRules) {
+TEST_F(OperationsReload, AColdReplicaThatStillHoldsTheFilesOlderRulesAppliesThemAgain) {
   config_.replication.standby = config::Standby::kCold;
   start_group();
   const NodeIndex primary = wait_until_protected();
   EXPECT_TRUE(wait_until([&] { return reload_node(primary + 1) == 0; }));
   config_.nat.firewall_rules = {kDenyRule};
   write_config();
-  EXPECT_EQ(request_reload(primary)["is_applied"], true);
+  EXPECT_EQ(reload_node(primary), 0);
   config_.nat.firewall_rules = {};
   write_config();
-  EXPECT_EQ(reload_node(primary + 1), 1);
+  const NodeIndex replica = (wait_until_protected() + 1) % kGroupSize;
+  EXPECT_EQ(request_reload(replica)["is_pending"], true);
+  EXPECT_EQ(send_datagrams(make_requests(0, 1), Side::kInside, 100).size(), 0);
+  EXPECT_EQ(reload_node(replica), 0);
+  EXPECT_EQ(send_datagrams(make_requests(0, 1), Side::kInside).size(), 1);
 }
 
 TEST_F(OperationsReload, FailsIfTheNodesReadOtherRulesThanTheCommandsFile) {

@@ -31,6 +31,10 @@ constexpr Endpoint kServer{{0xC6130001}, 443};  // 198.19.0.1
 // first_subscriber.
 std::vector<Datagram> make_requests(std::uint32_t first_subscriber, std::uint32_t count);
 
+inline std::string get_standby_name(const testing::TestParamInfo<config::Standby>& test) {
+  return test.param == config::Standby::kHot ? "Hot" : "Cold";
+}
+
 class RunningGroup : public testing::Test {
  protected:
   RunningGroup();

@@ -1,0 +1,128 @@
+#include "admin/request_forwarder.h"
+
+#include "admin/admin_client.h"
+#include "base/errors.h"
+#include "base/logging.h"
+
+namespace ftnat::admin {
+namespace {
+
+// Covers a promotion, and the time until the new primary's replicas have caught up.
+constexpr MonotonicNs kRefusalTimeoutNs = 3 * kSecondNs;
+constexpr MonotonicNs kRequestTimeoutNs = 110 * kSecondNs;  // Less than the command line's timeout.
+constexpr std::chrono::milliseconds kAttemptInterval(5);
+
+Bytes get_line_bytes(std::string_view text) {
+  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
+}
+
+std::string_view receive_line(peer::BlockingChannel& channel) {
+  const Bytes message = channel.receive();
+  return {reinterpret_cast<const char*>(message.data()), message.size()};
+}
+
+NodeIndex find_primary(const group::MemberStatus& status) {
+  if (!status.has_primary()) throw NotPrimaryError("no primary is known: " + status.reason);
+  return status.primary;
+}
+
+}  // namespace
+
+RequestForwarder::RequestForwarder(NodeControl& node, AdminHandler handler)
+    : node_(node), handler_(std::move(handler)) {
+  node_.set_admin_channel_handler([this](std::unique_ptr<group::BulkChannel> channel, Bytes header) {
+    std::erase_if(peer_requests_, [](const std::future<void>& request) {
+      return request.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    });
+    if (header.size() != 2 || header[1] >= kGroupSize || peer_requests_.size() >= kMaxAdminClientCount)
+      return;
+    peer_requests_.push_back(std::async(std::launch::async, &RequestForwarder::serve_request, this,
+                                        std::move(channel), header[1]));
+  });
+}
+
+RequestForwarder::~RequestForwarder() { node_.set_admin_channel_handler({}); }
+
+nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_read_only,
+                                             const AdminLineSink& write_line) {
+  const std::uint64_t limit = request.value("limit", UINT64_MAX);
+  std::uint64_t line_count = 0;
+  const AdminLineSink count_line = [&](std::string_view line) {
+    ++line_count;
+    write_line(line);
+  };
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kRequestTimeoutNs;
+  std::optional<Epoch> refusing_epoch;
+  MonotonicNs refusal_deadline_ns = 0;
+  for (;; std::this_thread::sleep_for(kAttemptInterval)) {
+    try {
+      const group::MemberStatus status = node_.get_member_status();
+      const NodeIndex target =
+          is_read_only && status.health != Health::kWithdrawn ? node_.get_index() : find_primary(status);
+      return target == node_.get_index() ? handler_(request, count_line)
+                                         : send_request(target, request, count_line);
+    } catch (const NotPrimaryError& error) {
+      if (is_read_only && line_count > 0)
+        throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
+      const Epoch epoch = node_.get_member_status().epoch;
+      const MonotonicNs now_ns = get_monotonic_ns();
+      if (std::exchange(refusing_epoch, epoch) != epoch) refusal_deadline_ns = now_ns + kRefusalTimeoutNs;
+      if (now_ns >= std::min(refusal_deadline_ns, deadline_ns)) throw std::runtime_error(error.what());
+      request["limit"] = limit - line_count;
+    }
+  }
+}
+
+peer::BlockingBulkChannel RequestForwarder::wrap_channel(std::unique_ptr<group::BulkChannel> channel,
+                                                         NodeIndex peer) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kRequestTimeoutNs;
+  return peer::BlockingBulkChannel(std::move(channel), [this, peer, deadline_ns] {
+    return get_monotonic_ns() < deadline_ns && node_.get_member_status().peers[peer].is_reachable;
+  });
+}
+
+nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json request,
+                                              const AdminLineSink& write_line) {
+  const std::string text = request.value("text", "");
+  request.erase("text");
+  const std::string& name = node_.get_config().nodes[peer].name;
+  std::optional<peer::BlockingBulkChannel> channel;
+  try {
+    channel = wrap_channel(node_.get_network().open_bulk_channel(peer), peer);
+    channel->send(std::array{kAdminChannelTag, static_cast<std::uint8_t>(node_.get_index())});
+    channel->receive();
+    channel->send(get_line_bytes(format_admin_line(request)));
+    channel->send(get_line_bytes(text));
+  } catch (const std::runtime_error& error) {
+    throw NotPrimaryError(fmt::format("cannot reach the primary, node {}: {}", name, error.what()));
+  }
+  const auto read_line = [&] {
+    try {
+      return receive_line(channel.value());
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("node {} failed while it ran the command, which may or may not have taken effect: {}",
+                      name, error.what()));
+    }
+  };
+  return read_admin_reply(read_line, write_line);
+}
+
+void RequestForwarder::serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer) try {
+  peer::BlockingBulkChannel blocking_channel = wrap_channel(std::move(channel), peer);
+  const AdminLineSink write_line = [&](std::string_view line) {
+    blocking_channel.send(get_line_bytes(line));
+  };
+  const auto read_request = [&] {
+    nlohmann::json request = parse_admin_line(receive_line(blocking_channel));
+    request["text"] = receive_line(blocking_channel);
+    return request;
+  };
+  write_line("");
+  write_line(format_admin_line(answer_admin_request(read_request, handler_, write_line)));
+} catch (const std::runtime_error& error) {
+  log_warning("the reply to a command from node {} failed: {}", node_.get_config().nodes[peer].name,
+              error.what());
+}
+
+}  // namespace ftnat::admin

@@ -1,0 +1,41 @@
+// Runs an admin request on whichever node is the primary, and repeats it there after an election.
+//
+// A request for a peer takes one bulk channel:
+//   to the peer:   kAdminChannelTag | the sender's node index
+//   from the peer: an empty message. After a failure up to here, nothing has run
+//   to the peer:   the request without "text", then "text", which may be too large to parse at each attempt
+//   from the peer: each line of the reply
+#pragma once
+
+#include "admin/admin_server.h"
+#include "admin/node_control.h"
+#include "peer/blocking_channel.h"
+
+namespace ftnat::admin {
+
+constexpr std::uint8_t kAdminChannelTag = 3;
+
+class RequestForwarder {
+ public:
+  // `handler` runs a request on this node, also for a peer.
+  RequestForwarder(NodeControl& node, AdminHandler handler);
+  // Waits for the peers' running requests.
+  ~RequestForwarder();
+
+  // For any admin thread. Repeats `request` after each NotPrimaryError, with its "limit" reduced by the lines
+  // written, until one epoch has refused it for 3 s. With is_read_only, this node runs it if it forwards, and
+  // it is not repeated after its first line. Throws std::runtime_error if the node that runs it fails.
+  nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line);
+
+ private:
+  // The channel may be silent for the whole time of a request, while `peer` answers heartbeats.
+  peer::BlockingBulkChannel wrap_channel(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
+  nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line);
+  void serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
+
+  NodeControl& node_;
+  const AdminHandler handler_;
+  std::vector<std::future<void>> peer_requests_;  // Owned by the bulk thread.
+};
+
+}  // namespace ftnat::admin
