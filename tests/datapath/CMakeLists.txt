@@ -1,6 +1,8 @@
 add_layer_tests(datapath ftnat_datapath ftnat_recovery)
 
 find_package(benchmark REQUIRED)
-add_executable(packet_path_benchmark packet_path_benchmark.cpp)
-target_include_directories(packet_path_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(packet_path_benchmark PRIVATE ftnat_datapath ftnat_recovery benchmark::benchmark_main)
+foreach(name packet_path_benchmark connection_benchmark)
+  add_executable(${name} ${name}.cpp)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE ftnat_datapath ftnat_recovery benchmark::benchmark_main)
+endforeach()

@@ -7,6 +7,7 @@
 #include "recovery/replayer.h"
 #include "recovery/row_loader.h"
 #include "tests/base/manual_clock.h"
+#include "tests/datapath/discarding_queue.h"
 #include "tests/datapath/worker_node.h"
 #include "tests/packet/packet_builder.h"
 
@@ -17,28 +18,6 @@ constexpr std::size_t kConnectionCount = 8'000'000;
 constexpr std::size_t kFloodPacketCount = 1 << 21;
 constexpr std::size_t kHeaderBytes = 64;
 using Header = std::array<std::uint8_t, kHeaderBytes>;
-
-class DiscardingQueue final : public port::PortQueue, public port::QueueSet {
- public:
-  port::PortQueue& get_queue(std::size_t /*worker_index*/) override { return *this; }
-  std::size_t receive(std::span<Frame> frames) override {
-    std::ranges::copy(input, frames.begin());
-    return std::exchange(input, {}).size();
-  }
-  port::FenceToken take_fence_token(MonotonicNs /*now_ns*/) override { return {}; }
-  std::size_t transmit(std::span<const Frame> frames, port::FenceToken /*token*/) override {
-    return frames.size();
-  }
-  void wake() override {}
-  void release(std::span<const Frame> /*frames*/) override {}
-  std::optional<Frame> allocate() override { return std::nullopt; }
-  void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
-  [[nodiscard]] double measure_backlog() const override { return has_backlog ? 1 : 0; }
-  [[nodiscard]] std::size_t get_buffer_count() const override { return 4 * kMaxBurstSize; }
-
-  std::span<const Frame> input;
-  bool has_backlog = false;
-};
 
 void prefault_state(const nat::NatState& state, const nat::Policy& policy) {
   state.prefault();
