@@ -1,10 +1,10 @@
 // Tells an overload of one thread from a backlog that drains by itself, as after a scheduling gap or a
 // takeover.
 //
-// The thread samples its backlog while it has one. An overload begins once the backlog has grown in ten more
-// samples than it has shrunk in; a gap, however long, is only one sample. From then on the thread sheds load
-// whenever it has any backlog, which keeps it busy and its queue short. The overload ends when that has
-// become rare (journal/overload-control.md).
+// The thread samples its backlog while it has one. An overload begins once the backlog has reached a new
+// maximum ten times, and takes over 3 ms to serve; a gap, however long, is only one sample. From then on the
+// thread sheds load whenever it has any backlog, which keeps it busy and its queue short. The overload ends
+// when that has become rare (journal/overload-control.md).
 #pragma once
 
 #include <utility>
@@ -15,23 +15,25 @@ namespace ftnat {
 
 class OverloadDetector {
  public:
+  // step_share is the share of the queue that a step with a backlog serves. With 0, any backlog is long
+  // enough.
+  explicit OverloadDetector(double step_share = 0) : step_share_(step_share) {}
+
   // Call it in each step. measure_backlog() gives the share of the queue that is full, in any unit that is 1
   // for a full queue. Returns whether to shed load now.
   template <class MeasureBacklog>
   bool update(MonotonicNs now_ns, bool has_backlog, const MeasureBacklog& measure_backlog) {
     const MonotonicNs elapsed_ns = std::min(now_ns - std::exchange(updated_ns_, now_ns), kSampleIntervalNs);
     if (!has_backlog) {
-      growth_ = 0;
+      growth_ = max_backlog_ = 0;
+      step_count_ = 0;
+      backlog_start_ns_ = now_ns;
       next_sample_ns_ = now_ns + kSampleIntervalNs;
     } else if (is_overloaded(now_ns)) {
       end_ns_ = std::min(end_ns_ + kMinSheddingShareDivisor * elapsed_ns, now_ns + kMaxDurationNs);
-    } else if (now_ns >= next_sample_ns_) {
+    } else if (++step_count_; now_ns >= next_sample_ns_) {
       next_sample_ns_ = now_ns + kSampleIntervalNs;
-      const double backlog = measure_backlog();
-      const bool has_shrunk = backlog < std::exchange(backlog_, backlog);
-      // A queue that overflows cannot grow, and shrinks in half of the samples.
-      growth_ = std::max(0.0, growth_ + (!has_shrunk ? 1 : backlog < 0.5 ? -1 : -0.5));
-      if (growth_ >= kMinGrowth) end_ns_ = now_ns + kMaxDurationNs;
+      add_sample(now_ns, measure_backlog());
     }
     return has_backlog && is_overloaded(now_ns);
   }
@@ -46,10 +48,31 @@ class OverloadDetector {
   static constexpr int kMinSheddingShareDivisor = 20;
   static constexpr MonotonicNs kMaxDurationNs = 50 * kMillisecondNs;
 
+  static constexpr MonotonicNs kMinDelayNs = 3 * kMillisecondNs;
+
+  void add_sample(MonotonicNs now_ns, double backlog) {
+    const bool has_shrunk = backlog < std::exchange(backlog_, backlog);
+    if (backlog >= 0.5) {  // A queue that overflows cannot grow, and shrinks in half of the samples.
+      growth_ = std::max(0.0, growth_ + (has_shrunk ? -0.5 : 1));
+    } else if (backlog > max_backlog_) {
+      growth_ += 1;
+    } else {
+      return;
+    }
+    max_backlog_ = std::max(max_backlog_, backlog);
+    const double step_s = convert_to_s(now_ns - backlog_start_ns_) / static_cast<double>(step_count_);
+    if (growth_ >= kMinGrowth && backlog * step_s >= convert_to_s(kMinDelayNs) * step_share_)
+      end_ns_ = now_ns + kMaxDurationNs;
+  }
+
+  const double step_share_;
+  std::uint64_t step_count_ = 0;  // Since backlog_start_ns_.
+  MonotonicNs backlog_start_ns_ = 0;
   MonotonicNs updated_ns_ = 0;
   MonotonicNs next_sample_ns_ = 0;
   MonotonicNs end_ns_ = 0;
   double backlog_ = 0;  // At the last sample.
+  double max_backlog_ = 0;
   double growth_ = 0;
 };
 

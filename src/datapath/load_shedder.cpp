@@ -39,6 +39,7 @@ LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state
       permission_(permission),
       work_sources_(state_.layout.port_block_size, random),
       held_sources_(state_.layout.port_block_size, random),
+      detector_(double{kMaxBurstSize} / static_cast<double>(port.get_buffer_count())),
       random_(static_cast<std::uint32_t>(random())) {}
 
 bool LoadShedder::is_held_above(std::size_t eighth_count) const {

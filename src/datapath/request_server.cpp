@@ -42,7 +42,8 @@ RequestServer::RequestServer(const WorkerEnvironment& environment, nat::Identifi
       executor_(environment.state, environment.sequencer.get_stream(worker_index), worker_index),
       sweeper_(executor_, worker_index, environment.config.datapath.worker_count,
                GroupTimeMs{convert_to_whole_ms(environment.limits.get_max_emit_delay_ns())}, true),
-      reserver_(executor_, worker_index, environment.config.datapath.worker_count) {
+      reserver_(executor_, worker_index, environment.config.datapath.worker_count),
+      detector_(double{kMaxStepBytes} / kMaxBacklogBytes) {
   requests_.reserve(kMaxRequestsPerMessage);
   answers_.reserve(kMaxAnswersPerRecord);
 }

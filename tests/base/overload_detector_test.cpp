@@ -41,7 +41,7 @@ class OverloadDetectorTest : public testing::TestWithParam<unsigned> {
   }
 
  private:
-  OverloadDetector detector_;
+  OverloadDetector detector_{0.1 / 40};
   std::mt19937 random_{GetParam()};
   MonotonicNs now_ns_ = kSecondNs;
   double backlog_ms_ = 0;
@@ -52,6 +52,21 @@ TEST_P(OverloadDetectorTest, SchedulingGapsShedNothingEvenBeforeTheLastBacklogHa
     pause_thread(gap_ms, 0.85);
     EXPECT_EQ(run_queue(20, 0.85).shedding_share, 0) << gap_ms;
   }
+}
+
+TEST_P(OverloadDetectorTest, ABacklogThatDrainsUnevenlyShedsNothing) {
+  run_queue(1, 0.5);
+  pause_thread(15, 0.95);
+  for (int period = 0; period < 10; ++period) {
+    EXPECT_EQ(run_queue(5, 0.5).shedding_share, 0) << period;
+    EXPECT_EQ(run_queue(15, 1.1).shedding_share, 0) << period;
+  }
+}
+
+TEST_P(OverloadDetectorTest, ASlowdownShedsNothingWhileItsDelayIsShort) {
+  run_queue(1, 0.5);
+  EXPECT_EQ(run_queue(25, 1.1).shedding_share, 0);
+  EXPECT_GT(run_queue(25, 1.1).shedding_share, 0);
 }
 
 TEST_P(OverloadDetectorTest, AnOverloadKeepsTheThreadBusyAndTheQueueShort) {
