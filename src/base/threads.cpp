@@ -23,12 +23,12 @@ cpu_set_t build_cpu_set(std::span<const int> cpus) {
   return cpu_set;
 }
 
-bool pin_thread(pthread_t thread, std::span<const int> cpus) {
-  const cpu_set_t cpu_set = build_cpu_set(cpus);
-  return pthread_setaffinity_np(thread, sizeof cpu_set, &cpu_set) == 0;
-}
-
 }  // namespace
+
+bool pin_thread(std::thread::native_handle_type thread, std::span<const int> cpus) {
+  const cpu_set_t cpu_set = build_cpu_set(cpus);
+  return cpus.empty() || pthread_setaffinity_np(thread, sizeof cpu_set, &cpu_set) == 0;
+}
 
 void pin_process(pid_t pid, std::span<const int> cpus) {
   const cpu_set_t cpu_set = build_cpu_set(cpus);
@@ -45,7 +45,7 @@ void configure_thread(const std::string& name, std::span<const int> cpus) {
   void* volatile first_allocation = std::malloc(1);
   std::free(first_allocation);
   pthread_setname_np(pthread_self(), name.substr(0, kMaxNameLength).c_str());
-  if (!cpus.empty() && !pin_thread(pthread_self(), cpus)) {
+  if (!pin_thread(pthread_self(), cpus)) {
     log_warning("thread {} is not pinned: CPUs {} are not available", name, fmt::join(cpus, ","));
   }
 }

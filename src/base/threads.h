@@ -15,6 +15,9 @@
 
 namespace ftnat {
 
+// Restricts `thread` to `cpus`, unless the list is empty. Returns false if none of them is available.
+bool pin_thread(std::thread::native_handle_type thread, std::span<const int> cpus);
+
 // Names the calling thread and restricts it to `cpus`. An empty list leaves its affinity alone.
 void configure_thread(const std::string& name, std::span<const int> cpus);
 

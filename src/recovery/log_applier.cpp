@@ -1,7 +1,5 @@
 #include "recovery/log_applier.h"
 
-#include <latch>
-
 #include "base/errors.h"
 #include "nat/policy/policy_conflicts.h"
 #include "recovery/record_prefetcher.h"
@@ -9,10 +7,19 @@
 namespace ftnat::recovery {
 namespace {
 
-constexpr std::size_t kMaxRoundBytes = std::size_t{32} << 20;
-constexpr std::size_t kMinBytesPerThread = std::size_t{64} << 10;
-// Waits for another thread before replay concludes that the recorded order has a cycle: many seconds.
-constexpr std::uint64_t kMaxWaitCount = 30'000'000;
+// In a longer round, more records would be deferred.
+constexpr std::size_t kMaxBytesPerThread = std::size_t{512} << 10;
+constexpr std::size_t kMinBytesPerThread = std::size_t{48} << 10;
+constexpr std::size_t kMinBytesPerDivision = std::size_t{512} << 10;
+// A thread that starts late then leaves part of its share to the others.
+constexpr std::size_t kLanesPerThread = 4;
+
+// Keeps the further elements, and so their memory.
+template <class Element>
+std::span<Element> get_first_elements(std::vector<Element>& elements, std::size_t count) {
+  if (elements.size() < count) elements.resize(count);
+  return std::span(elements).first(count);
+}
 
 }  // namespace
 
@@ -20,8 +27,8 @@ bool LogApplier::apply_batches(std::span<const log::BatchView> batches, const Re
   FTNAT_ASSERT(options.thread_count > 0);
   // Threads run apart within a round, so its creations must fit the slots beyond the table's limit.
   const std::size_t spare_slot_count = state_.get_replay_slot_limit() - state_.layout.max_connections;
-  const std::size_t max_round_bytes =
-      std::min(kMaxRoundBytes, spare_slot_count / 2 * nat::kMinInsertionRecordBytes);
+  const std::size_t max_round_bytes = std::min(options.thread_count * kMaxBytesPerThread,
+                                               spare_slot_count / 2 * nat::kMinInsertionRecordBytes);
   while (!batches.empty()) {
     std::size_t count = 1;
     if (batches[0].get_header().kind == log::BatchKind::kPolicy) {
@@ -87,135 +94,134 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
                              const ReplayOptions& options) {
   if (state_.share_policy() == nullptr) return false;
   const std::size_t thread_count =
-      std::min({options.thread_count, lanes_.size(), size_bytes / kMinBytesPerThread + 1});
-  has_failed_ = false;
-  round_thread_count_ = thread_count;
-  std::latch division_latch(static_cast<std::ptrdiff_t>(thread_count));
-  run_on_threads(thread_count, options.cpus, [&](std::size_t index) {
-    Lane& lane = lanes_[index];
-    lane.index = index;
-    const std::size_t first = batches.size() * index / thread_count;
-    divide_records(lane, batches.subspan(first, batches.size() * (index + 1) / thread_count - first));
-    division_latch.arrive_and_wait();
-    if (!execute_lane(lane, index == 0 ? SIZE_MAX : options.records_per_yield)) has_failed_ = true;
+      std::min({options.thread_count, state_.get_writer_count(), size_bytes / kMinBytesPerThread + 1});
+  const std::size_t lane_count = thread_count == 1 ? 1 : thread_count * kLanesPerThread;
+  const auto divisions =
+      get_first_elements(divisions_, std::min(thread_count, size_bytes / kMinBytesPerDivision + 1));
+  const auto lanes = get_first_elements(lanes_, lane_count);
+  std::atomic<bool> is_valid = true;  // The pool orders all other data.
+  thread_pool_.run_tasks(
+      divisions.size(), thread_count, options.cpus, [&](std::size_t index, std::size_t /*thread_index*/) {
+        const std::size_t first = batches.size() * index / divisions.size();
+        const std::size_t end = batches.size() * (index + 1) / divisions.size();
+        if (!divide_records(batches.subspan(first, end - first), lane_count, divisions[index]))
+          is_valid = false;
+      });
+  if (!is_valid) return false;
+  thread_pool_.run_tasks(lane_count, thread_count, options.cpus, [&](std::size_t index, std::size_t writer) {
+    lanes[index].waiting.clear();
+    lanes[index].deferred.clear();
+    for (const Division& division : divisions) {
+      if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer)) is_valid = false;
+    }
   });
-  for (const Lane& lane : std::span(lanes_).first(thread_count)) {
-    for (const auto& output : lane.outputs) record_count_ += output.size();
-    for (const Bytes record : lane.rule_records) state_.rule_stage.apply_record(record);
+  for (const Division& division : divisions) {
+    for (const RecordList& records : std::span(division.lane_records).first(lane_count))
+      record_count_ += records.size();
+    for (const Bytes record : division.rule_records) state_.rule_stage.apply_record(record);
   }
-  return !has_failed_;
+  return is_valid && execute_deferred_records(lanes);
 }
 
-void LogApplier::divide_records(Lane& lane, std::span<const log::BatchView> batches) const {
-  lane.outputs.resize(lanes_.size());
-  for (auto& output : lane.outputs) output.clear();
-  lane.rule_records.clear();
+bool LogApplier::divide_records(std::span<const log::BatchView> batches, std::size_t lane_count,
+                                Division& division) const {
+  const auto lane_records = get_first_elements(division.lane_records, lane_count);
+  for (RecordList& records : lane_records) records.clear();
+  division.rule_records.clear();
+  const std::uint32_t subscriber_count = state_.numbering.get_count();
+  bool is_valid = true;
   for (const log::BatchView batch : batches) {
     const BatchIndex batch_index = batch.get_header().position.batch;
     batch.visit_segments([&](Bytes segment) {
       log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
         if (type == static_cast<std::uint8_t>(nat::RecordType::kRuleBytes))
-          lane.rule_records.push_back(bytes);
+          division.rule_records.push_back(bytes);
         if (!nat::is_state_record(type)) return;
-        const auto subscriber =
-            load_unaligned<std::uint32_t>(&bytes[offsetof(nat::RowRecordHeader, subscriber)]);
-        lane.outputs[reduce_hash(subscriber * 0x9E3779B97F4A7C15ULL, round_thread_count_)].push_back(
-            {bytes.data(), batch_index});
+        // Not const: g++ 12 keeps a const aggregate in memory, where its copy waits for the stores of its
+        // fields.
+        auto record = nat::RowRecordView::parse(bytes);
+        is_valid = is_valid && record && record->get_header().subscriber < subscriber_count;
+        if (!is_valid) return;
+        lane_records[reduce_hash(record->get_header().subscriber * 0x9E3779B97F4A7C15ULL, lane_count)]
+            .push_back({*record, batch_index});
       });
     });
   }
+  return is_valid;
 }
 
-bool LogApplier::execute_lane(Lane& lane, std::size_t records_per_yield) {
-  std::size_t record_count = 0;
-  lane.waiting.clear();
-  for (const Lane& source : std::span(lanes_).first(round_thread_count_)) {
-    for (std::span<const RecordReference> rest = source.outputs[lane.index]; !rest.empty();) {
-      const auto group = rest.first(std::min(rest.size(), nat::kPrefetchGroupSize));
-      rest = rest.subspan(group.size());
-      for (const RecordReference& next : rest.first(std::min(rest.size(), nat::kPrefetchGroupSize))) {
-        prefetch_for_read(next.data);
-        prefetch_for_read(next.data + nat::kTypicalStateRecordBytes - 1);
-      }
-      if (!execute_group(lane, group)) return false;
-      record_count += group.size();
-      if (record_count >= records_per_yield) {
-        record_count = 0;
-        std::this_thread::yield();
+bool LogApplier::execute_records(std::span<const RecordReference> records, Lane& lane, std::size_t writer) {
+  while (!records.empty()) {
+    const auto group = records.first(std::min(records.size(), nat::kPrefetchGroupSize));
+    records = records.subspan(group.size());
+    std::array<nat::RowRecordView, nat::kPrefetchGroupSize> views;
+    std::ranges::transform(group, views.begin(), &RecordReference::record);
+    prefetch_records(state_, std::span(views).first(group.size()), writer);
+    for (const RecordReference& next : records.first(std::min(records.size(), nat::kPrefetchGroupSize)))
+      next.record.prefetch_bytes(nat::kTypicalStateRecordBytes);
+    for (const RecordReference& reference : group) {
+      if (!lane.waiting.empty() && lane.waiting[0].batch != reference.batch &&
+          !execute_waiting_records(lane, writer))
+        return false;
+      if (!is_ready(reference.record)) {
+        lane.waiting.push_back(reference);
+      } else if (!apply_record_(state_, reference.record, reference.batch, writer)) {
+        return false;
       }
     }
   }
-  return execute_waiting_records(lane);
-}
-
-bool LogApplier::execute_group(Lane& lane, std::span<const RecordReference> group) {
-  std::array<nat::RowRecordView, nat::kPrefetchGroupSize> records;
-  for (std::size_t index = 0; index < group.size(); ++index) {
-    const std::uint8_t* data = group[index].data;
-    // Not const: g++ 12 keeps a const aggregate in memory, where its copy waits for the stores of its fields.
-    auto record = nat::RowRecordView::parse(
-        {data, load_unaligned<log::RecordHeader>(data).word_count * log::kLogWordBytes});
-    if (!record || record->get_header().subscriber >= state_.numbering.get_count()) return false;
-    records[index] = *record;
-  }
-  prefetch_records(state_, std::span(records).first(group.size()), lane.index);
-  for (std::size_t index = 0; index < group.size(); ++index) {
-    if (group[index].batch != lane.batch && !execute_waiting_records(lane)) return false;
-    lane.batch = group[index].batch;
-    if (get_readiness(records[index]) != Readiness::kReady) {
-      lane.waiting.push_back(records[index]);
-    } else if (!apply_record_(state_, records[index], lane.batch, lane.index)) {
-      return false;
-    }
-  }
-  return true;
+  return execute_waiting_records(lane, writer);
 }
 
 // Everything that these records depend on is in their batch or an earlier one.
-bool LogApplier::execute_waiting_records(Lane& lane) {
-  if (lane.waiting.empty()) return true;
-  std::ranges::sort(lane.waiting, {}, [this](nat::RowRecordView record) {
-    const nat::RowRecordHeader header = record.get_header();
+bool LogApplier::execute_waiting_records(Lane& lane, std::size_t writer) {
+  std::ranges::sort(lane.waiting, {}, [this](const RecordReference& reference) {
+    const nat::RowRecordHeader header = reference.record.get_header();
     return std::pair(header.subscriber,
                      header.subscriber_sequence - state_.subscribers.load(header.subscriber).row.sequence);
   });
-  std::vector<std::span<const nat::RowRecordView>> queues;  // One for each subscriber.
+  std::vector<std::span<const RecordReference>> queues;  // One for each subscriber.
   for (auto begin = lane.waiting.begin(), end = begin; begin != lane.waiting.end(); begin = end) {
-    while (end != lane.waiting.end() && end->get_header().subscriber == begin->get_header().subscriber) ++end;
+    while (end != lane.waiting.end() &&
+           end->record.get_header().subscriber == begin->record.get_header().subscriber)
+      ++end;
     queues.emplace_back(begin, end);
   }
-  SpinWait wait;
-  for (std::uint64_t wait_count = 0; !queues.empty();) {
-    bool has_progressed = false;
+  for (bool has_progressed = true; std::exchange(has_progressed, false);) {
     for (auto& queue : queues) {
-      for (; !queue.empty(); queue = queue.subspan(1), has_progressed = true) {
-        const Readiness readiness = get_readiness(queue.front());
-        if (readiness == Readiness::kWaitsForAddress) break;
-        if (readiness != Readiness::kReady || !apply_record_(state_, queue.front(), lane.batch, lane.index))
-          return false;
+      for (; !queue.empty() && is_ready(queue[0].record); queue = queue.subspan(1), has_progressed = true) {
+        if (!apply_record_(state_, queue[0].record, queue[0].batch, writer)) return false;
       }
     }
     std::erase_if(queues, [](auto queue) { return queue.empty(); });
-    if (has_progressed) continue;
-    if (has_failed_ || round_thread_count_ == 1 || ++wait_count > kMaxWaitCount) return false;
-    wait.pause();
   }
+  for (const auto queue : queues) lane.deferred.insert(lane.deferred.end(), queue.begin(), queue.end());
   lane.waiting.clear();
   return true;
 }
 
-LogApplier::Readiness LogApplier::get_readiness(nat::RowRecordView record) const {
+// A record that is deferred again contradicts the recorded order.
+bool LogApplier::execute_deferred_records(std::span<Lane> lanes) {
+  std::vector<RecordReference> records;
+  for (const Lane& lane : lanes) records.insert(records.end(), lane.deferred.begin(), lane.deferred.end());
+  // The records of a batch keep the order of the log, which is mostly the recorded one.
+  std::ranges::sort(records, {}, [](const RecordReference& reference) {
+    return std::pair(reference.batch.get_value(), reference.record.get_bytes().data());
+  });
+  Lane lane;
+  return execute_records(records, lane, 0) && lane.deferred.empty();
+}
+
+bool LogApplier::is_ready(nat::RowRecordView record) const {
   const nat::RowRecordHeader header = record.get_header();
-  if (state_.subscribers.load(header.subscriber).row.sequence != header.subscriber_sequence)
-    return Readiness::kWaitsForSubscriber;
-  if (!header.parts.has_pool_access) return Readiness::kReady;
+  if (state_.subscribers.load(header.subscriber).row.sequence != header.subscriber_sequence) return false;
+  if (!header.parts.has_pool_access) return true;
   const nat::PoolAccess access = record.get_pool_access();
   // An unknown address, or a sequence number that has passed, fails when the record runs.
   const auto address_index = state_.get_policy().find_address_index(access.external_address);
-  const bool is_early =
-      address_index && static_cast<std::int32_t>(access.address_sequence -
-                                                 state_.pool.addresses.load(*address_index).row.sequence) > 0;
-  return is_early ? Readiness::kWaitsForAddress : Readiness::kReady;
+  return !address_index ||
+         static_cast<std::int32_t>(access.address_sequence -
+                                   state_.pool.addresses.load(*address_index).row.sequence) <= 0;
 }
 
 }  // namespace ftnat::recovery

@@ -7,13 +7,10 @@
 namespace ftnat::replica {
 namespace {
 
-// A hot replica adds a thread for each of this many state records of lag: about 2 ms of work.
-constexpr std::size_t kLagRecordsPerThread = 5'000;
-// And for each of this many external addresses at most. An address's block records run in order, so in a
-// small pool the threads mostly wait for each other, which takes seconds if they share their CPUs.
-constexpr std::size_t kAddressesPerThread = 512;
-// A takeover and a read barrier wait for the running step, so a hot replica's step is short.
-constexpr std::size_t kStepBytesPerThread = std::size_t{256} << 10;
+// A hot replica adds a thread for each of this many state records of lag: about 1 ms of work.
+constexpr std::size_t kLagRecordsPerThread = 3'000;
+// About 1 ms of work. A takeover, a read barrier and the detection of an overload wait for the running step.
+constexpr std::size_t kStepBytesPerThread = std::size_t{160} << 10;
 constexpr std::size_t kColdStepBytes = std::size_t{32} << 20;
 // A hot replica that has fetched its state is ready below this lag.
 constexpr std::size_t kReadyLagBytes = std::size_t{6} << 20;
@@ -25,8 +22,10 @@ constexpr std::size_t kExcessiveChangeCountPerThread = 750'000;
 constexpr double kMaxColdLogFill = 0.75;
 // While batches keep arriving, the task collects them for this long, and the link task need not wake it.
 constexpr MonotonicNs kCollectionIntervalNs = 200 * kMicrosecondNs;
-// Above this lag, idle reservations pause. In an overload, new connections are refused too.
-constexpr MonotonicNs kMinBacklogLagNs = 2 * kMillisecondNs;
+// Above this lag, idle reservations pause.
+constexpr MonotonicNs kMinLateLagNs = 2 * kMillisecondNs;
+// Above this lag, an overload refuses new connections.
+constexpr MonotonicNs kMinBacklogLagNs = 4 * kMillisecondNs;
 constexpr MonotonicNs kWorkerPausePollNs = 10 * kMicrosecondNs;
 // A primary has nothing to replay, and demote() wakes the task.
 constexpr MonotonicNs kPrimaryStepIntervalNs = kSecondNs;
@@ -101,7 +100,7 @@ void ReplayDriver::report_commit() {
 }
 
 bool ReplayDriver::is_late(MonotonicNs now_ns) const {
-  return measures_lag_.get() && lag_meter_.get_lag_ns(now_ns) > kMinBacklogLagNs;
+  return measures_lag_.get() && lag_meter_.get_lag_ns(now_ns) > kMinLateLagNs;
 }
 
 void ReplayDriver::request_promotion() {
@@ -165,8 +164,7 @@ bool ReplayDriver::replay_hot() {
   const auto lag_records = static_cast<std::size_t>(
       static_cast<double>(log_.count_bytes_after(state_.get_applied_batch())) * records_per_byte_);
   recovery::ReplayOptions options = options_.background_replay;
-  options.thread_count = std::min({options.thread_count, 1 + lag_records / kLagRecordsPerThread,
-                                   1 + rows_.pool.get_address_count() / kAddressesPerThread});
+  options.thread_count = std::min(options.thread_count, 1 + lag_records / kLagRecordsPerThread);
   return replay_batches(dispatcher_.get_committed_batch(), options.thread_count * kStepBytesPerThread,
                         options);
 }

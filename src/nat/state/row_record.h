@@ -7,6 +7,7 @@
 // flags (12) and the one 32-bit word of the row that changed.
 #pragma once
 
+#include "base/memory.h"
 #include "log/batch.h"
 #include "packet/flow.h"
 
@@ -88,6 +89,11 @@ class RowRecordView {
 
   [[nodiscard]] RowRecordHeader get_header() const { return load_unaligned<RowRecordHeader>(data_); }
   [[nodiscard]] Bytes get_bytes() const { return {data_, get_header().word_count * log::kLogWordBytes}; }
+  // size_bytes is at most one cache line.
+  void prefetch_bytes(std::size_t size_bytes) const {
+    prefetch_for_read(data_);
+    prefetch_for_read(data_ + size_bytes - 1);
+  }
   // Only with has_pool_access.
   [[nodiscard]] PoolAccess get_pool_access() const {
     return load_unaligned<PoolAccess>(data_ + sizeof(RowRecordHeader));
