@@ -6,17 +6,28 @@
 
 namespace ftnat::test {
 
-BurstTranslator::BurstTranslator(nat::StandaloneNat& nat, std::uint64_t seed, bool uses_replica)
+BurstTranslator::BurstTranslator(nat::StandaloneNat& nat, std::uint64_t seed, bool uses_replica,
+                                 std::size_t fragment_shard_count)
     : nat_(nat),
-      primary_{
-          group::get_epoch_owner(nat.get_epoch()), nat.get_state(), nat.get_sequencer(),    nat.get_log(),
-          uses_replica ? idle_port_ : port_,       clock_,          [seed] { return seed; }},
-      replica_(uses_replica
-                   ? new WorkerNode{(primary_.self + 1) % kGroupSize, nat.get_state(), nat.get_sequencer(),
-                                    nat.get_log(), port_, clock_, [seed] { return seed; }}
-                   : nullptr) {
+      primary_(create_node(group::get_epoch_owner(nat.get_epoch()), uses_replica ? idle_port_ : port_, seed,
+                           fragment_shard_count)),
+      replica_(uses_replica ? new WorkerNode(create_node((primary_.self + 1) % kGroupSize, port_, seed,
+                                                         fragment_shard_count))
+                            : nullptr) {
   clock_.now_ns = 0;
   nat.seal_batch();
+}
+
+WorkerNode BurstTranslator::create_node(NodeIndex self, MemoryPort& port, std::uint64_t seed,
+                                        std::size_t fragment_shard_count) {
+  return {.self = self,
+          .state = nat_.get_state(),
+          .sequencer = nat_.get_sequencer(),
+          .log = nat_.get_log(),
+          .queues = port,
+          .clock = clock_,
+          .random = [seed] { return seed; },
+          .fragment_shard_count = fragment_shard_count};
 }
 
 nat::TranslationResult BurstTranslator::translate_burst(const std::vector<TestFrame>& inputs,

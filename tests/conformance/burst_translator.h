@@ -12,7 +12,8 @@ class BurstTranslator {
  public:
   // With uses_replica, the frames arrive at the replica, which sends requests and reads their answers from
   // the log. Seals a batch.
-  BurstTranslator(nat::StandaloneNat& nat, std::uint64_t seed, bool uses_replica);
+  BurstTranslator(nat::StandaloneNat& nat, std::uint64_t seed, bool uses_replica,
+                  std::size_t fragment_shard_count = nat::FragmentCache::kShardCount);
 
   // Judges one burst by the rows up to readable_batch, and then commits the answers to its requests. The
   // frames are in the order in which they left. The drops are sorted by reason.
@@ -26,6 +27,8 @@ class BurstTranslator {
   bool loses_hints = false;
 
  private:
+  WorkerNode create_node(NodeIndex self, MemoryPort& port, std::uint64_t seed,
+                         std::size_t fragment_shard_count);
   // Returns whether there were any.
   bool answer_requests();
   void discard_hints();

@@ -87,9 +87,10 @@ void Conformance::start_nat(std::uint64_t seed) {
 }
 
 void Conformance::create_translators(nat::StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms) {
-  translator_ = std::make_unique<nat::OfflineTranslator>(nat, seed, start_ms);
+  translator_ = std::make_unique<nat::OfflineTranslator>(nat, seed, start_ms, fragment_shard_count);
   if (GetParam().path != PacketPath::kTranslator)
-    burst_translator_ = std::make_unique<BurstTranslator>(nat, seed, GetParam().path == PacketPath::kReplica);
+    burst_translator_ = std::make_unique<BurstTranslator>(nat, seed, GetParam().path == PacketPath::kReplica,
+                                                          fragment_shard_count);
 }
 
 void Conformance::reload_settings() { nat_->reload(settings); }

@@ -22,6 +22,8 @@ PacketSpec enlarge(const PacketSpec& spec) { return spec.with(&PacketSpec::paylo
 
 class Fragments : public Stateful {
  protected:
+  Fragments() { fragment_shard_count = nat::FragmentCache::kShardCount; }
+
   // `expected` is the whole datagram as it must arrive, apart from its identification. The first fragment
   // must arrive first.
   void expect_delivery(const PacketSpec& spec, const std::vector<std::size_t>& order, PacketSpec expected) {

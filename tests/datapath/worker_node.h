@@ -39,6 +39,7 @@ struct WorkerNode {
   const Clock& clock;
   RandomSource random = std::mt19937_64(1 + self);
   config::Config config{.datapath = {.worker_count = 1, .busy_poll_us = 0}};
+  std::size_t fragment_shard_count = nat::FragmentCache::kShardCount;
 
   RecordingNetwork network{};
   datapath::EmitController controller{config.replication, {}, log};
@@ -46,7 +47,7 @@ struct WorkerNode {
   datapath::WorkerEnvironment environment{config,     self,    {},    state,  sequencer,
                                           queues,     network, clock, random, controller.get_permission(),
                                           group_clock};
-  datapath::WorkerPool workers{environment};
+  datapath::WorkerPool workers{environment, fragment_shard_count};
   datapath::Worker& worker = workers.get_worker(0);
   datapath::RequestRelay relay{environment, workers, log};
 

@@ -31,6 +31,16 @@ struct SharedLog {
     recovery::fold_counters(state.counters, batches);
   }
 
+  test::WorkerNode create_node(NodeIndex self, MemoryPort& port) {
+    return {.self = self,
+            .state = state,
+            .sequencer = sequencer,
+            .log = log,
+            .queues = port,
+            .clock = clock,
+            .fragment_shard_count = 2};
+  }
+
   nat::NatState state{{.inside_prefixes = {{{kFirstSubscriber}, 28}}, .max_connections = 1000}, 1};
   nat::NatState replayed_state{state.layout, 1};
   recovery::Replayer replayer{replayed_state};
@@ -58,7 +68,7 @@ std::vector<datapath::Request> build_requests(Bytes input) {
 
 void fuzz_requests(SharedLog& shared, Bytes input) {
   MemoryPort port;
-  test::WorkerNode node{0, shared.state, shared.sequencer, shared.log, port, shared.clock};
+  test::WorkerNode node = shared.create_node(0, port);
   node.controller.set_writable_epoch(kHeader.position.epoch);
   node.controller.set_durable_batch(kMaxBatchIndex, 0);
   shared.seal_batch();
@@ -79,7 +89,7 @@ void fuzz_requests(SharedLog& shared, Bytes input) {
 
 void fuzz_answers(SharedLog& shared, Bytes input) {
   MemoryPort port;
-  test::WorkerNode node{1, shared.state, shared.sequencer, shared.log, port, shared.clock};
+  test::WorkerNode node = shared.create_node(1, port);
   const auto commit_batch = [&] {
     shared.seal_batch();
     node.commit_batches(shared.log.get_last_batch());

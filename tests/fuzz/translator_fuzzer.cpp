@@ -31,7 +31,7 @@ class Program {
                 4 + draw(32),
                 static_cast<nat::Filtering>(draw(3))},
         nat_(layout_, draw_settings(), 1),
-        translator_(nat_, 1) {}
+        translator_(nat_, 1, 0, /*fragment_shard_count=*/2) {}
 
   void run() {
     while (!input_.empty()) run_step();

@@ -17,7 +17,8 @@ inline void append_be(ByteVector& bytes, std::uint64_t value, int byte_count) {
 }
 
 inline void append_bytes(ByteVector& bytes, Bytes suffix) {
-  for (const std::uint8_t byte : suffix) bytes.push_back(byte);
+  bytes.resize(bytes.size() + suffix.size());
+  std::copy_backward(suffix.begin(), suffix.end(), bytes.end());
 }
 
 inline std::uint32_t read_be(Bytes bytes, std::size_t offset, int byte_count) {

@@ -9,8 +9,12 @@ constexpr std::uint32_t kInputHandle = 0;
 
 }  // namespace
 
-OfflineTranslator::OfflineTranslator(StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms)
-    : nat_(nat), now_(start_ms), fragments_(seed), translator_(nat.get_state(), fragments_, *this, seed) {}
+OfflineTranslator::OfflineTranslator(StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms,
+                                     std::size_t fragment_shard_count)
+    : nat_(nat),
+      now_(start_ms),
+      fragments_(seed, 0, fragment_shard_count),
+      translator_(nat.get_state(), fragments_, *this, seed) {}
 
 // A block's quarantine starts when its last connection is removed, so a long gap is crossed in steps.
 void OfflineTranslator::advance_time(GroupTimeMs duration_ms) {

@@ -21,7 +21,8 @@ struct TranslationResult {
 class OfflineTranslator : private FrameSink {
  public:
   // `nat` has a policy and has seen no time after start_ms.
-  OfflineTranslator(StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms = 0);
+  OfflineTranslator(StandaloneNat& nat, std::uint64_t seed, GroupTimeMs start_ms = 0,
+                    std::size_t fragment_shard_count = FragmentCache::kShardCount);
 
   // Advances the clock, expiring state on the way as a running node would.
   void advance_time(GroupTimeMs duration_ms);
