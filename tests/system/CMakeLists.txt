@@ -16,3 +16,8 @@ foreach(script ${scripts})
   set_tests_properties(${name} PROPERTIES TIMEOUT 600 RUN_SERIAL TRUE ENVIRONMENT
     "FTNAT=$<TARGET_FILE:ftnat>;FTNAT_MUTANT=$<TARGET_FILE:ftnat_mutant>;PYTHONDONTWRITEBYTECODE=1")
 endforeach()
+
+# These run five to eight groups at once. A group keeps a CPU busy, and its timeouts of 2 ms need one to spare.
+set_tests_properties(System.faults PROPERTIES PROCESSORS 14 COST 100)
+set_tests_properties(System.broken_builds System.group_failures PROPERTIES PROCESSORS 14 COST 90)
+set_tests_properties(System.Fleet_changes PROPERTIES COST 70)

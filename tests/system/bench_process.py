@@ -83,6 +83,9 @@ class BenchRun:
         for log_path in sorted(self.config_path.parent.glob("*.log")):
             print(log_path.name, *log_path.read_text().splitlines()[-60:], sep="\n")
         report = json.loads((self.directory / "report.json").read_text())
+        series = report.get("time_series", {})
+        print("lost packets by millisecond:", {round(index * series["interval_ms"]): count for index, count
+                                               in enumerate(series.get("lost_packets", [])) if count})
         assert exit_code == (0 if report["passed"] else 1)
         is_only_slow = set(report["failed_checks"]) <= list_speed_checks(report)
         assert exit_code in expected_exit_codes or (0 in expected_exit_codes and is_only_slow)

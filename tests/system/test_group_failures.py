@@ -84,9 +84,11 @@ def test_a_clean_stop_and_start_of_the_group_keeps_every_connection(runs):
     assert report["probed_connections"] > 7000 and not any(report["violations"].values())
 
 
-def test_a_primary_that_waits_for_its_disk_is_replaced_when_the_disk_is_full(runs):
+def test_wait_for_disk_loses_nothing_while_the_primarys_disk_is_full(runs):
     report = runs["wait_for_full_disk"].wait_for_report()
-    assert report["nodes"]["takeovers"] >= 1 and not any(report["violations"].values())
+    # The fault lasts twice as long as a packet may be held.
+    assert report["faults"][0]["lost_packets"] == report["refused_connections"] == 0
+    assert not any(report["violations"].values())
 
 
 def test_a_crash_with_the_pool_exhausted_breaks_nothing(runs):
