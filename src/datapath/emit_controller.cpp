@@ -46,10 +46,8 @@ void EmitController::release_batches(BatchIndex applied_batch) {
 // epochs, so frequent elections do not keep ports from being freed.
 void EmitController::age_commits(MonotonicNs now_ns) {
   const MonotonicNs min_age_ns = limits_.read_lease_ns + limits_.get_max_emit_delay_ns();
-  if (commit_samples_.empty() || now_ns - commit_samples_.back().time_ns >= min_age_ns / 64)
-    commit_samples_.push_back({now_ns, committed_batch_});
-  for (; now_ns - commit_samples_.front().time_ns >= min_age_ns; commit_samples_.pop_front())
-    EmitPermission::store(permission_.reclaimable_batch_, commit_samples_.front().batch);
+  EmitPermission::store(permission_.reclaimable_batch_,
+                        delayed_commit_.add_sample(committed_batch_, now_ns, min_age_ns));
 }
 
 void EmitController::revoke_all() {
@@ -57,7 +55,7 @@ void EmitController::revoke_all() {
   set_read_barrier(std::nullopt);
   set_durable_batch(0, 0);
   committed_batch_ = 0;
-  commit_samples_.clear();
+  delayed_commit_ = {};
   EmitPermission::store(permission_.released_batch_, 0);
   EmitPermission::store(permission_.readable_batch_, 0);
   EmitPermission::store(permission_.reclaimable_batch_, 0);

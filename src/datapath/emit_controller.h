@@ -7,12 +7,11 @@
 //   either                true            when it is also on a disk
 #pragma once
 
-#include <deque>
-
 #include "config/config.h"
 #include "datapath/emit_permission.h"
 #include "group/state_host.h"
 #include "log/batch_log.h"
+#include "log/delayed_batch.h"
 
 namespace ftnat::datapath {
 
@@ -45,11 +44,6 @@ class EmitController {
   void revoke_all();
 
  private:
-  struct CommitSample {
-    MonotonicNs time_ns;
-    BatchIndex batch;  // Was committed by then.
-  };
-
   EmitPermission permission_;
   const ForwardingLimits limits_;
   const log::BatchLog& log_;
@@ -57,7 +51,7 @@ class EmitController {
   const bool waits_for_disk_;
   BatchIndex committed_batch_ = 0;
   BatchIndex synced_batch_ = 0;
-  std::deque<CommitSample> commit_samples_;
+  log::DelayedBatch delayed_commit_;
 };
 
 }  // namespace ftnat::datapath

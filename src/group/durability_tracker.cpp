@@ -7,18 +7,11 @@ namespace {
 
 constexpr std::size_t kRequiredDiskCount = 2;
 constexpr MonotonicNs kDiskTimeoutNs = 500 * kMillisecondNs;
-constexpr MonotonicNs kSampleIntervalNs = 20 * kMillisecondNs;
-
-std::array<LagDetector, kGroupSize> create_disk_lags(const MemberOptions& options) {
-  const MonotonicNs interval_ns = options.disk_sync_interval_ms * kMillisecondNs;
-  const LagDetector detector(interval_ns + kDiskTimeoutNs, interval_ns + kDiskTimeoutNs / 2);
-  return {detector, detector, detector};
-}
 
 }  // namespace
 
 DurabilityTracker::DurabilityTracker(GroupContext& context, const Membership& membership)
-    : context_(context), membership_(membership), disk_lags_(create_disk_lags(context.options)) {}
+    : context_(context), membership_(membership) {}
 
 // Each epoch has one writer, so of two trusted logs that end in the same epoch, one is a prefix of the other.
 BatchIndex DurabilityTracker::get_synced_batch(NodeIndex node) const {
@@ -41,19 +34,14 @@ bool DurabilityTracker::is_disk_current(NodeIndex node) const {
 
 void DurabilityTracker::advance() {
   const BatchIndex committed_batch = context_.committed_batch;
-  // A batch that commits between two probes could otherwise wait for two timeouts, beyond the hold limit.
-  if (context_.running_ns - commit_samples_.back().first >= kSampleIntervalNs)
-    commit_samples_.emplace_back(context_.running_ns, committed_batch);
-  const MonotonicNs timeout_ns = context_.options.disk_sync_interval_ms * kMillisecondNs + kDiskTimeoutNs;
-  while (commit_samples_.size() > 1 && context_.running_ns - commit_samples_[1].first >= timeout_ns)
-    commit_samples_.pop_front();
-  const BatchIndex overdue_batch = std::min(commit_samples_.front().second, committed_batch);
   std::array<BatchIndex, kGroupSize> synced_batches{};
   std::size_t current_count = 0;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     synced_batches[node] = get_synced_batch(node);
-    disk_lags_[node].update(synced_batches[node], committed_batch, context_.running_ns);
-    if (synced_batches[node] != 0 && synced_batches[node] < overdue_batch) disk_lags_[node].begin_lag();
+    // A disk that lags is current again only well within the timeout.
+    const MonotonicNs timeout_ns = convert_ms_to_ns(context_.options.disk_sync_interval_ms) +
+                                   kDiskTimeoutNs / (disk_lags_[node].is_lagging() ? 2 : 1);
+    disk_lags_[node].update_lag(synced_batches[node], committed_batch, context_.running_ns, timeout_ns);
     current_count += is_disk_current(node) ? 1 : 0;
   }
   std::ranges::sort(synced_batches, std::greater());

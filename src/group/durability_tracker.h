@@ -5,8 +5,6 @@
 // while none is, the committed batch does. Every node tracks it, so a takeover loses nothing.
 #pragma once
 
-#include <deque>
-
 #include "group/lag_detector.h"
 #include "group/membership.h"
 
@@ -30,8 +28,6 @@ class DurabilityTracker {
   GroupContext& context_;
   const Membership& membership_;
   std::array<LagDetector, kGroupSize> disk_lags_;  // Behind the commit index, by node.
-  // Times and commit indexes. The first is the last one that is older than the disks' timeout, if any is.
-  std::deque<std::pair<MonotonicNs, BatchIndex>> commit_samples_{{MonotonicNs{0}, BatchIndex{0}}};
   BatchIndex durable_batch_ = 0;
   BatchIndex newest_synced_batch_ = 0;
 };

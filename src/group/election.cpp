@@ -100,11 +100,10 @@ void Election::update_commit_lag() {
   const bool expects_commit =
       !is_new_epoch && receiver_.awaits_log(owner) && !heartbeat.has_flag(Heartbeat::kReportsProgress);
   const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
-  commit_lag_.set_timeout(kCommitTimeoutNs + context_.election_timeout_ns +
-                          std::min(2 * context_.election_timeout_ns, kMaxCommitMarginNs));
+  const MonotonicNs timeout_ns = kCommitTimeoutNs + context_.election_timeout_ns +
+                                 std::min(2 * context_.election_timeout_ns, kMaxCommitMarginNs);
   // Only the primary's own commit index shows that messages reach it.
-  commit_lag_.update(heartbeat.committed_batch, expects_commit ? expected_batch : 0,
-                     detector_.get_listening_ns());
+  commit_lag_.update_lag(heartbeat.committed_batch, expects_commit ? expected_batch : 0, now_ns, timeout_ns);
 }
 
 void Election::follow_primary() {

@@ -58,7 +58,7 @@ class Election {
   const FailureDetector& detector_;
   ElectionState election_state_ = ElectionState::kIdle;
   Vote vote_;
-  LagDetector commit_lag_{0, 0};  // Of the primary's commit index behind its log.
+  LagDetector commit_lag_;  // Of the primary's commit index behind its log.
   Epoch commit_lag_epoch_ = 0;
   MonotonicNs grace_ns_ = 0;  // From the start of that epoch, for which its log may lag.
   MonotonicNs grace_end_ns_ = 0;

@@ -36,7 +36,8 @@ class BatchLog {
   // Link thread only. The oldest retained batch; get_last_batch() + 1 if there is none.
   [[nodiscard]] BatchIndex get_first_batch() const { return evicted_position_.batch + 1; }
   // Link thread only. Whether a log that ends at `position` is a prefix of this one, with every later batch
-  // retained. Each epoch has one writer, so equal positions imply equal logs.
+  // retained. Each epoch has one writer, so equal positions imply equal logs. LogReceiver offers no log that
+  // may be of another history.
   [[nodiscard]] bool can_extend(LogPosition position) const;
   // Link thread only. The position of a batch that is retained; for an older one, of the last one evicted.
   [[nodiscard]] LogPosition find_position(BatchIndex index) const {

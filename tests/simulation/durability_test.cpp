@@ -1,5 +1,6 @@
 // The durable batch: synced on two disks, or on as many as work.
 #include "tests/simulation/member_fixture.h"
+#include "tests/simulation/service_checker.h"
 
 namespace ftnat::simulation {
 namespace {
@@ -52,6 +53,26 @@ TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
   wait_for_protection(world_);
   run_ms(200);
   expect_progress(0, 300, 2);
+}
+
+// A packet is held for 750 ms, so a batch that commits just after a sync began must not wait for two syncs.
+TEST_F(DurabilityTest, NoBatchWaitsForSlowDisksBeyondOneTimeout) {
+  start_group({.log_bytes = 1 << 20});
+  world_.sync_delay_ns = 450 * kMillisecondNs;
+  std::deque<BatchIndex> committed_batches(52, 0);
+  for (int step = 0; step < 300; ++step, committed_batches.pop_front()) {
+    committed_batches.push_back(get_status(0).committed_batch);
+    run_ms(10);
+    ASSERT_GE(get_host(0).get_durable_batch(), committed_batches.front());
+  }
+}
+
+TEST_F(DurabilityTest, AStalledLogWriterOfThePrimaryDoesNotStopServiceWithWaitForDisk) {
+  start_group({.log_bytes = 1 << 20, .waits_for_disk = true});
+  ServiceChecker checker(world_);
+  get_process(0).stall_tasks("disk-log", 2 * kSecondNs);
+  run_ms(2000);
+  checker.check_cost(0, {.delay_ns = kRoundNs});
 }
 
 // The snapshot that covers the gap cannot start when the log resumes, because replay is behind.

@@ -155,7 +155,7 @@ class SingleFaults {
   }
 
   // The heartbeats still pass. kMaxOutageNs holds with the default election timeout on a fast network.
-  // The commit timeout has three election timeouts, and a LagDetector may need two probes.
+  // The commit timeout has three election timeouts.
   [[nodiscard]] Allowance allow_outage(bool is_primary) const {
     const MonotonicNs excess_ns = std::max<MonotonicNs>(election_timeout_ns_ - kDefaultElectionTimeoutNs, 0);
     Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}) + 6 * excess_ns, is_primary);
