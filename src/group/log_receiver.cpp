@@ -1,5 +1,7 @@
 #include "group/log_receiver.h"
 
+#include "group/epoch.h"
+
 namespace ftnat::group {
 namespace {
 
@@ -48,10 +50,11 @@ void LogReceiver::repeat_request() {
 }
 
 bool LogReceiver::needs_snapshot() const {
-  // A snapshot from an earlier primary may hold batches that this one does not have.
+  // A snapshot from an earlier primary may hold batches that this one does not have. A recovery may resume
+  // from a backup, whose positions another history has used too.
   return is_log_unusable_ || !membership_.is_log_trusted() ||
          context_.host.get_state_status() == StateStatus::kMissing ||
-         (is_fetching() && fetch_epoch_ != epoch_);
+         (fetch_epoch_ != epoch_ && (is_fetching() || is_recovery(context_.log.get_position(), epoch_)));
 }
 
 SessionState LogReceiver::get_session_state() const {

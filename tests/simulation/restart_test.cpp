@@ -122,6 +122,25 @@ TEST_F(RestartTest, TheFenceExposesAStaleDiskWhoseWitnessIsEmpty) {
   EXPECT_EQ(world_.find_primary(), nullptr);
 }
 
+// Nothing confirms the disks of nodes 0 and 1. They may be backups of another history with the same length.
+TEST_F(RestartTest, ARecoveryExtendsNoLogButItsWinners) {
+  start_group();
+  for (const NodeIndex node : {0, 1, 2}) get_process(node).stop_cleanly();
+  for (const NodeIndex node : {0, 1, 2}) wait_for_exit(world_, node);
+  for (const NodeIndex node : {0, 1}) {
+    world_.machines[node].disk = world_.machines[2].disk;
+    ASSERT_EQ(world_.machines[node].disk.erase("clean-stop"), 1);
+  }
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  run_rounds(4);
+  ASSERT_EQ(get_status(0).position, get_status(2).position);
+  const std::uint64_t fetch_count = world_.fetch_counts[2];
+  RunResult result;
+  restore_service(world_, result, true);
+  ASSERT_TRUE(get_status(0).is_serving);
+  EXPECT_EQ(world_.fetch_counts[2], fetch_count + 1);
+}
+
 // Node 0 wins recoveries without reaching the fence, so its peers take high incarnation numbers. Then they
 // forget those, and recover without it.
 TEST_F(RestartTest, WinnerOfAForgottenRecoveryRejoins) {
