@@ -40,6 +40,13 @@ class BlockReader {
     const auto size_bytes = get_audit_block_size(buffer_);
     const bool is_truncated = size_bytes && !fill_buffer(*size_bytes);
     std::optional<AuditBlock> block = decode_audit_block(buffer_);
+    if (const auto version = block ? std::nullopt : get_audit_block_version(buffer_);
+        version && *version > kAuditFormatVersion) {
+      throw std::system_error(
+          std::make_error_code(std::errc::not_supported),
+          fmt::format("{}: it has format version {}, and this release reads versions up to {}", operation_,
+                      *version, kAuditFormatVersion));
+    }
     has_invalid_block_ = !block && (!is_truncated || is_audit_index(buffer_));
     return block;
   }

@@ -16,7 +16,7 @@ constexpr std::string_view kAuditDirectoryName = "audit";  // In a node's data d
 enum class FileDefect : std::uint8_t {
   kNone,
   kDamaged,     // A block is invalid, or a sealed file is truncated.
-  kUnreadable,  // A system call failed.
+  kUnreadable,  // A system call failed, or the file has a later format version.
 };
 
 struct AuditFile {

@@ -72,17 +72,22 @@ void encode_audit_block(const AuditBlock& block, std::vector<std::uint8_t>& outp
 std::optional<std::size_t> get_audit_block_size(Bytes header_bytes) {
   if (header_bytes.size() < sizeof(BlockHeader)) return std::nullopt;
   const auto header = load_unaligned<BlockHeader>(header_bytes.data());
-  if (header.magic != kMagic || header.version != kAuditFormatVersion) return std::nullopt;
+  if (header.magic != kMagic) return std::nullopt;
   return sizeof header + header.span_count * sizeof(AuditSpan) + header.page_count * sizeof(Ipv4Address) +
          header.record_count * sizeof(AuditRecord);
 }
 
 bool is_audit_index(Bytes header) { return load_unaligned<BlockHeader>(header.data()).is_index != 0; }
 
-std::optional<AuditBlock> decode_audit_block(Bytes bytes) {
+std::optional<std::uint16_t> get_audit_block_version(Bytes bytes) {
   if (get_audit_block_size(bytes) != bytes.size()) return std::nullopt;
   const auto header = load_unaligned<BlockHeader>(bytes.data());
-  if (header.checksum != compute_checksum(bytes)) return std::nullopt;
+  return header.checksum == compute_checksum(bytes) ? std::optional(header.version) : std::nullopt;
+}
+
+std::optional<AuditBlock> decode_audit_block(Bytes bytes) {
+  if (get_audit_block_version(bytes) != kAuditFormatVersion) return std::nullopt;
+  const auto header = load_unaligned<BlockHeader>(bytes.data());
   Bytes rest = bytes.subspan(sizeof header);
   AuditBlock block{.spans = consume_elements<AuditSpan>(rest, header.span_count),
                    .page_addresses = consume_elements<Ipv4Address>(rest, header.page_count),

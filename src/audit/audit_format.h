@@ -88,11 +88,14 @@ std::vector<Element> consume_elements(Bytes& input, std::size_t count) {
 
 // Appends the block to `output`.
 void encode_audit_block(const AuditBlock& block, std::vector<std::uint8_t>& output);
-// The size of the block that starts with `header`, or nothing if that is no header of this format version.
+// The size of the block that starts with `header`, or nothing if that is no header. Every format version
+// keeps the header's size fields and checksum, which tell a later version from a damaged block.
 std::optional<std::size_t> get_audit_block_size(Bytes header);
 // Whether `header` is that of a sealed file's first block. get_audit_block_size() has accepted it.
 bool is_audit_index(Bytes header);
-// Checks the size, the checksum and the ranges of the fields.
+// Empty if the size or the checksum is wrong.
+std::optional<std::uint16_t> get_audit_block_version(Bytes bytes);
+// Checks the size, the checksum, the version and the ranges of the fields.
 std::optional<AuditBlock> decode_audit_block(Bytes bytes);
 
 }  // namespace ftnat::audit

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <fstream>
 
@@ -293,6 +294,28 @@ TEST_F(AuditTest, NoSubscriberIsUncertainWithADamagedOrTruncatedFile) {
     EXPECT_THAT(look_up("a", 1, kStartMs + 1500).warnings, Contains(HasSubstr("is damaged")));
     EXPECT_THAT(look_up("a", 0, kStartMs + 1500).warnings, testing::IsEmpty());
   }
+}
+
+TEST_F(AuditTest, AFileOfALaterFormatIsRefusedAndKept) {
+  constexpr std::size_t kVersionOffset = 12;
+  add_batch({{0, 1}});
+  record_batches("a", 1, 1);
+  const std::filesystem::path path = list_audit_files(make_options("a").directory).back();
+  std::vector<std::uint8_t> block;
+  encode_audit_block({}, block);
+  block[kVersionOffset] = 99;
+  replace_file(path, std::string(block.begin(), block.end()));
+  EXPECT_EQ(read_audit_file(path, kAllAddresses).defect, FileDefect::kDamaged);
+
+  const std::uint64_t checksum = XXH3_64bits(&block[sizeof checksum], block.size() - sizeof checksum);
+  std::memcpy(block.data(), &checksum, sizeof checksum);
+  const std::string contents(block.begin(), block.end());
+  replace_file(path, contents);
+  EXPECT_THROW(repair_audit_file(path), std::runtime_error);
+  EXPECT_EQ(read_input_file(path, SIZE_MAX), contents);
+  const LookupResult result = look_up("a", 0, kStartMs + 1000);
+  EXPECT_TRUE(result.has_unreadable_file);
+  EXPECT_THAT(result.warnings, Contains(HasSubstr("has format version 99")));
 }
 
 TEST_F(AuditTest, BlockThatChangesHandsWithinOneBatchHasOnlyItsLastHolder) {
