@@ -16,10 +16,11 @@ std::uint64_t read_resident_bytes() {
   return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
-// Why the node is not protected. A primary that runs no request never is.
-std::string explain_status(const group::MemberStatus& member) {
-  const bool is_changing_role = member.role == group::Role::kPrimary && !member.is_serving;
-  return is_changing_role && member.reason.empty() ? "the primary is taking or handing over" : member.reason;
+// A primary that runs no request is never protected.
+group::RoleStatus describe_role(group::RoleStatus status) {
+  if (status.role == group::Role::kPrimary && !status.is_serving && std::exchange(status.is_protected, false))
+    status.reason = "the primary is taking or handing over";
+  return status;
 }
 
 std::vector<metrics::PeerStatus> describe_peers(const NodeControl& node, const group::MemberStatus& member) {
@@ -46,20 +47,11 @@ metrics::NamedCounts describe_drops(const datapath::PacketStatistics& packets) {
 metrics::CommonStatus describe_node(const NodeControl& node, const group::MemberStatus& member,
                                     const NodeStatistics& statistics) {
   const config::Config& config = node.get_config();
-  const std::string explanation = explain_status(member);
   return {.node = config.nodes[node.get_index()].name,
           .pid = getpid(),
           .version = FTNAT_VERSION,
-          .role = member.role,
-          .epoch = member.epoch,
-          .is_serving = member.is_serving,
-          .health = member.health,
           .election_timeout_ms = convert_to_s(member.election_timeout_ns) * 1000,
-          .can_take_over = member.can_take_over,
-          .is_protected = member.is_protected && explanation.empty(),
-          .reason = explanation,
           .peers = describe_peers(node, member),
-          .takeover_count = member.takeover_count,
           .last_batch = member.position.batch,
           .table_entries = statistics.table_entry_count,
           .table_capacity = config.layout.max_connections,
@@ -117,6 +109,7 @@ metrics::NodeStatus AdminCommands::get_status() {
   const group::MemberStatus member = wait_for_settled_status();
   const NodeStatistics statistics = node_.get_statistics();
   metrics::NodeStatus status{describe_node(node_, member, statistics), statistics.snapshot_age_s};
+  static_cast<group::RoleStatus&>(status) = describe_role(member);
   status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
   if (member.has_primary()) {

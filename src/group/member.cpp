@@ -178,7 +178,7 @@ bool Member::Protocol::is_group_empty() const {
 }
 
 bool Member::Protocol::requests_recovery() const {
-  return (operation_.state == OperationStatus::State::kRunning && !switchover_target_) ||
+  return (operation_.state == OperationStatus::State::kRunning && !operation_.switchover_target) ||
          (context_.options.bootstrap && !membership_.has_seen_log() && is_group_empty());
 }
 

@@ -45,7 +45,6 @@ std::optional<std::string> Member::Protocol::request_switchover(std::optional<No
 
 std::optional<std::string> Member::Protocol::request_recover() {
   if (!context_.options.is_replicated) return "replication is disabled";
-  if (operation_.state == OperationStatus::State::kRunning) return "a switchover or a recovery is running";
   const auto gives_quorum = [](ElectionState election_state, AdmissionState admission_state) {
     return election_state == ElectionState::kFollowing && is_admitted(admission_state);
   };
@@ -73,8 +72,7 @@ std::optional<std::string> Member::Protocol::request_recover() {
 }
 
 void Member::Protocol::start_operation(std::optional<NodeIndex> switchover_target) {
-  operation_ = {.state = OperationStatus::State::kRunning};
-  switchover_target_ = switchover_target;
+  operation_ = {.state = OperationStatus::State::kRunning, .switchover_target = switchover_target};
   operation_deadline_ns_ = context_.now_ns +
                            std::max(kOperationTimeoutNs, 4 * context_.get_peer_timeout_ns()) +
                            (switchover_target ? Primary::kPreparationTimeoutNs : 0);
@@ -87,10 +85,10 @@ void Member::Protocol::advance_operation() {
   const auto followed_primary =
       election_.get_election_state() == ElectionState::kFollowing ? receiver_.get_primary() : std::nullopt;
   const auto finish_operation = [&](bool has_succeeded, const char* error) {
-    operation_ = has_succeeded ? OperationStatus{OperationStatus::State::kSucceeded}
-                               : OperationStatus{OperationStatus::State::kFailed, error};
+    operation_.state = has_succeeded ? OperationStatus::State::kSucceeded : OperationStatus::State::kFailed;
+    if (!has_succeeded) operation_.error = error;
   };
-  if (!switchover_target_) {
+  if (!operation_.switchover_target) {
     const bool has_primary = followed_primary || (primary_ && primary_->has_quorum());
     if (has_primary || is_overdue) {
       finish_operation(has_primary, "no reachable node with a usable state was elected in time");
@@ -99,7 +97,7 @@ void Member::Protocol::advance_operation() {
     if (!primary_->get_successor())
       finish_operation(false, "the switchover was abandoned before the handover");
   } else if (followed_primary || is_overdue) {
-    finish_operation(followed_primary == switchover_target_,
+    finish_operation(followed_primary == operation_.switchover_target,
                      "the primary stepped down, but the target was not elected");
   }
 }
@@ -120,18 +118,18 @@ MemberStatus Member::Protocol::get_status() const {
   const std::optional<NodeIndex> followed_primary = receiver_.get_primary();
   const Epoch epoch =
       primary_ || followed_primary ? membership_.get_adopted_epoch() : context_.log.get_position().epoch;
-  MemberStatus status{.role = get_role(),
-                      .epoch = epoch,
-                      .primary = get_epoch_owner(epoch),
+  MemberStatus status{.primary = get_epoch_owner(epoch),
                       .adopted_epoch = membership_.get_adopted_epoch(),
                       .incarnation = membership_.get_incarnation().number,
                       .position = context_.log.get_position(),
                       .committed_batch = context_.committed_batch,
-                      .is_serving = primary_ && primary_->is_serving(),
-                      .health = context_.health,
                       .election_timeout_ns = context_.election_timeout_ns,
-                      .takeover_count = takeover_count_,
                       .operation = operation_};
+  static_cast<RoleStatus&>(status) = {.role = get_role(),
+                                      .epoch = epoch,
+                                      .is_serving = primary_ && primary_->is_serving(),
+                                      .health = context_.health,
+                                      .takeover_count = takeover_count_};
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     const BatchIndex lag = status.position.batch - std::min(status.position.batch, heartbeat.position.batch);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -28,7 +29,8 @@ Role parse_role(std::string_view name);
 struct OperationStatus {
   enum class State : std::uint8_t { kNone, kRunning, kSucceeded, kFailed };
   State state = State::kNone;
-  std::string error;  // With kFailed.
+  std::string error;                           // With kFailed.
+  std::optional<NodeIndex> switchover_target;  // Empty for a recovery, which may replace a running operation.
 };
 
 struct PeerStatus {
@@ -38,22 +40,26 @@ struct PeerStatus {
   LogPosition position;  // From its last heartbeat.
 };
 
-struct MemberStatus {
+// The members that `ftnat status` reports too, under these names.
+struct RoleStatus {
   Role role = Role::kWaiting;
-  Epoch epoch = 0;        // Of the primary that this node is or follows; otherwise of its last batch.
+  Epoch epoch = 0;          // Of the primary that this node is or follows; otherwise of its last batch.
+  bool is_serving = false;  // This node is the primary, has a quorum and runs requests.
+  Health health = Health::kWithdrawn;
+  bool can_take_over = false;        // This node is a replica that could serve within a second.
+  bool is_protected = false;         // Any one node of the group may fail.
+  std::string reason;                // Why is_protected is false.
+  std::uint64_t takeover_count = 0;  // The epochs that this process started as the primary.
+};
+
+struct MemberStatus : RoleStatus {
   NodeIndex primary = 0;  // The node that is or was the primary of `epoch`, unless that is 0.
   Epoch adopted_epoch = 0;
   std::uint64_t incarnation = 0;
   LogPosition position;
   BatchIndex committed_batch = 0;
-  bool is_serving = false;  // This node is the primary, has a quorum and runs requests.
-  Health health = Health::kWithdrawn;
   MonotonicNs election_timeout_ns = 0;
-  bool can_take_over = false;                // This node is a replica that could serve within a second.
-  bool is_protected = false;                 // Any one node of the group may fail.
-  std::string reason;                        // Why is_protected is false.
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
-  std::uint64_t takeover_count = 0;          // The epochs that this process started as the primary.
   OperationStatus operation;
 
   [[nodiscard]] bool has_primary() const {

@@ -78,7 +78,6 @@ class Member::Protocol final : public PeerListener {
   std::optional<CleanStopState> clean_stop_state_;
 
   OperationStatus operation_;
-  std::optional<NodeIndex> switchover_target_;  // Empty if the operation is a recovery.
   MonotonicNs operation_deadline_ns_ = 0;
 };
 

@@ -50,20 +50,12 @@ struct IpfixStatus {
 };
 
 // The members that a node has in every role and configuration. Counters start with the process.
-struct CommonStatus {
+struct CommonStatus : group::RoleStatus {
   std::string node;
   int pid = 0;
   std::string version;
-  group::Role role = group::Role::kWaiting;
-  Epoch epoch = 0;
-  bool is_serving = false;  // This node is the primary, has a quorum and runs requests.
-  Health health = Health::kWithdrawn;
   double election_timeout_ms = 0;
-  bool can_take_over = false;  // This node is a replica that could serve within a second.
-  bool is_protected = false;   // Any one node of the group may fail.
-  std::string reason;          // Why is_protected is false.
   std::vector<PeerStatus> peers;
-  std::uint64_t takeover_count = 0;
   BatchIndex last_batch = 0;
   std::uint64_t table_entries = 0;
   std::uint64_t table_capacity = 0;

@@ -186,14 +186,17 @@ GroupTimeMs Node::get_group_time() const {
 void Node::switch_over(std::optional<NodeIndex> target) {
   if (get_member_status().role != group::Role::kPrimary)
     throw NotPrimaryError("this node is not the primary");
-  run_operation([target](group::Member& member) { return member.request_switchover(target); });
+  const group::OperationStatus operation =
+      run_operation([target](group::Member& member) { return member.request_switchover(target); });
+  if (!operation.switchover_target) throw std::runtime_error("`ftnat recover` has ended the switchover");
 }
 
 void Node::recover() {
   run_operation([](group::Member& member) { return member.request_recover(); });
 }
 
-void Node::run_operation(const std::function<std::optional<std::string>(group::Member&)>& request) {
+group::OperationStatus Node::run_operation(
+    const std::function<std::optional<std::string>(group::Member&)>& request) {
   if (const auto refusal = call_member(*components_.link_task, request)) throw std::runtime_error(*refusal);
   group::OperationStatus operation;
   do {
@@ -201,6 +204,7 @@ void Node::run_operation(const std::function<std::optional<std::string>(group::M
     operation = get_member_status().operation;
   } while (operation.state == group::OperationStatus::State::kRunning);
   if (operation.state == group::OperationStatus::State::kFailed) throw std::runtime_error(operation.error);
+  return operation;
 }
 
 std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {

@@ -47,7 +47,8 @@ class Node final : public admin::NodeControl {
  private:
   NodeEnvironment prepare_environment(const config::Config& config, NodeIndex self);
   void dispatch_bulk_request(std::unique_ptr<group::BulkChannel> channel, Bytes request);
-  void run_operation(const std::function<std::optional<std::string>(group::Member&)>& request);
+  group::OperationStatus run_operation(
+      const std::function<std::optional<std::string>(group::Member&)>& request);
 
   const FileDescriptor directory_lock_;
   const std::unique_ptr<recovery::FileSystem> files_;

@@ -12,7 +12,7 @@
 namespace ftnat::peer {
 namespace {
 
-// Bounds the work of one poll, so that batches cannot delay lease datagrams by more than about 100 us.
+// Bounds the work of one poll, so that batches cannot delay heartbeats by more than about 100 us.
 constexpr std::size_t kMaxReadBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxQueuedBytes = ByteQueue::kResidentBytes / 2;
 constexpr std::uint32_t kKeepaliveLength = UINT32_MAX;

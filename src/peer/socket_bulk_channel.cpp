@@ -7,7 +7,7 @@
 namespace ftnat::peer {
 
 void SocketBulkChannel::open_stream(Session session) {
-  // Linux doubles it. Bounds what a snapshot can queue ahead of a lease datagram, to 4 ms at 1 Gbit/s.
+  // Linux doubles it. Bounds what a snapshot can queue ahead of a heartbeat, to 4 ms at 1 Gbit/s.
   constexpr int kSendBufferBytes = 256 << 10;
   set_socket_option(session.socket, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
   stream_.open(std::move(session));

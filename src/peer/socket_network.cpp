@@ -24,7 +24,7 @@ struct Link {
   MonotonicNs silence_timeout_ns = 0;
   MonotonicNs last_receive_ns = 0;
   MonotonicNs last_send_ns = 0;
-  // These outlive the connection, so that leases do not depend on TCP.
+  // These outlive the connection, so that heartbeats do not depend on TCP.
   std::optional<DatagramCodec> codec;
   std::optional<Endpoint> address;
 };
@@ -43,7 +43,7 @@ class SocketNetwork final : public group::PeerNetwork {
           wake();
         }) {
     set_socket_option(datagram_socket_, SOL_SOCKET, SO_RCVBUF, 1 << 20);
-    // Network control: on a link that also carries the tunnel, queues that honour it pass leases first.
+    // Network control: on a link that also carries the tunnel, queues that honour it pass heartbeats first.
     set_socket_option(datagram_socket_, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS6);
     set_socket_option(datagram_socket_, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
     for (const NodeIndex peer : peers_) links_[peer].stream.prefault();

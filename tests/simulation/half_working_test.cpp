@@ -143,7 +143,7 @@ TEST_F(CommitLagTest, LossyPrimaryIsReplacedAfterTheLogsWereFull) {
   EXPECT_LT(measure_commit_delay(world_, kSecondNs), 250 * kMillisecondNs);
 }
 
-TEST_F(CommitLagTest, PrimaryKeepsItsLeaseIfTheReplicasCannotFormAGroup) {
+TEST_F(CommitLagTest, PrimaryKeepsItsRoleIfTheReplicasCannotFormAGroup) {
   start_group({.log_bytes = 4 << 20});
   get_process(2).crash();
   set_outgoing_links(0, {.is_stream_stalled = true});

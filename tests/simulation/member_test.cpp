@@ -101,6 +101,18 @@ TEST_F(MemberTest, ARecoveryThatHasTimedOutCanBeRepeated) {
   wait_for_protection(world_);
 }
 
+TEST_F(MemberTest, ARecoveryEndsASwitchoverWhoseTargetWasNeverElected) {
+  start_group();
+  ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
+  ASSERT_TRUE(world_.run_until([&] { return get_status(0).role != group::Role::kPrimary; }, kRoundNs,
+                               kMicrosecondNs));
+  for (const NodeIndex node : {1, 2}) restart_node(node);
+  run_rounds(4);
+  ASSERT_EQ(get_status(0).operation.state, group::OperationStatus::State::kRunning);
+  EXPECT_EQ(get_process(0).request_recover(), std::nullopt);
+  wait_for_protection(world_);
+}
+
 // The checker is not told of the recovery, so it would report any lost record.
 TEST_F(MemberTest, RecoveryFromTheSurvivingPrimaryLosesNothing) {
   start_group();
@@ -247,7 +259,7 @@ TEST_F(MemberTest, TakeoverTakesThreeMillisecondsAtMost) {
   EXPECT_NE(world_.find_primary(), nullptr);
 }
 
-TEST_F(MemberTest, PrimaryOnALinkThatBarelyCarriesTheLeaseHandsOver) {
+TEST_F(MemberTest, PrimaryOnALinkThatBarelyCarriesHeartbeatsHandsOver) {
   start_group();
   world_.change_links(0, true, true, [](Link& link) { link.loss_percent = 65; });
   EXPECT_TRUE(
