@@ -12,9 +12,9 @@ member ID, so it replaced production's file and placement.
 | The key's fingerprint | A new key becomes a change of fleet, and two fleets may share one |
 | The ledger's random entry IDs (chosen) | They are never forgotten, and 0.2.0 already stores them. No format changes |
 
-An etcd without a grant is new or emptied, and IDs cannot tell which. There a shared external address decides. That leaves one
-case: a copy is still written to an etcd without a grant whose file has no shards, or shares addresses with the copy. No shard of
-0.2.0 or later runs there yet. A foreign copy that has members on the machine stops the agent, since a mistyped endpoint must not retire them.
+An etcd without a grant is new or emptied, and IDs cannot tell which. A shared external address alone decided at first, so a copy was still
+written over a file that had no shards, or the same addresses. Now most of the smaller file's hosts must be in the other too: one shared host would not do, since
+the moved machine is in both. That leaves an empty etcd with a local file that lists only this machine, which is also how a fleet restores itself. A foreign copy that has members on the machine stops the agent, since a mistyped endpoint must not retire them.
 
 ## A full disk
 

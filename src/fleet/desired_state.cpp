@@ -27,6 +27,23 @@ AddressSet get_external_addresses(const Fleet& fleet) {
   return AddressSet(prefixes);
 }
 
+std::set<std::string> list_hosts(const Fleet& fleet) {
+  std::set<std::string> hosts;
+  for (const auto& [name, machine] : fleet.machines) hosts.insert(machine.host);
+  return hosts;
+}
+
+// Whether `file`, which may have no shards and only some machines, can describe the fleet of `known`.
+bool may_describe_same_fleet(const Fleet& file, const Fleet& known) {
+  const AddressSet addresses = get_external_addresses(file);
+  const std::set<std::string> hosts = list_hosts(file);
+  const std::set<std::string> known_hosts = list_hosts(known);
+  const std::size_t shared_count =
+      std::ranges::count_if(hosts, [&](const std::string& host) { return known_hosts.contains(host); });
+  return (addresses.is_empty() || addresses.overlaps(get_external_addresses(known))) &&
+         (hosts.empty() || 2 * shared_count > std::min(hosts.size(), known_hosts.size()));
+}
+
 }  // namespace
 
 bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet) {
@@ -35,8 +52,7 @@ bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, 
   if (!known.fleet || std::ranges::any_of(list_entry_ids(stored.ledger), is_known)) return false;
   const auto is_granted = [](const auto& entry) { return entry.second.is_granted; };
   if (!known_ids.empty() && std::ranges::any_of(stored.ledger.claims, is_granted)) return true;
-  const AddressSet addresses = get_external_addresses(stored.fleet ? *stored.fleet : local_fleet);
-  return !addresses.is_empty() && !addresses.overlaps(get_external_addresses(*known.fleet));
+  return !may_describe_same_fleet(stored.fleet ? *stored.fleet : local_fleet, *known.fleet);
 }
 
 std::optional<DesiredState> repair_desired_state(const DesiredState& known, const DesiredState& stored) {

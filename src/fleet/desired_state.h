@@ -24,8 +24,8 @@ struct DesiredState {
 std::optional<DesiredState> repair_desired_state(const DesiredState& known, const DesiredState& stored);
 
 // Whether the copy `known` comes from another fleet than `stored`. The random IDs of a ledger identify its
-// fleet. A new or emptied etcd has granted nothing; then the external addresses of its file, or of
-// local_fleet, decide.
+// fleet. A new or emptied etcd has granted nothing; then its file, or else local_fleet, must share most hosts
+// with the copy, and an external address if it has any.
 bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet);
 
 // `desired.fleet` is not null.

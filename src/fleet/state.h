@@ -78,7 +78,7 @@ struct ShardHealth {
   std::array<const MemberReport*, kGroupSize> reports{};  // Null if the machine does not report this member.
   std::optional<NodeIndex> primary;
   Epoch epoch = 0;          // The primary's.
-  bool is_serving = false;  // The primary has its lease, and the egress fence has accepted its epoch.
+  bool is_serving = false;  // The primary has a quorum, and runs requests.
   // The member is the primary, or the primary considers it caught up and its own report does not disagree.
   std::array<bool, kGroupSize> is_caught_up{};
   // The member is caught up, and its agent reports that it uses the current placement.

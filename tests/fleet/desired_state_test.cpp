@@ -9,11 +9,15 @@
 namespace ftnat::fleet {
 namespace {
 
-// One shard with external_prefix. Its claim is granted, unless claim_id is 0.
-DesiredState make_desired_state(std::string_view external_prefix, LedgerEntryId claim_id) {
+// One shard with external_prefix, unless that is empty. Its claim is granted, unless claim_id is 0.
+DesiredState make_desired_state(std::string_view external_prefix, LedgerEntryId claim_id,
+                                const std::vector<std::string>& hosts = {"a", "b", "c", "d"}) {
   auto fleet = std::make_shared<Fleet>();
-  fleet->shards["north"].config.nat.external_prefixes =
-      parse_address_set(external_prefix).value().get_prefixes();
+  for (const std::string& host : hosts) fleet->machines[std::to_string(fleet->machines.size())].host = host;
+  if (!external_prefix.empty()) {
+    fleet->shards["north"].config.nat.external_prefixes =
+        parse_address_set(external_prefix).value().get_prefixes();
+  }
   DesiredState desired{.fleet = fleet};
   if (claim_id != 0) desired.ledger.claims[claim_id] = {.is_granted = true};
   return desired;
@@ -37,6 +41,18 @@ TEST(FleetIdentity, FollowsTheExternalAddressesWhileEtcdHasNoGrant) {
   EXPECT_FALSE(is_from_other_fleet(known, {}, *same.fleet));
   EXPECT_TRUE(is_from_other_fleet(known, {}, *other.fleet));
   EXPECT_FALSE(is_from_other_fleet(known, {}, Fleet())) << "a local file needs no shards";
+}
+
+TEST(FleetIdentity, FollowsTheHostsIfEtcdHasNoShardsOrTheSameAddresses) {
+  const DesiredState known = make_desired_state("198.18.0.0/24", 1);
+  for (const std::string_view prefix : {"", "198.18.0.0/24"}) {
+    const DesiredState other = make_desired_state(prefix, 0, {"x", "y", "z", "d"});
+    EXPECT_TRUE(is_from_other_fleet(known, other, *known.fleet));
+    EXPECT_TRUE(is_from_other_fleet(known, {}, *other.fleet));
+    const DesiredState grown = make_desired_state(prefix, 0, {"b", "c", "d", "w", "x", "y", "z"});
+    EXPECT_FALSE(is_from_other_fleet(known, grown, *known.fleet));
+    EXPECT_FALSE(is_from_other_fleet(known, {}, *make_desired_state(prefix, 0, {"d"}).fleet));
+  }
 }
 
 TEST(FleetCopy, OfALaterFormatIsRefusedAndADamagedOneIgnored) {
