@@ -32,6 +32,7 @@ struct FleetArguments {
   bool is_forced = false;
   bool may_restart = false;
   std::uint32_t wait_s = 0;
+  std::optional<std::uint32_t> apply_wait_s;
 };
 
 FleetStatus read_fleet_status(fleet::FleetStore& store) {
@@ -88,9 +89,8 @@ void check_fleet(const fleet::Fleet& fleet, const FleetArguments& /*arguments*/)
 
 void apply_fleet(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   fleet::FleetStore store(fleet);
-  const std::int64_t version = fleet::apply_file(store, fleet, arguments.may_restart);
+  fleet::apply_file(store, fleet, arguments.may_restart, arguments.apply_wait_s);
   check_fleet(fleet, arguments);
-  if (arguments.wait_s != 0) fleet::wait_until_in_force(store, version, arguments.wait_s);
 }
 
 void write_drain(fleet::FleetStore& store, const std::string& machine, std::optional<fleet::Drain> drain) {
@@ -167,8 +167,9 @@ void add_fleet_command(CLI::App& app) {
                   apply_fleet, fleet::FileUse::kNew);
   apply->add_flag("--restart", arguments->may_restart,
                   "Allow changes that interrupt a shard's traffic for a restart");
-  apply->add_option("--wait", arguments->wait_s,
-                    "Seconds to wait until every shard enforces the file; exits 1 if not");
+  apply->add_option("--wait", arguments->apply_wait_s,
+                    "Seconds to wait until every shard enforces the file; exits 1 if not. Default: 30, for "
+                    "the shards that have members");
   CLI::App* status = add_command("status", "Show the machines and the shards", show_status);
   status->add_flag("--json", arguments->is_json, "Print JSON");
   status->add_option("--wait", arguments->wait_s,

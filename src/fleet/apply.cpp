@@ -13,6 +13,8 @@
 namespace ftnat::fleet {
 namespace {
 
+constexpr std::uint32_t kDefaultWaitS = 30;
+
 void check_restarts(const Fleet& current, const FleetState& state, const Fleet& next, bool may_restart) {
   for (const auto& [name, status] : make_fleet_status(current, state, "").shards) {
     if (status.members.empty() || !next.shards.contains(name) ||
@@ -29,11 +31,13 @@ void check_restarts(const Fleet& current, const FleetState& state, const Fleet& 
   }
 }
 
-std::vector<std::string> describe_pending_shards(FleetStore& store, std::int64_t version) {
+std::vector<std::string> describe_pending_shards(FleetStore& store, std::int64_t version,
+                                                 const std::set<std::string>& shards) {
   store.refresh();
   const FleetState state = store.read_state();
   std::vector<std::string> descriptions;
   for (const auto& [name, status] : make_fleet_status(store.get_fleet(), state, "").shards) {
+    if (!shards.contains(name)) continue;
     const ShardHealth health = status.members.empty() ? ShardHealth() : get_shard_health(state, name);
     if (!health.primary || health.reports[*health.primary]->file_version < version)
       descriptions.push_back(
@@ -42,9 +46,22 @@ std::vector<std::string> describe_pending_shards(FleetStore& store, std::int64_t
   return descriptions;
 }
 
+void wait_until_in_force(FleetStore& store, std::int64_t version, const std::set<std::string>& shards,
+                         std::uint32_t timeout_s) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    const std::vector<std::string> pending_shards = describe_pending_shards(store, version, shards);
+    if (pending_shards.empty()) return;
+    if (get_monotonic_ns() >= deadline_ns) {
+      throw std::runtime_error(fmt::format("the file is stored, but after {} s it is not in force on {}",
+                                           timeout_s, fmt::join(pending_shards, ", ")));
+    }
+  }
+}
+
 }  // namespace
 
-std::int64_t apply_file(FleetStore& store, const Fleet& next, bool may_restart) {
+void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::optional<std::uint32_t> wait_s) {
   while (true) {
     store.refresh();
     const DesiredState& current = store.get_desired_state();
@@ -54,19 +71,13 @@ std::int64_t apply_file(FleetStore& store, const Fleet& next, bool may_restart) 
     }
     // The wall time also orders this file after those that a restored etcd has lost.
     const std::int64_t version = std::max(current.file_version + 1, get_wall_time_ms().get_value());
-    if (store.write_file(next, version)) return version;
-  }
-}
-
-void wait_until_in_force(FleetStore& store, std::int64_t version, std::uint32_t timeout_s) {
-  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
-    const std::vector<std::string> pending_shards = describe_pending_shards(store, version);
-    if (pending_shards.empty()) return;
-    if (get_monotonic_ns() >= deadline_ns) {
-      throw std::runtime_error(fmt::format("the file is stored, but after {} s it is not in force on {}",
-                                           timeout_s, fmt::join(pending_shards, ", ")));
+    // A shard without members forwards nothing, so no packet can pass it by the earlier file.
+    std::set<std::string> shards;
+    for (const auto& [name, shard] : next.shards) {
+      if (wait_s ? *wait_s != 0 : current.is_placed(name)) shards.insert(name);
     }
+    if (store.write_file(next, version))
+      return wait_until_in_force(store, version, shards, wait_s.value_or(kDefaultWaitS));
   }
 }
 

@@ -150,7 +150,7 @@ def test_a_file_applied_to_a_restored_etcd_takes_no_address_in_use(fleet):
     backup.restore()
     edit_file(fleet, f'"{MOVED_PREFIX}"', S1_PREFIXES)
     edit_file(fleet, '"198.18.0.4/31"', f'"{MOVED_PREFIX}", "198.18.0.4/31"')
-    fleet.run_command("apply")
+    fleet.run_command("apply", "--wait", "0")
     for pid in agent_pids:
         os.kill(pid, signal.SIGCONT)
     wait_until(lambda: get_pool(fleet, "s1")["addresses"] == 7)
@@ -181,7 +181,7 @@ def test_a_replacement_joins_while_a_setting_is_refused(fleet):
     mappings = ", ".join(f'{{protocol = "tcp", inside = "{endpoint}", external = "198.18.0.6:{port}"}}'
                          for port, endpoint in enumerate(endpoints, 1))
     edit_file(fleet, 'name = "s0"\n', f'name = "s0"\nnat.static_mapping = [{mappings}]\n')
-    fleet.run_command("apply")
+    apply = fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml")
     wait_until(lambda: "still has connections" in fleet.get_status()["shards"]["s0"]["reason"])
     status = fleet.get_status()
     machine = next(name for name in get_machines(status, "s0") if name != status["shards"]["s0"]["primary"])
@@ -192,6 +192,7 @@ def test_a_replacement_joins_while_a_setting_is_refused(fleet):
         return all(member["machine"] != machine and member["is_caught_up"] for member in shard["members"])
     wait_until(is_replaced)
     wait_until(lambda: "still has connections" in fleet.get_status()["shards"]["s0"]["reason"])
+    assert apply.poll() != 0, "`fleet apply` confirms a file that is not in force"
 
 
 def test_a_machine_keeps_every_retired_audit_trail(fleet):
