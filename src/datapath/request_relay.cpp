@@ -26,10 +26,11 @@ RequestRelay::RequestRelay(const WorkerEnvironment& environment, WorkerPool& wor
       network_(environment.network),
       workers_(workers),
       log_(log),
-      read_position_(log.get_position()) {}
+      read_batch_(log.get_position().batch),
+      released_position_(log.get_position()) {}
 
 bool RequestRelay::relay_messages(BatchIndex released_batch) {
-  read_answers(released_batch);
+  release_answers(released_batch);
   bool has_relayed = false;
   for (std::size_t index = 0; index < workers_.get_worker_count(); ++index) {
     Worker& worker = workers_.get_worker(index);
@@ -81,37 +82,47 @@ bool RequestRelay::send_requests() {
   return true;
 }
 
-void RequestRelay::read_answers(BatchIndex released_batch) {
-  if (read_position_.batch + 1 < log_.get_first_batch()) {
-    read_position_ = log_.find_position(0);
-    has_skipped_batches_ = true;
-  }
-  while (read_position_.batch < released_batch) {
-    const log::BatchView batch = log_.get_batch(read_position_.batch + 1);
-    const LogPosition position = batch.get_header().position;
-    if (position.epoch != epoch_ || has_skipped_batches_) restart_requests(position.epoch);
-    read_position_ = position;
-    if (group::get_epoch_owner(epoch_) == self_) continue;
-    batch.visit_segments([this](Bytes segment) {
-      log::visit_records(segment, [this](std::uint8_t type, Bytes record) {
-        if (type == static_cast<std::uint8_t>(nat::RecordType::kAnswers)) read_answer_record(record);
+void RequestRelay::read_answers(BatchIndex committed_batch) {
+  while (read_batch_ < committed_batch) {
+    const log::BatchView batch = log_.get_batch(++read_batch_);
+    CommittedBatch& committed = unreleased_batches_.emplace_back(CommittedBatch{batch.get_header().position});
+    if (group::get_epoch_owner(committed.position.epoch) == self_) continue;
+    batch.visit_segments([&](Bytes segment) {
+      log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
+        if (type == static_cast<std::uint8_t>(nat::RecordType::kAnswers))
+          read_answer_record(record, committed);
       });
     });
   }
 }
 
-void RequestRelay::read_answer_record(Bytes record) {
+void RequestRelay::read_answer_record(Bytes record, CommittedBatch& committed) {
   if (record.size() < sizeof(AnswerRecordHeader)) return;
   const auto header = load_unaligned<AnswerRecordHeader>(record.data());
-  if (header.node_id == workers_.get_node_id() && header.worker < workers_.get_worker_count())
-    get_inbox(header.worker).push_message({.kind = MessageKind::kAnswers}, record.subspan(sizeof header));
+  if (header.node_id != workers_.get_node_id() || header.worker >= workers_.get_worker_count()) return;
+  unreleased_answers_.push_message({.kind = MessageKind::kAnswers, .holder = {.worker = header.worker}},
+                                   record.subspan(sizeof header));
+  ++committed.message_count;
+}
+
+void RequestRelay::release_answers(BatchIndex released_batch) {
+  for (; !unreleased_batches_.empty() && unreleased_batches_.front().position.batch <= released_batch;
+       unreleased_batches_.pop_front()) {
+    const auto [position, message_count] = unreleased_batches_.front();
+    if (position.epoch != epoch_) restart_requests(position.epoch);
+    released_position_ = position;
+    for (std::size_t index = 0; index < message_count; ++index, unreleased_answers_.pop_message()) {
+      const auto [header, body] = unreleased_answers_.get_first();
+      get_inbox(header.holder.worker).push_message(header, body);
+    }
+  }
 }
 
 void RequestRelay::restart_requests(Epoch epoch) {
   epoch_ = epoch;
   ++generation_;
   unsent_requests_.clear();
-  const EpochNotice notice{read_position_, std::exchange(has_skipped_batches_, false)};
+  const EpochNotice notice{.previous_end = released_position_, .has_skipped_batches = epoch == 0};
   for (std::size_t worker = 0; worker < workers_.get_worker_count(); ++worker) {
     get_inbox(worker).push_message({.kind = MessageKind::kEpoch, .epoch = epoch_, .generation = generation_},
                                    get_object_bytes(notice));
@@ -139,9 +150,11 @@ void RequestRelay::handle_connection_reset(NodeIndex peer) {
 
 // The workers send nothing in epoch 0, and keep their counts for the next.
 void RequestRelay::skip_to_log_end() {
-  has_skipped_batches_ = true;
   restart_requests(0);
-  read_position_ = log_.get_position();
+  unreleased_batches_.clear();
+  unreleased_answers_.clear();
+  released_position_ = log_.get_position();
+  read_batch_ = released_position_.batch;
 }
 
 }  // namespace ftnat::datapath

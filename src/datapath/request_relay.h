@@ -15,6 +15,8 @@ class RequestRelay {
  public:
   RequestRelay(const WorkerEnvironment& environment, WorkerPool& workers, const log::BatchLog& log);
 
+  // Call it at each commit, since the log may evict a committed batch before its release.
+  void read_answers(BatchIndex committed_batch);
   // Does what is due, with the log released up to released_batch. Returns whether it passed a message on.
   bool relay_messages(BatchIndex released_batch);
   // See group::StateHost for these three.
@@ -25,8 +27,13 @@ class RequestRelay {
   void skip_to_log_end();
 
  private:
-  void read_answers(BatchIndex released_batch);
-  void read_answer_record(Bytes record);
+  struct CommittedBatch {
+    LogPosition position;
+    std::size_t message_count = 0;  // In unreleased_answers_.
+  };
+
+  void read_answer_record(Bytes record, CommittedBatch& committed);
+  void release_answers(BatchIndex released_batch);
   // Makes the workers repeat their requests in `epoch`, and discards what they have sent so far.
   void restart_requests(Epoch epoch);
   bool send_requests();
@@ -39,8 +46,10 @@ class RequestRelay {
   group::PeerNetwork& network_;
   WorkerPool& workers_;
   const log::BatchLog& log_;
-  LogPosition read_position_;  // The workers have been sent the answers up to here.
-  bool has_skipped_batches_ = false;
+  BatchIndex read_batch_;
+  LogPosition released_position_;  // The workers have been sent the answers up to here.
+  std::deque<CommittedBatch> unreleased_batches_;
+  MessageQueue unreleased_answers_;
   Epoch epoch_ = 0;
   std::uint32_t generation_ = 0;
   MessageQueue unsent_requests_;

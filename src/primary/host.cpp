@@ -62,6 +62,7 @@ bool Host::fetch_state(NodeIndex primary, LogPosition position) {
 void Host::set_committed_batch(BatchIndex batch) {
   emit_controller_.set_committed_batch(batch);
   emit_controller_.release_batches(get_applied_batch());
+  relay_.read_answers(batch);
   follower_.dispatcher.set_committed_batch(batch);
   follower_.replay.report_commit();
   // With wait_for_disk, packets wait for the dispatcher.

@@ -40,6 +40,7 @@ nat::TranslationResult BurstTranslator::translate_burst(const std::vector<TestFr
   const MonotonicNs group_time_ns = convert_ms_to_ns(now_ms.get_value());
   clock_.now_ns = std::max(clock_.now_ns, group_time_ns);
   holder_.controller.set_read_barrier(group::ReadBarrier{clock_.now_ns, group_time_ns});
+  holder_.relay.read_answers(nat_.get_log().get_last_batch());
   holder_.controller.set_committed_batch(nat_.get_log().get_last_batch());
   holder_.controller.release_batches(readable_batch);
   holder_.run_until_idle();

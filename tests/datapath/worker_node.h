@@ -59,6 +59,7 @@ struct WorkerNode {
   void commit_batches(BatchIndex last_batch) {
     controller.set_committed_batch(last_batch);
     controller.release_batches(last_batch);
+    relay.read_answers(last_batch);
   }
   // Returns whether there was work.
   bool run_step() {

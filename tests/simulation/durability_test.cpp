@@ -75,6 +75,22 @@ TEST_F(DurabilityTest, AStalledLogWriterOfThePrimaryDoesNotStopServiceWithWaitFo
   checker.check_cost(0, {.delay_ns = kRoundNs});
 }
 
+// The log evicts committed batches that no disk has released yet.
+TEST_F(DurabilityTest, FailingDisksLoseNoCountWithWaitForDisk) {
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs,
+               .log_bytes = 32 << 10,
+               .steering = SteeringMode::kSpread,
+               .waits_for_disk = true});
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    get_process(node).fail_disk(EIO, 100, 400 * kMillisecondNs);
+  world_.links[1][0].is_stream_stalled = true;
+  run_ms(400);
+  get_process(1).get_network().reset_connection(0);
+  world_.links = {};
+  wait_for_protection(world_);
+  check_traffic_counts(world_);
+}
+
 // The snapshot that covers the gap cannot start when the log resumes, because replay is behind.
 TEST_F(DurabilityTest, AGapIsRepairedAsSoonAsReplayHasPassedIt) {
   start_group();
