@@ -9,7 +9,8 @@ using ProtectionTest = MemberTest;
 TEST_F(ProtectionTest, NoNodeIsProtectedWhileAReplicaIsDown) {
   start_group();
   get_process(2).crash();
-  run_rounds(2);
+  // The peer timeout, and one heartbeat interval: a status is as of the link task's last step.
+  world_.scheduler.run_for(50 * kMillisecondNs + get_status(0).election_timeout_ns / 4);
   EXPECT_TRUE(get_status(1).can_take_over);
   for (const NodeIndex node : {0, 1}) {
     EXPECT_FALSE(get_status(node).is_protected);
