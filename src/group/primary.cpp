@@ -107,14 +107,16 @@ bool Primary::can_take_over(NodeIndex peer) const {
 
 bool Primary::should_hand_over(NodeIndex peer) const {
   if (!can_take_over(peer)) return false;
-  if (context_.has_fault()) return true;
+  if (!context_.condition.fault.empty()) return true;
   // Each new primary makes a joining node start its fetch again, which a delay alone does not justify.
   const NodeIndex third_node = kGroupSize - context_.self - peer;
-  const bool has_joining_node = membership_.has_recent_echo(third_node) &&
-                                !membership_.get_heartbeat(third_node).has_flag(Heartbeat::kHasState);
+  if (membership_.has_recent_echo(third_node) &&
+      !membership_.get_heartbeat(third_node).has_flag(Heartbeat::kHasState))
+    return false;
+  if (context_.has_fault()) return true;
   // Every node is degraded for a moment after a takeover, or after a pause of them all.
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-  return heartbeat.state.health == Health::kHealthy && !has_joining_node &&
+  return heartbeat.state.health == Health::kHealthy &&
          heartbeat.echo_sent_ns - context_.election_timeout_ns > degraded_since_ns_;
 }
 

@@ -82,6 +82,24 @@ TEST_F(MemberTest, AFormerPrimaryStaysIneligibleAfterAWastedVote) {
   EXPECT_EQ(get_status(2).role, group::Role::kPrimary);
 }
 
+// The fetch takes longer than the interval between two stalls, as a large one does on a contended host.
+TEST_F(MemberTest, ShortWorkerStallsDoNotRestartAFetch) {
+  start_group({.log_bytes = 4 << 20});
+  const std::uint64_t fetch_count = world_.fetch_counts[2];
+  world_.handle_transition = [this](NodeIndex node) {
+    if (node == 2) get_process(2).stall_tasks("fetch", 8 * kRoundNs);
+  };
+  restart_node(2);
+  for (int count = 0; count < 8; ++count) {
+    run_rounds(3);
+    ASSERT_NE(world_.find_primary(), nullptr);
+    if (get_status(2).role == group::Role::kReplica) break;
+    get_process(world_.find_primary()->get_node()).stall_tasks("worker-0", 2 * kRoundNs);
+  }
+  EXPECT_EQ(get_status(2).role, group::Role::kReplica);
+  EXPECT_EQ(world_.fetch_counts[2], fetch_count + 1);
+}
+
 class CommitLagTest : public MemberTest {
  protected:
   void set_outgoing_links(NodeIndex node, const Link& link) {
