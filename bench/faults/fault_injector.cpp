@@ -77,7 +77,7 @@ void FaultInjector::start(MonotonicNs period_start) {
     launch(scheduled_tasks_.emplace_back(), [this, &fault, period_start, seed = seeds()] {
       std::mt19937_64 random(seed);
       sleep_until(period_start + convert_s_to_ns(fault.at_s));
-      record_protection({run_fault(fault, random)}, fault.action);
+      record_protection({run_fault(fault, random)});
     });
   }
   if (!has_sequence_) return;
@@ -92,10 +92,9 @@ void FaultInjector::run_sequence(std::mt19937_64& random) {
   std::vector<std::size_t> healed_indexes;
   for (auto fault = faults.begin(); fault != faults.end(); ++fault) {
     sleep_until(get_monotonic_ns() + convert_s_to_ns(fault->after_s.value_or(workload_.fault_interval_s)));
-    if (!fault->after_s) wait_until_protected("before the next fault");
+    if (!fault->after_s) wait_until_protected();
     healed_indexes.push_back(run_fault(*fault, random));
-    if (fault + 1 == faults.end() || !fault[1].after_s)
-      record_protection(std::exchange(healed_indexes, {}), fault->action);
+    if (fault + 1 == faults.end() || !fault[1].after_s) record_protection(std::exchange(healed_indexes, {}));
   }
   sleep_until(get_monotonic_ns() +
               std::max(convert_s_to_ns(workload_.fault_interval_s), kMinFinalIntervalNs));
@@ -141,21 +140,26 @@ void FaultInjector::sleep_until(MonotonicNs time) const {
   std::this_thread::sleep_for(std::chrono::nanoseconds((time - get_monotonic_ns()).get_value()));
 }
 
-void FaultInjector::wait_until_protected(const std::string& context) const {
+// A timeout ends the sequence but not the run, whose report shows what the earlier faults have cost.
+void FaultInjector::wait_until_protected() {
   const MonotonicNs start = get_monotonic_ns();
   wait_until([&] {
-    if (!context.empty() && get_monotonic_ns() > start + kProtectionTimeoutNs) {
-      throw std::runtime_error(fmt::format("the group was not protected within {} s {}{}",
-                                           kProtectionTimeoutNs / kSecondNs, context,
-                                           group_.get_monitor().describe_nodes()));
+    // A scheduled fault may overlap one that never heals, so only the period's end limits its wait.
+    if (has_sequence_ && get_monotonic_ns() > start + kProtectionTimeoutNs) {
+      const std::string error =
+          fmt::format("the group was not protected within {} s{}", kProtectionTimeoutNs / kSecondNs,
+                      group_.get_monitor().describe_nodes());
+      const std::scoped_lock lock(mutex_);
+      if (records_.empty()) throw std::runtime_error(error);
+      records_.back().error = error;
+      throw Cancelled();
     }
     return group_.get_monitor().is_protected(start);
   });
 }
 
-void FaultInjector::record_protection(const std::vector<std::size_t>& record_indexes, FaultAction action) {
-  // A scheduled fault may overlap one that never heals, so only the period's end limits its wait.
-  wait_until_protected(has_sequence_ ? "after " + get_name(action) : "");
+void FaultInjector::record_protection(const std::vector<std::size_t>& record_indexes) {
+  wait_until_protected();
   for (const std::size_t index : record_indexes)
     update_record(index, [](FaultRecord& record) { record.protected_at = get_monotonic_ns(); });
 }

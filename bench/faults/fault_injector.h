@@ -46,9 +46,9 @@ class FaultInjector {
   // Throws Cancelled once finish() is called.
   void wait_until(const std::function<bool()>& condition, MonotonicNs interval_ns = kMillisecondNs) const;
   void sleep_until(MonotonicNs time) const;
-  void wait_until_protected(const std::string& context) const;
+  void wait_until_protected();
   // The same, and then sets protected_at in the records with these indexes.
-  void record_protection(const std::vector<std::size_t>& record_indexes, FaultAction action);
+  void record_protection(const std::vector<std::size_t>& record_indexes);
 
   void run_sequence(std::mt19937_64& random);
   // Returns the index of the fault's record once it has healed.

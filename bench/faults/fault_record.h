@@ -33,7 +33,7 @@ struct FaultRecord {
   std::optional<MonotonicNs> healed_at;
   std::optional<MonotonicNs> protected_at;  // When the group was protected again, after healed_at.
   bool can_cause_takeover = true;           // False for a replica of a protected group.
-  std::string error;                        // Why a switchover or an election did not happen.
+  std::string error;                        // Why the action or the return to protection failed.
   std::bitset<kGroupSize> node_mask;        // Those in `node`, and the successor with FaultPhase::kTakeover.
 };
 
