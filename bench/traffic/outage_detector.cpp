@@ -97,7 +97,8 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
   return outage;
 }
 
-std::vector<Outage> OutageDetector::find_unmarked_outages(std::uint32_t forwarding_node_count) const {
+std::vector<Outage> OutageDetector::find_unmarked_outages(
+    const std::function<bool(std::size_t, std::size_t)>& is_loss_of_one_node) const {
   std::vector<Outage> outages;
   const Criteria criteria{slow_latency_us_, get_refusal_share(0, bins_.size())};
   std::size_t next = 0;
@@ -105,9 +106,9 @@ std::vector<Outage> OutageDetector::find_unmarked_outages(std::uint32_t forwardi
   while (const auto losses = find_disturbance(next, bins_.size(), {INFINITY, criteria.refusal_share})) {
     next = losses->end;
     if (is_in_outage(losses->first)) continue;
-    if (losses->lost_count < kMinUnmarkedLossCount ||
-        2 * losses->lost_count * forwarding_node_count < losses->valid_count)
-      continue;
+    const std::uint64_t affected_count =
+        losses->valid_count / (is_loss_of_one_node(losses->first, losses->end) ? kGroupSize : 1);
+    if (losses->lost_count < kMinUnmarkedLossCount || 2 * losses->lost_count < affected_count) continue;
     const Disturbance outage = find_disturbance(losses->first, bins_.size(), criteria).value();
     next = outage.end;
     outages.push_back({.start_s = static_cast<double>(outage.first) / 1000,

@@ -5,6 +5,8 @@
 // sent packet passes at normal latency on every queue: service has resumed and the backlog has drained.
 #pragma once
 
+#include <functional>
+
 #include "bench/traffic/period_recorder.h"
 
 namespace ftnat::bench {
@@ -20,8 +22,10 @@ class OutageDetector {
   // One outage for each fault, in the same order. Call it once, before the other methods. No method
   // sets an outage's lost_packets or loss_ms, which the caller adds up from the bins.
   std::vector<Outage> measure_faults(const std::vector<MarkedFault>& faults);
-  // The other disturbances that lost at least half of one forwarding node's share of their valid packets.
-  [[nodiscard]] std::vector<Outage> find_unmarked_outages(std::uint32_t forwarding_node_count) const;
+  // The other disturbances that lost at least half of their valid packets, or half of one node's share if
+  // is_loss_of_one_node(first bin, end bin).
+  [[nodiscard]] std::vector<Outage> find_unmarked_outages(
+      const std::function<bool(std::size_t, std::size_t)>& is_loss_of_one_node) const;
   // Whether the losses of a bin belong to a marked fault.
   [[nodiscard]] bool is_in_outage(std::size_t bin_index) const {
     return fault_indexes_[bin_index] != kNoFault;

@@ -1,6 +1,7 @@
 #include "bench/traffic/packet_checker.h"
 
 #include "base/clock.h"
+#include "port/router.h"
 
 namespace ftnat::bench {
 namespace {
@@ -72,6 +73,18 @@ unsigned count_valid_subscribers(const PacketRecord& record) {
 PacketSummary summarize_packet(const PacketRecord& record) {
   return {record.packet_class, record.scheduled_ns, !record.is_opening, record.node,
           count_subscribers(record)};
+}
+
+// Behind a gateway, a loss is attributed to the node that gets the packet while all nodes forward.
+PacketSummary summarize_loss(const PacketRecord& record, const TrafficOptions& options) {
+  PacketSummary summary = summarize_packet(record);
+  if (options.identifies_nodes) return summary;
+  port::ForwarderSet forwarders;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) forwarders.insert(node);
+  const Tuple& tuple = record.spec.tuple;
+  summary.node =
+      forwarders.select_node(port::hash_addresses(tuple.source_address, tuple.destination_address));
+  return summary;
 }
 
 }  // namespace
@@ -194,7 +207,8 @@ void PacketChecker::retire_oldest_record() {
 
 void PacketChecker::report_loss(PacketRecord& record) {
   record.was_lost = 1;
-  if (record.period_number == period_number_) recorder_->record_lost(summarize_packet(record), 1);
+  if (record.period_number == period_number_)
+    recorder_->record_lost(summarize_loss(record, scenario_.options), 1);
   if (record.connection != nullptr) losses_.push_back(record);
 }
 
@@ -311,7 +325,7 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, NodeIndex node, M
   if (record.is_emitted) return report_violation(Violation::kDuplicatePackets, describe);
   record.node = node;
   if (record.period_number == period_number_) {
-    if (record.was_lost) recorder_->record_lost(summarize_packet(record), -1);
+    if (record.was_lost) recorder_->record_lost(summarize_loss(record, scenario_.options), -1);
     recorder_->record_delivered(summarize_packet(record), now_ns, frame.size());
   }
   if (!history_.record_emission(node, record.queue_index, sequence) && scenario_.options.identifies_nodes)

@@ -1,5 +1,7 @@
 #include "bench/traffic/period_recorder.h"
 
+#include <numeric>
+
 #include "bench/traffic/refusal_matcher.h"
 
 namespace ftnat::bench {
@@ -124,7 +126,9 @@ PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedF
   const std::vector<Bin> bins = remove_refusals(bins_, start_ns_, faults, refusals);
   OutageDetector detector(bins, start_ns_);
   result.faults = detector.measure_faults(faults);
-  result.unmarked_outages = detector.find_unmarked_outages(forwarding_node_count);
+  result.unmarked_outages = detector.find_unmarked_outages([&](std::size_t first, std::size_t end) {
+    return forwarding_node_count > 1 && is_loss_of_one_node(first, end);
+  });
   result.slow_threshold_us = detector.get_slow_latency_us();
   result.full_queue_packets = full_queue_count_;
   result.reordered_packets = reordered_count_;
@@ -159,6 +163,17 @@ PeriodResult PeriodRecorder::analyze(double elapsed_s, const std::vector<MarkedF
   result.latency_first_packet = collect_latencies(kFirstPackets, result.faults);
   add_time_series(result);
   return result;
+}
+
+bool PeriodRecorder::is_loss_of_one_node(std::size_t first_bin, std::size_t end_bin) const {
+  constexpr double kMinNodeShare = 0.95;  // A real network loses a few packets of the other nodes too.
+  std::array<std::uint32_t, kGroupSize + 1> counts{};
+  for (std::size_t index = first_bin; index < end_bin; ++index) {
+    if (const auto found = loss_details_.find(index); found != loss_details_.end())
+      add_elements(counts, found->second.node_counts[static_cast<std::size_t>(PacketClass::kOrdinary)]);
+  }
+  return *std::max_element(counts.begin(), counts.begin() + kGroupSize) >
+         kMinNodeShare * std::accumulate(counts.begin(), counts.end(), 0.0);
 }
 
 void PeriodRecorder::add_loss_details(PeriodResult& result, Outage* outage, std::size_t bin_index,

@@ -145,6 +145,7 @@ class PeriodRecorder {
 
   [[nodiscard]] LatencyHistogram collect_latencies(std::size_t selection,
                                                    const std::vector<Outage>& outages) const;
+  [[nodiscard]] bool is_loss_of_one_node(std::size_t first_bin, std::size_t end_bin) const;
   // `outage` is the fault's that the bin belongs to, or null.
   void add_loss_details(PeriodResult& result, Outage* outage, std::size_t bin_index,
                         std::uint32_t refused_count) const;

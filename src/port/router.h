@@ -40,6 +40,11 @@ class ForwarderSet {
   std::uint8_t mask_ = 0;
 };
 
+// The gateway's flow hash. It covers only the addresses, so that a datagram's fragments go to one node.
+constexpr std::uint32_t hash_addresses(std::uint32_t source, std::uint32_t destination) {
+  return source * 0x9E3779B1U + destination;
+}
+
 using ForwarderStates = std::array<ForwarderState, kGroupSize>;
 
 // A node from which nothing is known to arrive.

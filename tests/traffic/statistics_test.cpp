@@ -158,7 +158,8 @@ TEST(OutageAnalysisTest, UnmarkedLossOfOneForwardingNodeIsAnOutage) {
   EXPECT_DOUBLE_EQ(outages[0].outage_ms, 12);
   EXPECT_EQ(outages[0].lost_packets, 400U);
   EXPECT_TRUE(find_outages(3, 1).empty());
-  EXPECT_TRUE(find_outages(7, kGroupSize).empty());
+  EXPECT_TRUE(find_outages(9, kGroupSize).empty()) << "a third of one node's packets";
+  EXPECT_TRUE(find_outages(4, kGroupSize).empty()) << "a quarter of every node's packets";
 }
 
 TEST(OutageAnalysisTest, RunsUntilNewConnectionsPass) {

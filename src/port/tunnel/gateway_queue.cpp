@@ -8,12 +8,11 @@
 namespace ftnat::port {
 namespace {
 
-// Covers only the addresses, so that a datagram's fragments go to one node.
 std::uint32_t compute_flow_hash(const Frame& frame) {
   const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
   if (!parsed || parsed->payload.size() < sizeof(iphdr)) return 0;
   const auto header = load_unaligned<iphdr>(parsed->payload.data());
-  return header.saddr * 0x9E3779B1U + header.daddr;
+  return hash_addresses(ntohl(header.saddr), ntohl(header.daddr));
 }
 
 }  // namespace
