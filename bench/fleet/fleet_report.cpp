@@ -51,6 +51,7 @@ void add_shard(PeriodResult& period, RunResult& totals, const std::string& name,
   totals.is_probe_complete &= shard.at("is_probe_complete") == true;
   add_figure(period.lost_first_packets, shard.at("lost_first_packets"));
   add_figure(period.lost_established_packets, shard.at("lost_established_packets"));
+  add_figure(period.full_queue_packets, shard.at("full_queue_packets"));
   add_figure(period.reordered_packets, shard.at("reordered_packets"));
   add_figure(period.valid_packets, shard.at("valid_packets"));
   add_figure(period.refusal_packets, shard.at("refused_packets"));

@@ -168,6 +168,7 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
                    {"lost_packets", period.lost_packets},
                    {"lost_first_packets", period.lost_first_packets},
                    {"lost_established_packets", period.lost_established_packets},
+                   {"full_queue_packets", period.full_queue_packets},
                    {"reordered_packets", period.reordered_packets},
                    {"fenced_packets", totals.fenced_packets},
                    {"emitted_packets_by_node", Report::object()},

@@ -63,17 +63,16 @@ void check_service(Report& report, const Report& figures, const ServiceRules& ru
 }
 
 void check_avoidable_losses(Report& report, const Measurement& measurement, const LossRules& rules) {
+  constexpr const char* kEstablishedPackets = "packets of established connections";
   const auto check_count = [&](std::uint64_t count, const std::string& subject, const std::string& object) {
     if (count > 0)
       add_failure(report, "loss", fmt::format("{} {} {}", subject, fmt::group_digits(count), object));
   };
   const PeriodResult& period = measurement.period;
-  if (measurement.is_overloaded_on_purpose) {
-    if (rules.is_strict)
-      check_count(period.lost_established_packets, "service lost", "packets of established connections");
-    return;
-  }
-  if (rules.is_strict) {
+  const bool is_overloaded = measurement.is_overloaded_on_purpose;
+  if (rules.is_strict && is_overloaded) {
+    check_count(period.lost_established_packets, "service lost", kEstablishedPackets);
+  } else if (rules.is_strict) {
     check_count(period.lost_packets, "service lost", "packets outside the faults' outages");
     check_count(count_refusals(measurement), "the nodes refused", "first packets");
   }
@@ -82,7 +81,12 @@ void check_avoidable_losses(Report& report, const Measurement& measurement, cons
     if (fault["is_single_failure"] != true) continue;
     const std::string subject =
         fmt::format("the {} at {:.1f} s lost", fault.value("action", ""), fault["at_s"].get<double>());
-    if (!may_lose_packets(measurement.faults[index].fault, fault["was_primary"], rules)) {
+    const bool is_lossless = !may_lose_packets(measurement.faults[index].fault, fault["was_primary"], rules);
+    if (is_overloaded) {
+      // An overload that costs established connections nothing at other times explains no such loss here.
+      if (is_lossless && period.lost_established_packets == 0)
+        check_count(fault["lost_established_packets"], subject, kEstablishedPackets);
+    } else if (is_lossless) {
       check_count(fault["lost_packets"], subject, "packets");
     } else if (rules.is_strict && rules.has_hot_standby && measurement.identifies_nodes) {
       check_count(fault["lost_at_survivors"], subject, "packets at surviving nodes");

@@ -120,6 +120,26 @@ TEST(Verdict, ASwitchoverOrACleanStopMayLoseNothing) {
   EXPECT_TRUE(is_loss_accepted({.action = FaultAction::kPause, .duration_s = 0.1}, 0, 1, {}));
 }
 
+TEST(Verdict, AnOverloadExcusesOnlyTheKindOfLossThatItCauses) {
+  const auto has_passed = [](std::uint64_t switchover_established_count,
+                             std::uint64_t other_established_count) {
+    const Measurement measurement{
+        .period = {.lost_packets = 1000,
+                   .lost_established_packets = other_established_count,
+                   .faults = {{.lost_packets = 10,
+                               .lost_established_packets = switchover_established_count}}},
+        .faults = {{.fault = {.action = FaultAction::kSwitchover}}},
+        .is_overloaded_on_purpose = true};
+    Report report = build_report(measurement, {});
+    report["faults"][0]["is_single_failure"] = true;
+    check_avoidable_losses(report, measurement, {});
+    return report["passed"] == true;
+  };
+  EXPECT_TRUE(has_passed(0, 0));
+  EXPECT_FALSE(has_passed(1, 0));
+  EXPECT_TRUE(has_passed(1, 100));
+}
+
 TEST(Verdict, AStrictRunMayLoseOnlyWhatWasSteeredToAFailedNode) {
   const LossRules rules{.is_strict = true};
   const Fault crash{.action = FaultAction::kCrash};
