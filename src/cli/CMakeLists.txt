@@ -3,6 +3,10 @@ target_link_libraries(ftnat_command_line PUBLIC ftnat_base CLI11::CLI11)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/command_line.cpp$")
-add_executable(ftnat ${sources})
-target_link_libraries(ftnat PRIVATE ftnat_command_line ftnat_fleet ftnat_node)
+# An object library, so that tests can link the program with a mutant.
+add_library(ftnat_cli OBJECT ${sources})
+target_link_libraries(ftnat_cli PUBLIC ftnat_command_line ftnat_fleet ftnat_node)
+
+add_executable(ftnat)
+target_link_libraries(ftnat PRIVATE ftnat_cli)
 set_target_properties(ftnat PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -3,6 +3,10 @@ find_program(PYTEST pytest-3 REQUIRED)
 add_executable(promise_wire wire.cpp)
 target_link_libraries(promise_wire PRIVATE ftnat_port)
 
+# ftnat with the mutants, to show that the check notices one (README.md).
+add_executable(promise_mutant EXCLUDE_FROM_ALL)
+target_link_libraries(promise_mutant PRIVATE ftnat_cli ftnat_mutants)
+
 add_test(NAME Promises COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_promises.py)
 set_tests_properties(Promises PROPERTIES TIMEOUT 300 RUN_SERIAL TRUE ENVIRONMENT
   "FTNAT=$<TARGET_FILE:ftnat>;PROMISE_WIRE=$<TARGET_FILE:promise_wire>;PYTHONDONTWRITEBYTECODE=1")

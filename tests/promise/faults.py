@@ -1,5 +1,6 @@
 """The faults and operator commands. Each becomes an event of the record, with what the checker must know."""
 import ipaddress
+import itertools
 import random
 import threading
 import time
@@ -113,12 +114,16 @@ class Faults:
         self._group.cut_links([])
         return {"slow_links": links, "backoff_s": duration_s}
 
-    @contextmanager
     def _isolate_node(self, name):
-        """Cuts the node's links in one or both directions. Yields the event's fields."""
-        self._group.cut_links(links := self._choose_links(name))
+        """Cuts the node's links in one or both directions."""
+        return self._end_leases([name], self._choose_links(name))
+
+    @contextmanager
+    def _end_leases(self, names, links):
+        """Cuts `links`, without which no node in `names` can renew its lease. Yields the event's fields."""
+        self._group.cut_links(links)
         lease_end_s = time.monotonic() + READ_LEASE_S
-        fields = {"failed_nodes": [name], "delayed_nodes": [name], "lease_end_s": lease_end_s,
+        fields = {"failed_nodes": names, "delayed_nodes": names, "lease_end_s": lease_end_s,
                   "last_check_s": lease_end_s}
         yield fields
         heal_s = time.monotonic()
@@ -200,6 +205,12 @@ class Faults:
 
     def isolate_replica(self, _, replicas):
         return self.isolate_primary(replicas[0], None)
+
+    def isolate_all_nodes(self, *_):
+        """P6: no election deposes the primary, so only the end of its read lease stops it."""
+        with self._end_leases(list(NODE_NAMES), list(itertools.permutations(NODE_NAMES, 2))) as fields:
+            time.sleep(READ_LEASE_S + PROBE_S)
+        return {**fields, "may_stop_service": True}
 
     def cut_one_link(self, primary, _):
         """Only a replica that is cut off from the primary may lose packets."""
@@ -394,6 +405,6 @@ FAULT_NAMES = [
     "kill_both_replicas", "pause_during_switchover", "reload_during_switchover",
     "pause_primary_during_catch_up", "stall_link_thread", "stall_replay_thread", "stall_worker",
     "raise_false_alarms", "pause_and_isolate_node", "kill_and_isolate_node", "isolate_replica",
-    "make_links_lossy", "reload_without_node", "end_connections_without_node"]
+    "make_links_lossy", "reload_without_node", "end_connections_without_node", "isolate_all_nodes"]
 # It survives these only with replication.wait_for_disk.
 MEMORY_LOSS_FAULT_NAMES = ["kill_primary_and_replica", "kill_group", "lose_power"]

@@ -20,6 +20,8 @@ from record import Record
 from recoveries import import_recoveries
 from traffic import Traffic
 
+TUNNEL_LEASE_MS = 200
+
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__,
@@ -42,8 +44,10 @@ def parse_options():
     add("--output-commit", choices=["all", "dependency"], default="dependency",
         help="replication.output_commit")
     add("--standby", choices=["cold", "hot"], default="hot", help="replication.standby")
-    add("--steering", choices=["primary", "spread"], default="spread", help="datapath.steering")
-    add("--lease-ms", type=int, help="replication.lease_ms: a fixed election timeout")
+    add("--steering", choices=["primary", "spread"],
+        help="datapath.steering; spread on rings and primary behind a tunnel if not given")
+    add("--lease-ms", type=int,
+        help="replication.lease_ms; if not given, adaptive on rings and 200 behind a tunnel")
     add("--wait-for-disk", action="store_true", help="replication.wait_for_disk: no recovery may lose state")
     add("--port", choices=["ring", "tunnel"], default="ring", help="datapath.port of a local group")
     add("--max-outage-ms", type=int, default=1000, help="the longest allowed outage")
@@ -62,6 +66,10 @@ def parse_options():
         parser.error("configure needs --nodes with three addresses")
     if options.action in ("configure", "remote"):
         options.port = "tunnel"
+    # With these defaults, `order` and `live_connections` are judged.
+    options.steering = options.steering or ("spread" if options.port == "ring" else "primary")
+    if options.lease_ms is None:
+        options.lease_ms = 0 if options.port == "ring" else TUNNEL_LEASE_MS
     return options
 
 
@@ -79,7 +87,7 @@ def record_traffic(options):
            "block_size": options.block_size, "standby": options.standby, "port": options.port,
            # Behind a tunnel the node is unknown, so it must be one that changes only at a failure.
            "identifies_queues": options.port == "ring" or (options.steering == "primary"
-                                                           and (options.lease_ms or 0) >= 200),
+                                                           and options.lease_ms >= TUNNEL_LEASE_MS),
            "is_remote": options.action == "remote"}  # A real network loses packets.
     gateway = None
     try:

@@ -21,7 +21,7 @@ FAULTS_BY_MODE = {
                      "restart_group,end_connections_and_pause_primary",
     ("dependency", "hot"): "isolate_and_kill_primary,kill_replica,raise_false_alarms,stop_primary,"
                            "cut_one_link,pause_and_isolate_node,reload_without_node,"
-                           "end_connections_without_node"}
+                           "end_connections_without_node,isolate_all_nodes"}
 
 
 @pytest.fixture(scope="module", name="run_mode")
