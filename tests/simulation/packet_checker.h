@@ -102,6 +102,7 @@ class PacketChecker {
   const LogChecker& log_checker_;
   std::deque<PacketRecord> packets_;  // By ID.
   std::map<Flow, FlowRecord> flows_;
+  std::map<Endpoint, std::vector<PacketId>> segments_;  // Of TCP, by remote endpoint.
   // By protocol and external port. The protocol kNone has port blocks, bound to inside addresses.
   std::map<std::pair<packet::Protocol, std::uint16_t>, Binding> bindings_;
   std::map<std::uint16_t, Datagram> datagrams_;  // By their original identification.

@@ -72,6 +72,9 @@ std::optional<MonotonicNs> ServiceChecker::find_start_ns(PacketId id, NodeIndex 
 
 void ServiceChecker::check_packets(NodeIndex node, NodeIndex faulty_node, const Allowance& allowance) const {
   const bool is_faulty = node == faulty_node || allowance.affects_all_nodes;
+  // Otherwise the node is a replica that the router has no reason to use, and its fault must cost nothing.
+  const bool is_forwarder = allowance.takeover_count > 0 ||
+                            (world_.settings.steering == SteeringMode::kSpread && !world_.settings.is_cold());
   const PacketChecker& checker = world_.packet_checker;
   int outage_count = 0;
   MonotonicNs outage_start_ns = 0;
@@ -84,7 +87,8 @@ void ServiceChecker::check_packets(NodeIndex node, NodeIndex faulty_node, const 
     if (!start_ns || outcome.end_ns - *start_ns <= limit_ns) continue;
 
     const bool is_at_fault =
-        is_faulty && (allowance.steering_ns > 0 || (outcome.is_stray && allowance.allows_loss));
+        is_faulty && (outcome.is_stray ? allowance.steering_ns > 0 || allowance.allows_loss
+                                       : allowance.steering_ns > 0 && is_forwarder);
     if (outcome.end_ns == kNeverNs && !(is_at_fault && allowance.allows_loss))
       throw Violation(fmt::format("P5: packet {} was lost at node {}", id, node));
     if (!is_at_fault) {

@@ -117,6 +117,8 @@ std::vector<Mutant> list_mutants() {
       {"release_before_commit", get_script_seeds("stall_primary_log"), "P1"},
       {"release_before_sync", power_losses, "P2"},
       {"use_unsynced_port", power_losses, "P3"},
+      {"answer_without_ending_disk_wait", power_losses, "P1"},
+      {"recover_without_quarantine", power_losses, "P3"},
       {"drop_miss_at_once", get_script_seeds("lose_answers"), "P2"},
       {"read_clock_before_request", get_script_seeds("stall_workers"), "P1"},
       {"run_request_twice", get_script_seeds("lose_answers"), "P2"},

@@ -437,6 +437,7 @@ class SingleFaults {
 
     for (Machine& machine : world_.machines) machine.process->stop_cleanly();
     for (NodeIndex node = 0; node < kGroupSize; ++node) wait_for_exit(world_, node);
+    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
     if (scheduler_.draw_percent(50)) change_disk(world_, node_, backups_[node_]);
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       scheduler_.run_for(scheduler_.draw_between(0, kRoundNs));
@@ -444,6 +445,8 @@ class SingleFaults {
     }
     wait_for_protection(world_);
     check_traffic_counts(world_);
+    if (world_.log_checker.get_epoch_count() > epoch_count + 1)
+      throw Violation("P5: a takeover has no cause");
     return std::nullopt;
   }
 

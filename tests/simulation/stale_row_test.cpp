@@ -1,22 +1,18 @@
-// A connection reuses the 5-tuple of a closed one, and a node that still has the closed row passes its last
-// ACK.
+// The last ACK of a handshake reaches a node that has an old version of the row.
 #include "tests/mutants/mutant_switch.h"
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
 namespace {
 
+using packet::kTcpAck, packet::kTcpFin, packet::kTcpSyn;
+
 class StaleRowTest : public MemberTest {
  protected:
-  // Returns whether the server's data still passes after the timeout of an incomplete handshake.
+  // These two return whether the server's data still passes after the timeout of an incomplete handshake.
+  // The stale node has the closed row of the 5-tuple's previous connection.
   bool reopen_and_idle() {
-    using packet::kTcpAck, packet::kTcpFin, packet::kTcpSyn;
-    world_.is_traffic_paused = true;
-    nat::NatSettings settings = create_nat_settings(0);
-    settings.timeouts.tcp_established_ms = 100 * kFlowTimeoutMs;
-    get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
-    run_rounds(4);
-
+    start_idle_group();
     start_handshake(1000, 2000);
     send_segment(Side::kInside, kTcpAck, 1001, 2001);
     send_segment(Side::kInside, kTcpFin | kTcpAck, 1001, 2001);
@@ -28,8 +24,30 @@ class StaleRowTest : public MemberTest {
     return send_segment(Side::kOutside, kTcpAck, 2101, 1101);
   }
 
+  // The stale node has only the first SYN of a simultaneous open.
+  bool open_and_idle() {
+    start_idle_group();
+    EXPECT_TRUE(send_segment(Side::kInside, kTcpSyn, 1000, 0));
+    run_rounds(1);
+    get_process(1).stall_tasks("replay", 8 * kRoundNs);
+    EXPECT_TRUE(send_segment(Side::kOutside, kTcpSyn, 2000, 0));
+    EXPECT_TRUE(send_segment(Side::kInside, kTcpSyn | kTcpAck, 1000, 2001));
+    EXPECT_TRUE(send_segment(Side::kOutside, kTcpAck, 2001, 1001, 1));
+    world_.scheduler.run_for(convert_ms_to_ns(2 * kFlowTimeoutMs));
+    return send_segment(Side::kOutside, kTcpAck, 2001, 1001);
+  }
+
  private:
   static constexpr Flow kFlow{packet::Protocol::kTcp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
+
+  void start_idle_group() {
+    start_group();
+    world_.is_traffic_paused = true;
+    nat::NatSettings settings = create_nat_settings(0);
+    settings.timeouts.tcp_established_ms = 100 * kFlowTimeoutMs;
+    get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+    run_rounds(4);
+  }
 
   void start_handshake(std::uint32_t subscriber_isn, std::uint32_t server_isn) {
     EXPECT_TRUE(send_segment(Side::kInside, packet::kTcpSyn, subscriber_isn, 0));
@@ -60,15 +78,18 @@ class StaleRowTest : public MemberTest {
   }
 };
 
-TEST_F(StaleRowTest, AReopenedConnectionOutlivesItsHandshake) {
-  start_group();
-  EXPECT_TRUE(reopen_and_idle());
-}
+TEST_F(StaleRowTest, AReopenedConnectionOutlivesItsHandshake) { EXPECT_TRUE(reopen_and_idle()); }
 
 TEST_F(StaleRowTest, ItEndsWithTheMutant) {
   const mutants::ScopedMutant mutant("reopen_with_opening_timeout");
-  start_group();
   EXPECT_FALSE(reopen_and_idle());
+}
+
+TEST_F(StaleRowTest, AnOpeningRowSendsTheLastAckToThePrimary) { EXPECT_TRUE(open_and_idle()); }
+
+TEST_F(StaleRowTest, AnOpeningRowHidesTheLastAckWithTheMutant) {
+  const mutants::ScopedMutant mutant("pass_opening_row");
+  EXPECT_FALSE(open_and_idle());
 }
 
 }  // namespace
