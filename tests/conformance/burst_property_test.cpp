@@ -3,7 +3,7 @@
 //
 // Only the packets of one flow and direction keep their order in a burst. So the frames are compared by flow,
 // and a burst has one direction of each connection. A steady segment is judged on arrival, before a change
-// that is ahead of it, so a flow's burst ends with any segment that changes its TCP state. Hints are lost.
+// that is ahead of it, so an established flow's burst ends when its TcpTracker changes. Hints are lost.
 #include <map>
 #include <random>
 #include <set>
@@ -69,6 +69,12 @@ std::vector<std::pair<std::uint64_t, std::uint64_t>> fold_counts(nat::Standalone
 nat::StandaloneNat& resume_on_first_node(nat::StandaloneNat& nat) {
   nat.resume({2, nat.get_log().get_last_batch()});
   return nat;
+}
+
+nat::Connection find_outbound_row(nat::StandaloneNat& nat, const PacketSpec& spec) {
+  return nat.get_state()
+      .find_connection(packet::make_flow_key(spec.source, spec.destination, spec.protocol, Side::kInside))
+      .version.row;
 }
 
 class BurstProperty : public testing::TestWithParam<std::uint64_t> {
@@ -185,16 +191,13 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
     const std::size_t unique_tag = kFlowCount + ++packet_count_ % (UINT16_MAX - kFlowCount);
     write_be16(input.bytes, kTagOffset, is_unusual ? unique_tag : flow_index);
     write_be16(input.bytes, kErrorTagOffset, unique_tag);
-    const log::Stream& stream = reference_nat_.get_executor().get_stream();
-    const std::uint64_t start_bytes = stream.get_appended_bytes();
     nat::TranslationResult result = reference_.translate(input.bytes, input.side);
+    // burst_nat_ still has the rows from before the burst.
+    const nat::TcpTracker old_tcp = find_outbound_row(burst_nat_, flow.request).tcp;
     flow.has_ended_burst =
-        spec.protocol == packet::Protocol::kTcp && stream.get_appended_bytes() != start_bytes;
+        old_tcp.has_completed_handshake() && find_outbound_row(reference_nat_, flow.request).tcp != old_tcp;
     // A late reply to an earlier owner of the port is refused for another reason from now on.
-    const packet::FlowKey key{spec.source.address, spec.destination.address, spec.source.port,
-                              spec.destination.port, spec.protocol};
-    const Endpoint external =
-        reference_nat_.get_state().find_connection(key).version.row.get_local_endpoint(Side::kOutside);
+    const Endpoint external = find_outbound_row(reference_nat_, spec).get_local_endpoint(Side::kOutside);
     for (Flow& other : flows_)
       other.has_ended_burst |= other.is_replying && other.reply && other.reply->destination == external;
     if (is_unusual || !result.drops.empty()) return result;

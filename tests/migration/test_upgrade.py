@@ -3,18 +3,17 @@ import json
 import os
 import signal
 import struct
-import time
 from pathlib import Path
 
 import pytest
 import xxhash
 
-from local_group import NODE_NAMES, SECOND_POLICY, WAIT_TIMEOUT_S, LocalGroup, wait_until
+from frames import INSIDE
+from local_group import NODE_NAMES, SECOND_POLICY, SUBSCRIBERS, WAIT_TIMEOUT_S, LocalGroup, wait_until
 from make_fixtures import DROP_TIMEOUT_S, copy_data_directories
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 VERSIONS = ["version1", "version2"]
-COUNT_DELAY_S = 0.5  # A packet is counted after it has left, normally within a few milliseconds.
 SIZE_OFFSET = 8
 VERSION_OFFSET = 12
 POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
@@ -53,6 +52,11 @@ def separate_spare_blocks(state, expected):
     expected["pool"] |= {key: state["pool"][key] for key in keys}
 
 
+def count_packets(state):
+    return sum(subscriber[direction]["packets"]
+               for subscriber in state["subscribers"] for direction in ("outbound", "inbound"))
+
+
 def check_state(group, expected):
     state = group.describe_state()
     assert [row[:-1] for row in state["connections"]] == [row[:-1] for row in expected["connections"]]
@@ -83,11 +87,15 @@ def test_directories_open_whole(version, stop_kind, tmp_path):
             assert old_names.isdisjoint(read_state_files(tmp_path / name))
             for endpoint, wall_time, answer in expected["lookups"]:
                 assert group.look_up(name, endpoint, wall_time) == answer, (name, endpoint, wall_time)
+        packet_count = count_packets(expected)
         for side, packet, translation in expected["packets"]:
             timeout_s = WAIT_TIMEOUT_S if translation else DROP_TIMEOUT_S
             assert group.translate_packet(side, packet, timeout_s) == translation, packet
+            if translation:  # A hairpin counts twice.
+                packet_count += (side == INSIDE) + (translation[1].split(":")[0] in SUBSCRIBERS)
 
-        time.sleep(COUNT_DELAY_S)
+        # A packet is counted after it has left.
+        wait_until(lambda: count_packets(group.describe_state()) == packet_count, f"{packet_count} counts")
         # Each replica has replayed those packets on the state that it migrated, and the new files open too.
         state = group.describe_state()
         for name in NODE_NAMES.replace(group.wait_for_primary(), ""):

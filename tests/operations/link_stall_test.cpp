@@ -14,7 +14,7 @@ class OperationsLinkStall : public RunningGroup {
  protected:
   OperationsLinkStall() { config_.replication.lease_ms = 400; }
 
-  void stall_link_thread(NodeIndex node, double lease_count) {
+  void stall_link_thread(NodeIndex node, int duration_ms) {
     pid_t thread_id = 0;
     for (const auto& task :
          std::filesystem::directory_iterator(fmt::format("/proc/{}/task", nodes_[node]->get_pid()))) {
@@ -25,7 +25,7 @@ class OperationsLinkStall : public RunningGroup {
     ASSERT_EQ(ptrace(PTRACE_SEIZE, thread_id, 0, 0), 0);
     ASSERT_EQ(ptrace(PTRACE_INTERRUPT, thread_id, 0, 0), 0);
     ASSERT_EQ(waitpid(thread_id, nullptr, __WALL), thread_id);
-    std::this_thread::sleep_for(lease_count * std::chrono::milliseconds(config_.replication.lease_ms));
+    std::this_thread::sleep_for(std::chrono::milliseconds(duration_ms));
     ASSERT_EQ(ptrace(PTRACE_DETACH, thread_id, 0, 0), 0);
   }
 
@@ -38,15 +38,22 @@ TEST_F(OperationsLinkStall, AShortOneCausesNoTakeoverAndALongOneDoes) {
   const Epoch epoch = get_epoch(primary);
   const auto mappings = send_datagrams(make_requests(0, 16), Side::kInside);
 
-  stall_link_thread(primary, 0.5);
+  stall_link_thread(primary, 200);
   EXPECT_EQ(wait_until_protected(), primary);
   EXPECT_EQ(get_epoch(primary), epoch);
 
-  stall_link_thread(primary, 5);
+  stall_link_thread(primary, 2000);
   EXPECT_NE(wait_until_protected(), primary);
   const auto later_mappings = send_datagrams(make_requests(0, 16), Side::kInside);
   ASSERT_EQ(later_mappings.size(), 16U);
   for (const auto& [index, datagram] : later_mappings) EXPECT_EQ(datagram.source, mappings.at(index).source);
+}
+
+TEST_F(OperationsLinkStall, OneBeyondTheElectionTimeoutLosesNoPacket) {
+  config_.replication.lease_ms = 50;
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  run_under_load([&] { stall_link_thread(primary, 80); });
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ def test_the_report_describes_the_load_and_the_crash():
     for latency in report["latency_us"].values():
         assert 0 < latency["p50"] <= latency["p99"] <= latency["p999"] <= latency["max"]
     (fault,) = report["faults"]
+    assert fault["outage_ms"] >= report["setup"]["lease_ms"] / 2
     assert fault["was_primary"] and fault["elections"] >= 1 and fault["election_ms"] > 0
     assert fault["lost_at_survivors"] == 0
     assert 0 < fault["lost_established_packets"] <= fault["lost_packets"]

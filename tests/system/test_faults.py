@@ -48,6 +48,8 @@ def runs():
         for mutation in ("none", "release_before_commit"):
             started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, "--set", "replication.lease_ms=400",
                                               program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation})
+        started_runs["false_alarms"] = BenchRun(ROOT / "workloads/false-alarms.toml", "--set",
+                                                "workload.fault_sequence_count=1", scale=SUITE_SCALE)
         started_runs["fragments"] = BenchRun(SPLIT_DATAGRAMS, "--set", "datapath.steering=spread",
                                              scale=SUITE_SCALE)
         yield {name: stack.enter_context(run) for name, run in started_runs.items()}
@@ -82,6 +84,12 @@ def test_every_fault_is_survived(runs, mode):
 def test_a_hot_replica_that_gets_no_traffic_fails_without_loss(runs, output_commit):
     report = runs[output_commit].wait_for_report()
     assert [fault["lost_packets"] for fault in report["faults"]] == [0] * REPLICA_FAULTS.count("target")
+
+
+def test_false_alarms_cost_nothing_with_the_default_timeouts(runs):
+    report = runs["false_alarms"].wait_for_report()
+    assert [fault["lost_packets"] for fault in report["faults"]] == [0] * 20
+    assert report["nodes"]["elections"] >= 7 and report["nodes"]["snapshot_fetches"] == 0
 
 
 def test_fragments_that_reach_different_nodes_are_delivered(runs):
