@@ -12,7 +12,7 @@ class HeldFrameTest : public MemberTest, public testing::WithParamInterface<bool
                    const std::function<void()>& inject_fault) {
     const bool is_mutated = GetParam();
     const mutants::ScopedMutant mutant(is_mutated ? mutant_name : "none");
-    start_group({.log_bytes = 4 << 20, .stray_percent = 100});
+    start_group({.packet_interval_ns = 200 * kMicrosecondNs, .log_bytes = 4 << 20, .stray_percent = 100});
     const auto run_fault = [&] {
       inject_fault();
       world_.links = {};
@@ -36,7 +36,7 @@ TEST_P(HeldFrameTest, AFrameExpiresBetweenItsReleaseAndItsTransmit) {
 TEST_P(HeldFrameTest, RequestsThatAResetHasLostAreRepeated) {
   check_fault("forget_requests_at_link_reset", "P2: the log counts", [this] {
     world_.links[1][0].is_stream_stalled = true;
-    run_rounds(1);
+    run_rounds(4);
     get_process(1).get_network().reset_connection(0);
   });
 }
