@@ -13,6 +13,7 @@ void move_to_branch(BatchEvents& batch, log::BatchHeader branch_start) {
     for (nat::NatEvent& event : batch.events) event.wall_time_ms = branch_start.wall_time_ms;
   }
   branch_start.position = batch.header.position;
+  branch_start.kind = batch.header.kind;
   batch.header = branch_start;
 }
 
