@@ -13,7 +13,7 @@ class OperationsDiskTakeover : public RunningGroup {
   }
 
   // Restarts a replica with an empty disk, on which a snapshot hangs: nobody reads the pipe that it opens.
-  void restart_with_hanging_snapshots(NodeIndex replica, NodeIndex primary) {
+  void restart_with_hanging_snapshots(NodeIndex replica) {
     nodes_[replica].reset();
     const std::filesystem::path directory = config_.nodes[replica].data_directory / "state";
     std::filesystem::remove_all(directory);
@@ -21,10 +21,14 @@ class OperationsDiskTakeover : public RunningGroup {
     ASSERT_EQ(mkfifo((directory / "snapshot.tmp").c_str(), 0600), 0);
     start_node(replica);
     ASSERT_TRUE(wait_until([&] {
-      const std::vector<metrics::PeerStatus> peers = get_status(primary).peers;
+      const auto has_caught_up_peers = [](const config::NodeConfig& node) {
+        const auto status = admin::try_get_node_status(node.admin_socket);
+        return status && status->is_primary() && status->peers[0].is_caught_up &&
+               status->peers[1].is_caught_up;
+      };
       const auto status = admin::try_get_node_status(config_.nodes[replica].admin_socket);
-      return status && status->role == group::Role::kReplica && peers[0].is_caught_up &&
-             peers[1].is_caught_up;
+      return status && status->role == group::Role::kReplica &&
+             std::ranges::any_of(config_.nodes, has_caught_up_peers);
     }));
   }
 
@@ -39,7 +43,7 @@ TEST_F(OperationsDiskTakeover, WithWaitForDiskANodeServesBeforeItsFirstSnapshot)
   start_group();
   const NodeIndex primary = wait_until_protected();
   const NodeIndex replica = (primary + 1) % kGroupSize;
-  restart_with_hanging_snapshots(replica, primary);
+  restart_with_hanging_snapshots(replica);
   for (const NodeIndex index : {primary, replica}) {
     EXPECT_TRUE(wait_until(
         [&] { return get_status(index).reason.find("no snapshot on disk") != std::string::npos; }, 10));
@@ -56,7 +60,7 @@ TEST_F(OperationsDiskTakeover, ByDefaultAHangingSnapshotCostsNoPacket) {
   start_group();
   const NodeIndex primary = wait_until_protected();
   const NodeIndex replica = (primary + 1) % kGroupSize;
-  restart_with_hanging_snapshots(replica, primary);
+  restart_with_hanging_snapshots(replica);
   run_under_load([&] { switch_over(replica); });
 }
 

@@ -63,6 +63,8 @@ def test_every_fault_is_survived(runs, mode):
     assert report["lost_established_packets"] == 0
     planned_faults = tomllib.loads(SUITE_PATH.read_text())["fault_sequence"]
     assert len(report["faults"]) == len(planned_faults)
+    # A false alarm can move the role between the choice of a node and its fault.
+    assert sum(not fault["was_primary"] for fault in report["faults"] if fault["target"] != "replica") <= 2
     for planned, fault in zip(planned_faults, report["faults"]):
         assert (fault["action"], fault["target"]) == (planned["action"], planned["target"])
         assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
@@ -74,7 +76,7 @@ def test_every_fault_is_survived(runs, mode):
         elif not fault["was_primary"]:  # After a further election, the target "other" is a replica too.
             continue
         elif fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
-            assert fault["elections"] >= 1, fault
+            assert fault["elections"] >= 1 or not fault["was_primary"], fault
         elif fault["action"] in ("lossy_link", "small_mtu", "throttled_link"):
             # Scheduling gaps lengthen only outage_ms. A stall loses packets until its last HOLD_LIMIT_MS.
             assert min(fault["outage_ms"], fault["loss_ms"] + HOLD_LIMIT_MS) < 1000, fault
