@@ -1,11 +1,11 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
-# add_layer_tests(<name> <library>... [CPU_COUNT <count>])
+# add_layer_tests(<name> <library>... [CPU_COUNT <count>] [COST <cost>])
 # Defines the executable <name>_tests from the *_test.cpp files of one directory. CTest counts each of its tests as
-# CPU_COUNT jobs (default: 2).
+# CPU_COUNT jobs (default: 2), and starts those with the highest COST first.
 function(add_layer_tests name)
-  cmake_parse_arguments(PARSE_ARGV 1 argument "" CPU_COUNT "")
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "CPU_COUNT;COST" "")
   if(NOT argument_CPU_COUNT)
     set(argument_CPU_COUNT 2)
   endif()
@@ -14,7 +14,7 @@ function(add_layer_tests name)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_tests PRIVATE ${argument_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST
-                       PROPERTIES TIMEOUT 300 LABELS ${name} PROCESSORS ${argument_CPU_COUNT})
+                       PROPERTIES TIMEOUT 300 LABELS ${name} PROCESSORS ${argument_CPU_COUNT} COST 0${argument_COST})
 endfunction()
 
 file(GLOB test_lists CONFIGURE_DEPENDS */CMakeLists.txt)

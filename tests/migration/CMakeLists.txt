@@ -4,6 +4,11 @@ target_compile_definitions(migration_tests PRIVATE FTNAT_FIXTURES="${PROJECT_SOU
 find_program(PYTEST pytest-3 REQUIRED)
 
 add_dependencies(migration_tests ftnat promise_wire)  # Upgrade has the same label.
-add_test(NAME Upgrade COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_upgrade.py)
-set_tests_properties(Upgrade PROPERTIES TIMEOUT 300 LABELS migration PROCESSORS 4 COST 100 ENVIRONMENT
-  "FTNAT=$<TARGET_FILE:ftnat>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/promise;PYTHONDONTWRITEBYTECODE=1")
+# Separate tests, since one would be the longest of the sanitizer's run.
+foreach(version version1 "not version1")
+  string(REPLACE "not version1" later_versions name Upgrade.${version})
+  add_test(NAME ${name}
+           COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_upgrade.py -k ${version})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 300 LABELS migration PROCESSORS 4 COST 100 ENVIRONMENT
+    "FTNAT=$<TARGET_FILE:ftnat>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/promise;PYTHONDONTWRITEBYTECODE=1")
+endforeach()

@@ -16,4 +16,4 @@ target_link_options(simulation PUBLIC LINKER:--wrap=_ZN5ftnat23report_failed_ass
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE simulation CLI11::CLI11)
 
-add_layer_tests(simulation simulation CPU_COUNT 1)
+add_layer_tests(simulation simulation CPU_COUNT 1 COST 20)

@@ -1,4 +1,4 @@
-add_layer_tests(traffic ftnat_mutants ftnat_traffic CPU_COUNT 4)
+add_layer_tests(traffic ftnat_mutants ftnat_traffic CPU_COUNT 4 COST 5)
 target_sources(traffic_tests PRIVATE mock_nat.cpp)
 
 add_executable(generator_benchmark EXCLUDE_FROM_ALL generator_benchmark.cpp)
