@@ -14,8 +14,9 @@ namespace ftnat {
 
 class PrefetchList {
  public:
-  void add_read(const void* address) { add(reads_, address); }
-  void add_write(const void* address) { add(writes_, address); }
+  void add_read(const void* address) { add(reads_, address, true); }
+  // is_needed takes no branch.
+  void add_write(const void* address, bool is_needed = true) { add(writes_, address, is_needed); }
   void issue() {
     for (std::size_t index = 0; index < reads_.count; ++index) prefetch_for_read(reads_.addresses[index]);
     for (std::size_t index = 0; index < writes_.count; ++index) prefetch_for_write(writes_.addresses[index]);
@@ -24,13 +25,15 @@ class PrefetchList {
 
  private:
   struct Addresses {
-    std::size_t count = 0;
+    std::uint32_t count = 0;
     std::array<const void*, 256> addresses;
   };
 
-  void add(Addresses& list, const void* address) {
+  void add(Addresses& list, const void* address, bool is_needed) {
     list.addresses[list.count] = address;
-    if (++list.count == list.addresses.size()) issue();
+    list.count += is_needed ? 1 : 0;
+    if (list.count == list.addresses.size()) [[unlikely]]
+      issue();
   }
 
   Addresses reads_;

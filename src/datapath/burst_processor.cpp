@@ -29,23 +29,29 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
   return policy.get_batch() <= readable_batch_;
 }
 
+[[gnu::always_inline]] inline void BurstProcessor::emit_plain_packet(Frame frame,
+                                                                     const packet::Packet& packet,
+                                                                     const nat::Route::Leg& leg) {
+  const Side side = std::exchange(frame.side, get_opposite(frame.side));
+  packet::rewrite_local_endpoint(frame, packet, leg.translated);
+  output_.emit(frame);
+  output_.count_traffic(leg.subscriber, side, packet.ip_length);
+}
+
 [[gnu::always_inline]] inline bool BurstProcessor::forward_item(Frame frame, const Item& item) {
   const packet::Packet& packet = item.packet;
   const Side side = frame.side;
   const auto [connection, batch] = state_.connections.load(item.slot);
   const bool is_fast_path_packet = (item.parse_error == packet::DropReason::kNone) &
-                                   (packet.kind == packet::PacketKind::kFlow) & (packet.ttl > 1) &
-                                   (packet.ip_length <= egress_mtus_[to_index(side)]) &
-                                   !held_frames_.may_have_flow(item.hash) & (batch <= readable_batch_);
+                                   is_plain_packet(packet, side) & !held_frames_.may_have_flow(item.hash) &
+                                   (batch <= readable_batch_);
   if (!is_fast_path_packet || !connection.has_key(packet.flow.key) ||
       connection.has_flag(nat::Connection::kHairpin) ||
       !connection.is_steady_without_hint(packet.flow, now_ms_, timeouts_)) [[unlikely]] {
     return false;
   }
-  frame.side = get_opposite(side);
-  packet::rewrite_local_endpoint(frame, packet, connection.get_local_endpoint(frame.side));
-  output_.emit(frame);
-  output_.count_traffic(connection.subscriber, side, packet.ip_length);
+  emit_plain_packet(frame, packet,
+                    {connection.get_local_endpoint(get_opposite(side)), connection.subscriber});
   return true;
 }
 
@@ -97,17 +103,22 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
   const bool is_later_fragment = packet.kind == packet::PacketKind::kLaterFragment;
   if (state_.connections.get_batch(item.slot) > readable_batch_)
     readable_batch_ = permission_.get_readable_batch();
-  const nat::LocalVerdict verdict =
-      reason != packet::DropReason::kNone || is_later_fragment
-          ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .route = {.drop_reason = reason}}
-          : nat::judge_locally(state_, request, now_ms_, readable_batch_);
+  nat::LocalVerdict verdict = reason != packet::DropReason::kNone || is_later_fragment
+                                  ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
+                                  : nat::judge_locally(state_, request, now_ms_, readable_batch_, item.slot);
+  // The primary has every connection that it knows to be open, and a refusal must cost less than an opening.
+  if (verdict.drop_reason == packet::DropReason::kOverload && permission_.get_writable_epoch() != 0)
+    verdict.kind = VerdictKind::kDecided;
   if (verdict.needs_hint &&
       std::exchange(hint_times_ms_[item.hash % hint_times_ms_.size()], now_ms_) != now_ms_)
     client_.add_hint(packet.flow, verdict.subscriber);
   if (packet.kind == packet::PacketKind::kFirstFragment) get_datagram_flow_hash(frame, packet) = item.hash;
   const std::uint64_t flow_hash = is_later_fragment ? get_datagram_flow_hash(frame, packet) : item.hash;
-  if (verdict.kind == VerdictKind::kDecided && !held_frames_.has_flow(flow_hash))
-    return release_frame(frame, packet, verdict.route);
+  if (verdict.kind == VerdictKind::kDecided && !held_frames_.has_flow(flow_hash)) {
+    nat::Route route;
+    verdict.fill_route(frame.side, route);
+    return release_frame(frame, packet, route);
+  }
 
   // A scan must leave room for the requests.
   const bool awaits_barrier = verdict.kind == VerdictKind::kRefusedUnlessStale;
@@ -118,7 +129,8 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
   held->packet = packet;
   held->arrival_ns = now_ns_;
   held->request = {.route_request = request, .subscriber = verdict.subscriber};
-  held->route = verdict.route;
+  held->route = {};
+  verdict.fill_route(frame.side, held->route);
   if (awaits_barrier) return barrier_waits_.push_back(held);
   if (verdict.kind == VerdictKind::kNeedsPrimary) return client_.add_request(*held);
   held_frames_.mark_decided(*held);
@@ -131,14 +143,20 @@ std::uint64_t& BurstProcessor::get_datagram_flow_hash(const Frame& frame, const 
 }
 
 void BurstProcessor::judge_barrier_waits() {
-  for (std::size_t count = 0; count < 2 * kMaxBurstSize && !barrier_waits_.empty() &&
-                              barrier_waits_.front()->arrival_ns <= barrier_ns_;
-       ++count) {
+  PrefetchList list;
+  std::size_t count = 0;
+  for (; count < std::min(2 * kMaxBurstSize, barrier_waits_.size()) &&
+         barrier_waits_[count]->arrival_ns <= barrier_ns_;
+       ++count)
+    list.add_read(
+        state_.flow_index.locate(state_.flow_index.compute_hash(barrier_waits_[count]->packet.flow.key)));
+  list.issue();
+  for (; count > 0; --count) {
     HeldFrame& held = *barrier_waits_.front();
     barrier_waits_.pop_front();
     const nat::LocalVerdict verdict =
         nat::judge_locally(state_, held.request.route_request, now_ms_, readable_batch_);
-    held.route = verdict.route;
+    verdict.fill_route(held.frame.side, held.route);
     held.request.subscriber = verdict.subscriber;
     if (verdict.kind == VerdictKind::kNeedsPrimary) {
       client_.add_request(held);
@@ -169,6 +187,9 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
 
 // The Translator's state is not logged, so it takes this node's clock, which never steps back.
 void BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route) {
+  if (is_plain_packet(packet, frame.side) && route.drop_reason == packet::DropReason::kNone &&
+      !route.identification && route.outbound.has_value() != route.inbound.has_value())
+    return emit_plain_packet(frame, packet, route.outbound ? *route.outbound : *route.inbound);
   translator_.apply_route(frame, packet, route, GroupTimeMs{convert_to_whole_ms(now_ns_)});
 }
 

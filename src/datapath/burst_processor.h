@@ -51,6 +51,12 @@ class BurstProcessor {
 
   // Sets each Item::slot to the likely connection, and prefetches that.
   void predict_slots(std::span<Item> items) const;
+  // Whether a packet with one leg needs nothing but emit_plain_packet().
+  [[nodiscard]] bool is_plain_packet(const packet::Packet& packet, Side side) const {
+    return (packet.kind == packet::PacketKind::kFlow) & (packet.ttl > 1) &
+           (packet.ip_length <= egress_mtus_[to_index(side)]);
+  }
+  void emit_plain_packet(Frame frame, const packet::Packet& packet, const nat::Route::Leg& leg);
   // Returns false unless the packet is steady and needs nothing but a rewrite.
   bool forward_item(Frame frame, const Item& item);
   void judge_item(Frame frame, const Item& item, bool may_create);

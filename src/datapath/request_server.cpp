@@ -156,7 +156,9 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     if (index % nat::kPrefetchGroupSize == 0) prefetch_requests(std::span(requests_).subspan(index));
     const Request& request = requests_[index];
-    const nat::Route route = nat::decide_route(executor_, identifications_, request.route_request, now_ms);
+    const nat::Route route =
+        nat::decide_route(executor_, identifications_, request.route_request, now_ms,
+                          prefetcher_.get_predicted_slot(index % nat::kPrefetchGroupSize));
     if (is_hint(request)) continue;
     if (route.drop_reason == packet::DropReason::kDiskWait) {
       disk_waits_.emplace(route.required_batch, DiskWait{holder, request});

@@ -35,7 +35,7 @@ class RowTable {
     Version version;
     for (SpinWait wait;; wait.pause()) {
       const std::uint64_t stamp = slot.stamp.load(std::memory_order_acquire);  // Acquire: the words.
-      copy_row(slot, version.row);
+      copy_row(slot, &version.row);
       version.batch = BatchIndex{stamp >> kBatchShift};
       // Relaxed: the acquire loads of the words precede it.
       if ((stamp & kWritingBit) == 0 && slot.stamp.load(std::memory_order_relaxed) == stamp) return version;
@@ -43,22 +43,24 @@ class RowTable {
   }
 
   // `writer` identifies the calling thread to the CaptureSet.
-  void store(std::uint32_t index, const Row& row, BatchIndex batch, std::size_t writer) {
+  [[gnu::always_inline]] void store(std::uint32_t index, const Row& row, BatchIndex batch,
+                                    std::size_t writer) {
     const BatchIndex old_batch = get_batch(index);
     if (old_batch < batch) {
-      Row old_row;
-      copy_row(slots_[index], old_row);
+#pragma GCC unroll 3
       for (SnapshotCapture& capture : captures_.snapshots) {
-        capture.preserve_row(writer, get_address(index), get_object_bytes(old_row), old_batch, batch);
+        if (capture.is_armed()) [[unlikely]]
+          preserve_for_snapshot(capture, index, batch, writer);
       }
-      captures_.undo_log.preserve_row(writer, get_address(index), old_row, old_batch, batch);
+      if (UndoLog::Entry* entry = captures_.undo_log.add_entry(writer, get_address(index), old_batch, batch))
+        copy_row(slots_[index], entry->row.data());
     }
     // Parallel replay can reuse a slot in an earlier batch than the one that freed it.
     restore(index, row, get_later_batch(batch, old_batch));
   }
 
   // Stores without saving a pre-image: for loading a snapshot, and for an undo.
-  void restore(std::uint32_t index, const Row& row, BatchIndex batch) {
+  [[gnu::always_inline]] void restore(std::uint32_t index, const Row& row, BatchIndex batch) {
     Slot& slot = slots_[index];
     const std::uint64_t stamp = slot.stamp.load(std::memory_order_relaxed);  // Relaxed: the only writer.
     slot.stamp.store(stamp | kWritingBit, std::memory_order_relaxed);  // Relaxed: the words are releases.
@@ -100,10 +102,16 @@ class RowTable {
   };
   static_assert(sizeof(Slot) <= kCacheLineBytes);
 
+  [[gnu::noinline]] void preserve_for_snapshot(SnapshotCapture& capture, std::uint32_t index,
+                                               BatchIndex batch, std::size_t writer) {
+    const auto [old_row, old_batch] = load(index);
+    capture.preserve_row(writer, get_address(index), get_object_bytes(old_row), old_batch, batch);
+  }
+
   // Copies two words at a time, as the compiler does when the caller copies the row again. A load that spans
   // two recent stores cannot be forwarded, and waits until every earlier store has reached the cache.
-  [[gnu::always_inline]] static void copy_row(const Slot& slot, Row& row) {
-    auto* const output = reinterpret_cast<std::uint8_t*>(&row);
+  [[gnu::always_inline]] static void copy_row(const Slot& slot, void* row) {
+    auto* const output = static_cast<std::uint8_t*>(row);
 #pragma GCC unroll 4
     for (std::size_t index = 0; index + 1 < slot.words.size(); index += 2) {
       // Every x86-64 load is an acquire: a word of a later write implies that write's stamp.
@@ -113,7 +121,7 @@ class RowTable {
     }
     if constexpr (std::tuple_size_v<Words> % 2 != 0) {
       const std::uint64_t word = slot.words.back().load(std::memory_order_acquire);  // Acquire: as above.
-      std::memcpy(output + sizeof row - sizeof word, &word, sizeof word);
+      std::memcpy(output + sizeof(Row) - sizeof word, &word, sizeof word);
     }
   }
 

@@ -14,6 +14,9 @@ namespace ftnat::log {
 class UndoLog {
  public:
   struct Entry {
+    Entry(RowAddress row_address, BatchIndex from_batch, BatchIndex to_batch)
+        : address(row_address), old_batch(from_batch), new_batch(to_batch) {}
+
     RowAddress address;
     BatchIndex old_batch;
     BatchIndex new_batch;
@@ -23,16 +26,11 @@ class UndoLog {
   explicit UndoLog(std::size_t writer_count) : writers_(writer_count) {}
 
   // Each of these three is for the thread that has the index `writer`.
-  // `row` last changed in old_batch, and is about to change in new_batch.
-  template <class Row>
-  void preserve_row(std::size_t writer, RowAddress address, const Row& row, BatchIndex old_batch,
-                    BatchIndex new_batch) {
-    if (!is_recording_) return;
-    Entry& entry = writers_[writer].newer.emplace_back();
-    entry.address = address;
-    entry.old_batch = old_batch;
-    entry.new_batch = new_batch;
-    std::memcpy(entry.row.data(), &row, sizeof row);
+  // The row last changed in old_batch, and is about to change in new_batch. The caller copies it to the
+  // entry, which is null unless the log is recording.
+  [[gnu::always_inline]] Entry* add_entry(std::size_t writer, RowAddress address, BatchIndex old_batch,
+                                          BatchIndex new_batch) {
+    return is_recording_ ? &writers_[writer].newer.emplace_back(address, old_batch, new_batch) : nullptr;
   }
   // Frees entries that no truncation can need.
   void trim_entries(std::size_t writer, BatchIndex committed_batch);

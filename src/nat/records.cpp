@@ -39,6 +39,25 @@ std::size_t pad_to_word(std::uint8_t* data, std::size_t size_bytes) {
   return (size_bytes + log::kLogWordBytes - 1) / log::kLogWordBytes;
 }
 
+// Completes the state record whose row record is at the front of `buffer`.
+[[gnu::always_inline]] inline Bytes append_input(const StateRecord& record, std::size_t row_record_bytes,
+                                                 StateRecordBuffer& buffer) {
+  const auto [sequence, acknowledgment, last_word] = std::bit_cast<SegmentWords>(record.input.tcp);
+  const bool has_acknowledgment = has_tcp_segment(record) & (acknowledgment != 0);
+  const InputTrailer trailer{record.time_ms.get_value(), record.input.is_hint, has_acknowledgment,
+                             record.waits_for_disk, row_record_bytes};
+  packet::store_unaligned(&buffer[row_record_bytes], sequence);
+  packet::store_unaligned(&buffer[row_record_bytes + sizeof sequence], last_word);
+  packet::store_unaligned(&buffer[row_record_bytes + 2 * sizeof sequence], acknowledgment);
+  const std::size_t word_count = pad_to_word(
+      buffer.data(), row_record_bytes + std::size_t{has_tcp_segment(record)} * get_segment_bytes(trailer));
+  std::memcpy(&buffer[word_count * log::kLogWordBytes], &trailer, sizeof trailer);
+  const log::RecordHeader header{static_cast<std::uint8_t>(record.type),
+                                 static_cast<std::uint8_t>(word_count + 1)};
+  std::memcpy(buffer.data(), &header, sizeof header);
+  return Bytes(buffer).first(header.word_count * log::kLogWordBytes);
+}
+
 // Copies the row record of a state record to `output`, and returns its size. readable_bytes counts the
 // record and whatever follows it in its batch.
 std::size_t copy_row_record(Bytes record, std::size_t readable_bytes, std::uint8_t* output) {
@@ -92,24 +111,19 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
   const std::size_t row_record_bytes =
       encode_row_record(changes, record.input.key.side, record.has_pool_access ? &record.pool : nullptr,
                         port_block_size, buffer.data());
-  const auto [sequence, acknowledgment, last_word] = std::bit_cast<SegmentWords>(record.input.tcp);
-  const bool has_acknowledgment = has_tcp_segment(record) & (acknowledgment != 0);
-  const InputTrailer trailer{record.time_ms.get_value(), record.input.is_hint, has_acknowledgment,
-                             record.waits_for_disk, row_record_bytes};
-  packet::store_unaligned(&buffer[row_record_bytes], sequence);
-  packet::store_unaligned(&buffer[row_record_bytes + sizeof sequence], last_word);
-  packet::store_unaligned(&buffer[row_record_bytes + 2 * sizeof sequence], acknowledgment);
-  const std::size_t word_count = pad_to_word(
-      buffer.data(), row_record_bytes + std::size_t{has_tcp_segment(record)} * get_segment_bytes(trailer));
-  std::memcpy(&buffer[word_count * log::kLogWordBytes], &trailer, sizeof trailer);
-  const log::RecordHeader header{static_cast<std::uint8_t>(record.type),
-                                 static_cast<std::uint8_t>(word_count + 1)};
-  std::memcpy(buffer.data(), &header, sizeof header);
-  return Bytes(buffer).first(header.word_count * log::kLogWordBytes);
+  return append_input(record, row_record_bytes, buffer);
 }
 
-bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, StateRecord& record) {
-  const RowRecordHeader header = view.get_header();
+Bytes encode_update_record(const StateRecord& record, std::uint32_t subscriber_sequence,
+                           const Connection& before, const Connection& after, StateRecordBuffer& buffer) {
+  const std::size_t row_record_bytes =
+      encode_update_row_record(before, after, record.input.key.side, subscriber_sequence, buffer.data());
+  return row_record_bytes == 0 ? Bytes() : append_input(record, row_record_bytes, buffer);
+}
+
+[[gnu::flatten]] bool decode_state_record(RowRecordView view, const AddressNumbering& numbering,
+                                          StateRecord& record) {
+  const RowRecordHeader& header = view.get_header();
   const Bytes bytes = view.get_bytes();
   const InputTrailer trailer = get_trailer(bytes);
   record.type = static_cast<RecordType>(header.type);

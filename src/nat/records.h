@@ -54,6 +54,8 @@ struct StateRecord {
   bool has_pool_access = false;
   std::uint32_t subscriber = 0;
   packet::FlowInput input;
+  std::uint32_t predicted_slot =
+      0;  // Any slot. It is not logged, and saves a look-up if it is the connection's.
   GroupTimeMs time_ms = 0;
   PoolAccess pool;
 };
@@ -66,6 +68,9 @@ using StateRecordBuffer = std::array<std::uint8_t, kMaxStateRecordBytes>;
 // Returns the front of `buffer`, with the record of an input and of the changes that it causes.
 Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, std::uint32_t port_block_size,
                           StateRecordBuffer& buffer);
+// The same for a packet that changes nothing but its connection's row. Empty if the two rows are equal.
+Bytes encode_update_record(const StateRecord& record, std::uint32_t subscriber_sequence,
+                           const Connection& before, const Connection& after, StateRecordBuffer& buffer);
 // Fills a new `record`. Returns false if `view`, whose subscriber is in range, has no valid input.
 bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, StateRecord& record);
 

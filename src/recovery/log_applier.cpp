@@ -111,7 +111,7 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   thread_pool_.run_tasks(lane_count, thread_count, options.cpus, [&](std::size_t index, std::size_t writer) {
     lanes[index].waiting.clear();
     lanes[index].deferred.clear();
-    for (const Division& division : divisions) {
+    for (Division& division : divisions) {
       if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer)) is_valid = false;
     }
   });
@@ -150,22 +150,20 @@ bool LogApplier::divide_records(std::span<const log::BatchView> batches, std::si
   return is_valid;
 }
 
-bool LogApplier::execute_records(std::span<const RecordReference> records, Lane& lane, std::size_t writer) {
+bool LogApplier::execute_records(std::span<LoggedRecord> records, Lane& lane, std::size_t writer) {
   while (!records.empty()) {
     const auto group = records.first(std::min(records.size(), nat::kPrefetchGroupSize));
     records = records.subspan(group.size());
-    std::array<nat::RowRecordView, nat::kPrefetchGroupSize> views;
-    std::ranges::transform(group, views.begin(), &RecordReference::record);
-    prefetch_records(state_, std::span(views).first(group.size()), writer);
-    for (const RecordReference& next : records.first(std::min(records.size(), nat::kPrefetchGroupSize)))
-      next.record.prefetch_bytes(nat::kTypicalStateRecordBytes);
-    for (const RecordReference& reference : group) {
-      if (!lane.waiting.empty() && lane.waiting[0].batch != reference.batch &&
+    prefetch_records(state_, group, writer);
+    for (const LoggedRecord& next : records.first(std::min(records.size(), nat::kPrefetchGroupSize)))
+      next.view.prefetch_bytes(nat::kTypicalStateRecordBytes);
+    for (const LoggedRecord& record : group) {
+      if (!lane.waiting.empty() && lane.waiting[0].batch != record.batch &&
           !execute_waiting_records(lane, writer))
         return false;
-      if (!is_ready(reference.record)) {
-        lane.waiting.push_back(reference);
-      } else if (!apply_record_(state_, reference.record, reference.batch, writer)) {
+      if (!is_ready(record.view)) {
+        lane.waiting.push_back(record);
+      } else if (!apply_record_(state_, record, writer)) {
         return false;
       }
     }
@@ -175,22 +173,22 @@ bool LogApplier::execute_records(std::span<const RecordReference> records, Lane&
 
 // Everything that these records depend on is in their batch or an earlier one.
 bool LogApplier::execute_waiting_records(Lane& lane, std::size_t writer) {
-  std::ranges::sort(lane.waiting, {}, [this](const RecordReference& reference) {
-    const nat::RowRecordHeader header = reference.record.get_header();
+  std::ranges::sort(lane.waiting, {}, [this](const LoggedRecord& record) {
+    const nat::RowRecordHeader& header = record.view.get_header();
     return std::pair(header.subscriber,
                      header.subscriber_sequence - state_.subscribers.load(header.subscriber).row.sequence);
   });
-  std::vector<std::span<const RecordReference>> queues;  // One for each subscriber.
+  std::vector<std::span<const LoggedRecord>> queues;  // One for each subscriber.
   for (auto begin = lane.waiting.begin(), end = begin; begin != lane.waiting.end(); begin = end) {
     while (end != lane.waiting.end() &&
-           end->record.get_header().subscriber == begin->record.get_header().subscriber)
+           end->view.get_header().subscriber == begin->view.get_header().subscriber)
       ++end;
     queues.emplace_back(begin, end);
   }
   for (bool has_progressed = true; std::exchange(has_progressed, false);) {
     for (auto& queue : queues) {
-      for (; !queue.empty() && is_ready(queue[0].record); queue = queue.subspan(1), has_progressed = true) {
-        if (!apply_record_(state_, queue[0].record, queue[0].batch, writer)) return false;
+      for (; !queue.empty() && is_ready(queue[0].view); queue = queue.subspan(1), has_progressed = true) {
+        if (!apply_record_(state_, queue[0], writer)) return false;
       }
     }
     std::erase_if(queues, [](auto queue) { return queue.empty(); });
@@ -202,18 +200,18 @@ bool LogApplier::execute_waiting_records(Lane& lane, std::size_t writer) {
 
 // A record that is deferred again contradicts the recorded order.
 bool LogApplier::execute_deferred_records(std::span<Lane> lanes) {
-  std::vector<RecordReference> records;
+  std::vector<LoggedRecord> records;
   for (const Lane& lane : lanes) records.insert(records.end(), lane.deferred.begin(), lane.deferred.end());
   // The records of a batch keep the order of the log, which is mostly the recorded one.
-  std::ranges::sort(records, {}, [](const RecordReference& reference) {
-    return std::pair(reference.batch.get_value(), reference.record.get_bytes().data());
+  std::ranges::sort(records, {}, [](const LoggedRecord& record) {
+    return std::pair(record.batch.get_value(), record.view.get_bytes().data());
   });
   Lane lane;
   return execute_records(records, lane, 0) && lane.deferred.empty();
 }
 
 bool LogApplier::is_ready(nat::RowRecordView record) const {
-  const nat::RowRecordHeader header = record.get_header();
+  const nat::RowRecordHeader& header = record.get_header();
   if (state_.subscribers.load(header.subscriber).row.sequence != header.subscriber_sequence) return false;
   if (!header.parts.has_pool_access) return true;
   const nat::PoolAccess access = record.get_pool_access();

@@ -11,6 +11,7 @@
 
 #include "base/thread_pool.h"
 #include "nat/state/state.h"
+#include "recovery/record_prefetcher.h"
 
 namespace ftnat::recovery {
 
@@ -19,10 +20,8 @@ struct ReplayOptions {
   std::vector<int> cpus;         // For the threads other than the caller's. Empty: not pinned.
 };
 
-// Applies a record whose turn has come, and whose subscriber is in range. Returns false if it does not fit
-// the state.
-using RecordFunction = bool (*)(nat::NatState& state, nat::RowRecordView record, BatchIndex batch,
-                                std::size_t writer);
+// Applies a record whose turn has come. Returns false if it does not fit the state.
+using RecordFunction = bool (*)(nat::NatState& state, const LoggedRecord& record, std::size_t writer);
 
 class LogApplier {
  public:
@@ -39,12 +38,8 @@ class LogApplier {
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
 
  private:
-  struct RecordReference {
-    nat::RowRecordView record;
-    BatchIndex batch;
-  };
   // In the order of their batches.
-  struct alignas(kCacheLineBytes) RecordList : std::vector<RecordReference> {};
+  struct alignas(kCacheLineBytes) RecordList : std::vector<LoggedRecord> {};
   // The records of consecutive batches of a round.
   struct Division {
     std::vector<RecordList> lane_records;
@@ -64,7 +59,7 @@ class LogApplier {
   // Each of these four returns false if a record is invalid.
   bool divide_records(std::span<const log::BatchView> batches, std::size_t lane_count,
                       Division& division) const;
-  bool execute_records(std::span<const RecordReference> records, Lane& lane, std::size_t writer);
+  bool execute_records(std::span<LoggedRecord> records, Lane& lane, std::size_t writer);
   bool execute_waiting_records(Lane& lane, std::size_t writer);
   bool execute_deferred_records(std::span<Lane> lanes);
   [[nodiscard]] bool is_ready(nat::RowRecordView record) const;

@@ -6,9 +6,13 @@
 
 namespace ftnat::recovery {
 
-// There are at most nat::kPrefetchGroupSize records, and their subscribers are in range. It reads without
-// locks.
-void prefetch_records(const nat::NatState& state, std::span<const nat::RowRecordView> records,
-                      std::size_t writer);
+struct LoggedRecord {
+  nat::RowRecordView view;  // Its subscriber is in range.
+  BatchIndex batch = 0;
+  std::uint32_t predicted_slot = 0;  // See nat::StateRecord.
+};
+
+// Also sets the predicted slots. There are at most nat::kPrefetchGroupSize records. It reads without locks.
+void prefetch_records(const nat::NatState& state, std::span<LoggedRecord> records, std::size_t writer);
 
 }  // namespace ftnat::recovery

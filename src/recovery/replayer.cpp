@@ -1,22 +1,31 @@
 #include "recovery/replayer.h"
 
+#include "nat/translate/connection_update.h"
 #include "nat/translate/transaction.h"
 
 namespace ftnat::recovery {
 namespace {
 
-bool replay_record(nat::NatState& state, nat::RowRecordView logged, BatchIndex batch, std::size_t writer) {
-  nat::StateRecord record;
-  if (!nat::decode_state_record(logged, state.numbering, record)) return false;
+bool has_logged_result(const LoggedRecord& logged, Bytes result) {
+  const Bytes expected = logged.view.get_bytes();
+  return result.size() == expected.size() && std::memcmp(result.data(), expected.data(), result.size()) == 0;
+}
+
+bool replay_record(nat::NatState& state, const LoggedRecord& logged, std::size_t writer) {
+  nat::StateRecord record{.predicted_slot = logged.predicted_slot};
+  if (!nat::decode_state_record(logged.view, state.numbering, record)) return false;
+  const auto check_update = [&](Bytes result, BatchIndex /*dependency*/,
+                                const nat::Connection& /*connection*/) {
+    return has_logged_result(logged, result) ? logged.batch : 0;
+  };
+  if (record.type == nat::RecordType::kPacket &&
+      nat::try_update_connection(state, writer, record, check_update))
+    return true;
   nat::Transaction transaction(state, writer, record);
   if (!transaction.plan(nat::CreationMode::kReplay)) return false;
   nat::StateRecordBuffer buffer;
-  const Bytes result = transaction.encode_record(buffer);
-  const Bytes expected = logged.get_bytes();
-  const bool has_diverged =
-      result.size() != expected.size() || std::memcmp(result.data(), expected.data(), result.size()) != 0;
-  if (has_diverged) return false;
-  transaction.apply(batch);
+  if (!has_logged_result(logged, transaction.encode_record(buffer))) return false;
+  transaction.apply(logged.batch);
   return true;
 }
 

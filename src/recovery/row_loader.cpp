@@ -45,7 +45,8 @@ bool has_valid_connection(const nat::NatState& state, const nat::RowChanges& cha
 
 }  // namespace
 
-bool load_row_record(nat::NatState& state, nat::RowRecordView record, BatchIndex batch, std::size_t writer) {
+bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size_t writer) {
+  const nat::RowRecordView record = logged.view;
   const nat::PortPool& pool = state.pool;
   const std::lock_guard subscriber_guard(state.subscribers.get_derived(record.get_header().subscriber).lock);
   std::unique_lock<SpinLock> address_guard;
@@ -70,7 +71,7 @@ bool load_row_record(nat::NatState& state, nat::RowRecordView record, BatchIndex
     changes.slot = state.slots.allocate(writer, state.get_replay_slot_limit());
     if (changes.slot == nat::kNoSlot) return false;
   }
-  nat::apply_row_changes(state, changes, batch, writer);
+  nat::apply_row_changes(state, changes, logged.batch, writer);
   return true;
 }
 

@@ -2,11 +2,11 @@
 // those that keep the indexes sound and a port with one inside endpoint, as for the rows of a snapshot.
 #pragma once
 
-#include "nat/state/row_record.h"
+#include "recovery/record_prefetcher.h"
 
 namespace ftnat::recovery {
 
 // A RecordFunction for LogApplier.
-bool load_row_record(nat::NatState& state, nat::RowRecordView record, BatchIndex batch, std::size_t writer);
+bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size_t writer);
 
 }  // namespace ftnat::recovery

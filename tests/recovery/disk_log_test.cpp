@@ -159,7 +159,7 @@ class RowLoaderTest : public testing::Test {
     nat::StateRecordBuffer buffer;
     const Bytes record =
         nat::encode_state_record({.has_pool_access = owner.has_value(), .pool = access}, changes, 64, buffer);
-    return load_row_record(state_, nat::RowRecordView::parse(record).value(), 2, 0);
+    return load_row_record(state_, {nat::RowRecordView::parse(record).value(), 2}, 0);
   }
   void SetUp() override { ASSERT_TRUE(load_changes(create_insertion(0, 1), 1)); }
 

@@ -29,17 +29,6 @@ std::vector<Ipv4Prefix> remove_nested_prefixes(std::vector<Ipv4Prefix> prefixes)
 
 }  // namespace
 
-AddressNumbering::AddressNumbering(std::vector<Ipv4Prefix> prefixes) {
-  std::ranges::sort(prefixes);
-  for (const Ipv4Prefix& prefix : prefixes) {
-    if (first_addresses_.empty() || get_address(get_count() - 1).value + 1 != prefix.address.value) {
-      first_addresses_.push_back(prefix.address);
-      first_indexes_.push_back(get_count());
-    }
-    first_indexes_.back() += prefix.get_address_count();
-  }
-}
-
 std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {
   return std::min(kMaxExternalAddressCount, kMaxBlockCount / (kDynamicPortCount / layout.port_block_size));
 }
@@ -60,15 +49,10 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
                       "addresses, including those that a reload removed",
                       layout.port_block_size, get_max_address_count(layout)));
     }
-    ranges_.push_back({range.first.value, range.count, get_address_count()});
+    addresses_.add_range(range.first, range.count);
     address_states_.resize(address_states_.size() + range.count, range.state);
   }
-  sorted_ranges_ = ranges_;
-  std::ranges::sort(sorted_ranges_, {}, &IndexedRange::first_address);
-  const auto is_overlap = [](const IndexedRange& range, const IndexedRange& next) {
-    return next.first_address - range.first_address < range.count;
-  };
-  if (std::ranges::adjacent_find(sorted_ranges_, is_overlap) != sorted_ranges_.end()) {
+  if (!addresses_.finish_ranges()) {
     throw InputError("nat.external_prefixes: an address is listed twice");
   }
   for (const StaticMapping& mapping : data_.settings.static_mappings) {
@@ -78,11 +62,6 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
       static_address_indexes_.emplace(mapping.inside.address.value, *index);
     }
   }
-}
-
-bool Policy::is_external(Ipv4Address address) const {
-  const auto index = find_address_index(address);
-  return index && get_address_state(*index) != AddressState::kRetired;
 }
 
 bool Policy::is_exempt(Ipv4Address address) const {

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "nat/events.h"
+#include "nat/policy/address_ranges.h"
 #include "nat/policy/firewall.h"
 #include "nat/state/connection.h"
 #include "nat/state/expiry_schedule.h"
@@ -73,20 +74,6 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous = nu
 // Only the differences from the previous policy.
 std::optional<PolicyData> decode_policy_differences(Bytes bytes);
 
-// Numbers the addresses of disjoint prefixes. A subscriber is its address's index in the inside prefixes.
-class AddressNumbering {
- public:
-  explicit AddressNumbering(std::vector<Ipv4Prefix> prefixes);
-  [[nodiscard]] std::optional<std::uint32_t> find_index(Ipv4Address address) const;
-  [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const;
-  [[nodiscard]] std::uint32_t get_count() const { return first_indexes_.back(); }
-
- private:
-  // By run of adjacent prefixes.
-  std::vector<Ipv4Address> first_addresses_;
-  std::vector<std::uint32_t> first_indexes_{0};  // Then the total.
-};
-
 class Policy {
  public:
   // Throws InputError if the pool has more addresses or port blocks than the tables can number.
@@ -106,14 +93,20 @@ class Policy {
   [[nodiscard]] bool is_inside(Ipv4Address address) const {
     return subscribers_.find_index(address).has_value();
   }
-  [[nodiscard]] bool is_external(Ipv4Address address) const;
+  [[nodiscard]] bool is_external(Ipv4Address address) const {
+    const auto index = find_address_index(address);
+    return index && get_address_state(*index) != AddressState::kRetired;
+  }
   [[nodiscard]] bool is_exempt(Ipv4Address address) const;
   [[nodiscard]] Ipv4Address get_first_external_address() const;
 
   [[nodiscard]] std::uint32_t get_address_count() const { return address_states_.size(); }
-  [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const;
+  [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const { return addresses_.get_address(index); }
   [[nodiscard]] AddressState get_address_state(std::uint32_t index) const { return address_states_[index]; }
-  [[nodiscard]] std::optional<std::uint32_t> find_address_index(Ipv4Address address) const;
+  [[nodiscard, gnu::always_inline]] std::optional<std::uint32_t> find_address_index(
+      Ipv4Address address) const {
+    return addresses_.find_index(address);
+  }
 
   // The static mapping whose endpoint on `side` is `endpoint`, or null.
   [[nodiscard]] const StaticMapping* find_static_mapping(Side side, packet::Protocol protocol,
@@ -125,12 +118,6 @@ class Policy {
   [[nodiscard]] std::uint64_t compute_keyed_hash(std::uint64_t first, std::uint64_t second) const;
 
  private:
-  struct IndexedRange {
-    std::uint32_t first_address;
-    std::uint32_t count;
-    std::uint32_t first_index;
-  };
-
   PolicyData data_;
   BatchIndex batch_ = 0;
   TimeoutTable timeouts_;
@@ -138,37 +125,9 @@ class Policy {
   std::vector<Ipv4Prefix> exempt_prefixes_;  // Sorted and disjoint.
   std::shared_ptr<const Firewall> firewall_;
   std::vector<AddressState> address_states_;
-  std::vector<IndexedRange> ranges_;         // By index.
-  std::vector<IndexedRange> sorted_ranges_;  // By address.
+  AddressRanges addresses_;
   std::unordered_map<std::uint64_t, const StaticMapping*> static_mappings_;
   std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
 };
-
-// Inline, since GCC returns an optional through the stack, and that load waits for every earlier store.
-inline std::optional<std::uint32_t> AddressNumbering::find_index(Ipv4Address address) const {
-  const std::size_t end = std::ranges::upper_bound(first_addresses_, address) - first_addresses_.begin();
-  if (end == 0) return std::nullopt;
-  const std::uint32_t offset = address.value - first_addresses_[end - 1].value;
-  if (offset >= first_indexes_[end] - first_indexes_[end - 1]) return std::nullopt;
-  return first_indexes_[end - 1] + offset;
-}
-
-inline Ipv4Address AddressNumbering::get_address(std::uint32_t index) const {
-  const std::size_t run = std::ranges::upper_bound(first_indexes_, index) - first_indexes_.begin() - 1;
-  return {first_addresses_[run].value + (index - first_indexes_[run])};
-}
-
-inline Ipv4Address Policy::get_address(std::uint32_t index) const {
-  const IndexedRange& range = *(std::ranges::upper_bound(ranges_, index, {}, &IndexedRange::first_index) - 1);
-  return {range.first_address + (index - range.first_index)};
-}
-
-inline std::optional<std::uint32_t> Policy::find_address_index(Ipv4Address address) const {
-  const auto end = std::ranges::upper_bound(sorted_ranges_, address.value, {}, &IndexedRange::first_address);
-  if (end == sorted_ranges_.begin()) return std::nullopt;
-  const IndexedRange& range = *(end - 1);
-  const std::uint32_t offset = address.value - range.first_address;
-  return offset < range.count ? std::optional(range.first_index + offset) : std::nullopt;
-}
 
 }  // namespace ftnat::nat

@@ -109,13 +109,6 @@ std::size_t PortPool::estimate_size_bytes(std::size_t address_count) const {
          count_large_bitmap_words(block_count) * sizeof(std::uint64_t);
 }
 
-std::uint32_t PortPool::find_block(const Policy& policy, Endpoint external) const {
-  auto address_index = policy.find_address_index(external.address);
-  if (!address_index || external.port < kFirstDynamicPort) return kNoIndex;
-  const std::uint32_t offset = (external.port - kFirstDynamicPort) / block_size_;
-  return offset < blocks_per_address_ ? *address_index * blocks_per_address_ + offset : kNoIndex;
-}
-
 bool PortPool::is_active(std::uint32_t address_index) const {
   return address_index < policy_->get_address_count() &&
          (active_addresses_.size() == policy_->get_address_count() ||  // Saves a cache miss.

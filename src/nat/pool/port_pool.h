@@ -84,7 +84,12 @@ class PortPool {
   // The slots of quarantined_ports that may be in use: none until the first recovery.
   [[nodiscard]] std::uint32_t get_quarantined_group_count() const { return quarantined_group_count_.get(); }
   // The block that contains `external`, or kNoIndex.
-  [[nodiscard]] std::uint32_t find_block(const Policy& policy, Endpoint external) const;
+  [[nodiscard]] std::uint32_t find_block(const Policy& policy, Endpoint external) const {
+    auto address_index = policy.find_address_index(external.address);
+    if (!address_index || external.port < kFirstDynamicPort) return kNoIndex;
+    const std::uint32_t offset = (external.port - kFirstDynamicPort) / block_size_;
+    return offset < blocks_per_address_ ? *address_index * blocks_per_address_ + offset : kNoIndex;
+  }
   // Whether new mappings may use the address.
   [[nodiscard]] bool is_active(std::uint32_t address_index) const;
   // The subscriber that owns `block`, or kNoIndex.

@@ -53,9 +53,10 @@ class ExpirySchedule {
   void collect_page(std::size_t page, Tick now, std::vector<DueSlot>& due_slots);
   [[nodiscard]] bool is_scheduled(std::uint32_t slot) const { return ticks_[slot] != kNoTick; }
 
+  [[nodiscard]] const void* locate(std::uint32_t slot) const { return &ticks_[slot]; }
   // The lines that schedule() needs.
   void add_prefetches(std::uint32_t slot, PrefetchList& list) const {
-    list.add_write(&ticks_[slot]);
+    list.add_write(locate(slot));
     list.add_read(&page_ticks_[slot / kPageSlots]);
   }
   void prefetch_page(std::size_t page, Tick now) const;

@@ -69,10 +69,4 @@ bool MappingTable::remove_reference(const MappingKey& key) {
   return true;
 }
 
-void MappingTable::add_prefetches(const MappingKey& key, PrefetchList& list) const {
-  const std::size_t home = get_home(key);
-  list.add_write(&buckets_[home]);
-  list.add_read(&buckets_[get_next(home)]);  // About one bucket in six has spilled.
-}
-
 }  // namespace ftnat::nat

@@ -60,7 +60,11 @@ class MappingTable {
   // Returns whether this was the key's last reference. The key must be present.
   bool remove_reference(const MappingKey& key);
 
-  void add_prefetches(const MappingKey& key, PrefetchList& list) const;
+  void add_prefetches(const MappingKey& key, PrefetchList& list) const {
+    const std::size_t home = get_home(key);
+    list.add_write(&buckets_[home]);
+    list.add_read(&buckets_[get_next(home)]);  // About one bucket in six has spilled.
+  }
   void prefault() const { buckets_.prefault(); }
   void clear() const { buckets_.clear(); }
   [[nodiscard]] std::size_t get_size_bytes() const { return buckets_.size() * sizeof(Bucket); }

@@ -68,10 +68,7 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
     state.connections.store(changes.slot, changes.connection, batch, writer);
     state.link_connection(changes.slot, changes.connection);
   } else if (changes.connection_change == ConnectionChange::kUpdate) {
-    state.connections.store(changes.slot, changes.connection, batch, writer);
-    state.update_flag_state(changes.old_connection, changes.connection);
-    if (changes.connection.deadline_ms < changes.old_connection.deadline_ms)
-      state.expiries.schedule(changes.slot, get_tick_after(GroupTimeMs{changes.connection.deadline_ms}));
+    apply_connection_update(state, changes.slot, changes.old_connection, changes.connection, batch, writer);
   }
   state.subscribers.store(changes.subscriber_index, changes.subscriber, batch, writer);
 }

@@ -55,4 +55,14 @@ struct RowChanges {
 // and that of changes.address_index.
 void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer);
 
+// Its part for ConnectionChange::kUpdate.
+[[gnu::always_inline]] inline void apply_connection_update(NatState& state, std::uint32_t slot,
+                                                           const Connection& before, const Connection& after,
+                                                           BatchIndex batch, std::size_t writer) {
+  state.connections.store(slot, after, batch, writer);
+  if (after.flags != before.flags) state.update_flag_state(before, after);
+  if (after.deadline_ms < before.deadline_ms)
+    state.expiries.schedule(slot, get_tick_after(GroupTimeMs{after.deadline_ms}));
+}
+
 }  // namespace ftnat::nat

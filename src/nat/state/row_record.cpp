@@ -5,15 +5,6 @@
 namespace ftnat::nat {
 namespace {
 
-// The inside address is the subscriber's. The external address follows for an insertion or an outside key.
-struct StoredKey {
-  Ipv4Address remote_address;
-  std::uint16_t remote_port;
-  packet::Protocol protocol;
-  std::uint8_t flags;
-  std::array<std::uint16_t, 2> local_ports;  // By Side.
-};
-
 // Without the batches, which a reader replaces with the record's.
 struct StoredReservations {
   std::array<std::uint64_t, 2> bits;
@@ -35,8 +26,7 @@ using ConnectionWords = std::array<std::uint32_t, 6>;
 constexpr std::size_t kConnectionWordsOffset = sizeof(Connection) - sizeof(ConnectionWords);
 
 static_assert(kConnectionWordsOffset == offsetof(Connection, subscriber) + sizeof(Connection::subscriber));
-static_assert(sizeof(StoredKey) == RowRecordHeader::kKeyBytes && sizeof(StoredReservations) == 32 &&
-              sizeof(StoredBlock) == 16);
+static_assert(sizeof(StoredKey) == 12 && sizeof(StoredReservations) == 32 && sizeof(StoredBlock) == 16);
 static_assert(kMaxRowRecordBytes ==
               sizeof(RowRecordHeader) + sizeof(PoolAccess) + sizeof(StoredKey) + sizeof(Ipv4Address) +
                   sizeof(ConnectionWords) + sizeof(SubscriberRow) - sizeof(SubscriberRow::sequence) +
@@ -91,7 +81,7 @@ class PartWriter {
   }
   // Writes the elements in which two Arrays differ, and returns their mask. It reads them in place.
   template <class Array>
-  unsigned write_differences(const void* old_array, const void* array) {
+  [[gnu::always_inline]] unsigned write_differences(const void* old_array, const void* array) {
     using Value = typename Array::value_type;
     unsigned mask = 0;
 #pragma GCC unroll 8
@@ -103,6 +93,14 @@ class PartWriter {
               << index;
     }
     return mask;
+  }
+  // Returns the connection_word_mask.
+  [[gnu::always_inline]] unsigned write_connection(const Connection& before, const Connection& after,
+                                                   bool has_external_address) {
+    write_fields(after.remote_address, after.remote_port, after.protocol, after.flags, after.local_ports[0],
+                 after.local_ports[1]);  // A StoredKey.
+    write_part(after.get_local_endpoint(Side::kOutside).address, has_external_address);
+    return write_differences<ConnectionWords>(locate_words(before), locate_words(after));
   }
   [[nodiscard]] const std::uint8_t* get_end() const { return output_; }
 
@@ -143,12 +141,8 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
   const bool is_insertion = changes.connection_change == ConnectionChange::kInsert;
   unsigned connection_word_mask = 0;
   if (changes.connection_change != ConnectionChange::kNone) {
-    writer.write_fields(connection.remote_address, connection.remote_port, connection.protocol,
-                        connection.flags, connection.local_ports[0],
-                        connection.local_ports[1]);  // A StoredKey.
-    writer.write_part(external.address, is_insertion | (key_side == Side::kOutside));
-    connection_word_mask = writer.write_differences<ConnectionWords>(locate_words(changes.old_connection),
-                                                                     locate_words(connection));
+    connection_word_mask = writer.write_connection(changes.old_connection, connection,
+                                                   is_insertion | (key_side == Side::kOutside));
   }
   const SubscriberRow& subscriber = changes.subscriber;
   const SubscriberRow& old_subscriber = changes.old_subscriber;
@@ -180,33 +174,21 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
   return writer.get_end() - output;
 }
 
-packet::FlowKey RowRecordView::get_key(const AddressNumbering& numbering) const {
-  const RowRecordHeader header = get_header();
-  const std::uint8_t* data = data_ + header.get_key_offset();
-  const auto key = load_unaligned<StoredKey>(data);
-  const bool is_outside = header.parts.has_outside_key;
-  const Ipv4Address address =
-      is_outside ? load_unaligned<Ipv4Address>(data + sizeof key) : numbering.get_address(header.subscriber);
-  return packet::make_flow_key({address, is_outside ? key.local_ports[1] : key.local_ports[0]},
-                               {key.remote_address, key.remote_port}, key.protocol,
-                               is_outside ? Side::kOutside : Side::kInside);
-}
-
-Connection RowRecordView::get_inserted_keys(const AddressNumbering& numbering) const {
-  const RowRecordHeader header = get_header();
-  const std::uint8_t* data = data_ + header.get_key_offset();
-  const auto key = load_unaligned<StoredKey>(data);
-  return {{numbering.get_address(header.subscriber), load_unaligned<Ipv4Address>(data + sizeof key)},
-          key.local_ports,
-          key.remote_address,
-          key.remote_port,
-          key.protocol,
-          key.flags,
-          header.subscriber};
+std::size_t encode_update_row_record(const Connection& before, const Connection& after, Side key_side,
+                                     std::uint32_t subscriber_sequence, std::uint8_t* output) {
+  PartWriter writer(output + sizeof(RowRecordHeader));
+  const unsigned word_mask = writer.write_connection(before, after, key_side == Side::kOutside);
+  if (word_mask == 0 && before.flags == after.flags) return 0;
+  const RowRecordParts parts{.connection_change = ConnectionChange::kUpdate,
+                             .has_outside_key = key_side == Side::kOutside,
+                             .connection_word_mask = static_cast<std::uint16_t>(word_mask)};
+  PartWriter(output + offsetof(RowRecordHeader, parts))
+      .write_fields(parts, after.subscriber, subscriber_sequence);
+  return writer.get_end() - output;
 }
 
 bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) const {
-  const RowRecordHeader header = get_header();
+  const RowRecordHeader& header = get_header();
   PartReader reader(get_bytes().subspan(header.get_key_end_offset()));
   Connection& connection = changes.connection;
   changes.connection_change = header.parts.connection_change;

@@ -9,13 +9,13 @@
 
 #include "base/memory.h"
 #include "log/batch.h"
+#include "nat/policy/address_ranges.h"
+#include "nat/state/connection.h"
 #include "packet/flow.h"
 
 namespace ftnat::nat {
 
-class AddressNumbering;
 class NatState;
-struct Connection;
 struct RowChanges;
 
 enum class ConnectionChange : std::uint16_t { kNone = 0, kUpdate = 1, kInsert = 2, kRemove = 3 };
@@ -31,7 +31,7 @@ struct PoolAccess {
 };
 static_assert(sizeof(PoolAccess) == 16);
 
-struct RowRecordParts {
+struct [[gnu::packed, gnu::may_alias]] RowRecordParts {
   std::uint16_t has_pool_access : 1;
   ConnectionChange connection_change : 2;
   std::uint16_t has_outside_key : 1;  // The connection is found by its external endpoint, not its inside one.
@@ -42,11 +42,22 @@ struct RowRecordParts {
   std::uint16_t takes_reserved_port : 1;
   std::uint16_t has_reservations : 1;
   std::uint16_t has_blocks : 1;
+
+  // Only then can a deadline fall, but for a termination.
+  [[nodiscard]] bool may_change_timeout_class() const { return (connection_word_mask & 2) != 0; }
 };
 
-struct RowRecordHeader {
-  static constexpr std::size_t kKeyBytes = 12;
+// The inside address is the subscriber's. The external address follows for an insertion or an outside key.
+struct StoredKey {
+  Ipv4Address remote_address;
+  std::uint16_t remote_port;
+  packet::Protocol protocol;
+  std::uint8_t flags;
+  std::array<std::uint16_t, 2> local_ports;  // By Side.
+};
 
+// Read in place: a copy goes through the stack.
+struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
   std::uint8_t type;
   std::uint8_t word_count;
   RowRecordParts parts;
@@ -60,7 +71,7 @@ struct RowRecordHeader {
     const bool has_key = parts.connection_change != ConnectionChange::kNone;
     const bool has_external_address =
         (parts.connection_change == ConnectionChange::kInsert) | (parts.has_outside_key != 0);
-    return get_key_offset() + has_key * kKeyBytes + has_external_address * sizeof(Ipv4Address);
+    return get_key_offset() + has_key * sizeof(StoredKey) + has_external_address * sizeof(Ipv4Address);
   }
 };
 static_assert(sizeof(RowRecordHeader) == 12);
@@ -73,6 +84,10 @@ constexpr std::size_t kMaxRowRecordBytes = 200;
 // key_side chooses the key by which a reader finds the connection; it is kInside if there is none.
 std::size_t encode_row_record(const RowChanges& changes, Side key_side, const PoolAccess* pool_access,
                               std::uint32_t port_block_size, std::uint8_t* output);
+
+// The same for changes to nothing but a connection's row. Returns 0 if the two rows are equal.
+std::size_t encode_update_row_record(const Connection& before, const Connection& after, Side key_side,
+                                     std::uint32_t subscriber_sequence, std::uint8_t* output);
 
 // A view of a record that is long enough for its header, its pool access and its connection's key. Bytes
 // after its last part are ignored.
@@ -87,7 +102,9 @@ class RowRecordView {
     return view;
   }
 
-  [[nodiscard]] RowRecordHeader get_header() const { return load_unaligned<RowRecordHeader>(data_); }
+  [[nodiscard]] const RowRecordHeader& get_header() const {
+    return *reinterpret_cast<const RowRecordHeader*>(data_);
+  }
   [[nodiscard]] Bytes get_bytes() const { return {data_, get_header().word_count * log::kLogWordBytes}; }
   // size_bytes is at most one cache line.
   void prefetch_bytes(std::size_t size_bytes) const {
@@ -113,5 +130,34 @@ class RowRecordView {
 
   const std::uint8_t* data_ = nullptr;
 };
+
+inline packet::FlowKey RowRecordView::get_key(const AddressNumbering& numbering) const {
+  const RowRecordHeader& header = get_header();
+  const std::uint8_t* data = data_ + header.get_key_offset();
+  // No branch on the side, which is random. Without an outside key, the word that is read is ignored.
+  const unsigned side = header.parts.has_outside_key;
+  const std::array addresses{numbering.get_address(header.subscriber),
+                             load_unaligned<Ipv4Address>(data + side * sizeof(StoredKey))};
+  const auto local_port =
+      load_unaligned<std::uint16_t>(data + offsetof(StoredKey, local_ports) + side * sizeof(std::uint16_t));
+  return packet::make_flow_key({addresses[side], local_port},
+                               {load_unaligned<Ipv4Address>(data),
+                                load_unaligned<std::uint16_t>(data + offsetof(StoredKey, remote_port))},
+                               static_cast<packet::Protocol>(data[offsetof(StoredKey, protocol)]),
+                               static_cast<Side>(side));
+}
+
+inline Connection RowRecordView::get_inserted_keys(const AddressNumbering& numbering) const {
+  const RowRecordHeader& header = get_header();
+  const std::uint8_t* data = data_ + header.get_key_offset();
+  const auto key = load_unaligned<StoredKey>(data);
+  return {{numbering.get_address(header.subscriber), load_unaligned<Ipv4Address>(data + sizeof key)},
+          key.local_ports,
+          key.remote_address,
+          key.remote_port,
+          key.protocol,
+          key.flags,
+          header.subscriber};
+}
 
 }  // namespace ftnat::nat

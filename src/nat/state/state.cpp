@@ -147,14 +147,12 @@ void NatState::unlink_connection(std::uint32_t slot, const Connection& connectio
   pool.unlink_port(usage, pool.find_block(*policy_, external), external.port);
 }
 
-void NatState::add_link_prefetches(const Connection& connection, PrefetchList& list) const {
+std::uint32_t NatState::add_link_prefetches(const Connection& connection, PrefetchList& list) const {
   list.add_write(subscribers.locate(connection.subscriber));
   for (const Side side : {Side::kInside, Side::kOutside}) {
     list.add_write(flow_index.locate(flow_index.compute_hash(connection.get_key(side))));
   }
-  mappings.add_prefetches(get_mapping_key(connection), list);
-  const std::uint32_t block = pool.find_block(*policy_, connection.get_local_endpoint(Side::kOutside));
-  if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
+  return add_mapping_prefetches(connection, list);
 }
 
 void NatState::add_new_slot_prefetches(std::size_t writer, std::size_t distance, PrefetchList& list) const {

@@ -45,10 +45,20 @@ class NatState {
 
   // Takes no lock. A miss is final only under the lock of the key's subscriber.
   [[nodiscard]] FoundConnection find_connection(const packet::FlowKey& key) const;
+  // The same, and faster if the connection is in predicted_slot.
+  [[nodiscard, gnu::always_inline]] FoundConnection find_connection(const packet::FlowKey& key,
+                                                                    std::uint32_t predicted_slot) const {
+    FoundConnection found{predicted_slot, connections.load(predicted_slot)};
+    if (!found.version.row.has_key(key)) found = find_connection(key);
+    return found;
+  }
   // These keep the derived state in step with the connection rows, under the subscriber's lock.
   void link_connection(std::uint32_t slot, const Connection& connection);
   void unlink_connection(std::uint32_t slot, const Connection& connection);
-  void add_link_prefetches(const Connection& connection, PrefetchList& list) const;
+  // The lines that those two need. Returns the connection's block, or kNoIndex.
+  std::uint32_t add_link_prefetches(const Connection& connection, PrefetchList& list) const;
+  // The part of those lines that belongs to the connection's mapping.
+  std::uint32_t add_mapping_prefetches(const Connection& connection, PrefetchList& list) const;
   // The slot that `writer` allocates after `distance` others.
   void add_new_slot_prefetches(std::size_t writer, std::size_t distance, PrefetchList& list) const;
   // The blocks in which the subscriber binds and reserves ports next. Reads its two rows.
@@ -112,6 +122,14 @@ class NatState {
 inline MappingKey get_mapping_key(const Connection& connection) {
   return MappingKey::for_mapping(connection.subscriber, connection.protocol,
                                  connection.get_local_endpoint(Side::kInside).port);
+}
+
+inline std::uint32_t NatState::add_mapping_prefetches(const Connection& connection,
+                                                      PrefetchList& list) const {
+  mappings.add_prefetches(get_mapping_key(connection), list);
+  const std::uint32_t block = pool.find_block(*policy_, connection.get_local_endpoint(Side::kOutside));
+  if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
+  return block;
 }
 
 }  // namespace ftnat::nat

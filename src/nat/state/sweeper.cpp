@@ -119,12 +119,19 @@ void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs
   };
   for (const DueSlot due : due_slots) prefetch_for_read(state_.connections.locate(due.slot));
   PrefetchList list;
+  std::array<std::uint32_t, kGroupSlots> blocks;
+  std::size_t block_count = 0;
   for (const DueSlot due : due_slots) {
     const auto [connection, batch] = state_.connections.load(due.slot);
     if (!is_expired(connection, batch)) continue;
     list.add_write(state_.connections.locate(due.slot));
-    state_.add_link_prefetches(connection, list);
+    blocks[block_count] = state_.add_link_prefetches(connection, list);
+    block_count += blocks[block_count] != kNoIndex ? 1 : 0;
   }
+  list.issue();
+  for (const std::uint32_t block : std::span(blocks).first(block_count))
+    list.add_write(state_.pool.quarantines.locate(block),
+                   state_.pool.blocks.get_derived(block).port_count.get() == 1);
   list.issue();
   for (const DueSlot due : due_slots) {
     const auto [connection, batch] = state_.connections.load(due.slot);
@@ -136,6 +143,7 @@ void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs
       const bool is_removed = executor_.execute({.type = RecordType::kExpiry,
                                                  .subscriber = connection.subscriber,
                                                  .input = {connection.get_key(Side::kInside)},
+                                                 .predicted_slot = due.slot,
                                                  .time_ms = now - grace_ms_}) != 0;
       record_credit_ -= 1;
       tick = is_removed ? kNoTick : due.tick;

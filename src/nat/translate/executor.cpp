@@ -1,6 +1,7 @@
 #include "nat/translate/executor.h"
 
 #include "nat/pool/block_reclaimer.h"
+#include "nat/translate/connection_update.h"
 
 namespace ftnat::nat {
 namespace {
@@ -23,19 +24,30 @@ Decision Executor::find(const packet::FlowKey& key, GroupTimeMs now) const {
                               get_later_batch(version.batch, get_policy().get_batch()));
 }
 
-Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool may_create) {
+Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool may_create,
+                           std::uint32_t predicted_slot) {
   const Policy& policy = get_policy();
-  const auto [slot, version] = state_.find_connection(input.key);
+  auto [slot, version] = state_.find_connection(input.key, predicted_slot);
+  StateRecord record{
+      .subscriber = version.row.subscriber, .input = input, .predicted_slot = slot, .time_ms = now};
   if (slot == kNoSlot) {
     const Decision located = locate_subscriber(state_, input.key);
     if (located.drop_reason != packet::DropReason::kNone) return located;
     if (!may_create && is_outbound_opening(input)) return {.drop_reason = packet::DropReason::kOverload};
-    return process_locked({.subscriber = located.subscriber, .input = input, .time_ms = now}, may_create);
+    record.subscriber = located.subscriber;
+    return process_locked(record, may_create);
   }
   if (!input.is_hint && version.row.is_steady(input, now, policy.get_timeouts()))
     return get_passing_decision(version.row, input.key.side,
                                 get_later_batch(version.batch, policy.get_batch()));
-  return process_locked({.subscriber = version.row.subscriber, .input = input, .time_ms = now}, may_create);
+  Decision decision;
+  const auto log_record = [&](Bytes bytes, BatchIndex dependency, const Connection& connection) {
+    decision = get_passing_decision(connection, input.key.side, stream_.append(bytes, dependency));
+    return decision.required_batch;
+  };
+  if (stream_.has_space(kMaxStateRecordBytes) && try_update_connection(state_, writer_, record, log_record))
+    return decision;
+  return process_locked(record, may_create);
 }
 
 Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
@@ -63,7 +75,7 @@ Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
   return {.subscriber = *subscriber};
 }
 
-Decision Executor::process_locked(StateRecord record, bool may_create) {
+Decision Executor::process_locked(StateRecord& record, bool may_create) {
   Decision decision;
   bool needs_reservation = false;
   // No mapping is refused while a reservation can give way.

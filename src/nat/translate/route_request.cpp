@@ -4,7 +4,7 @@ namespace ftnat::nat {
 namespace {
 
 LocalVerdict refuse_unless_stale(packet::DropReason reason) {
-  return {.kind = LocalVerdict::Kind::kRefusedUnlessStale, .route = {.drop_reason = reason}};
+  return {.kind = LocalVerdict::Kind::kRefusedUnlessStale, .drop_reason = reason};
 }
 
 LocalVerdict judge_without_connection(const NatState& state, const RouteRequest& request,
@@ -13,12 +13,12 @@ LocalVerdict judge_without_connection(const NatState& state, const RouteRequest&
   const Decision located = locate_subscriber(state, key);
   if (located.drop_reason != packet::DropReason::kNone) {
     if (key.side == Side::kOutside) return refuse_unless_stale(located.drop_reason);
-    return {.kind = LocalVerdict::Kind::kDecided, .route = {.drop_reason = located.drop_reason}};
+    return {.kind = LocalVerdict::Kind::kDecided, .drop_reason = located.drop_reason};
   }
   if (!request.has_flag(RouteRequest::kMayCreate) && is_outbound_opening(request.input)) {
     // Only a SYN shows by itself that its connection is new.
     if (key.protocol != packet::Protocol::kTcp) return refuse_unless_stale(packet::DropReason::kOverload);
-    return {.kind = LocalVerdict::Kind::kDecided, .route = {.drop_reason = packet::DropReason::kOverload}};
+    return {.kind = LocalVerdict::Kind::kDecided, .drop_reason = packet::DropReason::kOverload};
   }
   if (key.side == Side::kOutside &&
       !state.get_policy().find_static_mapping(key.side, key.protocol, {key.local_address, key.local_port})) {
@@ -42,7 +42,7 @@ bool is_own_destination(const NatState& state, const packet::FlowKey& key) {
 // An ICMP error changes no state (RFC 5508 REQ-6). Only its quote is judged (RFC 4787 REQ-12a), since a
 // router on either side may have any address.
 Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,
-                   GroupTimeMs now_ms) {
+                   GroupTimeMs now_ms, std::uint32_t predicted_slot) {
   const Policy& policy = executor.get_policy();
   const bool is_icmp_error = request.has_flag(RouteRequest::kIsIcmpError);
   packet::FlowInput input = request.input;
@@ -51,8 +51,9 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
   Route route{.required_batch = policy.get_batch()};
   const auto run_leg = [&](std::optional<Route::Leg>& leg) {
     const Decision decision =
-        is_icmp_error ? executor.find(key, now_ms)
-                      : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate));
+        is_icmp_error
+            ? executor.find(key, now_ms)
+            : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate), predicted_slot);
     // A packet that waited for a later batch than its connection does would run after the next one.
     route.required_batch = decision.drop_reason == packet::DropReason::kDiskWait
                                ? decision.required_batch
@@ -89,26 +90,20 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
 }
 
 LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, GroupTimeMs now_ms,
-                           BatchIndex readable_batch) {
+                           BatchIndex readable_batch, std::uint32_t predicted_slot) {
   if (request.has_flag(RouteRequest::kIsIcmpError | RouteRequest::kLeavesAsFragments)) return {};
   const packet::FlowInput& input = request.input;
   const Side side = input.key.side;
-  const auto [slot, version] = state.find_connection(input.key);
+  auto [slot, version] = state.find_connection(input.key, predicted_slot);
   if (slot == kNoSlot) return judge_without_connection(state, request, readable_batch);
-  Connection connection = version.row;
+  Connection& connection = version.row;
   LocalVerdict verdict{.subscriber = connection.subscriber};
   if (version.batch > readable_batch || connection.has_flag(Connection::kHairpin)) return verdict;
   const TimeoutTable& timeouts = state.get_policy().get_timeouts();
   if (connection.is_steady(input, now_ms, timeouts)) {
     verdict.kind = LocalVerdict::Kind::kDecided;
     verdict.needs_hint = !connection.is_steady_without_hint(input, now_ms, timeouts);
-    // Not one assignment to a conditional expression, from which g++ 12.2 loses the inbound endpoint.
-    const Route::Leg leg{connection.get_local_endpoint(get_opposite(side)), connection.subscriber};
-    if (side == Side::kInside) {
-      verdict.route.outbound = leg;
-    } else {
-      verdict.route.inbound = leg;
-    }
+    verdict.translated = connection.get_local_endpoint(get_opposite(side));
   } else if (side == Side::kOutside && (input.tcp.flags & packet::kTcpSyn) == 0 &&
              connection.is_live(now_ms) &&
              connection.advance(input, now_ms, timeouts) == packet::DropReason::kTcpOutOfWindow) {

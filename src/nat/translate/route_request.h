@@ -34,24 +34,37 @@ bool is_own_destination(const NatState& state, const packet::FlowKey& key);
 
 // On the primary. After DropReason::kDiskWait, it can be repeated once the route's required_batch is durable.
 Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,
-                   GroupTimeMs now_ms);
+                   GroupTimeMs now_ms, std::uint32_t predicted_slot = kNoSlot);
 
 // What a node can tell from its own rows, which may be up to one read lease old.
 struct LocalVerdict {
   enum class Kind : std::uint8_t {
     kDecided,
-    kRefusedUnlessStale,  // The route's refusal is final only if the rows are newer than the packet.
+    kRefusedUnlessStale,  // The refusal is final only if the rows are newer than the packet.
     kNeedsPrimary,
   };
 
   Kind kind = Kind::kNeedsPrimary;
   bool needs_hint = false;              // With kDecided.
   std::uint32_t subscriber = kNoIndex;  // If it is known.
-  Route route;
+  packet::DropReason drop_reason = packet::DropReason::kNone;
+  Endpoint translated;  // With kDecided and no drop_reason.
+
+  // Fills a new `route`, for a packet that arrived on `side`.
+  void fill_route(Side side, Route& route) const {
+    route.drop_reason = drop_reason;
+    if (kind != Kind::kDecided || drop_reason != packet::DropReason::kNone) return;
+    // Not one assignment to a conditional expression, from which g++ 12.2 loses the inbound endpoint.
+    if (side == Side::kInside) {
+      route.outbound = {translated, subscriber};
+    } else {
+      route.inbound = {translated, subscriber};
+    }
+  }
 };
 
 // Changes nothing, and uses no row of a batch after readable_batch. now_ms is not before the group clock.
 LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, GroupTimeMs now_ms,
-                           BatchIndex readable_batch);
+                           BatchIndex readable_batch, std::uint32_t predicted_slot = kNoSlot);
 
 }  // namespace ftnat::nat

@@ -56,7 +56,7 @@ bool Transaction::plan(CreationMode mode) {
 }
 
 bool Transaction::find_own_connection() {
-  const FoundConnection found = state_.find_connection(record_.input.key);
+  const FoundConnection found = state_.find_connection(record_.input.key, record_.predicted_slot);
   if (found.slot == kNoSlot || found.version.row.subscriber != record_.subscriber) return false;
   changes_.slot = found.slot;
   changes_.old_connection = changes_.connection = found.version.row;
