@@ -1,46 +1,66 @@
 #include "base/thread_pool.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace ftnat {
 
 void ThreadPool::run_tasks(std::size_t task_count, std::size_t thread_count, std::span<const int> cpus,
                            const TaskFunction& run_task) {
-  thread_count = std::min(thread_count, task_count);
-  if (thread_count > 1 && (threads_.size() + 1 < thread_count || !std::ranges::equal(cpus, cpus_))) {
-    while (threads_.size() + 1 < thread_count)
-      threads_.emplace_back(std::bind_front(&ThreadPool::serve_tasks, this), threads_.size() + 1);
+  if (task_count == 1) return run_task(0, 0);
+  run_task_ = &run_task;
+  unfinished_count_ = task_count;
+  unstarted_count_ = task_count;
+  if (thread_count > 1) wake_threads(thread_count - 1, cpus);
+  while (try_run_task_as(0)) {
+  }
+  for (SpinWait wait; unfinished_count_ != 0;) wait.pause();
+}
+
+bool ThreadPool::try_run_task() {
+  if (unstarted_count_ == 0) return false;
+  std::uint64_t indexes = free_indexes_;
+  do {
+    if (indexes == 0) return false;
+  } while (!free_indexes_.compare_exchange_weak(indexes, indexes & (indexes - 1)));
+  const int thread_index = std::countr_zero(indexes);
+  const bool has_run = try_run_task_as(thread_index);
+  free_indexes_ |= std::uint64_t{1} << thread_index;
+  return has_run;
+}
+
+bool ThreadPool::try_run_task_as(std::size_t thread_index) {
+  std::size_t count = unstarted_count_;
+  do {
+    if (count == 0) return false;
+  } while (!unstarted_count_.compare_exchange_weak(count, count - 1));
+  (*run_task_)(count - 1, thread_index);
+  --unfinished_count_;
+  return true;
+}
+
+void ThreadPool::wake_threads(std::size_t count, std::span<const int> cpus) {
+  if (threads_.size() < count || !std::ranges::equal(cpus, cpus_)) {
+    while (threads_.size() < count) threads_.emplace_back(std::bind_front(&ThreadPool::serve_tasks, this));
     cpus_.assign(cpus.begin(), cpus.end());
     for (std::jthread& thread : threads_) pin_thread(thread.native_handle(), cpus);
   }
-  std::unique_lock lock(mutex_);
-  run_task_ = &run_task;
-  task_count_ = task_count;
-  thread_count_ = thread_count;
-  started_count_ = finished_count_ = 0;
-  if (thread_count > 1) {
-    lock.unlock();
-    tasks_added_.notify_all();
-    lock.lock();
+  {
+    const std::lock_guard guard(mutex_);
+    wake_count_ = count;
   }
-  run_unstarted_tasks(lock, 0);
-  tasks_finished_.wait(lock, [this] { return finished_count_ == task_count_; });
+  for (; count > 0; --count) wake_condition_.notify_one();
 }
 
-void ThreadPool::serve_tasks(const std::stop_token& stop_token, std::size_t thread_index) {
+void ThreadPool::serve_tasks(const std::stop_token& stop_token) {
+  configure_thread(thread_name_, {});
   std::unique_lock lock(mutex_);
-  while (tasks_added_.wait(lock, stop_token, [&] { return has_task_for(thread_index); }))
-    run_unstarted_tasks(lock, thread_index);
-}
-
-void ThreadPool::run_unstarted_tasks(std::unique_lock<std::mutex>& lock, std::size_t thread_index) {
-  while (has_task_for(thread_index)) {
-    const std::size_t task_index = started_count_++;
-    const TaskFunction& run_task = *run_task_;
+  while (wake_condition_.wait(lock, stop_token, [this] { return wake_count_ > 0; })) {
+    --wake_count_;
     lock.unlock();
-    run_task(task_index, thread_index);
+    while (try_run_task()) {
+    }
     lock.lock();
-    if (++finished_count_ == task_count_) tasks_finished_.notify_one();
   }
 }
 

@@ -1,4 +1,5 @@
-// Threads that help one caller with a millisecond of work, for which starting them would take too long.
+// Divides a millisecond of one caller's work among threads that already exist: the pool's own, and any other
+// that has time to spare.
 #pragma once
 
 #include <condition_variable>
@@ -9,34 +10,42 @@
 #include <vector>
 
 #include "base/threads.h"
+#include "base/types.h"
 
 namespace ftnat {
 
 class ThreadPool {
  public:
+  // Tasks that run at the same time have different thread indexes, below max_thread_count.
   using TaskFunction = std::function<void(std::size_t task_index, std::size_t thread_index)>;
 
-  // Calls run_task for each index below task_count, on at most thread_count threads, of which the caller is
-  // number 0. The others run on `cpus`, if there are any. The caller waits only for tasks that have started,
+  // max_thread_count is 1 to 64.
+  ThreadPool(std::string thread_name, std::size_t max_thread_count)
+      : thread_name_(std::move(thread_name)),
+        free_indexes_(UINT64_MAX >> (64 - max_thread_count) & ~std::uint64_t{1}) {}
+
+  // Calls run_task for each index below task_count. The caller has thread index 0, and wakes thread_count - 1
+  // of the pool's threads, which run on `cpus` if there are any. It waits only for tasks that have started,
   // so a thread that gets no CPU delays nothing.
   void run_tasks(std::size_t task_count, std::size_t thread_count, std::span<const int> cpus,
                  const TaskFunction& run_task);
+  // For any thread. Runs one task of the current run_tasks(), if one is left. Never blocks.
+  bool try_run_task();
 
  private:
-  [[nodiscard]] bool has_task_for(std::size_t thread_index) const {
-    return started_count_ < task_count_ && thread_index < thread_count_;
-  }
-  void serve_tasks(const std::stop_token& stop_token, std::size_t thread_index);
-  void run_unstarted_tasks(std::unique_lock<std::mutex>& lock, std::size_t thread_index);
+  bool try_run_task_as(std::size_t thread_index);
+  void wake_threads(std::size_t count, std::span<const int> cpus);
+  void serve_tasks(const std::stop_token& stop_token);
 
-  std::mutex mutex_;
-  std::condition_variable_any tasks_added_;
-  std::condition_variable tasks_finished_;
-  const TaskFunction* run_task_ GUARDED_BY(mutex_) = nullptr;
-  std::size_t task_count_ GUARDED_BY(mutex_) = 0;
-  std::size_t thread_count_ GUARDED_BY(mutex_) = 0;
-  std::size_t started_count_ GUARDED_BY(mutex_) = 0;
-  std::size_t finished_count_ GUARDED_BY(mutex_) = 0;
+  const std::string thread_name_;
+  // These three are sequentially consistent: they pass run_task_, and the tasks' data, between threads.
+  alignas(kCacheLineBytes) std::atomic<std::size_t> unstarted_count_{0};
+  std::atomic<std::size_t> unfinished_count_{0};
+  std::atomic<std::uint64_t> free_indexes_;
+  const TaskFunction* run_task_ = nullptr;
+  alignas(kCacheLineBytes) std::mutex mutex_;
+  std::condition_variable_any wake_condition_;
+  std::size_t wake_count_ GUARDED_BY(mutex_) = 0;
   std::vector<int> cpus_;              // Of threads_.
   std::vector<std::jthread> threads_;  // Last, so that they end first.
 };

@@ -21,6 +21,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
                nat::FragmentCache& fragments, std::uint64_t node_id, std::size_t index)
     : index_(index),
       gate_(environment.state.worker_gate),
+      replay_pool_(environment.state.replay_pool),
       permission_(environment.permission),
       clock_(environment.clock),
       link_feedback_(link_feedback),
@@ -45,6 +46,7 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   const bool has_messages = read_inbox();
   if (has_messages) link_feedback_.report_work();  // The link task may have more for the emptied inbox.
   bool has_worked = receive_frames(now_ns) || has_messages;
+  const bool has_short_queue = unjudged_count_ < kBacklogBurstSize;
   // A frame or a request is judged at a time after its arrival, however long this thread was descheduled.
   if (has_worked) last_input_ns_ = now_ns = clock_.get_monotonic_ns();
   has_worked |= server_.deliver_own_answers(client_);
@@ -59,6 +61,10 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   request_delay_ns_.set(std::min(client_.get_delay_ns(now_ns), now_ns - last_pause_ns_));
   if (has_stopped_receiving(now_ns))
     is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts());
+  if (has_short_queue && replay_pool_.try_run_task()) {
+    log::StallTimer::take_total_ns();  // Not of a burst.
+    has_worked = true;
+  }
   const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
   wait_reason_ = wait.reason;
   return now_ns + wait.timeout_ns;

@@ -1,5 +1,5 @@
 // One worker, on any node. A step receives a burst, judges it, runs requests if the node is the primary, and
-// transmits what the EmitPermission allows.
+// transmits what the EmitPermission allows. On a replica, a worker with time to spare helps with replay.
 //
 //   port --> LoadShedder --> BurstProcessor --steady--> OutputQueue --> port
 //                              |        ^
@@ -78,6 +78,7 @@ class Worker final : public Task {
 
   const std::size_t index_;
   log::WorkerGate& gate_;
+  ThreadPool& replay_pool_;
   const EmitPermission& permission_;
   const Clock& clock_;
   LinkFeedback& link_feedback_;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMaxBytesPerThread = std::size_t{512} << 10;
 constexpr std::size_t kMinBytesPerThread = std::size_t{48} << 10;
 constexpr std::size_t kMinBytesPerDivision = std::size_t{512} << 10;
+// About 130 us, for which a worker that runs a lane leaves its packets waiting.
+constexpr std::size_t kMinBytesPerLane = std::size_t{24} << 10;
 // A thread that starts late then leaves part of its share to the others.
 constexpr std::size_t kLanesPerThread = 4;
 
@@ -95,12 +97,15 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   if (state_.share_policy() == nullptr) return false;
   const std::size_t thread_count =
       std::min({options.thread_count, state_.get_writer_count(), size_bytes / kMinBytesPerThread + 1});
-  const std::size_t lane_count = thread_count == 1 ? 1 : thread_count * kLanesPerThread;
+  const std::size_t lane_count = thread_count == 1 && !options.uses_idle_workers
+                                     ? 1
+                                     : std::clamp<std::size_t>(size_bytes / kMinBytesPerLane, 1,
+                                                               state_.get_writer_count() * kLanesPerThread);
   const auto divisions =
       get_first_elements(divisions_, std::min(thread_count, size_bytes / kMinBytesPerDivision + 1));
   const auto lanes = get_first_elements(lanes_, lane_count);
   std::atomic<bool> is_valid = true;  // The pool orders all other data.
-  thread_pool_.run_tasks(
+  state_.replay_pool.run_tasks(
       divisions.size(), thread_count, options.cpus, [&](std::size_t index, std::size_t /*thread_index*/) {
         const std::size_t first = batches.size() * index / divisions.size();
         const std::size_t end = batches.size() * (index + 1) / divisions.size();
@@ -108,13 +113,15 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
           is_valid = false;
       });
   if (!is_valid) return false;
-  thread_pool_.run_tasks(lane_count, thread_count, options.cpus, [&](std::size_t index, std::size_t writer) {
-    lanes[index].waiting.clear();
-    lanes[index].deferred.clear();
-    for (Division& division : divisions) {
-      if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer)) is_valid = false;
-    }
-  });
+  state_.replay_pool.run_tasks(
+      lane_count, thread_count, options.cpus, [&](std::size_t index, std::size_t writer) {
+        lanes[index].waiting.clear();
+        lanes[index].deferred.clear();
+        for (Division& division : divisions) {
+          if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer))
+            is_valid = false;
+        }
+      });
   for (const Division& division : divisions) {
     for (const RecordList& records : std::span(division.lane_records).first(lane_count))
       record_count_ += records.size();

@@ -9,15 +9,15 @@
 
 #include <future>
 
-#include "base/thread_pool.h"
 #include "nat/state/state.h"
 #include "recovery/record_prefetcher.h"
 
 namespace ftnat::recovery {
 
 struct ReplayOptions {
-  std::size_t thread_count = 1;  // At most; a short log uses fewer. They take the writer indexes from 0.
-  std::vector<int> cpus;         // For the threads other than the caller's. Empty: not pinned.
+  std::size_t thread_count = 1;    // At most; a short log uses fewer.
+  std::vector<int> cpus;           // For the threads other than the caller's. Empty: not pinned.
+  bool uses_idle_workers = false;  // Divides the work even for one thread.
 };
 
 // Applies a record whose turn has come. Returns false if it does not fit the state.
@@ -72,7 +72,6 @@ class LogApplier {
   std::shared_ptr<nat::Policy>
       compiled_policy_;  // Of the batch at compiled_position_. Null if it is invalid.
   std::uint64_t record_count_ = 0;
-  ThreadPool thread_pool_;
 };
 
 }  // namespace ftnat::recovery

@@ -164,6 +164,7 @@ bool ReplayDriver::replay_hot() {
   const auto lag_records = static_cast<std::size_t>(
       static_cast<double>(log_.count_bytes_after(state_.get_applied_batch())) * records_per_byte_);
   recovery::ReplayOptions options = options_.background_replay;
+  options.uses_idle_workers = options.thread_count > 1;
   options.thread_count = std::min(options.thread_count, 1 + lag_records / kLagRecordsPerThread);
   return replay_batches(dispatcher_.get_committed_batch(), options.thread_count * kStepBytesPerThread,
                         options);

@@ -35,6 +35,7 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomS
                 create_capture(layout, writer_count)},
                log::UndoLog(writer_count)},
       worker_gate(writer_count),
+      replay_pool("replay", writer_count),
       counters(get_traffic_counter(numbering.get_count(), Side::kInside)),
       subscribers(kSubscriberTable, numbering.get_count(), captures),
       reservations(kReservationTable, numbering.get_count(), captures),

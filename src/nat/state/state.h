@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/thread_pool.h"
 #include "log/worker_gate.h"
 #include "nat/policy/rule_compiler.h"
 #include "nat/pool/port_pool.h"
@@ -98,6 +99,7 @@ class NatState {
   const AddressNumbering numbering;
   log::CaptureSet captures;
   log::WorkerGate worker_gate;
+  ThreadPool replay_pool;  // Its thread indexes are writer indexes.
   CounterTable counters;
   SubscriberTable subscribers;
   ReservationTable reservations;
