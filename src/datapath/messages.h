@@ -113,6 +113,13 @@ class MessageQueue {
     for (const Bytes part : {get_object_bytes(header), body})
       bytes_.insert(bytes_.end(), part.begin(), part.end());
   }
+  // A holder bounds its unanswered counts, but keeps sending hints, and requests in place of expired ones.
+  // Those that find the queue full are left to expire too.
+  void push_request(const MessageHeader& header, Bytes body) {
+    constexpr std::size_t kCapacityBytes = std::size_t{16} << 20;
+    if (header.kind == MessageKind::kCounts || get_bytes().size() < kCapacityBytes)
+      push_message(header, body);
+  }
   // The queue is not empty. The body is valid until the next push_message().
   [[nodiscard]] Message get_first() const {
     const auto header = load_unaligned<MessageHeader>(&bytes_[first_byte_]);

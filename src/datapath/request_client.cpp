@@ -50,7 +50,7 @@ void RequestClient::send_message(MessageKind kind, RequestSequence sequence, Byt
   header_.kind = kind;
   header_.sequence = sequence;
   (group::get_epoch_owner(header_.epoch) == header_.holder.node ? own_server_ : outbox_)
-      .push_message(header_, body);
+      .push_request(header_, body);
 }
 
 void RequestClient::handle_answer(const Answer& answer) {

@@ -19,8 +19,6 @@ constexpr std::size_t kMaxBacklogBytes = std::size_t{4} << 20;  // About what th
 // A step serves a little more than its own burst can add, so that a backlog does not delay the steady
 // packets.
 constexpr std::size_t kMaxStepBytes = kMaxRequestsPerMessage * sizeof(Request) * 5 / 4;
-// A holder bounds its unanswered counts, but keeps sending hints, and requests in place of expired ones.
-constexpr std::size_t kBacklogCapacityBytes = std::size_t{16} << 20;
 
 bool is_hint(const Request& request) { return request.route_request.has_flag(nat::RouteRequest::kIsHint); }
 
@@ -46,11 +44,6 @@ RequestServer::RequestServer(const WorkerEnvironment& environment, nat::Identifi
       detector_(double{kMaxStepBytes} / kMaxBacklogBytes) {
   requests_.reserve(kMaxRequestsPerMessage);
   answers_.reserve(kMaxAnswersPerRecord);
-}
-
-void RequestServer::add_message(const MessageHeader& header, Bytes body) {
-  if (header.kind == MessageKind::kCounts || backlog_.get_bytes().size() < kBacklogCapacityBytes)
-    backlog_.push_message(header, body);
 }
 
 bool RequestServer::run_step(MonotonicNs now_ns) {

@@ -27,9 +27,6 @@ class RequestServer {
 
   // The kPackets and kCounts messages that have not run yet.
   [[nodiscard]] MessageQueue& get_backlog() { return backlog_; }
-  // Adds a peer's message to the backlog. If that is full, packet requests are left to expire at their
-  // holder.
-  void add_message(const MessageHeader& header, Bytes body);
   // Whether run_step() could have anything to do.
   [[nodiscard]] bool is_active() const { return is_writing_ || permission_.get_writable_epoch() != 0; }
   // Call it within a burst of the WorkerGate. Returns whether there was work.

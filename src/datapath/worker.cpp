@@ -84,7 +84,7 @@ bool Worker::read_inbox() {
     } else if (header.kind == MessageKind::kFragments) {
       processor_.add_fragment_reports(header.holder.node, body);
     } else {
-      server_.add_message(header, body);
+      server_.get_backlog().push_request(header, body);
     }
   });
 }

@@ -103,6 +103,17 @@ TEST_P(WorkerTest, BoundsTheRequestsThatItCannotRun) {
   EXPECT_EQ(node_.network.reset_count, 0U);
 }
 
+// The primary keeps its lease while its only replica answers heartbeats but stores no batch.
+TEST_P(WorkerTest, BoundsItsOwnRequestsThatItCannotRun) {
+  node_.controller.set_writable_epoch(0);
+  for (std::size_t bytes = 0; bytes < std::size_t{18} << 20; bytes += kMaxBurstSize * sizeof(Request)) {
+    for (std::size_t count = 0; count < kMaxBurstSize; ++count) add_packet(1000);
+    advance_time(0);
+    for (int half = 0; half < 2; ++half) advance_time(kHoldLimitNs / 2 + 1);
+  }
+  EXPECT_LT(node_.worker.get_server().get_backlog().get_bytes().size(), std::size_t{17} << 20);
+}
+
 TEST_P(WorkerTest, NoValueInAPeersRequestStopsTheWorker) {
   std::mt19937 random(1);
   for (std::uint32_t count = 0; count < 20'000; ++count) {
