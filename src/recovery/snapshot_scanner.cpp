@@ -55,7 +55,8 @@ void SnapshotScanner::write_start() {
   policy.insert(policy.end(), staged_rules.begin(), staged_rules.end());
   size_bytes_ += sizeof info_ + policy.size();
   buffer_.resize(std::max(size_bytes_, sizeof(ChunkHeader) + 2 * chunk_entry_count_ * kMaxEntryBytes));
-  std::ranges::copy(policy, std::ranges::copy(get_object_bytes(info_), &buffer_[sizeof(ChunkHeader)]).out);
+  std::memcpy(&buffer_[sizeof(ChunkHeader)], &info_, sizeof info_);
+  std::memcpy(&buffer_[sizeof(ChunkHeader) + sizeof info_], policy.data(), policy.size());
   next_kind_ = ChunkKind::kRows;
 }
 

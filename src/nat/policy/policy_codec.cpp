@@ -23,7 +23,13 @@ struct List {
 
   void save(cereal::BinaryOutputArchive& archive) const {
     archive(static_cast<std::uint32_t>(elements.size()));
-    for (const Element& element : elements) archive(element);
+    // A snapshot's receiver times out while this runs, and an archive call for each of millions of elements
+    // is slow.
+    if constexpr (std::is_same_v<Element, PortRange>) {
+      archive(cereal::binary_data(elements.data(), elements.size() * sizeof(PortRange)));
+    } else {
+      for (const Element& element : elements) archive(element);
+    }
   }
   void load(cereal::BinaryInputArchive& archive) {
     constexpr std::uint32_t kMaxReservedCount = 4096;
@@ -53,7 +59,8 @@ std::vector<std::uint8_t> write_archive(Write write) {
   std::ostringstream stream;
   cereal::BinaryOutputArchive archive(stream);
   write(archive);
-  return {stream.view().begin(), stream.view().end()};
+  const auto* data = reinterpret_cast<const std::uint8_t*>(stream.view().data());
+  return {data, data + stream.view().size()};
 }
 
 // Calls read(archive). Returns false if `bytes` are too few or invalid.
