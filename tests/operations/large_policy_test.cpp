@@ -9,7 +9,10 @@ namespace {
 
 class OperationsLargePolicy : public RunningGroup, public testing::WithParamInterface<config::Standby> {
  protected:
-  OperationsLargePolicy() { config_.replication.standby = GetParam(); }
+  OperationsLargePolicy() {
+    config_.replication.standby = GetParam();
+    protection_timeout_s_ = 120;  // Under TSan, parsing and compiling the rules alone take 20 s.
+  }
 
   [[nodiscard]] Datagram get_denied_request(std::uint32_t subscriber) const {
     return {make_requests(subscriber, 1)[0].source,

@@ -97,7 +97,8 @@ NodeIndex RunningGroup::wait_until_protected() {
     }
     return primary != kGroupSize;
   };
-  if (!wait_until(is_protected)) throw std::runtime_error("the group did not become protected");
+  if (!wait_until(is_protected, protection_timeout_s_))
+    throw std::runtime_error("the group did not become protected");
   return primary;
 }
 
