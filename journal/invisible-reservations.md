@@ -61,6 +61,19 @@ alternated, with the first version:
 | `thirty-crashes.toml` with five crashes: waits | 1,321, 1,362, 1,398 | 37, 33, 20 |
 | Its longest outage at a 200 ms lease, ms | 201, 198, 207 | 206, 202, 214 |
 
+## The remaining waits
+
+A subscriber whose mappings would fit fewer blocks dropped its synced reservations in the last block at once, so a mapping in the next few milliseconds waited. Now only
+new reservations move. Of 100,000 connections, with a sync every 10 ms:
+
+| Mean mappings of a subscriber | 40 | 60 | 100 | 250 | 900 |
+| --- | --- | --- | --- | --- | --- |
+| Waits, before and after | 0, 0 | 14, 4 | 2, 0 | 18, 3 | 17, 8 |
+| Allocated blocks of each | 1.01, 1.01 | 1.98, 1.99 | 2.03, 2.04 | 4.97, 4.97 | 16.63, 16.75 |
+
+A mapping still waits if the only free port of its subscriber's blocks was freed within the last sync. Taking the spare block instead would allocate a block
+that a pool without reservations does not need.
+
 ## The 500 ms
 
 The durable batch is the second highest synced one while two disks count. A crashed node's disk counted until it had lagged by 500 ms.

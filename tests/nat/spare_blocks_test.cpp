@@ -65,6 +65,26 @@ TEST_F(SpareBlocks, KeepAPoolThatIs85PercentFullFromWaiting) {
   EXPECT_EQ(nat_->get_executor().get_disk_wait_count(), 0);
 }
 
+// Each subscriber has about 250 mappings, so its fifth block drains and fills again and again.
+TEST_F(SpareBlocks, ADrainingBlockKeepsItsSyncedReservations) {
+  constexpr std::uint32_t kSubscriberCount = 32;
+  constexpr int kConnectionCount = 100'000;
+  settings_.timeouts = {.udp_ms = 35'000, .port_block_quarantine_ms = 120'000};
+  start_nat();
+  run_idle(100);
+  std::mt19937 random(1);
+  for (int index = 0; index < kConnectionCount; ++index) {
+    const std::uint32_t subscriber = random() % kSubscriberCount;
+    send(subscriber, random());
+    if (index % 2 == 0) continue;
+    sync_disks();
+    now_ += 10;
+    while (!sweeper_->sweep_all(now_)) seal_batch();
+  }
+  EXPECT_LT(nat_->get_executor().get_disk_wait_count(), kConnectionCount / 10'000);
+  EXPECT_LE(get_pool().count_allocated_blocks(0), 5 * kSubscriberCount);
+}
+
 TEST_F(SpareBlocks, GoFirstToSubscribersThatHaveBeenActive) {
   start_nat();
   run_idle(100);

@@ -74,14 +74,12 @@ void PortTransaction::drop_reservations() {
   reservation_batch_ = kMaxBatchIndex;
 }
 
-// Ports in a spare block, or one after last_needed_block, were reserved in case the others filled up.
-void PortTransaction::drop_surplus_reservations(std::uint32_t last_needed_block) {
-  const ReservedPorts& set = changes_.reservations.sets[0];
-  if (set.bits == 0 || !is_surplus(pool_.get_block(set.group), last_needed_block)) return;
-  const ReservedPorts& next_set = changes_.reservations.sets[1];
-  for (const GroupPorts ports :
-       {GroupPorts{next_set.group, next_set.bits}, find_free_ports(0, 1, last_needed_block)}) {
-    if (ports.bits != 0 && !is_surplus(pool_.get_block(ports.group), last_needed_block)) drop_reservations();
+// Ports in a spare block were reserved in case the others filled up.
+void PortTransaction::drop_surplus_reservations() {
+  const auto& [set, next_set] = changes_.reservations.sets;
+  if (set.bits == 0 || pool_.is_allocated(pool_.get_block(set.group))) return;
+  for (const GroupPorts ports : {GroupPorts{next_set.group, next_set.bits}, find_free_ports(0, 1)}) {
+    if (ports.bits != 0 && pool_.is_allocated(pool_.get_block(ports.group))) drop_reservations();
   }
 }
 
@@ -138,7 +136,7 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   const std::uint64_t hash =
       compute_port_hash(get_policy(), {key.local_address, key.local_port}, changes_.subscriber.sequence);
   if (get_usage().port_count.get() == 0) leave_overloaded_address(hash, is_replay);
-  drop_surplus_reservations(kNoIndex);
+  drop_surplus_reservations();
   ReservedPorts& set = changes_.reservations.sets[0];
   GroupPorts ports = set.bits != 0 ? GroupPorts{set.group, set.bits} : find_free_ports(hash, 1);
   if (ports.bits == 0) {
@@ -165,7 +163,7 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
 bool PortTransaction::plan_reservation(bool is_replay) {
   load_reservations();
   const std::uint32_t last_needed_block = find_last_needed_block();
-  drop_surplus_reservations(last_needed_block);
+  drop_surplus_reservations();
   const std::uint32_t port_count = get_usage().port_count.get();
   if (port_count != 0) changes_.reservations.active_tick = get_tick_after(record_.time_ms);
   const std::int64_t quota = get_policy().get_settings().max_ports_per_subscriber;

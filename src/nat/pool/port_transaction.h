@@ -55,12 +55,9 @@ class PortTransaction {
   }
   void load_reservations();
   void drop_reservations();
-  void drop_surplus_reservations(std::uint32_t last_needed_block);
+  void drop_surplus_reservations();
   [[nodiscard]] bool is_on_paired_address(std::uint32_t block) const {
     return pool_.get_address_index(block) == changes_.subscriber.paired_address - 1;
-  }
-  [[nodiscard]] bool is_surplus(std::uint32_t block, std::uint32_t last_needed_block) const {
-    return block > last_needed_block || !pool_.is_allocated(block);
   }
   [[nodiscard]] std::uint64_t get_free_ports(std::uint32_t group) const;
   [[nodiscard]] GroupPorts find_free_ports(std::uint64_t hash, int expected_count,
