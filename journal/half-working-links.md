@@ -62,3 +62,22 @@ With the bench's own faults at `--scale 0.02`, nine faults on the primary gave o
   connections are replaced after 150 ms of silence.
 - The simulator's outage counts from a packet until any later one passes, so established flows hid a stalled log. These faults
   are checked by the time from seal to commit.
+
+## A fault of the primary that only one replica notices
+
+Once replicas forwarded, their requests could wait 170 ms behind a fault of the primary's links, because the log still committed through the
+other replica, whose short Acks passed. The simulator excused that. Without the excuse, and with five link faults in each seed:
+
+| Option | Seeds that fail |
+| --- | --- |
+| No change | 12 of 600: 8 with a small MTU, 4 with 20% loss |
+| The primary hands over whenever one replica is late | Not built: a replica's own bad link would cause elections |
+| Reset a connection that stalls for 20 ms | Not built: it would pass only because simulated handshakes lose no packets |
+| When a replica becomes degraded, send 1 full packet on the other link, or 8 | 13 of 1,200, or 3 |
+| Chosen: one with each heartbeat, while the replica's request is 5 to 60 ms old. It needs no state | 7 of 1,800. One had a small MTU, and led to the two faults below |
+
+With loss, both links can stall in turn for just under the commit timeout, so the excuse remains for loss alone: those packets were up to 13 ms over
+their limit. Two of the 1,800 seeds still fail because the deposed primary, whose stalls come and go, gets traffic a third time.
+
+- A candidate withdrew when its voter followed its previous, withdrawn candidacy, and the voter then did the same with the next. One election used 16 epochs.
+- Each of those epochs doubled the grace period for a lagging log, to 4 s, and only a further election reset it. A second fault went unanswered meanwhile.

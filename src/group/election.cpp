@@ -22,9 +22,11 @@ auto get_rank(NodeIndex node, LogPosition position, bool has_fault) {
   return std::tuple(position, !has_fault, get_epoch_owner(position.epoch) == node, kGroupSize - node);
 }
 
-bool is_electing(const Announcement& state) {
+// A peer that has voted for an epoch which the receiver has not won would vote for the next one too.
+bool is_electing(const Announcement& state, Epoch adopted_epoch) {
   return state.election_state == ElectionState::kPreVoting ||
-         state.election_state == ElectionState::kCandidate;
+         state.election_state == ElectionState::kCandidate ||
+         (state.voted_epoch == state.adopted_epoch && state.voted_epoch > adopted_epoch);
 }
 
 }  // namespace
@@ -94,9 +96,10 @@ void Election::update_commit_lag() {
   if (commit_lag_.is_lagging()) backoff_end_ns_ = now_ns + kCommitBackoffResetNs;
   const bool is_new_epoch = std::exchange(commit_lag_epoch_, epoch) != epoch;
   if (is_new_epoch) {
-    grace_ns_ = now_ns < backoff_end_ns_ ? std::min(2 * grace_ns_ + kCommitTimeoutNs, kMaxCommitGraceNs) : 0;
+    grace_ns_ = std::min(2 * grace_ns_ + kCommitTimeoutNs, kMaxCommitGraceNs);
     grace_end_ns_ = now_ns + grace_ns_;
   }
+  if (now_ns >= backoff_end_ns_) grace_ns_ = grace_end_ns_ = 0;
   const bool expects_commit =
       !is_new_epoch && receiver_.awaits_log(owner) && !heartbeat.has_flag(Heartbeat::kReportsProgress);
   const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
@@ -209,7 +212,7 @@ bool Election::should_be_candidate(bool is_forced) const {
   std::size_t voter_count = 0;
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    if (!is_responsive(peer) || !is_electing(heartbeat.state)) {
+    if (!is_responsive(peer) || !is_electing(heartbeat.state, membership_.get_adopted_epoch())) {
       if (is_forced && membership_.has_recent_echo(peer))
         return false;  // A recovery compares every reachable log.
     } else if (is_forced || heartbeat.state.admission_state == AdmissionState::kVoter) {

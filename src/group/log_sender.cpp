@@ -163,7 +163,6 @@ void LogSender::send_padding_if_due(NodeIndex peer) {
   if (replica.state != SessionState::kStreaming ||
       context_.now_ns - replica.long_message_ns < kPaddingIntervalNs)
     return;
-  static constexpr Padding kPadding;
   context_.network.send_message(peer, get_object_bytes(kPadding), {});
   replica.long_message_ns = context_.now_ns;
 }

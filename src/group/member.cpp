@@ -192,14 +192,26 @@ bool Member::Protocol::is_recovering() const {
 std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   if (!receiver_.is_ready()) return 0;
   const HostBacklog backlog = context_.host.get_backlog();
+  const MonotonicNs request_delay_ns = context_.condition.request_delay_ns;
+  const MonotonicNs limit_ns = context_.get_delay_limit_ns();
   return Heartbeat::kHasState | (backlog.has_replay_lag ? Heartbeat::kHasReplayLag : 0) |
          (context_.condition.is_replay_late ? Heartbeat::kIsReplayLate : 0) |
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
          (membership_.has_recent_echo(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
          (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |
+         (request_delay_ns > limit_ns / 4 && request_delay_ns < 3 * limit_ns ? Heartbeat::kRequestsProbe
+                                                                             : 0) |
          (is_draining_ ? Heartbeat::kIsDraining : 0) |
          (receiver_.awaits_log(peer) ? Heartbeat::kAwaitsLog : 0) |
          (primary_ && explain_primary(*primary_).empty() ? Heartbeat::kIsProtected : 0);
+}
+
+// One replica's requests may be late by a fault of the primary's links that the other's few and short
+// messages still pass. Full packets then stall that link too, so that both replicas give up on the primary.
+bool Member::Protocol::should_probe_link(NodeIndex peer) const {
+  const NodeIndex third_node = kGroupSize - context_.self - peer;
+  return (primary_ || receiver_.get_primary() == peer) && !detector_.is_suspected(third_node) &&
+         membership_.get_heartbeat(third_node).has_flag(Heartbeat::kRequestsProbe);
 }
 
 void Member::Protocol::send_heartbeats() {
@@ -229,6 +241,7 @@ void Member::Protocol::send_heartbeats() {
       heartbeat.sequence = ++heartbeat_sequence_;
       heartbeat.state_flags |= get_state_flags(peer);
       context_.network.send_datagram(peer, get_object_bytes(heartbeat));
+      if (should_probe_link(peer)) context_.network.send_message(peer, get_object_bytes(kPadding), {});
       sent = {heartbeat.state, heartbeat.echo_sent_ns,
               context_.now_ns + context_.heartbeat_interval_ns * (primary_ ? 3 : 2) / 2};
     }

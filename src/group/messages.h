@@ -92,6 +92,8 @@ struct Heartbeat {
   static constexpr std::uint16_t kIsDraining = 1024;
   // HostCondition::is_replay_late. It changes too often to be announced at once.
   static constexpr std::uint16_t kIsReplayLate = 2048;
+  // A request of the sender is about to be late.
+  static constexpr std::uint16_t kRequestsProbe = 4096;
 
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
@@ -153,13 +155,14 @@ struct FragmentsHeader {
   MessageKind kind = MessageKind::kFragments;
 };
 
-// From the primary, and ignored. It fills a packet, so that a link with a too small MTU stalls at once and
+// The receiver ignores it. It fills a packet, so that a link with a too small MTU stalls at once and
 // not at the first burst of traffic.
 struct Padding {
   std::uint32_t version = kGroupProtocolVersion;
   MessageKind kind = MessageKind::kPadding;
   std::array<std::uint8_t, 1492> bytes{};
 };
+inline constexpr Padding kPadding;
 
 // Each returns nothing for another kind, version or size, or for a field that is out of range.
 std::optional<Heartbeat> parse_heartbeat(Bytes payload);

@@ -33,6 +33,7 @@ class Member::Protocol final : public PeerListener {
   void advance_primary(Primary& primary, bool is_recovering);
   void advance_replica(bool is_recovering);
   void advance_operation();
+  [[nodiscard]] bool should_probe_link(NodeIndex peer) const;
   void send_heartbeats();
   void send_steering_heartbeat();
   void advance_lease();

@@ -71,6 +71,21 @@ TEST_F(MemberTest, ACandidateWinsAlthoughItHearsThePrimaryAgain) {
   EXPECT_EQ(get_process(1).get_member().get_adopted_epoch(), 4);
 }
 
+// Node 1 withdraws because node 2 hears the primary once more, and node 2 then votes for the withdrawn epoch.
+TEST_F(MemberTest, AWastedVoteDoesNotWasteTheNext) {
+  start_group({.election_timeout_ms = 4});
+  world_.is_traffic_paused = true;
+  world_.links[1][2].extra_delay_ns = world_.links[2][1].extra_delay_ns = 8 * kMillisecondNs;
+  run_rounds(2);
+  world_.links[0][1].drops_datagrams = true;
+  for (const auto& [drops_datagrams, duration_ms] : {std::pair(true, 6), {false, 2}, {true, 50}}) {
+    world_.links[0][2].drops_datagrams = drops_datagrams;
+    world_.scheduler.run_for(duration_ms * kMillisecondNs);
+  }
+  EXPECT_EQ(get_status(1).role, group::Role::kPrimary);
+  EXPECT_EQ(get_status(2).adopted_epoch, 7);
+}
+
 TEST_F(MemberTest, AFormerPrimaryStaysIneligibleAfterAWastedVote) {
   start_group({.delay_ns = 700 * kMicrosecondNs});
   ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
@@ -122,6 +137,17 @@ TEST_F(CommitLagTest, SmallMtuIsFoundBeforeABatchExceedsIt) {
                                250 * kMillisecondNs));
 }
 
+// Node 2 sends only Acks, which pass, so the log commits while the requests of node 1 wait.
+TEST_F(CommitLagTest, APrimaryThatReceivesNoLongPacketIsReplacedWhenOneReplicaSendsRequests) {
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 1 << 20});
+  run_rounds(24);
+  world_.stray_node = 1;
+  world_.change_links(0, false, true, [](Link& link) { link.max_message_bytes = sizeof(group::Ack); });
+  world_.scheduler.schedule(5 * kMillisecondNs, [this] { world_.stray_node = 0; });
+  EXPECT_TRUE(world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; },
+                               50 * kMillisecondNs));
+}
+
 TEST_F(CommitLagTest, EachNewFaultIsHandled) {
   start_group();
   for (int count = 0; count < 5; ++count) {
@@ -143,6 +169,20 @@ TEST_F(CommitLagTest, ElectionsBackOffOnANetworkThatIsTooSlowEverywhere) {
   world_.scheduler.run_for(3 * kSecondNs);
   EXPECT_LE(world_.log_checker.get_epoch_count(), epoch_count + 1);
   EXPECT_GT(world_.log_checker.get_committed_position().batch, committed_batch + 10);
+}
+
+TEST_F(CommitLagTest, TheBackoffEndsWhenTheNetworkIsFastAgain) {
+  start_group({.log_bytes = 4 << 20});
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    set_outgoing_links(node, {.byte_ns = 50 * kMicrosecondNs});
+  world_.scheduler.run_for(2 * kSecondNs);
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+  ASSERT_TRUE(
+      world_.run_until([&] { return world_.log_checker.get_epoch_count() > epoch_count; }, 5 * kSecondNs));
+  world_.links = {};
+  run_rounds(20);
+  set_outgoing_links(world_.find_primary()->get_node(), {.is_stream_stalled = true});
+  EXPECT_LT(measure_commit_delay(world_, 300 * kMillisecondNs), 50 * kMillisecondNs);
 }
 
 // A log that is full for a moment must not excuse the primary afterwards.

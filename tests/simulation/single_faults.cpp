@@ -308,7 +308,8 @@ class SingleFaults {
     change_drawn_links(create_half_working_link(static_cast<LinkFault>(fault_index)));
     duration_ns_ = std::min(3 * duration_ns_, kSecondNs);
     Allowance allowance = allow_slow_node();
-    allowance.affects_all_nodes = node_ == primary_;
+    allowance.affects_all_nodes =
+        node_ == primary_ && static_cast<LinkFault>(fault_index) == LinkFault::kLoss;
     const MonotonicNs delay_ns = measure_commit_delay(world_, duration_ns_);
     if (delay_ns > allowance.delay_ns + get_base_delay_ns(world_.settings))
       throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / kMicrosecondNs));
