@@ -321,28 +321,13 @@ std::optional<NodeIndex> FaultInjector::wait_for_stop(const Nodes& nodes, StopPo
   return stopped_node;
 }
 
-// An election may depose the primary before the request arrives. The request then goes to its successor.
-void FaultInjector::request_switchover(const ActiveFault& active) {
-  constexpr int kMaxAttemptCount = 5;
-  constexpr MonotonicNs kElectionMarginNs = 100 * kMillisecondNs;
-  const std::vector<config::NodeConfig>& nodes = group_.get_config().nodes;
-  nlohmann::json request = {{"command", "switchover"}};
-  if (active.fault.target == FaultTarget::kReplica) request["target"] = nodes[active.nodes.front()].name;
-  for (int attempt = 1;; ++attempt) {
-    const MonotonicNs start = get_monotonic_ns();
-    try {
-      const NodeIndex primary = group_.find_primary().value_or(active.nodes.front());
-      admin::send_admin_request(nodes[primary].admin_socket, request, kSwitchoverTimeoutMs);
-      return;
-    } catch (const std::runtime_error& error) {
-      sleep_until(get_monotonic_ns() + kElectionMarginNs);
-      const bool has_election = std::ranges::any_of(
-          group_.list_role_changes(),
-          [&](const RoleChange& change) { return change.time_ns > start - kElectionMarginNs; });
-      if (has_election && attempt < kMaxAttemptCount) continue;
-      return update_record(active.record_index, [&](FaultRecord& record) { record.error = error.what(); });
-    }
-  }
+void FaultInjector::request_switchover(const ActiveFault& active) try {
+  const config::NodeConfig& node = group_.get_config().nodes[active.nodes.front()];
+  nlohmann::json request = {{"command", "switchover"}, {"should_forward", true}};
+  if (active.fault.target == FaultTarget::kReplica) request["target"] = node.name;
+  admin::send_admin_request(node.admin_socket, request, kSwitchoverTimeoutMs);
+} catch (const std::runtime_error& error) {
+  update_record(active.record_index, [&](FaultRecord& record) { record.error = error.what(); });
 }
 
 void FaultInjector::wait_for_successor(const ActiveFault& active) {
