@@ -52,6 +52,13 @@ bool apply_settings(NodeControl& node, const nat::NatSettings& settings) {
 
 nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
   const std::string command = request.at("command");
+  if (command == "status" && request.contains("node")) {
+    const NodeIndex peer = config::find_node(node_.get_config(), request["node"].get<std::string>());
+    if (peer == node_.get_index()) return get_status();
+    if (!node_.get_member_status().peers[peer].is_reachable)
+      throw std::runtime_error("that node answers no heartbeat");
+    return forwarder_.send_request(peer, request, {});
+  }
   const bool is_read_only =
       command == "subscriber" || (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&

@@ -94,7 +94,7 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
     channel->send(get_line_bytes(format_admin_line(request)));
     channel->send(get_line_bytes(text));
   } catch (const std::runtime_error& error) {
-    throw NotPrimaryError(fmt::format("cannot reach the primary, node {}: {}", name, error.what()));
+    throw NotPrimaryError(fmt::format("cannot reach node {}: {}", name, error.what()));
   }
   const auto read_line = [&] {
     try {

@@ -26,11 +26,12 @@ class RequestForwarder {
   // written, until one epoch has refused it for 3 s. With is_read_only, this node runs it if it forwards, and
   // it is not repeated after its first line. Throws std::runtime_error if the node that runs it fails.
   nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line);
+  // One attempt on `peer`.
+  nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line);
 
  private:
   // The channel may be silent for the whole time of a request, while `peer` answers heartbeats.
   peer::BlockingBulkChannel wrap_channel(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
-  nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line);
   void serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
 
   NodeControl& node_;

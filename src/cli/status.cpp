@@ -25,12 +25,28 @@ struct Rates {
   std::int64_t log_bytes;
 };
 
+// `node.admin_socket` may be that of a peer, which then asks the node.
+std::optional<NodeStatus> try_get_status(const config::NodeConfig& node) try {
+  return admin::send_admin_request(node.admin_socket, {{"command", "status"}, {"node", node.name}})
+      .get<NodeStatus>();
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+void query_other_hosts(std::vector<NodeReply>& nodes, const std::filesystem::path& local_socket) {
+  for (NodeReply& entry : nodes) {
+    if (entry.status) continue;
+    entry.node.admin_socket = local_socket;
+    entry.status = try_get_status(entry.node);
+  }
+}
+
 // Over kRateInterval. Empty if the node stops answering.
-std::optional<Rates> measure_rates(const std::filesystem::path& socket_path) {
-  const std::optional<NodeStatus> first = admin::try_get_node_status(socket_path);
+std::optional<Rates> measure_rates(const config::NodeConfig& node) {
+  const std::optional<NodeStatus> first = try_get_status(node);
   const MonotonicNs start_ns = get_monotonic_ns();
   std::this_thread::sleep_for(kRateInterval);
-  const std::optional<NodeStatus> second = admin::try_get_node_status(socket_path);
+  const std::optional<NodeStatus> second = try_get_status(node);
   const double elapsed_s = convert_to_s(get_monotonic_ns() - start_ns);
   if (!first || !second || first->pid != second->pid) return std::nullopt;
   const auto get_rate = [&](auto counter) {
@@ -44,7 +60,9 @@ std::optional<Rates> measure_rates(const std::filesystem::path& socket_path) {
 std::optional<Rates> measure_total_rates(const std::vector<NodeReply>& nodes) {
   std::vector<std::optional<Rates>> node_rates(nodes.size());
   run_on_threads(nodes.size(), [&](std::size_t index) {
-    if (nodes[index].status) node_rates[index] = measure_rates(nodes[index].node.admin_socket);
+    if (const NodeReply& entry = nodes[index]; entry.status)
+      node_rates[index] =
+          measure_rates({.name = entry.status->node, .admin_socket = entry.node.admin_socket});
   });
   std::optional<Rates> total;
   for (const std::optional<Rates>& rates : node_rates) {
@@ -65,7 +83,7 @@ metrics::NamedCounts sum_drops(const std::vector<NodeReply>& nodes) {
   return drops;
 }
 
-// A local node describes itself. The primary describes the others.
+// A node that answers describes itself. The primary describes the others.
 json build_node_row(const NodeReply& entry, const NodeStatus& newest) {
   json row;
   if (entry.status) {
@@ -76,9 +94,7 @@ json build_node_row(const NodeReply& entry, const NodeStatus& newest) {
     row["memory_mb"] = entry.status->resident_bytes / kMegabyte;
   } else {
     const bool is_primary = newest.primary && newest.primary->name == entry.node.name;
-    row = {{"node", entry.node.name},
-           {"role", is_primary ? "primary" : "unknown"},
-           {"reason", "no answer on this host"}};
+    row = {{"node", entry.node.name}, {"role", is_primary ? "primary" : "unknown"}, {"reason", "no answer"}};
   }
   const auto peer = std::ranges::find(newest.peers, entry.node.name, &metrics::PeerStatus::name);
   if (newest.is_primary() && peer != newest.peers.end()) {
@@ -165,9 +181,10 @@ json build_json_output(const std::vector<NodeReply>& nodes, const NodeStatus& ne
 }
 
 void show_status(const OperatorOptions& options) {
-  const std::vector<NodeReply> nodes = query_nodes(options);
-  const NodeReply& newest = find_newest_node(nodes);
-  NodeStatus status = newest.status.value();
+  std::vector<NodeReply> nodes = query_nodes(options);
+  const NodeReply& local = find_newest_node(nodes);
+  query_other_hosts(nodes, local.node.admin_socket);
+  NodeStatus status = (options.is_json ? local : find_newest_node(nodes)).status.value();
   status.drops = sum_drops(nodes);
   const std::optional<Rates> rates = measure_total_rates(nodes);
   if (options.is_json) return print_json(build_json_output(nodes, status, rates));

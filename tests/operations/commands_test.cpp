@@ -97,6 +97,22 @@ TEST_F(Operations, ListsAndEndsChosenConnections) {
   EXPECT_THAT(replies, testing::ElementsAre(testing::Key(1)));
 }
 
+TEST_F(Operations, StatusShowsTheNodesOfOtherHosts) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  for (const NodeIndex offset : {0, 1})
+    config_.nodes[(primary + offset) % kGroupSize].admin_socket += ".absent";
+  config_.path = directory_.get_path() / "one-replica.toml";
+  write_config();
+  const json statuses = run_json_command({"status"})["nodes"];
+  for (NodeIndex index = 0; index < kGroupSize; ++index)
+    EXPECT_EQ(statuses[index].at("pid"), nodes_[index]->get_pid());
+  EXPECT_TRUE(
+      wait_until([&] { return run_command({"status"}).output.find(": protected") != std::string::npos; }));
+  nodes_[primary].reset();
+  EXPECT_TRUE(run_json_command({"status"})["nodes"][primary].contains("error"));
+}
+
 TEST_F(Operations, ReloadIsAllOrNothingAndDrainsRemovedAddresses) {
   config_.nat.timeouts.port_block_quarantine_ms = 100;
   start_group();
