@@ -43,7 +43,7 @@ class NameResolution : public testing::TestWithParam<Dns> {
   NameResolution() {
     PeerNetworkOptions options{.addresses = {find_free_address(), find_free_address(), find_free_address()},
                                .key = generate_shared_key()};
-    options.addresses[1].host = kHostName;
+    options.addresses[1] = {std::string(kHostName), find_free_wildcard_port()};
     dialer_ = create_socket_network(options);
     options.self = 1;
     acceptor_ = create_socket_network(options);

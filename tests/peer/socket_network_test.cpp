@@ -116,7 +116,7 @@ class SocketNetworkTest : public testing::Test {
 };
 
 TEST_F(SocketNetworkTest, DeliversMessagesInOrderAndDatagrams) {
-  options_.addresses[1].host = "localhost";
+  options_.addresses[1] = {"localhost", find_free_wildcard_port()};
   start_pair();
   std::vector<Message> expected;
   for (const std::size_t size : {0, 1, 200, 30'000, 300'000, 5'000'000, 7, 3'000'000, 3'000'000}) {
