@@ -312,4 +312,4 @@ inferred from the records' timing and the code.
 | `ignore_hold_limit` | `hold_limit` |
 | `release_before_commit` | `translations` and four more |
 | `drop_miss_at_once` | `losses` with six replay stalls, and none with two |
-| `renew_lease_without_peer` | None. Probably the primary steps down within the 100 ms that cutting its links takes, which is the resolution of `fence`. Only corrupted records show that `fence` can fail |
+| `renew_lease_without_peer` | None, until the fault `isolate_all_nodes` was [added](second-reading.md#the-promise-check). The guess was that the primary steps down within the 100 ms that cutting its links takes |

@@ -1,0 +1,68 @@
+# A second reading of the checkers and the protocol
+
+**Problem.** Between 0aefc6b and 9ba34d4, many checkers and tests changed together with the code that they judge. Four changes were intended: the new P6
+replaces the two epoch checks, an unemitted packet is not counted, a full address has a shorter recovery quarantine, and order holds for each node.
+Someone who wrote none of that code compared the rest with 0aefc6b.
+
+## The bench
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| With `"spread"`, a sixth of the packets make an unplanned outage | Weaker: `--group` and `--fleet` excused a loss of 17-50% at every node | A sixth counts only if 95% of the losses were steered to one node. Behind a gateway the bench computes that node from the gateway's hash. Bounding such outages to 50 ms was the simpler option, but still excused short even losses |
+| An overload excuses a switchover's losses | A gap in a new check | A lossless fault may lose established packets only if the overload does at other times too |
+| A later fault takes losses from an overlapping earlier one | As strict. It moves only bins that were already in an outage, `outage_ms` is unchanged, and 0aefc6b judged no fault's own losses | Kept |
+| Counters | Stricter: 2 ms of a crashed node (10 unpinned) instead of 10 ms at every takeover | Kept. Frames that the fence drops are still counted |
+| 15 attempts for a connection of the warm-up | As strict: they precede its first emission, and no verdict used them | Kept |
+| `scripts/fault-suite` accepts unplanned takeovers | Follows from the design. The runs are strict instead | Kept |
+
+## Single tests
+
+| Test | Verdict | Now |
+| --- | --- | --- |
+| The report test's `lease_ms=100` | Sound: 0aefc6b lengthened the lease too. But its lower bound on the outage was gone | Restored |
+| The hot replica's `lease_ms=200` | Sound, see below | Kept. A new test runs 20 false alarms with the default timeouts; it passed 40 of 40 runs |
+| `test_every_fault_is_survived` expects an election after the last crash | Wrong, and failed once: the target `"other"` is a replica if the deposed primary has regained its role | It asks whether the fault hit the primary |
+| `Upgrade` sleeps before its baseline | As strict, but a race | It waits for the exact packet counts |
+| `BurstProperty` ends a TCP flow's burst at any change | Narrower than needed | Only when an established row's tracker changes. Ending it only at SYN, FIN and RST failed all 12 seeds, since a steady segment may precede a change of its row |
+| `LinkStall`: 0.5 timeouts instead of 1.6 | Follows from the design, but a stall beyond the timeout lost its test | A stall of 1.6 timeouts must lose no packet |
+| `LoadShedding`, counts that fill the stream | Stricter: no packet may be lost | Kept |
+| `CommitLagTest`: up to 10 and 5 epochs instead of 2 and 1 | Follows from the design, in which elections are free | Kept |
+
+The guess was that `lease_ms=200` hid a false alarm that loses packets. With the default timeouts, 3 of 16 runs of the replica faults lost 2-4 packets. Each loss
+was at a `kill`, of packets steered to the killed node, and no pause or cut lost any. A primary that was late, or has just joined, ranks below a healthy replica
+for 500 ms. So with `steering = "primary"` a replica's crash loses nothing only while the primary has been healthy for that long. Handing over the role in that state
+too would only rename the node whose crash loses packets.
+
+## The promise check
+
+| Change | Verdict |
+| --- | --- |
+| It missed `renew_lease_without_peer` | Fixed. An isolated primary reads its successor's epoch from the fence and steps down, so its lease never mattered. The new fault `isolate_all_nodes` leaves it no successor, and `fence` then had 7 violations |
+| Behind a tunnel, `order` and `live_connections` were off by default | Weaker. The defaults there are now those that judge them |
+| `holding_nodes`, a stale queue, late requests of a paused node | Needed by the new P6, and limited to the faulty node on rings |
+| `losses` instead of `lossless_events` | Stricter: a stall excuses losses from 400 ms instead of 40 |
+| Counters with `"dependency"` | Stricter: 0aefc6b had no lower bound |
+| The recovery quarantine at block sizes above 64 | Wider than an address that would refuse connections, but it checks the 2.25 s that 0aefc6b did |
+
+## The simulator
+
+| Change | Verdict |
+| --- | --- |
+| A faulty replica could lose steered packets in any mode | Weaker. Now only with `"spread"` and hot standbys |
+| A restart of the group had no limit on takeovers | Weaker. One again |
+| Any version written after a TCP segment's arrival passed it | Weaker. Now only if another segment of its connection was in the NAT with it. With no exception, 5 of 6,000 seeds failed; in the one that was traced, ten SYNs were held at once. With the narrow one, none of 8,000 did |
+| The fix for seed 316651 | Sound: `SocketNetwork::apply_updates` installs and announces a connection in one step |
+| `stall_workers` also stalls replay; `renew_lease_before_replay` spares the first batch | Sound. Neither changes a check |
+
+Five rules had no mutant: `pass_opening_row`, `answer_without_ending_disk_wait`, `forget_requests_at_link_reset`, `count_hold_limit_from_release` and
+`recover_without_quarantine`. Random schedules caught the third in 2 of 100 seeds and the fourth in none of 200, so those two have scripted tests.
+
+## The protocol code
+
+Reading found no wrong translation or verdict. It found the fetch that never ends ([contended-host.md](contended-host.md)), and one leak: a primary that kept
+its lease but could not write queued its own requests without limit. A search for repeated lines found no repeated logic in `src/` or `bench/` beyond a three-line bucket step.
+
+Left as they are, from reading alone:
+
+- Ready frames expire together with their oldest, so a frame that reaches the hold limit just after its release takes one burst with it.
+- With `wait_for_disk` and no working disk, answers that wait for their release have no bound of their own.
