@@ -126,6 +126,25 @@ class TunnelTest : public testing::Test {
   std::array<TestNode, kGroupSize> nodes_;
 };
 
+TEST(DataSocket, SendsATrainWhereTheKernelRefusesSegmentation) {
+  MemoryQueue buffers;
+  const auto accept_datagram = [](const DataHeader&, MutableBytes) { return true; };
+  DataSocket sender({"127.0.0.1", 1}, buffers, accept_datagram);
+  DataSocket receiver({"127.0.0.1", 1}, buffers, accept_datagram);
+  const int enabled = 1;  // UDP_SEGMENT needs checksums.
+  ASSERT_EQ(setsockopt(sender.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &enabled, sizeof enabled), 0);
+  DataChannel channel({.destination = {{INADDR_LOOPBACK}, receiver.get_port()}, .mtu = 1500}, false);
+  TestFrame expected = create_frame(1514);
+  sender.send_frames(std::vector(3, Frame{expected.bytes.data(), 0, 1514}), channel, {});
+  ASSERT_EQ(sender.flush_frames(channel, {}), 0);
+  std::array<Frame, 3> frames;
+  std::size_t count = 0;
+  ASSERT_TRUE(
+      poll_until([&] { return (count += receiver.receive_frames(std::span(frames).subspan(count))) == 3; }));
+  for (const Frame& frame : frames)
+    EXPECT_EQ(std::vector(frame.data, frame.data + frame.length), expected.bytes);
+}
+
 class TunnelMtuTest : public TunnelTest, public testing::WithParamInterface<std::tuple<int, bool>> {};
 
 TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {

@@ -15,6 +15,17 @@ constexpr std::size_t kSlotBytes = std::size_t{64} << 10;
 // Holds the traffic that arrives while a thread is descheduled.
 constexpr int kSocketBufferBytes = 16 << 20;
 
+// Sends each datagram of `train` by itself. Returns false at the first error.
+bool send_segments(const FileDescriptor& socket, Bytes train, std::size_t segment_bytes,
+                   const sockaddr_in& address) {
+  for (std::size_t offset = 0; offset < train.size(); offset += segment_bytes) {
+    if (sendto(socket.get(), &train[offset], std::min(segment_bytes, train.size() - offset), 0,
+               reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0)
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 DataSocket::DataSocket(const HostPort& gateway, PortQueue& buffers, DatagramFilter filter)
@@ -77,6 +88,10 @@ void DataSocket::send_train(DataChannel& channel, const DataHeader& header) {
     std::memcpy(&control[CMSG_LEN(0)], &segment_bytes, sizeof segment_bytes);
   }
   if (sendmsg(socket_.get(), &message, 0) >= 0) return;
+  // The kernel refuses UDP_SEGMENT on an IPsec route, and Linux 6.1 also without checksum offload.
+  if (message.msg_control != nullptr && (errno == EIO || errno == EINVAL) &&
+      send_segments(socket_, train, channel.encoder.get_datagram_bytes(), address))
+    return;
   channel.refused_frame_count += frame_count;
   if (const int error = errno; get_monotonic_ns() >= next_log_ns_) {
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
