@@ -153,10 +153,15 @@ def test_refusal_keepalive_and_hairpin(network: Network, group: Group) -> None:
 
 
 def test_retransmissions_pass_with_loss_on_both_sides(network: Network, group: Group) -> None:
-    network.start_server("iperf3 --server", 5201, "iperf-server")
+    # Not --bidir, which deadlocks if a loss makes the server accept its two connections in the other order.
+    options = {5201: "", 5202: "--reverse"}
+    for port in options:
+        network.start_server(f"iperf3 --server --port {port}", port, "iperf-server")
     for router in ("access", "border"):
         network.run(router, "nft --file -", LOSS_RULESET)
-    network.run("far", f"iperf3 --client {SERVER_ADDRESS} --bidir --bytes 5M --congestion cubic")
+    clients = [network.start("far", f"iperf3 --client {SERVER_ADDRESS} --port {port} {option} --bytes 5M"
+                                    " --congestion cubic", "iperf") for port, option in options.items()]
+    assert [client.wait(60) for client in clients] == [0, 0], network.read_log("iperf")
     for host in ("far", "server"):
         assert "TcpRetransSegs" in network.run(host, "nstat --ignore --noupdate TcpRetransSegs")
 
