@@ -33,5 +33,19 @@ build_targets() {
   cmake --build "build/$1" --parallel "$(get_job_count)" --target "${@:3}"
 }
 
+# Usage: require_root REASON
+require_root() {
+  ((EUID != 0)) || return 0
+  echo "$0: run as root: $1" >&2
+  exit 1
+}
+
+# Usage: exec_in_namespaces COMMAND...
+# The command's processes and network namespaces end with these outer namespaces, even if it is killed.
+exec_in_namespaces() {
+  exec unshare --net --pid --mount-proc --kill-child bash -c \
+    'mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns && "$@"; exit' -- "$@"
+}
+
 # Prints the directories under tests/ that have C++ tests or fuzzers.
 list_test_layers() { dirname tests/*/*_{test,fuzzer}.cpp | cut --delimiter=/ --fields=2 | sort --unique; }

@@ -55,8 +55,8 @@ class ShardDriver {
         ring_path_(fmt::format("/dev/shm/ftnat-bench-{}-{}.ring", getpid(), shard)),
         ring_(ring_path_, adapt_ring_layout(plan_ring_layout(workload_, plan.traffic))),
         gateway_(fleet, shard,
-                 [&](const config::Config&, NodeIndex gateway_index) {
-                   return port::create_ring_port(ring_path_, ring_.get_queue_count(), gateway_index);
+                 [&](const config::Config&, const port::GatewayOptions& options) {
+                   return port::create_ring_port(ring_path_, ring_.get_queue_count(), options.gateway_index);
                  }),
         traffic_(workload_, ring_, plan.traffic) {}
 

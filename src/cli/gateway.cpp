@@ -15,7 +15,7 @@ void run_gateway(const config::Config& config, const std::string& address) {
   install_service_logger("gateway");
   const NodeIndex gateway_index = gateway::find_gateway_index(config, address);
   const port::GatewayOptions options = gateway::load_gateway_options(config, gateway_index);
-  const port::TrafficPort network = node::create_gateway_port(config, gateway_index);
+  const port::TrafficPort network = node::create_gateway_port(config, options);
   port::Gateway gateway(options, network);
   const std::vector<std::jthread> threads = gateway.start_threads(config.gateway.cpus);
   log_info("listening on UDP and TCP {}", to_string(get_listen_endpoint(options.get_address())));

@@ -11,7 +11,8 @@ std::vector<Ipv4Address> collect_own_addresses(const Config& config) {
     if (const auto address = parse_address(host_port.substr(0, host_port.find(':'))))
       addresses.insert(*address);
   };
-  for (const port::SegmentSettings& segment : config.datapath.xdp.segments) addresses.insert(segment.address);
+  for (const port::SegmentSettings& segment : config.datapath.xdp.segments)
+    addresses.insert(segment.addresses.begin(), segment.addresses.end());
   if (config.datapath.port == PortKind::kTunnel) std::ranges::for_each(config.tunnel.gateways, add_host);
   for (const NodeConfig& node : config.nodes) {
     add_host(node.host);

@@ -41,8 +41,12 @@ void check_xdp_settings(const TomlTable& root, const Config& config) {
       root.reject(key,
                   fmt::format(R"(expected at most {} with port = "xdp", found {})", port::kMaxXdpMtu, mtu));
   }
+  if (config.datapath.xdp.attachment == port::AttachmentKind::kRouted) {
+    if (config.datapath.port == PortKind::kXdp) return;
+    root.reject("datapath.xdp.attachment", R"(expected "segment" for the gateway of a tunnel)");
+  }
   try {
-    attach::list_on_link_addresses(config.datapath.xdp, Side::kOutside, config.nat.external_prefixes);
+    attach::check_on_link_pool(config.datapath.xdp, AddressSet(config.nat.external_prefixes));
   } catch (const InputError& error) {
     root.reject("nat.external_prefixes", error.what());
   }

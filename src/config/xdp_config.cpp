@@ -1,5 +1,6 @@
 #include "config/xdp_config.h"
 
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 
 namespace ftnat::config {
@@ -55,24 +56,46 @@ TomlType<port::VlanTags> make_vlan_type() {
   return {"0 for untagged, a VLAN ID from 1 to 4094, or [outer ID, inner ID] for QinQ", parse, format};
 }
 
-void bind_segment(TomlTable& table, port::SegmentSettings& segment, bool is_used) {
+void bind_addresses(TomlTable& table, port::SegmentSettings& segment) {
+  std::vector<Ipv4Prefix> addresses;
+  addresses.reserve(segment.addresses.size());
+  for (const Ipv4Address address : segment.addresses) addresses.push_back({address, segment.subnet.length});
+  table.bind_list("address", addresses, make_interface_address_type());
+  if (!table.has_key("address")) return;
+  const std::string problem = fmt::format("expected 1 to {} different addresses of one subnet", kGroupSize);
+  if (addresses.empty() || addresses.size() > kGroupSize) table.reject("address", problem);
+  const std::uint32_t host_mask = addresses[0].get_address_count() - 1;
+  segment.subnet = {{addresses[0].address.value & ~host_mask}, addresses[0].length};
+  segment.addresses.clear();
+  for (const auto& [address, length] : addresses) {
+    if (length != segment.subnet.length || !segment.subnet.contains(address) ||
+        std::ranges::count(segment.addresses, address) != 0)
+      table.reject("address", problem);
+    segment.addresses.push_back(address);
+  }
+}
+
+void bind_route_table(TomlTable& table, port::SegmentSettings& segment) {
+  table.bind_integer("route_table", segment.route_table, 1, UINT32_MAX);
+  if (segment.route_table >= RT_TABLE_COMPAT && segment.route_table <= RT_TABLE_LOCAL)
+    table.reject("route_table", "expected a table other than the kernel's own, 252 to 255");
+}
+
+void bind_side(TomlTable& table, port::SegmentSettings& segment, bool is_routed, bool is_used) {
   // A shard of a fleet inherits values.
   if (is_used && segment.interface.empty()) table.require_keys({"interface"});
-  if (is_used && segment.subnet.length == 0) table.require_keys({"address"});
   table.bind("interface", segment.interface, make_interface_type());
-  Ipv4Prefix address{segment.address, segment.subnet.length};
-  table.bind("address", address, make_interface_address_type());
-  const std::uint32_t host_mask = address.get_address_count() - 1;
-  segment.address = address.address;
-  segment.subnet = {{address.address.value & ~host_mask}, address.length};
+  if (is_routed) return bind_route_table(table, segment);
+  if (is_used && segment.addresses.empty()) table.require_keys({"address"});
+  bind_addresses(table, segment);
 
   if (table.is_writing() && !segment.gateway) return;
   Ipv4Address gateway = segment.gateway.value_or(Ipv4Address{});
   table.bind("gateway", gateway, make_address_type());
   if (!table.has_key("gateway")) return;
-  if (!segment.subnet.contains(gateway) || gateway == segment.address) {
-    table.reject("gateway", fmt::format("expected an address in {} other than {}", to_string(segment.subnet),
-                                        to_string(segment.address)));
+  if (!segment.subnet.contains(gateway) || std::ranges::count(segment.addresses, gateway) != 0) {
+    table.reject("gateway",
+                 fmt::format("expected an address in {} other than the group's", to_string(segment.subnet)));
   }
   segment.gateway = gateway;
 }
@@ -80,20 +103,26 @@ void bind_segment(TomlTable& table, port::SegmentSettings& segment, bool is_used
 }  // namespace
 
 void bind_xdp_keys(TomlTable& table, port::XdpSettings& settings, bool is_used) {
-  table.bind_integer("group_id", settings.group_id, 1, UINT8_MAX);
-  table.bind_list("vlans", settings.vlans, make_vlan_type());
-  if (settings.vlans.empty() || settings.vlans.size() > kMaxVlanCount) {
-    table.reject("vlans", fmt::format("expected 1 to {} elements", kMaxVlanCount));
+  table.bind_enum("attachment", settings.attachment,
+                  {{"segment", port::AttachmentKind::kSegment}, {"routed", port::AttachmentKind::kRouted}});
+  const bool is_routed = settings.attachment == port::AttachmentKind::kRouted;
+  if (!is_routed) {
+    table.bind_integer("group_id", settings.group_id, 1, UINT8_MAX);
+    table.bind_list("vlans", settings.vlans, make_vlan_type());
+    if (settings.vlans.empty() || settings.vlans.size() > kMaxVlanCount)
+      table.reject("vlans", fmt::format("expected 1 to {} elements", kMaxVlanCount));
+    table.bind_bool("switch_filter", settings.requires_switch_filter);
   }
-  table.bind_bool("switch_filter", settings.requires_switch_filter);
   table.bind_bool("zero_copy", settings.allows_zero_copy);
   if (table.is_writing() && !is_used) return;
   auto& [inside, outside] = settings.segments;
-  bind_segment(table.bind_table("inside"), inside, is_used);
-  bind_segment(table.bind_table("outside"), outside, is_used);
+  bind_side(table.bind_table("inside"), inside, is_routed, is_used);
+  bind_side(table.bind_table("outside"), outside, is_routed, is_used);
   if (!outside.interface.empty() && outside.interface == inside.interface) {
     table.bind_table("outside").reject("interface", "expected another interface than the inside one");
   }
+  if (outside.route_table == inside.route_table)
+    table.bind_table("outside").reject("route_table", "expected another table than the inside one");
 }
 
 void bind_interface_keys(TomlTable& table, NodeConfig& node) {

@@ -47,6 +47,9 @@ PacketStatistics WorkerPool::get_statistics() const {
       statistics.drop_counts[reason] += counters.drops[reason].get();
     statistics.drop_counts[static_cast<std::size_t>(packet::DropReason::kTransmitFailed)] +=
         worker->get_queue().get_unresolved_frame_count();
+    const std::uint64_t overflow_count = worker->get_queue().count_overflow_frames();
+    statistics.received_count += overflow_count;
+    statistics.drop_counts[static_cast<std::size_t>(packet::DropReason::kReceiveOverflow)] += overflow_count;
   }
   return statistics;
 }

@@ -111,6 +111,8 @@ void bind_shard(config::TomlTable& table, Entry<Shard>& entry, const config::Con
 // Rejects the keys of a group's file that have no meaning in a fleet.
 void check_group_keys(config::TomlTable& table, const config::Config& config) {
   if (!config.replication.enabled) table.reject("replication.enabled", "a fleet needs true");
+  if (config.datapath.xdp.attachment == port::AttachmentKind::kRouted)
+    table.reject("datapath.xdp.attachment", R"(a fleet needs "segment")");
   if (!config.replication.key_file.empty()) {
     table.reject("replication.key_file", "each shard's key is derived from fleet.key_file");
   }

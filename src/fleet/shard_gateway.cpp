@@ -22,11 +22,9 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
   }
   const config::Config config = make_config();
   encrypt_frames_ = config.tunnel.encrypt_frames;
-  const NodeIndex gateway_index = gateway::find_gateway_index(config, address);
-  threads_ = gateway_
-                 .emplace(gateway::make_gateway_options(config, key, gateway_index),
-                          create_port(config, gateway_index))
-                 .start_threads(config.gateway.cpus);
+  const port::GatewayOptions options =
+      gateway::make_gateway_options(config, key, gateway::find_gateway_index(config, address));
+  threads_ = gateway_.emplace(options, create_port(config, options)).start_threads(config.gateway.cpus);
   threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(); }));
 }
 

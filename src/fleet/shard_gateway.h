@@ -9,8 +9,8 @@ namespace ftnat::fleet {
 
 class ShardGateway {
  public:
-  // Returns the gateway's network port for the shard's configuration and the gateway's index.
-  using CreatePort = std::function<port::TrafficPort(const config::Config&, NodeIndex)>;
+  // Returns the gateway's network port for the shard's configuration and the gateway's options.
+  using CreatePort = std::function<port::TrafficPort(const config::Config&, const port::GatewayOptions&)>;
 
   // Polls etcd until the shard is placed, unless the copy on disk has it. Throws std::runtime_error if
   // SIGTERM or SIGINT arrives first. `address` is for gateway::find_gateway_index.

@@ -10,6 +10,7 @@ bool log_counters_until_stopped(const port::Gateway& gateway, const std::functio
   constexpr std::uint32_t kCounterIntervalMs = 60'000;
   for (std::uint64_t elapsed_ms = kPollIntervalMs;; elapsed_ms += kPollIntervalMs) {
     const bool is_stopped = wait_for_stop_signal(kPollIntervalMs);
+    gateway.get_network().refresh_port({});
     const bool is_last = is_stopped || needs_restart();
     if (!is_last && elapsed_ms % kCounterIntervalMs != 0) continue;
     std::string text;

@@ -6,7 +6,7 @@
 namespace ftnat::gateway {
 
 // Logs the counters every minute, and once more on SIGTERM or SIGINT, or when needs_restart() is true.
-// Returns whether a signal ended it.
+// Returns whether a signal ended it. Throws if an interface has changed.
 bool log_counters_until_stopped(
     const port::Gateway& gateway, const std::function<bool()>& needs_restart = [] { return false; });
 

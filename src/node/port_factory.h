@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "config/config.h"
-#include "port/traffic_port.h"
+#include "port/tunnel/gateway.h"
 
 namespace ftnat::node {
 
@@ -11,11 +11,6 @@ namespace ftnat::node {
 port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex self);
 
 // The gateway's network side. Throws InputError if the group does not use the tunnel.
-port::TrafficPort create_gateway_port(const config::Config& config, NodeIndex gateway_index);
-
-// AF_XDP queues on two Ethernet segments, with a thread for the ARP of each. `nat` supplies the MTUs and the
-// external addresses. Throws InputError if an interface cannot work.
-port::TrafficPort open_xdp_port(const port::XdpSettings& settings, const nat::NatSettings& nat,
-                                std::uint32_t worker_count, NodeIndex self);
+port::TrafficPort create_gateway_port(const config::Config& config, const port::GatewayOptions& options);
 
 }  // namespace ftnat::node

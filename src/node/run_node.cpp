@@ -27,6 +27,19 @@ void prefault_added_addresses(const Node& node, std::uint32_t& prefaulted_count)
   prefaulted_count = policy->get_address_count();
 }
 
+// With the addresses that a reload has removed and that still have mappings. Empty before the first policy.
+AddressSet collect_pool_addresses(const Node& node) {
+  const auto policy = node.get_state().share_policy();
+  if (!policy) return {};
+  std::vector<nat::PoolRange> ranges = policy->get_data().address_ranges;
+  std::ranges::sort(ranges, {}, &nat::PoolRange::first);
+  AddressSet pool;
+  for (const nat::PoolRange& range : ranges) {
+    if (range.state != nat::AddressState::kRetired) pool.append_range(range.first, range.count);
+  }
+  return pool;
+}
+
 // Logs changes of role and protection until a stop signal.
 void supervise_node(Node& node) {
   std::string last_description;
@@ -42,6 +55,7 @@ void supervise_node(Node& node) {
     if (delay_ms > kMinLoggedLinkDelayMs) {
       log_warning("the link thread was delayed for {} ms; give it a CPU of its own", delay_ms);
     }
+    node.get_port().refresh_port(collect_pool_addresses(node));
     prefault_added_addresses(node, prefaulted_count);
   }
 }

@@ -44,7 +44,8 @@ namespace ftnat::packet {
   REASON(kHoldTimeout, "hold_timeout")                               \
   REASON(kDiskWait, "disk_wait")                                     \
   REASON(kNotPrimary, "not_primary")                                 \
-  REASON(kTransmitFailed, "transmit_failed")
+  REASON(kTransmitFailed, "transmit_failed")                         \
+  REASON(kReceiveOverflow, "receive_overflow")
 
 enum class DropReason : std::uint8_t {
 #define FTNAT_ENUMERATOR(enumerator, name) enumerator,

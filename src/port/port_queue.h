@@ -41,6 +41,8 @@ class PortQueue {
   [[nodiscard]] virtual std::size_t get_buffer_count() const = 0;
   // Any thread. Frames that transmit() accepted, and that were then dropped for lack of a next hop.
   [[nodiscard]] virtual std::uint64_t get_unresolved_frame_count() const { return 0; }
+  // Any thread. Frames that the kernel dropped because receive() did not keep up.
+  [[nodiscard]] virtual std::uint64_t count_overflow_frames() const { return 0; }
 };
 
 // One queue for each worker.

@@ -5,8 +5,10 @@
 // segment. It knows only what a router could: which heartbeats arrive, and what they say.
 #pragma once
 
+#include <functional>
 #include <memory>
 
+#include "base/address_set.h"
 #include "base/forwarding.h"
 #include "port/port_queue.h"
 
@@ -30,6 +32,10 @@ class Steering {
 struct TrafficPort {
   std::shared_ptr<QueueSet> queues;
   std::shared_ptr<Steering> steering;
+  // The owner calls it about every 100 ms, on one thread that may block, with the external addresses that are
+  // in use, or none if it does not know them. Throws std::runtime_error if the process must restart, because
+  // an interface has changed.
+  std::function<void(const AddressSet& pool)> refresh_port = [](const AddressSet&) {};
 };
 
 }  // namespace ftnat::port

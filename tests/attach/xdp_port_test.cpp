@@ -1,4 +1,6 @@
 // Three ports and two raw hosts on two bridges, in a network namespace of the test's own.
+#include "node/xdp_port.h"
+
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -15,7 +17,6 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
-#include "node/port_factory.h"
 #include "port/xdp/source_mac.h"
 #include "tests/port/heartbeats.h"
 
@@ -23,6 +24,7 @@ namespace ftnat::attach {
 namespace {
 
 using port::poll_until;
+using port::read_interface;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -83,6 +85,7 @@ class TestNode {
     const std::lock_guard lock(mutex_);
     return port_.steering->get_fence_epoch();
   }
+  void refresh_port(const std::vector<Ipv4Prefix>& pool = {}) const { port_.refresh_port(AddressSet(pool)); }
   [[nodiscard]] port::PortQueue& get_queue(std::size_t index = 0) const {
     return port_.queues->get_queue(index);
   }
@@ -95,12 +98,10 @@ class TestNode {
   std::jthread thread_;
 };
 
-port::Interface find_interface(const std::string& name) { return port::inspect_interface(name, {}, 1, 1500); }
-
 // An endpoint that sends and receives raw frames.
 struct Host {
   explicit Host(const std::string& name)
-      : interface(find_interface(name)), socket(interface, FrameClass::kOther) {}
+      : interface(read_interface(name)), socket(interface, FrameClass::kOther) {}
 
   void send_ip(const port::MacAddress& destination_mac, Ipv4Address destination, std::uint16_t id,
                port::VlanTags tags = {}) {
@@ -145,6 +146,22 @@ struct Host {
   ControlSocket socket;
 };
 
+void answer_gateway_probes(const std::stop_token& stop) {
+  Host gateway("host-out");
+  while (!stop.stop_requested()) {
+    gateway.receive_matching(
+        [&](const port::EthernetFrame& frame) {
+          const std::optional<ArpPacket> request = parse_arp(frame);
+          if (!request || !request->is_request || request->target_address != kGateway) return false;
+          gateway.socket.send(build_arp_frame(
+              {request->sender_mac, gateway.interface.mac, frame.header.tags},
+              {false, gateway.interface.mac, kGateway, request->sender_mac, request->sender_address}));
+          return true;
+        },
+        10);
+  }
+}
+
 class XdpPortTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -167,6 +184,7 @@ class XdpPortTest : public testing::Test {
     client = std::make_unique<Host>("host-in");
     server = std::make_unique<Host>("host-out");
     attach_switch_filter(kGroupId, kNodePorts);
+    gateway_thread = std::jthread(answer_gateway_probes);
   }
 
   // For the later tests of this process.
@@ -178,7 +196,11 @@ class XdpPortTest : public testing::Test {
     settings.segments[0].interface = node + "-in";
     settings.segments[1].interface = node + "-out";
     const NodeIndex index = node[0] - 'a';
-    return std::make_unique<TestNode>(node::open_xdp_port(settings, nat, worker_count, index), index);
+    config::DatapathConfig datapath;
+    datapath.worker_count = worker_count;
+    datapath.steering = SteeringMode::kSpread;
+    datapath.xdp = settings;
+    return std::make_unique<TestNode>(node::open_xdp_port(datapath, nat, index, key), index);
   }
 
   // The MAC address of the next announcement on the outside.
@@ -187,14 +209,14 @@ class XdpPortTest : public testing::Test {
   }
 
   bool wait_for_announcement(const std::string& node, int timeout_ms = kTimeoutMs) {
-    const port::MacAddress mac = find_interface(node + "-out").mac;
+    const port::MacAddress mac = read_interface(node + "-out").mac;
     return poll_until([&] { return receive_announcement(10) == mac; }, timeout_ms);
   }
 
   // Whether `node` announces the address, is the last to do so, and alone answers for it.
   bool wait_for_sole_claim(const std::string& node) {
     if (!wait_for_announcement(node)) return false;
-    const port::MacAddress mac = find_interface(node + "-out").mac;
+    const port::MacAddress mac = read_interface(node + "-out").mac;
     port::MacAddress last_mac = mac;
     while (const auto announced_mac = receive_announcement(kSilenceMs)) last_mac = *announced_mac;
     server->send_arp(true, kGateway, kOutsideAddress);
@@ -217,14 +239,14 @@ class XdpPortTest : public testing::Test {
     EXPECT_TRUE(wait_for_announcement(node));
     server->send_arp(true, kGateway, kOutsideAddress, settings.vlans[0]);
     EXPECT_EQ(server->receive_arp(false, kOutsideAddress, kGateway, kTimeoutMs, settings.vlans[0]),
-              find_interface(node + "-out").mac);
+              read_interface(node + "-out").mac);
     return port;
   }
 
   // Sends frames from the client to `node`, and returns them from the queue, ready to leave by the outside.
   std::vector<Frame> inject_frames(port::PortQueue& queue, const std::string& node, Ipv4Address destination,
                                    std::size_t count = 1, port::VlanTags tags = {}) {
-    const port::MacAddress mac = find_interface(node + "-in").mac;
+    const port::MacAddress mac = read_interface(node + "-in").mac;
     for (std::size_t id = 0; id < count; ++id) client->send_ip(mac, destination, id, tags);
     std::vector<Frame> frames(count);
     std::size_t received_count = 0;
@@ -237,12 +259,14 @@ class XdpPortTest : public testing::Test {
     return frames;
   }
 
-  port::XdpSettings settings{.segments = {{{"", {0x64400001}, {{0x64400000}, 24}},
-                                           {"", kOutsideAddress, {{0xC6336400}, 24}, kGateway}}},
+  port::XdpSettings settings{.segments = {{{"", {{0x64400001}}, {{0x64400000}, 24}},
+                                           {"", {kOutsideAddress}, {{0xC6336400}, 24}, kGateway}}},
                              .group_id = kGroupId};
   nat::NatSettings nat{.external_prefixes = {{kOnLinkPoolAddress, 31}, {{0xCB007100}, 24}}};
   std::unique_ptr<Host> client;
   std::unique_ptr<Host> server;
+  peer::SharedKey key = peer::generate_shared_key();
+  std::jthread gateway_thread;
 };
 
 TEST_F(XdpPortTest, ForwardsToTheGatewayWithoutTheTokenAndRecyclesBuffers) {
@@ -262,7 +286,7 @@ TEST_F(XdpPortTest, ForwardsToTheGatewayWithoutTheTokenAndRecyclesBuffers) {
 
 TEST_F(XdpPortTest, EveryQueueReachesAWorker) {
   const auto port = open_primary("a", 1, 2);
-  const port::MacAddress mac = find_interface("a-in").mac;
+  const port::MacAddress mac = read_interface("a-in").mac;
   constexpr std::uint32_t kFlowCount = 200;
   for (std::uint32_t flow = 0; flow < kFlowCount; ++flow) {
     const iphdr header{.ihl = 5, .version = 4, .tot_len = htons(20), .ttl = 1, .saddr = flow, .daddr = 1};
@@ -295,7 +319,7 @@ TEST_F(XdpPortTest, AnswersArpOnlyWhileItClaims) {
   };
   EXPECT_FALSE(request_mac(kOutsideAddress, kSilenceMs));
   port->set_state(Health::kHealthy, 1);
-  const port::MacAddress mac = find_interface("a-out").mac;
+  const port::MacAddress mac = read_interface("a-out").mac;
   EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), mac);
   EXPECT_EQ(server->receive_arp(true, kOnLinkPoolAddress, kOnLinkPoolAddress), mac);
   EXPECT_EQ(request_mac(kOutsideAddress, kTimeoutMs), mac);
@@ -353,7 +377,7 @@ TEST_F(XdpPortTest, FilterDropsFramesAndAnnouncementsWithAnExpiredToken) {
       port::SourceMac({}, settings, 0).make_address(static_cast<std::uint32_t>(token));
   const ControlFrame announcement =
       build_arp_frame({kBroadcastMac, source}, {true, {2, 0, 0, 0, 0, 1}, kOnLinkServer, {}, kOnLinkServer});
-  const ControlSocket socket(find_interface("a-out"), FrameClass::kOther);
+  const ControlSocket socket(read_interface("a-out"), FrameClass::kOther);
   poll_until([] { return false; }, 500);
   queue.transmit(std::span(frames).first(1), token);
   transmit_frames(queue, std::span(frames).subspan(1, 1));
@@ -384,7 +408,7 @@ TEST_F(XdpPortTest, AMissingFilterIsAPathFaultUnlessItIsOptional) {
   settings.requires_switch_filter = false;
   port = open_primary("a", 1);
   transmit_frames(port->get_queue(), inject_frames(port->get_queue(), "a", kRemoteServer));
-  EXPECT_EQ(server->receive_ip().value().header.source, find_interface("a-out").mac);
+  EXPECT_EQ(server->receive_ip().value().header.source, read_interface("a-out").mac);
 }
 
 TEST_F(XdpPortTest, WakeEndsAWait) { EXPECT_TRUE(can_wake_queue(open_port("a")->get_queue())); }
@@ -432,8 +456,7 @@ TEST_F(XdpPortTest, APortThatPassesNothingIsAPathFaultOfItsNodeAlone) {
 
 TEST_F(XdpPortTest, ANeighbourDecidesWhichOfTwoNodesHasTheFaultyPort) {
   const std::array nodes = {open_primary("a", 3), open_replica("b")};
-  run_shell("sysctl --quiet net.ipv4.conf.all.arp_ignore=1");  // Only host-out answers for its address.
-  run_shell("ip address add 198.51.100.2/24 dev host-out; ip link set to-a-out nomaster");
+  run_shell("ip link set to-a-out nomaster");
   EXPECT_TRUE(nodes[0]->wait_for_fault("exchanges no frame"));
   EXPECT_TRUE(wait_for_sole_claim("b"));
   EXPECT_EQ(nodes[1]->get_fault(), "");
@@ -470,28 +493,109 @@ TEST_F(XdpPortTest, EachSourceAddressBelongsToOneNodeAndDiffersFromTheDestinatio
   EXPECT_GE(senders.size(), 3);
 }
 
-TEST_F(XdpPortTest, StartUpErrorsSayWhatToChange) {
-  const auto expect_error = [&](const std::string& node, std::uint32_t worker_count,
-                                const std::string& text) {
-    EXPECT_THAT([&] { open_port(node, worker_count); }, ThrowsMessage<InputError>(HasSubstr(text)));
+TEST_F(XdpPortTest, TheLossOfANodeMovesOnlyItsOwnAddress) {
+  const std::vector<Ipv4Address> addresses = {kOutsideAddress, {0xC6336405}, {0xC6336406}};
+  settings.segments[1].addresses = addresses;
+  const std::array nodes = {open_primary("a", 3), open_replica("b"), open_replica("c")};
+  const auto wait_for_owners = [&](std::string_view names) {
+    return poll_until([&] {
+      for (std::size_t index = 0; index < addresses.size(); ++index) {
+        server->send_arp(true, kGateway, addresses[index]);
+        std::vector<port::MacAddress> macs;
+        while (const auto mac = server->receive_arp(false, addresses[index], kGateway, 30))
+          macs.push_back(*mac);
+        if (macs != std::vector{read_interface(fmt::format("{}-out", names[index])).mac}) return false;
+      }
+      return true;
+    });
   };
-  expect_error("d", 1, "interface d-in does not exist");
+  EXPECT_TRUE(wait_for_owners("abc"));
+  nodes[1]->pause();
+  EXPECT_TRUE(wait_for_owners("acc"));
+  nodes[1]->resume();
+  nodes[2]->set_state(Health::kDegraded);
+  EXPECT_TRUE(wait_for_owners("aba"));
+}
+
+TEST_F(XdpPortTest, IgnoresHeartbeatsWithAnotherKeyAndFenceRepliesWithAnotherNonce) {
+  settings.requires_switch_filter = false;
+  const auto port = open_primary("a", 1);
+  const port::EthernetHeader header{kBroadcastMac, client->interface.mac, {}, kEtherTypeProbe};
+  const FenceProbe reply{{kProbeVersion, kFenceReply, kGroupId}, 0, htobe64(9)};
+  client->socket.send(build_control_frame(header, get_object_bytes(reply)));
+  for (const auto& [epoch, sender_key] :
+       {std::pair(Epoch{8}, peer::generate_shared_key()), std::pair(Epoch{7}, key)}) {
+    client->socket.send(build_segment_heartbeat(
+        header, {.header = {kProbeVersion, kSegmentHeartbeat, kGroupId, 1}, .primary_epoch = epoch},
+        sender_key));
+  }
+  EXPECT_TRUE(poll_until([&] { return port->get_fence_epoch() == 7; }));
+  EXPECT_FALSE(poll_until([&] { return port->get_fence_epoch() != 7; }, kSilenceMs));
+}
+
+TEST_F(XdpPortTest, AnswersArpForTheCurrentPool) {
+  const auto port = open_primary("a", 1);
+  port->refresh_port({{kOnLinkServer, 32}});
+  EXPECT_TRUE(server->receive_arp(true, kOnLinkServer, kOnLinkServer));
+  server->send_arp(true, kGateway, kOnLinkPoolAddress);
+  EXPECT_FALSE(server->receive_arp(false, kOnLinkPoolAddress, kGateway, kSilenceMs));
+}
+
+TEST_F(XdpPortTest, CountsEveryFrameThatOverflowsAReceiveRing) {
+  const auto port = open_primary("a", 1);
+  const port::MacAddress mac = read_interface("a-in").mac;
+  constexpr std::size_t kSentCount = 5000;
+  for (std::size_t id = 0; id < kSentCount; ++id) {
+    client->send_ip(mac, kRemoteServer, id);
+    if (id % 100 == 0) poll_until([] { return false; }, 1);  // The veth's own ring has 256 entries.
+  }
+  std::array<Frame, 64> frames;
+  std::size_t received_count = 0;
+  EXPECT_TRUE(poll_until([&] {
+    received_count += port->get_queue().receive(frames);
+    return received_count + port->get_queue().count_overflow_frames() == kSentCount;
+  }));
+  EXPECT_LT(received_count, kSentCount);
+}
+
+TEST_F(XdpPortTest, AddedQueuesAndARecreatedInterfaceNeedARestart) {
+  run_shell("ethtool -L a-in rx 2 tx 2; ethtool -L to-a-in rx 2 tx 2");
+  const std::array nodes = {open_port("a"), open_port("b"), open_port("c")};
+  run_shell(fmt::format(R"(
+    ethtool -L a-in rx 3 tx 3
+    ip link delete b-out
+    ip link add b-out up address {:02x} numrxqueues 2 numtxqueues 2 type veth)",
+                        fmt::join(read_interface("b-out").mac, ":")));
+  poll_until([] { return false; }, 300);
+  EXPECT_THAT([&] { nodes[0]->refresh_port(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("a-in was re-")));
+  EXPECT_THAT([&] { nodes[1]->refresh_port(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("b-out was re-")));
+  nodes[2]->refresh_port();
+}
+
+TEST_F(XdpPortTest, StartUpErrorsSayWhatToChange) {
+  // systemd does not restart a node after an InputError.
+  const auto expect_error = [&](const std::string& node, std::uint32_t worker_count, const std::string& text,
+                                bool is_input_error = true) {
+    try {
+      open_port(node, worker_count);
+      ADD_FAILURE() << "no error with " << text;
+    } catch (const std::runtime_error& error) {
+      EXPECT_THAT(error.what(), HasSubstr(text));
+      EXPECT_EQ(dynamic_cast<const InputError*>(&error) != nullptr, is_input_error) << text;
+    }
+  };
+  expect_error("d", 1, "interface d-in does not exist", false);
   expect_error("a", 3, "ethtool -L a-out combined 3");
   run_shell("ip link set b-in mtu 1400");
   expect_error("b", 1, "ip link set b-in mtu 1500");
   run_shell("ip address add 192.0.2.9/24 dev b-in");
   expect_error("b", 1, "ip -4 address flush dev b-in");
   run_shell("ip link set b-in down");
-  try {
-    open_port("b");
-    ADD_FAILURE() << "the port opened on an interface that is down";
-  } catch (const std::runtime_error& error) {
-    EXPECT_THAT(error.what(), HasSubstr("ip link set b-in up"));
-    EXPECT_EQ(dynamic_cast<const InputError*>(&error), nullptr)
-        << "systemd does not restart after exit code 2";
-  }
+  expect_error("b", 1, "ip link set b-in up", false);
   const auto port = open_port("a");
-  expect_error("a", 1, "stop the process that uses it");
+  expect_error("a", 1, "stop the process that uses it", false);
   settings.vlans = {{port::make_vlan_tag(port::kEtherTypeVlan, 5)}};
   expect_error("a", 1, "ethtool -K a-in rxvlan off");
 }

@@ -84,6 +84,19 @@ TEST(Config, RefusesMoreRuleElementsThanTheLimit) {
               HasSubstr("expected 0 to 4194304 prefixes and port ranges"));
 }
 
+TEST(Config, RoutedAttachmentHasTablesInsteadOfAddresses) {
+  const std::string text = kMinimalText + R"([datapath]
+port = "xdp"
+xdp = {attachment = "routed", inside.interface = "eth1", outside.interface = "eth2"})";
+  const Cases cases = {{"datapath.xdp.inside.route_table=1000", "no error"},
+                       {"datapath.xdp.inside.route_table=102", "expected another table"},
+                       {"datapath.xdp.inside.route_table=254", "other than the kernel's own"},
+                       {"datapath.xdp.inside.address=192.0.2.1/29", "unknown key"}};
+  for (const auto& [assignment, expected] : cases)
+    EXPECT_THAT(get_error(text, {assignment}), HasSubstr(expected));
+  EXPECT_THAT(get_error(text, {"datapath.port=tunnel", "gateway.port=xdp"}), HasSubstr("for the gateway"));
+}
+
 TEST(Config, RefusesWhatNoNodeCouldStartWith) {
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases = {
       {{}, "no error"},
@@ -93,6 +106,10 @@ TEST(Config, RefusesWhatNoNodeCouldStartWith) {
       {{"nat.external_prefixes=198.18.8.0/22", "datapath.xdp.vlans=[1,2]"}, "more than 512 addresses"},
       {{"nat.external_prefixes=198.18.0.0/24", "datapath.port=tunnel", "gateway.port=xdp"}, "the gateway"},
       {{"nat.external_prefixes=198.18.0.0/24", "datapath.port=ring"}, "no error"},
+      {{"datapath.xdp.inside.address=['192.0.2.1/29', '192.0.2.3/29']"}, "no error"},
+      {{"datapath.xdp.inside.address=['192.0.2.1/29', '192.0.2.9/29']"}, "addresses of one subnet"},
+      {{"datapath.xdp.inside.address=['192.0.2.1/29', '192.0.2.1/29']"}, "different addresses"},
+      {{"datapath.xdp.inside.address=[]"}, "expected 1 to 3"},
       {{"nat.outside_mtu=9000"}, "nat.outside_mtu: expected at most 3818"},
       {{"datapath.xdp.inside.interface=''"}, "inside.interface: expected an interface name"},
       {{"nat.external_prefixes=10.0.0.0/16", "nat.port_block_size=4"}, "expected at most 16644 addresses"},

@@ -11,8 +11,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     FTNAT_ASSERT(frame->payload.size() >= 2 && frame->payload.data() + frame->payload.size() == data + size);
     port::EthernetFrame probe = *frame;
     probe.header.ether_type = kEtherTypeProbe;
-    const auto heartbeat = attach::parse_segment_heartbeat(probe, 1);
-    const auto reply = attach::parse_fence_reply(probe, 1);
+    const auto reply = attach::parse_fence_reply(probe, 1, 0);
+    auto heartbeat = attach::parse_segment_heartbeat(probe, 1, {});
+    if (probe.payload.size() >= sizeof(attach::SegmentHeartbeat)) {  // Again, with a correct tag.
+      const attach::ControlFrame signed_frame = attach::build_segment_heartbeat(
+          probe.header, load_unaligned<attach::SegmentHeartbeat>(probe.payload.data()), {});
+      heartbeat = attach::parse_segment_heartbeat(port::parse_ethernet(signed_frame).value(), 1, {});
+    }
     FTNAT_ASSERT(!heartbeat || (!reply && heartbeat->header.node < kGroupSize));
     const std::optional<attach::ArpPacket> packet = attach::parse_arp(*frame);
     if (!packet) continue;

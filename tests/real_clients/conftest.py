@@ -3,13 +3,23 @@ from typing import Iterator
 import pytest
 
 from network import Network
+from routed_network import RoutedNetwork
+
+
+def run_network(network_type: type[Network], tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    # A short name, because the path of an admin socket is limited to 107 bytes.
+    log_directory = tmp_path_factory.mktemp("net")
+    with network_type(log_directory) as created_network:
+        yield created_network
+    for path in sorted(log_directory.glob("node-*.log")):
+        print(f"{path}:\n{path.read_text()}")  # pytest shows it if the test failed.
 
 
 @pytest.fixture
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    # A short name, because the path of an admin socket is limited to 107 bytes.
-    log_directory = tmp_path_factory.mktemp("net")
-    with Network(log_directory) as created_network:
-        yield created_network
-    for path in sorted(log_directory.glob("node-*.log")):
-        print(f"{path}:\n{path.read_text()}")  # pytest shows it if the test failed.
+    yield from run_network(Network, tmp_path_factory)
+
+
+@pytest.fixture
+def routed_network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    yield from run_network(RoutedNetwork, tmp_path_factory)

@@ -7,15 +7,16 @@ import socket
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
-from network import (ACCESS_ADDRESS, EXTERNAL_PREFIX, INSIDE_ADDRESS, NODE_NAMES, NODE_PORTS, OUTSIDE_ADDRESS,
-                     BORDER_ADDRESS, GATEWAY_NAMES, Network, get_peer_address, wait_until)
+from network import (ACCESS_ADDRESS, EXTERNAL_PREFIX, INSIDE_ADDRESSES, NODE_NAMES, NODE_PORTS,
+                     OUTSIDE_ADDRESSES, BORDER_ADDRESS, GATEWAY_NAMES, Network, get_peer_address, wait_until)
 
 BUILD_DIRECTORY = Path(os.environ.get("FTNAT_BUILD_DIRECTORY", Path(__file__).parents[2] / "build/release"))
 FTNAT = BUILD_DIRECTORY / "ftnat"
+PAUSING_NODE = str(BUILD_DIRECTORY / "tests/real_clients/pausing_node")
 # The capabilities of packaging/ftnat@.service, and one to reach a checkout in another user's home directory.
-DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+net_admin,+net_raw,+ipc_lock,+dac_read_search"
+DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+perfmon,+net_admin,+net_raw,+ipc_lock,+dac_read_search"
 
 
 def get_gateway_address(name: str) -> str:
@@ -29,6 +30,8 @@ class GroupOptions:
     has_switch_filter: bool = True
     gateway_count: int = 0  # Above 0, the nodes use the tunnel port, and the gateways the interfaces.
     steering: str = "primary"
+    address_count: int = 1
+    worker_stall_timeout_ms: int = 300
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
     output_commit: str = ""  # Empty: the default.
     worker_count: int = 2
@@ -36,7 +39,17 @@ class GroupOptions:
     lease_ms: int = 200
     busy_poll_us: int = 0
 
-    def format_config(self) -> str:
+    def _format_segment_keys(self) -> str:
+        inside, outside = (json.dumps([f"{address}/24" for address in addresses[:self.address_count]])
+                           for addresses in (INSIDE_ADDRESSES, OUTSIDE_ADDRESSES))
+        return f"""switch_filter = {json.dumps(self.has_switch_filter)}
+            inside.address = {inside}
+            inside.gateway = "{ACCESS_ADDRESS}"
+            outside.address = {outside}
+            outside.gateway = "{BORDER_ADDRESS}"
+            """
+
+    def format_config(self, is_routed: bool) -> str:
         nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{get_peer_address(name)}:7471"\n'
                         for name in NODE_NAMES)
         output_commit_line = f'output_commit = "{self.output_commit}"' if self.output_commit else ""
@@ -49,6 +62,7 @@ class GroupOptions:
             filtering = "{self.filtering}"
             [replication]
             lease_ms = {self.lease_ms}
+            worker_stall_timeout_ms = {self.worker_stall_timeout_ms}
             {output_commit_line}
             [tunnel]
             gateway = {json.dumps(gateways)}
@@ -60,15 +74,9 @@ class GroupOptions:
             worker_count = {self.worker_count}
             busy_poll_us = {self.busy_poll_us}
             [datapath.xdp]
-            switch_filter = {json.dumps(self.has_switch_filter)}
-            [datapath.xdp.inside]
-            interface = "inside"
-            address = "{INSIDE_ADDRESS}/24"
-            gateway = "{ACCESS_ADDRESS}"
-            [datapath.xdp.outside]
-            interface = "outside"
-            address = "{OUTSIDE_ADDRESS}/24"
-            gateway = "{BORDER_ADDRESS}"
+            inside.interface = "inside"
+            outside.interface = "outside"
+            {'attachment = "routed"' if is_routed else self._format_segment_keys()}
             {nodes}"""
 
 
@@ -79,9 +87,9 @@ class Group:
         self.gateways: dict[str, subprocess.Popen[bytes]] = {}
         self._run_command = options.run_command
         self._config_path = network.log_directory / "ftnat.toml"
-        self._config_path.write_text(options.format_config())
+        self._config_path.write_text(options.format_config(network.is_routed))
         network.run("a", f"{FTNAT} keygen {self._config_path.with_suffix('.key')}")
-        if options.has_switch_filter and not options.gateway_count:
+        if options.has_switch_filter and not options.gateway_count and not network.is_routed:
             network.run("switch", f"{FTNAT} switch-filter attach {' '.join(NODE_PORTS)}")
         for name in NODE_NAMES:
             self._start_node(name, "--bootstrap")
@@ -133,16 +141,46 @@ class Group:
         """Returns the primary's name."""
         wait_until(lambda: all(self.get_status(name).get("is_protected") for name in NODE_NAMES),
                    "protected group")
+        self.network.wait_for_all_paths()
         return self.wait_for_primary()
 
     def run_command(self, arguments: str) -> str:
         return self.network.run("a", f"{FTNAT} {arguments} --config {self._config_path}")
 
-    def crash_node(self, name: str) -> None:
-        """The node's machine falls silent and loses its disk; no FIN, RST or link loss reports it."""
+    def wait_for_reason(self, name: str, text: str) -> None:
+        wait_until(lambda: text in self.get_status(name).get("reason", ""), f"`{text}` in {name}'s status")
+
+    def reload_pool(self, prefix: str) -> None:
+        self._config_path.write_text(self._config_path.read_text().replace(EXTERNAL_PREFIX, prefix))
+        self.run_command("reload")
+
+    def _count_messages(self, name: str, text: str) -> int:
+        return self.network.read_log(f"node-{name}").count(text)
+
+    def pause_before_transmit(self, send_marker: Callable[[], object]) -> str:
+        """Returns the name of the PAUSING_NODE that the marker has reached."""
+        def find_paused_node() -> str:
+            return next((name for name in NODE_NAMES if self._count_messages(name, "pausing before")
+                         > self._count_messages(name, "transmitted after the pause")), "")
+
+        send_marker()
+        return wait_until(find_paused_node, "paused node")
+
+    def resume_transmit(self, name: str) -> None:
+        def resume_node() -> bool:
+            self.processes[name].send_signal(signal.SIGCONT)
+            return self._count_messages(name, "transmitted after the pause") == pause_count
+
+        pause_count = self._count_messages(name, "pausing before")
+        wait_until(resume_node, "transmit of the paused node")
+
+    def crash_machine(self, name: str) -> None:
+        """A node or router falls silent and loses its disk; no FIN, RST or link loss reports it."""
+        if name not in NODE_NAMES:
+            return self.network.disconnect_machine(name)
         process = self.processes.pop(name)
         process.send_signal(signal.SIGSTOP)
-        self.network.configure("switch", f"link set {name}-peers nomaster")
+        self.network.disconnect_machine(name)
         process.kill()
         process.wait()
         shutil.rmtree(self._get_data_directory(name))
@@ -150,11 +188,15 @@ class Group:
     def crash_primary(self) -> str:
         """Returns the primary's name once another node serves."""
         name = self.wait_for_protection()
-        self.crash_node(name)
+        self.crash_machine(name)
         self.wait_for_primary()
         return name
 
-    def rejoin(self, name: str) -> None:
-        self.network.configure("switch", f"link set {name}-peers master peers")
-        self._start_node(name)
+    def start_machine(self, name: str) -> None:
+        self.network.reconnect_machine(name)
+        if name in NODE_NAMES:
+            self._start_node(name)
+
+    def restart_machine(self, name: str) -> None:
+        self.start_machine(name)
         self.wait_for_protection()

@@ -6,6 +6,7 @@ import resource
 import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 
 from network import Network
 
@@ -24,7 +25,7 @@ def raise_descriptor_limit() -> None:
 class WebServer(ThreadingHTTPServer):
     """GET /file is FILE_CONTENTS. GET /stream/NAME is random data until end_of_streams is set.
 
-    PUT answers with the SHA-256 of the request's body."""
+    GET /endpoint is the client's address and port. PUT answers with the SHA-256 of the request's body."""
 
     def __init__(self, network: Network) -> None:
         self.end_of_streams = threading.Event()
@@ -35,6 +36,10 @@ class WebServer(ThreadingHTTPServer):
         network.callback(self.server_close)
         network.callback(self.shutdown)
         network.callback(self.end_of_streams.set)
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        if not isinstance(sys.exception(), ConnectionError):
+            super().handle_error(request, client_address)
 
     def server_bind(self) -> None:
         self.socket.bind(self.server_address)  # The base class also looks its own name up in the DNS.
@@ -56,6 +61,8 @@ class RequestHandler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         if self.path == "/file":
             return self.send_body(FILE_CONTENTS)
+        if not self.path.startswith("/stream/"):
+            return self.send_body("{}:{}\n".format(*self.client_address).encode())
         digest = self.server.stream_digests[self.path.removeprefix("/stream/")] = hashlib.sha256()
         self.send_head("Transfer-Encoding", "chunked")
         while not self.server.end_of_streams.wait(STREAM_INTERVAL_S):

@@ -37,12 +37,12 @@ def check_echo(connections: list[socket.socket]) -> None:
             assert connection.recv(4) == index.to_bytes(4), f"connection {index}"
 
 
-def open_idle_connections(network: Network) -> list[socket.socket]:
+def open_idle_connections(network: Network, count: int = IDLE_CONNECTION_COUNT) -> list[socket.socket]:
     raise_descriptor_limit()
     start_echo_server(network)
     with network.enter("near"):
-        connections = [network.enter_context(socket.socket()) for _ in range(IDLE_CONNECTION_COUNT)]
-    for start in range(0, IDLE_CONNECTION_COUNT, CONNECT_BATCH_SIZE):
+        connections = [network.enter_context(socket.socket()) for _ in range(count)]
+    for start in range(0, count, CONNECT_BATCH_SIZE):
         batch = connections[start:start + CONNECT_BATCH_SIZE]
         for index, connection in enumerate(batch):
             connection.bind((NEAR_ADDRESSES[index % len(NEAR_ADDRESSES)], 0))
@@ -118,8 +118,11 @@ def check_traceroute(network: Network) -> None:
         # One process for each hop. After an ICMP error, Linux can leave POLLERR set with an empty error
         # queue, and traceroute 2.1.2 then reads no further reply from that socket.
         output = [network.run(host, f"traceroute -n -q 1 -w 3 -f {ttl} -m {ttl} {method} {SERVER_ADDRESS}")
-                  for ttl in range(1, len(inside_hops) + 4)]
-        *first_hops, nat_hop, border_hop, server_hop = [text.splitlines()[1].split()[1] for text in output]
+                  for ttl in range(1, len(inside_hops) + (6 if network.is_routed else 4))]
+        hops = [text.splitlines()[1].split()[1] for text in output]
+        if network.is_routed:  # One of two routers precedes the NAT, and one of two follows it.
+            assert hops.pop(-5).startswith("100.64.0.") and hops.pop(-3).startswith("198.18.2"), output
+        *first_hops, nat_hop, border_hop, server_hop = hops
         assert (first_hops, border_hop, server_hop) == (inside_hops, BORDER_ADDRESS, SERVER_ADDRESS), output
         assert ipaddress.ip_address(nat_hop) in ipaddress.ip_network(EXTERNAL_PREFIX), output
 
@@ -159,7 +162,7 @@ def test_clients_survive_two_crashes(network: Network) -> None:
             with run_iperf(network, crash_name):
                 crashed_name = group.crash_primary()
             check_new_connections(network)
-            group.rejoin(crashed_name)
+            group.restart_machine(crashed_name)
     check_echo(connections)
     # iperf3 and traceroute reset their own connections; `near` runs neither.
     assert get_tcp_counter(network, "near", "TcpEstabResets") == 0

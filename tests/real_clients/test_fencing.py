@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from group import BUILD_DIRECTORY, Group, GroupOptions
+from group import PAUSING_NODE, Group, GroupOptions
 from network import OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, wait_until
 
 PAUSE_MARKER = b"pause before transmit"  # See pausing_node.cpp.
@@ -29,8 +29,7 @@ def open_socket(network: Network, host: str) -> socket.socket:
 @pytest.mark.parametrize("fence", ["switch_filter", "gateway", "none"])
 def test_only_the_fence_stops_a_resumed_primary(network: Network, fence: str) -> None:
     group = Group(network, GroupOptions(has_switch_filter=fence == "switch_filter",
-                                        gateway_count=int(fence == "gateway"),
-                                        run_command=str(BUILD_DIRECTORY / "tests/real_clients/pausing_node")))
+                                        gateway_count=int(fence == "gateway"), run_command=PAUSING_NODE))
     client, server = open_socket(network, "far"), open_socket(network, "server")
     server.bind(SERVER_ENDPOINT)
     client.sendto(b"open", SERVER_ENDPOINT)

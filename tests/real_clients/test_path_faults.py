@@ -57,7 +57,7 @@ def test_a_replica_that_cannot_forward_never_serves(
     with pytest.raises(RuntimeError, match="exited with"):
         group.run_command(f"switchover --to {faulty_name}")
     with run_ping(network):
-        group.crash_node(group.wait_for_primary())
+        group.crash_machine(group.wait_for_primary())
         assert group.wait_for_primary() != faulty_name
         check_traceroute(network)
 

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <netinet/if_ether.h>
+#include <sodium.h>
 
 #include <algorithm>
 
@@ -10,7 +11,7 @@
 namespace ftnat::attach {
 namespace {
 
-// Probes are not authenticated, and a node counts its epochs on from the fence's. This leaves it room.
+// A node counts its epochs on from the fence's. This leaves it room.
 constexpr Epoch kMaxProbeEpoch{UINT32_MAX};
 
 arphdr make_arp_header(bool is_request) {
@@ -34,6 +35,23 @@ std::optional<Probe> parse_probe(const port::EthernetFrame& frame, std::uint8_t 
   if (header.version != kProbeVersion || header.operation != operation || header.group_id != group_id)
     return std::nullopt;
   return probe;
+}
+
+// The filter returns the bytes after the probe unchanged.
+struct FenceMessage : FenceProbe {
+  std::uint64_t nonce;
+};
+
+std::uint64_t compute_heartbeat_tag(const port::MacAddress& source, SegmentHeartbeat heartbeat,
+                                    const peer::SharedKey& key) {
+  static constexpr std::uint8_t kPurpose[crypto_generichash_blake2b_PERSONALBYTES] = "ftnat segment";
+  heartbeat.tag = 0;
+  std::memcpy(&heartbeat.tag, source.data(), source.size());
+  std::array<std::uint8_t, crypto_generichash_blake2b_BYTES_MIN> hash{};
+  crypto_generichash_blake2b_salt_personal(hash.data(), hash.size(), get_object_bytes(heartbeat).data(),
+                                           sizeof heartbeat, key.bytes.data(), key.bytes.size(), nullptr,
+                                           kPurpose);
+  return load_unaligned<std::uint64_t>(hash.data());
 }
 
 }  // namespace
@@ -69,26 +87,37 @@ ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packe
   return build_control_frame(header, payload);
 }
 
+ControlFrame build_segment_heartbeat(port::EthernetHeader header, SegmentHeartbeat heartbeat,
+                                     const peer::SharedKey& key) {
+  header.ether_type = kEtherTypeProbe;
+  heartbeat.tag = compute_heartbeat_tag(header.source, heartbeat, key);
+  return build_control_frame(header, get_object_bytes(heartbeat));
+}
+
 std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFrame& frame,
-                                                        std::uint8_t group_id) {
+                                                        std::uint8_t group_id, const peer::SharedKey& key) {
   constexpr MonotonicNs kMaxTimeoutNs = 3600 * kSecondNs;
   const auto heartbeat = parse_probe<SegmentHeartbeat>(frame, kSegmentHeartbeat, group_id);
   const bool is_valid = heartbeat && heartbeat->header.node < kGroupSize &&
                         heartbeat->health <= Health::kHealthy && heartbeat->primary_epoch <= kMaxProbeEpoch &&
-                        heartbeat->timeout_ns >= 0 && heartbeat->timeout_ns <= kMaxTimeoutNs;
+                        heartbeat->timeout_ns >= 0 && heartbeat->timeout_ns <= kMaxTimeoutNs &&
+                        heartbeat->tag == compute_heartbeat_tag(frame.header.source, *heartbeat, key);
   return is_valid ? heartbeat : std::nullopt;
 }
 
-ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch) {
+ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch,
+                                 std::uint64_t nonce) {
   // IEEE 802.1Q's "nearest bridge" address, which a switch without the filter does not forward.
   constexpr port::MacAddress kNearestBridgeMac = {0x01, 0x80, 0xC2, 0x00, 0x00, 0x0E};
-  const FenceProbe probe{{kProbeVersion, kFenceRequest, group_id}, 0, htobe64(primary_epoch.get_value())};
+  const FenceMessage probe{{{kProbeVersion, kFenceRequest, group_id}, 0, htobe64(primary_epoch.get_value())},
+                           nonce};
   return build_control_frame({kNearestBridgeMac, source, {}, kEtherTypeProbe}, get_object_bytes(probe));
 }
 
-std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, std::uint8_t group_id) {
-  const auto probe = parse_probe<FenceProbe>(frame, kFenceReply, group_id);
-  if (!probe) return std::nullopt;
+std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, std::uint8_t group_id,
+                                            std::uint64_t nonce) {
+  const auto probe = parse_probe<FenceMessage>(frame, kFenceReply, group_id);
+  if (!probe || probe->nonce != nonce) return std::nullopt;
   const FenceReply reply{ntohl(probe->token), Epoch{be64toh(probe->epoch)}};
   return reply.epoch <= kMaxProbeEpoch ? std::optional(reply) : std::nullopt;
 }

@@ -2,16 +2,16 @@
 #pragma once
 
 #include "base/forwarding.h"
+#include "peer/shared_key.h"
 #include "port/xdp/ethernet.h"
 #include "port/xdp/wire_format.h"
 
 namespace ftnat::attach {
 
 constexpr port::MacAddress kBroadcastMac = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF};
-constexpr std::size_t kMinFrameBytes = 60;
 
-// Zero-padded to the minimum frame size, which `payload` must fit in.
-using ControlFrame = std::array<std::uint8_t, kMinFrameBytes>;
+// Zero-padded to the size of a heartbeat with two VLAN tags.
+using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 48>;
 ControlFrame build_control_frame(const port::EthernetHeader& header, Bytes payload);
 
 // RFC 826, for IPv4 over Ethernet.
@@ -31,26 +31,32 @@ ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packe
 struct SegmentHeartbeat {
   ProbeHeader header{};
   Health health = Health::kWithdrawn;
-  std::uint8_t is_claiming = 0;
+  std::uint8_t claim_mask = 0;  // Bit i: the sender claims the group's address i.
   // By node: the sender's count of its heartbeats, and the last count that it has received from each other
   // node.
   std::array<std::uint16_t, kGroupSize> sequences{};
-  std::uint32_t steering_packet_count = 0;  // See Segment::get_steering_packet_count.
+  std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
   Epoch primary_epoch = 0;
   MonotonicNs timeout_ns = 0;
+  std::uint64_t tag = 0;  // Authenticates the other fields and the frame's source address.
 };
 static_assert(std::has_unique_object_representations_v<SegmentHeartbeat>);
 
-// Empty unless `frame` is a heartbeat of this group with every field in range.
+ControlFrame build_segment_heartbeat(port::EthernetHeader header, SegmentHeartbeat heartbeat,
+                                     const peer::SharedKey& key);
+// Empty unless `frame` is an authentic heartbeat of this group with every field in range.
 std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFrame& frame,
-                                                        std::uint8_t group_id);
+                                                        std::uint8_t group_id, const peer::SharedKey& key);
 
 struct FenceReply {
   std::uint32_t token = 0;
   Epoch epoch = 0;
 };
 
-ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch);
-std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, std::uint8_t group_id);
+// Only the switch sees a request, so no other host can forge a reply with its nonce.
+ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch,
+                                 std::uint64_t nonce);
+std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, std::uint8_t group_id,
+                                            std::uint64_t nonce);
 
 }  // namespace ftnat::attach

@@ -35,6 +35,7 @@ void attach_class_filter(const FileDescriptor& socket, FrameClass frame_class) {
 
 ControlSocket::ControlSocket(const port::Interface& interface, FrameClass frame_class)
     : interface_name_(interface.name),
+      interface_index_(interface.index),
       descriptor_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                     "opening a packet socket, which needs CAP_NET_RAW")) {
   attach_class_filter(descriptor_, frame_class);
@@ -70,6 +71,13 @@ bool ControlSocket::has_carrier() const {
   ifreq request{};
   interface_name_.copy(request.ifr_name, IFNAMSIZ - 1);
   return ioctl(descriptor_.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
+}
+
+void ControlSocket::enable_promiscuous_mode() const {
+  const packet_mreq request{interface_index_, PACKET_MR_PROMISC};
+  check_system_call(
+      setsockopt(descriptor_.get(), SOL_PACKET, PACKET_ADD_MEMBERSHIP, &request, sizeof request),
+      "enabling promiscuous mode on " + interface_name_);
 }
 
 }  // namespace ftnat::attach

@@ -21,9 +21,12 @@ class ControlSocket {
   std::optional<port::EthernetFrame> receive();
 
   [[nodiscard]] bool has_carrier() const;
+  // Until the socket is closed. It turns the interface's VLAN filter off.
+  void enable_promiscuous_mode() const;
 
  private:
   std::string interface_name_;
+  int interface_index_;
   FileDescriptor descriptor_;
   std::array<std::uint8_t, port::kMaxXdpBufferBytes> buffer_{};
 };

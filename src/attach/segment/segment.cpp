@@ -16,61 +16,85 @@ constexpr MonotonicNs kIdleStepIntervalNs = 50 * kMillisecondNs;
 constexpr MonotonicNs kMinAnnouncementIntervalNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kMaxAnnouncementIntervalNs = 2 * kSecondNs;
 constexpr MonotonicNs kLearningFrameIntervalNs = 500 * kMillisecondNs;
+constexpr MonotonicNs kGatewayProbeIntervalNs = kSecondNs;
+constexpr std::uint64_t kMaxUnansweredProbeCount = 3;
+
+std::vector<Ipv4Prefix> list_on_link_prefixes(const port::SegmentSettings& link, const AddressSet& pool) {
+  return (pool & AddressSet({link.subnet})).get_prefixes();
+}
+
+port::Routes list_static_routes(const port::SegmentSettings& link) {
+  port::Routes routes = {{link.subnet, {Ipv4Address{}}}};
+  if (link.gateway) routes[{}] = {*link.gateway};
+  return routes;
+}
 
 }  // namespace
 
-std::vector<Ipv4Address> list_on_link_addresses(const port::XdpSettings& settings, Side side,
-                                                std::span<const Ipv4Prefix> pool) {
-  const port::SegmentSettings& link = settings.segments.at(static_cast<std::size_t>(side));
-  const Ipv4Prefix& subnet = link.subnet;
+void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& pool) {
+  const port::SegmentSettings& link = settings.segments[to_index(Side::kOutside)];
   const std::size_t max_count = kMaxAnnouncementCount / settings.vlans.size();
-  std::vector<Ipv4Address> addresses;
-  for (const Ipv4Prefix& prefix : pool) {
-    if (!prefix.overlaps(subnet)) continue;
-    const Ipv4Prefix overlap = prefix.length > subnet.length ? prefix : subnet;
-    if (addresses.size() + overlap.get_address_count() > max_count) {
+  std::uint64_t count = 0;
+  for (const Ipv4Prefix& prefix : list_on_link_prefixes(link, pool)) {
+    count += prefix.get_address_count();
+    if (count > max_count) {
       throw InputError(fmt::format(
           "more than {} addresses of external_prefixes are in the outside subnet {}; route them to the "
           "group's outside address instead",
-          max_count, to_string(subnet)));
+          max_count, to_string(link.subnet)));
     }
-    for (std::uint32_t index = 0; index < overlap.get_address_count(); ++index) {
-      addresses.push_back({overlap.address.value + index});
-    }
+    if (link.gateway && prefix.contains(*link.gateway))
+      throw InputError(fmt::format("the gateway {} is in external_prefixes", to_string(*link.gateway)));
   }
-  std::ranges::sort(addresses);
-  if (link.gateway && std::ranges::binary_search(addresses, *link.gateway))
-    throw InputError(fmt::format("the gateway {} is in external_prefixes", to_string(*link.gateway)));
-  return addresses;
 }
 
 Segment::Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                 std::span<const Ipv4Prefix> pool, NodeIndex self, const Clock& clock)
+                 NodeIndex self, const Clock& clock)
     : clock_(clock),
       interface_(interface),
       settings_(settings),
       link_(settings_.segments.at(static_cast<std::size_t>(side))),
-      pool_addresses_(list_on_link_addresses(settings, side, pool)),
+      routes_(std::make_shared<port::RouteTable>(list_static_routes(link_))),
       socket_(interface, FrameClass::kOther),
-      source_mac_(interface.mac, settings, self) {
-  if (link_.gateway) probed_neighbour_ = {*link_.gateway, settings.vlans.at(0)};
+      source_mac_(interface.mac, settings, self),
+      gateway_tags_(settings.vlans.at(0)) {
+  if (link_.gateway) probed_neighbour_ = {*link_.gateway, gateway_tags_};
+  if (settings.vlans != std::vector{port::VlanTags{}}) socket_.enable_promiscuous_mode();
+  set_pool({});
 }
 
-std::optional<port::MacAddress> Segment::resolve(const port::NextHop& hop) {
+std::optional<port::MacAddress> Segment::resolve_neighbour(const port::NextHop& hop) {
   const std::lock_guard lock(mutex_);
   const NeighbourTable::Lookup result = neighbours_.look_up(hop, clock_.get_monotonic_ns());
   if (result.needs_request) send_arp_request(hop);
   return result.mac;
 }
 
-void Segment::set_claim_expiry(MonotonicNs expiry_ns, MonotonicNs now_ns) {
-  if (claim_expiry_ns_.exchange(expiry_ns) <= now_ns && expiry_ns > now_ns) repeat_announcements();
+void Segment::set_pool(const AddressSet& pool) {
+  const std::lock_guard lock(mutex_);
+  claim_indexes_.clear();
+  for (const Ipv4Prefix& prefix : list_on_link_prefixes(link_, pool)) {
+    for (Ipv4Address address = prefix.address; prefix.contains(address); ++address.value)
+      claim_indexes_[address] = address.value % link_.addresses.size();
+  }
+  for (std::size_t index = 0; index < link_.addresses.size(); ++index)
+    claim_indexes_[link_.addresses[index]] = index;
+  repeat_announcements(UINT8_MAX);
 }
 
-void Segment::repeat_announcements() {
-  if (claim_expiry_ns_.load() == 0) return;
-  should_announce_ = true;
+void Segment::set_claims(std::uint8_t claim_mask, MonotonicNs expiry_ns, MonotonicNs now_ns) {
+  const std::uint8_t previous_mask = claim_mask_.exchange(claim_mask);
+  repeat_announcements(claim_expiry_ns_.exchange(expiry_ns) <= now_ns ? UINT8_MAX : ~previous_mask);
+}
+
+void Segment::repeat_announcements(std::uint8_t mask) {
+  if ((mask & claim_mask_.load()) == 0) return;
+  announcement_mask_ |= mask;
   waker_.wake();
+}
+
+bool Segment::is_gateway_silent() const {
+  return unanswered_gateway_probe_count_.get() > kMaxUnansweredProbeCount;
 }
 
 void Segment::probe_neighbour() {
@@ -99,20 +123,23 @@ void Segment::wait_for_work(MonotonicNs timeout_ns) {
 }
 
 void Segment::handle_arp(const port::EthernetHeader& header, const ArpPacket& packet, MonotonicNs now_ns) {
-  const auto is_group_address = [this](Ipv4Address address) {
-    return address == link_.address || std::ranges::binary_search(pool_addresses_, address);
-  };
   if (packet.sender_mac == interface_.mac || (packet.sender_mac[0] & 1) != 0 ||
-      is_group_address(packet.sender_address))
+      claim_indexes_.contains(packet.sender_address))
     return;
   const bool is_in_vlan = std::ranges::find(settings_.vlans, header.tags) != settings_.vlans.end();
-  const bool is_for_group = is_in_vlan && is_group_address(packet.target_address);
+  const bool is_for_group = is_in_vlan && claim_indexes_.contains(packet.target_address);
   // Every node learns, so that the next claimant knows the neighbours that have broadcast a request.
   if (link_.subnet.contains(packet.sender_address)) {
     neighbours_.learn({packet.sender_address, header.tags}, packet.sender_mac, is_for_group, now_ns);
     if (!link_.gateway && is_in_vlan) probed_neighbour_ = {packet.sender_address, header.tags};
   }
-  if (!packet.is_request && header.destination == interface_.mac) arp_reply_count_.add();
+  if (!packet.is_request && header.destination == interface_.mac) {
+    arp_reply_count_.add();
+    if (is_in_vlan && packet.sender_address == link_.gateway) {
+      unanswered_gateway_probe_count_.set(0);
+      gateway_tags_ = header.tags;
+    }
+  }
   if (!packet.is_request || !is_for_group) return;
   send_steering_packet(
       packet.sender_mac, header.tags,
@@ -125,6 +152,11 @@ void Segment::run_timers(MonotonicNs now_ns) {
     if (link_.gateway) neighbours_.look_up({*link_.gateway, tags}, now_ns);
   }
   for (const port::NextHop& hop : neighbours_.run_timers(now_ns)) send_arp_request(hop);
+  if (link_.gateway && now_ns >= next_gateway_probe_ns_) {
+    next_gateway_probe_ns_ = now_ns + kGatewayProbeIntervalNs;
+    unanswered_gateway_probe_count_.add();
+    send_arp_request({*link_.gateway, gateway_tags_});
+  }
   if (now_ns < next_learning_frame_ns_) return;
   next_learning_frame_ns_ = now_ns + kLearningFrameIntervalNs;
   // The switch must learn the node's own MAC address in each VLAN. In the first it learns from the
@@ -134,36 +166,43 @@ void Segment::run_timers(MonotonicNs now_ns) {
 }
 
 MonotonicNs Segment::send_due_announcements(MonotonicNs now_ns) {
-  if (should_announce_.exchange(false)) {
-    announcement_interval_ns_ = 0;
-    next_announcement_ns_ = now_ns;
+  const std::uint8_t restart_mask = announcement_mask_.exchange(0);
+  for (std::size_t index = 0; index < announcement_timers_.size(); ++index) {
+    AnnouncementTimer& timer = announcement_timers_[index];
+    if ((restart_mask >> index & 1) != 0) timer = {};
+    if (now_ns < timer.deadline_ns) continue;
+    const auto announce_address = [&](Ipv4Address address) {
+      for (const port::VlanTags& tags : settings_.vlans)
+        send_steering_packet(kBroadcastMac, tags, {true, interface_.mac, address, {}, address});
+    };
+    if (index < link_.addresses.size()) announce_address(link_.addresses[index]);
+    for (const auto& [address, claim_index] : claim_indexes_) {
+      if (claim_index == index && address != link_.addresses[index]) announce_address(address);
+    }
+    timer.interval_ns =
+        std::clamp(2 * timer.interval_ns, kMinAnnouncementIntervalNs, kMaxAnnouncementIntervalNs);
+    timer.deadline_ns = now_ns + timer.interval_ns;
   }
-  if (now_ns < next_announcement_ns_) return next_announcement_ns_;
-  const auto announce_address = [&](Ipv4Address address) {
-    for (const port::VlanTags& tags : settings_.vlans)
-      send_steering_packet(kBroadcastMac, tags, {true, interface_.mac, address, {}, address});
-  };
-  announce_address(link_.address);
-  std::ranges::for_each(pool_addresses_, announce_address);
-  announcement_interval_ns_ =
-      std::clamp(2 * announcement_interval_ns_, kMinAnnouncementIntervalNs, kMaxAnnouncementIntervalNs);
-  next_announcement_ns_ = now_ns + announcement_interval_ns_;
-  return next_announcement_ns_;
+  return std::ranges::min(announcement_timers_, {}, &AnnouncementTimer::deadline_ns).deadline_ns;
 }
 
 bool Segment::send_steering_packet(const port::MacAddress& destination, const port::VlanTags& tags,
                                    const ArpPacket& packet) {
   const std::uint32_t token = source_mac_.get_token();  // Before the check, like a worker's.
-  if (clock_.get_monotonic_ns() >= claim_expiry_ns_.load()) return false;
+  const std::size_t claim_index = claim_indexes_.at(packet.sender_address);
+  if (clock_.get_monotonic_ns() >= claim_expiry_ns_.load() || (claim_mask_.load() >> claim_index & 1) == 0)
+    return false;
   socket_.send(build_arp_frame({destination, source_mac_.make_address(token), tags}, packet));
-  steering_packet_count_.add();
+  steering_packet_counts_[claim_index].add();
   return true;
 }
 
 // A request from the group's address would steer traffic, so a node without a claim sends an RFC 5227 probe.
 void Segment::send_arp_request(const port::NextHop& hop) {
-  if (send_steering_packet(kBroadcastMac, hop.tags, {true, interface_.mac, link_.address, {}, hop.address}))
-    return;
+  for (const Ipv4Address address : link_.addresses) {
+    if (send_steering_packet(kBroadcastMac, hop.tags, {true, interface_.mac, address, {}, hop.address}))
+      return;
+  }
   socket_.send(build_arp_frame({kBroadcastMac, interface_.mac, hop.tags},
                                {true, interface_.mac, {}, {}, hop.address}));
 }

@@ -2,6 +2,8 @@
 //
 // An announcement is a gratuitous ARP request that gives the node's own MAC address for a group address. Like
 // every packet that can steer traffic, it carries a fence token, so the switch filter drops a stale one.
+//
+// The group has up to three addresses, each with its own claim. The on-link pool is divided among the claims.
 #pragma once
 
 #include <mutex>
@@ -9,6 +11,7 @@
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
 #include "attach/segment/neighbour_table.h"
+#include "base/address_set.h"
 #include "base/clock.h"
 #include "base/poll_waker.h"
 #include "base/task.h"
@@ -16,44 +19,54 @@
 
 namespace ftnat::attach {
 
-// The addresses of `pool` in the subnet of `side`, sorted. Throws InputError if there are too many to
-// announce, or if one is the gateway.
-std::vector<Ipv4Address> list_on_link_addresses(const port::XdpSettings& settings, Side side,
-                                                std::span<const Ipv4Prefix> pool);
+// Throws InputError if too many addresses of `pool` are in the outside subnet to announce, or if one is the
+// gateway.
+void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& pool);
 
 // As a task it reads the control socket and runs the timers. Any thread may call the other methods. Only
-// resolve() takes the lock, which the task holds while it announces up to 1,024 addresses.
+// resolve_neighbour() and set_pool() take the lock, which the task holds while it announces up to 1,024
+// addresses.
 class Segment final : public Task, public port::NextHopResolver {
  public:
-  // Also answers for the addresses of `pool` that are on-link.
-  Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-          std::span<const Ipv4Prefix> pool, NodeIndex self, const Clock& clock);
+  Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side, NodeIndex self,
+          const Clock& clock);
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
 
-  std::optional<port::MacAddress> resolve(const port::NextHop& hop) override;
-  [[nodiscard]] std::uint64_t get_neighbour_version() const override { return neighbours_.get_version(); }
+  [[nodiscard]] std::shared_ptr<const port::RouteTable> get_routes() const override { return routes_; }
+  std::optional<port::MacAddress> resolve_neighbour(const port::NextHop& hop) override;
+  [[nodiscard]] std::uint64_t get_version() const override { return neighbours_.get_version(); }
 
   [[nodiscard]] port::SourceMac& get_source_mac() override { return source_mac_; }
 
-  // The node answers ARP for the group's addresses until expiry_ns. A new claim announces them.
-  void set_claim_expiry(MonotonicNs expiry_ns, MonotonicNs now_ns);
-  // Restarts the announcements, if the node has a claim.
-  void repeat_announcements();
+  // Also answers for the addresses of `pool` that are on-link.
+  void set_pool(const AddressSet& pool);
+  // The node answers ARP for the addresses in claim_mask until expiry_ns. A new claim announces them.
+  void set_claims(std::uint8_t claim_mask, MonotonicNs expiry_ns, MonotonicNs now_ns);
+  // Restarts the announcements of those addresses in `mask` that the node claims.
+  void repeat_announcements(std::uint8_t mask);
   // Sends an ARP request to the gateway, or else to the neighbour that was heard last.
   void probe_neighbour();
-  // Counts the ARP packets that this node has sent from a group address.
-  [[nodiscard]] std::uint32_t get_steering_packet_count() const { return steering_packet_count_.get(); }
+  // Counts the ARP packets that this node has sent under one claim.
+  [[nodiscard]] std::uint32_t get_steering_packet_count(std::size_t claim_index) const {
+    return steering_packet_counts_[claim_index].get();
+  }
+  [[nodiscard]] bool is_gateway_silent() const;
   [[nodiscard]] std::uint64_t get_arp_reply_count() const { return arp_reply_count_.get(); }
 
  private:
+  struct AnnouncementTimer {
+    MonotonicNs interval_ns = 0;
+    MonotonicNs deadline_ns = 0;
+  };
+
   // The caller of these holds mutex_.
   void handle_arp(const port::EthernetHeader& header, const ArpPacket& packet, MonotonicNs now_ns);
   void run_timers(MonotonicNs now_ns);
   // Returns the time of the next announcement.
   MonotonicNs send_due_announcements(MonotonicNs now_ns);
-  // Returns false, and sends nothing, if the node has no claim.
+  // Returns false, and sends nothing, unless the node claims the packet's sender address.
   bool send_steering_packet(const port::MacAddress& destination, const port::VlanTags& tags,
                             const ArpPacket& packet);
   void send_arp_request(const port::NextHop& hop);
@@ -62,23 +75,28 @@ class Segment final : public Task, public port::NextHopResolver {
   const port::Interface interface_;
   const port::XdpSettings settings_;
   const port::SegmentSettings& link_;
-  const std::vector<Ipv4Address> pool_addresses_;  // Sorted.
+  const std::shared_ptr<const port::RouteTable> routes_;
   ControlSocket socket_;
   PollWaker waker_;
   port::SourceMac source_mac_;
   // The link thread's requests. Sequentially consistent: the task sees the claim that it is asked to
   // announce.
   std::atomic<MonotonicNs> claim_expiry_ns_{MonotonicNs{0}};
-  std::atomic<bool> should_announce_{false};
+  std::atomic<std::uint8_t> claim_mask_{0};
+  std::atomic<std::uint8_t> announcement_mask_{0};
   std::atomic<bool> should_probe_{false};
-  Relaxed<std::uint32_t> steering_packet_count_;
+  std::array<Relaxed<std::uint32_t>, kGroupSize> steering_packet_counts_;
+  Counter unanswered_gateway_probe_count_;
   Counter arp_reply_count_;
 
   std::mutex mutex_;
   NeighbourTable neighbours_ GUARDED_BY(mutex_);
   std::optional<port::NextHop> probed_neighbour_ GUARDED_BY(mutex_);
-  MonotonicNs announcement_interval_ns_ GUARDED_BY(mutex_) = 0;
-  MonotonicNs next_announcement_ns_ GUARDED_BY(mutex_) = 0;
+  port::VlanTags gateway_tags_ GUARDED_BY(mutex_);  // Where the gateway last answered.
+  std::map<Ipv4Address, std::size_t> claim_indexes_
+      GUARDED_BY(mutex_);  // Of the group's and the on-link addresses.
+  std::array<AnnouncementTimer, kGroupSize> announcement_timers_ GUARDED_BY(mutex_);
+  MonotonicNs next_gateway_probe_ns_ GUARDED_BY(mutex_) = 0;
   MonotonicNs next_learning_frame_ns_ GUARDED_BY(mutex_) = 0;
   MonotonicNs next_timer_ns_ GUARDED_BY(mutex_) = 0;
 };

@@ -9,20 +9,24 @@ constexpr MonotonicNs kFirstReplyTimeoutNs = 300 * kMillisecondNs;
 // A node whose link thread has stalled stops answering ARP after this, while its successor still repeats its
 // announcements.
 constexpr MonotonicNs kClaimLifetimeNs = 100 * kMillisecondNs;
+// By address. The first forwarder claims it, so a node's loss moves only its own addresses, and with two
+// addresses to the idle node.
+constexpr NodeIndex kClaimantOrders[kGroupSize][kGroupSize] = {{0, 2, 1}, {1, 2, 0}, {2, 0, 1}};
 
 }  // namespace
 
 SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& interfaces,
-                                     const port::XdpSettings& settings, std::span<const Ipv4Prefix> pool,
-                                     NodeIndex self, const Clock& clock)
+                                     const port::XdpSettings& settings, SteeringMode mode, NodeIndex self,
+                                     const peer::SharedKey& key, const Clock& clock)
     : clock_(clock),
       self_(self),
-      segments_{Segment(interfaces[0], settings, Side::kInside, {}, self, clock),
-                Segment(interfaces[1], settings, Side::kOutside, pool, self, clock)},
-      probers_{SegmentProber(interfaces[0], settings, self, segments_[0]),
-               SegmentProber(interfaces[1], settings, self, segments_[1])} {}
-
-void SegmentAttachment::wait_for_fence_epoch() {
+      mode_(settings.segments[0].addresses.size() + settings.segments[1].addresses.size() > 2
+                ? mode
+                : SteeringMode::kPrimary),
+      segments_{Segment(interfaces[0], settings, Side::kInside, self, clock),
+                Segment(interfaces[1], settings, Side::kOutside, self, clock)},
+      probers_{SegmentProber(interfaces[0], settings, self, key, segments_[0]),
+               SegmentProber(interfaces[1], settings, self, key, segments_[1])} {
   MonotonicNs now_ns = clock_.get_monotonic_ns();
   for (const MonotonicNs deadline_ns = now_ns + kFirstReplyTimeoutNs;
        now_ns < deadline_ns && !get_path_fault(now_ns).empty(); now_ns = clock_.get_monotonic_ns()) {
@@ -43,29 +47,36 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   }
   for (SegmentProber& prober : probers_) prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
-  update_claim(states, now_ns);
+  std::uint8_t claim_mask = 0;
+  for (std::size_t index = 0; index < kGroupSize; ++index) claim_mask |= should_claim(index, states) << index;
+  claim_mask_ = claim_mask;
+  for (Segment& segment : segments_) segment.set_claims(claim_mask, now_ns + kClaimLifetimeNs, now_ns);
   for (SegmentProber& prober : probers_) {
     prober.send_frames({.health = states[self_].health,
-                        .is_claiming = is_claiming_,
+                        .claim_mask = claim_mask,
                         .primary_epoch = states[self_].primary_epoch,
                         .timeout_ns = heartbeat.timeout_ns},
                        now_ns);
   }
 }
 
-void SegmentAttachment::update_claim(port::ForwarderStates states, MonotonicNs now_ns) {
+bool SegmentAttachment::should_claim(std::size_t address_index, port::ForwarderStates states) const {
   port::ForwarderSet claimants;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    if (node == self_ ? is_claiming_ : probers_[0].is_claiming(node) && probers_[1].is_claiming(node)) {
+    const int mask =
+        node == self_ ? claim_mask_ : probers_[0].get_claim_mask(node) & probers_[1].get_claim_mask(node);
+    if ((mask >> address_index & 1) != 0) {
       claimants.insert(node);
     } else if (states[node].health == Health::kWithdrawn) {
       // It begins no claim: it may have just started, and not have heard the others yet.
       states[node] = port::kAbsentForwarder;
     }
   }
-  is_claiming_ = port::choose_forwarders(states, SteeringMode::kPrimary, claimants).contains(self_);
-  for (Segment& segment : segments_)
-    segment.set_claim_expiry(is_claiming_ ? now_ns + kClaimLifetimeNs : 0, now_ns);
+  const port::ForwarderSet forwarders = port::choose_forwarders(states, mode_, claimants);
+  for (const NodeIndex node : kClaimantOrders[address_index]) {
+    if (forwarders.contains(node)) return node == self_;
+  }
+  return false;
 }
 
 std::string_view SegmentAttachment::get_path_fault(MonotonicNs /*now_ns*/) {

@@ -20,12 +20,13 @@ constexpr MonotonicNs kWarningIntervalNs = 30 * kSecondNs;
 }  // namespace
 
 SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSettings& settings,
-                             NodeIndex self, Segment& segment)
+                             NodeIndex self, const peer::SharedKey& key, Segment& segment)
     : interface_(interface),
       tags_(settings.vlans.at(0)),
       group_id_(settings.group_id),
       requires_filter_(settings.requires_switch_filter),
       self_(self),
+      key_(key),
       segment_(segment),
       socket_(interface, FrameClass::kProbes),
       fault_(find_fault()) {}
@@ -35,11 +36,11 @@ void SegmentProber::receive_frames(port::Router& router, MonotonicNs now_ns) {
   for (int index = 0; index < kMaxFrameCount; ++index) {
     const std::optional<port::EthernetFrame> frame = socket_.receive();
     if (!frame) return;
-    if (const std::optional<FenceReply> reply = parse_fence_reply(*frame, group_id_)) {
+    if (const std::optional<FenceReply> reply = parse_fence_reply(*frame, group_id_, fence_nonce_)) {
       segment_.get_source_mac().set_token(reply->token);
       filter_epoch_ = std::max(filter_epoch_.value_or(Epoch{0}), reply->epoch);
       filter_silence_.restart(now_ns);
-    } else if (const auto heartbeat = parse_segment_heartbeat(*frame, group_id_);
+    } else if (const auto heartbeat = parse_segment_heartbeat(*frame, group_id_, key_);
                heartbeat && heartbeat->header.node != self_) {
       handle_heartbeat(frame->header.source, *heartbeat, now_ns);
       router.handle_heartbeat(heartbeat->header.node,
@@ -57,20 +58,22 @@ void SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
     is_port_silent_ = false;
   }
   // The other node's ARP packet may have followed this node's last announcement.
-  if (heartbeat.steering_packet_count != peer.heartbeat.steering_packet_count)
-    segment_.repeat_announcements();
+  for (std::size_t index = 0; index < kGroupSize; ++index) {
+    if (heartbeat.steering_packet_counts[index] != peer.heartbeat.steering_packet_counts[index])
+      segment_.repeat_announcements(1U << index);
+  }
   peer = {heartbeat, source, now_ns + kPeerLifetimeNs};
 }
 
 void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) {
   heartbeat.header = {kProbeVersion, kSegmentHeartbeat, group_id_, self_};
-  heartbeat.steering_packet_count = segment_.get_steering_packet_count();
+  for (std::size_t index = 0; index < kGroupSize; ++index)
+    heartbeat.steering_packet_counts[index] = segment_.get_steering_packet_count(index);
   for (NodeIndex node = 0; node < kGroupSize; ++node)
     heartbeat.sequences[node] = peers_[node].heartbeat.sequences[node];
   heartbeat.sequences[self_] = ++sequence_;
   const auto send_heartbeat = [&](const port::MacAddress& destination) {
-    socket_.send(build_control_frame({destination, interface_.mac, tags_, kEtherTypeProbe},
-                                     get_object_bytes(heartbeat)));
+    socket_.send(build_segment_heartbeat({destination, interface_.mac, tags_}, heartbeat, key_));
   };
   if (now_ns >= next_broadcast_ns_) {
     next_broadcast_ns_ = now_ns + kBroadcastIntervalNs;
@@ -84,7 +87,8 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
     return;
   next_port_probe_ns_ = now_ns + kPortProbeIntervalNs;
   has_carrier_ = socket_.has_carrier();
-  if (requires_filter_) socket_.send(build_fence_request(interface_.mac, group_id_, probed_epoch_));
+  if (requires_filter_)
+    socket_.send(build_fence_request(interface_.mac, group_id_, probed_epoch_, fence_nonce_));
 }
 
 void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns,
@@ -120,6 +124,7 @@ void SegmentProber::update_echo_timer(bool is_echo_expected, MonotonicNs timeout
 std::string_view SegmentProber::find_fault() const {
   if (!has_carrier_) return "a traffic interface has no carrier";
   if (is_port_silent_) return "a traffic interface has carrier, but exchanges no frame with the other nodes";
+  if (segment_.is_gateway_silent()) return "the gateway of a traffic interface does not answer ARP";
   if (requires_filter_ && (!filter_epoch_ || filter_silence_.get_silence_ns() > kFilterTimeoutNs)) {
     return "no switch filter answers; run `ftnat switch-filter attach` on the switch, or set "
            "datapath.xdp.switch_filter = false";

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "attach/segment/segment.h"
+#include "base/hash.h"
 #include "port/router.h"
 
 namespace ftnat::attach {
@@ -13,7 +14,7 @@ namespace ftnat::attach {
 class SegmentProber {
  public:
   SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, NodeIndex self,
-                Segment& segment);
+                const peer::SharedKey& key, Segment& segment);
 
   // Passes the other nodes' heartbeats to `router`.
   void receive_frames(port::Router& router, MonotonicNs now_ns);
@@ -24,7 +25,9 @@ class SegmentProber {
   void update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns, MonotonicNs now_ns);
 
   [[nodiscard]] std::string_view get_fault() const { return fault_; }
-  [[nodiscard]] bool is_claiming(NodeIndex node) const { return peers_[node].heartbeat.is_claiming != 0; }
+  [[nodiscard]] std::uint8_t get_claim_mask(NodeIndex node) const {
+    return peers_[node].heartbeat.claim_mask;
+  }
   // Empty until the switch filter has replied.
   [[nodiscard]] std::optional<Epoch> get_filter_epoch() const { return filter_epoch_; }
 
@@ -45,6 +48,8 @@ class SegmentProber {
   const std::uint8_t group_id_;
   const bool requires_filter_;
   const std::uint8_t self_;
+  const peer::SharedKey key_;
+  const std::uint64_t fence_nonce_ = generate_random_word();
   Segment& segment_;
   ControlSocket socket_;
   std::array<Peer, kGroupSize> peers_;

@@ -26,6 +26,7 @@ class Gateway {
   // Any thread calls the rest.
   // Machine replacement: only a node that is configured with `address` counts as `node` from now on.
   void set_node_address(NodeIndex node, const HostPort& address);
+  [[nodiscard]] const TrafficPort& get_network() const { return network_; }
   [[nodiscard]] ForwarderSet get_forwarders() const { return forwarders_; }
   [[nodiscard]] std::map<std::string, std::uint64_t> get_counters() const;
 

@@ -9,7 +9,8 @@ function(embed_bpf_object directory name cpp_file)
     OUTPUT ${object}
     COMMAND ${BPF_COMPILER} -target bpf -O2 -g -Wall -Werror -ffile-prefix-map=${PROJECT_SOURCE_DIR}=.
             -I${PROJECT_SOURCE_DIR}/src -I/usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -c ${source} -o ${object}
-    DEPENDS ${source} ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/wire_format.h)
+    DEPENDS ${source} ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/wire_format.h
+            ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/steering.h)
   set_source_files_properties(${directory}/${cpp_file} PROPERTIES
     OBJECT_DEPENDS ${object} COMPILE_DEFINITIONS FTNAT_BPF_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
 endfunction()

@@ -5,8 +5,6 @@
 namespace ftnat::port {
 namespace {
 
-constexpr std::size_t kEtherTypeOffset = 12;
-constexpr std::size_t kVlanTagBytes = 4;
 constexpr std::uint32_t kVlanIdMask = 0x0FFF;
 constexpr std::uint32_t kVlanPriorityMask = 0xF000;
 
@@ -32,6 +30,20 @@ std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_
     add_tag(word);
   }
   return std::nullopt;
+}
+
+void remove_vlan_tag(Frame& frame) {
+  std::memmove(frame.data + kVlanTagBytes, frame.data, kEtherTypeOffset);
+  frame.data += kVlanTagBytes;
+  frame.length -= kVlanTagBytes;
+}
+
+void insert_vlan_tag(Frame& frame, std::uint32_t tag) {
+  frame.data -= kVlanTagBytes;
+  frame.length += kVlanTagBytes;
+  std::memmove(frame.data, frame.data + kVlanTagBytes, kEtherTypeOffset);
+  const std::uint32_t word = htonl(tag);
+  std::memcpy(frame.data + kEtherTypeOffset, &word, sizeof word);
 }
 
 }  // namespace ftnat::port

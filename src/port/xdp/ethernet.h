@@ -1,12 +1,15 @@
 // Ethernet headers, as the XDP port reads and writes them.
 #pragma once
 
+#include "base/frame.h"
 #include "port/xdp/xdp_settings.h"
 
 namespace ftnat::port {
 
 using MacAddress = std::array<std::uint8_t, 6>;
 
+constexpr std::size_t kEtherTypeOffset = 12;
+constexpr std::size_t kVlanTagBytes = 4;
 constexpr std::size_t kMaxEthernetHeaderBytes = 22;  // With two VLAN tags.
 
 struct EthernetHeader {
@@ -23,5 +26,9 @@ struct EthernetFrame {
 
 // `stripped_tag` is an outermost tag that the kernel has removed from `frame`, or 0.
 std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_tag = 0);
+
+// Both move the start of the frame by the four bytes of its outermost tag.
+void remove_vlan_tag(Frame& frame);
+void insert_vlan_tag(Frame& frame, std::uint32_t tag);
 
 }  // namespace ftnat::port

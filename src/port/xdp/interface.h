@@ -1,30 +1,49 @@
 // Looks a Linux network interface up, and checks that the XDP port can work on it.
+//
+// An interface is what the configuration names. Its devices have the queues: the interface itself, a VLAN's
+// parent, or the members of a bond. So bond0.101 has the tag 101, and perhaps the devices eth1 and eth2.
 #pragma once
 
 #include "port/xdp/ethernet.h"
+#include "port/xdp/steering.h"
 
 namespace ftnat::port {
 
 // An AF_XDP buffer has 2,048 or 4,096 bytes, and the kernel keeps this many in front of the frame.
 constexpr std::size_t kXdpHeadroomBytes = 256;
-constexpr std::size_t kMaxXdpBufferBytes = 4096;
-constexpr std::uint32_t kMaxXdpMtu = kMaxXdpBufferBytes - kXdpHeadroomBytes - kMaxEthernetHeaderBytes;
+constexpr std::size_t kMaxXdpBufferBytes = kXdpHeadroomBytes + kMaxXdpFrameBytes;
+constexpr std::uint32_t kMaxXdpMtu = kMaxXdpFrameBytes - kMaxEthernetHeaderBytes;
+
+struct Device {
+  std::string name;
+  int index = 0;
+  std::uint32_t queue_count = 0;  // Queues that can both receive and transmit.
+  bool operator==(const Device&) const = default;
+};
 
 struct Interface {
   std::string name;
   int index = 0;
   MacAddress mac{};
   std::uint32_t mtu = 0;
-  std::uint32_t queue_count = 0;  // Queues that can both receive and transmit.
+  std::vector<Ipv4Address> addresses;  // The kernel's, sorted. Empty unless the attachment is routed.
+  std::uint32_t vlan_tag = 0;          // From make_vlan_tag(), or 0 if it is no VLAN interface.
+  std::string bond_name;               // Empty if its devices are in no bond.
+  std::vector<Device> devices;
+  bool operator==(const Interface&) const = default;
 };
 
 // Throws InputError if there is no such interface.
 int find_interface_index(const std::string& name);
 
-// Throws std::runtime_error if the interface is down.
-// Throws InputError, with the command that corrects it, if the interface cannot serve `worker_count` workers
-// and packets of `required_mtu` bytes, which is at most kMaxXdpMtu.
-Interface inspect_interface(const std::string& name, const XdpSettings& settings, std::uint32_t worker_count,
-                            std::uint32_t required_mtu);
+// These two throw InputError, with the command that corrects it, if the port cannot use the interface. For
+// what a network manager may not have done yet, they throw std::runtime_error, after which systemd restarts a
+// node: the interface is missing or down, or lacks its address or members.
+Interface read_interface(const std::string& name);
+void check_interface(const Interface& interface, const XdpSettings& settings, std::uint32_t worker_count,
+                     std::uint32_t required_mtu);
+
+// The members of a bond on which it transmits now.
+std::vector<std::string> list_active_members(const std::string& bond_name);
 
 }  // namespace ftnat::port

@@ -1,14 +1,19 @@
-// The XDP program on a node's interfaces. Traffic for the node's MAC address goes to the AF_XDP socket of its
-// receive queue. ARP, probes and multicast go to the kernel, where the control socket reads them.
+// The XDP program on each of a node's devices. Traffic for the node's MAC address goes to the AF_XDP socket
+// of its receive queue. The kernel gets ARP, probes, multicast (such as LACP) and other VLANs. On an
+// interface with addresses, it also gets the packets for those (such as BGP), and all that is not IPv4.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
+#include <linux/in.h>
+#include <linux/ip.h>
+#include <linux/udp.h>
 // These need the types above.
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
+#include "port/xdp/steering.h"
 #include "port/xdp/wire_format.h"
 
-const volatile __u8 own_mac[ETH_ALEN] = {};  // Set before the program is loaded.
+const volatile struct SteeringConstants constants = {};  // Set before the program is loaded.
 
 struct {
   __uint(type, BPF_MAP_TYPE_XSKMAP);
@@ -17,19 +22,61 @@ struct {
   __type(value, __u32);
 } sockets SEC(".maps");
 
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(max_entries, kSessionDeadlineKey + 1);
+  __type(key, __u32);
+  __type(value, __u64);
+} sessions SEC(".maps");
+
+// The verdict for a packet to one of the interface's addresses.
+static __always_inline int filter_sessions(const struct iphdr* ip, const void* end, __u32 side) {
+  enum { kBgpPort = 179, kBfdPort = 3784, kSingleHopTtl = 255, kBfdStateUp = 3 };  // RFC 5881 and RFC 5880.
+  const struct udphdr* ports = (const void*)(ip + 1);
+  const __u8* control = (const void*)(ports + 1);
+  if ((const void*)(control + 2) > end || ip->ihl != 5) return XDP_PASS;
+  const int is_bfd = ip->protocol == IPPROTO_UDP && ports->dest == bpf_htons(kBfdPort);
+  const int is_bgp = ip->protocol == IPPROTO_TCP &&
+                     (ports->source == bpf_htons(kBgpPort) || ports->dest == bpf_htons(kBgpPort));
+  if (!is_bfd && !is_bgp) return XDP_PASS;
+  const __u32 deadline_key = kSessionDeadlineKey;
+  const __u64* deadline_ns = bpf_map_lookup_elem(&sessions, &deadline_key);
+  if (deadline_ns && *deadline_ns != 0 && bpf_ktime_get_ns() > *deadline_ns) return XDP_DROP;
+  __u64* count = bpf_map_lookup_elem(&sessions, &side);
+  if (count && is_bfd && ip->ttl == kSingleHopTtl && control[1] >> 6 == kBfdStateUp) ++*count;
+  return XDP_PASS;
+}
+
+static __always_inline int steer_side(struct xdp_md* context, struct ethhdr* header, void* end, int side) {
+  for (int index = 0; index < ETH_ALEN; ++index) {
+    if (header->h_dest[index] != constants.macs[side][index]) return XDP_DROP;
+  }
+  __be16* ether_type = (__be16*)(header + 1) - 1 + (constants.side_tags[side] != 0 ? 2 : 0);
+  if (constants.host_addresses[side][0] != 0) {
+    const struct iphdr* ip = (void*)(ether_type + 1);
+    if (*ether_type != bpf_htons(ETH_P_IP) || (void*)(ip + 1) > end) return XDP_PASS;
+    for (int index = 0; index < kMaxHostAddressCount; ++index) {
+      if (ip->daddr == constants.host_addresses[side][index]) return filter_sessions(ip, end, side);
+    }
+  } else {
+    for (int depth = 0; depth < 2; ++depth) {
+      if (*ether_type == bpf_htons(ETH_P_8021Q) || *ether_type == bpf_htons(ETH_P_8021AD)) ether_type += 2;
+    }
+    if (*ether_type == bpf_htons(ETH_P_ARP) || *ether_type == bpf_htons(kEtherTypeProbe)) return XDP_PASS;
+  }
+  const long excess_bytes = end - (void*)header - kMaxXdpFrameBytes;
+  if (excess_bytes > 0) bpf_xdp_adjust_tail(context, -excess_bytes);
+  return bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP);
+}
+
 SEC("xdp")
 int steer_frame(struct xdp_md* context) {
   struct ethhdr* header = (void*)(long)context->data;
   void* end = (void*)(long)context->data_end;
-  if ((void*)(header + 1) + 8 > end) return XDP_DROP;  // Eight bytes: two VLAN tags, or part of any payload.
+  if ((void*)(header + 1) + 12 > end) return XDP_DROP;  // Three VLAN tags, or part of any payload.
   if (header->h_dest[0] & 1) return XDP_PASS;
-  for (int index = 0; index < ETH_ALEN; ++index) {
-    if (header->h_dest[index] != own_mac[index]) return XDP_DROP;
-  }
-  __be16* ether_type = (__be16*)(header + 1) - 1;
-  for (int depth = 0; depth < 2; ++depth) {
-    if (*ether_type == bpf_htons(ETH_P_8021Q) || *ether_type == bpf_htons(ETH_P_8021AD)) ether_type += 2;
-  }
-  if (*ether_type == bpf_htons(ETH_P_ARP) || *ether_type == bpf_htons(kEtherTypeProbe)) return XDP_PASS;
-  return bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP);
+  const __u32 outer_word = (__u32)bpf_ntohs(header->h_proto) << 16 | bpf_ntohs(*(__be16*)(header + 1));
+  const int side = find_frame_side(outer_word, constants.side_tags[0], constants.side_tags[1]);
+  if (side == kNoSide) return XDP_PASS;
+  return side == 0 ? steer_side(context, header, end, 0) : steer_side(context, header, end, 1);
 }

@@ -22,7 +22,6 @@ enum {
   kFenceRequest = 1,
   kFenceReply = 2,
   kSegmentHeartbeat = 3,
-  kMaxQueueCount = 256,
 };
 
 struct __attribute__((packed)) TokenMac {

@@ -20,21 +20,23 @@ using SideTokens = std::array<std::uint32_t, 2>;
 
 }  // namespace
 
-XdpQueue::XdpQueue(std::span<const QueueBinding> bindings, const XdpSettings& settings,
-                   const std::array<NextHopResolver*, 2>& resolvers)
+XdpQueue::XdpQueue(const XdpDevices& devices, const NextHopResolvers& resolvers, std::uint32_t worker_index,
+                   std::uint32_t worker_count, bool allows_zero_copy)
     : sources_{&resolvers[0]->get_source_mac(), &resolvers[1]->get_source_mac()},
-      segments_(settings.segments),
-      sockets_(bindings, settings.allows_zero_copy),
+      sockets_(devices, worker_index, worker_count, allows_zero_copy),
       caches_{{{resolvers[0]}, {resolvers[1]}}} {
   waiting_frames_.reserve(kMaxWaitingFrameCount);
+  token_ns_.set(kNoTokenNs);
 }
 
 std::size_t XdpQueue::receive(std::span<Frame> frames) {
+  token_ns_.set(kNoTokenNs);
   retry_waiting_frames();
   return sockets_.receive(frames);
 }
 
-FenceToken XdpQueue::take_fence_token(MonotonicNs /*now_ns*/) {
+FenceToken XdpQueue::take_fence_token(MonotonicNs now_ns) {
+  token_ns_.set(now_ns);
   return std::bit_cast<FenceToken>(SideTokens{sources_[0]->get_token(), sources_[1]->get_token()});
 }
 
@@ -44,12 +46,12 @@ std::size_t XdpQueue::transmit(std::span<const Frame> frames, FenceToken token) 
   const std::array sources = {sources_[0]->make_address(tokens[0]), sources_[1]->make_address(tokens[1])};
   std::size_t accepted_count = 0;
   for (const Frame& frame : frames) {
-    const std::optional<NextHop> hop = find_next_hop(frame);
-    if (hop) std::ranges::copy(sources[to_index(frame.side)], frame.data + sizeof(MacAddress));
-    if (hop && set_destination(frame, *hop)) {
-      if (!sockets_.enqueue(frame)) break;
-    } else if (hop && waiting_frames_.size() < kMaxWaitingFrameCount) {
-      waiting_frames_.push_back({frame, *hop, get_monotonic_ns() + kWaitTimeoutNs});
+    const std::optional<Path> path = find_path(frame);
+    if (path) std::ranges::copy(sources[to_index(frame.side)], frame.data + sizeof(MacAddress));
+    if (path && set_destination(frame, path->hop)) {
+      if (!sockets_.enqueue(frame, path->flow_hash)) break;
+    } else if (path && waiting_frames_.size() < kMaxWaitingFrameCount) {
+      waiting_frames_.push_back({frame, *path, get_monotonic_ns() + kWaitTimeoutNs});
     } else {
       drop_frame(frame);
     }
@@ -57,6 +59,7 @@ std::size_t XdpQueue::transmit(std::span<const Frame> frames, FenceToken token) 
   }
   release(frames.subspan(accepted_count));
   sockets_.flush();
+  token_ns_.set(kNoTokenNs);
   return accepted_count;
 }
 
@@ -69,14 +72,14 @@ void XdpQueue::wait_for_frames(std::uint32_t timeout_us) {
                                                    : std::min(timeout_us, kWaitingPollIntervalUs));
 }
 
-std::optional<NextHop> XdpQueue::find_next_hop(const Frame& frame) const {
+std::optional<XdpQueue::Path> XdpQueue::find_path(const Frame& frame) const {
   const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
   if (!parsed || parsed->payload.size() < sizeof(iphdr)) return std::nullopt;
-  const Ipv4Address destination{ntohl(load_unaligned<iphdr>(parsed->payload.data()).daddr)};
-  const SegmentSettings& segment = segments_[to_index(frame.side)];
-  const auto address = segment.subnet.contains(destination) ? destination : segment.gateway;
+  const auto ip = load_unaligned<iphdr>(parsed->payload.data());
+  const std::uint32_t flow_hash = flow_hash_(ip.saddr, ip.daddr);
+  const auto address = caches_[to_index(frame.side)].routes->find_next_hop({ntohl(ip.daddr)}, flow_hash);
   if (!address) return std::nullopt;
-  return NextHop{*address, parsed->header.tags};
+  return Path{{*address, parsed->header.tags}, flow_hash};
 }
 
 bool XdpQueue::set_destination(const Frame& frame, const NextHop& hop) {
@@ -84,7 +87,7 @@ bool XdpQueue::set_destination(const Frame& frame, const NextHop& hop) {
   CacheEntry& entry =
       cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
   if (entry.version != cache.version || entry.hop != hop)
-    entry = {hop, cache.resolver->resolve(hop), cache.version};
+    entry = {hop, cache.resolver->resolve_neighbour(hop), cache.version};
   if (!entry.mac) return false;
   std::ranges::copy(*entry.mac, frame.data);
   return true;
@@ -98,15 +101,18 @@ void XdpQueue::drop_frame(const Frame& frame) {
 void XdpQueue::retry_waiting_frames() {
   bool has_new_version = false;
   for (NeighbourCache& cache : caches_) {
-    const std::uint64_t version = cache.resolver->get_neighbour_version();
-    has_new_version |= std::exchange(cache.version, version) != version;
+    const std::uint64_t version = cache.resolver->get_version();
+    if (std::exchange(cache.version, version) == version) continue;
+    cache.routes = cache.resolver->get_routes();
+    has_new_version = true;
   }
   if (waiting_frames_.empty()) return;
   const MonotonicNs now = get_monotonic_ns();
   if (!has_new_version && now < waiting_frames_.front().deadline) return;
   std::erase_if(waiting_frames_, [&](const WaitingFrame& waiting) {
     if (now < waiting.deadline)
-      return set_destination(waiting.frame, waiting.hop) && sockets_.enqueue(waiting.frame);
+      return set_destination(waiting.frame, waiting.path.hop) &&
+             sockets_.enqueue(waiting.frame, waiting.path.flow_hash);
     drop_frame(waiting.frame);
     return true;
   });

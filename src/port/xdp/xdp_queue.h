@@ -2,6 +2,7 @@
 // a SourceMac as the source, and leaves the VLAN tags as they are.
 #pragma once
 
+#include "base/hash.h"
 #include "port/port_queue.h"
 #include "port/xdp/next_hop.h"
 #include "port/xdp/xdp_sockets.h"
@@ -11,9 +12,11 @@ namespace ftnat::port {
 // A frame whose next hop is unresolved waits for a bounded time. It keeps its fence token.
 class XdpQueue final : public PortQueue {
  public:
-  // `resolvers` is indexed by Side.
-  XdpQueue(std::span<const QueueBinding> bindings, const XdpSettings& settings,
-           const std::array<NextHopResolver*, 2>& resolvers);
+  static constexpr MonotonicNs kNoTokenNs = std::numeric_limits<MonotonicNs>::max();
+
+  // `devices` and the resolvers outlive the queue.
+  XdpQueue(const XdpDevices& devices, const NextHopResolvers& resolvers, std::uint32_t worker_index,
+           std::uint32_t worker_count, bool allows_zero_copy);
 
   std::size_t receive(std::span<Frame> frames) override;
   FenceToken take_fence_token(MonotonicNs now_ns) override;
@@ -27,6 +30,11 @@ class XdpQueue final : public PortQueue {
   [[nodiscard]] std::uint64_t get_unresolved_frame_count() const override {
     return unresolved_frame_count_.get();
   }
+  [[nodiscard]] std::uint64_t count_overflow_frames() const override {
+    return sockets_.count_overflow_frames();
+  }
+  // Any thread. When the worker took the fence token that it may still transmit with, or else kNoTokenNs.
+  [[nodiscard]] MonotonicNs get_token_ns() const { return token_ns_.get(); }
   [[nodiscard]] bool is_zero_copy() const { return sockets_.is_zero_copy(); }
 
  private:
@@ -39,26 +47,32 @@ class XdpQueue final : public PortQueue {
   struct NeighbourCache {
     NextHopResolver* resolver = nullptr;
     std::uint64_t version = 0;
+    std::shared_ptr<const RouteTable> routes;
     std::array<CacheEntry, 4096> entries;
+  };
+  struct Path {
+    NextHop hop;
+    std::uint32_t flow_hash;  // Of the IP addresses, so that the fragments of a datagram stay in order.
   };
   struct WaitingFrame {
     Frame frame;
-    NextHop hop;
+    Path path;
     MonotonicNs deadline;
   };
 
-  [[nodiscard]] std::optional<NextHop> find_next_hop(const Frame& frame) const;
+  [[nodiscard]] std::optional<Path> find_path(const Frame& frame) const;
   // Returns false if `hop` is unresolved.
   bool set_destination(const Frame& frame, const NextHop& hop);
   void drop_frame(const Frame& frame);
   void retry_waiting_frames();
 
   const std::array<const SourceMac*, 2> sources_;
-  const std::array<SegmentSettings, 2> segments_;
+  const TableHash flow_hash_;
   XdpSockets sockets_;
   std::array<NeighbourCache, 2> caches_;
   std::vector<WaitingFrame> waiting_frames_;  // Oldest first.
   Counter unresolved_frame_count_;
+  Relaxed<MonotonicNs> token_ns_;
 };
 
 }  // namespace ftnat::port

@@ -20,19 +20,26 @@ constexpr std::uint32_t make_vlan_tag(std::uint16_t ether_type, std::uint16_t vl
   return std::uint32_t{ether_type} << 16 | vlan_id;
 }
 
-// The Ethernet segment on one side of the group.
+// The network on one side of the group.
 struct SegmentSettings {
   std::string interface;
-  Ipv4Address address;                 // The group's virtual address. One node claims it.
-  Ipv4Prefix subnet;                   // Contains `address` and `gateway`. Its addresses are on-link.
+  // On a shared segment:
+  std::vector<Ipv4Address> addresses;  // The group's 1 to kGroupSize addresses. One node claims each.
+  Ipv4Prefix subnet;                   // Contains `addresses` and `gateway`. Its addresses are on-link.
   std::optional<Ipv4Address> gateway;  // The next hop for every other destination.
+  // Routed: the kernel's table through which the node and the routing daemon exchange routes.
+  std::uint32_t route_table = 0;
 };
 
+enum class AttachmentKind { kSegment, kRouted };
+
 struct XdpSettings {
-  std::array<SegmentSettings, 2> segments;  // Indexed by Side.
-  std::vector<VlanTags> vlans = {{}};       // Where the group takes part in ARP. The default is untagged.
-  std::uint8_t group_id = 1;                // Unique among the groups on a segment.
-  bool requires_switch_filter = true;       // A node forwards only while the filter answers.
+  AttachmentKind attachment = AttachmentKind::kSegment;
+  // Indexed by Side.
+  std::array<SegmentSettings, 2> segments = {{{.route_table = 101}, {.route_table = 102}}};
+  std::vector<VlanTags> vlans = {{}};  // Where the group takes part in ARP. The default is untagged.
+  std::uint8_t group_id = 1;           // Unique among the groups on a segment.
+  bool requires_switch_filter = true;  // A node forwards only while the filter answers.
   bool allows_zero_copy = true;
 };
 

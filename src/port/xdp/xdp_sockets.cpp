@@ -10,20 +10,58 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "packet/checksum.h"
+#include "packet/flow.h"
 
 namespace ftnat::port {
 namespace {
 
-constexpr std::uint32_t kReceiveRingSize = 4096;  // Also of the fill ring.
 constexpr std::uint32_t kTransmitRingSize = 1024;
 constexpr std::size_t kMinBufferBytes = 2048;
 // The kernel releases the queues of a killed process in the background.
 constexpr std::chrono::milliseconds kBindRetryInterval(20);
 constexpr int kMaxBindAttemptCount = 150;
 
-unsigned choose_buffer_shift(std::span<const QueueBinding> bindings) {
-  const std::size_t mtu = std::max(bindings[0].interface.mtu, bindings[1].interface.mtu);
-  return std::bit_width(std::max(kXdpHeadroomBytes + kMaxEthernetHeaderBytes + mtu, kMinBufferBytes) - 1);
+unsigned choose_buffer_shift(const std::array<Interface, 2>& interfaces) {
+  const std::size_t frame_bytes =
+      kVlanTagBytes + kMaxEthernetHeaderBytes + std::max(interfaces[0].mtu, interfaces[1].mtu);
+  return std::bit_width(std::clamp(kXdpHeadroomBytes + frame_bytes, kMinBufferBytes, kMaxXdpBufferBytes) - 1);
+}
+
+// For each socket the kernel describes every buffer of the worker, so the sum of the rings is bounded.
+std::uint32_t choose_receive_ring_size(std::size_t socket_count) {
+  return std::clamp<std::uint32_t>(std::bit_floor(16384 / socket_count), 256, 4096);
+}
+
+// The steering program truncates a frame that exceeds a buffer. If its packet must not be fragmented and
+// still exceeds every MTU of the NAT, this makes its lengths consistent. The NAT then answers "fragmentation
+// needed" (RFC 1191) instead of dropping it as malformed.
+void shorten_truncated_packet(const Frame& frame) {
+  const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
+  if (!parsed || parsed->payload.size() <= kMaxXdpMtu) return;
+  const std::uint16_t length = parsed->payload.size();
+  std::uint8_t* ip = frame.data + frame.length - length;
+  if (packet::load_be16(ip + packet::kIpLengthOffset) <= length ||
+      packet::load_be16(ip + packet::kIpFragmentOffset) != packet::kIpDontFragment)
+    return;
+  packet::store_be16(ip + packet::kIpLengthOffset, length);
+  const std::size_t header_length = packet::get_ip_header_length(ip);
+  packet::fill_checksum({ip, header_length}, packet::kIpChecksumOffset);
+  if (static_cast<packet::Protocol>(ip[packet::kIpProtocolOffset]) == packet::Protocol::kUdp)
+    packet::store_be16(ip + header_length + packet::kUdpLengthOffset, length - header_length);
+}
+
+// Sets the side of a frame from `device`. Reads the frame only if the device has a VLAN interface.
+void classify_frame(const XdpDevice& device, Frame& frame) {
+  const auto [inside_tag, outside_tag] = device.constants.side_tags;
+  const bool has_tags = std::max(inside_tag, outside_tag) > kAbsentSideTag;
+  const int side =
+      find_frame_side(has_tags ? ntohl(load_unaligned<std::uint32_t>(frame.data + kEtherTypeOffset)) : 0,
+                      inside_tag, outside_tag);
+  const bool may_be_truncated = frame.length == kMaxXdpFrameBytes;
+  frame.side = side == 0 ? Side::kInside : Side::kOutside;
+  if ((side == 0 ? inside_tag : outside_tag) != 0) remove_vlan_tag(frame);
+  if (may_be_truncated) shorten_truncated_packet(frame);
 }
 
 const char* explain_bind_error(int error) {
@@ -41,23 +79,39 @@ std::uint32_t count_waiting_frames(const Ring& ring) {
 
 }  // namespace
 
+std::vector<XdpSockets::Socket> XdpSockets::assign_queues(const XdpDevices& devices,
+                                                          std::uint32_t worker_index,
+                                                          std::uint32_t worker_count) {
+  std::vector<Socket> sockets;
+  for (std::uint32_t queue_index = worker_index; queue_index < kMaxQueueCount; queue_index += worker_count) {
+    for (const XdpDevice& device : devices.get_devices()) {
+      if (queue_index < device.queue_count) sockets.push_back({device, queue_index});
+    }
+  }
+  return sockets;
+}
+
 // The rings can hold half of the buffers, and the worker the other half.
-XdpSockets::XdpSockets(std::span<const QueueBinding> bindings, bool allows_zero_copy)
-    : buffer_shift_(choose_buffer_shift(bindings)),
-      buffer_count_(2 * (bindings.size() * kReceiveRingSize + 2 * kTransmitRingSize)),
+XdpSockets::XdpSockets(const XdpDevices& devices, std::uint32_t worker_index, std::uint32_t worker_count,
+                       bool allows_zero_copy)
+    : devices_(devices),
+      sockets_(assign_queues(devices, worker_index, worker_count)),
+      receive_ring_size_(choose_receive_ring_size(sockets_.size())),
+      buffer_shift_(choose_buffer_shift(devices.get_interfaces())),
+      buffer_count_(
+          2 * (sockets_.size() * receive_ring_size_ + devices.get_devices().size() * kTransmitRingSize)),
       memory_(buffer_count_ << buffer_shift_),
-      sockets_(bindings.size()),
       free_buffers_(buffer_count_) {
   std::iota(free_buffers_.rbegin(), free_buffers_.rend(), 0);
-  const xsk_umem_config config{kReceiveRingSize, kTransmitRingSize, 1U << buffer_shift_};
+  const xsk_umem_config config{receive_ring_size_, kTransmitRingSize, 1U << buffer_shift_};
   xsk_umem* umem = nullptr;
   errno = -xsk_umem__create(&umem, memory_.data(), buffer_count_ << buffer_shift_, &sockets_[0].fill_ring,
                             &sockets_[0].completion_ring, &config);
   check_system_call(-errno, "registering AF_XDP buffers, which needs CAP_NET_RAW and CAP_IPC_LOCK");
   umem_.reset(umem);
-  for (std::size_t index = 0; index < bindings.size(); ++index) {
-    bind_socket(sockets_[index], bindings[index], allows_zero_copy);
-    poll_events_.push_back({xsk_socket__fd(sockets_[index].handle.get()), POLLIN, 0});
+  for (Socket& socket : sockets_) {
+    bind_socket(socket, allows_zero_copy);
+    poll_events_.push_back({socket.descriptor, POLLIN, 0});
   }
   poll_events_.push_back(waker_.create_poll_entry());
   xdp_options options{};
@@ -66,33 +120,34 @@ XdpSockets::XdpSockets(std::span<const QueueBinding> bindings, bool allows_zero_
   is_zero_copy_ = (options.flags & XDP_OPTIONS_ZEROCOPY) != 0;
 }
 
-void XdpSockets::bind_socket(Socket& socket, const QueueBinding& binding, bool allows_zero_copy) {
-  xsk_socket_config config{kReceiveRingSize, kTransmitRingSize};
+void XdpSockets::bind_socket(Socket& socket, bool allows_zero_copy) {
+  xsk_socket_config config{receive_ring_size_, kTransmitRingSize};
   config.libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD;
   // With neither XDP_COPY nor XDP_ZEROCOPY, the kernel uses zero-copy if the driver has it.
   config.bind_flags = XDP_USE_NEED_WAKEUP | (allows_zero_copy ? 0 : XDP_COPY);
   xsk_socket* handle = nullptr;
   int error = 0;
   for (int attempt = 0; attempt < kMaxBindAttemptCount; ++attempt) {
-    error = -xsk_socket__create_shared(&handle, binding.interface.name.c_str(), binding.queue_index,
-                                       umem_.get(), &socket.receive_ring, &socket.transmit_ring,
-                                       &socket.fill_ring, &socket.completion_ring, &config);
+    error = -xsk_socket__create_shared(&handle, socket.device.name.c_str(), socket.queue_index, umem_.get(),
+                                       &socket.receive_ring, &socket.transmit_ring, &socket.fill_ring,
+                                       &socket.completion_ring, &config);
     if (error != EBUSY) break;
     std::this_thread::sleep_for(kBindRetryInterval);
   }
   if (error != 0) {
-    const std::string message = fmt::format(
-        "cannot bind to queue {} of interface {}: {}{}", binding.queue_index, binding.interface.name,
-        std::generic_category().message(error), explain_bind_error(error));
+    const std::string message =
+        fmt::format("cannot bind to queue {} of interface {}: {}{}", socket.queue_index, socket.device.name,
+                    std::generic_category().message(error), explain_bind_error(error));
     // Only this one needs another configuration. A restart may cure the others, such as EBUSY and ENETDOWN.
     if (error == EOPNOTSUPP) throw InputError(message);
     throw std::runtime_error(message);
   }
-  socket.handle.reset(handle);
-  socket.side = binding.side;
-  socket.fill_deficit = kReceiveRingSize;
+  handles_.emplace_back(handle, xsk_socket__delete);
+  socket.descriptor = xsk_socket__fd(handle);
+  socket.fill_deficit = receive_ring_size_;
   refill(socket);
-  check_system_call(xsk_socket__update_xskmap(handle, binding.socket_map), "updating the AF_XDP socket map");
+  check_system_call(xsk_socket__update_xskmap(handle, socket.device.program.get_map_descriptor("sockets")),
+                    "updating the AF_XDP socket map");
 }
 
 std::size_t XdpSockets::receive(std::span<Frame> frames) {
@@ -107,12 +162,13 @@ std::size_t XdpSockets::receive(std::span<Frame> frames) {
     const std::uint32_t count =
         xsk_ring_cons__peek(&socket.receive_ring, frames.size() - frame_count, &position);
     if (waiting_count > count)
-      backlog_ = std::max(backlog_, static_cast<double>(waiting_count - count) / kReceiveRingSize);
+      backlog_ = std::max(backlog_, static_cast<double>(waiting_count - count) / receive_ring_size_);
     for (std::uint32_t index = 0; index < count; ++index) {
       const xdp_desc& descriptor = *xsk_ring_cons__rx_desc(&socket.receive_ring, position + index);
-      frames[frame_count++] = {memory_.data() + descriptor.addr,
-                               static_cast<std::uint32_t>(descriptor.addr >> buffer_shift_),
-                               static_cast<std::uint16_t>(descriptor.len), socket.side};
+      frames[frame_count] = {memory_.data() + descriptor.addr,
+                             static_cast<std::uint32_t>(descriptor.addr >> buffer_shift_),
+                             static_cast<std::uint16_t>(descriptor.len)};
+      classify_frame(socket.device, frames[frame_count++]);
     }
     if (count != 0) xsk_ring_cons__release(&socket.receive_ring, count);
     socket.fill_deficit += count;
@@ -136,18 +192,20 @@ void XdpSockets::refill(Socket& socket) {
     socket.fill_deficit -= count;
   }
   if (xsk_ring_prod__needs_wakeup(&socket.fill_ring)) {
-    recvfrom(xsk_socket__fd(socket.handle.get()), nullptr, 0, MSG_DONTWAIT, nullptr, nullptr);
+    recvfrom(socket.descriptor, nullptr, 0, MSG_DONTWAIT, nullptr, nullptr);
   }
 }
 
-bool XdpSockets::enqueue(const Frame& frame) {
-  Socket& socket = sockets_[static_cast<std::size_t>(frame.side)];
+bool XdpSockets::enqueue(Frame frame, std::uint32_t flow_hash) {
+  Socket& socket = sockets_[devices_.select_device(frame.side, flow_hash)];
   if (socket.transmit_count == kTransmitRingSize) flush();
   std::uint32_t position = 0;
   if (socket.transmit_count == kTransmitRingSize ||
       xsk_ring_prod__reserve(&socket.transmit_ring, 1, &position) == 0) {
     return false;
   }
+  if (const std::uint32_t tag = socket.device.constants.side_tags[to_index(frame.side)])
+    insert_vlan_tag(frame, tag);
   *xsk_ring_prod__tx_desc(&socket.transmit_ring, position) = {
       static_cast<std::uint64_t>(frame.data - memory_.data()), frame.length, 0};
   xsk_ring_prod__submit(&socket.transmit_ring, 1);
@@ -156,12 +214,12 @@ bool XdpSockets::enqueue(const Frame& frame) {
 }
 
 void XdpSockets::flush() {
-  for (Socket& socket : std::span(sockets_).first(2)) {
+  for (Socket& socket : std::span(sockets_).first(devices_.get_devices().size())) {
     if (socket.transmit_count == 0) continue;
     // In copy mode each call transmits up to 32 frames. One that makes no progress is repeated next time.
     std::uint32_t backlog = count_waiting_frames(socket.transmit_ring);
     while (backlog != 0 && xsk_ring_prod__needs_wakeup(&socket.transmit_ring)) {
-      sendto(xsk_socket__fd(socket.handle.get()), nullptr, 0, MSG_DONTWAIT, nullptr, 0);
+      sendto(socket.descriptor, nullptr, 0, MSG_DONTWAIT, nullptr, 0);
       const std::uint32_t previous_backlog =
           std::exchange(backlog, count_waiting_frames(socket.transmit_ring));
       if (is_zero_copy_ || backlog == previous_backlog) break;
@@ -181,6 +239,17 @@ void XdpSockets::reclaim_buffers(Socket& socket) {
     xsk_ring_cons__release(&socket.completion_ring, count);
     socket.transmit_count -= count;
   }
+}
+
+std::uint64_t XdpSockets::count_overflow_frames() const {
+  std::uint64_t count = 0;
+  for (const Socket& socket : sockets_) {
+    xdp_statistics statistics{};
+    socklen_t length = sizeof statistics;
+    getsockopt(socket.descriptor, SOL_XDP, XDP_STATISTICS, &statistics, &length);
+    count += statistics.rx_ring_full + statistics.rx_dropped;  // The latter found no buffer in the fill ring.
+  }
+  return count;
 }
 
 std::optional<Frame> XdpSockets::allocate() {

@@ -9,27 +9,21 @@
 #include "base/frame.h"
 #include "base/memory.h"
 #include "base/poll_waker.h"
-#include "port/xdp/interface.h"
+#include "port/xdp/xdp_devices.h"
 
 namespace ftnat::port {
 
-// One hardware queue, and the map through which its interface's steering program finds the socket.
-struct QueueBinding {
-  const Interface& interface;
-  Side side;
-  std::uint32_t queue_index;
-  int socket_map;
-};
-
-// A frame's handle is the index of its buffer. The methods have the contracts of PortQueue.
+// A frame's handle is the index of its buffer. The methods have the contracts of PortQueue. A frame
+// has the tag of a VLAN interface only on the wire.
 class XdpSockets {
  public:
-  // `bindings` starts with one inside queue and one outside queue, which also transmit.
-  XdpSockets(std::span<const QueueBinding> bindings, bool allows_zero_copy);
+  // Binds queue q of each device if q % worker_count is worker_index.
+  XdpSockets(const XdpDevices& devices, std::uint32_t worker_index, std::uint32_t worker_count,
+             bool allows_zero_copy);
 
   std::size_t receive(std::span<Frame> frames);
   // Queues the frame for flush(). Returns false if the transmit ring is full.
-  bool enqueue(const Frame& frame);
+  bool enqueue(Frame frame, std::uint32_t flow_hash);
   // Hands the queued frames to the drivers, and reclaims the buffers of frames that have left.
   void flush();
   void release(const Frame& frame) { free_buffers_.push_back(frame.handle); }
@@ -39,32 +33,41 @@ class XdpSockets {
   // See PortQueue::measure_backlog().
   [[nodiscard]] double get_backlog() const { return backlog_; }
   [[nodiscard]] std::size_t get_buffer_count() const { return buffer_count_; }
+  // Any thread. Frames that the kernel could not put into a receive ring.
+  [[nodiscard]] std::uint64_t count_overflow_frames() const;
   [[nodiscard]] bool is_zero_copy() const { return is_zero_copy_; }
 
  private:
   struct Socket {
-    Side side = Side::kInside;
+    const XdpDevice& device;
+    std::uint32_t queue_index = 0;
     xsk_ring_cons receive_ring{};
     xsk_ring_prod fill_ring{};
     xsk_ring_prod transmit_ring{};
     xsk_ring_cons completion_ring{};
     std::uint32_t fill_deficit = 0;    // Received buffers that the fill ring has not got back.
     std::uint32_t transmit_count = 0;  // Frames that are queued and not completed.
-    std::unique_ptr<xsk_socket, void (*)(xsk_socket*)> handle{nullptr, xsk_socket__delete};
+    int descriptor = -1;
   };
 
-  void bind_socket(Socket& socket, const QueueBinding& binding, bool allows_zero_copy);
+  static std::vector<Socket> assign_queues(const XdpDevices& devices, std::uint32_t worker_index,
+                                           std::uint32_t worker_count);
+  void bind_socket(Socket& socket, bool allows_zero_copy);
   void refill(Socket& socket);
   void reclaim_buffers(Socket& socket);
   [[nodiscard]] std::uint64_t get_buffer_offset(std::uint32_t handle) const {
     return std::uint64_t{handle} << buffer_shift_;
   }
 
-  const unsigned buffer_shift_;  // A buffer has 2^buffer_shift_ bytes.
+  const XdpDevices& devices_;
+  // Never resized: libxdp keeps pointers to the rings. The first of each device transmits, and has its index.
+  std::vector<Socket> sockets_;
+  const std::uint32_t receive_ring_size_;  // Also of the fill ring.
+  const unsigned buffer_shift_;            // A buffer has 2^buffer_shift_ bytes.
   const std::size_t buffer_count_;
   const MemoryRegion memory_;
   std::unique_ptr<xsk_umem, int (*)(xsk_umem*)> umem_{nullptr, xsk_umem__delete};
-  std::vector<Socket> sockets_;  // Never resized: libxdp keeps pointers to the rings.
+  std::vector<std::unique_ptr<xsk_socket, void (*)(xsk_socket*)>> handles_;  // Deleted before umem_.
   PollWaker waker_;
   std::vector<pollfd> poll_events_;
   std::vector<std::uint32_t> free_buffers_;

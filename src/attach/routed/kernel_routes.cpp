@@ -1,0 +1,134 @@
+#include "attach/routed/kernel_routes.h"
+
+#include <netlink/route/neighbour.h>
+#include <netlink/route/route.h>
+
+#include <set>
+
+#include "base/socket.h"
+
+namespace ftnat::attach {
+namespace {
+
+constexpr MonotonicNs kGatewayConfirmIntervalNs = kSecondNs;
+constexpr MonotonicNs kMaxRouteWaitNs = 100 * kMillisecondNs;  // The delay of a stop.
+
+port::NetlinkPointer<nl_sock> subscribe_to_events(std::initializer_list<int> groups) {
+  port::NetlinkPointer<nl_sock> socket = port::open_netlink_socket();
+  for (const int group : groups)
+    port::check_netlink_call(nl_socket_add_membership(socket.get(), group), "subscribing to netlink events");
+  return socket;
+}
+
+// Returns whether there were any, or the socket has overflowed.
+bool discard_events(nl_sock* socket) {
+  bool has_events = false;
+  while (recv(nl_socket_get_fd(socket), nullptr, 0, MSG_DONTWAIT) >= 0 || errno == ENOBUFS) has_events = true;
+  return has_events;
+}
+
+}  // namespace
+
+// The kernel reports no route that it removes with an address or a link.
+KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table)
+    : interface_index_(interface.index),
+      table_(table),
+      route_events_(subscribe_to_events({RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_IFADDR, RTNLGRP_LINK})),
+      neighbour_events_(subscribe_to_events({RTNLGRP_NEIGH})),
+      source_mac_(interface.mac, {.requires_switch_filter = false}, 0),
+      update_step_(fmt::format("reading the routes of {} in table {}", interface.name, table)) {
+  publish_snapshot({});
+}
+
+MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {
+  are_routes_stale_ |= discard_events(route_events_.get());
+  const bool should_probe = are_routes_stale_ || now_ns >= next_probe_ns_;
+  if (should_probe) next_probe_ns_ = now_ns + kGatewayConfirmIntervalNs;
+  if (discard_events(neighbour_events_.get()) || should_probe) {
+    update_step_.run([&] {
+      if (are_routes_stale_) read_routes();
+      Neighbours gateway_macs = read_gateway_macs(should_probe);
+      if (std::exchange(are_routes_stale_, false) || gateway_macs != snapshot_.get()->gateway_macs)
+        publish_snapshot(std::move(gateway_macs));
+    });
+  }
+  return now_ns + kMaxRouteWaitNs;
+}
+
+void KernelRoutes::wait_for_work(MonotonicNs timeout_ns) {
+  std::array descriptors = {pollfd{nl_socket_get_fd(route_events_.get()), POLLIN, 0},
+                            pollfd{nl_socket_get_fd(neighbour_events_.get()), POLLIN, 0}};
+  wait_for_events(descriptors, timeout_ns);
+}
+
+std::shared_ptr<const port::RouteTable> KernelRoutes::get_routes() const {
+  const std::shared_ptr<const Snapshot> snapshot = snapshot_.get();
+  return {snapshot, &snapshot->routes};
+}
+
+std::optional<port::MacAddress> KernelRoutes::resolve_neighbour(const port::NextHop& hop) {
+  const std::shared_ptr<const Snapshot> snapshot = snapshot_.get();
+  const auto entry = snapshot->gateway_macs.find(hop.address);
+  return entry == snapshot->gateway_macs.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void KernelRoutes::read_routes() {
+  nl_cache* cache = nullptr;
+  port::check_netlink_call(rtnl_route_alloc_cache(request_socket_.get(), AF_INET, 0, &cache), "RTM_GETROUTE");
+  routes_.clear();
+  port::consume_cache<rtnl_route>(cache, [&](rtnl_route* route) {
+    if (rtnl_route_get_table(route) != table_) return;
+    std::vector<Ipv4Address> gateways;
+    for (int index = 0; index < rtnl_route_get_nnexthops(route); ++index) {
+      rtnl_nexthop* hop = rtnl_route_nexthop_n(route, index);
+      const Ipv4Address gateway = port::convert_netlink_address(rtnl_route_nh_get_gateway(hop));
+      if (gateway != Ipv4Address{} && rtnl_route_nh_get_ifindex(hop) == interface_index_ &&
+          (rtnl_route_nh_get_flags(hop) & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) == 0)
+        gateways.push_back(gateway);
+    }
+    const nl_addr* destination = rtnl_route_get_dst(route);
+    const Ipv4Prefix prefix{port::convert_netlink_address(destination),
+                            static_cast<std::uint8_t>(nl_addr_get_prefixlen(destination))};
+    if (!gateways.empty()) routes_.emplace(prefix, gateways);  // The lowest metric comes first.
+  });
+}
+
+KernelRoutes::Neighbours KernelRoutes::read_gateway_macs(bool should_probe) {
+  std::set<Ipv4Address> unconfirmed_gateways;
+  for (const auto& [prefix, gateways] : routes_)
+    unconfirmed_gateways.insert(gateways.begin(), gateways.end());
+  nl_cache* cache = nullptr;
+  port::check_netlink_call(rtnl_neigh_alloc_cache(request_socket_.get(), &cache), "RTM_GETNEIGH");
+  Neighbours gateway_macs;
+  port::consume_cache<rtnl_neigh>(cache, [&](rtnl_neigh* neighbour) {
+    const Ipv4Address address = port::convert_netlink_address(rtnl_neigh_get_dst(neighbour));
+    const nl_addr* mac = rtnl_neigh_get_lladdr(neighbour);
+    if (rtnl_neigh_get_ifindex(neighbour) != interface_index_ || mac == nullptr ||
+        !unconfirmed_gateways.contains(address))
+      return;
+    std::memcpy(gateway_macs[address].data(), nl_addr_get_binary_addr(mac), sizeof(port::MacAddress));
+    if ((rtnl_neigh_get_state(neighbour) & NUD_STALE) == 0) unconfirmed_gateways.erase(address);
+  });
+  if (!should_probe) return gateway_macs;
+  for (const Ipv4Address gateway : unconfirmed_gateways) {
+    const port::NetlinkPointer<rtnl_neigh> neighbour(rtnl_neigh_alloc());
+    rtnl_neigh_set_ifindex(neighbour.get(), interface_index_);
+    rtnl_neigh_set_dst(neighbour.get(), port::build_netlink_address({gateway, 32}).get());
+    rtnl_neigh_set_flags(neighbour.get(), NTF_USE);
+    rtnl_neigh_add(request_socket_.get(), neighbour.get(),
+                   NLM_F_CREATE);  // The next probe retries a failure.
+  }
+  return gateway_macs;
+}
+
+void KernelRoutes::publish_snapshot(Neighbours gateway_macs) {
+  port::Routes routes = routes_;
+  for (auto& [prefix, gateways] : routes)
+    std::erase_if(gateways, [&](Ipv4Address gateway) { return !gateway_macs.contains(gateway); });
+  std::erase_if(routes, [](const auto& route) { return route.second.empty(); });
+  snapshot_.set(std::make_shared<Snapshot>(Snapshot{port::RouteTable(routes), std::move(gateway_macs)}));
+  version_.add();
+  has_routes_.set(!routes.empty());
+}
+
+}  // namespace ftnat::attach

@@ -1,0 +1,55 @@
+// The next hops of one side, from the kernel: the routes of one table that lead through the side's interface
+// to a gateway whose MAC address the kernel knows.
+#pragma once
+
+#include "base/background_loop.h"
+#include "base/task.h"
+#include "port/xdp/interface.h"
+#include "port/xdp/netlink.h"
+#include "port/xdp/next_hop.h"
+
+namespace ftnat::attach {
+
+// As a task it reads the tables again whenever the kernel reports a change. Any thread may call the other
+// methods.
+class KernelRoutes final : public Task, public port::NextHopResolver {
+ public:
+  KernelRoutes(const port::Interface& interface, std::uint32_t table);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+  void wait_for_work(MonotonicNs timeout_ns) override;
+
+  [[nodiscard]] std::shared_ptr<const port::RouteTable> get_routes() const override;
+  std::optional<port::MacAddress> resolve_neighbour(const port::NextHop& hop) override;
+  [[nodiscard]] std::uint64_t get_version() const override { return version_.get(); }
+  [[nodiscard]] port::SourceMac& get_source_mac() override { return source_mac_; }
+  [[nodiscard]] bool has_routes() const { return has_routes_.get(); }
+
+ private:
+  using Neighbours = std::map<Ipv4Address, port::MacAddress>;
+  struct Snapshot {
+    port::RouteTable routes;
+    Neighbours gateway_macs;
+  };
+
+  void read_routes();
+  // With should_probe, the kernel resolves or confirms each gateway: it does not see the workers' frames.
+  Neighbours read_gateway_macs(bool should_probe);
+  void publish_snapshot(Neighbours gateway_macs);
+
+  const int interface_index_;
+  const std::uint32_t table_;
+  const port::NetlinkPointer<nl_sock> request_socket_ = port::open_netlink_socket();
+  const port::NetlinkPointer<nl_sock> route_events_;
+  const port::NetlinkPointer<nl_sock> neighbour_events_;
+  port::SourceMac source_mac_;
+  RetriedStep update_step_;
+  port::Routes routes_;  // With the unresolved gateways.
+  bool are_routes_stale_ = true;
+  MonotonicNs next_probe_ns_ = 0;
+  SharedValue<std::shared_ptr<const Snapshot>> snapshot_;
+  Counter version_;  // Follows snapshot_, whose lock orders its contents.
+  Relaxed<bool> has_routes_;
+};
+
+}  // namespace ftnat::attach

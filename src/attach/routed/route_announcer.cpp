@@ -1,0 +1,94 @@
+#include "attach/routed/route_announcer.h"
+
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <netlink/route/link.h>
+#include <netlink/route/route.h>
+#include <sys/ioctl.h>
+
+#include "base/errors.h"
+#include "base/files.h"
+#include "port/xdp/interface.h"
+
+namespace ftnat::attach {
+namespace {
+
+constexpr MonotonicNs kRouteRepairIntervalNs = kSecondNs;
+
+// Returns its interface index.
+int create_tun_device(const FileDescriptor& device) {
+  ifreq request{};
+  std::string_view("ftnat%d").copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TUN;
+  check_system_call(ioctl(device.get(), TUNSETIFF, &request),
+                    "creating a TUN device, which needs CAP_NET_ADMIN");
+  return port::find_interface_index(request.ifr_name);
+}
+
+void set_link_up(nl_sock* socket, int index) {
+  const port::NetlinkPointer<rtnl_link> link(rtnl_link_alloc());
+  rtnl_link_set_ifindex(link.get(), index);
+  rtnl_link_set_flags(link.get(), IFF_UP);
+  port::check_netlink_call(rtnl_link_change(socket, link.get(), link.get(), 0), "setting the TUN device up");
+}
+
+}  // namespace
+
+RouteAnnouncer::RouteAnnouncer(std::uint32_t inside_table, std::uint32_t outside_table)
+    : inside_table_(inside_table),
+      outside_table_(outside_table),
+      device_(open_file("/dev/net/tun", O_RDWR)),
+      device_index_(create_tun_device(device_)) {}
+
+void RouteAnnouncer::set_metric(RouteMetric metric) {
+  if (metric == metric_.get()) return;
+  metric_.set(metric);
+  wake();
+}
+
+void RouteAnnouncer::set_pool(const AddressSet& pool) {
+  pool_.set(pool);
+  wake();
+}
+
+// Each step adds every route, which restores those that another program has removed.
+MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
+  std::set<Route> routes;
+  if (const RouteMetric metric = metric_.get(); metric != RouteMetric::kNoRoutes) {
+    routes.insert({inside_table_, {}, metric});
+    for (const Ipv4Prefix& prefix : pool_.get().get_prefixes())
+      routes.insert({outside_table_, prefix, metric});
+  }
+  is_failing_.set(!update_step_.run([&] {
+    set_link_up(socket_.get(), device_index_);
+    for (const Route& route : routes) change_route(route, true);
+    for (const Route& route : std::set(installed_routes_)) {
+      if (!routes.contains(route)) change_route(route, false);
+    }
+  }));
+  return now_ns + kRouteRepairIntervalNs;
+}
+
+void RouteAnnouncer::change_route(const Route& route, bool is_added) {
+  const port::NetlinkPointer<rtnl_route> message(rtnl_route_alloc());
+  rtnl_route_set_table(message.get(), route.table);
+  rtnl_route_set_dst(message.get(), port::build_netlink_address(route.prefix).get());
+  // With the scope of a link, the kernel would resolve the gateways of other routes through this one.
+  rtnl_route_set_scope(message.get(), RT_SCOPE_UNIVERSE);
+  rtnl_route_set_priority(message.get(), static_cast<std::uint32_t>(route.metric));
+  rtnl_nexthop* hop = rtnl_route_nh_alloc();
+  rtnl_route_nh_set_ifindex(hop, device_index_);
+  rtnl_route_add_nexthop(message.get(), hop);
+  if (is_added) {
+    const int result = rtnl_route_add(socket_.get(), message.get(), 0);
+    if (result != -NLE_EXIST) port::check_netlink_call(result, "adding " + to_string(route.prefix));
+    installed_routes_.insert(route);
+  } else {
+    const int result = rtnl_route_delete(socket_.get(), message.get(), 0);
+    if (result != -NLE_OBJ_NOTFOUND) port::check_netlink_call(result, "removing " + to_string(route.prefix));
+    installed_routes_.erase(route);
+  }
+}
+
+}  // namespace ftnat::attach

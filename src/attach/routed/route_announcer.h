@@ -1,0 +1,54 @@
+// Writes the routes that the routing daemon announces: a default route in the inside's table, and the pool in
+// the outside's. Their metric is the node's preference.
+//
+// No packet follows these routes. They point at a TUN device, so that the kernel removes them with the device
+// when the process ends, however it ends.
+#pragma once
+
+#include <set>
+
+#include "base/address_set.h"
+#include "base/background_loop.h"
+#include "base/file_descriptor.h"
+#include "base/task.h"
+#include "base/threads.h"
+#include "port/xdp/netlink.h"
+
+namespace ftnat::attach {
+
+enum class RouteMetric : std::uint32_t { kNoRoutes = 0, kPreferred = 10, kDegraded = 20, kDraining = 30 };
+
+// As a task it changes the routes, which can block. The setters never wait for it.
+class RouteAnnouncer final : public Task {
+ public:
+  RouteAnnouncer(std::uint32_t inside_table, std::uint32_t outside_table);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+
+  void set_metric(RouteMetric metric);
+  void set_pool(const AddressSet& pool);
+  [[nodiscard]] bool is_failing() const { return is_failing_.get(); }
+
+ private:
+  struct Route {
+    std::uint32_t table;
+    Ipv4Prefix prefix;
+    RouteMetric metric;
+    auto operator<=>(const Route&) const = default;
+  };
+
+  void change_route(const Route& route, bool is_added);
+
+  const std::uint32_t inside_table_;
+  const std::uint32_t outside_table_;
+  const FileDescriptor device_;
+  const port::NetlinkPointer<nl_sock> socket_ = port::open_netlink_socket();
+  const int device_index_;
+  RetriedStep update_step_{"writing the announced routes"};
+  std::set<Route> installed_routes_;
+  Relaxed<RouteMetric> metric_;  // wake() orders it.
+  SharedValue<AddressSet> pool_;
+  Relaxed<bool> is_failing_;
+};
+
+}  // namespace ftnat::attach

@@ -1,0 +1,65 @@
+#include "attach/routed/routed_attachment.h"
+
+namespace ftnat::attach {
+namespace {
+
+// With a BFD detection time of 300 ms, this leaves the routers 100 ms of the read lease to remove the routes.
+constexpr MonotonicNs kSessionRenewalNs = ForwardingLimits().read_lease_ns / 5;
+constexpr MonotonicNs kBfdUpdateIntervalNs = 10 * kMillisecondNs;
+constexpr MonotonicNs kBfdSilenceTimeoutNs = kSecondNs;
+// BGP is too slow to steer around a shorter delay.
+constexpr MonotonicNs kMinDegradedDurationNs = 100 * kMillisecondNs;
+// A withdrawn node keeps its routes for this long, so that the fence passes the packets that it still gets.
+constexpr MonotonicNs kDrainDurationNs = ForwardingLimits().hold_limit_ns;
+
+}  // namespace
+
+RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::XdpSettings& settings,
+                                   NodeIndex self, std::function<MonotonicNs()> get_oldest_token_ns)
+    : devices_(devices),
+      self_(self),
+      get_oldest_token_ns_(std::move(get_oldest_token_ns)),
+      routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table),
+              KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table)},
+      announcer_(settings.segments[0].route_table, settings.segments[1].route_table) {}
+
+void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+  announcer_.set_metric(choose_metric(heartbeat.nodes[self_].health, now_ns));
+  if (now_ns >= next_bfd_update_ns_) update_bfd(now_ns);
+}
+
+RouteMetric RoutedAttachment::choose_metric(Health health, MonotonicNs now_ns) {
+  if (health == Health::kWithdrawn)
+    return now_ns < drain_end_ns_ ? RouteMetric::kDraining : RouteMetric::kNoRoutes;
+  drain_end_ns_ = now_ns + kDrainDurationNs;
+  if (health == Health::kHealthy || (health == Health::kRecovering && now_ns < preference_expiry_ns_))
+    preference_expiry_ns_ = now_ns + kMinDegradedDurationNs;
+  return now_ns < preference_expiry_ns_ ? RouteMetric::kPreferred : RouteMetric::kDegraded;
+}
+
+void RoutedAttachment::update_bfd(MonotonicNs now_ns) {
+  next_bfd_update_ns_ = now_ns + kBfdUpdateIntervalNs;
+  devices_.set_session_deadline(std::min(now_ns, get_oldest_token_ns_()) + kSessionRenewalNs);
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    BfdMonitor& monitor = bfd_monitors_[to_index(side)];
+    const std::uint64_t count = devices_.count_bfd_packets(side);
+    if (std::exchange(monitor.packet_count, count) != count) monitor.silence.restart(now_ns);
+    monitor.silence.advance_to(now_ns, 2 * kBfdUpdateIntervalNs);
+  }
+}
+
+std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
+  constexpr std::array kSessionFaults = {"no BFD session is up on the inside interface",
+                                         "no BFD session is up on the outside interface"};
+  constexpr std::array kRouteFaults = {"inside.route_table has no route to a reachable router",
+                                       "outside.route_table has no route to a reachable router"};
+  for (std::size_t side = 0; side < routes_.size(); ++side) {
+    const BfdMonitor& monitor = bfd_monitors_[side];
+    if (monitor.packet_count == 0 || monitor.silence.get_silence_ns() > kBfdSilenceTimeoutNs)
+      return kSessionFaults[side];
+    if (!routes_[side].has_routes()) return kRouteFaults[side];
+  }
+  return announcer_.is_failing() ? "the announced routes cannot be written" : std::string_view();
+}
+
+}  // namespace ftnat::attach

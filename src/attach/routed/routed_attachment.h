@@ -1,0 +1,51 @@
+// Steering and the fence for a node that has its own addresses, and BGP sessions with BFD to the routers on
+// each side. A routing daemon has the sessions. docs/routed.md describes that network.
+//
+// The routers fence: they accept a node's packets only while it announces routes. The daemon would keep
+// announcing those of a paused node, so it gets BFD and BGP packets only while the link thread runs and no
+// worker holds an old fence token. The sessions end one BFD detection time later.
+#pragma once
+
+#include "attach/attachment.h"
+#include "attach/routed/kernel_routes.h"
+#include "attach/routed/route_announcer.h"
+#include "port/silence_timer.h"
+#include "port/xdp/xdp_devices.h"
+
+namespace ftnat::attach {
+
+class RoutedAttachment final : public Attachment {
+ public:
+  // get_oldest_token_ns() is the minimum of the workers' XdpQueue::get_token_ns().
+  RoutedAttachment(const port::XdpDevices& devices, const port::XdpSettings& settings, NodeIndex self,
+                   std::function<MonotonicNs()> get_oldest_token_ns);
+
+  [[nodiscard]] port::NextHopResolvers get_resolvers() override { return {&routes_[0], &routes_[1]}; }
+  [[nodiscard]] std::vector<Task*> get_tasks() override { return {&routes_[0], &routes_[1], &announcer_}; }
+  void set_pool(const AddressSet& pool) override { announcer_.set_pool(pool); }
+
+  void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
+  std::string_view get_path_fault(MonotonicNs now_ns) override;
+  Epoch get_fence_epoch() override { return 0; }  // A router records none.
+
+ private:
+  struct BfdMonitor {
+    std::uint64_t packet_count = 0;
+    port::SilenceTimer silence;
+  };
+
+  RouteMetric choose_metric(Health health, MonotonicNs now_ns);
+  void update_bfd(MonotonicNs now_ns);
+
+  const port::XdpDevices& devices_;
+  const NodeIndex self_;
+  const std::function<MonotonicNs()> get_oldest_token_ns_;
+  std::array<KernelRoutes, 2> routes_;  // By Side, like bfd_monitors_.
+  std::array<BfdMonitor, 2> bfd_monitors_;
+  RouteAnnouncer announcer_;
+  MonotonicNs next_bfd_update_ns_ = 0;
+  MonotonicNs preference_expiry_ns_ = 0;
+  MonotonicNs drain_end_ns_ = 0;
+};
+
+}  // namespace ftnat::attach

@@ -1,0 +1,93 @@
+#include "node/xdp_port.h"
+
+#include "attach/routed/routed_attachment.h"
+#include "attach/segment/segment_attachment.h"
+#include "node/task_thread.h"
+#include "port/xdp/xdp_queue.h"
+
+namespace ftnat::node {
+namespace {
+
+constexpr MonotonicNs kInterfaceCheckIntervalNs = 250 * kMillisecondNs;
+
+bool has_interface_changed(const port::Interface& interface) {
+  try {
+    return port::read_interface(interface.name) != interface;
+  } catch (const std::system_error& error) {  // Such as a lack of file descriptors.
+    log_warning("cannot check interface {}: {}", interface.name, error.what());
+    return false;
+  }
+}
+
+class XdpPort final : public port::QueueSet {
+ public:
+  XdpPort(const std::array<port::Interface, 2>& interfaces, const config::DatapathConfig& datapath,
+          NodeIndex self, const peer::SharedKey& key)
+      : devices_(interfaces) {
+    if (datapath.xdp.attachment == port::AttachmentKind::kRouted) {
+      attachment_ = std::make_unique<attach::RoutedAttachment>(devices_, datapath.xdp, self,
+                                                               [this] { return get_oldest_token_ns(); });
+    } else {
+      attachment_ = std::make_unique<attach::SegmentAttachment>(interfaces, datapath.xdp, datapath.steering,
+                                                                self, key, kSystemClock);
+    }
+    for (std::uint32_t index = 0; index < datapath.worker_count; ++index) {
+      queues_.push_back(std::make_unique<port::XdpQueue>(devices_, attachment_->get_resolvers(), index,
+                                                         datapath.worker_count,
+                                                         datapath.xdp.allows_zero_copy));
+    }
+    for (Task* task : attachment_->get_tasks()) threads_.push_back(start_task_thread(*task, "attachment"));
+    for (const port::XdpDevice& device : devices_.get_devices()) {
+      log_info("attached to {} ({} queues) in {} mode", device.name, device.queue_count,
+               queues_[0]->is_zero_copy() ? "zero-copy" : "copy");
+    }
+  }
+
+  port::PortQueue& get_queue(std::size_t worker_index) override { return *queues_.at(worker_index); }
+  port::Steering& get_steering() { return *attachment_; }
+
+  // Held frames are in the sockets' buffers, so only a new process can bind other queues.
+  void refresh_port(const AddressSet& pool) {
+    if (!pool.is_empty() && std::exchange(pool_, pool) != pool) attachment_->set_pool(pool);
+    if (get_monotonic_ns() < next_check_ns_) return;
+    next_check_ns_ = get_monotonic_ns() + kInterfaceCheckIntervalNs;
+    for (const port::Interface& interface : devices_.get_interfaces()) {
+      if (!has_interface_changed(interface)) continue;
+      throw std::runtime_error(
+          fmt::format("interface {} was re-created, or its queues, members, addresses or MTU changed; a "
+                      "restart attaches to it again",
+                      interface.name));
+    }
+  }
+
+ private:
+  [[nodiscard]] MonotonicNs get_oldest_token_ns() const {
+    MonotonicNs oldest_ns = port::XdpQueue::kNoTokenNs;
+    for (const auto& queue : queues_) oldest_ns = std::min(oldest_ns, queue->get_token_ns());
+    return oldest_ns;
+  }
+
+  port::XdpDevices devices_;
+  std::unique_ptr<attach::Attachment> attachment_;
+  std::vector<std::unique_ptr<port::XdpQueue>> queues_;
+  std::vector<std::jthread> threads_;
+  AddressSet pool_;
+  MonotonicNs next_check_ns_ = 0;
+};
+
+}  // namespace
+
+port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatSettings& nat,
+                                NodeIndex self, const peer::SharedKey& key) {
+  const std::array interfaces = {port::read_interface(datapath.xdp.segments[0].interface),
+                                 port::read_interface(datapath.xdp.segments[1].interface)};
+  port::check_interface(interfaces[0], datapath.xdp, datapath.worker_count, nat.inside_mtu);
+  port::check_interface(interfaces[1], datapath.xdp, datapath.worker_count, nat.outside_mtu);
+  const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, self, key);
+  xdp_port->refresh_port(AddressSet(nat.external_prefixes));
+  return {.queues = xdp_port,
+          .steering = {xdp_port, &xdp_port->get_steering()},
+          .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port)};
+}
+
+}  // namespace ftnat::node

@@ -1,0 +1,116 @@
+"""The routed attachment, behind two BIRD routers on each side."""
+import signal
+import time
+
+import pytest
+
+from flows import Flows, open_connection
+from group import PAUSING_NODE, Group, GroupOptions
+from network import EXTERNAL_PREFIX, NODE_NAMES, wait_until
+from routed_network import FENCE_TABLE, ROUTER_NAMES, ROUTERS, RoutedNetwork, get_link_address
+from servers import WebServer
+from test_crashes import (check_echo, check_new_connections, get_tcp_counter, open_idle_connections,
+                          run_downloads)
+from test_fencing import PAUSE_MARKER
+
+THREAD_PAUSE_MARKER = PAUSE_MARKER + b" in one thread"
+BGP_RECONNECT_TIME_S = 5
+
+
+@pytest.mark.parametrize("names", [NODE_NAMES, ROUTER_NAMES], ids=["nodes", "routers"])
+def test_clients_survive_the_crash_of_each_machine(routed_network: RoutedNetwork,
+                                                   names: tuple[str, ...]) -> None:
+    group = Group(routed_network, GroupOptions())
+    flows = Flows(routed_network, 30)
+
+    def are_all_paths_used_asymmetrically() -> bool:
+        paths = flows.trace_paths()
+        nodes = [path & set(NODE_NAMES) for path in paths]
+        return set().union(*paths) >= {*NODE_NAMES, *ROUTER_NAMES} and nodes[0::2] != nodes[1::2]
+
+    connections = open_idle_connections(routed_network, 500)
+    with run_downloads(routed_network, WebServer(routed_network)):
+        for name in names:
+            wait_until(are_all_paths_used_asymmetrically, "asymmetric flows through every machine")
+            group.crash_machine(name)
+            assert name not in set().union(*flows.trace_paths())
+            check_echo(connections)
+            group.restart_machine(name)
+    check_new_connections(routed_network)
+    for counter in ("TcpEstabResets", "TcpOutRsts", "TcpInCsumErrors"):
+        assert get_tcp_counter(routed_network, "near", counter) == 0
+
+
+def count_fenced_packets(network: RoutedNetwork) -> int:
+    return sum(int(network.run(name, "nft list table ip ftnat_fence").split("counter packets ")[1].split()[0])
+               for name in ROUTER_NAMES)
+
+
+# The node's BIRD keeps running. The stall timeout is too long to make the node withdraw.
+@pytest.mark.parametrize("marker", [PAUSE_MARKER, THREAD_PAUSE_MARKER], ids=["process", "worker"])
+def test_the_routers_fence_a_node_that_paused_before_its_transmit(routed_network: RoutedNetwork,
+                                                                  marker: bytes) -> None:
+    group = Group(routed_network, GroupOptions(run_command=PAUSING_NODE, worker_stall_timeout_ms=600_000))
+    # Without static routes, the node loses its next hops with its sessions, and drops the packet itself.
+    for name in NODE_NAMES:
+        routed_network.configure(name, *(
+            f"route add default via {get_link_address(name, side, ROUTERS[side][0])} table {table} metric 99"
+            for side, table in (("inside", 101), ("outside", 102))))
+    for flow in open_connection(routed_network):
+        group.wait_for_protection()
+        flow.deliver_payload(b"first")
+        name = group.pause_before_transmit(lambda: flow.sender.sendto(marker, flow.destination))
+        routed_network.wait_for_next_hops(set(NODE_NAMES) - {name}, FENCE_TABLE)
+        end_time = time.monotonic() + BGP_RECONNECT_TIME_S
+        while time.monotonic() < end_time:
+            assert name not in set().union(*routed_network.find_next_hops(FENCE_TABLE))
+            time.sleep(0.2)
+        fenced_count = count_fenced_packets(routed_network)
+        group.resume_transmit(name)
+        wait_until(lambda: count_fenced_packets(routed_network) > fenced_count, "fenced packet")
+        assert marker not in flow.deliver_payload(b"last")
+
+
+def test_a_node_announces_routes_only_while_it_can_forward(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    flows = Flows(routed_network, 10)
+
+    routed_network.configure("switch", "link set a-outside nomaster")  # The carrier stays up.
+    routed_network.wait_for_next_hops({"b", "c"}, FENCE_TABLE)
+    group.wait_for_reason("a", "no BFD session is up on the outside interface")
+    flows.trace_paths()
+    routed_network.configure("switch", "link set a-outside master outside-a")
+    group.wait_for_protection()
+
+    routed_network.run("b", f"birdc -s {routed_network.log_directory}/bird-b.sock disable inside_routes")
+    routed_network.wait_for_next_hops({"a", "c"}, FENCE_TABLE)
+    group.wait_for_reason("b", "inside.route_table has no route")
+
+    group.processes["c"].send_signal(signal.SIGKILL)
+    routed_network.wait_for_next_hops({"a"}, FENCE_TABLE)
+    flows.trace_paths()
+
+
+def test_the_announced_pool_follows_a_reload(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    flows = Flows(routed_network, 1)
+    group.reload_pool("203.0.113.64/30")
+
+    def list_announced_prefixes() -> list[str]:
+        routes = routed_network.run("border", "ip -oneline route show root 203.0.113.0/24")
+        return [line.split()[0] for line in routes.splitlines()]
+
+    # The removed address that has a connection stays.
+    wait_until(lambda: "203.0.113.64/30" in list_announced_prefixes(), "route to the added prefix")
+    wait_until(lambda: EXTERNAL_PREFIX not in list_announced_prefixes(), "withdrawal of the unused addresses")
+    flows.trace_paths()
+
+
+def test_the_kernel_gets_ping_and_ipv6(routed_network: RoutedNetwork) -> None:
+    Group(routed_network, GroupOptions())
+    router = ROUTERS["inside"][0]
+    for index, (host, link) in enumerate((("a", "inside"), (router, "node-a")), 1):
+        routed_network.run(host, f"sysctl --quiet net.ipv6.conf.{link}.disable_ipv6=0")
+        routed_network.configure(host, f"address add 2001:db8::{index}/64 dev {link} nodad")
+    for address in (get_link_address("a", "inside", "a"), "2001:db8::1"):
+        routed_network.run(router, f"ping -n -c 1 -w 20 {address}")
