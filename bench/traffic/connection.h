@@ -3,6 +3,7 @@
 
 #include "bench/traffic/binding_table.h"
 #include "bench/traffic/frame_builder.h"
+#include "bench/traffic/sampling.h"
 
 namespace ftnat::bench {
 
@@ -35,6 +36,14 @@ enum class Step : std::uint8_t {
   kLastAck,
   kRst,
 };
+
+inline Tuple select_tuple(std::uint8_t direction, const Tuple& outbound, const Tuple& inbound) {
+  const bool is_outbound = direction == kOutbound;
+  return {select_value(is_outbound, outbound.source_address, inbound.source_address),
+          select_value(is_outbound, outbound.destination_address, inbound.destination_address),
+          select_value(is_outbound, outbound.source_port, inbound.source_port),
+          select_value(is_outbound, outbound.destination_port, inbound.destination_port)};
+}
 
 // All-zero bytes are a vacant connection.
 struct alignas(kCacheLineBytes) Connection {
@@ -71,13 +80,13 @@ struct alignas(kCacheLineBytes) Connection {
   [[nodiscard]] std::uint8_t get_entry_count() const { return kind == ConnectionKind::kHairpin ? 2 : 1; }
 
   [[nodiscard]] Tuple get_sent_tuple(std::uint8_t direction) const {
-    return direction == kOutbound ? Tuple{inside_address, remote_address, inside_port, remote_port}
-                                  : Tuple{peer_address, external_address, peer_port, external_port};
+    return select_tuple(direction, {inside_address, remote_address, inside_port, remote_port},
+                        {peer_address, external_address, peer_port, external_port});
   }
 
   [[nodiscard]] Tuple get_emitted_tuple(std::uint8_t direction) const {
-    return direction == kOutbound ? Tuple{external_address, peer_address, external_port, peer_port}
-                                  : Tuple{remote_address, inside_address, remote_port, inside_port};
+    return select_tuple(direction, {external_address, peer_address, external_port, peer_port},
+                        {remote_address, inside_address, remote_port, inside_port});
   }
 
   [[nodiscard]] Binding get_binding(std::uint8_t direction) const {

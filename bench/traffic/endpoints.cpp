@@ -61,7 +61,7 @@ WrappingMs get_earlier(WrappingMs left, WrappingMs right) {
 }
 
 void raise_to(std::uint32_t& wrapping_value, std::uint32_t candidate) {
-  if (static_cast<std::int32_t>(candidate - wrapping_value) > 0) wrapping_value = candidate;
+  wrapping_value += std::max(static_cast<std::int32_t>(candidate - wrapping_value), 0);
 }
 
 Connection* find_connection(const PacketRecord& record) {
@@ -218,8 +218,8 @@ PacketRecord& Endpoints::stage_packet(const Connection& connection, std::uint8_t
                  kTcpAck};
   record.expected = connection.get_emitted_tuple(direction);
   record.direction = direction;
-  record.is_from_outside = !is_hairpin && direction == kInbound;
-  record.is_to_outside = !is_hairpin && direction == kOutbound;
+  record.is_from_outside = !is_hairpin & (direction == kInbound);
+  record.is_to_outside = !is_hairpin & (direction == kOutbound);
   return record;
 }
 

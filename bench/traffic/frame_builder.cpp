@@ -88,25 +88,33 @@ std::uint64_t sum_pseudo_header(const Tuple& tuple, std::uint8_t protocol, std::
   return std::uint64_t{tuple.source_address} + tuple.destination_address + protocol + segment_bytes;
 }
 
-void write_tcp(std::uint8_t* data, const PacketSpec& spec, std::uint64_t tag) {
-  const std::uint32_t segment_bytes = spec.length - kTransportOffset;
-  const bool is_syn = (spec.tcp_flags & kTcpSyn) != 0;
-  std::uint64_t sum = sum_pseudo_header(spec.tuple, kTcp, segment_bytes) + write_ports(data, spec.tuple) +
-                      write_32(data + 4, spec.sequence) + write_32(data + 8, spec.acknowledgment) +
-                      write_32(data + 12, (is_syn ? 7U : 5U) << 28 | spec.tcp_flags << 16 | 0xFFFF);
+// Returns the IP protocol. A UDP datagram's payload begins where TCP has its acknowledgment number.
+std::uint8_t write_tcp_or_udp(std::uint8_t* data, const PacketSpec& spec, std::uint32_t segment_bytes,
+                              std::uint64_t tag) {
+  constexpr std::uint32_t kFill = kFillWord * 0x10001U;
+  const bool is_tcp = spec.form == PacketForm::kTcp;
+  const auto select = [is_tcp](std::uint32_t tcp_value, std::uint32_t udp_value) {
+    return select_value(is_tcp, tcp_value, udp_value);
+  };
+  const std::uint8_t protocol = select(kTcp, kUdp);
+  const bool is_syn = select(spec.tcp_flags & kTcpSyn, 0) != 0;
+  const std::uint32_t flags_and_window = (is_syn ? 7U : 5U) << 28 | spec.tcp_flags << 16 | 0xFFFF;
+  std::uint64_t sum = sum_pseudo_header(spec.tuple, protocol, segment_bytes) +
+                      select(spec.acknowledgment, 0) + select(flags_and_window, 0) +
+                      write_ports(data, spec.tuple) +
+                      write_32(data + 4, select(spec.sequence, segment_bytes << 16));
+  write_32(data + 8, select(spec.acknowledgment, kFill));
+  write_32(data + 12, select(flags_and_window, kFill));
+  write_32(data + 16, select(0, kFill));
   if (is_syn) {  // Options: a maximum segment size of 1460, a no-op and the window scale.
     sum += write_32(data + 20, 0x020405B4) + write_32(data + 24, 0x01030300 | kTcpWindowScale);
   } else {
-    sum += write_payload(data + 20, segment_bytes - 20, tag);
+    const std::uint32_t header_bytes = select(20, 8);
+    sum += write_payload(data + header_bytes, segment_bytes - header_bytes, tag);
   }
-  write_32(data + 16, finish_checksum(sum) << 16);
-}
-
-void write_udp(std::uint8_t* data, const Tuple& tuple, std::uint32_t datagram_bytes, std::uint64_t tag) {
-  const std::uint16_t checksum =
-      finish_checksum(sum_pseudo_header(tuple, kUdp, datagram_bytes) + write_ports(data, tuple) +
-                      write_16(data + 4, datagram_bytes) + write_payload(data + 8, datagram_bytes - 8, tag));
-  write_16(data + 6, checksum == 0 ? 0xFFFF : checksum);
+  const std::uint16_t checksum = finish_checksum(sum);
+  write_16(data + select(16, 6), checksum == 0 ? select(0, 0xFFFF) : checksum);
+  return protocol;
 }
 
 void write_echo(std::uint8_t* data, const PacketSpec& spec, std::uint64_t tag) {
@@ -138,7 +146,7 @@ void write_icmp_error(std::uint8_t* frame, const PacketSpec& spec) {
 }  // namespace
 
 [[gnu::flatten]] void build_frame(const PacketSpec& spec, std::uint64_t tag, std::uint8_t ttl,
-                                  std::uint8_t* frame) {
+                                  std::uint8_t* __restrict frame) {
   std::memset(frame + 32, port::kBufferFillByte, kCacheLineBytes - 32);
   // Only an ICMP error writes the second cache line. A needless store would take it from other caches.
   constexpr std::uint64_t kFill = kFillWord * 0x0001000100010001ULL;
@@ -154,33 +162,18 @@ void write_icmp_error(std::uint8_t* frame, const PacketSpec& spec) {
               kDontFragment, ttl, kUdp};
   std::uint8_t* transport = frame + kTransportOffset;
   const std::uint32_t transport_bytes = spec.length - kTransportOffset;
-  switch (spec.form) {
-    case PacketForm::kTcp:
-      ip.protocol = kTcp;
-      write_tcp(transport, spec, tag);
-      break;
-    case PacketForm::kUdp:
-      write_udp(transport, spec.tuple, transport_bytes, tag);
-      break;
-    case PacketForm::kEchoRequest:
-    case PacketForm::kEchoReply:
-      ip.protocol = kIcmp;
-      write_echo(transport, spec, tag);
-      break;
-    case PacketForm::kFirstFragment:
-      ip.identification = spec.sequence;
-      ip.fragment_word = kMoreFragments;
-      write_udp(transport, spec.tuple, 2 * transport_bytes, tag);
-      break;
-    case PacketForm::kLastFragment:
-      ip.identification = spec.sequence;
-      ip.fragment_word = transport_bytes / 8;
-      break;
-    case PacketForm::kErrorAboutTcp:
-    case PacketForm::kErrorAboutUdp:
-      ip.protocol = kIcmp;
-      write_icmp_error(frame, spec);
-      break;
+  if (spec.form <= PacketForm::kUdp) [[likely]] {
+    ip.protocol = write_tcp_or_udp(transport, spec, transport_bytes, tag);
+  } else if (spec.form == PacketForm::kFirstFragment) {
+    ip.identification = spec.sequence;
+    ip.fragment_word = kMoreFragments;
+    write_tcp_or_udp(transport, spec, 2 * transport_bytes, tag);
+  } else if (spec.form == PacketForm::kLastFragment) {
+    ip.identification = spec.sequence;
+    ip.fragment_word = transport_bytes / 8;
+  } else {
+    ip.protocol = kIcmp;
+    spec.form <= PacketForm::kEchoReply ? write_echo(transport, spec, tag) : write_icmp_error(frame, spec);
   }
   write_ip_header(frame + kIpOffset, spec.tuple, ip);
 }

@@ -372,9 +372,9 @@ bool PacketChecker::report_if_overtaken(const Delivery& delivery, std::uint16_t 
 void PacketChecker::count_emission(const PacketRecord& record) {
   const TrafficCount count{1, record.spec.length - kEthernetHeaderBytes};
   // The receiver of an inbound packet, or else the sender; and then the receiver of a hairpin packet.
-  totals_.emitted_traffic.add(
-      record.is_from_outside ? record.expected.destination_address : record.spec.tuple.source_address,
-      record.is_from_outside, count);
+  totals_.emitted_traffic.add(select_value(record.is_from_outside, record.expected.destination_address,
+                                           record.spec.tuple.source_address),
+                              record.is_from_outside, count);
   if (count_subscribers(record) == 2)
     totals_.emitted_traffic.add(record.expected.destination_address, true, count);
   totals_.unemitted_count -= count_valid_subscribers(record);
@@ -413,15 +413,15 @@ bool PacketChecker::verify_frame(PacketRecord& record, std::uint64_t sequence, M
   }
   PacketSpec expected = record.spec;
   expected.tuple = record.expected;
-  if (!record.is_from_outside) {  // The endpoints judge the translated source.
-    const Endpoint source = read_source(frame.data(), expected.form, expected.tuple.source_port);
-    if (source.address.value - scenario_.options.addresses.first_external.value >=
-        scenario_.workload.nat.external_address_count) {
-      return report_corruption([&] { return "emitted from " + to_string(source) + ", outside the pool"; });
-    }
-    expected.tuple.source_address = source.address.value;
-    expected.tuple.source_port = source.port;
-  }
+  // The endpoints judge the translated source.
+  const bool is_translated = !record.is_from_outside;
+  const Endpoint source = read_source(frame.data(), expected.form, expected.tuple.source_port);
+  const std::uint32_t pool_offset = source.address.value - scenario_.options.addresses.first_external.value;
+  if (select_value(is_translated, pool_offset, 0) >= scenario_.workload.nat.external_address_count)
+    return report_corruption([&] { return "emitted from " + to_string(source) + ", outside the pool"; });
+  Tuple& tuple = expected.tuple;
+  tuple.source_address = select_value(is_translated, source.address.value, tuple.source_address);
+  tuple.source_port = select_value(is_translated, source.port, tuple.source_port);
   if (is_fragment(expected.form)) {
     expected.sequence = record.emitted_identification = read_identification(frame.data());
     if (!match_fragment_identification(record, sequence)) {

@@ -21,6 +21,12 @@ inline std::uint64_t mix_bits(std::uint64_t value) {
 // Maps `bits` to [0, count), for a count below 2^32.
 inline std::uint32_t scale_bits(std::uint32_t bits, std::uint64_t count) { return bits * count >> 32; }
 
+// `condition ? if_true : if_false` without a branch, for a packet's direction or protocol, which are random.
+template <std::unsigned_integral Value>
+Value select_value(bool condition, Value if_true, std::type_identity_t<Value> if_false) {
+  return if_false ^ ((if_true ^ if_false) & -static_cast<Value>(condition));
+}
+
 class Random {
  public:
   Random(std::uint64_t seed, std::uint64_t stream) : state_(mix_bits(mix_bits(seed) + stream)) {}

@@ -59,6 +59,7 @@ struct RingDescriptor {
   std::uint64_t sender_state : 2;
 };
 static_assert(sizeof(RingDescriptor) == 8 && kNetworkBufferBytes < 1U << 11);
+constexpr std::uint32_t kRingDescriptorsPerLine = kCacheLineBytes / sizeof(RingDescriptor);
 
 // The latest heartbeat in a lane. A reader may combine the fields of two consecutive heartbeats, so a node
 // that stops in store() blocks nobody.

@@ -185,7 +185,9 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
       counts[queue] =
           std::min(channel.shared.publication->load() - channel.completion_count, kMaxCompletionsPerPoll);
       total_count += counts[queue];
-      if (counts[queue] != 0) prefetch_for_read(&get_completion(channel));
+      for (std::uint32_t offset = 0; offset < counts[queue]; offset += kRingDescriptorsPerLine)
+        prefetch_for_read(&get_completion(channel, offset));
+      if (counts[queue] != 0) prefetch_for_read(&get_completion(channel, counts[queue] - 1));
     }
     if (total_count == 0) return;
     // Read after the publications, so that no token is later.
@@ -195,8 +197,8 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
     }
   }
 
-  [[nodiscard]] const RingDescriptor& get_completion(const Channel& channel) const {
-    return channel.shared.completion_ring[channel.completion_count & (capacity_ - 1)];
+  [[nodiscard]] const RingDescriptor& get_completion(const Channel& channel, std::uint32_t offset = 0) const {
+    return channel.shared.completion_ring[(channel.completion_count + offset) & (capacity_ - 1)];
   }
 
   void collect_channel(Lane& lane, Channel& channel, std::uint32_t count, std::uint32_t now_stamp) {

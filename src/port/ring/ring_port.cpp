@@ -19,7 +19,6 @@ namespace {
 // Frame::handle is the index of the link that gets the completion, above the buffer's index.
 constexpr unsigned kLinkShift = 24;
 constexpr std::uint32_t kBufferIndexMask = (1U << kLinkShift) - 1;
-constexpr std::uint32_t kDescriptorsPerLine = kCacheLineBytes / sizeof(RingDescriptor);
 // Longer than a store stays invisible to other cores. See wait_for_frames.
 constexpr MonotonicNs kSleepAnnouncementNs = 3 * kMicrosecondNs;
 
@@ -156,7 +155,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     const std::uint32_t capacity = capacity_;
     const std::uint32_t generation = generation_;
     std::uint8_t* buffers = buffers_;
-    std::uint32_t prefetched_count = kDescriptorsPerLine;
+    std::uint32_t prefetched_count = kRingDescriptorsPerLine;
     std::uint32_t count = 0;
     for (; count < frames.size(); ++count) {
       // The backlog is unknown, and a prefetch beyond it takes a line from the producer.
@@ -171,7 +170,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     }
     channel.receive_count += count;
     // These frames will complete on this channel.
-    for (std::uint32_t offset = 0; offset < count; offset += kDescriptorsPerLine) {
+    for (std::uint32_t offset = 0; offset < count; offset += kRingDescriptorsPerLine) {
       prefetch_for_write(
           &channel.shared.completion_ring[(channel.completion_count + offset) & (capacity - 1)]);
     }
@@ -179,7 +178,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   }
 
   void prefetch_receive_ring(const Channel& channel, std::uint32_t first, std::uint32_t end) const {
-    for (std::uint32_t offset = first; offset < end; offset += kDescriptorsPerLine) {
+    for (std::uint32_t offset = first; offset < end; offset += kRingDescriptorsPerLine) {
       prefetch_for_read(get_receive_slot(channel, offset));
     }
   }
