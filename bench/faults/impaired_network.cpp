@@ -194,6 +194,8 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
     return true;
   }
 
+  void flush_messages() override { network_->flush_messages(); }
+
   void reset_connection(NodeIndex peer) override {
     discard_messages(peer);
     network_->reset_connection(peer);

@@ -40,8 +40,9 @@ struct GroupContext {
   MonotonicNs now_ns = 0;
   MonotonicNs running_ns = 0;  // The time since the start, without this thread's pauses.
 
-  MonotonicNs control_timer_ns = 0;  // When leases and elections must be looked at again.
-  MonotonicNs log_timer_ns = 0;      // When a batch is due to be sealed or sent.
+  MonotonicNs control_timer_ns = 0;      // When leases and elections must be looked at again.
+  MonotonicNs log_timer_ns = 0;          // When a batch is due to be sealed or sent.
+  MonotonicNs min_seal_interval_ns = 0;  // See Member::step().
   BatchIndex committed_batch = 0;
   std::uint64_t last_id = options.nonce;
 

@@ -8,6 +8,9 @@ namespace {
 constexpr MonotonicNs kSealIntervalNs = 50 * kMicrosecondNs;
 constexpr std::uint64_t kBatchesPerIntervalStep = 8;
 constexpr MonotonicNs kMaxSealIntervalNs = 10 * kMillisecondNs;
+// A batch that is due waits this long for the answers to requests that have just arrived, which would
+// otherwise take a round trip more.
+constexpr MonotonicNs kAnswerWaitNs = 10 * kMicrosecondNs;
 // While a message to the slower replica is in flight, its next batches are collected for this long.
 constexpr MonotonicNs kCoalesceIntervalNs = 100 * kMicrosecondNs;
 constexpr MonotonicNs kBlockedRetryNs = kMillisecondNs;
@@ -50,19 +53,25 @@ void LogSender::handle_ack(NodeIndex peer, const Ack& ack) {
   if (context_.commit_batch(ack.position.batch)) fastest_peer_index_ = peer == context_.peers[0] ? 0 : 1;
 }
 
-bool LogSender::seal_batch_if_due() {
-  const LogPosition position = context_.log.get_position();
+MonotonicNs LogSender::get_seal_interval_ns() const {
+  const BatchIndex last_batch = context_.log.get_position().batch;
   const std::uint64_t pending_count =
-      (position.batch - std::min(position.batch, context_.committed_batch)).get_value();
-  const bool has_first_batch = position.epoch == epoch_;
-  if (has_first_batch && pending_count > 0) {
-    const MonotonicNs due_ns =
-        sealed_ns_ + std::min<MonotonicNs>(kSealIntervalNs * (1 + pending_count / kBatchesPerIntervalStep),
-                                           kMaxSealIntervalNs);
-    if (context_.now_ns < due_ns) {
-      context_.set_log_timer(due_ns);
-      return false;
-    }
+      (last_batch - std::min(last_batch, context_.committed_batch)).get_value();
+  if (pending_count == 0) return context_.min_seal_interval_ns;
+  return std::clamp<MonotonicNs>(kSealIntervalNs * (1 + pending_count / kBatchesPerIntervalStep),
+                                 context_.min_seal_interval_ns, kMaxSealIntervalNs);
+}
+
+bool LogSender::seal_batch_if_due() {
+  const bool has_first_batch = context_.log.get_position().epoch == epoch_;
+  MonotonicNs due_ns = has_first_batch ? sealed_ns_ + get_seal_interval_ns() : 0;
+  // Each batch waits for answers at most once.
+  if (std::exchange(has_new_requests_, false) && context_.now_ns >= due_ns && answers_due_ns_ <= sealed_ns_)
+    answers_due_ns_ = context_.now_ns + kAnswerWaitNs;
+  due_ns = std::max(due_ns, answers_due_ns_);
+  if (context_.now_ns < due_ns) {
+    context_.set_log_timer(due_ns);
+    return false;
   }
   if (!context_.host.seal_batch()) {
     if (!has_first_batch) context_.set_log_timer(context_.now_ns + kCoalesceIntervalNs);

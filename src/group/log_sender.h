@@ -13,6 +13,8 @@ class LogSender {
 
   void handle_ack(NodeIndex peer, const Ack& ack);
   void end_session(NodeIndex peer) { replicas_[peer] = {}; }
+  // Requests have arrived, and the host is about to log their answers.
+  void expect_answers() { has_new_requests_ = true; }
   // Each returns whether it did anything.
   bool seal_batch_if_due();
   bool send_batches();
@@ -60,6 +62,7 @@ class LogSender {
     MonotonicNs slow_end_ns = 0;
   };
 
+  [[nodiscard]] MonotonicNs get_seal_interval_ns() const;
   void record_policy_batch();
   void update_link_health(NodeIndex peer);
   void send_padding_if_due(NodeIndex peer);
@@ -78,6 +81,8 @@ class LogSender {
   std::size_t fastest_peer_index_ = 0;     // In context_.peers: the replica whose Ack committed last.
   bool is_epoch_committed_ = false;
   MonotonicNs sealed_ns_ = 0;
+  MonotonicNs answers_due_ns_ = 0;
+  bool has_new_requests_ = false;
   MonotonicNs next_sample_ns_ = 0;
   BatchIndex sampled_batch_ = 0;  // The log's last batch at the latest sample.
   BatchIndex overdue_batch_ = 0;  // The previous sample. A replica that lacks this batch is not up to date.

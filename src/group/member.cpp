@@ -27,8 +27,9 @@ void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
     context_.host.handle_fragment_reports(peer, payload.subspan(sizeof(FragmentsHeader)));
   } else if (primary_) {
     if (const auto ack = parse_ack(payload)) primary_->get_sender().handle_ack(peer, *ack);
-    if (parse_requests_header(payload))
-      context_.host.handle_requests(peer, payload.subspan(sizeof(RequestsHeader)));
+    if (!parse_requests_header(payload)) return;
+    context_.host.handle_requests(peer, payload.subspan(sizeof(RequestsHeader)));
+    primary_->get_sender().expect_answers();
   } else if (const auto header = parse_batches_header(payload)) {
     receiver_.handle_batches(peer, *header, payload.subspan(sizeof *header));
   }
@@ -271,7 +272,10 @@ Member::Member(MemberOptions options, PeerNetwork& network, log::BatchLog& log, 
 
 Member::~Member() = default;
 
-bool Member::step(std::uint32_t max_wait_us) { return protocol_->step(max_wait_us); }
+bool Member::step(std::uint32_t max_wait_us, MonotonicNs min_seal_interval_ns) {
+  protocol_->context_.min_seal_interval_ns = min_seal_interval_ns;
+  return protocol_->step(max_wait_us);
+}
 
 std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> target) {
   return protocol_->request_switchover(target);

@@ -33,8 +33,9 @@ class Member {
 
   // Polls the network, for max_wait_us at most and not beyond the next timer, and does what is due. Returns
   // whether it sealed, sent, stored or committed a batch; heartbeats do not count. PeerNetwork::wake() ends
-  // the wait, and the primary then calls StateHost::seal_batch() as soon as group commit allows.
-  bool step(std::uint32_t max_wait_us);
+  // the wait, and the primary then calls StateHost::seal_batch() as soon as group commit allows, and not
+  // within min_seal_interval_ns of its last batch.
+  bool step(std::uint32_t max_wait_us, MonotonicNs min_seal_interval_ns = 0);
 
   // Each of these two returns why it refuses. If it accepts, MemberStatus::operation reports the outcome.
   // On the primary: hands the group to `target`, or to any caught-up replica, without losing a packet.

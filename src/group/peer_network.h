@@ -32,10 +32,13 @@ class PeerNetwork {
  public:
   virtual ~PeerNetwork() = default;
 
-  // Only the link thread calls these three. Only poll() blocks.
+  // Only the link thread calls these four. Only poll() blocks.
   // Sends the concatenation of `header` and `body` as one message. Returns false, having sent nothing, if
-  // there is no connection or its bounded send queue is full.
+  // there is no connection or its bounded send queue is full. The message may wait for flush_messages() or
+  // poll().
   virtual bool send_message(NodeIndex peer, Bytes header, Bytes body) = 0;
+  // Transmits each peer's waiting messages together. A decorator must forward it.
+  virtual void flush_messages() {}
   // Drops the message connection with `peer`; the network reconnects by itself.
   virtual void reset_connection(NodeIndex peer) = 0;
   // Delivers what has arrived, waiting up to timeout_us for it or for wake(). Returns whether it delivered.

@@ -4,7 +4,7 @@ namespace ftnat::node {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
-constexpr MonotonicNs kBacklogBatchIntervalNs = 200 * kMicrosecondNs;
+constexpr MonotonicNs kBacklogBatchIntervalNs = 300 * kMicrosecondNs;
 
 }  // namespace
 
@@ -21,14 +21,19 @@ LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& env
 MonotonicNs LinkTask::step(MonotonicNs now_ns) {
   measure_iteration(now_ns);
   if (has_posted_functions_) run_posted_functions();
+  // With a backlog, the task sleeps until a message or its timer, and no worker wakes it.
+  const bool has_backlog = feedback_.has_backlog(now_ns);
+  const MonotonicNs seal_interval_ns = has_backlog ? kBacklogBatchIntervalNs : 0;
   // A worker wakes this task only if the flag is set, so one step after setting it must not wait.
-  const bool is_idle = now_ns >= poll_end_ns_;
+  const bool is_idle = now_ns >= poll_end_ns_ && !has_backlog;
   const bool was_asleep = feedback_.set_link_asleep(is_idle);
-  const bool has_log_work = member_.step(is_idle && was_asleep && !has_relayed_ ? kIdleWaitUs : 0);
+  const std::uint32_t wait_us = is_idle && was_asleep ? kIdleWaitUs : convert_to_whole_us(seal_interval_ns);
+  const bool has_log_work = member_.step(has_relayed_ ? 0 : wait_us, seal_interval_ns);
   has_relayed_ = host_.relay_messages();
+  // A send takes about 10 us. So the workers get their messages first, and requests share one with an Ack.
+  network_.flush_messages();
   if (has_log_work || has_relayed_) record_work(clock_.get_monotonic_ns());
-  if (member_.has_stopped()) return now_ns + convert_us_to_ns(kIdleWaitUs);
-  return feedback_.has_backlog(now_ns) ? clock_.get_monotonic_ns() + kBacklogBatchIntervalNs : now_ns;
+  return member_.has_stopped() ? now_ns + convert_us_to_ns(kIdleWaitUs) : now_ns;
 }
 
 // A primary's work and a relayed message have an answer soon. A replica that only stores batches polls for

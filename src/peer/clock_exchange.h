@@ -28,6 +28,7 @@ class ClockExchange final : public group::PeerNetwork, private group::PeerListen
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
     return network_->send_message(peer, header, body);
   }
+  void flush_messages() override { network_->flush_messages(); }
   void reset_connection(NodeIndex peer) override { network_->reset_connection(peer); }
   void send_datagram(NodeIndex peer, Bytes payload) override { network_->send_datagram(peer, payload); }
   void wake() override { network_->wake(); }

@@ -44,25 +44,33 @@ void MessageStream::open(Session session) {
   socket_ = std::move(session.socket);
   tls_ = std::make_unique<TlsSession>(std::move(session.tls));
   bytes_since_progress_ = 0;
+  is_socket_full_ = false;
   input_.consume(input_.get_bytes().size());
   output_.consume(output_.get_bytes().size());
 }
 
 bool MessageStream::send_message(Bytes header, Bytes body) {
+  if (!queue_message(header, body)) return false;
+  flush_unless_full();
+  return true;
+}
+
+bool MessageStream::queue_message(Bytes header, Bytes body) {
   const std::size_t length = header.size() + body.size();
   if (length > group::kMaxMessageBytes) close();  // As the other end would.
   if (!is_open() || (has_queued_output() && output_.get_bytes().size() + length > kMaxQueuedBytes))
     return false;
-  send_frame(length, header, body);
+  queue_frame(length, header, body);
   return true;
 }
 
 void MessageStream::send_keepalive() {
-  if (is_open() && !has_queued_output()) send_frame(kKeepaliveLength, {}, {});
+  if (!is_open() || has_queued_output()) return;
+  queue_frame(kKeepaliveLength, {}, {});
+  flush_output();
 }
 
-void MessageStream::send_frame(std::uint32_t length, Bytes header, Bytes body) {
-  const bool is_socket_full = has_queued_output();
+void MessageStream::queue_frame(std::uint32_t length, Bytes header, Bytes body) {
   // The parts are gathered so that they share a record. Only the end of the body is encrypted where it lies.
   std::array<std::uint8_t, kMaxRecordBytes> record;
   std::size_t record_size = 0;
@@ -82,7 +90,6 @@ void MessageStream::send_frame(std::uint32_t length, Bytes header, Bytes body) {
     queue_record(body.subspan(offset, std::min(kMaxRecordBytes, body.size() - offset)));
   }
   if (tls_->get_state() != TlsSession::State::kEstablished) close();
-  if (!is_socket_full) flush_output();
 }
 
 void MessageStream::queue_record(Bytes plaintext) {
@@ -94,6 +101,7 @@ void MessageStream::flush_output() {
   if (!is_open() || !has_queued_output()) return;
   const Bytes bytes = output_.get_bytes().first(std::min(output_.get_bytes().size(), kMaxQueuedBytes / 4));
   output_.consume(check_transfer(send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL)));
+  is_socket_full_ = has_queued_output();
 }
 
 bool MessageStream::read_input() {

@@ -48,6 +48,11 @@ class MessageStream {
 
   // Writes what the socket takes and queues the rest. False, with nothing sent, if closed or full.
   bool send_message(Bytes header, Bytes body);
+  // The two halves of send_message().
+  bool queue_message(Bytes header, Bytes body);
+  void flush_unless_full() {
+    if (!is_socket_full_) flush_output();
+  }
   // A message that the other end authenticates and discards.
   void send_keepalive();
   [[nodiscard]] bool has_queued_output() const { return !output_.get_bytes().empty(); }
@@ -63,7 +68,7 @@ class MessageStream {
   [[nodiscard]] std::uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
  private:
-  void send_frame(std::uint32_t length, Bytes header, Bytes body);
+  void queue_frame(std::uint32_t length, Bytes header, Bytes body);
   void queue_record(Bytes plaintext);
   // The byte count of a socket call's result; closes the stream on an error.
   std::size_t check_transfer(ssize_t result);
@@ -71,6 +76,7 @@ class MessageStream {
   FileDescriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   std::uint64_t transferred_bytes_ = 0;
+  bool is_socket_full_ = false;           // The last flush_output() left output queued.
   std::size_t bytes_since_progress_ = 0;  // Received since read_input() last returned true.
   ByteQueue input_;                       // Plaintext.
   ByteQueue output_;                      // Records.

@@ -66,14 +66,19 @@ class SocketNetwork final : public group::PeerNetwork {
   }
 
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
-    if (!links_[peer].stream.send_message(header, body)) return false;
+    if (!links_[peer].stream.queue_message(header, body)) return false;
     links_[peer].last_send_ns = now_ns_;
     return true;
+  }
+
+  void flush_messages() override {
+    for (const NodeIndex peer : peers_) links_[peer].stream.flush_unless_full();
   }
 
   void reset_connection(NodeIndex peer) override { links_[peer].stream.close(); }
 
   bool poll(group::PeerListener& listener, std::uint32_t timeout_us) override {
+    flush_messages();
     bool has_delivered = apply_updates(listener);
     now_ns_ = get_monotonic_ns();  // Before the wait: a pause of this thread must not count as silence.
     std::array<pollfd, 4> descriptors = {create_poll_entry(peers_[0]), create_poll_entry(peers_[1]),
