@@ -59,9 +59,10 @@ void OutputQueue::transmit_frames(port::FenceToken token, MonotonicNs now_ns) {
 }
 
 void OutputQueue::submit_counts(std::size_t frame_count, MonotonicNs now_ns) {
+  RequestClient& client = client_;  // The stores of the loop could alias a member.
   for (const Count& count : counts_) {
     if (count.frame_count > frame_count) break;
-    client_.add_count(count.counter, count.ip_length, now_ns);
+    client.add_count(count.counter, count.ip_length, now_ns);
   }
   counts_.clear();
 }

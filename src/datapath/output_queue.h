@@ -21,8 +21,9 @@ class OutputQueue final : public nat::FrameSink {
  public:
   OutputQueue(port::PortQueue& port, PacketCounters& counters, RequestClient& client, bool waits_for_counts);
 
-  void emit(Frame frame) override { translated_.frames.push_back(frame); }
-  void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) override {
+  [[gnu::always_inline]] void emit(Frame frame) override { translated_.frames.push_back(frame); }
+  [[gnu::always_inline]] void count_traffic(std::uint32_t subscriber, Side side,
+                                            std::uint16_t ip_length) override {
     counts_.push_back({nat::get_traffic_counter(subscriber, side), ip_length,
                        static_cast<std::uint32_t>(translated_.frames.size())});
   }

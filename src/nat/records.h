@@ -92,9 +92,11 @@ class TrafficRecord {
   [[nodiscard]] bool is_full() const { return entry_count_ == kMaxTrafficEntryCount; }
   // The record is not full.
   void add_entry(std::uint32_t counter, std::uint16_t ip_length) {
-    std::uint8_t* entry = &bytes_[sizeof(TrafficHeader) + entry_count_++ * kTrafficEntryBytes];
+    const std::size_t index = entry_count_;
+    std::uint8_t* entry = &bytes_[sizeof(TrafficHeader) + index * kTrafficEntryBytes];
     std::memcpy(entry, &counter, sizeof counter);
     std::memcpy(entry + sizeof counter, &ip_length, sizeof ip_length);
+    entry_count_ = index + 1;  // Last, or a loop would reload it after the stores that may alias it.
   }
   [[nodiscard]] Bytes get_entries() const {
     return Bytes(bytes_).subspan(sizeof(TrafficHeader), entry_count_ * kTrafficEntryBytes);
