@@ -21,15 +21,17 @@ void pause_for(int pause_count) {
   for (; pause_count != 0; --pause_count) _mm_pause();
 }
 
-// The least time between polls. Up to 1.3 Mpps a thread sends each packet on time. Above that it sends
-// bursts, as a NIC does, which costs it and the workers fewer cache line transfers, and it pauses between
-// them.
-MonotonicNs get_poll_interval_ns(double thread_rate_pps) {
-  constexpr double kMaxUnbatchedMpps = 1.3;
+// The least time between polls. Up to 1.3 Mpps for each thread and 2.5 Mpps for each worker, every packet is
+// sent on time. Above either, a thread sends bursts, as a NIC does, which costs it and the workers fewer
+// cache line transfers, and it pauses between them.
+MonotonicNs get_poll_interval_ns(double thread_rate_pps, double worker_rate_pps) {
+  constexpr double kMaxUnbatchedThreadMpps = 1.3;
+  constexpr double kMaxUnbatchedWorkerMpps = 2.5;
   constexpr double kNsPerExcessMpps = 40'000;
   constexpr double kMaxIntervalNs = 40'000;
-  return static_cast<MonotonicNs>(
-      std::clamp((thread_rate_pps / 1e6 - kMaxUnbatchedMpps) * kNsPerExcessMpps, 0.0, kMaxIntervalNs));
+  const double min_interval_ns = worker_rate_pps / 1e6 > kMaxUnbatchedWorkerMpps ? 20'000 : 0;
+  return static_cast<MonotonicNs>(std::clamp(
+      (thread_rate_pps / 1e6 - kMaxUnbatchedThreadMpps) * kNsPerExcessMpps, min_interval_ns, kMaxIntervalNs));
 }
 
 bool is_probe_unanswered(const Connection& slot, std::uint8_t direction) {
@@ -220,7 +222,9 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   endpoints_.take_control_packet_count();
   excess_packet_count_ = 0;
 
-  const MonotonicNs poll_interval_ns = get_poll_interval_ns(spec.packets_per_second / options.thread_count);
+  const MonotonicNs poll_interval_ns =
+      get_poll_interval_ns(spec.packets_per_second / options.thread_count,
+                           spec.packets_per_second / (scenario_.queue_count * options.forwarding_node_count));
   checker_.set_optional_delay(poll_interval_ns == 0 ? 0 : kOpenLoopMaxDelayNs * 3 / 4);
   MonotonicNs next_poll_ns = 0;
   MonotonicNs lag_ns = 0;
