@@ -38,6 +38,7 @@ TEST_P(HeldFrameTest, RequestsThatAResetHasLostAreRepeated) {
     world_.links[1][0].is_stream_stalled = true;
     run_rounds(4);
     get_process(1).get_network().reset_connection(0);
+    get_process(0).get_network().reset_connection(1);  // Or the healed link would deliver the requests.
   });
 }
 
