@@ -51,3 +51,7 @@ the established timeout. Each run had 100,000 seeds of one connection, of which 
 In the traces that I read, a late SYN or SYN-ACK of the subscriber reopens the row, which forgets a FIN or the real ISN. In order,
 those were all subscribers that listen and answer duplicate SYNs with new cookies. The change: such a reopening now keeps the
 established connection's ISN as the earlier one. The rest holds a row for too long and drops no packet.
+
+A later count, now a test, takes only connections that closed with two FINs: 114 of 12,128 kept the established timeout. In most, the remote host's FIN came
+before the late cookie. That FIN now outlasts a reopening or re-anchoring that acknowledges the same remote numbers, which leaves 35. In the eight of those
+that I read, the FIN acknowledged one of three or more cookies, which the row had no room for. Counting it would let a forged FIN count with one right number.

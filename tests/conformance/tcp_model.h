@@ -22,6 +22,7 @@ class TcpModel {
   [[nodiscard]] bool is_open() const {
     return state_ == State::kEstablished && !has_sent_fin_ && !has_peer_fin_;
   }
+  [[nodiscard]] bool has_peer_fin() const { return has_peer_fin_; }
   // Whether `segment` would change this end's state or deliver data.
   [[nodiscard]] bool accepts(const packet::TcpSegment& segment) const;
   void receive(const packet::TcpSegment& segment);

@@ -17,6 +17,7 @@ struct Transit {
   packet::TcpSegment segment;
   std::string verdict;  // Empty before the NAT. A dropped segment travels on, to ask the receiver.
 
+  [[nodiscard]] bool is_inside() const { return (sender == Side::kInside) == verdict.empty(); }
   [[nodiscard]] std::string describe() const {
     return fmt::format("side {} flags {:02x} sequence {} length {} acknowledgment {}: {}\n", to_index(sender),
                        segment.flags, segment.sequence, segment.payload_length, segment.acknowledgment,
@@ -31,6 +32,13 @@ class TcpNetwork {
   TcpNetworkResult run_connections() {
     for (int index = 0; index < 4 && result_.failure.empty(); ++index) run_connection();
     return result_;
+  }
+
+  bool run_closing_connection() {
+    is_inside_ordered_ = true;
+    run_connection();
+    drain_network();
+    return ends_[0].has_peer_fin() && ends_[1].has_peer_fin();
   }
 
  private:
@@ -73,6 +81,8 @@ class TcpNetwork {
       const bool is_syn = (network_[index].segment.flags & packet::kTcpSyn) != 0;
       if (choice >= 98) {
         network_.erase(network_.begin() + index);
+      } else if (is_inside_ordered_ && network_[index].is_inside()) {
+        move_segment(std::ranges::find_if(network_, &Transit::is_inside) - network_.begin());
       } else if (choice >= (is_syn ? 80 : 94)) {
         network_.push_back(Transit(network_[index]));
       } else if (!is_syn || random_() % 3 == 0) {  // Handshake segments are the most delayed.
@@ -130,6 +140,7 @@ class TcpNetwork {
   std::array<TcpModel, 2> ends_{TcpModel(random_), TcpModel(random_)};
   std::vector<Transit> network_;
   std::vector<Transit> history_;
+  bool is_inside_ordered_ = false;
   TcpNetworkResult result_;
 };
 
@@ -137,6 +148,10 @@ class TcpNetwork {
 
 TcpNetworkResult run_tcp_network(const TcpMiddlebox& nat, std::uint32_t seed) {
   return TcpNetwork(nat, seed).run_connections();
+}
+
+bool run_closing_connection(const TcpMiddlebox& nat, std::uint32_t seed) {
+  return TcpNetwork(nat, seed).run_closing_connection();
 }
 
 }  // namespace ftnat::test

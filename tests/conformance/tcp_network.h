@@ -23,5 +23,8 @@ struct TcpNetworkResult {
 };
 
 TcpNetworkResult run_tcp_network(const TcpMiddlebox& nat, std::uint32_t seed);
+// Runs one connection, whose segments stay in order between the subscriber and the NAT. Returns whether each
+// end has received the other's FIN.
+bool run_closing_connection(const TcpMiddlebox& nat, std::uint32_t seed);
 
 }  // namespace ftnat::test

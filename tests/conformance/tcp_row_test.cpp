@@ -31,6 +31,15 @@ class ReplicatedRow {
     return packet::DropReason::kNone;
   }
 
+  TcpMiddlebox create_middlebox() {
+    const auto judge_segment = [this](Side side, const packet::TcpSegment& segment) {
+      const packet::DropReason reason = send_segment(side, segment);
+      return std::string(reason == packet::DropReason::kNone ? "pass" : packet::get_name(reason));
+    };
+    return {judge_segment, [this](GroupTimeMs duration_ms) { advance_time(duration_ms); }, staleness_ms_};
+  }
+  [[nodiscard]] bool is_live() const { return versions_.back().row.is_live(now_ms_); }
+
   std::size_t effective_hint_count = 0;
 
  private:
@@ -82,12 +91,7 @@ std::size_t check_seeds(GroupTimeMs staleness_ms) {
   for (std::uint32_t seed = first_seed; seed < end_seed; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     ReplicatedRow row(staleness_ms, seed);
-    const auto send_segment = [&](Side side, const packet::TcpSegment& segment) {
-      const packet::DropReason reason = row.send_segment(side, segment);
-      return std::string(reason == packet::DropReason::kNone ? "pass" : packet::get_name(reason));
-    };
-    const auto advance_time = [&](GroupTimeMs duration_ms) { row.advance_time(duration_ms); };
-    const std::string failure = run_tcp_network({send_segment, advance_time, staleness_ms}, seed).failure;
+    const std::string failure = run_tcp_network(row.create_middlebox(), seed).failure;
     EXPECT_TRUE(failure.empty()) << failure;
     hint_count += row.effective_hint_count;
   }
@@ -97,6 +101,35 @@ std::size_t check_seeds(GroupTimeMs staleness_ms) {
 TEST(TcpRow, DropsNoAcceptableSegment) { check_seeds(0); }
 
 TEST(TcpRow, DropsNoAcceptableSegmentWithStaleReadersAndHints) { EXPECT_GT(check_seeds(500), 0U); }
+
+// A FIN is still missed if it acknowledges one of three or more SYN cookies before the subscriber uses it.
+TEST(TcpRow, FewClosedConnectionsKeepTheEstablishedTimeout) {
+  std::size_t closed_count = 0;
+  std::size_t live_count = 0;
+  for (std::uint32_t seed = 0; seed < 20'000; ++seed) {
+    ReplicatedRow row(0, seed);
+    if (!run_closing_connection(row.create_middlebox(), seed)) continue;
+    ++closed_count;
+    row.advance_time(300'000);
+    live_count += row.is_live() ? 1 : 0;
+  }
+  EXPECT_LT(live_count, closed_count / 200);
+}
+
+TEST(TcpRow, ALateSynCookieDoesNotUndoTheRemoteHostsFin) {
+  using enum Side;
+  constexpr std::uint8_t kSynAck = packet::kTcpSyn | packet::kTcpAck;
+  constexpr std::uint8_t kFinAck = packet::kTcpFin | packet::kTcpAck;
+  ReplicatedRow row(0, 1);
+  row.send_segment(kOutside, {100, 0, 0, packet::kTcpSyn});
+  row.send_segment(kInside, {500, 101, 0, kSynAck});
+  row.send_segment(kOutside, {101, 501, 0, kFinAck});
+  row.send_segment(kInside, {1U << 30, 101, 0, kSynAck});
+  row.send_segment(kInside, {501, 102, 0, kFinAck});
+  EXPECT_EQ(row.send_segment(kOutside, {102, 502, 0, packet::kTcpAck}), packet::DropReason::kNone);
+  row.advance_time(140'000);
+  EXPECT_FALSE(row.is_live());
+}
 
 // A transfer at 1 Gbit/s through a node whose row is 3 ms old. Returns the segments that had to wait.
 std::size_t count_unsteady_segments(Side sender, std::uint8_t window_scale, bool sends_hints) {
