@@ -55,7 +55,7 @@ MonotonicNs Generator::poll(MonotonicNs max_delay_ns) {
   const MonotonicNs now_ns = get_monotonic_ns();
   const bool has_sent = checker_.send_staged(now_ns, max_delay_ns);
   endpoints_.process_events(now_ns);
-  const bool has_swept = endpoints_.send_keepalives(now_ns);
+  const bool has_swept = has_finished_ || endpoints_.send_keepalives(now_ns);
   const std::uint64_t delivered_count = checker_.get_delivered_count();
   const bool has_received = std::exchange(last_delivered_count_, delivered_count) != delivered_count;
   if (!has_sent && !has_received && has_swept) {
@@ -294,6 +294,8 @@ void Generator::run_final_probe() {
     }
   }
   checker_.get_totals().probed_connections = live_count;
+  has_finished_ = true;
+  wait_until_settled();
 }
 
 }  // namespace ftnat::bench

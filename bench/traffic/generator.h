@@ -80,6 +80,7 @@ class alignas(2 * kCacheLineBytes) Generator {
   std::vector<Stream> streams_;
   std::uint64_t excess_packet_count_ = 0;  // Sent outside the base stream, which skips as many data packets.
   bool may_sleep_ = true;
+  bool has_finished_ = false;  // No more keepalives: the checker must see each packet that the NAT counts.
   std::optional<WarmUpPacer> pacer_;  // During the warm-up.
   std::uint64_t last_delivered_count_ = 0;
   std::uint64_t served_request_count_ = 0;  // Of GeneratorControl::requested_connection_count.

@@ -92,6 +92,19 @@ class TrafficRunTest : public testing::Test {
   RunResult totals;
 };
 
+// The NAT would count a keepalive that is in flight when the checker stops.
+TEST_F(TrafficRunTest, SendsNothingAfterTheFinalProbe) {
+  workload.nat.timeouts.udp = 2;
+  start();
+  std::uint64_t late_count = 0;
+  run->finish_run([&](const Progress&) {
+    const std::uint64_t delivered_count = run->get_delivered_count();
+    std::this_thread::sleep_for(800ms);
+    late_count = run->get_delivered_count() - delivered_count;
+  });
+  EXPECT_EQ(late_count, 0U);
+}
+
 class FilteringTest : public TrafficRunTest, public testing::WithParamInterface<FilteringMode> {};
 
 TEST_P(FilteringTest, CorrectNatGetsTheStatedLoadAndNoViolation) {
