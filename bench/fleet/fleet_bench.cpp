@@ -59,7 +59,10 @@ class ShardDriver {
                  [&](const config::Config&, const port::GatewayOptions& options) {
                    return port::create_ring_port(ring_path_, ring_.get_queue_count(), options.gateway_index);
                  }),
-        traffic_(workload_, ring_, plan.traffic) {}
+        traffic_(workload_, ring_, plan.traffic) {
+    std::filesystem::remove(
+        ring_path_);  // The gateway has mapped it, and a signal must leave nothing behind.
+  }
 
   void warm_up() {
     const WallTimeMs deadline_ms = get_wall_time_ms() + kPrimaryTimeoutMs;
