@@ -81,3 +81,6 @@ their limit. Two of the 1,800 seeds still fail because the deposed primary, whos
 
 - A candidate withdrew when its voter followed its previous, withdrawn candidacy, and the voter then did the same with the next. One election used 16 epochs.
 - Each of those epochs doubled the grace period for a lagging log, to 4 s, and only a further election reset it. A second fault went unanswered meanwhile.
+
+A later seed had a primary with no traffic of its own. No request reached it, so its log had nothing to commit for up to 100 ms. It now seals empty batches while
+it probes. Letting a replica expect a batch for each request would need no probe, but would depose a primary whose workers pause for a reload.

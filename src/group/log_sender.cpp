@@ -73,7 +73,9 @@ bool LogSender::seal_batch_if_due() {
     context_.set_log_timer(due_ns);
     return false;
   }
-  if (!context_.host.seal_batch()) {
+  // The replicas judge the primary by its commits, and a log that no request reaches may have no other batch.
+  const auto requests_probe = [this](NodeIndex peer) { return membership_.requests_probe(peer); };
+  if (!context_.host.seal_batch(std::ranges::any_of(context_.peers, requests_probe))) {
     if (!has_first_batch) context_.set_log_timer(context_.now_ns + kCoalesceIntervalNs);
     return false;
   }

@@ -211,8 +211,7 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
 // messages still pass. Full packets then stall that link too, so that both replicas give up on the primary.
 bool Member::Protocol::should_probe_link(NodeIndex peer) const {
   const NodeIndex third_node = kGroupSize - context_.self - peer;
-  return (primary_ || receiver_.get_primary() == peer) && !detector_.is_suspected(third_node) &&
-         membership_.get_heartbeat(third_node).has_flag(Heartbeat::kRequestsProbe);
+  return (primary_ || receiver_.get_primary() == peer) && membership_.requests_probe(third_node);
 }
 
 void Member::Protocol::send_heartbeats() {

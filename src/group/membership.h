@@ -42,6 +42,9 @@ class Membership {
   [[nodiscard]] bool is_live_member(NodeIndex peer) const {
     return is_accepted(peer) && has_recent_echo(peer);
   }
+  [[nodiscard]] bool requests_probe(NodeIndex peer) const {
+    return get_heartbeat(peer).has_flag(Heartbeat::kRequestsProbe) && has_recent_echo(peer);
+  }
   [[nodiscard]] bool is_current_incarnation(NodeIndex node, std::uint64_t nonce) const {
     return incarnations_[node].nonce == nonce;
   }

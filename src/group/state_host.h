@@ -89,8 +89,8 @@ class StateHost {
   [[nodiscard]] virtual std::uint64_t get_replay_progress() const = 0;
   // Appends one batch to the log if there is anything to append, and returns whether it did. While the
   // workers do not write and nothing commits, the host appends only what a snapshot or the epoch's start
-  // needs.
-  virtual bool seal_batch() = 0;
+  // needs. With is_probing, an idle log gets its empty batches every few milliseconds.
+  virtual bool seal_batch(bool is_probing) = 0;
   // After the epoch's first batch: the group clock's value at time_ns.
   [[nodiscard]] virtual MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const = 0;
   // Whether the workers may run requests and change the state. Not before the epoch's first batch commits.

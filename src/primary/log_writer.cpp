@@ -9,6 +9,7 @@ namespace {
 // An idle primary still logs the group clock, from which the next primary continues. It does not while its
 // last batch is uncommitted, or a long outage of both replicas would fill the log.
 constexpr MonotonicNs kMaxBatchIntervalNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kProbeBatchIntervalNs = 2 * kMillisecondNs;
 
 }  // namespace
 
@@ -58,20 +59,21 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
   has_begun_epoch_ = true;
 }
 
-bool LogWriter::seal_batch() {
+bool LogWriter::seal_batch(bool is_probing) {
   if (epoch_ == 0 || (!has_begun_epoch_ && !follower_.state.is_writing())) return false;
   const std::unique_lock lock(seal_mutex_, std::try_to_lock);
   if (!lock) return false;
   const MonotonicNs now_ns = clock_.get_monotonic_ns();
   if (!has_begun_epoch_) begin_epoch(now_ns);
-  if (!append_batch(now_ns)) return false;
+  if (!append_batch(now_ns, is_probing)) return false;
   if (open_epoch_ != epoch_) open_epoch_ = epoch_.load();
   return true;
 }
 
-bool LogWriter::append_batch(MonotonicNs now_ns) {
+bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
+  const MonotonicNs max_interval_ns = is_probing ? kProbeBatchIntervalNs : kMaxBatchIntervalNs;
   const bool has_batch =
-      !is_flushed() || (!policy_batch_ && now_ns - last_batch_ns_ >= kMaxBatchIntervalNs &&
+      !is_flushed() || (!policy_batch_ && now_ns - last_batch_ns_ >= max_interval_ns &&
                         follower_.dispatcher.get_committed_batch() >= log_.get_last_batch());
   if (!has_batch && !policy_batch_) return false;
   const peer::VotedTime time = wall_clock_.get_time(now_ns);

@@ -28,7 +28,7 @@ class LogWriter {
 
   // For the link task; see StateHost. None of them blocks.
   void start(Epoch epoch, bool is_recovery);
-  bool seal_batch();
+  bool seal_batch(bool is_probing = false);
   // Until this call, a truncation may replace the epoch by the rest of an earlier primary's reload, whose
   // replay needs the staged rules unchanged.
   void mark_epoch_committed();
@@ -69,7 +69,7 @@ class LogWriter {
 
  private:
   void begin_epoch(MonotonicNs now_ns);
-  bool append_batch(MonotonicNs now_ns);
+  bool append_batch(MonotonicNs now_ns, bool is_probing = false);
   // Calls function() under operator_mutex_ if `epoch` is open, and returns whether it was.
   bool run_in_epoch(Epoch epoch, const std::function<void()>& function);
 

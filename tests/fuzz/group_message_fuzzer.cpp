@@ -62,7 +62,7 @@ class Environment final : public group::PeerNetwork, public test::IdleHost {
     FTNAT_ASSERT(batch <= log.get_last_batch());
   }
   void start_primary(Epoch epoch, bool) override { epoch_ = epoch; }
-  bool seal_batch() override {
+  bool seal_batch(bool) override {
     return log.append(
         log::BatchView(log::build_batch({.position = {epoch_, log.get_last_batch() + 1}}, {}).data()));
   }

@@ -23,7 +23,7 @@ struct IdleHost : group::StateHost {
   void prepare_takeover() override {}
   void start_primary(Epoch, bool) override {}
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return 0; }
-  bool seal_batch() override { return false; }
+  bool seal_batch(bool) override { return false; }
   [[nodiscard]] MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const override { return time_ns; }
   void set_log_overloaded(bool) override {}
   void set_reserver_paused(bool) override {}

@@ -148,6 +148,19 @@ TEST_F(CommitLagTest, APrimaryThatReceivesNoLongPacketIsReplacedWhenOneReplicaSe
                                50 * kMillisecondNs));
 }
 
+TEST_F(CommitLagTest, AnIdlePrimaryThatReceivesNoRequestIsReplaced) {
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 1 << 20});
+  world_.is_traffic_paused = true;
+  world_.scheduler.run_for(5 * kSecondNs);
+  const LogPosition position = get_status(0).position;
+  ASSERT_TRUE(world_.run_until([&] { return get_status(0).committed_batch > position.batch; }, kSecondNs));
+  world_.is_traffic_paused = false;
+  world_.stray_node = 1;
+  world_.change_links(0, false, true, [](Link& link) { link.is_stream_stalled = true; });
+  EXPECT_TRUE(world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; },
+                               50 * kMillisecondNs));
+}
+
 TEST_F(CommitLagTest, EachNewFaultIsHandled) {
   start_group();
   for (int count = 0; count < 5; ++count) {

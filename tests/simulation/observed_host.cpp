@@ -182,12 +182,12 @@ void ObservedHost::start_primary(Epoch epoch, bool is_recovery) {
   host_.start_primary(epoch, is_recovery);
 }
 
-bool ObservedHost::observe_appends(bool (group::StateHost::*call)()) {
+bool ObservedHost::observe_appends(const std::function<bool()>& call) {
   const node::NodeComponents& components = process_.get_components();
   const LogPosition start = components.log.get_position();
   if (start.epoch != epoch_ && components.follower.state.is_writing() && start.batch != 0)
     world_.log_checker.check_digest(process_.get_node(), start, process_.compute_digest());
-  const bool result = (host_.*call)();
+  const bool result = call();
   const LogPosition end = components.log.get_position();
   if (end == start || process_.has_exited()) return result;
   if (end.epoch != start.epoch) {
@@ -226,13 +226,13 @@ void ObservedHost::report_batch(LogPosition parent, LogPosition position) {
   world_.log_checker.record_batch(position, record);
 }
 
-bool ObservedHost::seal_batch() {
+bool ObservedHost::seal_batch(bool is_probing) {
   if (epoch_ == 0) throw Violation("seal_batch() was called on a replica");
-  return observe_appends(&group::StateHost::seal_batch);
+  return observe_appends([&] { return host_.seal_batch(is_probing); });
 }
 
 bool ObservedHost::stop_primary() {
-  if (!observe_appends(&group::StateHost::stop_primary)) return false;
+  if (!observe_appends([this] { return host_.stop_primary(); })) return false;
   epoch_ = 0;
   return true;
 }

@@ -42,7 +42,7 @@ class ObservedHost final : public group::StateHost {
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override;
   void prepare_takeover() override;
   void start_primary(Epoch epoch, bool is_recovery) override;
-  bool seal_batch() override;
+  bool seal_batch(bool is_probing) override;
   void set_read_barrier(std::optional<group::ReadBarrier> barrier) override;
   bool truncate_log(BatchIndex last_batch) override;
   bool stop_primary() override;
@@ -75,7 +75,7 @@ class ObservedHost final : public group::StateHost {
 
  private:
   // Makes a call that may append to the log, and reports what it appended.
-  bool observe_appends(bool (group::StateHost::*call)());
+  bool observe_appends(const std::function<bool()>& call);
   void report_batch(LogPosition parent, LogPosition position);
   void report_changed_connections();
   // Charges a cold node the CPU time of replaying its log.
