@@ -10,6 +10,7 @@ namespace {
 constexpr MonotonicNs kMaxStepIntervalNs = 10 * kMillisecondNs;
 // Without a primary, a stopping node's last requests are never answered.
 constexpr MonotonicNs kDrainTimeoutNs = 400 * kMillisecondNs;
+constexpr MonotonicNs kFetchWaitTimeoutNs = 20 * kSecondNs;
 
 }  // namespace
 
@@ -85,7 +86,26 @@ void Member::Protocol::advance_control() {
   send_steering_heartbeat();
 }
 
+// Whether a fetch from this node, or by it, would give the group its second voter. A restart needs two.
+bool Member::Protocol::awaits_second_voter() const {
+  const AdmissionState own_state = membership_.get_admission_state();
+  int admitted_count = is_admitted(own_state) ? 1 : 0;
+  int voter_count = own_state == AdmissionState::kVoter && receiver_.is_ready() ? 1 : 0;
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    if (!membership_.is_live_member(peer) || !is_admitted(heartbeat.state.admission_state)) continue;
+    ++admitted_count;
+    if (heartbeat.state.admission_state == AdmissionState::kVoter && heartbeat.has_flag(Heartbeat::kHasState))
+      ++voter_count;
+  }
+  return (primary_ || get_role() == Role::kJoining) && voter_count == 1 && admitted_count > 1;
+}
+
 void Member::Protocol::advance_drain() {
+  if (awaits_second_voter() && context_.now_ns < fetch_wait_end_ns_) {
+    stop_request_ns_ = context_.now_ns;
+    return;
+  }
   // A cold successor can take the traffic only after its replay.
   const bool is_handing_over = primary_ && primary_->get_successor();
   if (is_handing_over) stop_request_ns_ = context_.now_ns;
@@ -283,8 +303,9 @@ std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> t
 std::optional<std::string> Member::request_recover() { return protocol_->request_recover(); }
 
 void Member::request_stop() {
-  protocol_->stop_request_ns_ =
-      std::min(protocol_->stop_request_ns_, protocol_->context_.options.read_clock());
+  if (protocol_->stop_request_ns_ != kNeverNs) return;
+  protocol_->stop_request_ns_ = protocol_->context_.options.read_clock();
+  protocol_->fetch_wait_end_ns_ = protocol_->stop_request_ns_ + kFetchWaitTimeoutNs;
   protocol_->context_.request_control_step();
 }
 

@@ -39,6 +39,7 @@ class Member::Protocol final : public PeerListener {
   void advance_lease();
   [[nodiscard]] bool is_log_overloaded() const;
   [[nodiscard]] bool should_pause_reserver() const;
+  [[nodiscard]] bool awaits_second_voter() const;
   void advance_drain();
   [[nodiscard]] std::uint16_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;
@@ -74,6 +75,7 @@ class Member::Protocol final : public PeerListener {
   std::uint64_t takeover_count_ = 0;
 
   MonotonicNs stop_request_ns_ = kNeverNs;
+  MonotonicNs fetch_wait_end_ns_ = 0;
   bool is_draining_ = false;
   bool is_stopping_ = false;
   std::optional<CleanStopState> clean_stop_state_;

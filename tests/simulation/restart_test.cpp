@@ -122,6 +122,27 @@ TEST_F(RestartTest, TheFenceExposesAStaleDiskWhoseWitnessIsEmpty) {
   EXPECT_EQ(world_.find_primary(), nullptr);
 }
 
+// Whether the primary stops too.
+class StopDuringFetchTest : public RestartTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(StopDuringFetchTest, NeedsNoSecondRecovery) {
+  start_group({.log_bytes = 1 << 20});
+  for (const NodeIndex node : {1, 2}) restart_node(node);
+  run_rounds(4);
+  get_process(0).stall_tasks("bulk", 700 * kMillisecondNs);
+  ASSERT_EQ(get_process(1).request_recover(), std::nullopt);
+  run_rounds(2);
+  for (const NodeIndex node : {1, 2}) ASSERT_THAT(get_status(node).reason, testing::StartsWith("fetching"));
+  const auto nodes = GetParam() ? std::vector<NodeIndex>{0, 1, 2} : std::vector<NodeIndex>{1, 2};
+  for (const NodeIndex node : nodes) get_process(node).stop_cleanly();
+  run_rounds(20);
+  for (const NodeIndex node : nodes) wait_for_exit(world_, node);
+  for (const NodeIndex node : nodes) world_.start_process(node);
+  wait_for_protection(world_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, StopDuringFetchTest, testing::Bool());
+
 // Nothing confirms the disks of nodes 0 and 1. They may be backups of another history with the same length.
 TEST_F(RestartTest, ARecoveryExtendsNoLogButItsWinners) {
   start_group();
