@@ -34,6 +34,7 @@ bool accept_sequence(RequestSequence sequence, std::optional<RequestSequence>& l
 RequestServer::RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
                              std::size_t worker_index)
     : self_(environment.self),
+      max_disk_wait_count_(environment.queues.get_queue(worker_index).get_buffer_count() / 4),
       permission_(environment.permission),
       group_clock_(environment.group_clock),
       identifications_(identifications),
@@ -89,6 +90,7 @@ bool RequestServer::run_disk_waits(GroupTimeMs now_ms) {
          disk_waits_.begin()->first <= executor_.get_durable_batch() && has_space();
        ++request_count) {
     const DiskWait wait = disk_waits_.extract(disk_waits_.begin()).mapped();
+    --disk_wait_counts_.at(wait.holder.node);
     requests_ = {wait.request};
     run_requests(wait.holder, now_ms);
   }
@@ -153,7 +155,9 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
         nat::decide_route(executor_, identifications_, request.route_request, now_ms,
                           prefetcher_.get_predicted_slot(index % nat::kPrefetchGroupSize));
     if (is_hint(request)) continue;
-    if (route.drop_reason == packet::DropReason::kDiskWait) {
+    if (route.drop_reason == packet::DropReason::kDiskWait &&
+        disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
+      ++disk_wait_counts_.at(holder.node);
       disk_waits_.emplace(route.required_batch, DiskWait{holder, request});
       continue;
     }
@@ -233,6 +237,7 @@ void RequestServer::handle_epoch(Epoch epoch, const EpochNotice& notice, Request
   if (notice.previous_end.epoch == epoch_) deliver_answers_up_to(notice.previous_end.batch, client);
   own_answers_.clear();
   disk_waits_.clear();
+  disk_wait_counts_ = {};
   last_sequences_.clear();
   while (!backlog_.is_empty() && backlog_.get_first().header.epoch < epoch) backlog_.pop_message();
   epoch_ = epoch;

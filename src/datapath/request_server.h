@@ -76,6 +76,8 @@ class RequestServer {
   bool deliver_answers_up_to(BatchIndex batch, RequestClient& client);
 
   const NodeIndex self_;
+  // For each node: half of a HoldQueue, so that slow disks leave room for the other requests.
+  const std::size_t max_disk_wait_count_;
   const EmitPermission& permission_;
   const GroupClock& group_clock_;
   nat::IdentificationTable& identifications_;
@@ -94,6 +96,7 @@ class RequestServer {
   bool is_overloaded_ = false;
   std::map<std::pair<std::uint64_t, std::uint16_t>, LastSequences> last_sequences_;  // By node ID and worker.
   std::multimap<BatchIndex, DiskWait> disk_waits_;  // By the batch that must be durable, then by arrival.
+  std::array<std::size_t, kGroupSize> disk_wait_counts_{};
   std::deque<OwnAnswer> own_answers_;
   std::vector<Request> requests_;
   std::vector<Answer> answers_;

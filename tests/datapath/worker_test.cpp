@@ -146,6 +146,25 @@ TEST_P(WorkerTest, DoesNotTransmitIfTheLeaseEndsDuringAStep) {
   EXPECT_EQ(queue_.get_output().size(), 1U);
 }
 
+TEST_P(WorkerTest, PacketsThatWaitForTheDisksLeaveHalfOfTheHoldQueue) {
+  const std::size_t capacity = queue_.get_buffer_count() / 2;
+  node_.controller.set_durable_batch(0, 0);
+  for (std::uint32_t count = 2; count <= capacity / 2; ++count) {
+    const std::uint32_t host = count % 256;  // None is a heavy source.
+    queue_.add_input({test::build_frame(
+        {.source = {{kSubscriber.value + host}, 1000}, .destination = {{0xC0000200 + host}, 1000}})});
+    if (count % 128 != 0) continue;
+    advance_time(kMillisecondNs);
+    commit_batch();
+  }
+  add_packet(1001);
+  node_.run_until_idle();
+  commit_batch();
+  node_.run_until_idle();
+  EXPECT_EQ(count_drops(packet::DropReason::kDiskWait), 1U);
+  EXPECT_EQ(queue_.get_owned_count(), capacity / 2);
+}
+
 TEST_P(WorkerTest, JudgesNoFrameDuringAPause) {
   {
     const log::WorkerPause pause(state_.worker_gate);

@@ -143,7 +143,7 @@ std::uint64_t SimulatedQueue::count_losses() const {
   using enum packet::DropReason;
   const auto& drops = process_.get_components().workers.get_worker(worker_index_).get_counters().drops;
   std::uint64_t count = 0;
-  for (const auto reason : {kOverload, kLogFull, kNotPrimary, kHoldQueueFull, kHoldTimeout})
+  for (const auto reason : {kOverload, kLogFull, kNotPrimary, kHoldQueueFull, kHoldTimeout, kDiskWait})
     count += drops[static_cast<std::size_t>(reason)].get();
   return count;
 }
