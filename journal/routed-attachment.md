@@ -56,6 +56,9 @@ Kernel memory was quadratic in the queues: each socket has a descriptor for ever
 The third row misses the target of 320 ms. Every route change takes the kernel's one configuration lock, which those tests also take; that cause was not confirmed.
 Routed, six clean stops lost no packet, and three SIGKILLs 86-154 ms of packets.
 
+Each frame now costs a hash, a route look-up and a choice of device. On a segment, 16 TCP streams over veth ran at 1,433, 1,418 and 1,466 Mbit/s before, and alternately at 1,367, 1,406 and
+1,408 after: 3% less. The cause was not profiled.
+
 Reading both sides' tables took 10 ms of CPU time with 1,000 routes, 140 ms with 10,000 and 3 s with 60,000.
 
 ## Not the NAT's fault
