@@ -47,7 +47,8 @@ std::shared_ptr<nat::Policy> read_snapshot_policy(const nat::NatState& state, By
   const auto previous = state.share_policy();
   auto data = nat::decode_policy(payload.subspan(sizeof(SnapshotInfo)), previous.get());
   if (!data) throw describe_invalid_chunk(0);
-  auto policy = std::make_shared<nat::Policy>(state.layout, std::move(*data), previous.get());
+  auto policy =
+      std::make_shared<nat::Policy>(state.layout, std::move(*data), state.share_last_policy().get());
   policy->set_batch(load_unaligned<SnapshotInfo>(payload.data()).policy_batch);
   return policy;
 } catch (const InputError& error) {

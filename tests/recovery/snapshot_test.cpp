@@ -81,6 +81,19 @@ TEST(SnapshotTest, RejectsEveryTruncationAndBitFlip) {
   EXPECT_EQ(replica.compute_digest(), primary.state.compute_digest());
 }
 
+TEST(SnapshotTest, ARepeatedLoadCompilesNoRules) {
+  ConcurrentNat primary(nat::Filtering::kAddressAndPortDependent);
+  SnapshotScanner scanner(primary.state, 0, {.position = primary.log.get_position()});
+  const auto snapshot = scan_snapshot(scanner);
+  nat::NatState replica(primary.state.layout, 1);
+  SnapshotLoader(replica).load_snapshot(snapshot);
+  const auto first_policy = replica.share_policy();
+  replica.clear();
+  EXPECT_EQ(replica.share_policy(), nullptr);
+  SnapshotLoader(replica).load_snapshot(snapshot);
+  EXPECT_EQ(&replica.get_policy().get_firewall(), &first_policy->get_firewall());
+}
+
 TEST(SnapshotTest, RebuildRejectsAPortWithTwoInsideEndpoints) {
   ConcurrentNat primary(nat::Filtering::kAddressAndPortDependent);
   primary.run_workers(1, 20);

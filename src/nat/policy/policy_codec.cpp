@@ -16,6 +16,12 @@
 namespace ftnat::nat {
 namespace {
 
+static_assert(sizeof(PortRange) == 4, "an encoded policy has its bytes");
+
+void require(bool condition) {
+  if (!condition) throw cereal::Exception("invalid policy");
+}
+
 // cereal's own vector allocates whatever count the input states.
 template <class Element>
 struct List {
@@ -36,15 +42,21 @@ struct List {
     std::uint32_t count = 0;
     archive(count);
     elements.reserve(std::min(count, kMaxReservedCount));
-    while (elements.size() < count) archive(elements.emplace_back());
+    while (elements.size() < count) {
+      if constexpr (std::is_same_v<Element, PortRange>) {
+        const std::size_t first = elements.size();
+        elements.resize(std::min<std::size_t>(count, first + kMaxReservedCount));
+        const std::span ranges = std::span(elements).subspan(first);
+        archive(cereal::binary_data(ranges.data(), ranges.size_bytes()));
+        for (const PortRange range : ranges) require(range.first <= range.last);
+      } else {
+        archive(elements.emplace_back());
+      }
+    }
   }
 
   std::vector<Element>& elements;
 };
-
-void require(bool condition) {
-  if (!condition) throw cereal::Exception("invalid policy");
-}
 
 template <class Archive>
 void serialize_flag(Archive& archive, bool& flag) {
@@ -100,13 +112,6 @@ void serialize(Archive& archive, ftnat::Ipv4Prefix& prefix) {
 }  // namespace cereal
 
 namespace ftnat::nat {
-
-template <class Archive>
-void serialize(Archive& archive, PortRange& range) {
-  static_assert(sizeof range == 4);
-  archive(cereal::binary_data(&range, sizeof range));
-  require(range.first <= range.last);
-}
 
 template <class Archive>
 void serialize(Archive& archive, PoolRange& range) {

@@ -73,8 +73,15 @@ std::shared_ptr<const Policy> NatState::share_policy() const {
 
 void NatState::install_policy(std::shared_ptr<const Policy> policy) {
   pool.install_policy(*policy, policy_.get());
+  std::shared_ptr<const Policy> cleared_policy;  // Freed outside the lock.
   const std::lock_guard guard(policy_mutex_);
   policy_.swap(policy);
+  cleared_policy_.swap(cleared_policy);
+}
+
+std::shared_ptr<const Policy> NatState::share_last_policy() const {
+  const std::lock_guard guard(policy_mutex_);
+  return policy_ ? policy_ : cleared_policy_;
 }
 
 FoundConnection NatState::find_connection(const packet::FlowKey& key) const {
@@ -193,7 +200,7 @@ void NatState::clear() {
   slots.reset(1, {});
   loaded_end_slot_.set(0);
   const std::lock_guard guard(policy_mutex_);
-  policy_.reset();
+  cleared_policy_ = std::exchange(policy_, nullptr);
 }
 
 // A sum, so that the order of the slots does not matter.

@@ -42,6 +42,9 @@ class NatState {
   [[nodiscard]] const Policy& get_policy() const { return *policy_; }
   // For other threads. Null before the first policy batch.
   [[nodiscard]] std::shared_ptr<const Policy> share_policy() const;
+  // The same, or else the one that clear() removed. A repeated fetch reuses its compiled rules, since the
+  // sender may time out while they compile.
+  [[nodiscard]] std::shared_ptr<const Policy> share_last_policy() const;
   void install_policy(std::shared_ptr<const Policy> policy);
 
   // Takes no lock. A miss is final only under the lock of the key's subscriber.
@@ -119,6 +122,7 @@ class NatState {
   Relaxed<std::uint32_t> loaded_end_slot_;
   std::shared_ptr<const Policy> policy_;
   alignas(kCacheLineBytes) mutable std::mutex policy_mutex_;
+  std::shared_ptr<const Policy> cleared_policy_ GUARDED_BY(policy_mutex_);
 };
 
 inline MappingKey get_mapping_key(const Connection& connection) {
