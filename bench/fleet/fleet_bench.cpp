@@ -9,7 +9,6 @@
 #include "bench/faults/fault_plan.h"
 #include "bench/fleet/fleet_report.h"
 #include "bench/group/group_config.h"
-#include "bench/group/run_directory.h"
 #include "bench/progress.h"
 #include "bench/tunnel/gateway_process.h"
 #include "fleet/fleet_file.h"
@@ -53,7 +52,7 @@ class ShardDriver {
   ShardDriver(const TrafficPlan& plan, const fleet::Fleet& fleet, const std::string& shard)
       : shard_(shard),
         workload_(plan.workload),
-        ring_path_(directory_.get_shared_memory_path() / "ring"),
+        ring_path_(fmt::format("/dev/shm/ftnat-bench-{}-{}.ring", getpid(), shard)),
         ring_(ring_path_, adapt_ring_layout(plan_ring_layout(workload_, plan.traffic))),
         gateway_(fleet, shard,
                  [&](const config::Config&, const port::GatewayOptions& options) {
@@ -95,7 +94,6 @@ class ShardDriver {
  private:
   const std::string shard_;
   const Workload workload_;
-  const RunDirectory directory_{{}, /*is_kept=*/false};
   const std::filesystem::path ring_path_;
   port::RingNetwork ring_;
   fleet::ShardGateway gateway_;
