@@ -11,7 +11,7 @@ constexpr std::uint32_t kReplyTimeoutMs = 30'000;
 // The delay before each attempt doubles, so the attempts span three seconds.
 constexpr std::chrono::milliseconds kFirstDelay(50);
 constexpr int kAttemptCount = 6;
-constexpr int kMaxRolePollCount = 10;
+constexpr int kMaxRolePollCount = 60;  // One late batch degrades the group for a second.
 
 TrafficTotals read_counters(const config::NodeConfig& node) {
   TrafficTotals totals;
