@@ -66,3 +66,15 @@ Left as they are, from reading alone:
 
 - Ready frames expire together with their oldest, so a frame that reaches the hold limit just after its release takes one burst with it.
 - With `wait_for_disk` and no working disk, answers that wait for their release have no bound of their own.
+- The routed fence does not cover a frame that waits for its next hop. One waits only if its router's neighbour entry vanishes during a transmit, and it is late only if
+  the entry returns within 50 ms and the worker alone is then paused in its retry.
+
+## Tests that changed during the reading
+
+Read up to 09c1fcc; every GoogleTest name of 9ba34d4 is still there, but for three that were renamed. All are sound. These allow more than before:
+
+| Test | Change |
+| --- | --- |
+| Protection; large policy | One more heartbeat interval; a protection timeout of 120 s |
+| Reload; disk takeover | Any node may be the primary afterwards |
+| The rate search | It repeats its first failed trial. The 20 s trial still decides the result |

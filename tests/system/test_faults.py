@@ -73,7 +73,7 @@ def test_every_fault_is_survived(runs, mode):
         is_idle_replica = fault["target"] == "replica" and mode[1] == "cold"
         if is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
             assert fault["lost_packets"] == 0, fault
-        elif not fault["was_primary"]:  # After a further election, the target "other" is a replica too.
+        elif fault["target"] == "replica":
             continue
         elif fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
             assert fault["elections"] >= 1 or not fault["was_primary"], fault
