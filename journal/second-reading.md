@@ -71,10 +71,12 @@ Left as they are, from reading alone:
 
 ## Tests that changed during the reading
 
-Read up to 09c1fcc; every GoogleTest name of 9ba34d4 is still there, but for three that were renamed. All are sound. These allow more than before:
+Read up to a6ca464; every GoogleTest name of 9ba34d4 is still there, but for three that were renamed. These allow more than before:
 
 | Test | Change |
 | --- | --- |
 | Protection; large policy | One more heartbeat interval; a protection timeout of 120 s |
 | Reload; disk takeover | Any node may be the primary afterwards |
 | The rate search | It repeats its first failed trial. The 20 s trial still decides the result |
+| A fleet's replaced primary | It may keep the role, but must neither serve nor forward |
+| The system tests' resumption check | Weaker, and left for CI's sake: 500 ms without loss and under 250 ms of latency also pass. The bench's own verdict is unchanged |
