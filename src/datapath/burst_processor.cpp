@@ -76,7 +76,8 @@ void BurstProcessor::predict_slots(std::span<Item> items) const {
   }
 }
 
-void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create) {
+void BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
+  remaining_opening_count_ = max_opening_count;
   FTNAT_ASSERT(frames.size() <= items_.size());
   const auto items = std::span(items_).first(frames.size());
   const nat::FlowIndex& index = state_.flow_index;
@@ -90,14 +91,22 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
   predict_slots(items);
   output_.record_arrival(now_ns_);
   for (std::size_t position = 0; position < frames.size(); ++position) {
-    if (!forward_item(frames[position], items[position]))
-      judge_item(frames[position], items[position], may_create);
+    if (!forward_item(frames[position], items[position])) judge_item(frames[position], items[position]);
   }
 }
 
-[[gnu::noinline]] void BurstProcessor::judge_item(Frame frame, const Item& item, bool may_create) {
+[[gnu::noinline]] void BurstProcessor::judge_item(Frame frame, const Item& item) {
   if (item.parse_error != packet::DropReason::kNone) return output_.drop(frame, item.parse_error);
   const packet::Packet& packet = item.packet;
+  const bool may_create = remaining_opening_count_ > 0;
+  if (item.slot == nat::kNoSlot && packet.kind == packet::PacketKind::kFlow &&
+      nat::is_outbound_opening(packet.flow)) {
+    // Clients repeat a refused opening, so its refusal must be cheap. The primary's rows lack no open
+    // connection.
+    if (!may_create && permission_.get_writable_epoch() != 0)
+      return output_.drop(frame, packet::DropReason::kOverload);
+    remaining_opening_count_ -= may_create ? 1 : 0;
+  }
   nat::RouteRequest request{.flags = may_create ? nat::RouteRequest::kMayCreate : 0};
   const packet::DropReason reason = translator_.prepare_request(frame, packet, request);
   const bool is_later_fragment = packet.kind == packet::PacketKind::kLaterFragment;
@@ -106,9 +115,6 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, bool may_create
   nat::LocalVerdict verdict = reason != packet::DropReason::kNone || is_later_fragment
                                   ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
                                   : nat::judge_locally(state_, request, now_ms_, readable_batch_, item.slot);
-  // The primary has every connection that it knows to be open, and a refusal must cost less than an opening.
-  if (verdict.drop_reason == packet::DropReason::kOverload && permission_.get_writable_epoch() != 0)
-    verdict.kind = VerdictKind::kDecided;
   if (verdict.needs_hint &&
       std::exchange(hint_times_ms_[item.hash % hint_times_ms_.size()], now_ms_) != now_ms_)
     client_.add_hint(packet.flow, verdict.subscriber);

@@ -25,8 +25,8 @@ class BurstProcessor {
   // Precedes the next three in each burst of the WorkerGate. The node has a lease at now_ns, which is after
   // the frames' arrival. Returns false if the policy is not released yet, so that no frame can be judged.
   bool begin_burst(MonotonicNs now_ns);
-  // Takes at most kMaxBurstSize frames.
-  void judge_frames(std::span<const Frame> frames, bool may_create);
+  // Takes at most kMaxBurstSize frames. After max_opening_count new connections, it refuses the others.
+  void judge_frames(std::span<const Frame> frames, std::size_t max_opening_count);
   // Translates or drops held frames that are decided. Returns whether there were any.
   bool release_frames(MonotonicNs min_arrival_ns);
   // Ends the burst: exchanges reports with the peers, and emits the fragments that waited for one or for a
@@ -59,7 +59,7 @@ class BurstProcessor {
   void emit_plain_packet(Frame frame, const packet::Packet& packet, const nat::Route::Leg& leg);
   // Returns false unless the packet is steady and needs nothing but a rewrite.
   bool forward_item(Frame frame, const Item& item);
-  void judge_item(Frame frame, const Item& item, bool may_create);
+  void judge_item(Frame frame, const Item& item);
   void release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route);
   // Judges the frames again that were refused by rows older than themselves.
   void judge_barrier_waits();
@@ -79,6 +79,7 @@ class BurstProcessor {
   GroupTimeMs now_ms_ = 0;
   MonotonicNs barrier_ns_ = 0;
   BatchIndex readable_batch_ = 0;  // Read after barrier_ns_, and before the rows that it is compared with.
+  std::size_t remaining_opening_count_ = 0;
   nat::TimeoutTable timeouts_{};
   std::array<std::uint16_t, 2> egress_mtus_{};  // By the side that a packet arrived on.
 

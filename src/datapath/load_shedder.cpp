@@ -11,6 +11,8 @@ constexpr std::uint32_t kSlowWeight = 4;
 // Heavy sources with less of the load are left alone: the search for their packets would cost more than they
 // do.
 constexpr double kMinHeavyShare = 0.125;
+// In one burst. A whole burst of openings would delay the next one by half a millisecond.
+constexpr std::size_t kMaxOverloadOpeningCount = 48;
 constexpr MonotonicNs kDrainTimeoutNs = 20 * kMillisecondNs;
 // The samples lose half of their weight after this time or at this total.
 constexpr GroupTimeMs kHalfLifeMs = 250;
@@ -61,7 +63,9 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, Monoton
   if (is_shedding) frames = frames.first(drop_heavy_frames(frames, work_sources_));
   if (is_primary_overloaded || is_held_above(5))
     frames = frames.first(drop_heavy_frames(frames, held_sources_));
-  return {frames, !is_held_above(6) && (!is_shedding || is_congestion_from_heavy_sources(now_ns))};
+  if (is_held_above(6)) return {frames, 0};
+  if (!detector_.is_overloaded(now_ns) || is_congestion_from_heavy_sources(now_ns)) return {frames};
+  return {frames, is_shedding ? 0 : kMaxOverloadOpeningCount};
 }
 
 // Heavy sources with less than half of the load explain it only while dropping them empties the queue.

@@ -22,7 +22,7 @@ class LoadShedder {
  public:
   struct Admission {
     std::span<const Frame> frames;
-    bool may_create = true;
+    std::size_t max_opening_count = kMaxBurstSize;
   };
 
   LoadShedder(const port::PortQueue& port, const nat::NatState& state, const HoldQueue& held_frames,

@@ -39,6 +39,7 @@ class RequestServer {
   void handle_epoch(Epoch epoch, const EpochNotice& notice, RequestClient& client);
   [[nodiscard]] bool has_waiting_requests() const { return !backlog_.is_empty() || !disk_waits_.empty(); }
 
+  [[nodiscard]] bool refuses_connections() const { return is_writing_ && refuses_connections_; }
   [[nodiscard]] nat::Executor& get_executor() { return executor_; }
   // Any thread may read the counters of these two.
   [[nodiscard]] const nat::Executor& get_executor() const { return executor_; }

@@ -61,8 +61,10 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   request_delay_ns_.set(std::min(client_.get_delay_ns(now_ns), now_ns - last_pause_ns_));
   if (has_stopped_receiving(now_ns))
     is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts());
-  if (has_short_queue && replay_pool_.try_run_task()) {
+  has_spare_time_ = has_short_queue && server_.get_backlog().is_empty();
+  if (has_spare_time_ && replay_pool_.try_run_task()) {
     log::StallTimer::take_total_ns();  // Not of a burst.
+    last_input_ns_ = clock_.get_monotonic_ns();
     has_worked = true;
   }
   const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
@@ -143,9 +145,10 @@ bool Worker::run_burst(MonotonicNs now_ns) {
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
       if (!waits_for_counts_) report_backlog(frame_count, now_ns);
-      const auto [frames, may_create] = shedder_.admit_burst(std::span(frames_).first(frame_count), now_ns,
-                                                             client_.is_primary_overloaded(now_ns));
-      processor_.judge_frames(frames, may_create && !permission_.is_log_overloaded());
+      const auto [frames, max_opening_count] = shedder_.admit_burst(
+          std::span(frames_).first(frame_count), now_ns, client_.is_primary_overloaded(now_ns));
+      processor_.judge_frames(
+          frames, permission_.is_log_overloaded() || server_.refuses_connections() ? 0 : max_opening_count);
       has_worked = true;
     }
     has_worked |= processor_.release_fragments();

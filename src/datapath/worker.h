@@ -33,6 +33,8 @@ class Worker final : public Task {
   MonotonicNs step(MonotonicNs now_ns) override;
   // For whoever runs the task.
   [[nodiscard]] WaitReason get_wait_reason() const { return wait_reason_; }
+  // Whether a polling worker can leave its CPU for a moment, although the last step found work.
+  [[nodiscard]] bool may_yield() const { return has_spare_time_ && busy_poll_ns_ > 0; }
   [[nodiscard]] port::PortQueue& get_queue() { return port_; }
   [[nodiscard]] RequestServer& get_server() { return server_; }
 
@@ -100,8 +102,9 @@ class Worker final : public Task {
   std::array<Frame, kMaxBurstSize> frames_;
   std::size_t unjudged_count_ = 0;  // Of frames_.
   WaitReason wait_reason_ = WaitReason::kNone;
+  bool has_spare_time_ = false;
   double mean_burst_size_ = 0;
-  MonotonicNs last_input_ns_ = 0;  // Of a frame or a message.
+  MonotonicNs last_input_ns_ = 0;  // Of a frame, a message or a replay lane.
   MonotonicNs last_frame_ns_ = 0;
   MonotonicNs queue_served_ns_ = 0;  // When the worker last took frames to judge, or found none.
   MonotonicNs last_pause_ns_ = 0;

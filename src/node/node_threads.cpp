@@ -3,7 +3,7 @@
 namespace ftnat::node {
 namespace {
 
-// An idle worker offers its CPU this often, to the workers of another node on the same machine.
+// A worker with spare time offers its CPU this often, to the workers of another node on the same machine.
 constexpr MonotonicNs kIdleYieldIntervalNs = 50'000;
 
 void run_worker(datapath::Worker& worker, const std::stop_token& stop_token) {
@@ -12,19 +12,21 @@ void run_worker(datapath::Worker& worker, const std::stop_token& stop_token) {
     worker.get_queue().wake();
   });
   MonotonicNs next_yield_ns = 0;
+  const auto yield_if_due = [&](MonotonicNs now_ns) {
+    if (now_ns < next_yield_ns) return;
+    std::this_thread::yield();
+    next_yield_ns = get_monotonic_ns() + kIdleYieldIntervalNs;
+  };
   while (!stop_token.stop_requested()) {
     const MonotonicNs now_ns = get_monotonic_ns();
     const auto delay_us = static_cast<std::uint32_t>(convert_to_whole_us(worker.step(now_ns) - now_ns));
     switch (worker.get_wait_reason()) {
       case datapath::WaitReason::kNone:
+        if (worker.may_yield()) yield_if_due(get_monotonic_ns());
         break;
       case datapath::WaitReason::kBusyPoll:
-        if (now_ns < next_yield_ns) {
-          _mm_pause();
-        } else {
-          std::this_thread::yield();
-          next_yield_ns = now_ns + kIdleYieldIntervalNs;
-        }
+        _mm_pause();
+        yield_if_due(now_ns);
         break;
       case datapath::WaitReason::kFrames:
         worker.get_queue().wait_for_frames(delay_us);

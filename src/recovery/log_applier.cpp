@@ -11,8 +11,8 @@ namespace {
 constexpr std::size_t kMaxBytesPerThread = std::size_t{512} << 10;
 constexpr std::size_t kMinBytesPerThread = std::size_t{48} << 10;
 constexpr std::size_t kMinBytesPerDivision = std::size_t{512} << 10;
-// About 130 us, for which a worker that runs a lane leaves its packets waiting.
-constexpr std::size_t kMinBytesPerLane = std::size_t{24} << 10;
+// About 70 us, for which a worker that runs a lane leaves its packets waiting.
+constexpr std::size_t kMinBytesPerLane = std::size_t{12} << 10;
 // A thread that starts late then leaves part of its share to the others.
 constexpr std::size_t kLanesPerThread = 4;
 

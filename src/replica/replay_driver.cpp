@@ -7,8 +7,9 @@
 namespace ftnat::replica {
 namespace {
 
-// A hot replica adds a thread for each of this many state records of lag: about 1 ms of work.
-constexpr std::size_t kLagRecordsPerThread = 3'000;
+constexpr std::size_t kMinLagRecordsForWorkers = 1'500;
+// A hot replica adds a thread for each of this many state records of lag: about 2 ms of work.
+constexpr std::size_t kLagRecordsPerThread = 6'000;
 // About 1 ms of work. A takeover, a read barrier and the detection of an overload wait for the running step.
 constexpr std::size_t kStepBytesPerThread = std::size_t{160} << 10;
 constexpr std::size_t kColdStepBytes = std::size_t{32} << 20;
@@ -164,10 +165,10 @@ bool ReplayDriver::replay_hot() {
   const auto lag_records = static_cast<std::size_t>(
       static_cast<double>(log_.count_bytes_after(state_.get_applied_batch())) * records_per_byte_);
   recovery::ReplayOptions options = options_.background_replay;
-  options.uses_idle_workers = options.thread_count > 1;
+  options.uses_idle_workers = options.thread_count > 1 && lag_records >= kMinLagRecordsForWorkers;
   options.thread_count = std::min(options.thread_count, 1 + lag_records / kLagRecordsPerThread);
-  return replay_batches(dispatcher_.get_committed_batch(), options.thread_count * kStepBytesPerThread,
-                        options);
+  return replay_batches(dispatcher_.get_committed_batch(),
+                        options_.background_replay.thread_count * kStepBytesPerThread, options);
 }
 
 bool ReplayDriver::replay_cold() {
