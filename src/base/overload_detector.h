@@ -32,8 +32,8 @@ class OverloadDetector {
     } else if (is_overloaded(now_ns)) {
       end_ns_ = std::min(end_ns_ + kMinSheddingShareDivisor * elapsed_ns, now_ns + kMaxDurationNs);
     } else if (++step_count_; now_ns >= next_sample_ns_) {
-      next_sample_ns_ = now_ns + kSampleIntervalNs;
       add_sample(now_ns, measure_backlog());
+      next_sample_ns_ = now_ns + kSampleIntervalNs;
     }
     return has_backlog && is_overloaded(now_ns);
   }
@@ -44,6 +44,7 @@ class OverloadDetector {
  private:
   static constexpr MonotonicNs kSampleIntervalNs = kMillisecondNs;
   static constexpr double kMinGrowth = 10;
+  static constexpr MonotonicNs kSlowStepNs = 50 * kMillisecondNs;  // Four such steps are enough.
   // An overload lasts while the thread sheds for a twentieth of the time, and at most this long after that.
   static constexpr int kMinSheddingShareDivisor = 20;
   static constexpr MonotonicNs kMaxDurationNs = 50 * kMillisecondNs;
@@ -52,10 +53,11 @@ class OverloadDetector {
 
   void add_sample(MonotonicNs now_ns, double backlog) {
     const bool has_shrunk = backlog < std::exchange(backlog_, backlog);
+    const double weight = now_ns - next_sample_ns_ >= kSlowStepNs ? 3 : 1;
     if (backlog >= 0.5) {  // A queue that overflows cannot grow, and shrinks in half of the samples.
-      growth_ = std::max(0.0, growth_ + (has_shrunk ? -0.5 : 1));
+      growth_ = std::max(0.0, growth_ + (has_shrunk ? -0.5 : weight));
     } else if (backlog > max_backlog_) {
-      growth_ += 1;
+      growth_ += weight;
     } else {
       return;
     }

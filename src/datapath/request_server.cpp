@@ -133,12 +133,8 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
 void RequestServer::prefetch_requests(std::span<const Request> requests) {
   const std::uint32_t subscriber_count = executor_.get_state().numbering.get_count();
   for (const Request& request : requests.first(std::min(requests.size(), nat::kPrefetchGroupSize))) {
-    const nat::RouteRequest& route_request = request.route_request;
-    // Most of these are refused, which needs nothing of their subscribers.
-    const bool needs_subscriber =
-        request.subscriber < subscriber_count && (route_request.has_flag(nat::RouteRequest::kMayCreate) ||
-                                                  !nat::is_outbound_opening(route_request.input));
-    prefetcher_.add_input(route_request.input, needs_subscriber ? request.subscriber : nat::kNoIndex);
+    prefetcher_.add_input(request.route_request.input,
+                          request.subscriber < subscriber_count ? request.subscriber : nat::kNoIndex);
   }
   executor_.get_stream().prefetch();
   prefetcher_.prefetch_inputs();

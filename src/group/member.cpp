@@ -79,6 +79,7 @@ void Member::Protocol::advance_control() {
   if (!primary_) advance_replica(is_in_recovery);
   durability_.advance();
   advance_lease();
+  record_overloads();
   context_.host.set_log_overloaded(is_log_overloaded());
   context_.host.set_reserver_paused(should_pause_reserver());
   advance_operation();
@@ -126,13 +127,21 @@ void Member::Protocol::advance_lease() {
   health_monitor_.update_health();
 }
 
-// The faster hot replica sets the pace. The other one withdraws if it falls behind.
+void Member::Protocol::record_overloads() {
+  for (const NodeIndex peer : context_.peers) {
+    if (membership_.get_heartbeat(peer).state.is_overloaded)
+      overload_end_ns_[peer] = context_.now_ns + kSecondNs;
+  }
+}
+
+// The faster hot replica sets the pace, and the other one withdraws if it falls behind. While neither keeps
+// up, the slower one does, since it may be the next primary.
 bool Member::Protocol::is_log_overloaded() const {
   const auto is_overloaded = [this](NodeIndex peer) {
     return membership_.has_recent_echo(peer) && membership_.get_heartbeat(peer).state.is_overloaded;
   };
   const auto keeps_up = [&](NodeIndex peer) {
-    return !detector_.is_suspected(peer) && !is_overloaded(peer) &&
+    return !detector_.is_suspected(peer) && context_.now_ns >= overload_end_ns_[peer] &&
            membership_.get_heartbeat(peer).state.health > Health::kDegraded;
   };
   if (!primary_) return receiver_.get_primary() && is_overloaded(*receiver_.get_primary());

@@ -37,6 +37,7 @@ class Member::Protocol final : public PeerListener {
   void send_heartbeats();
   void send_steering_heartbeat();
   void advance_lease();
+  void record_overloads();
   [[nodiscard]] bool is_log_overloaded() const;
   [[nodiscard]] bool should_pause_reserver() const;
   [[nodiscard]] bool awaits_second_voter() const;
@@ -69,7 +70,8 @@ class Member::Protocol final : public PeerListener {
   DurabilityTracker durability_{context_, membership_};
   std::optional<Primary> primary_;
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;
-  SteeringHeartbeat steering_heartbeat_;  // The last one sent.
+  std::array<MonotonicNs, kGroupSize> overload_end_ns_{};  // A second after each peer last reported one.
+  SteeringHeartbeat steering_heartbeat_;                   // The last one sent.
   MonotonicNs steering_due_ns_ = 0;
   std::uint64_t heartbeat_sequence_ = 0;
   std::uint64_t takeover_count_ = 0;

@@ -7,9 +7,10 @@
 namespace ftnat::replica {
 namespace {
 
-constexpr std::size_t kMinLagRecordsForWorkers = 1'500;
-// A hot replica adds a thread for each of this many state records of lag: about 2 ms of work.
-constexpr std::size_t kLagRecordsPerThread = 6'000;
+// A hot replica adds a thread for each of this many state records of lag: about 1 ms of work.
+// Then it adds the workers, for long enough that they do not fall asleep between two backlogs.
+constexpr std::size_t kLagRecordsPerThread = 2'500;
+constexpr MonotonicNs kMinWorkerUseNs = 50 * kMillisecondNs;
 // About 1 ms of work. A takeover, a read barrier and the detection of an overload wait for the running step.
 constexpr std::size_t kStepBytesPerThread = std::size_t{160} << 10;
 constexpr std::size_t kColdStepBytes = std::size_t{32} << 20;
@@ -25,8 +26,8 @@ constexpr double kMaxColdLogFill = 0.75;
 constexpr MonotonicNs kCollectionIntervalNs = 200 * kMicrosecondNs;
 // Above this lag, idle reservations pause.
 constexpr MonotonicNs kMinLateLagNs = 2 * kMillisecondNs;
-// Above this lag, an overload refuses new connections.
-constexpr MonotonicNs kMinBacklogLagNs = 4 * kMillisecondNs;
+// Above this much work, an overload refuses new connections.
+constexpr MonotonicNs kMinBacklogNs = 4 * kMillisecondNs;
 constexpr MonotonicNs kWorkerPausePollNs = 10 * kMicrosecondNs;
 // A primary has nothing to replay, and demote() wakes the task.
 constexpr MonotonicNs kPrimaryStepIntervalNs = kSecondNs;
@@ -61,14 +62,16 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
     if (state_.begin_promotion()) {
       promote();
     } else {
-      has_replayed = is_hot(now_ns) ? replay_hot() : replay_cold();
+      has_replayed = is_hot(now_ns) ? replay_hot(now_ns) : replay_cold();
     }
   }
   publish_lag();
   const MonotonicNs end_ns = clock_.get_monotonic_ns();
   lag_meter_.record_replay(state_.get_applied_batch(), end_ns);
-  // Growth is judged in bytes: after a burst of commits, the lag in time rises while the backlog drains.
-  backpressure_.update(end_ns, has_replayed && lag_meter_.get_lag_ns(end_ns) > kMinBacklogLagNs,
+  // It is judged in bytes: after a burst of commits, the lag in time rises while the backlog drains.
+  const double backlog_s =
+      convert_to_s(end_ns - now_ns) * static_cast<double>(get_lag_bytes()) / static_cast<double>(step_bytes_);
+  backpressure_.update(end_ns, has_replayed && is_late(end_ns) && backlog_s > convert_to_s(kMinBacklogNs),
                        log_.compute_fill_after(state_.get_applied_batch()));
   awaits_workers_.set(pause_.has_value());
   if (pause_) return now_ns + kWorkerPausePollNs;
@@ -159,13 +162,15 @@ bool ReplayDriver::catch_up() {
   return state_.has_valid_rows() && state_.get_applied_batch() == log_.get_last_batch();
 }
 
-bool ReplayDriver::replay_hot() {
+bool ReplayDriver::replay_hot(MonotonicNs now_ns) {
   // At a high packet rate most of the log is traffic counts, which replay skips, so the work is estimated in
   // state records.
   const auto lag_records = static_cast<std::size_t>(
       static_cast<double>(log_.count_bytes_after(state_.get_applied_batch())) * records_per_byte_);
   recovery::ReplayOptions options = options_.background_replay;
-  options.uses_idle_workers = options.thread_count > 1 && lag_records >= kMinLagRecordsForWorkers;
+  if (options.thread_count > 1 && lag_records >= options.thread_count * kLagRecordsPerThread)
+    worker_use_end_ns_ = now_ns + kMinWorkerUseNs;
+  options.uses_idle_workers = now_ns < worker_use_end_ns_;
   options.thread_count = std::min(options.thread_count, 1 + lag_records / kLagRecordsPerThread);
   return replay_batches(dispatcher_.get_committed_batch(),
                         options_.background_replay.thread_count * kStepBytesPerThread, options);
@@ -203,6 +208,7 @@ bool ReplayDriver::replay_batches(BatchIndex last_batch, std::size_t max_bytes,
   }
   state_.advance_to({header.position, header.group_time_ms});
   replayed_record_count_.set(replayer_.get_record_count());
+  step_bytes_ = size_bytes;
   records_per_byte_ =
       static_cast<double>(replayer_.get_record_count() - start_count) / static_cast<double>(size_bytes);
   return true;

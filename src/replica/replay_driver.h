@@ -85,7 +85,7 @@ class ReplayDriver final : public Task {
   bool catch_up();
   void promote();
   // Each of these three returns whether it has replayed anything.
-  bool replay_hot();
+  bool replay_hot(MonotonicNs now_ns);
   bool replay_cold();
   bool replay_batches(BatchIndex last_batch, std::size_t max_bytes, const recovery::ReplayOptions& options);
 
@@ -98,7 +98,10 @@ class ReplayDriver final : public Task {
 
   recovery::Replayer replayer_ GUARDED_BY(state_.get_step_mutex());
   std::optional<log::WorkerPause> pause_ GUARDED_BY(state_.get_step_mutex());
-  double records_per_byte_ = 0;  // In the batches that were last replayed.
+  // These two are of the batches that were last replayed.
+  std::size_t step_bytes_ = 1;
+  double records_per_byte_ = 0;
+  MonotonicNs worker_use_end_ns_ = 0;
   // A cold replica replays up to this batch, as long as the log has this ID.
   BatchIndex cold_end_batch_ = 0;
   std::uint64_t cold_log_id_ = 0;

@@ -91,6 +91,14 @@ TEST_P(OverloadDetectorTest, FrequentShortGapsDoNotProlongAnOverload) {
   }
 }
 
+TEST(OverloadDetector, FourSlowStepsWithAFullQueueAreAnOverload) {
+  OverloadDetector detector(0.01);
+  for (int step = 0; step <= 4; ++step)
+    EXPECT_EQ(detector.update(kSecondNs + step * 100 * kMillisecondNs, step > 0, [] { return 1.0; }),
+              step == 4)
+        << step;
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadDetectorTest, testing::Range(0U, 4U));
 
 }  // namespace
