@@ -27,11 +27,12 @@ class OverloadDetector {
     if (!has_backlog) {
       growth_ = max_backlog_ = 0;
       step_count_ = 0;
-      backlog_start_ns_ = now_ns;
-      next_sample_ns_ = now_ns + kSampleIntervalNs;
     } else if (is_overloaded(now_ns)) {
       end_ns_ = std::min(end_ns_ + kMinSheddingShareDivisor * elapsed_ns, now_ns + kMaxDurationNs);
-    } else if (++step_count_; now_ns >= next_sample_ns_) {
+    } else if (step_count_++ == 0) {  // The previous call may be long ago.
+      backlog_start_ns_ = now_ns;
+      next_sample_ns_ = now_ns + kSampleIntervalNs;
+    } else if (now_ns >= next_sample_ns_) {
       add_sample(now_ns, measure_backlog());
       next_sample_ns_ = now_ns + kSampleIntervalNs;
     }

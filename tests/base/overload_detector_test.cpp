@@ -94,8 +94,7 @@ TEST_P(OverloadDetectorTest, FrequentShortGapsDoNotProlongAnOverload) {
 TEST(OverloadDetector, FourSlowStepsWithAFullQueueAreAnOverload) {
   OverloadDetector detector(0.01);
   for (int step = 0; step <= 4; ++step)
-    EXPECT_EQ(detector.update(kSecondNs + step * 100 * kMillisecondNs, step > 0, [] { return 1.0; }),
-              step == 4)
+    EXPECT_EQ(detector.update(kSecondNs + step * 100 * kMillisecondNs, true, [] { return 1.0; }), step == 4)
         << step;
 }
 
