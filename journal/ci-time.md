@@ -57,3 +57,11 @@ One run, on 32 cores that other jobs kept at a load average of 60 to 85:
 In that run `System.operations_under_load` failed: `ftnat reload` printed nothing, at about the time when the bench's 5 s ended.
 Eighteen more reloads on 2 or 4 CPUs under that load took 1.2 to 2.5 s, 0.2.0's included, and none failed. A pinned test cannot
 move away from a foreign process, so a busy machine is better served by plain `ctest`.
+
+## From 834 s
+
+| Change | Effect |
+| --- | --- |
+| The conformance tests and two fuzzers built a node's 25 MB fragment cache for each takeover and each input. Only the fragment tests still do | 60% of their profile under ASan |
+| The lint, about 3,800 s of CPU time, runs at idle priority beside the builds and the sanitizers' tests | The builds no longer share their CPUs with it |
+| The longest layers start first, `nat` and `recovery` count as one job each, and `Upgrade` is two tests | No step waits for a test that started last |
