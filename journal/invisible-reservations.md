@@ -71,8 +71,9 @@ new reservations move. Of 100,000 connections, with a sync every 10 ms:
 | Waits, before and after | 0, 0 | 14, 4 | 2, 0 | 18, 3 | 17, 8 |
 | Allocated blocks of each | 1.01, 1.01 | 1.98, 1.99 | 2.03, 2.04 | 4.97, 4.97 | 16.63, 16.75 |
 
-A mapping still waits if the only free port of its subscriber's blocks was freed within the last sync. Taking the spare block instead would allocate a block
-that a pool without reservations does not need.
+That gain does not show in `kenmare.toml --scale 0.25 --workers 2 --duration 15`. Alternated, 40, 25 and 16 of 750,000 connections waited before, 30, 20 and 25 after,
+and none in 0.2.0. From the code, the rest are subscribers whose blocks are nearly full: a set then has one or two ports, or the only free port was freed within the
+last sync. 0.2.0 took the spare block there, which a pool without reservations does not need.
 
 ## The 500 ms
 

@@ -53,3 +53,14 @@ just before the protocol starts, and an error after that stops the node cleanly.
 Seed 192073: two nodes lost their memory and recovered without the third, with incarnation numbers below those that it
 remembered for them. Each side refused the other for ever. The third now gives way once both peers have told it for 500 ms
 that it is retired, and no other process has spoken for either. One peer is not enough: it could be a replaced machine.
+
+## A stop during a fetch
+
+Two replicas that were stopped while they fetched saved nothing, and could not admit each other again. A clean-stop file without a state would need another format and
+another admission rule, and would still elect nobody if the primary stopped too. Instead a stop waits, up to 20 s, while a fetch would give the group its second voter.
+
+## Equal positions of different histories
+
+A recovery's winner may have loaded a backup, and a replica with a clean disk could end at the same epoch and batch of another history. Comparing branch IDs would
+be exact, but snapshots do not store them. So every replica fetches after a recovery, as nearly all did anyway. Two clean disks of different histories that confirm
+each other and end at the same position are still taken for one log.
