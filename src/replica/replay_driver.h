@@ -61,7 +61,10 @@ class ReplayDriver final : public Task {
   // Any thread calls the rest.
   [[nodiscard]] bool is_hot(MonotonicNs time_ns) const { return time_ns < hot_end_ns_.get(); }
   [[nodiscard]] bool is_late(MonotonicNs now_ns) const;
-  [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return backpressure_.is_active(now_ns); }
+  // A cold replica never is: it replays only around a switchover, which must cost no connection.
+  [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const {
+    return options_.standby == config::Standby::kHot && backpressure_.is_active(now_ns);
+  }
   [[nodiscard]] std::uint64_t get_lag_bytes() const { return lag_bytes_.get(); }
   // See ReplayLagMeter. 0 unless the node is a ready hot replica.
   [[nodiscard]] MonotonicNs get_recent_lag_ns() const {
