@@ -76,9 +76,13 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
   }
 
   Outage outage{.start_s = convert_to_s(fault.time_ns - start_ns_)};
-  if (end == fault_index) return outage;
-  outage.outage_ms = static_cast<double>(end) - outage.start_s * 1000;
-  outage.has_ended = end < bins_.size();
+  const auto has_loss = [&](const Bin& bin) { return count_lost(bin, criteria.refusal_share) != 0; };
+  if (end != fault_index) {
+    outage.outage_ms = static_cast<double>(end) - outage.start_s * 1000;
+    outage.has_ended = end < bins_.size();
+  } else if (std::ranges::none_of(bins_.subspan(first, end - first), has_loss)) {
+    return outage;
+  }
   // An earlier fault's outage that lasts only because of slow packets does not get this fault's losses.
   // They begin after the last kInFlightMs without a loss: a slow node holds packets for longer than that.
   std::size_t gap_start = first;

@@ -246,6 +246,15 @@ TEST(OutageAnalysisTest, PacketsInFlightAtALaterFaultBelongToIt) {
   EXPECT_EQ(result.faults[1].lost_packets, 3200U);
 }
 
+TEST(OutageAnalysisTest, PacketsInFlightBelongToAFaultThatDelaysNoLaterPacket) {
+  const PeriodResult result = analyze_period({{kSecondNs}}, [](double time_ms, PacketClass) {
+    return time_ms >= 999 && time_ms < 1000 ? std::nullopt : std::optional(0.01);
+  });
+  EXPECT_EQ(result.faults[0].outage_ms, 0);
+  EXPECT_EQ(result.faults[0].lost_packets, 100U);
+  EXPECT_EQ(result.lost_packets, 0U);
+}
+
 TEST(OutageAnalysisTest, PacketsThatASlowNodeHeldBelongToItsOwnFault) {
   const PeriodResult result = analyze_period(
       {{kSecondNs}, {1200 * kMillisecondNs}, {1500 * kMillisecondNs}}, [](double time_ms, PacketClass) {
