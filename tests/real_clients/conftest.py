@@ -11,6 +11,8 @@ def run_network(network_type: type[Network], tmp_path_factory: pytest.TempPathFa
     log_directory = tmp_path_factory.mktemp("net")
     with network_type(log_directory) as created_network:
         yield created_network
+    for path in list(log_directory.rglob("reserve")):  # pytest keeps the directory, and these take 96 MiB.
+        path.unlink()
     for path in sorted(log_directory.glob("node-*.log")):
         print(f"{path}:\n{path.read_text()}")  # pytest shows it if the test failed.
 
