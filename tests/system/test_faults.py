@@ -31,28 +31,57 @@ fault = [
 """
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="module", autouse=True)
 def runs():
-    """Starts all runs at once: each mostly waits for faults to end."""
+    """The long runs, side by side. The short ones run beside them, but only one at a time."""
     with ExitStack() as stack:
+        def start_run(workload, *settings):
+            options = [f"--set={setting}" for setting in settings]
+            run = stack.enter_context(BenchRun(workload, *options, scale=SUITE_SCALE))
+            run.wait_for_output("fault: ")  # Simultaneous warm-ups would take every CPU from the first fault.
+            return run
+
         started_runs = {
-            mode: BenchRun(SUITE_PATH, "--set", f"replication.output_commit={mode[0]}",
-                           "--set", f"replication.standby={mode[1]}", "--set", f"datapath.steering={mode[2]}",
-                           scale=SUITE_SCALE)
+            mode: start_run(SUITE_PATH, f"replication.output_commit={mode[0]}",
+                            f"replication.standby={mode[1]}", f"datapath.steering={mode[2]}")
             for mode in MODES}
         # With the adaptive timeout, a hot replica gets traffic whenever the primary waits for a CPU.
         for output_commit in ("dependency", "all"):
-            started_runs[output_commit] = BenchRun(
-                REPLICA_FAULTS, "--set", f"replication.output_commit={output_commit}",
-                "--set", "replication.lease_ms=200", scale=SUITE_SCALE)
-        for mutation in ("none", "release_before_commit"):
-            started_runs[mutation] = BenchRun(CRASH_WITH_LOG_IN_FLIGHT, "--set", "replication.lease_ms=400",
-                                              program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation})
-        started_runs["false_alarms"] = BenchRun(ROOT / "workloads/false-alarms.toml", "--set",
-                                                "workload.fault_sequence_count=1", scale=SUITE_SCALE)
-        started_runs["fragments"] = BenchRun(SPLIT_DATAGRAMS, "--set", "datapath.steering=spread",
-                                             scale=SUITE_SCALE)
-        yield {name: stack.enter_context(run) for name, run in started_runs.items()}
+            started_runs[output_commit] = start_run(
+                REPLICA_FAULTS, f"replication.output_commit={output_commit}", "replication.lease_ms=200")
+        yield started_runs
+
+
+def test_false_alarms_cost_nothing_with_the_default_timeouts():
+    with BenchRun(ROOT / "workloads/false-alarms.toml", "--set", "workload.fault_sequence_count=1",
+                  scale=SUITE_SCALE) as run:
+        report = run.wait_for_report()
+    assert [fault["lost_packets"] for fault in report["faults"]] == [0] * 20
+    assert report["nodes"]["elections"] >= 7 and report["nodes"]["snapshot_fetches"] == 0
+
+
+def test_fragments_that_reach_different_nodes_are_delivered():
+    with BenchRun(SPLIT_DATAGRAMS, "--set", "datapath.steering=spread", scale=SUITE_SCALE) as run:
+        report = run.wait_for_report()
+    assert report["lost_packets"] == 0
+    assert not any(report["violations"].values())
+
+
+def crash_with_log_in_flight(mutation, expected_exit_code):
+    with BenchRun(CRASH_WITH_LOG_IN_FLIGHT, "--set", "replication.lease_ms=400",
+                  program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation}) as run:
+        return run.wait_for_report(expected_exit_codes=(expected_exit_code,))
+
+
+def test_a_crash_that_loses_log_in_flight_breaks_nothing():
+    report = crash_with_log_in_flight("none", expected_exit_code=0)
+    assert report["nodes"]["takeovers"] >= 1
+    assert not any(report["violations"].values())
+
+
+def test_releasing_packets_before_commit_breaks_connections():
+    report = crash_with_log_in_flight("release_before_commit", expected_exit_code=1)
+    assert report["violations"]["broken_connections"] > 0
 
 
 @pytest.mark.parametrize("mode", MODES, ids="-".join)
@@ -86,26 +115,3 @@ def test_every_fault_is_survived(runs, mode):
 def test_a_hot_replica_that_gets_no_traffic_fails_without_loss(runs, output_commit):
     report = runs[output_commit].wait_for_report()
     assert [fault["lost_packets"] for fault in report["faults"]] == [0] * REPLICA_FAULTS.count("target")
-
-
-def test_false_alarms_cost_nothing_with_the_default_timeouts(runs):
-    report = runs["false_alarms"].wait_for_report()
-    assert [fault["lost_packets"] for fault in report["faults"]] == [0] * 20
-    assert report["nodes"]["elections"] >= 7 and report["nodes"]["snapshot_fetches"] == 0
-
-
-def test_fragments_that_reach_different_nodes_are_delivered(runs):
-    report = runs["fragments"].wait_for_report()
-    assert report["lost_packets"] == 0
-    assert not any(report["violations"].values())
-
-
-def test_a_crash_that_loses_log_in_flight_breaks_nothing(runs):
-    report = runs["none"].wait_for_report()
-    assert report["nodes"]["takeovers"] >= 1
-    assert not any(report["violations"].values())
-
-
-def test_releasing_packets_before_commit_breaks_connections(runs):
-    report = runs["release_before_commit"].wait_for_report(expected_exit_codes=(1,))
-    assert report["violations"]["broken_connections"] > 0
