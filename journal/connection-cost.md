@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target was twice 0aefc6b's connection rate at half of its CPU time. **It is missed:** the changes below gain about a tenth.
+The target was twice 0aefc6b's connection rate at half of its CPU time. **It is missed:** a connection takes about a fifth fewer instructions, and what is left is mostly page walks.
 
 ## Roofline
 
@@ -54,14 +54,44 @@ loads had 3-4% of replay's samples. Together with the first and the fourth row, 
 Link-time optimization with `[[gnu::flatten]]` on `Executor::process_locked` cut the primary's instructions from 11,501 to 9,908.
 Its time was not measured. It is not used, since linking one benchmark took 20 s.
 
-## Small pools
+## Fewer instructions
 
-With 64 addresses, three replay threads on shared CPUs took 3 s for one step of 18,000 reservations, since an address's records run
-in order. Background replay now adds a thread for each 512 addresses, not 32.
+`connection_benchmark` runs whole lives: four records for each connection, of which half are TCP. Counts are by callgrind, on a copy reduced to
+8,192 subscribers.
+
+| Version | Primary: instructions | Mispredictions | Replay: instructions | Mispredictions |
+| --- | --- | --- | --- | --- |
+| 132078a | 15,654 | 43.5 | 10,323 | 26.3 |
+| With `-O3 -march=x86-64-v2` | 15,076 | 43.8 | 10,090 | 26.3 |
+| And `-flto` | 14,605 | 44.1 | 9,515 | 28.0 |
+| 132078a with the changes below | 13,127 | 33.2 | 7,981 | 18.5 |
+
+| Change | Its functions' instructions for a connection, before and after |
+| --- | --- |
+| The prefetchers pass on the slot | `find_connection`: 1,080 to 198 on the primary, 444 to 66 in replay. Part moved into its callers |
+| An update of one row needs no `Transaction` | The constructor 446 to 230, and encoding 1,024 to 872 |
+| A record's header is read in place | Replay 8,277 to 7,981 |
+| A held packet with one leg leaves by the steady path's code | About 720 to 402 |
+
+The time could not be told apart on the shared host. Two copies of each version, taking turns on one CPU, took 2,755 and 2,638 ns on the primary
+before, and 2,291 and 3,098 after; replay took 1,867 and 1,787, and then 1,407 and 1,862. The prefetch stages are now about half of replay and a third of
+the primary. A connection touches about 21 pages, and a nested page walk takes 20-30 ns on a busy host, not the roofline's 10-14.
+
+`perf annotate` found three misses without a prefetch, each worth more than any of those changes:
+
+| Miss | Share |
+| --- | --- |
+| A block's quarantine tick, when its last port is freed | About 330 ns a connection, where most subscribers have one |
+| The index bucket of a frame that is judged again after a read barrier | 12% of an overloaded worker |
+| The subscriber of a hint | `Executor::process` had 12-14% of an overloaded worker. Not measured again |
+
+Not built, with the pages that each would save of 21: the reservations beside the subscriber's row (1), updates ordered by their row instead of their
+subscriber (2), and the primary's slot in each record (2, in replay). Together they are about an eighth of the time, and the last two change the formats.
 
 ## Wrong guesses
 
 - **Locked instructions and mispredicted branches matter.** Removing the locks and sorting the records gained nothing.
 - **Encoding each record again is the waste.** It is 8% of replay.
-- **Twice the rate needs only local changes.** It needs fewer records for each connection, or a record with half of the
-  instructions throughout: a fixed layout, one look-up that the prefetcher hands on, and no copies of rows. That is not built.
+- **Twice the rate needs only local changes.** It needs fewer records for each connection. The handshake's three follow from the rule that
+  both ends must have acknowledged.
+- **A specialized update would halve the instructions.** The estimate was 5,000 in replay, and the result 8,000: the cost is in dozens of functions of 50-150 instructions.

@@ -11,8 +11,9 @@ refuse nothing.
 ## Design
 
 One class, `OverloadDetector`, serves a worker's receive queue, the primary's requests, replay and commit dispatch. An overload begins when
-the backlog has grown in ten more samples than it has shrunk in. A gap, however long, is one sample. During an overload any backlog refuses
-new connections, so the thread stays busy and its queue short. A replica reports it in its heartbeat, and the faster replica sets the pace.
+the backlog has reached a new maximum ten times and takes several milliseconds to serve. A gap, however long, is one sample. During an overload any backlog refuses
+new connections, so the thread stays busy and its queue short. A replica reports it in its heartbeat, and the faster replica sets the pace,
+unless neither keeps up.
 
 It replaces the shedder's fill thresholds and [the tuned yields](replay-cpus.md).
 
@@ -35,9 +36,11 @@ Single runs on a 32-vCPU AMD EPYC VM.
 - **Back pressure is enough for the storm.** It protects established packets. But [a connection's cost](connection-cost.md) limits replay to
   about half of the storm's rate, now that it no longer borrows the workers' CPUs.
 
-## Open
-
-Replay takes one sample in each step of 256 KiB for each thread. Ten such steps can take longer than the 20 ms of lag that is the target.
+- **Counting samples that grow is enough.** A backlog that drains unevenly is a random walk, which reaches ten sooner or later. Only new maxima count now.
+- **The faster replica can always set the pace.** In a storm the slower one fell a second behind, and twice the election after the crash took over 300 ms.
+- **A refusal is cheap.** A refused UDP opening was held for a read barrier and looked up again, and clients repeat it up to five times. The primary now
+  drops it at once.
+- **An overloaded worker can alternate between whole bursts.** A burst of openings takes half a millisecond, so a burst now opens at most 48.
 
 ## Idle reservations
 

@@ -47,11 +47,28 @@ packet had not changed, so the suspect was the fixed cost of 200,000 new connect
 
 With all four: 23.8, 22.5 and 27.7 Mpps against 20.2, 24.0 and 24.0. They were not measured apart, and the gain is within the runs' spread.
 
-## Small pools
+## Lanes that do not wait
 
-The records that take blocks of one address run in order. With few addresses, parallel replay hands over between threads at nearly
-every record, and on oversubscribed CPUs a replica lagged by 8-16 s. Background replay now adds one thread for each 32 addresses at most.
-That lag was not measured again. [The limit is now 512](connection-cost.md#small-pools).
+The yields above are gone. Replay on its own CPUs then stopped at about 1M connections a second, although those were not all busy. Each step
+started its threads anew, and the threads waited for each other at the port pool, so one that was preempted made the others spin. With few
+addresses that took seconds.
+
+Now a lane defers a record whose turn has not come, and one thread runs the deferred ones last. Lanes are tasks of about 70 us that any thread can take,
+so the limit of one thread for each 512 addresses is gone too. With six workers and CPUs to spare, the storm then opened 926,000 connections a second over 11 s,
+of the 1,018,000 offered.
+
+A replica's workers take lanes too when its own threads do not suffice. `connection-storm.toml --duration 11`, single runs on 32 vCPUs of a Zen 3 EPYC:
+
+| Attempt | Connections/s over 11 s | Longest lag (ms) | Note |
+| --- | --- | --- | --- |
+| Four threads on five shared CPUs | 628,000 | 71 | |
+| And the workers | 976,000 | 51 | |
+| One thread and the workers | 727,000, 681,000 | 84, 488 | A worker fell asleep for 5 ms after each round |
+| The same, and a worker polls after a lane | 738,000, 850,000 | 1,023, 1,061 | The slower replica was not bounded |
+| Two threads and the workers | 964,000, 924,000 | 94, 115 | The generator fell 90 and 861 ms behind |
+| `"spread"`, five workers a node | 815,000; with the workers 866,000, 803,000 | 24-44 | |
+
+Workers that helped at any lag took a sixth of the primary's CPUs while replay's own were idle, so they come last.
 
 ## Wrong guesses
 
