@@ -26,8 +26,9 @@ cpu_set_t build_cpu_set(std::span<const int> cpus) {
 }  // namespace
 
 bool pin_thread(std::thread::native_handle_type thread, std::span<const int> cpus) {
-  const cpu_set_t cpu_set = build_cpu_set(cpus);
-  return cpus.empty() || pthread_setaffinity_np(thread, sizeof cpu_set, &cpu_set) == 0;
+  cpu_set_t cpu_set = build_cpu_set(cpus);
+  if (cpus.empty()) sched_getaffinity(0, sizeof cpu_set, &cpu_set);
+  return pthread_setaffinity_np(thread, sizeof cpu_set, &cpu_set) == 0;
 }
 
 void pin_process(pid_t pid, std::span<const int> cpus) {
@@ -45,7 +46,7 @@ void configure_thread(const std::string& name, std::span<const int> cpus) {
   void* volatile first_allocation = std::malloc(1);
   std::free(first_allocation);
   pthread_setname_np(pthread_self(), name.substr(0, kMaxNameLength).c_str());
-  if (!pin_thread(pthread_self(), cpus)) {
+  if (!cpus.empty() && !pin_thread(pthread_self(), cpus)) {
     log_warning("thread {} is not pinned: CPUs {} are not available", name, fmt::join(cpus, ","));
   }
 }

@@ -15,7 +15,7 @@
 
 namespace ftnat {
 
-// Restricts `thread` to `cpus`, unless the list is empty. Returns false if none of them is available.
+// Restricts `thread` to `cpus`, or to the caller's if the list is empty. Returns false if none is available.
 bool pin_thread(std::thread::native_handle_type thread, std::span<const int> cpus);
 
 // Names the calling thread and restricts it to `cpus`. An empty list leaves its affinity alone.

@@ -1,6 +1,7 @@
 #include "base/thread_pool.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include <latch>
 #include <numeric>
@@ -40,6 +41,29 @@ TEST(ThreadPool, RunsTasksAtTheSameTime) {
         all_started.arrive_and_wait();
       });
   EXPECT_EQ(thread_run_counts, std::vector(kThreadCount, 1));
+}
+
+// As when a former primary, whose takeover used worker_cpus, replays without replay_cpus.
+TEST(ThreadPool, AnEmptyCpuListEndsAnEarlierRestriction) {
+  ThreadPool pool("test", 2);
+  const auto count_cpus_by_thread = [&pool](const std::vector<int>& cpus) {
+    std::latch all_started(2);
+    std::vector<int> cpu_counts(2);
+    pool.run_tasks(2, 2, cpus, [&](std::size_t /*task_index*/, std::size_t thread_index) {
+      all_started.arrive_and_wait();
+      cpu_set_t cpu_set{};
+      sched_getaffinity(0, sizeof cpu_set, &cpu_set);
+      cpu_counts.at(thread_index) = CPU_COUNT(&cpu_set);
+    });
+    return cpu_counts;
+  };
+  cpu_set_t allowed_cpus{};
+  ASSERT_EQ(sched_getaffinity(0, sizeof allowed_cpus, &allowed_cpus), 0);
+  int first_cpu = 0;
+  while (!CPU_ISSET(first_cpu, &allowed_cpus)) ++first_cpu;
+  EXPECT_EQ(count_cpus_by_thread({first_cpu})[1], 1);
+  const std::vector<int> cpu_counts = count_cpus_by_thread({});
+  EXPECT_EQ(cpu_counts[1], cpu_counts[0]);
 }
 
 }  // namespace
