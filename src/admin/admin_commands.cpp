@@ -37,13 +37,8 @@ std::vector<std::string> find_restart_keys(const config::Config& running, config
 // Returns false if this node is not the primary, and has tried nothing.
 bool apply_settings(NodeControl& node, const nat::NatSettings& settings) {
   if (!node.get_member_status().is_serving) return false;
-  std::shared_ptr<const nat::Policy> policy;
   // An earlier reload that timed out may have installed these settings without a commit.
-  node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
-    policy = state.share_policy();
-    return policy->get_batch();
-  });
-  if (policy->get_settings() != settings)
+  if (read_committed_policy(node)->get_settings() != settings)
     primary::wait_for_change(node.get_operator_task().change_settings(settings));
   return true;
 }
@@ -59,8 +54,8 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
       throw std::runtime_error("that node answers no heartbeat");
     return forwarder_.send_request(peer, request, {});
   }
-  const bool is_read_only =
-      command == "subscriber" || (command == "connections" && !request.value("end", false));
+  const bool is_read_only = command == "subscriber" || command == "config" ||
+                            (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&
       (is_read_only || command == "connections" || command == "switchover"))
     return forwarder_.run_request(request, is_read_only, write_line);
@@ -74,7 +69,10 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "connections") return list_connections(node_, request, write_line);
   if (command == "counters") return list_counters(write_line);
   if (command == "subscriber") return show_subscriber(request);
-  if (command == "reload") return reload_config(request);
+  if (command == "config") return show_config(write_line);
+  if (command == "reload") return reload_config(request, /*is_dry_run=*/false);
+  if (command == "reload_dry_run") return reload_config(request, /*is_dry_run=*/true);
+  if (command == "compare_settings") return compare_settings(request);
   if (command == "reload_settings") return reload_settings(request);
   if (command == "reload_peers") return reload_peers(request);
   if (command == "addresses") return list_addresses();
@@ -155,7 +153,7 @@ nlohmann::json AdminCommands::reload_settings(const nlohmann::json& request) {
   return nlohmann::json::object();
 }
 
-nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
+nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool is_dry_run) {
   std::unique_lock reload_lock(reload_mutex_);
   const config::Config& running = node_.get_config();
   const std::string text = request.contains("text") ? request["text"].get<std::string>()
@@ -165,12 +163,27 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
   config::check_memory(next);
   if (next.replication.key_file != running.replication.key_file)
     peer::load_shared_key(next.replication.key_file);
+  nlohmann::json reply = {{"node", running.nodes[node_.get_index()].name},
+                          {"path", running.path.string()},
+                          {"settings_digest", config::compute_settings_digest(next.nat)},
+                          {"restart_keys", restart_keys}};
+  // A request of its own, since a reload_settings that is repeated after an election may find no change left.
+  const auto add_changes = [&] {
+    reply.update(
+        forwarder_.run_request({{"command", "compare_settings"}, {"text", text}}, /*is_read_only=*/true, {}));
+  };
+  if (is_dry_run) {
+    reload_lock.unlock();
+    add_changes();
+    return reply;
+  }
   const group::MemberStatus status = wait_for_settled_status();
   bool is_applied = true;
   if (request.value("should_forward", false)) {
     // Without the new addresses there may be no quorum.
     if (!status.is_serving && status.role != group::Role::kReplica) set_peer_addresses(next.nodes);
     reload_lock.unlock();
+    add_changes();
     forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {});
     reload_lock.lock();
   } else {
@@ -184,12 +197,8 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request) {
   if (is_in_force) pending_file_.reset();
   set_peer_addresses(next.nodes);
   log_info("reloaded {}", running.path.string());
-  return {{"node", running.nodes[node_.get_index()].name},
-          {"path", running.path.string()},
-          {"is_applied", is_applied},
-          {"is_pending", !is_in_force},
-          {"settings_digest", config::compute_settings_digest(next.nat)},
-          {"restart_keys", restart_keys}};
+  reply.update({{"is_applied", is_applied}, {"is_pending", !is_in_force}});
+  return reply;
 }
 
 }  // namespace ftnat::admin

@@ -34,8 +34,11 @@ class AdminCommands {
   nlohmann::json show_subscriber(const nlohmann::json& request);
   // The caller holds reload_mutex_. The result is that of pending_file_.
   const config::Config& parse_file(const std::string& text);
-  // In these three, the request's "text" stands for the file's contents.
-  nlohmann::json reload_config(const nlohmann::json& request);
+  nlohmann::json show_config(const AdminLineSink& write_line);
+  // In these four, the request's "text" stands for the file's contents.
+  nlohmann::json reload_config(const nlohmann::json& request, bool is_dry_run);
+  // Lists how the file's [nat] and [firewall] differ from the committed ones.
+  nlohmann::json compare_settings(const nlohmann::json& request);
   // The primary's part of a reload that any node has received: applies [nat] and [firewall].
   nlohmann::json reload_settings(const nlohmann::json& request);
   // Applies only the peer addresses of the file, whatever else it holds.

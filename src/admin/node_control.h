@@ -66,4 +66,14 @@ class NodeControl {
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
 };
 
+// Throws as NodeControl::read_committed_state() does.
+inline std::shared_ptr<const nat::Policy> read_committed_policy(const NodeControl& node) {
+  std::shared_ptr<const nat::Policy> policy;
+  node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
+    policy = state.share_policy();
+    return policy->get_batch();
+  });
+  return policy;
+}
+
 }  // namespace ftnat::admin

@@ -8,12 +8,31 @@
 namespace ftnat::cli {
 namespace {
 
+const char* describe_outcome(const nlohmann::json& reply) {
+  if (!reply.contains("is_applied")) return "is valid; this dry run applied nothing";
+  if (reply["is_applied"] == true) return "applied to the group";
+  return reply["is_pending"] == true ? "read; its [nat] and [firewall] are not in force on this node"
+                                     : "read; its [nat] and [firewall] are in force already";
+}
+
+void print_changes(const nlohmann::json& changes, std::size_t change_count) {
+  if (change_count == 0) fmt::print("  No change to [nat] or [firewall]\n");
+  for (const nlohmann::json& change : changes) {
+    const std::string key = change["key"];
+    if (change["after"].is_null()) {
+      fmt::print("  - {}: {}\n", key, format_cell(change["before"]));
+    } else if (change["before"].is_null()) {
+      fmt::print("  + {}: {}\n", key, format_cell(change["after"]));
+    } else {
+      fmt::print("  ~ {}: {} -> {}\n", key, format_cell(change["before"]), format_cell(change["after"]));
+    }
+  }
+  if (change_count > changes.size()) fmt::print("  ... and {} more changes\n", change_count - changes.size());
+}
+
 void print_reply(const nlohmann::json& reply) {
-  const char* outcome = reply["is_applied"] == true ? "applied to the group"
-                        : reply["is_pending"] == true
-                            ? "read; its [nat] and [firewall] are not in force on this node"
-                            : "read; its [nat] and [firewall] are in force already";
-  fmt::print("{}: {} {}\n", format_cell(reply["node"]), format_cell(reply["path"]), outcome);
+  fmt::print("{}: {} {}\n", format_cell(reply["node"]), format_cell(reply["path"]), describe_outcome(reply));
+  if (reply.contains("changes")) print_changes(reply["changes"], reply["change_count"]);
   if (reply["restart_keys"].empty()) return;
   fmt::print("  These changes take effect when the node restarts: {}\n",
              fmt::join(reply["restart_keys"].get<std::vector<std::string>>(), ", "));
@@ -38,8 +57,8 @@ void check_outcome(const OperatorOptions& options, const std::optional<std::stri
 
 // Returns the replies of the nodes that answer. The first has applied its file to the group, so that no other
 // node changes if the group refuses that file.
-nlohmann::json send_reloads(const std::vector<NodeReply>& nodes) {
-  const nlohmann::json request = {{"command", "reload"}};
+nlohmann::json send_reloads(const std::vector<NodeReply>& nodes, bool is_dry_run) {
+  const nlohmann::json request = {{"command", is_dry_run ? "reload_dry_run" : "reload"}};
   nlohmann::json replies = nlohmann::json::array({send_group_request(nodes, request)});
   for (const NodeReply& entry : nodes) {
     if (entry.status && &entry != &find_newest_node(nodes))
@@ -48,11 +67,11 @@ nlohmann::json send_reloads(const std::vector<NodeReply>& nodes) {
   return replies;
 }
 
-void reload_nodes(const OperatorOptions& options) {
+void reload_nodes(const OperatorOptions& options, bool is_dry_run) {
   std::optional<std::string> digest;
   if (options.socket_path.empty())
     digest = config::compute_settings_digest(config::load_config(options.config_path).nat);
-  const nlohmann::json replies = send_reloads(query_nodes(options));
+  const nlohmann::json replies = send_reloads(query_nodes(options), is_dry_run);
   if (options.is_json) {
     print_json(replies);
   } else {
@@ -66,8 +85,10 @@ const CommandRegistration kReloadCommand([](CLI::App& app) {
       app.add_subcommand("reload", "Apply the configuration file to the running group, all or nothing");
   const auto options = std::make_shared<OperatorOptions>();
   add_admin_options(*command, *options);
+  const CLI::Option* dry_run =
+      command->add_flag("--dry-run")->description("Print the changes, but apply nothing");
   command->footer("Each node reads the file that it was started with.");
-  command->callback([options] { reload_nodes(*options); });
+  command->callback([options, dry_run] { reload_nodes(*options, dry_run->as<bool>()); });
 });
 
 }  // namespace

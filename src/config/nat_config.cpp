@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <sstream>
 
 #include "nat/policy/policy.h"
 
@@ -126,6 +127,16 @@ void check_static_endpoints(const TomlTable& root, const std::vector<nat::Static
   }
 }
 
+template <class Element>
+std::string format_on_one_line(Element& element, void (*bind_element)(TomlTable&, Element&)) {
+  TomlDocument document;
+  bind_element(document.get_root(), element);
+  std::istringstream lines(document.format());
+  std::string text;
+  for (std::string line; std::getline(lines, line);) text += (text.empty() ? "" : ", ") + line;
+  return text;
+}
+
 }  // namespace
 
 void bind_filtering(TomlTable& table, nat::Filtering& filtering) {
@@ -179,6 +190,14 @@ void validate_nat(const TomlTable& root, nat::NatLayout& layout, const nat::NatS
   check_static_endpoints(root, mappings, "external", &nat::StaticMapping::external,
                          settings.external_prefixes);
   std::ranges::sort(layout.inside_prefixes);
+}
+
+std::string format_firewall_rule(nat::FirewallRule rule) {
+  return format_on_one_line(rule, bind_firewall_rule);
+}
+
+std::string format_static_mapping(nat::StaticMapping mapping) {
+  return format_on_one_line(mapping, bind_static_mapping);
 }
 
 std::string compute_settings_digest(const nat::NatSettings& settings) {

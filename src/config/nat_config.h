@@ -13,6 +13,10 @@ void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& se
 // Checks the invariants of nat/policy/settings.h that involve several values, then sorts inside_prefixes.
 void validate_nat(const TomlTable& root, nat::NatLayout& layout, const nat::NatSettings& settings);
 
+// The keys of one table on one line, such as `action = "deny", direction = "both", protocol = "any"`.
+std::string format_firewall_rule(nat::FirewallRule rule);
+std::string format_static_mapping(nat::StaticMapping mapping);
+
 // Equal for equal settings.
 std::string compute_settings_digest(const nat::NatSettings& settings);
 

@@ -99,6 +99,41 @@ TEST_F(OperationsReload, FailsIfTheNodesReadOtherRulesThanTheCommandsFile) {
   EXPECT_THAT(result.output, HasSubstr("edited.toml were not applied"));
 }
 
+TEST_F(OperationsReload, PrintsTheRuleThatAStaleFileRemovesAndADryRunKeepsIt) {
+  config_.nat.firewall_rules = {kDenyRule};
+  start_group();
+  const std::string old_text = config::format_config(config_);
+  config_.nat.firewall_rules = {};
+  config_.nat.timeouts.udp_ms = 60'000;
+  const std::string new_text = config::format_config(config_);
+  config_.datapath.busy_poll_us = 1;
+  write_config();
+  const auto has_changes = HasSubstr(R"(
+  ~ nat.timeouts.udp: 300 -> 60
+  - firewall.rule[0]: action = "deny", direction = "both", protocol = "any", destinations = ["198.19.0.1/32"]
+  These changes take effect when the node restarts: datapath.busy_poll_us
+)");
+  EXPECT_THAT(run_command({"reload", "--dry-run"}).output, has_changes);
+  EXPECT_EQ(run_json_command({"show-config"})["text"], old_text);
+  EXPECT_THAT(run_command({"reload"}).output, has_changes);
+  EXPECT_TRUE(wait_until([&] { return run_json_command({"show-config"})["text"] == new_text; }));
+  EXPECT_THAT(run_command({"reload", "--dry-run"}).output, HasSubstr("No change"));
+}
+
+TEST_F(OperationsReload, AColdReplicaShowsALargeConfigurationAndBoundsItsChanges) {
+  config_.replication.standby = config::Standby::kCold;
+  config_.nat.firewall_rules.assign(1001, {.destinations = std::vector(30, kDenyRule.destinations[0])});
+  start_group();
+  const std::string replica = config_.nodes[(wait_until_protected() + 1) % kGroupSize].name;
+  const std::string running_text = config::format_config(config_);
+  config_.nat.firewall_rules = {};
+  write_config();
+  EXPECT_THAT(run_command({"reload", "--dry-run", "--node", replica}).output,
+              testing::EndsWith(" bytes)\n  ... and 1 more changes\n"));
+  const std::string output = run_command({"show-config", "--node", replica}).output;
+  EXPECT_EQ(config::format_config(config::parse_config(output, config_.path)), running_text);
+}
+
 TEST_F(OperationsReload, WithoutReplicationOnlyTheFirstNodeRuns) {
   config_.replication.enabled = false;
   write_config();

@@ -1,0 +1,52 @@
+// The admin requests that read the running configuration.
+#include "admin/admin_commands.h"
+#include "config/settings_changes.h"
+
+namespace ftnat::admin {
+namespace {
+
+// These bound the size of a reply's lines.
+constexpr std::size_t kMaxListedChangeCount = 1000;
+constexpr std::size_t kMaxChangeValueBytes = 400;
+constexpr std::size_t kConfigChunkBytes = 1 << 16;
+
+nlohmann::json truncate_value(const std::optional<std::string>& value) {
+  if (!value) return nullptr;
+  return value->size() <= kMaxChangeValueBytes
+             ? *value
+             : fmt::format("{}... ({} bytes)", value->substr(0, kMaxChangeValueBytes), value->size());
+}
+
+bool is_utf8_continuation(char byte) { return (byte & 0xC0) == 0x80; }
+
+}  // namespace
+
+nlohmann::json AdminCommands::show_config(const AdminLineSink& write_line) {
+  config::Config running = node_.get_config();
+  running.nat = read_committed_policy(node_)->get_settings();
+  {
+    const std::scoped_lock lock(nodes_mutex_);
+    running.nodes = nodes_;
+  }
+  const std::string text = config::format_config(running);
+  for (std::size_t start = 0, end = 0; start < text.size(); start = end) {
+    end = start + kConfigChunkBytes;
+    while (end < text.size() && is_utf8_continuation(text[end])) ++end;
+    write_line(format_admin_line({{"text", text.substr(start, end - start)}}));
+  }
+  return {{"node", running.nodes[node_.get_index()].name}};
+}
+
+nlohmann::json AdminCommands::compare_settings(const nlohmann::json& request) {
+  const std::scoped_lock reload_lock(reload_mutex_);
+  const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
+  const auto changes = config::find_setting_changes(read_committed_policy(node_)->get_settings(), next.nat);
+  nlohmann::json listed_changes = nlohmann::json::array();
+  for (const auto& [key, before, after] :
+       std::span(changes).first(std::min(changes.size(), kMaxListedChangeCount)))
+    listed_changes.push_back(
+        {{"key", key}, {"before", truncate_value(before)}, {"after", truncate_value(after)}});
+  return {{"changes", listed_changes}, {"change_count", changes.size()}};
+}
+
+}  // namespace ftnat::admin
