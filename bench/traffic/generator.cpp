@@ -12,6 +12,7 @@ constexpr MonotonicNs kClosedLoopMaxDelayNs = 500 * kMillisecondNs;
 // A generator is behind if it is this late at the end of a period, or at any time.
 constexpr MonotonicNs kMaxFinalLagNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kMaxLagNs = 500 * kMillisecondNs;
+constexpr MonotonicNs kMinPauseNs = 5 * kMillisecondNs;  // Far longer than a poll takes.
 constexpr int kIdlePauseCount = 4;
 constexpr int kBlockedPauseCount = 256;
 constexpr auto kIdleSleep = std::chrono::microseconds(20);
@@ -228,9 +229,13 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   checker_.set_optional_delay(poll_interval_ns == 0 ? 0 : kOpenLoopMaxDelayNs * 3 / 4);
   MonotonicNs next_poll_ns = 0;
   MonotonicNs lag_ns = 0;
+  // The part of lag_ns during which this thread did not run. That backlog may not fit into the NAT's queues.
+  MonotonicNs paused_ns = 0;
   for (bool is_done = false; !is_done && !control_.is_cancelled;) {
     // Retries that waited for a full queue would fill the stage, and keep the schedule from advancing.
-    part.last_send_ns = poll(lag_ns > 2 * kOpenLoopMaxDelayNs ? 0 : kOpenLoopMaxDelayNs);
+    const MonotonicNs previous_ns = std::max(part.last_send_ns, start_ns);
+    const MonotonicNs max_delay_ns = kOpenLoopMaxDelayNs + paused_ns;
+    part.last_send_ns = poll(lag_ns > kOpenLoopMaxDelayNs + max_delay_ns ? 0 : max_delay_ns);
     for (; part.last_send_ns < next_poll_ns; part.last_send_ns = get_monotonic_ns())
       pause_for(kBlockedPauseCount / 8);
 
@@ -241,6 +246,8 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
     if (next_ns >= part.last_send_ns || checker_.is_blocked())
       next_poll_ns = part.last_send_ns + poll_interval_ns;
     lag_ns = part.last_send_ns - std::min(next_ns, part.last_send_ns);
+    const MonotonicNs gap_ns = part.last_send_ns - previous_ns;
+    paused_ns = std::min(paused_ns + (gap_ns >= kMinPauseNs ? gap_ns : 0), lag_ns);
     part.max_lag_ns = std::max(part.max_lag_ns, lag_ns);
     const bool gives_up = next_ns < end_ns && part.last_send_ns > end_ns + kMaxFinalLagNs;
     part.is_behind = gives_up || part.max_lag_ns > kMaxLagNs;
