@@ -42,12 +42,12 @@ BindingTable::Position BindingTable::locate(std::uint64_t key) const {
   return {key, scale_bits(hash >> 32, locks_.size()), hash & kIndexMask};
 }
 
-void BindingTable::prefetch(const Binding& binding) const {
+void BindingTable::add_prefetches(const Binding& binding, PrefetchList& list) const {
   const Position position = locate(get_key(binding));
   const Entry* entry = &entries_[position.segment * kSegmentSize + position.index];
-  prefetch_for_write(&locks_[position.segment]);
-  prefetch_for_write(entry);
-  prefetch_for_read(entry + kCacheLineBytes / sizeof(Entry));
+  list.add_write(&locks_[position.segment]);
+  list.add_write(entry);
+  list.add_read(entry + kCacheLineBytes / sizeof(Entry));
 }
 
 // Erases the expired entries that it passes, so the table needs no sweep.

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "base/address.h"
-#include "base/memory.h"
+#include "base/prefetch_list.h"
 #include "base/threads.h"
 
 namespace ftnat::bench {
@@ -34,7 +34,7 @@ class BindingTable {
   explicit BindingTable(std::uint64_t binding_count);
   static std::uint64_t estimate_memory_bytes(std::uint64_t binding_count);
 
-  void prefetch(const Binding& binding) const;
+  void add_prefetches(const Binding& binding, PrefetchList& list) const;
   // Adds a connection to `binding`. kConflict: another inside endpoint had it in force, and has now lost it.
   Claim acquire(const Binding& binding, WrappingMs now_ms);
   // Removes a connection whose NAT entry lasts at least until expiry_ms. Once for each acquire() that did not

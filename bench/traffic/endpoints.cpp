@@ -281,7 +281,6 @@ void Endpoints::close(Connection& slot, MonotonicNs time_ns) {
 }
 
 void Endpoints::process_events(MonotonicNs now_ns) {
-  subscribers_.maintain(to_wrapping_ms(now_ns));
   const std::span<const Delivery> deliveries = checker_.receive(now_ns);
   if (!deliveries.empty()) now_ns = get_monotonic_ns();  // No earlier than the NAT's own time for them.
   if (const Epoch epoch = scenario_.network.get_fence_epoch(); std::exchange(epoch_, epoch) != epoch)
@@ -292,6 +291,7 @@ void Endpoints::process_events(MonotonicNs now_ns) {
     binding.external = source;
     subscribers_.prefetch_binding(binding);
   }
+  subscribers_.maintain(to_wrapping_ms(now_ns));
   for (const Delivery& delivery : deliveries) handle_delivery(delivery, now_ns);
   for (const PacketRecord& record : checker_.take_losses(now_ns)) handle_loss(record, now_ns);
   run_timers(now_ns);
@@ -543,7 +543,7 @@ void Endpoints::release_bindings(Connection& connection) {
 void Endpoints::end_life(Connection& connection) {
   release_bindings(connection);
   if (connection.kind == ConnectionKind::kHairpin) hairpin_keys_.erase(get_hairpin_key(connection));
-  --subscribers_[subscribers_.get_index(connection.inside_address)].live_count;
+  subscribers_.end_connection(connection.inside_address);
 }
 
 }  // namespace ftnat::bench

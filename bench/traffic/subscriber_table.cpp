@@ -23,13 +23,14 @@ SubscriberTable::SubscriberTable(Scenario& scenario, std::size_t thread_index, P
   subscribers_.prefault();
 }
 
-void SubscriberTable::prefetch_binding(const Binding& binding) const {
-  bindings_.prefetch(binding);
-  prefetch_for_write(&subscribers_[get_index(binding.inside.address.value)]);
+void SubscriberTable::prefetch_binding(const Binding& binding) {
+  bindings_.add_prefetches(binding, prefetches_);
+  prefetches_.add_write(&subscribers_[get_index(binding.inside.address.value)]);
 }
 
 void SubscriberTable::acquire_binding(const Binding& binding, WrappingMs now_ms) {
-  apply_releases();
+  // A binding is in force until its expiry, whether or not its release is applied.
+  if (subtract_times(earliest_release_ms_, now_ms) <= 0) apply_releases();
   is_external_seen_[binding.external.address.value - first_external_] = true;
   const BindingTable::Claim claim = bindings_.acquire(binding, now_ms);
   if (claim == BindingTable::Claim::kShared) return;
@@ -41,6 +42,7 @@ void SubscriberTable::acquire_binding(const Binding& binding, WrappingMs now_ms)
   }
   Subscriber& subscriber = subscribers_[get_index(binding.inside.address.value)];
   if (++subscriber.binding_count <= max_binding_count_ || subscriber.has_overrun_quota) return;
+  apply_releases();
   expire_bindings(now_ms, SIZE_MAX);
   if (subscriber.binding_count <= max_binding_count_) return;
   subscriber.has_overrun_quota = true;
@@ -50,11 +52,16 @@ void SubscriberTable::acquire_binding(const Binding& binding, WrappingMs now_ms)
 }
 
 void SubscriberTable::release_binding(const Binding& binding, WrappingMs expiry_ms) {
-  bindings_.prefetch(binding);
+  bindings_.add_prefetches(binding, prefetches_);
+  if (releases_.empty() || subtract_times(expiry_ms, earliest_release_ms_) < 0)
+    earliest_release_ms_ = expiry_ms;
   releases_.emplace_back(binding, expiry_ms);
 }
 
 void SubscriberTable::maintain(WrappingMs now_ms) {
+  prefetches_.issue();
+  for (Subscriber* subscriber : ended_subscribers_) --subscriber->live_count;
+  ended_subscribers_.clear();
   apply_releases();
   expire_bindings(now_ms, PacketChecker::kBatchSize);
 }

@@ -26,11 +26,16 @@ class SubscriberTable {
     return (address - first_address_) / address_step_;
   }
 
-  void prefetch_binding(const Binding& binding) const;
+  // The next maintain() prefetches what acquire_binding() needs.
+  void prefetch_binding(const Binding& binding);
   // The NAT has emitted the first packet of a connection that uses `binding`.
   void acquire_binding(const Binding& binding, WrappingMs now_ms);
   // That connection has ended, and the NAT must keep its entry until expiry_ms.
   void release_binding(const Binding& binding, WrappingMs expiry_ms);
+  // The next maintain() decrements the subscriber's live_count.
+  void end_connection(std::uint32_t address) {
+    prefetches_.add_write(ended_subscribers_.emplace_back(&subscribers_[get_index(address)]));
+  }
   // Does a bounded part of the deferred work.
   void maintain(WrappingMs now_ms);
   [[nodiscard]] const std::vector<bool>& get_seen_external_addresses() const { return is_external_seen_; }
@@ -46,7 +51,10 @@ class SubscriberTable {
   const std::uint32_t first_external_;
   const std::uint32_t max_binding_count_;
   LargeArray<Subscriber> subscribers_;
+  PrefetchList prefetches_;
+  std::vector<Subscriber*> ended_subscribers_;
   std::vector<std::pair<Binding, WrappingMs>> releases_;  // Deferred until their prefetches have finished.
+  WrappingMs earliest_release_ms_ = 0;                    // The lowest expiry in releases_.
   // A timer wheel: element i lists a subscriber for each binding that expires in tick i after
   // wheel_start_ms_.
   std::deque<std::vector<std::uint32_t>> wheel_;
