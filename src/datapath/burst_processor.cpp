@@ -59,7 +59,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
 void BurstProcessor::predict_slots(std::span<Item> items) const {
   const nat::FlowIndex& index = state_.flow_index;
   for (const Item& item : items) prefetch_for_read(item.bucket);
-  std::array<Item*, kMaxBurstSize> missed_items;
+  std::array<Item*, kMaxGroupSize> missed_items;
   std::size_t missed_count = 0;
   for (Item& item : items) {
     item.slot = index.predict_slot(item.hash);
@@ -78,6 +78,15 @@ void BurstProcessor::predict_slots(std::span<Item> items) const {
 
 void BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
   remaining_opening_count_ = max_opening_count;
+  // Equal groups, since a short one waits as long for memory as a full one.
+  for (std::size_t count = (frames.size() + kMaxGroupSize - 1) / kMaxGroupSize; count > 0; --count) {
+    const std::size_t group_size = frames.size() / count;
+    judge_group(frames.first(group_size));
+    frames = frames.subspan(group_size);
+  }
+}
+
+void BurstProcessor::judge_group(std::span<const Frame> frames) {
   FTNAT_ASSERT(frames.size() <= items_.size());
   const auto items = std::span(items_).first(frames.size());
   const nat::FlowIndex& index = state_.flow_index;

@@ -2,7 +2,7 @@
 // decide yet, and translates them at their release.
 //
 // A packet needs three cache lines that each depend on the one before: its header, its index bucket and its
-// connection. The whole burst passes through one stage after another, with the prefetches for a stage in a
+// connection. A group of packets passes through one stage after another, with the prefetches for a stage in a
 // tight loop before it (base/prefetch_list.h). A steady packet, which only reads a released connection, is
 // rewritten at the last stage, with no lock and no shared write.
 #pragma once
@@ -25,7 +25,7 @@ class BurstProcessor {
   // Precedes the next three in each burst of the WorkerGate. The node has a lease at now_ns, which is after
   // the frames' arrival. Returns false if the policy is not released yet, so that no frame can be judged.
   bool begin_burst(MonotonicNs now_ns);
-  // Takes at most kMaxBurstSize frames. After max_opening_count new connections, it refuses the others.
+  // After max_opening_count new connections, it refuses the others.
   void judge_frames(std::span<const Frame> frames, std::size_t max_opening_count);
   // Translates or drops held frames that are decided. Returns whether there were any.
   bool release_frames(MonotonicNs min_arrival_ns);
@@ -41,6 +41,8 @@ class BurstProcessor {
   void expire_frames(MonotonicNs min_arrival_ns);
 
  private:
+  static constexpr std::size_t kMaxGroupSize = 64;  // Its lines and items fit into the L1 cache.
+
   struct Item {
     packet::Packet packet;
     std::uint64_t hash;
@@ -49,6 +51,7 @@ class BurstProcessor {
     packet::DropReason parse_error;
   };
 
+  void judge_group(std::span<const Frame> frames);
   // Sets each Item::slot to the likely connection, and prefetches that.
   void predict_slots(std::span<Item> items) const;
   // Whether a packet with one leg needs nothing but emit_plain_packet().
@@ -87,7 +90,7 @@ class BurstProcessor {
   std::array<GroupTimeMs, 256>
       hint_times_ms_{};  // By flow hash. A flow sends one hint a millisecond at most.
   std::array<std::uint64_t, 8192> datagram_flow_hashes_{};
-  std::array<Item, kMaxBurstSize> items_{};
+  std::array<Item, kMaxGroupSize> items_{};
 };
 
 }  // namespace ftnat::datapath
