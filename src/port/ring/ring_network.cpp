@@ -12,10 +12,13 @@ namespace {
 
 constexpr std::uint32_t kMaxCompletionsPerPoll = 128;  // For each channel.
 constexpr std::uint32_t kIdleLanePollInterval = 16;    // In calls of receive().
+constexpr MonotonicNs kSteeringIntervalNs = 20 * kMicrosecondNs;
+
 // With more buffers than this in use, a backlogged worker misses the caches and the TLB on every frame, slows
 // down and stays backlogged (journal/traffic-generator.md).
-constexpr std::uint32_t kCachedBufferCount = 16'384;
-constexpr MonotonicNs kSteeringIntervalNs = 20 * kMicrosecondNs;
+std::uint32_t count_cached_buffers(const RingLayout& layout) {
+  return std::min(layout.buffer_count, std::clamp(2048 * layout.queue_count, 8192U, 16'384U));
+}
 
 // Each link has its own Router, so that a descheduled link delays no other.
 class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
@@ -27,8 +30,7 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
         capacity_(file.get_ring_capacity()),
         channel_limit_(layout_.get_channel_limit()),
         low_buffer_count_(layout_.get_link_buffer_count() / 4),
-        cold_buffer_count_((layout_.buffer_count - std::min(layout_.buffer_count, kCachedBufferCount)) /
-                           layout_.link_count),
+        cold_buffer_count_((layout_.buffer_count - count_cached_buffers(layout_)) / layout_.link_count),
         link_index_(link_index),
         max_token_age_(RingDescriptor::convert_to_stamp(limits.read_lease_ns)),
         fenced_frame_count_(fenced_frame_count),
