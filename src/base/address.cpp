@@ -1,11 +1,23 @@
 #include "base/address.h"
 
 #include <arpa/inet.h>
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include <charconv>
 
 namespace ftnat {
+namespace {
+
+using EndpointText = std::array<char, sizeof "255.255.255.255:65535">;
+
+// Returns the end of the text. A listing of connections formats tens of millions of addresses.
+char* write_address(EndpointText& text, Ipv4Address address) {
+  const std::uint32_t value = address.value;
+  return fmt::format_to(text.data(), FMT_COMPILE("{}.{}.{}.{}"), value >> 24, (value >> 16) & 255,
+                        (value >> 8) & 255, value & 255);
+}
+
+}  // namespace
 
 std::optional<unsigned> parse_decimal(std::string_view text, unsigned maximum) {
   unsigned value = 0;
@@ -48,8 +60,8 @@ std::optional<std::pair<std::string, std::uint16_t>> parse_host_port(std::string
 }
 
 std::string to_string(Ipv4Address address) {
-  const std::uint32_t value = address.value;
-  return fmt::format("{}.{}.{}.{}", value >> 24, (value >> 16) & 255, (value >> 8) & 255, value & 255);
+  EndpointText text;
+  return {text.data(), write_address(text, address)};
 }
 
 std::string to_string(const Ipv4Prefix& prefix) {
@@ -57,7 +69,9 @@ std::string to_string(const Ipv4Prefix& prefix) {
 }
 
 std::string to_string(const Endpoint& endpoint) {
-  return fmt::format("{}:{}", to_string(endpoint.address), endpoint.port);
+  EndpointText text;
+  return {text.data(),
+          fmt::format_to(write_address(text, endpoint.address), FMT_COMPILE(":{}"), endpoint.port)};
 }
 
 }  // namespace ftnat
