@@ -63,8 +63,6 @@ void GroupMonitor::record_status(Node& node, const ProcessStatus& status, Monoto
   history_.divergence_count += get_increase(&ProcessStatus::state_divergences);
   usage_.table_entries = std::max(usage_.table_entries, status.table_entries);
   usage_.resident_bytes = std::max(usage_.resident_bytes, status.resident_bytes);
-  usage_.max_snapshot_stall_us =
-      std::max<std::uint64_t>(usage_.max_snapshot_stall_us, status.max_snapshot_stall_us);
   node.status = status;
   node.requested_at = requested_at;
   record_replay_lag();

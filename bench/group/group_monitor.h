@@ -30,7 +30,6 @@ struct GroupUsage {
   double log_bytes_per_second = 0;
   std::uint64_t table_entries = 0;
   std::uint64_t resident_bytes = 0;
-  std::uint64_t max_snapshot_stall_us = 0;
   std::uint64_t snapshot_fetches = 0;  // This and the rest are summed over the nodes.
   std::uint64_t created_connections = 0;
   std::uint64_t disk_waits = 0;  // Connections whose first packet waited for a disk.

@@ -115,7 +115,6 @@ Report describe_nodes(const Measurement& measurement) {
           {"table_entries", usage.table_entries},
           {"resident_bytes", usage.resident_bytes},
           {"log_bytes_per_second", std::llround(usage.log_bytes_per_second)},
-          {"max_snapshot_stall_us", usage.max_snapshot_stall_us},
           {"drops", usage.drops}};
 }
 

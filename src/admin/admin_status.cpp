@@ -63,7 +63,6 @@ metrics::CommonStatus describe_node(const NodeControl& node, const group::Member
           .state_divergences = statistics.divergence_count,
           .snapshot_fetches = statistics.snapshot_fetch_count,
           .is_snapshot_running = statistics.is_snapshot_running,
-          .max_snapshot_stall_us = statistics.packets.max_snapshot_stall_ns.get_value() / 1e3,
           .disk_error = statistics.disk_error,
           .dropped_log_messages = get_dropped_log_message_count(),
           .received_packets = statistics.packets.received_count,

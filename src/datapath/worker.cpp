@@ -1,7 +1,5 @@
 #include "datapath/worker.h"
 
-#include "log/stall_timer.h"
-
 namespace ftnat::datapath {
 namespace {
 
@@ -63,7 +61,6 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
     is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts());
   has_spare_time_ = has_short_queue && server_.get_backlog().is_empty();
   if (has_spare_time_ && replay_pool_.try_run_task()) {
-    log::StallTimer::take_total_ns();  // Not of a burst.
     last_input_ns_ = clock_.get_monotonic_ns();
     has_worked = true;
   }
@@ -154,10 +151,7 @@ bool Worker::run_burst(MonotonicNs now_ns) {
     has_worked |= processor_.release_fragments();
   }
   client_.send_requests(now_ns);
-  if (!server_.is_active() || !server_.run_step(now_ns)) return has_worked;
-  if (const MonotonicNs stall_ns = log::StallTimer::take_total_ns(); stall_ns > max_snapshot_stall_ns_.get())
-    max_snapshot_stall_ns_.set(stall_ns);
-  return true;
+  return (server_.is_active() && server_.run_step(now_ns)) || has_worked;
 }
 
 // One long burst follows any scheduling gap, so only a high average counts.

@@ -48,8 +48,6 @@ class Worker final : public Task {
   // For any thread.
   [[nodiscard]] const PacketCounters& get_counters() const { return counters_; }
   [[nodiscard]] const RequestServer& get_server() const { return server_; }
-  // The most time that one burst, with its expiry step, has spent on the pre-images of snapshots.
-  [[nodiscard]] MonotonicNs get_max_snapshot_stall_ns() const { return max_snapshot_stall_ns_.get(); }
   // Advances at least every 5 ms unless the worker is late.
   [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
   // See RequestClient::get_delay_ns().
@@ -89,7 +87,6 @@ class Worker final : public Task {
   const MonotonicNs busy_poll_ns_;
   const MonotonicNs hold_limit_ns_;
   PacketCounters counters_;
-  Relaxed<MonotonicNs> max_snapshot_stall_ns_;
   Mailbox inbox_;
   Mailbox outbox_;
   HoldQueue held_frames_;

@@ -12,7 +12,6 @@ struct PacketStatistics {
   std::uint64_t created_connection_count = 0;
   std::uint64_t disk_wait_count = 0;
   std::uint64_t remote_request_count = 0;  // The packets that this node has judged for other nodes.
-  MonotonicNs max_snapshot_stall_ns = 0;
   std::array<std::uint64_t, packet::kDropReasonCount> drop_counts{};
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/copy_bytes.h"
-#include "log/stall_timer.h"
 
 namespace ftnat::log {
 
@@ -38,7 +37,6 @@ void SnapshotCapture::arm(BatchIndex base, BatchIndex cut) {
 }
 
 void SnapshotCapture::save_pre_image(std::size_t writer, RowAddress address, Bytes row, BatchIndex cut) {
-  const StallTimer timer;
   Queue& queue = queues_[writer];
   const std::uint64_t head = queue.head.load(std::memory_order_relaxed);  // Relaxed: written only here.
   if (head % kBlockSize == 0) {

@@ -60,8 +60,7 @@ class SnapshotCapture {
     return true;
   }
 
-  // Writers call this before `row`, which last changed in old_batch, is changed in new_batch. The time of a
-  // copy is added to the calling thread's StallTimer total.
+  // Writers call this before `row`, which last changed in old_batch, is changed in new_batch.
   void preserve_row(std::size_t writer, RowAddress address, Bytes row, BatchIndex old_batch,
                     BatchIndex new_batch) {
     const BatchIndex cut = cut_.load(std::memory_order_acquire);  // Acquire: base_ and scan_position_.

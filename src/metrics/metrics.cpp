@@ -71,8 +71,6 @@ void add_state_metrics(MetricList& list, const NodeStatus& status) {
   list.add_value("replay_debt_bytes", status.replay_debt_bytes, "Log that a takeover would have to replay.");
   if (status.snapshot_age_s)
     list.add_value("snapshot_age_seconds", *status.snapshot_age_s, "Time since the last snapshot.");
-  list.add_value("max_snapshot_stall_seconds", status.max_snapshot_stall_us * 1e-6,
-                 "Longest worker stall by a snapshot.");
   list.add_value("disk_failing", status.is_disk_failing(),
                  "1 if the last write of a snapshot or the log failed.");
   list.add_value("config_mismatch", !status.config_mismatch.empty(),

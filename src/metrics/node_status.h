@@ -68,7 +68,6 @@ struct CommonStatus : group::RoleStatus {
   std::uint64_t state_divergences = 0;
   std::uint64_t snapshot_fetches = 0;
   bool is_snapshot_running = false;
-  double max_snapshot_stall_us = 0;
   std::string disk_error;       // Empty while the disk works.
   std::string config_mismatch;  // Empty while the file's [nat] and [firewall] are in force.
   std::uint64_t dropped_log_messages = 0;

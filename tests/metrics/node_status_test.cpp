@@ -17,7 +17,7 @@ const json kPrimaryStatus = R"({
   "peers": [{"name": "b", "is_reachable": true, "is_caught_up": false, "lag_batches": 6, "refusal": "key"}],
   "table_entries": 7, "table_capacity": 8, "resident_bytes": 9, "log_bytes": 10, "replay_debt_bytes": 11,
   "replayed_records": 12, "state_divergences": 13, "snapshot_fetches": 14, "snapshot_age_s": 1.5,
-  "max_snapshot_stall_us": 2000000.0, "disk_error": "full", "is_disk_failing": true,
+  "disk_error": "full", "is_disk_failing": true,
   "dropped_log_messages": 17, "received_packets": 18, "emitted_packets": 19, "created_connections": 20,
   "config_mismatch": "differs", "disk_waits": 21, "drops": {"overload": 22}, "wall_clock_offset_ms": -23000,
   "recent_replay_lag_ms": 0.5, "is_snapshot_running": true, "served_requests": 99,
@@ -82,7 +82,6 @@ ftnat_resident_bytes 9
 ftnat_log_bytes_total 10
 ftnat_replay_debt_bytes 11
 ftnat_snapshot_age_seconds 1.5
-ftnat_max_snapshot_stall_seconds 2
 ftnat_disk_failing 1
 ftnat_config_mismatch 1
 ftnat_dropped_log_messages_total 17
