@@ -63,10 +63,7 @@ struct RateSearch {
       const bool is_marginal = limit != RateLimit::kNone &&
                                get_loss_share(measurement) < kMarginalLossShare &&
                                !has_final_backlog(measurement.period);
-      // The first high rate also refreshes the idle timers that all became due during the warm-up.
-      const bool is_first_failure = limit != RateLimit::kNone && std::isinf(failed_rate_pps);
-      if ((is_marginal || is_first_failure) && std::exchange(repeated_rate_pps, rate_pps) != rate_pps)
-        continue;
+      if (is_marginal && std::exchange(repeated_rate_pps, rate_pps) != rate_pps) continue;
       (limit == RateLimit::kNone ? passed_rate_pps : failed_rate_pps) = rate_pps;
       if (limit == RateLimit::kNone) result.trial_rate_pps = measurement.period.offered_pps;
       if (limit != RateLimit::kNone) result.limit = limit;

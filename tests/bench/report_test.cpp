@@ -71,16 +71,6 @@ TEST(MaxRateSearch, OneDisturbedTrialDoesNotCapTheSearch) {
   EXPECT_GT(result.rate_pps, 9.8e6);
 }
 
-TEST(MaxRateSearch, OnlyTheFirstFailureIsRepeatedWhateverItsLoss) {
-  std::vector<double> rates_pps;
-  search_max_rate(1e6, [&](double rate_pps, double /*duration_s*/) {
-    rates_pps.push_back(rate_pps);
-    return Measurement{.period = {.valid_packets = 1000, .lost_packets = rate_pps > 1.5e6 ? 500U : 0U}};
-  });
-  rates_pps.resize(5);
-  EXPECT_THAT(rates_pps, testing::ElementsAre(1e6, 4e6, 4e6, 2e6, testing::Lt(2e6)));
-}
-
 TEST(MaxRateSearch, TheRateMustHoldForTwentySecondsWithinAMillisecond) {
   const MaxRateResult result = search_max_rate(5e6, [&](double rate_pps, double duration_s) {
     Measurement measurement{.period = {.duration_s = duration_s,
