@@ -80,3 +80,5 @@ It cannot see a page fault of the host, which looks like a preemption. The packe
 
 One real cause was found by reading, not in the trace. A writer searched an array of flags for a free block, which in a nearly
 full pool could take 8,000 steps of two atomic operations. The free blocks are now in a ring.
+
+The capped figure mostly showed its cap, and was later removed. The bench [times whole bursts](packet-rate.md#result) instead.
