@@ -39,6 +39,8 @@ struct Record {
   std::uint32_t inside_address;
   std::uint32_t external_address;
   std::uint32_t quota_event;
+  std::uint32_t max_session_entries;
+  std::uint32_t max_entries_per_user;
   std::uint32_t pool_id;
   std::uint16_t first_port;
   std::uint16_t last_port;
@@ -46,7 +48,7 @@ struct Record {
   std::uint8_t nat_event;
   std::uint8_t protocol;
 };
-static_assert(sizeof(Record) == 32);
+static_assert(sizeof(Record) == 40);
 
 struct Element {
   const char* name;
@@ -60,6 +62,8 @@ const std::vector<Element> kElements = {
     {"sourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kSubscriberQuota}},
     {"postNATSourceIPv4Address", 4, {kBlock, kMapping, kNoPort}},
     {"natQuotaExceededEvent", 4, {kSubscriberQuota, kTableQuota}},
+    {"maxSessionEntries", 4, {kTableQuota}},
+    {"maxEntriesPerUser", 4, {kSubscriberQuota}},
     {"natPoolId", 4, {kNoAddress}},
     {"portRangeStart", 2, {kBlock}},
     {"portRangeEnd", 2, {kBlock}},
@@ -144,14 +148,16 @@ Bytes IpfixEncoder::encode_templates() {
 }
 
 // The buffer's automatic mode emits a message by itself only when it is full, which kMaxEventCount prevents.
-Bytes IpfixEncoder::encode_events(std::span<const nat::NatEvent> events) {
+Bytes IpfixEncoder::encode_events(std::span<const ExportedEvent> events) {
   FTNAT_ASSERT(events.size() <= kMaxEventCount);
-  for (const nat::NatEvent& event : events) {
+  for (const ExportedEvent& event : events) {
     const EventType type = get_event_type(event);
     Record record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms.get_value()),
                   .inside_address = event.inside_address.value,
                   .external_address = event.external_address.value,
                   .quota_event = type.quota_event,
+                  .max_session_entries = event.limit,
+                  .max_entries_per_user = event.limit,
                   .first_port = event.first_port,
                   .last_port = event.last_port,
                   .external_port = event.first_port,

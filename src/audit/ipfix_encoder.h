@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "nat/events.h"
+#include "audit/exported_event.h"
 
 namespace ftnat::audit {
 
@@ -18,7 +18,7 @@ class IpfixEncoder {
 
   // Each returns one message, which is valid until the next call.
   Bytes encode_templates();
-  Bytes encode_events(std::span<const nat::NatEvent> events);
+  Bytes encode_events(std::span<const ExportedEvent> events);
 
  private:
   struct Session;

@@ -67,10 +67,12 @@ IpfixExporter::IpfixExporter(config::TelemetryConfig config)
     : config_(std::move(config)),
       thread_([this](const std::stop_token& stop_token) { run_sender(stop_token); }) {}
 
-void IpfixExporter::append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events) {
+void IpfixExporter::append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events,
+                           const QuotaLimits& limits) {
   const std::scoped_lock lock(mutex_);
   for (const nat::NatEvent& event : events) {
-    if (!nat::is_reservation_event(event.kind)) window_.push_back({time_ms, event});
+    if (!nat::is_reservation_event(event.kind))
+      window_.push_back({time_ms, {event, limits.get_limit(event.kind)}});
   }
   for (; !window_.empty(); window_.pop_front(), ++first_number_) {
     const bool is_due = first_number_ >= next_number_ && first_number_ < end_number_;
@@ -90,9 +92,9 @@ bool IpfixExporter::has_due_events() {
   return std::max(next_number_, first_number_) < std::min(end_number_, first_number_ + window_.size());
 }
 
-std::vector<nat::NatEvent> IpfixExporter::take_events() {
+std::vector<ExportedEvent> IpfixExporter::take_events() {
   const std::scoped_lock lock(mutex_);
-  std::vector<nat::NatEvent> events;
+  std::vector<ExportedEvent> events;
   const std::uint64_t end = std::min(end_number_, first_number_ + window_.size());
   next_number_ = std::max(next_number_, first_number_);
   for (; next_number_ < end && events.size() < IpfixEncoder::kMaxEventCount; ++next_number_) {
@@ -129,7 +131,7 @@ void IpfixExporter::run_session(const std::stop_token& stop_token) {
   for (MonotonicNs now_ns = get_monotonic_ns(); now_ns < deadline_ns; now_ns = get_monotonic_ns()) {
     const bool is_stopping = stop_token.stop_requested();
     if (is_stopping) deadline_ns = std::min(deadline_ns, now_ns + kSocketTimeoutNs);
-    const std::vector<nat::NatEvent> events = take_events();
+    const std::vector<ExportedEvent> events = take_events();
     if (events.empty()) {
       if (is_stopping) return;
       std::this_thread::sleep_for(kPollInterval);

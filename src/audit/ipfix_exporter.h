@@ -8,9 +8,9 @@
 #include <mutex>
 #include <vector>
 
+#include "audit/exported_event.h"
 #include "base/threads.h"
 #include "config/config.h"
-#include "nat/events.h"
 
 namespace ftnat::audit {
 
@@ -30,19 +30,19 @@ class IpfixExporter {
 
   void set_primary(bool is_primary);
   // One thread reports each committed batch's events, on every node. It never waits for the network.
-  void append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events);
+  void append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events, const QuotaLimits& limits = {});
   [[nodiscard]] const IpfixStatistics& get_statistics() const { return statistics_; }
 
  private:
   struct Entry {
     GroupTimeMs time_ms;
-    nat::NatEvent event;
+    ExportedEvent event;
   };
 
   void run_sender(const std::stop_token& stop_token);
   void run_session(const std::stop_token& stop_token);
   bool has_due_events();
-  std::vector<nat::NatEvent> take_events();
+  std::vector<ExportedEvent> take_events();
 
   const config::TelemetryConfig config_;
   IpfixStatistics statistics_;

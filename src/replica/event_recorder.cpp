@@ -25,7 +25,16 @@ void EventRecorder::record_held_batches(const log::BatchHeader& header) {
 
 void EventRecorder::report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events) {
   if (audit_sink_ != nullptr) audit_sink_->append(header, events);
-  if (ipfix_exporter_ != nullptr) ipfix_exporter_->append(header.group_time_ms, events);
+  if (ipfix_exporter_ != nullptr)
+    ipfix_exporter_->append(header.group_time_ms, events,
+                            events.empty() ? audit::QuotaLimits() : get_quota_limits());
+}
+
+audit::QuotaLimits EventRecorder::get_quota_limits() const {
+  const auto policy = rows_.share_policy();
+  if (!policy) return {};
+  return {rows_.layout.max_connections, policy->get_settings().max_ports_per_subscriber,
+          policy->get_settings().max_connections_per_subscriber};
 }
 
 void EventRecorder::hold_batch(log::BatchView batch) {

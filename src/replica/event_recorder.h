@@ -38,6 +38,7 @@ class EventRecorder {
 
  private:
   void report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events);
+  [[nodiscard]] audit::QuotaLimits get_quota_limits() const;
 
   const nat::NatState& rows_;
   audit::AuditSink* const audit_sink_;

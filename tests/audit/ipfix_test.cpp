@@ -53,7 +53,9 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
   {
     IpfixExporter exporter(config_);
     exporter.set_primary(true);
-    exporter.append(0, events);
+    exporter.append(
+        0, events,
+        {.max_connections = 900, .max_ports_per_subscriber = 80, .max_connections_per_subscriber = 7});
     ASSERT_TRUE(
         wait_until([&] { return exporter.get_statistics().sent_event_count.get() == events.size(); }));
   }
@@ -66,8 +68,9 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
            start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 17",
            start + "postNAPTSourceTransportPort : 80 natEvent : 8 protocolIdentifier : 17",
            "natPoolId : 0 natEvent : 3", "203.0.113.1 natEvent : 12",
-           "natQuotaExceededEvent : 1 natEvent : 13", "100.64.0.1 natQuotaExceededEvent : 3 natEvent : 13",
-           " 107 Data Records"}) {
+           "natQuotaExceededEvent : 1 maxSessionEntries : 900 natEvent : 13",
+           "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 80 natEvent : 13",
+           "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 7 natEvent : 13", " 107 Data Records"}) {
     EXPECT_THAT(text, HasSubstr(expected));
   }
 }
