@@ -74,4 +74,10 @@ groups:
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot deliver events to the IPFIX collector."
+          summary: "{{ $labels.instance }} cannot deliver events to an IPFIX collector."
+      - alert: FtnatSyslogFailing
+        expr: rate(ftnat_syslog_errors_total[2m]) > 0 or rate(ftnat_syslog_dropped_events_total[5m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver events to a syslog collector."

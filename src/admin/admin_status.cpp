@@ -74,6 +74,13 @@ metrics::CommonStatus describe_node(const NodeControl& node, const group::Member
           .wall_clock_offset_ms = statistics.wall_clock_offset_ms};
 }
 
+std::optional<metrics::ExportStatus> describe_export(const audit::ExportStatistics* statistics) {
+  if (statistics == nullptr) return std::nullopt;
+  return metrics::ExportStatus{.sent_events = statistics->sent_event_count,
+                               .dropped_events = statistics->dropped_event_count,
+                               .errors = statistics->error_count};
+}
+
 void add_telemetry_status(const NodeStatistics& statistics, metrics::NodeStatus& status) {
   if (const audit::AuditStatistics* audit = statistics.audit) {
     status.audit = {.written_records = audit->written_record_count.get(),
@@ -81,11 +88,8 @@ void add_telemetry_status(const NodeStatistics& statistics, metrics::NodeStatus&
                     .write_errors = audit->write_error_count.get(),
                     .gaps = audit->gap_count.get()};
   }
-  if (const audit::IpfixStatistics* ipfix = statistics.ipfix) {
-    status.ipfix = {.sent_events = ipfix->sent_event_count.get(),
-                    .dropped_events = ipfix->dropped_event_count.get(),
-                    .errors = ipfix->error_count.get()};
-  }
+  status.ipfix = describe_export(statistics.ipfix);
+  status.syslog = describe_export(statistics.syslog);
 }
 
 }  // namespace

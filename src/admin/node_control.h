@@ -2,7 +2,7 @@
 #pragma once
 
 #include "audit/audit_trail.h"
-#include "audit/ipfix_exporter.h"
+#include "audit/event_exporter.h"
 #include "config/config.h"
 #include "datapath/worker_pool.h"
 #include "group/member_status.h"
@@ -24,8 +24,9 @@ struct NodeStatistics {
   std::optional<double> snapshot_age_s;  // Of the last snapshot written to disk.
   std::string disk_error;
   std::int64_t wall_clock_offset_ms = 0;
-  const audit::AuditStatistics* audit = nullptr;  // Null if the audit trail is disabled.
-  const audit::IpfixStatistics* ipfix = nullptr;  // Null without a collector.
+  const audit::AuditStatistics* audit = nullptr;   // Null if the audit trail is disabled.
+  const audit::ExportStatistics* ipfix = nullptr;  // These two are null without a collector.
+  const audit::ExportStatistics* syslog = nullptr;
 };
 
 // Any thread may call its functions.

@@ -7,10 +7,13 @@
 #include <stdexcept>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/errors.h"
 
 namespace ftnat::audit {
 namespace {
+
+constexpr MonotonicNs kUdpTemplateIntervalNs = 10 * kSecondNs;
 
 // The template identifiers. libfixbuf converts from the internal template to each of the others.
 enum TemplateId : std::uint16_t {
@@ -133,7 +136,8 @@ struct IpfixEncoder::Session {
   }
 };
 
-IpfixEncoder::IpfixEncoder(std::uint32_t observation_domain) : session_(std::make_unique<Session>()) {
+IpfixEncoder::IpfixEncoder(config::ExportTransport transport, std::uint32_t observation_domain)
+    : transport_(transport), session_(std::make_unique<Session>()) {
   fbSessionSetDomain(session_->session, observation_domain);
   for (int id = kBlock; id <= kInternal; ++id) session_->add_template(static_cast<TemplateId>(id));
   session_->buffer.reset(fBufAllocForExport(session_->session, session_->exporter));
@@ -142,14 +146,15 @@ IpfixEncoder::IpfixEncoder(std::uint32_t observation_domain) : session_(std::mak
 
 IpfixEncoder::~IpfixEncoder() = default;
 
-Bytes IpfixEncoder::encode_templates() {
-  session_->check_result(fbSessionExportTemplates(session_->session, &session_->error));
-  return session_->emit_message();
-}
-
 // The buffer's automatic mode emits a message by itself only when it is full, which kMaxEventCount prevents.
-Bytes IpfixEncoder::encode_events(std::span<const ExportedEvent> events) {
+void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) {
   FTNAT_ASSERT(events.size() <= kMaxEventCount);
+  if (const MonotonicNs now_ns = get_monotonic_ns(); now_ns >= next_template_ns_) {
+    session_->check_result(fbSessionExportTemplates(session_->session, &session_->error));
+    send_message(session_->emit_message());
+    next_template_ns_ = transport_ == config::ExportTransport::kUdp ? now_ns + kUdpTemplateIntervalNs
+                                                                    : MonotonicNs{INT64_MAX};
+  }
   for (const ExportedEvent& event : events) {
     const EventType type = get_event_type(event);
     Record record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms.get_value()),
@@ -168,7 +173,7 @@ Bytes IpfixEncoder::encode_events(std::span<const ExportedEvent> events) {
     session_->check_result(
         fBufAppend(buffer, reinterpret_cast<std::uint8_t*>(&record), sizeof record, &session_->error));
   }
-  return session_->emit_message();
+  send_message(session_->emit_message());
 }
 
 }  // namespace ftnat::audit

@@ -3,26 +3,24 @@
 
 #include <memory>
 
-#include "audit/exported_event.h"
+#include "audit/event_encoder.h"
+#include "config/config.h"
 
 namespace ftnat::audit {
 
-// One transport session.
-class IpfixEncoder {
+class IpfixEncoder : public EventEncoder {
  public:
-  // A message of this many events fits into a datagram at MTU 1500.
-  static constexpr std::size_t kMaxEventCount = 32;
+  IpfixEncoder(config::ExportTransport transport, std::uint32_t observation_domain);
+  ~IpfixEncoder() override;
 
-  explicit IpfixEncoder(std::uint32_t observation_domain);
-  ~IpfixEncoder();
-
-  // Each returns one message, which is valid until the next call.
-  Bytes encode_templates();
-  Bytes encode_events(std::span<const ExportedEvent> events);
+  // Sends the templates first: once over TCP, and periodically over UDP.
+  void encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) override;
 
  private:
   struct Session;
+  const config::ExportTransport transport_;
   std::unique_ptr<Session> session_;
+  MonotonicNs next_template_ns_ = 0;
 };
 
 }  // namespace ftnat::audit

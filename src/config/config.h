@@ -17,7 +17,7 @@ constexpr std::uint32_t kMaxWorkerCount = 64;
 enum class OutputCommit : std::uint8_t { kAll, kDependency };
 enum class Standby : std::uint8_t { kCold, kHot };
 enum class PortKind : std::uint8_t { kRing, kTunnel, kXdp };
-enum class IpfixTransport : std::uint8_t { kTcp, kUdp };
+enum class ExportTransport : std::uint8_t { kTcp, kUdp };
 
 // [replication]
 struct ReplicationConfig {
@@ -66,9 +66,11 @@ struct GatewayConfig {
 struct TelemetryConfig {
   bool is_audit_enabled = true;
   double audit_retention_days = 180;
-  std::string ipfix_collector;  // "host:port". Empty: no export.
-  IpfixTransport ipfix_transport = IpfixTransport::kTcp;
+  std::vector<std::string> ipfix_collectors;  // Each is "host:port".
+  ExportTransport ipfix_transport = ExportTransport::kTcp;
   std::uint32_t ipfix_observation_domain = 1;
+  std::vector<std::string> syslog_collectors;
+  ExportTransport syslog_transport = ExportTransport::kTcp;
 };
 
 // One [[node]].

@@ -55,13 +55,25 @@ void bind_gateway(TomlTable& table, GatewayConfig& gateway) {
   table.bind_list("cpus", gateway.cpus, make_integer_type<int>(0, CPU_SETSIZE - 1));
 }
 
+void bind_collectors(TomlTable& table, const std::string& format, std::vector<std::string>& collectors,
+                     ExportTransport& transport) {
+  constexpr std::size_t kMaxCollectorCount = 4;
+  const std::string key = format + "_collector";
+  table.bind_list(key, collectors, make_host_port_type(true));
+  std::erase(collectors, "");
+  if (collectors.size() > kMaxCollectorCount)
+    table.reject(
+        key, fmt::format("expected at most {} collectors, found {}", kMaxCollectorCount, collectors.size()));
+  table.bind_enum(format + "_transport", transport,
+                  {{"tcp", ExportTransport::kTcp}, {"udp", ExportTransport::kUdp}});
+}
+
 void bind_telemetry(TomlTable& table, TelemetryConfig& telemetry) {
   table.bind_bool("audit", telemetry.is_audit_enabled);
   table.bind_number("audit_retention_days", telemetry.audit_retention_days, 0.00001, 36'500);
-  table.bind("ipfix_collector", telemetry.ipfix_collector, make_host_port_type(true));
-  table.bind_enum("ipfix_transport", telemetry.ipfix_transport,
-                  {{"tcp", IpfixTransport::kTcp}, {"udp", IpfixTransport::kUdp}});
+  bind_collectors(table, "ipfix", telemetry.ipfix_collectors, telemetry.ipfix_transport);
   table.bind_integer("ipfix_observation_domain", telemetry.ipfix_observation_domain, 0, UINT32_MAX);
+  bind_collectors(table, "syslog", telemetry.syslog_collectors, telemetry.syslog_transport);
 }
 
 }  // namespace

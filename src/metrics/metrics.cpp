@@ -90,6 +90,12 @@ void add_packet_metrics(MetricList& list, const NodeStatus& status) {
                     "First packets that a rule matched.");
 }
 
+void add_export_metrics(MetricList& list, const std::string& format, const ExportStatus& status) {
+  list.add_value(format + "_events_total", status.sent_events, "Events sent, summed over the collectors.");
+  list.add_value(format + "_dropped_events_total", status.dropped_events, "Events that were never sent.");
+  list.add_value(format + "_errors_total", status.errors, "Failed connections to a collector.");
+}
+
 void add_audit_metrics(MetricList& list, const NodeStatus& status) {
   list.add_value("wall_clock_offset_seconds", status.wall_clock_offset_ms * 1e-3,
                  "Own wall clock minus the group's time.");
@@ -100,11 +106,8 @@ void add_audit_metrics(MetricList& list, const NodeStatus& status) {
     list.add_value("audit_write_errors_total", audit->write_errors, "Failed writes of the audit trail.");
     list.add_value("audit_gaps", audit->gaps, "Gaps in the audit trail that no peer has filled yet.");
   }
-  if (const auto& ipfix = status.ipfix) {
-    list.add_value("ipfix_events_total", ipfix->sent_events, "Events sent to the collector.");
-    list.add_value("ipfix_dropped_events_total", ipfix->dropped_events, "Events that were never sent.");
-    list.add_value("ipfix_errors_total", ipfix->errors, "Failed connections to the collector.");
-  }
+  if (status.ipfix) add_export_metrics(list, "ipfix", *status.ipfix);
+  if (status.syslog) add_export_metrics(list, "syslog", *status.syslog);
 }
 
 void add_replica_metrics(MetricList& list, const NodeStatus& status) {

@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryLocation, name, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, addresses, total_blocks, used_blocks, spare_blocks,
                                    draining_addresses, draining_blocks, recovery_quarantine_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditStatus, written_records, dropped_records, write_errors, gaps)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IpfixStatus, sent_events, dropped_events, errors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportStatus, sent_events, dropped_events, errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch, is_serving, can_take_over,
                                    is_protected, reason, peers, takeover_count, last_batch, table_entries,
                                    table_capacity, resident_bytes, log_bytes, replay_debt_bytes,
@@ -50,6 +50,7 @@ void visit_optional_members(auto& status, const auto& visit) {
   visit("firewall_hits", status.firewall_hits);
   visit("audit", status.audit);
   visit("ipfix", status.ipfix);
+  visit("syslog", status.syslog);
 }
 
 }  // namespace

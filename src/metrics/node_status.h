@@ -43,7 +43,7 @@ struct AuditStatus {
   std::uint64_t gaps = 0;
 };
 
-struct IpfixStatus {
+struct ExportStatus {
   std::uint64_t sent_events = 0;
   std::uint64_t dropped_events = 0;
   std::uint64_t errors = 0;
@@ -93,7 +93,8 @@ struct NodeStatus : CommonStatus {
   std::optional<PoolStatus> pool;            // On the primary.
   std::optional<NamedCounts> firewall_hits;  // On the primary. By index, for the rules that have matched.
   std::optional<AuditStatus> audit;          // If enabled.
-  std::optional<IpfixStatus> ipfix;          // If enabled.
+  std::optional<ExportStatus> ipfix;         // If enabled.
+  std::optional<ExportStatus> syslog;        // If enabled.
 };
 
 void to_json(nlohmann::json& json, const NodeStatus& status);

@@ -94,7 +94,7 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock)),
-      ipfix_exporter_(audit::create_ipfix_exporter(config.telemetry)),
+      event_exporter_(audit::create_event_exporter(config.telemetry)),
       components_(config, self, prepare_environment(config, self)) {}
 
 void Node::join_group(bool bootstrap) {
@@ -110,7 +110,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .port = port_,
       .files = *files_,
       .audit_sink = audit_trail_.get(),
-      .ipfix_exporter = ipfix_exporter_.get(),
+      .event_exporter = event_exporter_.get(),
       .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),
       // Before the tables are committed, so that a migration has their memory.
       .migrated_wall_time_ms = storage::migrate_node_state(
@@ -170,7 +170,8 @@ admin::NodeStatistics Node::get_statistics() const {
       .disk_error = components_.disk_writer.get_error(),
       .wall_clock_offset_ms = network_->get_own_offset_ms(),
       .audit = audit_trail_ ? &audit_trail_->get_statistics() : nullptr,
-      .ipfix = ipfix_exporter_ ? &ipfix_exporter_->get_statistics() : nullptr};
+      .ipfix = event_exporter_ ? event_exporter_->get_ipfix_statistics() : nullptr,
+      .syslog = event_exporter_ ? event_exporter_->get_syslog_statistics() : nullptr};
   if (const MonotonicNs time_ns = components_.disk_writer.get_last_snapshot_ns(); time_ns != 0)
     statistics.snapshot_age_s = convert_to_s(get_monotonic_ns() - time_ns);
   return statistics;

@@ -4,7 +4,7 @@
 #include "admin/node_control.h"
 #include "audit/audit_trail.h"
 #include "audit/backfill_server.h"
-#include "audit/ipfix_exporter.h"
+#include "audit/event_exporter.h"
 #include "base/file_descriptor.h"
 #include "node/node_threads.h"
 #include "node/run_node.h"
@@ -56,7 +56,7 @@ class Node final : public admin::NodeControl {
   const std::unique_ptr<peer::ClockExchange> network_;
   const port::TrafficPort port_;
   const std::unique_ptr<audit::AuditTrail> audit_trail_;
-  const std::unique_ptr<audit::IpfixExporter> ipfix_exporter_;
+  const std::unique_ptr<audit::EventExporter> event_exporter_;
   audit::BackfillServer backfill_server_{audit_trail_.get()};
   std::mutex admin_channel_mutex_;
   transfer::BulkServer::Handler admin_channel_handler_ GUARDED_BY(admin_channel_mutex_);

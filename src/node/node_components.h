@@ -33,7 +33,7 @@ struct NodeEnvironment {
   recovery::FileSystem& files;
   nat::HashKey hash_key{};                         // Of the port hash, if this node starts a new group.
   audit::AuditSink* audit_sink = nullptr;          // Null if disabled.
-  audit::IpfixExporter* ipfix_exporter = nullptr;  // Null if disabled.
+  audit::EventExporter* event_exporter = nullptr;  // Null if disabled.
   transfer::BulkServer::Handler dispatch_bulk_request;
   WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
   // See ReplayDriver::Options.

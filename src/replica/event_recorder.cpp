@@ -3,8 +3,8 @@
 namespace ftnat::replica {
 
 EventRecorder::EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink,
-                             audit::IpfixExporter* ipfix_exporter, WallTimeMs last_wall_time_ms)
-    : rows_(rows), audit_sink_(audit_sink), ipfix_exporter_(ipfix_exporter) {
+                             audit::EventExporter* event_exporter, WallTimeMs last_wall_time_ms)
+    : rows_(rows), audit_sink_(audit_sink), event_exporter_(event_exporter) {
   last_wall_time_ms_.set(last_wall_time_ms);
 }
 
@@ -12,7 +12,7 @@ void EventRecorder::record_batch(log::BatchView batch) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kPolicy) last_policy_batch_ = header.position.batch;
   record_held_batches(header);
-  if (audit_sink_ == nullptr && ipfix_exporter_ == nullptr) return;
+  if (audit_sink_ == nullptr && event_exporter_ == nullptr) return;
   events_.clear();
   nat::extract_events(batch, events_);
   report_events(header, events_);
@@ -25,8 +25,8 @@ void EventRecorder::record_held_batches(const log::BatchHeader& header) {
 
 void EventRecorder::report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events) {
   if (audit_sink_ != nullptr) audit_sink_->append(header, events);
-  if (ipfix_exporter_ != nullptr)
-    ipfix_exporter_->append(header.group_time_ms, events,
+  if (event_exporter_ != nullptr)
+    event_exporter_->append(header.group_time_ms, events,
                             events.empty() ? audit::QuotaLimits() : get_quota_limits());
 }
 
@@ -59,7 +59,7 @@ void EventRecorder::identify_group(bool is_from_disk) {
 }
 
 void EventRecorder::set_primary(bool is_primary) {
-  if (ipfix_exporter_ != nullptr) ipfix_exporter_->set_primary(is_primary);
+  if (event_exporter_ != nullptr) event_exporter_->set_primary(is_primary);
 }
 
 }  // namespace ftnat::replica

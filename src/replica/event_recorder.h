@@ -1,10 +1,9 @@
-// Extracts the NAT events of each committed batch, and reports them to the audit trail and the IPFIX
-// exporter.
+// Extracts the NAT events of each committed batch, and reports them to the audit trail and the exporter.
 #pragma once
 
 #include "audit/audit_cursor.h"
 #include "audit/audit_sink.h"
-#include "audit/ipfix_exporter.h"
+#include "audit/event_exporter.h"
 #include "nat/state/state.h"
 
 namespace ftnat::replica {
@@ -12,8 +11,8 @@ namespace ftnat::replica {
 // One thread at a time calls the functions that are not const.
 class EventRecorder {
  public:
-  // audit_sink and ipfix_exporter are null if disabled. get_last_wall_time_ms() starts at last_wall_time_ms.
-  EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink, audit::IpfixExporter* ipfix_exporter,
+  // audit_sink and event_exporter are null if disabled. get_last_wall_time_ms() starts at last_wall_time_ms.
+  EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink, audit::EventExporter* event_exporter,
                 WallTimeMs last_wall_time_ms = 0);
 
   // `batch` is committed, and follows the last one or the position of skip_to().
@@ -26,7 +25,7 @@ class EventRecorder {
   void skip_to(LogPosition position, bool is_from_disk = false);
   // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy.
   void identify_group(bool is_from_disk);
-  // Only the primary exports to the IPFIX collector.
+  // Only the primary exports to the collectors.
   void set_primary(bool is_primary);
 
   // To save it with a snapshot, and to restore it before the first skip_to().
@@ -42,7 +41,7 @@ class EventRecorder {
 
   const nat::NatState& rows_;
   audit::AuditSink* const audit_sink_;
-  audit::IpfixExporter* const ipfix_exporter_;
+  audit::EventExporter* const event_exporter_;
   audit::AuditCursor cursor_;
   std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
   Relaxed<WallTimeMs> last_wall_time_ms_;

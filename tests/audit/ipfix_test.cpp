@@ -3,7 +3,7 @@
 
 #include <regex>
 
-#include "audit/ipfix_exporter.h"
+#include "audit/event_exporter.h"
 #include "base/child_process.h"
 #include "base/files.h"
 #include "tests/base/free_port.h"
@@ -42,7 +42,7 @@ class IpfixTest : public testing::Test {
 
   Endpoint address_ = resolve_endpoint(find_free_address()).value();
   FileDescriptor listener_ = create_bound_socket(SOCK_STREAM, address_);
-  config::TelemetryConfig config_{.ipfix_collector = to_string(address_)};
+  config::TelemetryConfig config_{.ipfix_collectors = {to_string(address_)}};
 };
 
 TEST_F(IpfixTest, EveryEventKindDecodes) {
@@ -51,13 +51,13 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
   for (int kind = 1; kind <= 7; ++kind)
     events.push_back(make_event(static_cast<nat::NatEventKind>(kind), 1024));
   {
-    IpfixExporter exporter(config_);
+    EventExporter exporter(config_);
     exporter.set_primary(true);
     exporter.append(
         0, events,
         {.max_connections = 900, .max_ports_per_subscriber = 80, .max_connections_per_subscriber = 7});
     ASSERT_TRUE(
-        wait_until([&] { return exporter.get_statistics().sent_event_count.get() == events.size(); }));
+        wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == events.size(); }));
   }
   const std::string text = decode_connection();
   const std::string start =
@@ -77,14 +77,14 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
 
 TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
   {
-    IpfixExporter exporter(config_);
+    EventExporter exporter(config_);
     exporter.append(0, std::array{make_event(nat::NatEventKind::kPortsAllocated, 1111)});
-    exporter.append(IpfixExporter::kWindowMs,
+    exporter.append(CollectorSender::kWindowMs,
                     std::array{make_event(nat::NatEventKind::kPortsAllocated, 2222)});
     exporter.set_primary(true);
-    ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() == 1; }));
+    ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == 1; }));
     close(accept(listener_.get(), nullptr, nullptr));
-    ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() == 2; }));
+    ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == 2; }));
   }
   EXPECT_THAT(decode_connection(),
               testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
@@ -92,12 +92,12 @@ TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
 
 TEST_F(IpfixTest, SpareBlocksAreNotExported) {
   {
-    IpfixExporter exporter(config_);
+    EventExporter exporter(config_);
     exporter.append(0, std::array{make_event(nat::NatEventKind::kPortsReserved, 1111),
                                   make_event(nat::NatEventKind::kReservationEnded, 1111),
                                   make_event(nat::NatEventKind::kPortsAllocated, 2222)});
     exporter.set_primary(true);
-    ASSERT_TRUE(wait_until([&] { return exporter.get_statistics().sent_event_count.get() != 0; }));
+    ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count != 0; }));
   }
   EXPECT_THAT(decode_connection(),
               testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
@@ -113,13 +113,12 @@ TEST_F(IpfixTest, BurstOfABootstrapIsSentWhole) {
     for (std::vector<char> buffer(1 << 16); recv(connection.get(), buffer.data(), buffer.size(), 0) > 0;) {
     }
   });
-  IpfixExporter exporter(config_);
+  EventExporter exporter(config_);
   exporter.set_primary(true);
   for (std::size_t batch = 0; batch < kBatchCount; ++batch) exporter.append(GroupTimeMs{batch}, events);
-  const IpfixStatistics& statistics = exporter.get_statistics();
-  EXPECT_TRUE(
-      wait_until([&] { return statistics.sent_event_count.get() == kBatchCount * events.size(); }, 200));
-  EXPECT_EQ(statistics.dropped_event_count.get(), 0U);
+  const ExportStatistics& statistics = *exporter.get_ipfix_statistics();
+  EXPECT_TRUE(wait_until([&] { return statistics.sent_event_count == kBatchCount * events.size(); }, 200));
+  EXPECT_EQ(statistics.dropped_event_count, 0U);
 }
 
 }  // namespace

@@ -97,5 +97,20 @@ TEST(Config, AcceptsBomAndCrlfAndNamesOtherEncodings) {
   EXPECT_THAT(get_error("[nat]\r"), HasSubstr("lines end in CR"));
 }
 
+TEST(CollectorKeys, TakeAnEmptyStringOneAddressOrUpToFour) {
+  const auto parse_collectors = [](const std::string& value) {
+    return parse_config(
+               "nat = {inside_prefixes = '10.0.0.0/24', external_prefixes = '203.0.113.0/24'}\n"
+               "telemetry.ipfix_collector = " +
+                   value,
+               "ftnat.toml")
+        .telemetry.ipfix_collectors;
+  };
+  EXPECT_THAT(parse_collectors("''"), testing::IsEmpty());
+  EXPECT_THAT(parse_collectors("'a:1'"), testing::ElementsAre("a:1"));
+  EXPECT_THAT(parse_collectors("['a:1', 'a:2', 'a:3', 'a:4']"), testing::SizeIs(4));
+  EXPECT_THROW(parse_collectors("['a:1', 'a:2', 'a:3', 'a:4', 'a:5']"), InputError);
+}
+
 }  // namespace
 }  // namespace ftnat::config

@@ -26,11 +26,12 @@ const json kPrimaryStatus = R"({
   "pool": {"addresses": 25, "total_blocks": 26, "used_blocks": 27, "spare_blocks": 28,
            "draining_addresses": 29, "draining_blocks": 30, "recovery_quarantine_s": 31.5},
   "audit": {"written_records": 32, "dropped_records": 33, "write_errors": 34, "gaps": 35},
-  "ipfix": {"sent_events": 36, "dropped_events": 37, "errors": 38}})"_json;
+  "ipfix": {"sent_events": 36, "dropped_events": 37, "errors": 38},
+  "syslog": {"sent_events": 39, "dropped_events": 40, "errors": 41}})"_json;
 
 json make_waiting_status() {
   json status = kPrimaryStatus;
-  for (const char* key : {"primary", "firewall_hits", "pool", "audit", "ipfix"}) status.erase(key);
+  for (const char* key : {"primary", "firewall_hits", "pool", "audit", "ipfix", "syslog"}) status.erase(key);
   status.update({{"role", "waiting"}, {"snapshot_age_s", nullptr}});
   return status;
 }
@@ -99,13 +100,16 @@ ftnat_audit_gaps 35
 ftnat_ipfix_events_total 36
 ftnat_ipfix_dropped_events_total 37
 ftnat_ipfix_errors_total 38
+ftnat_syslog_events_total 39
+ftnat_syslog_dropped_events_total 40
+ftnat_syslog_errors_total 41
 ftnat_replica_lag_batches{peer="b"} 6
 )");
 }
 
 TEST(Metrics, EmptyMembersHaveNoSample) {
   EXPECT_THAT(format_samples(make_waiting_status()),
-              Not(testing::ContainsRegex("pool|firewall|audit|ipfix|snapshot_age|replica_lag")));
+              Not(testing::ContainsRegex("pool|firewall|audit|ipfix|syslog|snapshot_age|replica_lag")));
 }
 
 }  // namespace

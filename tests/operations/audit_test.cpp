@@ -187,7 +187,7 @@ class OperationsAudit : public RunningGroup {
 TEST_F(OperationsAudit, LookupAndIpfixAreRightAfterTwoCrashes) {
   const Endpoint collector_address = resolve_endpoint(find_free_address()).value();
   const TemporaryDirectory ipfix_directory;
-  config_.telemetry.ipfix_collector = to_string(collector_address);
+  config_.telemetry.ipfix_collectors = {to_string(collector_address)};
   {
     const std::jthread collector(collect_ipfix, collector_address, ipfix_directory.get_path());
     start_group();

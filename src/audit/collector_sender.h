@@ -1,4 +1,4 @@
-// Sends the committed events to an IPFIX collector, at least once across a takeover.
+// Sends the committed events to one collector, at least once across a takeover.
 //
 // Every node keeps a window of recent events. The primary sends them; a node that becomes primary, or whose
 // connection fails, sends its whole window again, since it cannot know what has arrived.
@@ -8,30 +8,36 @@
 #include <mutex>
 #include <vector>
 
-#include "audit/exported_event.h"
+#include "audit/event_encoder.h"
 #include "base/threads.h"
 #include "config/config.h"
 
 namespace ftnat::audit {
 
-struct IpfixStatistics {
-  Counter sent_event_count;
-  Counter dropped_event_count;  // Left the primary's full window before they were sent.
-  Counter error_count;
+// Several senders add to these.
+struct ExportStatistics {
+  std::atomic<std::uint64_t> sent_event_count;
+  std::atomic<std::uint64_t> dropped_event_count;  // Left the primary's full window before they were sent.
+  std::atomic<std::uint64_t> error_count;
 };
 
-class IpfixExporter {
+struct ExportFormat {
+  std::string name;  // For log messages.
+  config::ExportTransport transport;
+  std::function<std::unique_ptr<EventEncoder>()> create_encoder;  // Called for each connection.
+};
+
+class CollectorSender {
  public:
   static constexpr std::size_t kMaxWindowEventCount = std::size_t{1} << 22;
   static constexpr GroupTimeMs kWindowMs = 60'000;
 
-  // Starts a thread.
-  explicit IpfixExporter(config::TelemetryConfig config);
+  // Starts a thread. `collector` is "host:port".
+  CollectorSender(std::string collector, ExportFormat format, ExportStatistics& statistics);
 
   void set_primary(bool is_primary);
-  // One thread reports each committed batch's events, on every node. It never waits for the network.
-  void append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events, const QuotaLimits& limits = {});
-  [[nodiscard]] const IpfixStatistics& get_statistics() const { return statistics_; }
+  void append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events, const QuotaLimits& limits);
+  void request_stop() { thread_.request_stop(); }
 
  private:
   struct Entry {
@@ -44,8 +50,9 @@ class IpfixExporter {
   bool has_due_events();
   std::vector<ExportedEvent> take_events();
 
-  const config::TelemetryConfig config_;
-  IpfixStatistics statistics_;
+  const std::string collector_;
+  const ExportFormat format_;
+  ExportStatistics& statistics_;
 
   std::mutex mutex_;
   std::deque<Entry> window_;
@@ -56,8 +63,5 @@ class IpfixExporter {
 
   std::jthread thread_;
 };
-
-// Null if no collector is configured.
-std::unique_ptr<IpfixExporter> create_ipfix_exporter(const config::TelemetryConfig& config);
 
 }  // namespace ftnat::audit

@@ -1,0 +1,84 @@
+#include "audit/syslog_encoder.h"
+
+#include <fmt/format.h>
+#include <sys/utsname.h>
+
+#include <algorithm>
+
+#include "audit/wall_time.h"
+#include "base/errors.h"
+
+namespace ftnat::audit {
+namespace {
+
+// PRI is 8 * facility + severity.
+constexpr int kLocal0Informational = 8 * 16 + 6;
+constexpr int kLocal0Warning = 8 * 16 + 4;
+
+// HOSTNAME is printable ASCII without spaces, or the nil value.
+std::string read_syslog_host_name() {
+  utsname system{};
+  check_system_call(uname(&system), "uname");
+  const std::string name = system.nodename;
+  const auto is_printable = [](char character) { return character > ' ' && character <= '~'; };
+  return !name.empty() && std::ranges::all_of(name, is_printable) ? name : "-";
+}
+
+std::string_view get_message_id(const nat::NatEvent& event) {
+  const bool is_block = event.protocol == packet::Protocol::kNone;
+  switch (event.kind) {
+    case nat::NatEventKind::kPortsAllocated:
+      return is_block ? "BLOCK_ALLOCATED" : "MAPPING_ADDED";
+    case nat::NatEventKind::kPortsReleased:
+      return is_block ? "BLOCK_RELEASED" : "MAPPING_REMOVED";
+    case nat::NatEventKind::kPoolExhausted:
+      return "POOL_EXHAUSTED";
+    case nat::NatEventKind::kAddressExhausted:
+      return "ADDRESS_EXHAUSTED";
+    case nat::NatEventKind::kPortQuotaExceeded:
+      return "PORT_QUOTA";
+    case nat::NatEventKind::kConnectionQuotaExceeded:
+      return "CONNECTION_QUOTA";
+    default:
+      break;
+  }
+  FTNAT_ASSERT(event.kind == nat::NatEventKind::kTableFull);
+  return "TABLE_FULL";
+}
+
+std::string format_syslog_message(const ExportedEvent& event, std::string_view host_name) {
+  const bool has_ports = nat::is_port_event(event.kind);
+  std::string message =
+      fmt::format("<{}>1 {} {} ftnat - {} - subscriber={}", has_ports ? kLocal0Informational : kLocal0Warning,
+                  format_wall_time(event.wall_time_ms), host_name, get_message_id(event),
+                  to_string(event.inside_address));
+  if (event.external_address.value != 0) message += " external_address=" + to_string(event.external_address);
+  if (has_ports) message += fmt::format(" first_port={} last_port={}", event.first_port, event.last_port);
+  if (event.protocol != packet::Protocol::kNone)
+    message += fmt::format(" protocol={}", packet::get_name(event.protocol));
+  if (event.limit != 0) message += fmt::format(" limit={}", event.limit);
+  return message;
+}
+
+}  // namespace
+
+SyslogEncoder::SyslogEncoder(config::ExportTransport transport)
+    : transport_(transport), host_name_(read_syslog_host_name()) {}
+
+void SyslogEncoder::encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) {
+  const auto send_text = [&](std::string_view text) {
+    send_message({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+  };
+  std::string frames;
+  for (const ExportedEvent& event : events) {
+    const std::string message = format_syslog_message(event, host_name_);
+    if (transport_ == config::ExportTransport::kUdp) {
+      send_text(message);  // RFC 5426: one message in each datagram.
+    } else {
+      frames += fmt::format("{} {}", message.size(), message);  // RFC 6587: octet counting.
+    }
+  }
+  if (!frames.empty()) send_text(frames);
+}
+
+}  // namespace ftnat::audit

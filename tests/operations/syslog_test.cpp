@@ -1,0 +1,74 @@
+#include "tests/audit/rsyslog_collector.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+class OperationsSyslog : public RunningGroup {
+ protected:
+  // Each subscriber's first packet allocates a block.
+  void allocate_blocks(std::uint32_t first_subscriber) {
+    const std::vector<Datagram> requests = make_requests(first_subscriber, 200);
+    const std::size_t expected_count = expected_messages_.size() + requests.size();
+    const auto send_requests = [&] {
+      for (const auto& [index, datagram] : send_datagrams(requests, Side::kInside, 200)) {
+        expected_messages_.insert(
+            fmt::format("BLOCK_ALLOCATED subscriber={} external_address={} first_port={} last_port={}",
+                        to_string(requests[index].source.address), to_string(datagram.source.address),
+                        datagram.source.port & ~63, datagram.source.port | 63));
+      }
+      return expected_messages_.size() == expected_count;
+    };
+    ASSERT_TRUE(wait_until(send_requests, 30));
+  }
+
+  [[nodiscard]] std::set<std::string> find_missing_messages(const RsyslogCollector& collector) const {
+    constexpr std::string_view kApplicationName = " ftnat ";
+    std::set<std::string> missing_messages = expected_messages_;
+    for (const std::string& record : collector.read_records())
+      missing_messages.erase(record.substr(record.find(kApplicationName) + kApplicationName.size()));
+    return missing_messages;
+  }
+
+  std::set<std::string> expected_messages_;
+};
+
+TEST_F(OperationsSyslog, EveryCollectorHasEveryRecordAfterACrash) {
+  const RsyslogCollector collector;
+  const HostPort late_address = find_free_address();
+  config_.telemetry.syslog_collectors = {to_string(late_address), collector.get_address()};
+  config_.nat.max_connections_per_subscriber = 1;
+  start_group();
+  allocate_blocks(0);
+  // An election can discard a refusal's event, and each subscriber's events are rate-limited.
+  std::uint32_t attempt_count = 0;
+  const auto exceed_quota = [&] {
+    send_datagrams({{make_requests(attempt_count++ % 200, 1)[0].source, {kServer.address, 80}}},
+                   Side::kInside, 20);
+    return testing::Value(collector.read_records(),
+                          testing::Contains(testing::ContainsRegex("CONNECTION_QUOTA .* limit=1$")));
+  };
+  ASSERT_TRUE(wait_until(exceed_quota, 30)) << "an unreachable collector must not block another";
+
+  const NodeIndex primary = wait_until_protected();
+  allocate_blocks(200);
+  nodes_[primary].reset();
+  // This collector has received nothing from the crashed node.
+  const RsyslogCollector late_collector(late_address);
+  allocate_blocks(400);
+  for (const RsyslogCollector* receiver : {&collector, &late_collector}) {
+    wait_until([&] { return find_missing_messages(*receiver).empty(); }, 30);
+    EXPECT_THAT(find_missing_messages(*receiver), testing::IsEmpty());
+  }
+  EXPECT_TRUE(wait_until([&] {
+    std::uint64_t sent_count = 0;
+    for (const config::NodeConfig& node : config_.nodes) {
+      if (const auto status = admin::try_get_node_status(node.admin_socket))
+        sent_count += status->syslog.value().sent_events;
+    }
+    return sent_count >= expected_messages_.size();
+  }));
+}
+
+}  // namespace
+}  // namespace ftnat
