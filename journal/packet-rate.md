@@ -60,6 +60,7 @@ returns to a rate that has failed.
 | Bench: bursts above 2.5 Mpps for each worker | On B, 14.6 to 16.8 Mpps, together with cheaper transactions. On A it showed no gain |
 | Generator: no branch on a packet's direction or protocol | 4% |
 | Generator: bindings are prefetched in one loop | 12% with one new connection in six packets |
+| Generator: packets that became due during its own pause wait longer for room | After a SIGSTOP of 200 ms, 0 packets lost instead of 55,976 |
 | Compiled format strings for addresses | A line of `ftnat connections`: about 800 to 340 ns, in a copy of that code. A listing of 20M was not timed again |
 
 ## What failed
@@ -87,4 +88,6 @@ Even without them, 4.9 Mpps for each worker would miss the target. Untried: sort
 instructions for parsing and rewriting, which are a third of the steady path.
 
 With `"spread"` the link threads spend over 40% of their time in TCP sends. With one worker, the primary's also runs every state change, so equal shares of the traffic cannot give three times the rate.
-The 0.21 cores of an idle node were not profiled.
+
+At 5 packets a second, with the bench polling its status, the primary took 0.20 cores against 0.16 for 0.2.0, in one run each on A. The difference is the link thread, 0.11 against 0.07, whose
+largest cost is sleeping and waking. It now sends a heartbeat every 0.5 ms.
