@@ -28,12 +28,13 @@ struct AuditFile {
   std::string error;  // Describes `defect`.
 };
 
-// The records to read: those whose external address is from `first` to `last`, and that cover `port` if it is
-// set.
+// The records to read: those whose external address is from `first` to `last`, and that match `port` and
+// `subscriber` if they are set.
 struct AddressFilter {
   Ipv4Address first;
   Ipv4Address last;
   std::optional<std::uint16_t> port;
+  std::optional<Ipv4Address> subscriber;
 };
 constexpr AddressFilter kAllAddresses{{0}, {UINT32_MAX}};
 constexpr AddressFilter kNoAddresses{{1}, {0}};

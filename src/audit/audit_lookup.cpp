@@ -9,6 +9,13 @@
 namespace ftnat::audit {
 namespace {
 
+// The files of one group: the current one or an archive.
+struct GroupTrail {
+  AuditGroup group;
+  std::vector<AuditFile> files;  // Only those with records that the query needs.
+  std::vector<AuditHistory> histories;
+};
+
 // The answer of one history.
 struct Answer {
   LookupResult result;
@@ -46,12 +53,13 @@ void copy_releases(const std::vector<Holding>& sources, std::vector<Holding>& ho
   }
 }
 
-LookupResult combine_answers(const std::vector<Answer>& answers, const WallTimeRange& time) {
+LookupResult combine_answers(const std::vector<Answer>& answers, const LookupQuery& query) {
+  const WallTimeRange& time = query.time;
   if (answers.empty()) return {.warnings = {"the audit trail is empty"}, .is_after_end = true};
   const Answer& best =
       *std::ranges::min_element(answers, {}, [&](const Answer& answer) { return get_rank(answer, time); });
   LookupResult result = best.result;
-  if (get_subscribers(result.holdings).size() > 1)
+  if (!query.is_listing() && get_subscribers(result.holdings).size() > 1)
     result.warnings.emplace_back("several subscribers match; a more exact time or a protocol may decide");
   for (const Answer& other : answers) {
     copy_releases(other.result.holdings, result.holdings);
@@ -59,6 +67,11 @@ LookupResult combine_answers(const std::vector<Answer>& answers, const WallTimeR
       result.warnings.push_back(
           "the trail from another bootstrap or saved state covers this time too; by it the holder was " +
           format_subscribers(other.result.holdings));
+    }
+    if (query.is_listing()) {
+      if (!best.result.warnings.empty() && other.extent.overlaps(time))
+        std::ranges::copy(other.result.holdings, std::back_inserter(result.holdings));
+      continue;
     }
     // A history that served while the best one did not supplies candidates.
     if (best.result.warnings.empty() || best.last_service_ms >= time.last_ms ||
@@ -72,9 +85,12 @@ LookupResult combine_answers(const std::vector<Answer>& answers, const WallTimeR
   return result;
 }
 
-// A defective file leaves a gap, so a subscriber is certain without it. "No subscriber" needs every file.
-void report_defects(const std::vector<AuditFile>& defective_files, LookupResult& result) {
-  if (defective_files.empty() || (result.warnings.empty() && !result.holdings.empty())) return;
+// A defective file leaves a gap, so a subscriber is certain without it. "No subscriber" and a listing need
+// every file.
+void report_defects(const std::vector<AuditFile>& defective_files, const LookupQuery& query,
+                    LookupResult& result) {
+  if (defective_files.empty() || (!query.is_listing() && result.warnings.empty() && !result.holdings.empty()))
+    return;
   const AuditFile& file = *std::ranges::max_element(defective_files, {}, &AuditFile::defect);
   result.has_unreadable_file = file.defect == FileDefect::kUnreadable;
   result.warnings.push_back(defective_files.size() == 1
@@ -83,25 +99,142 @@ void report_defects(const std::vector<AuditFile>& defective_files, LookupResult&
                                               defective_files.size() - 1));
 }
 
-}  // namespace
-
-LookupResult look_up_port(const std::filesystem::path& directory, const LookupQuery& query) {
-  const AddressFilter filter{query.external.address, query.external.address, query.external.port};
-  std::vector<Answer> answers;
-  std::vector<AuditFile> defective_files;
+// Adds to defective_files those that it lacks.
+std::vector<GroupTrail> read_trails(const std::filesystem::path& directory, const AddressFilter& filter,
+                                    std::vector<AuditFile>& defective_files) {
+  std::vector<GroupTrail> trails;
   for (const std::filesystem::path& path : list_group_directories(directory)) {
-    const std::vector<AuditFile> files = read_audit_directory(path, filter);
-    std::ranges::copy_if(files, std::back_inserter(defective_files),
-                         [](const AuditFile& file) { return file.defect != FileDefect::kNone; });
-    const AuditGroup group = read_group_label(path).value_or(AuditGroup());
-    for (AuditHistory& history : list_histories(compute_coverage(files))) {
-      const PortHistory port(files, std::move(history), group, query);
+    GroupTrail& trail = trails.emplace_back();
+    trail.files = read_audit_directory(path, filter);
+    for (const AuditFile& file : trail.files) {
+      if (file.defect != FileDefect::kNone &&
+          std::ranges::count(defective_files, file.path, &AuditFile::path) == 0)
+        defective_files.push_back(file);
+    }
+    trail.group = read_group_label(path).value_or(AuditGroup());
+    trail.histories = list_histories(compute_coverage(trail.files));
+    std::erase_if(trail.files, [](const AuditFile& file) { return file.records.empty(); });
+  }
+  return trails;
+}
+
+void visit_events(const std::vector<GroupTrail>& trails, const auto& visit_event) {
+  for (const GroupTrail& trail : trails) {
+    for (const AuditFile& file : trail.files) {
+      for (const AuditRecord& record : file.records) visit_event(record.event);
+    }
+  }
+}
+
+std::vector<AuditFile> select_port_records(const std::vector<AuditFile>& files, std::uint16_t port) {
+  std::vector<AuditFile> selected_files;
+  for (const AuditFile& file : files) {
+    std::vector<AuditRecord> records;
+    std::ranges::copy_if(file.records, std::back_inserter(records), [&](const AuditRecord& record) {
+      return record.event.first_port <= port && port <= record.event.last_port;
+    });
+    if (!records.empty()) selected_files.push_back({.spans = file.spans, .records = std::move(records)});
+  }
+  return selected_files;
+}
+
+// Answers for the port query.external, whatever the scope. `trails` has only records of its address.
+LookupResult find_port_holdings(const std::vector<GroupTrail>& trails, const LookupQuery& query) {
+  std::vector<Answer> answers;
+  for (const GroupTrail& trail : trails) {
+    const std::vector<AuditFile> files = select_port_records(trail.files, query.external.port);
+    for (const AuditHistory& history : trail.histories) {
+      const PortHistory port(files, history, trail.group, query);
       answers.push_back({port.look_up(), port.get_extent(), port.get_last_service_ms()});
       answers.back().is_proven = answers.back().result.warnings.empty() && port.has_measured_query();
     }
   }
-  LookupResult result = combine_answers(answers, query.time);
-  report_defects(defective_files, result);
+  return combine_answers(answers, query);
+}
+
+// One port of each range in which all ports have the same records, and so the same answer.
+std::set<std::uint16_t> select_representative_ports(const std::vector<GroupTrail>& trails,
+                                                    const LookupQuery& query) {
+  if (query.scope == LookupScope::kPort) return {query.external.port};
+  std::set<std::uint16_t> ports = {0, nat::kFirstDynamicPort};
+  // After port 65535 the sum wraps to 0.
+  const auto add_range = [&](std::uint16_t first_port, std::uint16_t last_port) {
+    ports.insert({first_port, static_cast<std::uint16_t>(last_port + 1)});
+  };
+  visit_events(trails, [&](const nat::NatEvent& event) {
+    const bool is_static = event.protocol != packet::Protocol::kNone;
+    if (query.scope == LookupScope::kAddress || is_static || event.inside_address == query.subscriber)
+      add_range(event.first_port, event.last_port);
+  });
+  for (const GroupTrail& trail : trails) {
+    for (const auto& [endpoint, protocol] : trail.group.static_ports) {
+      if (endpoint.address == query.external.address) add_range(endpoint.port, endpoint.port);
+    }
+  }
+  return ports;
+}
+
+// Of the copies of a holding from several ports or histories, keeps the one with the earliest release.
+void sort_and_deduplicate(std::vector<Holding>& holdings) {
+  const auto get_key = [](const Holding& holding) {
+    const nat::NatEvent& event = holding.allocation;
+    return std::tuple(holding.start_ms, event.external_address, event.first_port, event.protocol,
+                      event.inside_address);
+  };
+  std::ranges::sort(holdings, {},
+                    [&](const Holding& holding) { return std::pair(get_key(holding), holding.end_ms); });
+  const auto is_copy = [&](const Holding& left, const Holding& right) {
+    return get_key(left) == get_key(right);
+  };
+  holdings.erase(std::unique(holdings.begin(), holdings.end(), is_copy), holdings.end());
+}
+
+void add_to_listing(const LookupResult& port_result, const LookupQuery& query, LookupResult& listing) {
+  std::ranges::copy_if(port_result.holdings, std::back_inserter(listing.holdings),
+                       [&](const Holding& holding) {
+                         return query.scope != LookupScope::kSubscriber ||
+                                holding.allocation.inside_address == query.subscriber;
+                       });
+  for (const std::string& warning : port_result.warnings) {
+    if (std::ranges::count(listing.warnings, warning) == 0) listing.warnings.push_back(warning);
+  }
+  listing.is_after_end |= port_result.is_after_end;
+}
+
+// A listing is the union of the answers for its ports, so it has every warning that one of them has.
+LookupResult list_holdings(const std::filesystem::path& directory, LookupQuery query,
+                           std::vector<AuditFile>& defective_files) {
+  std::set<Ipv4Address> addresses = {query.external.address};
+  if (query.scope == LookupScope::kSubscriber) {
+    // 0.0.0.0 has no records. It stands for the addresses on which a gap may hide those of the subscriber.
+    addresses = {Ipv4Address{}};
+    AddressFilter filter = kAllAddresses;
+    filter.subscriber = query.subscriber;
+    visit_events(read_trails(directory, filter, defective_files),
+                 [&](const nat::NatEvent& event) { addresses.insert(event.external_address); });
+  }
+  LookupResult listing;
+  for (const Ipv4Address address : addresses) {
+    query.external.address = address;
+    const std::vector<GroupTrail> trails = read_trails(directory, {address, address}, defective_files);
+    for (const std::uint16_t port : select_representative_ports(trails, query)) {
+      query.external.port = port;
+      add_to_listing(find_port_holdings(trails, query), query, listing);
+    }
+  }
+  sort_and_deduplicate(listing.holdings);
+  return listing;
+}
+
+}  // namespace
+
+LookupResult look_up_port(const std::filesystem::path& directory, const LookupQuery& query) {
+  const AddressFilter filter{query.external.address, query.external.address, query.external.port};
+  std::vector<AuditFile> defective_files;
+  LookupResult result = query.is_listing()
+                            ? list_holdings(directory, query, defective_files)
+                            : find_port_holdings(read_trails(directory, filter, defective_files), query);
+  report_defects(defective_files, query, result);
   return result;
 }
 

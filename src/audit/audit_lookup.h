@@ -6,15 +6,27 @@
 
 namespace ftnat::audit {
 
+enum class LookupScope : std::uint8_t {
+  kHolder,      // The one subscriber that held `external`. The other scopes are listings of every holding:
+  kPort,        // Of `external`.
+  kAddress,     // Of any port of external.address.
+  kSubscriber,  // Of `subscriber`. This reads every record.
+};
+
 struct LookupQuery {
   Endpoint external;
   packet::Protocol protocol = packet::Protocol::kNone;  // kNone: any.
   WallTimeRange time;
+  LookupScope scope = LookupScope::kHolder;
+  Ipv4Address subscriber;
+
+  [[nodiscard]] bool is_listing() const { return scope != LookupScope::kHolder; }
 };
 
 struct LookupResult {
   std::vector<Holding> holdings;
-  // Why `holdings` may be wrong or incomplete. If empty, all holdings belong to one subscriber.
+  // Why `holdings` may be wrong or incomplete. If empty, a listing is complete, and otherwise all holdings
+  // belong to one subscriber.
   std::vector<std::string> warnings;
   // One of the warnings says so for each of these.
   bool is_after_end = false;  // The trail has not reached the end of the query's time.

@@ -141,7 +141,8 @@ void PortHistory::check_ends(LookupResult& result) const {
   const AuditSpan& first = history_.spans.front();
   const WallTimeMs start_ms = timeline_.get_first_bounds(first).last_ms;
   // If the trail starts with a gap, check_gaps() reports that.
-  if (first.predecessor.batch == 0 && query_.time.first_ms < start_ms && result.holdings.empty())
+  if (first.predecessor.batch == 0 && query_.time.first_ms < start_ms &&
+      (query_.is_listing() || result.holdings.empty()))
     result.warnings.push_back("the audit trail starts at " + format_wall_time(start_ms));
   const WallTimeMs end_ms = timeline_.get_last_bounds(history_.spans.back()).first_ms;
   result.is_after_end = query_.time.last_ms > end_ms;
@@ -268,9 +269,8 @@ void PortHistory::check_clock_steps(LookupResult& result) const {
   for (std::size_t index = 1; index < segments.size(); ++index) {
     const WallTimeMs step_ms = segments[index].step_ms;
     const WallTimeMs time_ms = segments[index - 1].end_ms;
-    if (step_ms == 0 || std::abs((query_.time.first_ms - time_ms).get_value()) >
-                            std::abs(step_ms.get_value()) + kClockStepHorizonMs)
-      continue;
+    const WallTimeMs horizon_ms = kClockStepHorizonMs + std::abs(step_ms.get_value());
+    if (step_ms == 0 || !query_.time.overlaps({time_ms - horizon_ms, time_ms + horizon_ms})) continue;
     const auto check_assumption = [&](const ClockAssumption& assumption, std::string_view side) {
       const std::vector<Holding> holdings = find_holdings(assumption);
       if (get_subscribers(holdings) == recorded_subscribers) return;

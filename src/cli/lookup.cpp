@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "cli/command.h"
-#include "cli/operator_options.h"
+#include "cli/lookup_trails.h"
 
 namespace ftnat::cli {
 namespace {
@@ -21,25 +21,43 @@ constexpr WallTimeMs kMaxTrailDelayMs = 2500;
 struct LookupArguments {
   OperatorOptions common;
   std::string endpoint;
+  std::string subscriber;
   std::string time;
+  std::optional<std::string> end_time;
   packet::Protocol protocol = packet::Protocol::kNone;
   std::filesystem::path directory;
+  std::filesystem::path fleet_path;
 };
 
-std::vector<std::filesystem::path> find_directories(const LookupArguments& options) {
-  if (!options.directory.empty()) return {options.directory};
-  std::vector<std::filesystem::path> directories;
-  for (const config::NodeConfig& node : select_nodes(options.common)) {
-    const std::filesystem::path directory = node.data_directory / audit::kAuditDirectoryName;
-    // A directory that cannot be examined is kept, so that the lookup reports why.
-    if (std::error_code error; std::filesystem::exists(directory, error) || error)
-      directories.push_back(directory);
+// By shard name. A group outside a fleet has the name "".
+using ShardResults = std::map<std::string, audit::LookupResult>;
+
+audit::LookupQuery parse_lookup_query(const LookupArguments& options) {
+  audit::LookupQuery query{.protocol = options.protocol, .time = audit::parse_wall_time(options.time)};
+  if (options.end_time) {
+    query.time.last_ms = audit::parse_wall_time(*options.end_time).last_ms;
+    if (query.time.last_ms < query.time.first_ms) throw InputError("--until is before --at");
+    query.scope = audit::LookupScope::kPort;
   }
-  if (directories.empty()) {
-    throw InputError(
-        fmt::format("no node of {} has an audit trail on this host", options.common.config_path.string()));
+  if (const auto subscriber = parse_address(options.subscriber)) {
+    query.subscriber = *subscriber;
+    query.scope = audit::LookupScope::kSubscriber;
+  } else if (const auto address = parse_address(options.endpoint)) {
+    query.external.address = *address;
+    query.scope = audit::LookupScope::kAddress;
+  } else if (const auto endpoint = parse_endpoint(options.endpoint)) {
+    query.external = *endpoint;
+  } else {
+    throw InputError(fmt::format("expected ADDRESS:PORT, ADDRESS or --subscriber ADDRESS, found \"{}\"",
+                                 options.endpoint + options.subscriber));
   }
-  return directories;
+  return query;
+}
+
+std::map<std::string, TrailDirectories> find_trails(const LookupArguments& options) {
+  if (!options.fleet_path.empty()) return find_shard_trails(options.fleet_path, options.directory);
+  return {{"", options.directory.empty() ? find_node_trails(options.common)
+                                         : TrailDirectories{options.directory}}};
 }
 
 audit::LookupResult look_up_in_directory(const std::filesystem::path& directory,
@@ -49,11 +67,15 @@ audit::LookupResult look_up_in_directory(const std::filesystem::path& directory,
   return {.warnings = {error.what()}, .has_unreadable_file = true};
 }
 
-// The answer with the fewest warnings, preferring a readable trail that has reached the query's time.
-audit::LookupResult look_up_in_directories(const std::vector<std::filesystem::path>& directories,
+// The answer with the fewest warnings, preferring a readable trail that has reached the query's time. Of
+// uncertain listings, the longest.
+audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
                                            const audit::LookupQuery& query) {
-  const auto get_rank = [](const audit::LookupResult& result) {
-    return std::tuple(result.has_unreadable_file, result.warnings.size(), result.is_after_end);
+  if (directories.empty()) return {.warnings = {"its audit trail is not on this host"}};
+  const auto get_rank = [&](const audit::LookupResult& result) {
+    return std::tuple(result.has_unreadable_file, !result.warnings.empty(),
+                      query.is_listing() ? -std::ssize(result.holdings) : 0, result.warnings.size(),
+                      result.is_after_end);
   };
   std::optional<audit::LookupResult> best;
   for (const std::filesystem::path& directory : directories) {
@@ -62,6 +84,40 @@ audit::LookupResult look_up_in_directories(const std::vector<std::filesystem::pa
     if (best->warnings.empty()) break;
   }
   return best.value();
+}
+
+audit::LookupResult wait_for_answer(const TrailDirectories& directories, const audit::LookupQuery& query) {
+  audit::LookupResult result = look_up_in_directories(directories, query);
+  while (result.is_after_end &&
+         std::abs((get_wall_time_ms() - query.time.last_ms).get_value()) < kMaxTrailDelayMs) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    result = look_up_in_directories(directories, query);
+  }
+  return result;
+}
+
+// An address is in one shard's pool at a time, so a certain holder for the whole time of the query makes the
+// warnings of the shards that name nobody irrelevant.
+audit::LookupResult combine_shard_results(const ShardResults& results, const audit::LookupQuery& query) {
+  audit::LookupResult combined;
+  std::vector<const audit::LookupResult*> matches;
+  for (const auto& [shard, result] : results) {
+    if (!result.holdings.empty()) matches.push_back(&result);
+    std::ranges::copy(result.holdings, std::back_inserter(combined.holdings));
+    for (const std::string& warning : result.warnings)
+      combined.warnings.push_back(shard.empty() ? warning : fmt::format("shard {}: {}", shard, warning));
+    combined.has_unreadable_file |= result.has_unreadable_file;
+  }
+  if (query.is_listing() || matches.empty()) return combined;
+  const auto covers_query = [&](const audit::Holding& holding) {
+    return audit::WallTimeRange{holding.start_ms, holding.end_ms}.contains(query.time);
+  };
+  if (matches.size() > 1) {
+    combined.warnings.emplace_back("several shards name a subscriber");
+  } else if (matches[0]->warnings.empty() && std::ranges::any_of(combined.holdings, covers_query)) {
+    return *matches[0];
+  }
+  return combined;
 }
 
 nlohmann::json describe_holding(const audit::Holding& holding) {
@@ -79,10 +135,20 @@ nlohmann::json describe_holding(const audit::Holding& holding) {
           {"released_at", format_time(holding.end_ms)}};
 }
 
-void print_result(const audit::LookupResult& result, const audit::LookupQuery& query, bool is_json) {
+nlohmann::json describe_holdings(const ShardResults& results) {
   nlohmann::json holdings = nlohmann::json::array();
-  for (const audit::Holding& holding : result.holdings) holdings.push_back(describe_holding(holding));
-  if (is_json) {
+  for (const auto& [shard, result] : results) {
+    for (const audit::Holding& holding : result.holdings) {
+      holdings.push_back(describe_holding(holding));
+      if (!shard.empty()) holdings.back()["shard"] = shard;
+    }
+  }
+  return holdings;
+}
+
+void print_result(const audit::LookupResult& result, const nlohmann::json& holdings,
+                  const audit::LookupQuery& query, const LookupArguments& options) {
+  if (options.common.is_json) {
     return print_json({{"holdings", holdings},
                        {"is_certain", result.warnings.empty()},
                        {"warnings", result.warnings},
@@ -90,30 +156,30 @@ void print_result(const audit::LookupResult& result, const audit::LookupQuery& q
                        {"query_end", audit::format_wall_time(query.time.last_ms)}});
   }
   if (!holdings.empty()) {
-    print_table(holdings, {"subscriber", "external_address", "first_port", "last_port", "protocol",
-                           "allocated_at", "released_at"});
+    std::vector<std::string> keys = {"subscriber", "external_address", "first_port", "last_port",
+                                     "protocol",   "allocated_at",     "released_at"};
+    if (!options.fleet_path.empty()) keys.emplace_back("shard");
+    print_table(holdings, keys);
   } else if (!result.has_unreadable_file) {
-    fmt::print("No subscriber is on record for {} at {}\n", to_string(query.external),
-               audit::format_wall_time(query.time.first_ms));
+    fmt::print("No {} is on record for {} at {}{}\n", options.subscriber.empty() ? "subscriber" : "port",
+               options.endpoint + options.subscriber, audit::format_wall_time(query.time.first_ms),
+               options.end_time ? " until " + audit::format_wall_time(query.time.last_ms) : "");
   }
   for (const std::string& warning : result.warnings) fmt::print("Uncertain: {}\n", warning);
 }
 
 // Returns the exit code.
 int run_lookup(const LookupArguments& options) {
-  const auto endpoint = parse_endpoint(options.endpoint);
-  if (!endpoint) throw InputError(fmt::format("expected ADDRESS:PORT, found \"{}\"", options.endpoint));
-  const audit::LookupQuery query{*endpoint, options.protocol, audit::parse_wall_time(options.time)};
-  const std::vector<std::filesystem::path> directories = find_directories(options);
-  audit::LookupResult result = look_up_in_directories(directories, query);
-  while (result.is_after_end &&
-         std::abs((get_wall_time_ms() - query.time.last_ms).get_value()) < kMaxTrailDelayMs) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    result = look_up_in_directories(directories, query);
+  const audit::LookupQuery query = parse_lookup_query(options);
+  ShardResults results;
+  for (const auto& [shard, directories] : find_trails(options))
+    results[shard] = wait_for_answer(directories, query);
+  const audit::LookupResult result = combine_shard_results(results, query);
+  print_result(result, describe_holdings(results), query, options);
+  for (const auto& [shard, shard_result] : results) {
+    if (result.has_unreadable_file && shard_result.has_unreadable_file)
+      throw std::runtime_error("the audit trail is unreadable: " + shard_result.warnings.back());
   }
-  print_result(result, query, options.common.is_json);
-  if (result.has_unreadable_file)
-    throw std::runtime_error("the audit trail is unreadable: " + result.warnings.back());
   if (!result.warnings.empty()) return kUncertainExitCode;
   return result.holdings.empty() ? kNoHolderExitCode : 0;
 }
@@ -132,16 +198,24 @@ const CommandRegistration kLookupCommand([](CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("lookup", "Find the subscriber that held an external port at a time");
   const auto options = std::make_shared<LookupArguments>();
-  command->add_option("ADDRESS:PORT", options->endpoint, "The external address and port")->required();
+  CLI::Option* external =
+      command->add_option("EXTERNAL", options->endpoint, "ADDRESS:PORT, or ADDRESS for all of its ports");
+  command->add_option("--subscriber", options->subscriber, "List the ports of this inside address")
+      ->excludes(external);
   command
       ->add_option("--at", options->time,
                    "A date and time with a zone, as in a mail or a log; Unix time; or now")
       ->required();
+  command->add_option("--until", options->end_time, "List every holding from --at until this time");
   add_protocol_option(*command, options->protocol);
-  command->add_option("--directory", options->directory, "Read this audit directory instead of the nodes'")
+  command
+      ->add_option("--directory", options->directory,
+                   "Read this audit directory instead of the nodes', or with --fleet this data directory")
       ->check(CLI::ExistingDirectory);
   add_node_options(*command, options->common);
-  command->footer("Exit code: 0 one subscriber, 1 none, 2 invalid input, 3 uncertain, 4 unreadable trail.");
+  command->add_option("--fleet", options->fleet_path, "Search every shard of this fleet file")
+      ->excludes("--node");
+  command->footer("Exit code: 0 found, 1 none, 2 invalid input, 3 uncertain, 4 unreadable trail.");
   command->callback([options] {
     if (const int exit_code = run_lookup_and_report_failure(*options)) throw CLI::RuntimeError(exit_code);
   });

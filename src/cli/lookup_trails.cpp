@@ -1,0 +1,60 @@
+#include "cli/lookup_trails.h"
+
+#include <fmt/format.h>
+
+#include "audit/audit_file.h"
+#include "base/errors.h"
+#include "fleet/fleet_file.h"
+
+namespace ftnat::cli {
+namespace {
+
+// A directory that cannot be examined counts, so that the lookup reports why.
+bool may_have_trail(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  return std::filesystem::exists(data_directory / audit::kAuditDirectoryName, error) || error;
+}
+
+// Omits hidden directories, such as etcd's, and lost+found, which only root can read.
+std::set<std::filesystem::path> list_subdirectories(const std::filesystem::path& directory) {
+  std::set<std::filesystem::path> paths;
+  if (!std::filesystem::exists(directory)) return paths;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    if (entry.is_directory() && !name.starts_with('.') && name != "lost+found") paths.insert(entry.path());
+  }
+  return paths;
+}
+
+}  // namespace
+
+TrailDirectories find_node_trails(const OperatorOptions& options) {
+  TrailDirectories directories;
+  for (const config::NodeConfig& node : select_nodes(options)) {
+    if (may_have_trail(node.data_directory))
+      directories.push_back(node.data_directory / audit::kAuditDirectoryName);
+  }
+  if (directories.empty())
+    throw InputError(
+        fmt::format("no node of {} has an audit trail on this host", options.config_path.string()));
+  return directories;
+}
+
+// fleet/member_config.h describes the layout.
+std::map<std::string, TrailDirectories> find_shard_trails(const std::filesystem::path& fleet_path,
+                                                          const std::filesystem::path& data_directory) {
+  const fleet::Fleet fleet = fleet::load_fleet(fleet_path, fleet::FileUse::kInUse);
+  std::map<std::string, TrailDirectories> trails;
+  for (const auto& [name, shard] : fleet.shards) trails[name] = {};
+  for (const auto& machine :
+       list_subdirectories(data_directory.empty() ? fleet.local.data_directory : data_directory)) {
+    for (const auto& shard : list_subdirectories(machine)) {
+      for (const auto& member : list_subdirectories(shard)) {
+        if (may_have_trail(member)) trails[shard.filename()].push_back(member / audit::kAuditDirectoryName);
+      }
+    }
+  }
+  return trails;
+}
+
+}  // namespace ftnat::cli

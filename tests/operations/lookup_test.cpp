@@ -1,0 +1,119 @@
+// The forms of `ftnat lookup`, on the trails of a fleet in which 203.0.113.0 moves from shard north to south.
+#include <fmt/format.h>
+
+#include "audit/audit_trail.h"
+#include "base/files.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+class LookupCommand : public testing::Test {
+ protected:
+  LookupCommand() {
+    replace_file(directory_.get_path() / "fleet.toml", R"(
+machine = [{name = "m1", host = "127.0.0.1"}, {name = "m2", host = "127.0.0.2"}, {name = "m3", host = "127.0.0.3"}]
+fleet.etcd_endpoints = ["http://127.0.0.1:1"]
+[[shard]]
+name = "north"
+nat = {inside_prefixes = "100.64.0.0/24", external_prefixes = "203.0.113.1"}
+tunnel.gateway = "127.0.0.4:1"
+[[shard]]
+name = "south"
+nat = {inside_prefixes = "100.64.1.0/24", external_prefixes = "203.0.113.0"}
+tunnel.gateway = "127.0.0.4:2"
+)");
+    write_trail("m1/north/retired", 0x64400000, 0, 5);
+    write_trail("m2/north/member-4", 0x64400000, 0, 60);
+    write_trail("m1/south/member-1", 0x64400100, 30, 60);
+  }
+
+  // From start_s, two consecutive subscribers each hold ports 1024 to 1087 for 10 s. The trail ends at end_s.
+  void write_trail(const std::string& member, std::uint32_t first_subscriber, std::uint32_t start_s,
+                   std::uint32_t end_s) const {
+    audit::AuditTrail trail({.directory = data_directory_ / member / "audit",
+                             .retention_ms = WallTimeMs{INT64_MAX / 4},
+                             .reserve_bytes = 0});
+    trail.skip_to({});
+    trail.set_group({.id = first_subscriber}, false);
+    for (std::uint32_t time_s = 0; time_s <= end_s; ++time_s) {
+      log::BatchHeader header{};
+      header.position = {1, BatchIndex{time_s + 1}};
+      header.group_time_ms = GroupTimeMs{time_s * 1000UL};
+      header.wall_time_ms = WallTimeMs{1'700'000'000'000 + time_s * 1000L};
+      std::vector<nat::NatEvent> events;
+      for (const std::uint32_t index : {0, 1}) {
+        const std::uint32_t allocation_s = start_s + 10 * index;
+        if (time_s != allocation_s && time_s != allocation_s + 10) continue;
+        events.push_back({header.wall_time_ms,
+                          {first_subscriber + index},
+                          {0xCB007100},
+                          1024,
+                          1087,
+                          time_s == allocation_s ? nat::NatEventKind::kPortsAllocated
+                                                 : nat::NatEventKind::kPortsReleased});
+      }
+      trail.append(header, events);
+    }
+  }
+
+  [[nodiscard]] CommandResult run_lookup(std::vector<std::string> arguments) const {
+    arguments.insert(arguments.begin(),
+                     {FTNAT_PROGRAM, "lookup", "--fleet", directory_.get_path() / "fleet.toml"});
+    return run_program(arguments);
+  }
+
+  // "EXIT_CODE SHARD:SUBSCRIBER...".
+  [[nodiscard]] std::string summarize_lookup(std::vector<std::string> arguments) const {
+    arguments.emplace_back("--json");
+    const CommandResult result = run_lookup(arguments);
+    if (!result.output.starts_with('{')) return result.output;
+    const nlohmann::json reply = nlohmann::json::parse(result.output);
+    std::string summary = std::to_string(result.exit_code);
+    for (const nlohmann::json& holding : reply.at("holdings"))
+      summary += fmt::format(" {}:{}", holding.value("shard", ""), holding.value("subscriber", ""));
+    return summary;
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path data_directory_ = directory_.get_path() / "fleet-data";
+};
+
+TEST_F(LookupCommand, FindsPortsAddressesAndSubscribersInEveryShard) {
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 north:100.64.0.1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0", "--at", "@1700000035"}), "0 south:100.64.1.0");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000005", "--until", "@1700000030"}),
+            "0 north:100.64.0.0 north:100.64.0.1 south:100.64.1.0");
+  EXPECT_EQ(summarize_lookup({"--subscriber", "100.64.1.1", "--at", "@1700000005", "--until", "@1700000055"}),
+            "0 south:100.64.1.1");
+}
+
+TEST_F(LookupCommand, AMissingShardMakesEveryAnswerUncertainExceptAHolder) {
+  std::filesystem::remove_all(data_directory_ / "m1/south");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 north:100.64.0.1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0", "--at", "@1700000015"}), "3 north:100.64.0.1");
+  EXPECT_THAT(run_lookup({"203.0.113.0:1030", "--at", "@1700000035"}).output,
+              testing::HasSubstr("Uncertain: shard south: its audit trail is not on this host"));
+}
+
+TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {
+  write_trail("m3/removed/retired-1", 0x64400200, 0, 60);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}),
+            "3 north:100.64.0.1 removed:100.64.2.1");
+}
+
+TEST_F(LookupCommand, RejectsInvalidQueries) {
+  for (std::vector<std::string> arguments :
+       std::vector<std::vector<std::string>>{{},
+                                             {"203.0.113"},
+                                             {"203.0.113.0", "--subscriber", "100.64.0.1"},
+                                             {"--subscriber", "100.64.0.1:80"},
+                                             {"203.0.113.0", "--until", "@1700000014"}}) {
+    arguments.insert(arguments.end(), {"--at", "@1700000015"});
+    EXPECT_EQ(run_lookup(arguments).exit_code, 2) << arguments[0];
+  }
+}
+
+}  // namespace
+}  // namespace ftnat
