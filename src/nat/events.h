@@ -1,4 +1,4 @@
-// Events for the audit trail and IPFIX. They are derived from log batches, so every node sees the same.
+// Events for the audit trail and the export. They are derived from log batches, so every node sees the same.
 #pragma once
 
 #include <optional>
@@ -25,7 +25,7 @@ enum class NatEventKind : std::uint8_t {
 // hold limit.
 constexpr std::uint32_t kRecoveryOverlapMs = 1750;
 
-// IPFIX omits these.
+// The export omits these.
 constexpr bool is_reservation_event(NatEventKind kind) {
   return kind == NatEventKind::kPortsReserved || kind == NatEventKind::kReservationEnded;
 }
@@ -62,8 +62,8 @@ struct NatEvent {
   std::uint16_t first_port = 0;
   std::uint16_t last_port = 0;
   NatEventKind kind = NatEventKind::kPortsAllocated;
-  packet::Protocol protocol =
-      packet::Protocol::kNone;  // kNone: every protocol. Set only for a static mapping.
+  // kNone: every protocol. Set only for a static mapping and for kAddressExhausted.
+  packet::Protocol protocol = packet::Protocol::kNone;
   std::uint16_t reserved = 0;
 };
 static_assert(sizeof(NatEvent) == 24);

@@ -174,10 +174,13 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
         if (const auto view = RowRecordView::parse(bytes); view && kind)
           pool_records.push_back({view->get_pool_access(), *kind});
       } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
-        const auto notice = load_unaligned<NoticeRecord>(bytes.data());
+        NoticeRecord notice;
+        std::memcpy(&notice, bytes.data(), std::min(bytes.size(), sizeof notice));
         events.push_back({.wall_time_ms = header.wall_time_ms,
                           .inside_address = notice.inside_address,
-                          .kind = notice.kind});
+                          .external_address = notice.external_address,
+                          .kind = notice.kind,
+                          .protocol = notice.protocol});
       }
     });
   });

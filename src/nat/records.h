@@ -117,15 +117,17 @@ constexpr std::uint32_t get_traffic_counter(std::uint32_t subscriber, Side side)
   return kMaxFirewallRuleCount + 2 * subscriber + to_index(side);
 }
 
-// A limit refused a connection.
+// A limit refused a connection. Only kAddressExhausted has a protocol and the second word.
 struct NoticeRecord {
   RecordType type = RecordType::kNotice;
   std::uint8_t word_count = 1;
   NatEventKind kind = NatEventKind::kPoolExhausted;
-  std::uint8_t reserved = 0;
+  packet::Protocol protocol = packet::Protocol::kNone;
   Ipv4Address inside_address;
+  Ipv4Address external_address;
+  std::uint32_t reserved = 0;
 };
-static_assert(sizeof(NoticeRecord) == log::kLogWordBytes);
+static_assert(sizeof(NoticeRecord) == 2 * log::kLogWordBytes);
 
 // Appends the audit events of `batch` to `events`. A batch on disk has them all, except the notices.
 void extract_events(log::BatchView batch, std::vector<NatEvent>& events);

@@ -50,6 +50,7 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
       100, make_event(nat::NatEventKind::kPortsAllocated, 80, packet::Protocol::kUdp));
   for (int kind = 1; kind <= 7; ++kind)
     events.push_back(make_event(static_cast<nat::NatEventKind>(kind), 1024));
+  events.push_back(make_event(nat::NatEventKind::kAddressExhausted, 0, packet::Protocol::kTcp));
   {
     EventExporter exporter(config_);
     exporter.set_primary(true);
@@ -67,10 +68,10 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
            start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 16",
            start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 17",
            start + "postNAPTSourceTransportPort : 80 natEvent : 8 protocolIdentifier : 17",
-           "natPoolId : 0 natEvent : 3", "203.0.113.1 natEvent : 12",
+           "natPoolId : 0 natEvent : 3", "203.0.113.1 natEvent : 12 protocolIdentifier : 6",
            "natQuotaExceededEvent : 1 maxSessionEntries : 900 natEvent : 13",
            "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 80 natEvent : 13",
-           "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 7 natEvent : 13", " 107 Data Records"}) {
+           "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 7 natEvent : 13", " 108 Data Records"}) {
     EXPECT_THAT(text, HasSubstr(expected));
   }
 }

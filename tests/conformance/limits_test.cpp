@@ -117,6 +117,11 @@ TEST_P(Stateful, FullPairedAddressDropsAndDoesNotSpill) {
   settings.external_prefixes = {make_prefix("203.0.113.0/31")};
   reload_settings();
   EXPECT_EQ(send(make_nth_udp(kSubscriberA, 64)), "address_exhausted+icmp");
+  const std::vector<nat::NatEvent> events = get_events();
+  const auto event = std::ranges::find(events, nat::NatEventKind::kAddressExhausted, &nat::NatEvent::kind);
+  ASSERT_NE(event, events.end());
+  EXPECT_EQ(std::tuple(event->inside_address, event->external_address, event->protocol),
+            std::tuple(kSubscriberA.address, kFirstExternal, packet::Protocol::kUdp));
   EXPECT_EQ(deliver(make_udp(get_nth_subscriber(2), kServer)).source.address, make_address("203.0.113.1"));
 }
 

@@ -108,7 +108,7 @@ Decision Executor::decide(Transaction& transaction, const StateRecord& record, b
   if (transaction.get_rule() != kNoIndex) add_traffic_entry(transaction.get_rule(), 0);
   Decision decision = get_passing_decision(transaction.get_connection(), record.input.key.side, batch);
   decision.drop_reason = transaction.get_drop_reason();
-  if (decision.drop_reason != packet::DropReason::kNone) report_refusal(decision.drop_reason, record);
+  if (decision.drop_reason != packet::DropReason::kNone) report_refusal(transaction, record);
   if (transaction.is_insertion() && record.waits_for_disk) {
     decision.drop_reason = packet::DropReason::kDiskWait;
     disk_wait_count_.add();
@@ -160,8 +160,8 @@ BatchIndex Executor::append_and_apply(Transaction& transaction) {
 }
 
 // The caller holds the subscriber's lock.
-void Executor::report_refusal(packet::DropReason reason, const StateRecord& record) {
-  const auto kind = get_limit_event(reason);
+void Executor::report_refusal(Transaction& transaction, const StateRecord& record) {
+  const auto kind = get_limit_event(transaction.get_drop_reason());
   if (!kind || !stream_.has_space(sizeof(NoticeRecord))) return;
   if (*kind == NatEventKind::kPoolExhausted || *kind == NatEventKind::kTableFull) {
     if (record.time_ms < next_notice_ms_) return;
@@ -171,9 +171,13 @@ void Executor::report_refusal(packet::DropReason reason, const StateRecord& reco
     if (get_current_tick(record.time_ms) < next_tick) return;
     next_tick = get_tick_after(record.time_ms + kSubscriberNoticeIntervalMs);
   }
-  stream_.append(get_object_bytes(NoticeRecord{
-                     .kind = *kind, .inside_address = state_.numbering.get_address(record.subscriber)}),
-                 0);
+  NoticeRecord notice{.kind = *kind, .inside_address = state_.numbering.get_address(record.subscriber)};
+  if (*kind == NatEventKind::kAddressExhausted) {
+    notice.word_count = 2;
+    notice.protocol = record.input.key.protocol;
+    notice.external_address = state_.get_policy().get_address(transaction.get_ports().get_full_address());
+  }
+  stream_.append(get_object_bytes(notice).first(notice.word_count * log::kLogWordBytes), 0);
 }
 
 void Executor::flush_traffic() {

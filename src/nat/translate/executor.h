@@ -62,7 +62,7 @@ class Executor {
   Decision process_locked(StateRecord& record, bool may_create);
   Decision decide(Transaction& transaction, const StateRecord& record, bool is_change);
   BatchIndex append_and_apply(Transaction& transaction);
-  void report_refusal(packet::DropReason reason, const StateRecord& record);
+  void report_refusal(Transaction& transaction, const StateRecord& record);
 
   NatState& state_;
   log::Stream& stream_;
