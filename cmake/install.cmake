@@ -15,7 +15,7 @@ install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME ftnat-bench.1.gz)
 install(FILES packaging/ftnat@.service DESTINATION lib/systemd/system)
 install(FILES packaging/ftnat.sysusers DESTINATION lib/sysusers.d RENAME ftnat.conf)
-install(FILES packaging/ftnat.toml packaging/alerts.yml DESTINATION ${data_directory})
+install(FILES packaging/ftnat.toml packaging/alerts.yml packaging/dashboard.json DESTINATION ${data_directory})
 install(DIRECTORY workloads packaging/routed DESTINATION ${data_directory})
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
 # The tools' pages keep their paths, so that the manual's links to them work.

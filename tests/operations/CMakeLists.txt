@@ -2,7 +2,8 @@
 add_layer_tests(operations ftnat_node CPU_COUNT 4 COST 10)
 add_dependencies(operations_tests ftnat)
 target_compile_definitions(operations_tests PRIVATE FTNAT_PROGRAM="$<TARGET_FILE:ftnat>"
-                                                    FTNAT_ALERTS_FILE="${PROJECT_SOURCE_DIR}/packaging/alerts.yml")
+                                                    FTNAT_ALERTS_FILE="${PROJECT_SOURCE_DIR}/packaging/alerts.yml"
+                                                    FTNAT_DASHBOARD_FILE="${PROJECT_SOURCE_DIR}/packaging/dashboard.json")
 target_sources(operations_tests PRIVATE running_group.cpp)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/test_properties.cmake)
 
