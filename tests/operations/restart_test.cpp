@@ -101,5 +101,48 @@ TEST_F(OperationsSingleNode, ANodeWithoutReplicationForwardsAfterARestart) {
               testing::HasSubstr("saved the state"));
 }
 
+// The procedure of docs/operations.md.
+TEST_F(OperationsSingleNode, ASurvivorRunsAloneAndThenRestoresTheGroup) {
+  constexpr NodeIndex kSurvivor = 2;
+  std::vector<Datagram> replies;
+  const auto open_connection = [&] {
+    const auto emitted = send_datagrams(make_requests(replies.size(), 1), Side::kInside, 200);
+    if (!emitted.empty()) replies.push_back({kServer, emitted.at(0).source});
+    return !emitted.empty();
+  };
+  const auto has_every_connection = [&] {
+    return send_datagrams(replies, Side::kOutside, 200).size() == replies.size();
+  };
+  const auto get_last_batch = [&](NodeIndex node) {
+    return admin::get_node_status(config_.nodes[node].admin_socket).last_batch;
+  };
+  start_group();
+  ASSERT_TRUE(wait_until(open_connection, 30));
+  const BatchIndex batch = get_last_batch(wait_until_protected());
+  ASSERT_TRUE(wait_until([&] { return get_last_batch(kSurvivor) >= batch; }, 30));
+  for (const NodeIndex node : {0, 1}) nodes_[node].reset();
+
+  ASSERT_EQ(nodes_[kSurvivor]->stop(60'000), 0);
+  config_.replication.enabled = false;
+  std::swap(config_.nodes[0], config_.nodes[kSurvivor]);
+  write_config();
+  start_node(0);
+  ASSERT_TRUE(wait_until(has_every_connection, 30));
+  ASSERT_TRUE(wait_until(open_connection, 30));
+
+  ASSERT_EQ(nodes_[0]->stop(60'000), 0);
+  config_.replication.enabled = true;
+  write_config();
+  for (const NodeIndex node : {1, 2})
+    std::filesystem::remove_all(config_.nodes[node].data_directory / "state");
+  for (NodeIndex node = 0; node < kGroupSize; ++node) start_node(node);
+  const auto recover_group = [&] {
+    std::ignore = run_command({"recover", "--node", config_.nodes[0].name});
+    return has_every_connection();
+  };
+  ASSERT_TRUE(wait_until(recover_group, 30));
+  wait_until_protected();
+}
+
 }  // namespace
 }  // namespace ftnat
