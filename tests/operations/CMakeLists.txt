@@ -4,6 +4,9 @@ add_dependencies(operations_tests ftnat)
 target_compile_definitions(operations_tests PRIVATE FTNAT_PROGRAM="$<TARGET_FILE:ftnat>"
                                                     FTNAT_ALERTS_FILE="${PROJECT_SOURCE_DIR}/packaging/alerts.yml"
                                                     FTNAT_DASHBOARD_FILE="${PROJECT_SOURCE_DIR}/packaging/dashboard.json")
+if(FTNAT_SANITIZER STREQUAL thread)
+  target_compile_definitions(operations_tests PRIVATE FTNAT_HAS_TSAN)
+endif()
 target_sources(operations_tests PRIVATE running_group.cpp)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/test_properties.cmake)
 
