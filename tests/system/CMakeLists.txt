@@ -18,6 +18,6 @@ foreach(script ${scripts})
 endforeach()
 
 # These run five to eight groups at once. A group keeps a CPU busy, and its timeouts of 2 ms need one to spare.
-set_tests_properties(System.faults PROPERTIES PROCESSORS 14 COST 100)
+set_tests_properties(System.faults PROPERTIES PROCESSORS 16 COST 100)
 set_tests_properties(System.broken_builds System.group_failures PROPERTIES PROCESSORS 14 COST 90)
-set_tests_properties(System.Fleet_changes PROPERTIES COST 70)
+set_tests_properties(System.Fleet_changes PROPERTIES PROCESSORS 5 COST 70)
