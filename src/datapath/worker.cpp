@@ -4,6 +4,8 @@ namespace ftnat::datapath {
 namespace {
 
 constexpr MonotonicNs kIdleWaitNs = 5 * kMillisecondNs;
+// Nothing wakes a worker for a replay lane, so it polls for this long after one.
+constexpr MonotonicNs kReplayPollNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kShortWaitNs = 50 * kMicrosecondNs;
 // The node has withdrawn. Frames that were in flight then have arrived after this long.
 constexpr MonotonicNs kDrainIdleTimeoutNs = 20 * kMillisecondNs;
@@ -61,7 +63,7 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
     is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts());
   has_spare_time_ = has_short_queue && server_.get_backlog().is_empty();
   if (has_spare_time_ && replay_pool_.try_run_task()) {
-    last_input_ns_ = clock_.get_monotonic_ns();
+    if (busy_poll_ns_ > 0) replay_poll_end_ns_ = now_ns + kReplayPollNs;
     has_worked = true;
   }
   const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
@@ -178,7 +180,7 @@ void Worker::flush_output(MonotonicNs now_ns) {
 }
 
 Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
-  if (now_ns - last_input_ns_ < busy_poll_ns_) return {WaitReason::kBusyPoll};
+  if (now_ns - last_input_ns_ < busy_poll_ns_ || now_ns < replay_poll_end_ns_) return {WaitReason::kBusyPoll};
   is_asleep_ = true;
   if (inbox_.has_messages()) return {};
   const bool is_waiting = has_frames() || server_.has_waiting_requests() ||

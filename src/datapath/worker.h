@@ -101,7 +101,8 @@ class Worker final : public Task {
   WaitReason wait_reason_ = WaitReason::kNone;
   bool has_spare_time_ = false;
   double mean_burst_size_ = 0;
-  MonotonicNs last_input_ns_ = 0;  // Of a frame, a message or a replay lane.
+  MonotonicNs last_input_ns_ = 0;  // Of a frame or a message.
+  MonotonicNs replay_poll_end_ns_ = 0;
   MonotonicNs last_frame_ns_ = 0;
   MonotonicNs queue_served_ns_ = 0;  // When the worker last took frames to judge, or found none.
   MonotonicNs last_pause_ns_ = 0;
