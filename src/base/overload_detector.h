@@ -40,7 +40,7 @@ class OverloadDetector {
   }
   [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return now_ns < end_ns_; }
   // Whether an overload may be about to begin.
-  [[nodiscard]] bool is_growing() const { return growth_ >= 2; }
+  [[nodiscard]] bool is_growing() const { return growth_ >= 2 && is_delayed_; }
 
  private:
   static constexpr MonotonicNs kSampleIntervalNs = kMillisecondNs;
@@ -49,7 +49,6 @@ class OverloadDetector {
   // An overload lasts while the thread sheds for a twentieth of the time, and at most this long after that.
   static constexpr int kMinSheddingShareDivisor = 20;
   static constexpr MonotonicNs kMaxDurationNs = 50 * kMillisecondNs;
-
   static constexpr MonotonicNs kMinDelayNs = 3 * kMillisecondNs;
 
   void add_sample(MonotonicNs now_ns, double backlog) {
@@ -64,8 +63,8 @@ class OverloadDetector {
     }
     max_backlog_ = std::max(max_backlog_, backlog);
     const double step_s = convert_to_s(now_ns - backlog_start_ns_) / static_cast<double>(step_count_);
-    if (growth_ >= kMinGrowth && backlog * step_s >= convert_to_s(kMinDelayNs) * step_share_)
-      end_ns_ = now_ns + kMaxDurationNs;
+    is_delayed_ = backlog * step_s >= convert_to_s(kMinDelayNs) * step_share_;
+    if (growth_ >= kMinGrowth && is_delayed_) end_ns_ = now_ns + kMaxDurationNs;
   }
 
   const double step_share_;
@@ -77,6 +76,7 @@ class OverloadDetector {
   double backlog_ = 0;  // At the last sample.
   double max_backlog_ = 0;
   double growth_ = 0;
+  bool is_delayed_ = false;
 };
 
 }  // namespace ftnat

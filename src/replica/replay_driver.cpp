@@ -27,7 +27,7 @@ constexpr MonotonicNs kCollectionIntervalNs = 200 * kMicrosecondNs;
 // Above this lag, idle reservations pause.
 constexpr MonotonicNs kMinLateLagNs = 2 * kMillisecondNs;
 // Above this much work, an overload refuses new connections.
-constexpr MonotonicNs kMinBacklogNs = 4 * kMillisecondNs;
+constexpr MonotonicNs kMinBacklogNs = 6 * kMillisecondNs;
 constexpr MonotonicNs kWorkerPausePollNs = 10 * kMicrosecondNs;
 // A primary has nothing to replay, and demote() wakes the task.
 constexpr MonotonicNs kPrimaryStepIntervalNs = kSecondNs;
