@@ -27,6 +27,7 @@ Single runs on a 32-vCPU AMD EPYC VM.
 | d5b1422 | `connection-storm.toml` | No established packet lost, but only about 1.0M of 2M connections a second accepted. Replay lag 50-300 ms, and outages of 1.1-2.5 s |
 | d5b1422 | The same with `--replay-cpus 1` | Replay lag 1 s |
 | d5b1422 | `overload-crash.toml` | Failed. The clients' retries made about 10M SYNs a second, more than two workers can refuse |
+| 234a50c without its own change | `overload-crash.toml` at 1.2M connections a second | 705,000 opened a second. No established packet lost but in the crash, their p99 1.4 ms, replay lag 4.6 ms |
 | 0807e28 | `single-faults.toml` and `crash-after-false-alarm.toml` with `"spread"` | 10,053 and 2,272 first packets refused at the reference load |
 
 ## Wrong guesses

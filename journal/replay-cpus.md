@@ -66,11 +66,22 @@ A replica's workers take lanes too when its own threads do not suffice. `connect
 | One thread and the workers | 727,000, 681,000 | 84, 488 | A worker fell asleep for 5 ms after each round |
 | The same, and a worker polls after a lane | 738,000, 850,000 | 1,023, 1,061 | The slower replica was not bounded |
 | Two threads and the workers | 964,000, 924,000 | 94, 115 | The generator fell 90 and 861 ms behind |
+| A worker polls for 20 ms after a lane, not 200 us: one thread | 1,016,000, 1,016,000 | 26, 42 | 155,000 and 796,000 refusals, from 7-15M |
+| The same with two threads | 1,016,000 | 28 | 1,139,000 refusals |
+| **The same with four** | 1,016,000 | 26 | 170,000 refusals. Chosen |
 | `"spread"`, five workers a node | 815,000; with the workers 866,000, 803,000 | 24-44 | |
 
 Workers that helped at any lag took a sixth of the primary's CPUs while replay's own were idle, so they come last.
 
+The four last runs had outages of 2,005, 1,164, 1,221 and 22 ms. Three nodes' workers take turns on each CPU, so a first packet's median is 1.1 ms, above the
+1 ms that ends an outage. One run failed `counters`: 84,720 counts were missing and 58,077 allowed. Counts queue behind the requests at the primary, so a crash
+probably loses that backlog's worth; this was not confirmed.
+
+Before the last change, alternated with 0aefc6b at `--duration 12`: outages of 2,920, 1,381 and 1,335 ms with 8.6-12.0M refusals, against 336, 161 and 402 ms
+with 44,000-679,000. So 0aefc6b misses the target on this processor too.
+
 ## Wrong guesses
 
 - **Replay must become cheaper.** The machine had enough CPU time. It was in the workers' polling loops.
+- **Replay had too few CPUs.** Five variants stopped at the same rate. The workers that should help were asleep most of the time.
 - **The most polite replay is the best.** It gave the lowest latency, and moved the whole cost into the takeover.
