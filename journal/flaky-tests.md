@@ -13,7 +13,7 @@ therefore repeated on eleven VMs of 8 cores, and each failure was traced.
 | `AGroupIsBootstrappedWithIt`, TSan | Product: a joining node compiled the snapshot's rules for longer than the sender's 2 s timeout, at every attempt | The compiled rules outlive an attempt, and ports are encoded in one call |
 | `AReloadLosesNoPacketAndSurvivesACrash`, ASan | ASan's allocator returned the parsed file's memory, and stalled the link thread | `allocator_release_to_os_interval_ms=-1`. In 16 runs each, the longest stall went from 217 to 49 ms |
 | `System.faults` | Ten groups of 0.85 cores each had six CPUs. Packets waited for over 50 ms, and a kill's first losses fell outside its outage | 16 CPUs, and at most eight groups. With two CPUs a group, 125 runs of the suite had no such loss |
-| The same, "did not resume" | Jitter above the slow threshold extended an outage without any loss to the end of the period | The tests require 500 ms without a loss or a stall at the end |
+| The same, "did not resume" | Jitter above the slow threshold extended an outage without any loss to the end of the period | The same 16 CPUs. Accepting 500 ms without a loss instead was weaker, and is reverted |
 | The same, no election after a crash | A false alarm had moved the role first | The test reads `was_primary` |
 | The same, one packet outside the outages | Bench: a packet in flight counted toward a fault only if later packets were slow too | It always does |
 | `ColdReplicasKeepEveryConnectionThroughSwitchovers`, TSan | Product: four `overload` refusals. Inferred: the cold replica's replay for the switchover counted as an overload | Only a hot standby's replay does |

@@ -79,4 +79,4 @@ Read up to a6ca464; every GoogleTest name of 9ba34d4 is still there, but for thr
 | Reload; disk takeover | Any node may be the primary afterwards |
 | The rate search | It repeats its first failed trial. The 20 s trial still decides the result |
 | A fleet's replaced primary | It may keep the role, but must neither serve nor forward |
-| The system tests' resumption check | Weaker, and left for CI's sake: 500 ms without loss and under 250 ms of latency also pass. The bench's own verdict is unchanged |
+| The system tests' resumption check | Weaker: 500 ms without loss and under 250 ms of latency also passed. Reverted |

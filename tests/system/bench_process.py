@@ -24,20 +24,9 @@ def wait_until(condition, timeout_s=30):
     return result
 
 
-def has_resumed(report, outage):
-    """The bench's own flag also needs normal latency, which a busy machine may not reach before the end."""
-    series = report["time_series"]
-    end = slice(-round(500 / series["interval_ms"]), None)
-    return outage["has_service_resumed"] or (
-        not any(series["lost_packets"][end]) and 0 < max(series["max_latency_us"][end]) < 250_000)
-
-
 def list_speed_checks(report):
     """The checks that a correct build may have failed in this run because it had to wait for CPUs."""
     checks = {"outage"}
-    outages = report["faults"] + report["unplanned_outages"]
-    if report["is_probe_complete"] and all(has_resumed(report, outage) for outage in outages):
-        checks.add("resumption")
     # A link thread that waits just before a crash leaves more than 10 ms of counts unsent.
     if any(fault["action"] in ("kill", "crash") for fault in report["faults"]):
         checks.add("counters")

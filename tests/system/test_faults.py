@@ -5,7 +5,7 @@ import tomllib
 from contextlib import ExitStack
 
 import pytest
-from bench_process import FTNAT_MUTANT, ROOT, BenchRun, has_resumed
+from bench_process import FTNAT_MUTANT, ROOT, BenchRun
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
@@ -96,7 +96,7 @@ def test_every_fault_is_survived(runs, mode):
     assert sum(not fault["was_primary"] for fault in report["faults"] if fault["target"] != "replica") <= 2
     for planned, fault in zip(planned_faults, report["faults"]):
         assert (fault["action"], fault["target"]) == (planned["action"], planned["target"])
-        assert has_resumed(report, fault) and fault["redundancy_restored_s"] is not None, fault
+        assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
         if mode[1] == "hot" and fault["is_single_failure"]:
             assert fault["lost_at_survivors"] == 0, fault
         is_idle_replica = fault["target"] == "replica" and mode[1] == "cold"

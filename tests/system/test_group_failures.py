@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack
 
 import pytest
-from bench_process import BenchRun, has_resumed, wait_until
+from bench_process import BenchRun, wait_until
 
 WORKLOADS = {
     "clean_restart": """
@@ -75,7 +75,7 @@ def test_losing_two_nodes_stops_service_until_recover(runs):
     # The survivor was the primary's only replica, so it holds every committed record.
     report = run.wait_for_report()
     assert not any(report["violations"].values())
-    assert has_resumed(report, report["faults"][1]) and report["faults"][1]["outage_ms"] > 500
+    assert report["faults"][1]["has_service_resumed"] and report["faults"][1]["outage_ms"] > 500
 
 
 def test_a_clean_stop_and_start_of_the_group_keeps_every_connection(runs):
