@@ -158,6 +158,8 @@ No node fetched a snapshot, or counted a drop other than those that the workload
 | bfe3dac | 0.05 | spread | Z | 149.2M | 0 | 9 | 3.3, 13, 318 |
 | 2cbe7ac+ | 0.05 | primary | Y | 149.2M | **35,149** | 8 | 2.7, 16, 266 |
 | 2cbe7ac+ | 0.05 | spread | Z | 149.2M | 0 | 11 | 2.7, 11, 75 |
+| b07591b | 0.02 | primary | New | 59.7M | 0 | 3 | 1.7, 7, 37 |
+| b07591b | 0.02 | spread | New | 59.7M | 0 | 10 | 2.7, 12, 67 |
 
 The third run's report was deleted unread, so its violations are unknown; its bins and counters remained. It lost packets in 11 bursts, and
 the five that were examined had latencies of 100-130 ms. No node, gateway, socket or interface counted those drops. So the virtual
@@ -182,6 +184,8 @@ The figure is `unplanned_outages[].outage_ms`. A replica's outage is listed wher
 | bfe3dac | spread | X | 18, 12, 8, 13, 10, 14, 11, 9, 10, 8 | 170-322 | |
 | 2cbe7ac+ | primary | W | 10, 10, 9, 12, 10, 7, 10, 10, 9; one more lost nothing | 486-732 | |
 | 2cbe7ac+ | spread | X | 20, 19, 14, 17, 15, 20, 16, 17, **21** | 314-559 | 12 |
+| b07591b | primary | New | 11, 17, **26**, **35**, 14, 9, 6, 9, 8 | 409-812; 795 and 701 in the two long ones | |
+| b07591b | spread | New | 15, 18, 12, 10, 12, 13, 13, 12, 17 | 198-484 | |
 
 Where nothing was lost, the traffic was presumably at another node: the gateway moved it about every other second.
 
@@ -232,5 +236,9 @@ It returns with an empty disk from the second.
 | 2cbe7ac+ | spread | 311 | 1,059,780 | 574,903 | 15 | 3,788 | None |
 | 5ec8855+; 55 s, two kinds of cut | primary | 322 | 641,978 | 360,317 | 11 | Not run | None |
 | 5ec8855+; 55 s, two kinds of cut | spread | 323 | 646,134 | 355,760 | 16 | Not run | None |
+| b07591b; 100 s, `--lease-ms 0` | primary | 410 | 1,162,847 | 627,272 | 15 | 3,990 | None |
+| b07591b; 100 s, `--lease-ms 0` | spread | 411 | 1,178,995 | 653,191 | 14 | 3,968 | None |
+| b07591b; 100 s, `--lease-ms 200` | primary | 420 | 1,183,201 | 644,539 | 14 | 3,938 | None |
+| b07591b; 100 s, `--lease-ms 200` | spread | 421 | 1,188,825 | 651,665 | 15 | 4,042 | None |
 
 A remote run does not judge `counters` or `lossless_events`.

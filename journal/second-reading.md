@@ -77,6 +77,60 @@ Read up to a6ca464; every GoogleTest name of 9ba34d4 is still there, but for thr
 | --- | --- |
 | Protection; large policy | One more heartbeat interval; a protection timeout of 120 s |
 | Reload; disk takeover | Any node may be the primary afterwards |
-| The rate search | It repeats its first failed trial. The 20 s trial still decides the result |
+| The rate search | It repeated its first failed trial. Reverted |
 | A fleet's replaced primary | It may keep the role, but must neither serve nor forward |
 | The system tests' resumption check | Weaker: 500 ms without loss and under 250 ms of latency also passed. Reverted |
+
+## The changes from 9ba34d4 to b07591b
+
+Another party, who wrote none of them, read the changes to the packet path, replay and the links, and found no wrong translation or verdict.
+
+- `ConnectionUpdateTest` compares `try_update_connection` with a `Transaction` on 300,000 random packets. They agree, and each of nine mutations of the function fails the test.
+- Fixed: with `worker_cpus` but neither `replay_cpus` nor `service_cpus`, the replay pool stayed on the workers' CPUs after a takeover.
+- Left, from reading alone: the early refusal takes a writable epoch as proof of current rows. An overloaded primary that has not yet learned of its
+  successor can drop an outbound UDP packet of a connection that the successor opened.
+
+| Test | Verdict |
+| --- | --- |
+| `RequestsThatAResetHasLostAreRepeated` closes both ends | Stricter: the requests are now lost for certain |
+| `NoNodeIsProtectedWhileAReplicaIsDown` | One heartbeat interval weaker, and sound: a status is as old as the link task's last step |
+| The simulator counts `disk_wait` as a loss | As strict. The drop is new, and a loss needs an allowance |
+| `fleet apply --wait 0` | As strict: it is the former default, and the agents are stopped. The refused file gained an assertion |
+| `assert_refused` | Weaker on the role, which no message corrects. It now asserts directly that the node neither serves nor forwards |
+| `test_retransmissions_pass_with_loss_on_both_sides` | As strict: both directions at once, with the same bytes and assertions |
+| `StartUpErrorsSayWhatToChange` | As strict. A missing or busy interface is now restartable on purpose, and each error's type is still exact |
+| The other XDP and real-client tests | As strict: renames, a gateway that answers ARP, and the routed hops |
+| `test_every_fault_is_survived` | Stricter: only a planned replica skips the checks of a primary |
+| `test_faults.py` staggers its runs, on 16 CPUs | The same assertions, under less contention |
+| `RollingRestartLosesNoPacket` has no metrics server under TSan | The same assertions. TSan no longer sees that server in this test |
+| The IPFIX and metrics tests | Stricter. `stall_timer_test.cpp` went with its figure |
+| The generator waits for room after its own pause | More lenient by at most that pause. Latency still counts from the scheduled time |
+| The generator's last keepalives; the checker without branches | As strict |
+
+### Runs of b07591b
+
+Each ran on its own 8-vCPU AMD EPYC (Zen 5) VM, whose host withheld up to about half a vCPU. No run of the bench had a violation.
+[power-loss.md](power-loss.md#one-machines-power-loss-when-every-node-forwards) has the runs on separate machines.
+
+| Run | Result |
+| --- | --- |
+| `scripts/check-promises` | 10 of 10 passed |
+| `kenmare.toml --scale 0.01` and 24 busy loops on 6 CPUs | No loss in three runs, nor in one with `"spread"` |
+| `simulate`, seeds 2,000,000 to 2,099,999 | **Three failed**, see below |
+| The fault suite at `--scale 0.2 --workers 2` | Only `dependency` with `hot` passed. The other modes and the random faults **failed**, with 128 to 11,184 refused first packets; `all` with `hot` also lost 4,233 packets at a crash |
+| The same at `--scale 0.1` | Three modes passed, and the random faults with both steerings. `dependency` with `cold` **failed**, with 8 refusals. With hot standbys, 3 of 298 faults took 51-58 ms |
+| `overload.toml --no-pin --generator-threads 5` | Passed at `--scale 0.3`. At 0.45 the generator fell behind |
+
+| Seed | Cause | Possible fix, not tried |
+| --- | --- | --- |
+| 2053095 | After a 300 ms pause of all nodes, a replica's bound on the group time is 300 ms ahead. It discards a new fragment report as expired, and one fragment is lost | Keep reports until the node has a recent barrier |
+| 2077386 | All three disks are lost. The new group starts in epoch 12 and reuses 13, and the checker excuses only a new group's first epoch | Start above the epoch in the peers' incarnation numbers |
+| 2083918 | Cold replicas with a log of 33,519 bytes are marked slow again and again, so the group is not protected. Seven other sizes from 33,000 to 67,000 pass; presumably the log fills between snapshots | None yet |
+
+**Cold standbys and `intermittent_pause`.** The first guess was that the adaptive timeout had outgrown the 15 ms pauses. But cold standbys have a fixed 25 ms,
+so nobody is elected. No packet is lost, but packets are about 16 ms late for the fault's whole 1.2 s. In twelve such faults `outage_ms` was 200-1,203, and three exceeded
+the limit of 1 s, as did the suite at scales 0.05 and 0.2. With `lease_ms = 12` the cold suite passed six of six runs. In the five that were examined,
+that fault took 28-45 ms, and there were three unplanned takeovers.
+
+The second guess was that the same fault caused the refusals. It causes none by itself, and one of three suites without it refused 540 first packets
+as `overload`, during another fault's outage. That cause is not known.
