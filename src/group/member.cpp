@@ -141,7 +141,8 @@ bool Member::Protocol::is_log_overloaded() const {
     return membership_.has_recent_echo(peer) && membership_.get_heartbeat(peer).state.is_overloaded;
   };
   const auto keeps_up = [&](NodeIndex peer) {
-    return !detector_.is_suspected(peer) && context_.now_ns >= overload_end_ns_[peer] &&
+    // Not the election timeout: a short pause must not pass the pace to a replica that is catching up.
+    return membership_.has_recent_echo(peer) && context_.now_ns >= overload_end_ns_[peer] &&
            membership_.get_heartbeat(peer).state.health > Health::kDegraded;
   };
   if (!primary_) return receiver_.get_primary() && is_overloaded(*receiver_.get_primary());
