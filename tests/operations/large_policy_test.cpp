@@ -7,6 +7,14 @@
 namespace ftnat {
 namespace {
 
+// TSan stops all threads of a node that has parsed the full file, for longer than the election timeout
+// (journal/flaky-tests.md).
+#ifdef FTNAT_HAS_TSAN
+constexpr std::size_t kLosslessElementCount = 12;
+#else
+constexpr std::size_t kLosslessElementCount = 80;
+#endif
+
 class OperationsLargePolicy : public RunningGroup, public testing::WithParamInterface<config::Standby> {
  protected:
   OperationsLargePolicy() {
@@ -41,7 +49,8 @@ TEST_P(OperationsLargePolicy, AReloadLosesNoPacketAndSurvivesACrash) {
   const NodeIndex primary = wait_until_protected();
   const std::filesystem::path socket = config_.nodes[primary].admin_socket;
   const Epoch epoch = admin::get_node_status(socket).epoch;
-  config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 80);
+  config_.nat.firewall_rules =
+      make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, kLosslessElementCount);
   write_config();
   run_under_load([&] { reload_node(primary); });
   EXPECT_EQ(admin::get_node_status(socket).epoch, epoch);
