@@ -7,7 +7,7 @@
 namespace ftnat {
 namespace {
 
-// TSan stops all threads of a node that has parsed the full file, for longer than the election timeout
+// Under TSan, a node that has parsed the full file sometimes stops for longer than the election timeout
 // (journal/flaky-tests.md).
 #ifdef FTNAT_HAS_TSAN
 constexpr std::size_t kLosslessElementCount = 12;
