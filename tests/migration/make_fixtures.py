@@ -2,7 +2,7 @@
 
 Writes the data directories of a group after a clean stop and after a crash of all three nodes, each with
 expected.json: what PROGRAM itself says after it has opened them. Commit f00ffe8 wrote
-tests/fixtures/version1, and commit 0aefc6b tests/fixtures/version2/clean-stop and crash.
+tests/fixtures/version1, 0aefc6b clean-stop and crash of version2, and 9639e88 those of version3.
 """
 import json
 import shutil
