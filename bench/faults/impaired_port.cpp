@@ -72,6 +72,7 @@ class ObservedSteering final : public port::Steering {
       control_.stop_if_armed(StopPoint::kAfterElection);
   }
   std::string_view get_path_fault(MonotonicNs now_ns) override { return steering_->get_path_fault(now_ns); }
+  PathQuality get_path_quality() override { return steering_->get_path_quality(); }
   Epoch get_fence_epoch() override { return steering_->get_fence_epoch(); }
 
  private:

@@ -31,7 +31,7 @@ struct ForwardingLimits {
 // A node's answer to "could I forward now?". Traffic goes to the nodes with the greatest value.
 enum class Health : std::uint8_t {
   kWithdrawn,  // Must get no traffic: its lease is about to end, its traffic path is down, or it is stopping.
-  kDegraded,   // A read barrier, a request or a worker is late.
+  kDegraded,   // A read barrier, a request or a worker is late, or its traffic path is impaired.
   kRecovering,  // Was degraded a moment ago.
   kHealthy,
 };
@@ -62,6 +62,19 @@ struct SteeringHeartbeat {
   Epoch adopted_epoch = 0;
   // The sender is suspected this long after the heartbeat's arrival, unless another has arrived.
   MonotonicNs timeout_ns = 0;
+  // An unsuspected peer could forward, if only as a cold replica after a takeover.
+  bool can_peer_forward = false;
+  // The greatest PathQuality::routed_address_count of those peers, without the impaired ones.
+  std::uint64_t peer_routed_address_count = 0;
+};
+
+// What a node's traffic port knows about a path that passes frames.
+struct PathQuality {
+  // Why the path fails part of the traffic, such as "the tunnel loses packets". Empty if it does not. The
+  // text is a constant. An impaired node is degraded, so it forwards only if no healthier node does.
+  std::string_view impairment;
+  // With the routed attachment, the destinations that have a route. Otherwise 0.
+  std::uint64_t routed_address_count = 0;
 };
 
 }  // namespace ftnat

@@ -230,6 +230,7 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
          (membership_.has_recent_echo(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
          (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |
+         (context_.condition.path.impairment.empty() ? 0 : Heartbeat::kHasImpairedPath) |
          (request_delay_ns > limit_ns / 4 && request_delay_ns < 3 * limit_ns ? Heartbeat::kRequestsProbe
                                                                              : 0) |
          (is_draining_ ? Heartbeat::kIsDraining : 0) |
@@ -250,7 +251,8 @@ void Member::Protocol::send_heartbeats() {
                         .election_timeout_ns = context_.election_timeout_ns,
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch,
-                        .synced_batch = context_.host.get_synced_batch()};
+                        .synced_batch = context_.host.get_synced_batch(),
+                        .routed_address_count = context_.condition.path.routed_address_count};
     membership_.fill_heartbeat(peer, heartbeat);
     if (primary_) {
       primary_->fill_heartbeat(peer, heartbeat);
@@ -284,9 +286,15 @@ void Member::Protocol::send_steering_heartbeat() {
   SteeringHeartbeat heartbeat{.adopted_epoch = epoch, .timeout_ns = detector_.get_steering_timeout_ns()};
   heartbeat.nodes[context_.self] = {context_.health, false, primary_ && primary_->is_serving() ? epoch : 0};
   for (const NodeIndex peer : context_.peers) {
-    const Announcement& state = membership_.get_heartbeat(peer).state;
+    const Heartbeat& received = membership_.get_heartbeat(peer);
+    const Announcement& state = received.state;
     heartbeat.nodes[peer] = {state.health, detector_.is_suspected(peer),
                              state.is_serving ? state.claimed_epoch : 0};
+    if (detector_.is_suspected(peer) || !received.has_flag(Heartbeat::kCanForward)) continue;
+    heartbeat.can_peer_forward = true;
+    if (received.has_flag(Heartbeat::kHasImpairedPath)) continue;
+    heartbeat.peer_routed_address_count =
+        std::max(heartbeat.peer_routed_address_count, received.routed_address_count);
   }
   if (heartbeat.nodes != steering_heartbeat_.nodes || context_.now_ns >= steering_due_ns_) {
     context_.host.send_steering_heartbeat(heartbeat, context_.now_ns);

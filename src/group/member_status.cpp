@@ -11,12 +11,14 @@ namespace {
 
 constexpr MonotonicNs kOperationTimeoutNs = kSecondNs;
 constexpr std::string_view kNoLease = "it has no read lease";
+constexpr std::string_view kCauseInOwnStatus = "its status has the cause";
 constexpr std::string_view kNoDiskState = "no snapshot on disk yet";
 
 // Why the caught-up replica `name` could not take over within a second. Empty if it could.
-std::string explain_unready_replica(std::string_view name, std::string_view fault, bool has_replay_lag,
-                                    bool lacks_disk_state) {
+std::string explain_unready_replica(std::string_view name, std::string_view fault,
+                                    std::string_view impairment, bool has_replay_lag, bool lacks_disk_state) {
   if (!fault.empty()) return fmt::format("{} cannot forward: {}", name, fault);
+  if (!impairment.empty()) return fmt::format("{} has an impaired traffic path: {}", name, impairment);
   if (lacks_disk_state) return fmt::format("{} has {}", name, kNoDiskState);
   return has_replay_lag ? fmt::format("{} has too much log to replay at a takeover", name) : "";
 }
@@ -183,6 +185,8 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
     reasons.emplace_back("the primary has no quorum");
   } else if (const std::string_view fault = get_forwarding_fault(); !fault.empty()) {
     reasons.push_back(fmt::format("the primary cannot forward: {}", fault));
+  } else if (const std::string_view impairment = context_.condition.path.impairment; !impairment.empty()) {
+    reasons.push_back(fmt::format("the primary has an impaired traffic path: {}", impairment));
   } else if (context_.host.get_synced_batch() == 0) {
     reasons.push_back(fmt::format("the primary has {}", kNoDiskState));
   }
@@ -215,9 +219,9 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
       heartbeat.state.claimed_epoch > membership_.get_adopted_epoch())
     return name + " has taken over";
   if (primary.get_sender().is_caught_up(peer))
-    return explain_unready_replica(
-        name, heartbeat.has_flag(Heartbeat::kCanForward) ? "" : "its status has the cause",
-        heartbeat.has_flag(Heartbeat::kHasReplayLag), heartbeat.synced_batch == 0);
+    return explain_unready_replica(name, heartbeat.has_flag(Heartbeat::kCanForward) ? "" : kCauseInOwnStatus,
+                                   heartbeat.has_flag(Heartbeat::kHasImpairedPath) ? kCauseInOwnStatus : "",
+                                   heartbeat.has_flag(Heartbeat::kHasReplayLag), heartbeat.synced_batch == 0);
   if (!membership_.has_recent_echo(peer)) return explain_unreachable(peer);
   if (primary.get_sender().has_slow_link(peer)) return fmt::format("the log reaches {} too slowly", name);
   const bool has_restarted = heartbeat.state.admission_state < AdmissionState::kJoining;
@@ -227,7 +231,7 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
 std::string Member::Protocol::explain_replica(NodeIndex primary) const {
   if (!membership_.has_recent_echo(primary)) return explain_unreachable(primary);
   if (receiver_.get_session_state() == SessionState::kCaughtUp && get_role() == Role::kReplica) {
-    return explain_unready_replica("this node", get_forwarding_fault(),
+    return explain_unready_replica("this node", get_forwarding_fault(), context_.condition.path.impairment,
                                    context_.host.get_backlog().has_replay_lag,
                                    context_.options.waits_for_disk && context_.host.get_synced_batch() == 0);
   }

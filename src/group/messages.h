@@ -94,6 +94,7 @@ struct Heartbeat {
   static constexpr std::uint16_t kIsReplayLate = 2048;
   // A request of the sender is about to be late.
   static constexpr std::uint16_t kRequestsProbe = 4096;
+  static constexpr std::uint16_t kHasImpairedPath = 8192;  // See PathQuality::impairment.
 
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
@@ -107,10 +108,11 @@ struct Heartbeat {
   MonotonicNs group_clock_ns = 0;  // From a primary whose position is in its epoch.
   LogPosition position;            // The position that the sender votes by.
   BatchIndex committed_batch = 0;
-  BatchIndex synced_batch = 0;  // See StateHost::get_synced_batch.
+  BatchIndex synced_batch = 0;             // See StateHost::get_synced_batch.
+  std::uint64_t routed_address_count = 0;  // See PathQuality.
   Announcement state;
 };
-static_assert(sizeof(Heartbeat) == 208 && std::has_unique_object_representations_v<Heartbeat>);
+static_assert(sizeof(Heartbeat) == 216 && std::has_unique_object_representations_v<Heartbeat>);
 
 enum class MessageKind : std::uint32_t {
   kBatches = 1,

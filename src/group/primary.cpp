@@ -95,19 +95,23 @@ void Primary::step_down() {
 
 std::array<NodeIndex, 2> Primary::sort_peers_by_health() const {
   const auto [first, second] = context_.peers;
-  const bool is_sorted =
-      membership_.get_heartbeat(first).state.health >= membership_.get_heartbeat(second).state.health;
+  const auto get_rank = [this](NodeIndex peer) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    return std::pair(!heartbeat.has_flag(Heartbeat::kHasImpairedPath), heartbeat.state.health);
+  };
+  const bool is_sorted = get_rank(first) >= get_rank(second);
   return is_sorted ? context_.peers : std::array{second, first};
 }
 
 bool Primary::can_take_over(NodeIndex peer) const {
-  const Announcement& state = membership_.get_heartbeat(peer).state;
-  return sender_.is_caught_up(peer) && state.is_eligible && !state.has_fault;
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  return sender_.is_caught_up(peer) && heartbeat.state.is_eligible && !heartbeat.state.has_fault &&
+         (!heartbeat.has_flag(Heartbeat::kHasImpairedPath) || context_.has_fault());
 }
 
 bool Primary::should_hand_over(NodeIndex peer) const {
   if (!can_take_over(peer)) return false;
-  if (!context_.condition.fault.empty()) return true;
+  if (!context_.condition.fault.empty() || !context_.condition.path.impairment.empty()) return true;
   // Each new primary makes a joining node start its fetch again, which a delay alone does not justify.
   const NodeIndex third_node = kGroupSize - context_.self - peer;
   if (membership_.has_recent_echo(third_node) &&

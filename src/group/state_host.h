@@ -26,6 +26,7 @@ struct HostBacklog {
 struct HostCondition {
   // What keeps it from forwarding, such as "a worker is stalled". Empty if nothing does.
   std::string_view fault;
+  PathQuality path;
   MonotonicNs stall_ns = 0;          // Of the worker that is the most overdue.
   MonotonicNs request_delay_ns = 0;  // Of the oldest request to the primary.
   bool is_cold_replica = false;      // Its rows do not follow the log, or soon will not.

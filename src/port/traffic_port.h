@@ -24,6 +24,7 @@ class Steering {
   // Why the latest probes show that frames do not pass between this node and the far end, such as "the
   // gateway does not answer". Empty if they do. The text is a constant.
   [[nodiscard]] virtual std::string_view get_path_fault(MonotonicNs now_ns) = 0;
+  [[nodiscard]] virtual PathQuality get_path_quality() { return {}; }
   // The highest primary_epoch that the far end is known to have received from any node, or 0.
   [[nodiscard]] virtual Epoch get_fence_epoch() = 0;
 };

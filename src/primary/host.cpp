@@ -39,6 +39,7 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
     fault = "the dispatch thread is stalled";
   if (stall_ns >= stall_timeout_ns_) fault = "a worker is stalled";
   return {.fault = fault,
+          .path = steering_.get_path_quality(),
           .stall_ns = stall_ns,
           .request_delay_ns = request_ns,
           .is_cold_replica = epoch_ == 0 && !follower_.replay.is_hot(now_ns + read_lease_ns_ * 3 / 2),
