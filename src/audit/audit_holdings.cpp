@@ -55,6 +55,9 @@ std::vector<AuditRecord> collect_records(const std::vector<AuditFile>& files, co
 
 std::vector<Holding> build_holdings(std::span<const AuditRecord> records, const AuditHistory& history) {
   const std::vector<AuditGap> gaps = history.find_gaps();
+  const AuditSpan* baseline = history.find_baseline();
+  const BatchIndex incomplete_batch =
+      baseline != nullptr && baseline->has_flag(AuditSpan::kIncomplete) ? baseline->last.batch : 0;
   std::vector<Holding> holdings;
   for (const AuditRecord& record : records) {
     const nat::NatEvent& event = record.event;
@@ -70,6 +73,9 @@ std::vector<Holding> build_holdings(std::span<const AuditRecord> records, const 
     if (is_held) {
       holdings.back().end = next.start;
       holdings.back().end_ms = next.start_ms;
+      const auto gap = std::ranges::lower_bound(gaps, holdings.back().start, {}, &AuditGap::start);
+      holdings.back().is_end_inexact =
+          (gap != gaps.end() && gap->end < record.batch) || holdings.back().start <= incomplete_batch;
     }
     if (next.allocation.kind == nat::NatEventKind::kPortsAllocated || next.is_reserved())
       holdings.push_back(next);

@@ -12,6 +12,7 @@ struct Holding {
   WallTimeMs end_ms{INT64_MAX};  // INT64_MAX while it is in force.
   BatchIndex start = 0;          // Of the allocation, or else of the last gap before the release.
   BatchIndex end{UINT64_MAX};
+  bool is_end_inexact = false;  // A gap may hide an earlier release, so end_ms is only an upper bound.
 
   // A spare block: no mapping on record used it in this period.
   [[nodiscard]] bool is_reserved() const { return allocation.kind == nat::NatEventKind::kPortsReserved; }

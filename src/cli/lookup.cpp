@@ -132,7 +132,7 @@ nlohmann::json describe_holding(const audit::Holding& holding) {
           {"last_port", event.last_port},
           {"protocol", packet::get_name(event.protocol)},
           {"allocated_at", format_time(event.wall_time_ms)},
-          {"released_at", format_time(holding.end_ms)}};
+          {"released_at", holding.is_end_inexact ? nlohmann::json() : format_time(holding.end_ms)}};
 }
 
 nlohmann::json describe_holdings(const ShardResults& results) {

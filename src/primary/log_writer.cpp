@@ -25,6 +25,7 @@ LogWriter::LogWriter(const datapath::WorkerEnvironment& environment, log::BatchL
       group_clock_(group_clock),
       wall_clock_(wall_clock),
       initial_policy_(std::move(initial_policy)),
+      open_batch_time_(environment.config.replication),
       operator_executor_(rows_, sequencer_.get_stream(environment.config.datapath.worker_count),
                          environment.config.datapath.worker_count) {}
 
@@ -56,6 +57,7 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
   policy_batch_ = std::exchange(first_policy_batch_, std::nullopt);
   needs_batch_ = !policy_batch_;
   last_batch_ns_ = now_ns;
+  open_batch_time_.mark_streams_empty(wall_clock_, now_ns);
   has_begun_epoch_ = true;
 }
 
@@ -75,8 +77,9 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
   const bool has_batch =
       !is_flushed() || (!policy_batch_ && now_ns - last_batch_ns_ >= max_interval_ns &&
                         follower_.dispatcher.get_committed_batch() >= log_.get_last_batch());
+  open_batch_time_.poll_streams(sequencer_, wall_clock_, now_ns);
   if (!has_batch && !policy_batch_) return false;
-  const peer::VotedTime time = wall_clock_.get_time(now_ns);
+  const peer::VotedTime time = open_batch_time_.choose_stamp(wall_clock_, now_ns);
   const bool follows_recovery = is_recovery_ && end_.position.epoch != epoch_;
   const log::BatchHeader header{
       .clock_error = time.error,
@@ -92,6 +95,7 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
       return false;
     policy_batch_.reset();
   }
+  open_batch_time_.finish_batch();
   end_ = {log_.get_position(), header.group_time_ms};
   last_batch_ns_ = now_ns;
   return true;

@@ -8,6 +8,7 @@
 #include "datapath/worker_environment.h"
 #include "nat/translate/executor.h"
 #include "peer/clock_exchange.h"
+#include "primary/open_batch_time.h"
 #include "transfer/log_follower.h"
 
 namespace ftnat::primary {
@@ -82,6 +83,7 @@ class LogWriter {
   datapath::GroupClock& group_clock_;
   const peer::ClockExchange& wall_clock_;
   const std::shared_ptr<nat::Policy> initial_policy_;
+  OpenBatchTime open_batch_time_ GUARDED_BY(seal_mutex_);
 
   std::atomic<Epoch> epoch_{0};            // From start() until stop() succeeds, and 0 otherwise.
   std::atomic<Epoch> open_epoch_{0};       // epoch_ while it is open, and 0 otherwise.

@@ -53,8 +53,9 @@ struct LogNode {
   }
 
   explicit LogNode(config::Standby standby = config::Standby::kHot,
-                   std::size_t log_bytes = std::size_t{4} << 20)
-      : log(log_bytes),
+                   std::size_t log_bytes = std::size_t{4} << 20, bool is_replicated = true)
+      : config{.replication = {.enabled = is_replicated}, .datapath = {.worker_count = 1}},
+        log(log_bytes),
         follower(rows, log, recorder, clock,
                  {.log_id = 1,
                   .random = random,
@@ -121,7 +122,7 @@ struct LogNode {
   RecordingAuditSink audit_sink;
   std::vector<BatchIndex> stored_batches;
 
-  const config::Config config{.datapath = {.worker_count = 1}};
+  const config::Config config;
   std::uint64_t last_random_word = 1;
   const RandomSource random = [this] { return last_random_word *= 0x9E3779B97F4A7C15; };
   nat::NatState rows{{.inside_prefixes = {{{0x64400000}, 24}}, .max_connections = 1000}, 2};
