@@ -1,6 +1,7 @@
 #include "audit/audit_coverage.h"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 namespace ftnat::audit {
@@ -19,6 +20,34 @@ bool are_neighbors(ClockError first, ClockError second) {
 bool are_adjacent(const AuditSpan& span, const AuditSpan& next) {
   return span.last.epoch == next.last.epoch && span.last.batch == next.predecessor.batch &&
          !span.has_flag(AuditSpan::kBaseline);
+}
+
+// A smaller value is an epoch; see log::make_batch_flags().
+bool is_branch_id(Epoch value) { return value >= Epoch{std::uint64_t{1} << 48}; }
+
+// The node that wrote `span` did not know the branch of its predecessor, or that is older than release 0.3.0.
+bool lacks_parent_branch(const AuditSpan& span) {
+  return span.predecessor.batch != 0 && is_branch_id(span.last.epoch) &&
+         !is_branch_id(span.predecessor.epoch);
+}
+
+bool names_parent_branch(const AuditSpan& span) {
+  return is_branch_id(span.predecessor.epoch) && span.predecessor.epoch != span.last.epoch;
+}
+
+// A recovery's branch begins with the batches that its writer had not known to be committed, so its copies
+// begin at different batches. The parent that one copy names is an ancestor of those that begin earlier too.
+void complete_predecessors(std::vector<AuditSpan>& spans) {
+  std::map<LogPosition, Epoch> parent_ids;  // By the first batch of a copy.
+  for (const AuditSpan& span : spans) {
+    if (names_parent_branch(span)) parent_ids[span.get_first()] = span.predecessor.epoch;
+  }
+  for (AuditSpan& span : spans) {
+    if (!lacks_parent_branch(span)) continue;
+    const auto copy = parent_ids.lower_bound(span.get_first());
+    if (copy != parent_ids.end() && copy->first.epoch == span.last.epoch)
+      span.predecessor.epoch = copy->second;
+  }
 }
 
 }  // namespace
@@ -50,6 +79,7 @@ bool is_replaced_by(const AuditSpan& span, const AuditSpan& baseline) {
 }
 
 AuditCoverage::AuditCoverage(std::vector<AuditSpan> spans) {
+  complete_predecessors(spans);
   // Of two copies of a span, the first wins. A node may lack the predecessor's branch ID, and a replay of the
   // log cannot set kFollowsDowntime.
   std::ranges::sort(spans, {}, [](const AuditSpan& span) {
@@ -90,10 +120,25 @@ LogPosition AuditCoverage::get_end(Epoch branch_id) const {
   return end;
 }
 
+LogPosition AuditCoverage::find_predecessor(const AuditSpan& span) const {
+  LogPosition position = span.predecessor;
+  if (!names_parent_branch(span)) return position;
+  // The bound ends a cycle in invalid files.
+  for (std::size_t count = 0; count < ranges_.size() && !contains(position); ++count) {
+    const auto next = std::ranges::lower_bound(ranges_, position, {}, &AuditSpan::last);
+    if (next == ranges_.end() || next->last.epoch != position.epoch ||
+        next->predecessor.epoch == position.epoch)
+      break;
+    position.epoch = next->predecessor.epoch;
+  }
+  return contains(position) ? position : span.predecessor;
+}
+
 std::size_t AuditCoverage::count_gaps() const {
   return std::ranges::count_if(ranges_, [this](const AuditSpan& range) {
     const BatchIndex batch = range.predecessor.batch;
-    return batch != 0 && !contains(range.predecessor) && !contains(LogPosition{range.last.epoch, batch}) &&
+    return batch != 0 && !contains(find_predecessor(range)) &&
+           !contains(LogPosition{range.last.epoch, batch}) &&
            !is_expired(
                {.last = range.predecessor, .last_time = range.first_time, .clock_error = range.clock_error});
   });
@@ -109,6 +154,8 @@ bool AuditCoverage::contains(const AuditSpan& span) const {
   const AuditSpan* range = find_range(span.last);
   if (range == nullptr) return false;
   if (range->get_first() == span.get_first()) return range->predecessor >= span.predecessor;
+  if (range->get_first() < span.get_first() && lacks_parent_branch(*range) && names_parent_branch(span))
+    return false;
   // A range that ends directly before another one of its branch is a baseline.
   return range->get_first() < span.get_first() ||
          contains(LogPosition{span.last.epoch, range->predecessor.batch});

@@ -29,6 +29,8 @@ class AuditCoverage {
   [[nodiscard]] LogPosition get_end() const { return spans_.empty() ? LogPosition() : spans_.back().last; }
   // The last batch of one branch. Its index is 0 if there is none.
   [[nodiscard]] LogPosition get_end(Epoch branch_id) const;
+  // span.predecessor, or the same batch in the ancestor that has it if its branch begins after it.
+  [[nodiscard]] LogPosition find_predecessor(const AuditSpan& span) const;
   // The count of ranges whose predecessor is missing.
   [[nodiscard]] std::size_t count_gaps() const;
   // Null if the batch is missing.

@@ -19,6 +19,15 @@ void move_to_branch(BatchEvents& batch, log::BatchHeader branch_start) {
 
 }  // namespace
 
+std::optional<Epoch> AuditCursor::infer_predecessor_branch(const log::BatchHeader& header) const {
+  const std::scoped_lock lock(mutex_);
+  if (!header.follows_recovery() || range_.branch_id != 0 || held_batches_.empty()) return std::nullopt;
+  // A branch begins only with an epoch.
+  const log::BatchHeader& next = held_batches_.front().header;
+  if (next.position.epoch != range_.last.epoch || next.get_branch_id() == 0) return std::nullopt;
+  return Epoch{next.get_branch_id()};
+}
+
 std::vector<BatchEvents> AuditCursor::advance_to(const log::BatchHeader& header) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(range_.branch_id, header.get_branch_id()) != header.get_branch_id())

@@ -23,6 +23,9 @@ constexpr LogPosition get_trail_position(LogPosition position, std::uint64_t bra
 
 class AuditCursor {
  public:
+  // Precedes advance_to(header). If that moves the held batches out of their branch, and only they show the
+  // branch of the position of skip_to(), returns its ID for AuditSink::set_predecessor_branch().
+  [[nodiscard]] std::optional<Epoch> infer_predecessor_branch(const log::BatchHeader& header) const;
   // `header` is of the next batch or of the last held one, and is committed. Returns the held batches.
   std::vector<BatchEvents> advance_to(const log::BatchHeader& header);
   // The next batch may never commit, or only by a recovery.

@@ -51,6 +51,7 @@ class BlockReader {
     return block;
   }
 
+  [[nodiscard]] std::size_t get_offset() const { return offset_; }
   // False for the torn end of a journal.
   [[nodiscard]] bool has_invalid_block() const { return has_invalid_block_; }
 
@@ -105,13 +106,18 @@ bool read_pages(BlockReader& reader, const std::vector<Ipv4Address>& page_addres
   return true;
 }
 
-}  // namespace
+bool is_end_marker(const AuditBlock& block) { return !block.is_index && block.spans.empty(); }
 
-AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses) try {
+std::string format_name_prefix(Epoch branch_id) { return fmt::format("{:08}-", branch_id); }
+
+// Reads the blocks for which is_selected(block) is true.
+AuditFile read_selected_blocks(const std::filesystem::path& path, AddressFilter addresses,
+                               const std::function<bool(const AuditBlock&)>& is_selected) {
   BlockReader reader(path);
   AuditFile file{.path = path};
   while (const auto block = reader.read_block()) {
-    add_block(*block, addresses, file);
+    if (is_end_marker(*block)) break;
+    if (is_selected(*block)) add_block(*block, addresses, file);
     if (!block->is_index) continue;
     file.is_sealed = true;
     if (read_pages(reader, block->page_addresses, addresses, file)) return file;
@@ -123,6 +129,27 @@ AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addre
     file.error = path.string() + " is damaged";
   }
   return file;
+}
+
+}  // namespace
+
+std::size_t find_journal_end(const std::filesystem::path& path) {
+  BlockReader reader(path);
+  std::size_t offset = 0;
+  for (auto block = reader.read_block(); block && !is_end_marker(*block); block = reader.read_block())
+    offset = reader.get_offset();
+  return offset;
+}
+
+AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses) try {
+  AuditFile file = read_selected_blocks(path, addresses, [](const AuditBlock& /*block*/) { return true; });
+  const auto has_first_branch = [&](const AuditSpan& span) {
+    return span.last.epoch == file.spans[0].last.epoch;
+  };
+  if (file.is_sealed || std::ranges::all_of(file.spans, has_first_branch)) return file;
+  return read_selected_blocks(path, addresses, [name = path.filename().string()](const AuditBlock& block) {
+    return block.is_index || name.starts_with(format_name_prefix(block.spans[0].last.epoch));
+  });
 } catch (const std::system_error& error) {
   // Retention may have removed the file since it was listed.
   if (error.code() == std::errc::no_such_file_or_directory) return {.path = path};
@@ -167,8 +194,8 @@ AuditCoverage compute_coverage(const std::vector<AuditFile>& files) {
 
 std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span) {
   std::filesystem::create_directories(directory);
-  return directory / fmt::format("{:08}-{:016}-{:08x}{}", span.last.epoch, span.get_first().batch,
-                                 std::random_device()(), kExtension);
+  return directory / fmt::format("{}{:016}-{:08x}{}", format_name_prefix(span.last.epoch),
+                                 span.get_first().batch, std::random_device()(), kExtension);
 }
 
 void write_sealed_audit_file(AuditFile file) {

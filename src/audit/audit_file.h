@@ -2,6 +2,9 @@
 //
 // A file starts as a journal: blocks in log order, of which the last may be torn. Sealing replaces it, under
 // the same name, by an index block and pages of records that are stably sorted by external address.
+//
+// A journal in the reserve ends at an empty block, and shares its contents with the journals of other
+// branches. Its name says which blocks are its own.
 #pragma once
 
 #include <filesystem>
@@ -41,6 +44,8 @@ constexpr AddressFilter kNoAddresses{{1}, {0}};
 
 // Verifies only the blocks that it needs. A journal ends at its first invalid block.
 AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addresses);
+// The offset after the last valid block of a journal. Throws std::system_error if it is unreadable.
+std::size_t find_journal_end(const std::filesystem::path& path);
 // In the order of their names. A missing directory has no files.
 std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory);
 std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses);

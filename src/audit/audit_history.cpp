@@ -6,8 +6,9 @@ namespace ftnat::audit {
 namespace {
 
 // The index of the span that has the predecessor of spans[index], or else of one that precedes the gap.
-std::optional<std::size_t> find_parent(const std::vector<AuditSpan>& spans, std::size_t index) {
-  const LogPosition predecessor = spans[index].predecessor;
+std::optional<std::size_t> find_parent(const AuditCoverage& coverage, std::size_t index) {
+  const std::vector<AuditSpan>& spans = coverage.get_spans();
+  const LogPosition predecessor = coverage.find_predecessor(spans[index]);
   if (predecessor.batch == 0) return std::nullopt;
   if (index != 0 && spans[index - 1].last.epoch == spans[index].last.epoch) return index - 1;
   const std::size_t end_index =
@@ -54,14 +55,14 @@ std::vector<AuditHistory> list_histories(const AuditCoverage& coverage) {
   const std::vector<AuditSpan>& spans = coverage.get_spans();
   std::vector<bool> is_leaf(spans.size(), true);
   for (std::size_t index = 0; index < spans.size(); ++index) {
-    const std::optional<std::size_t> parent = find_parent(spans, index);
+    const std::optional<std::size_t> parent = find_parent(coverage, index);
     if (parent && spans[*parent].last.batch <= spans[index].predecessor.batch) is_leaf[*parent] = false;
   }
   std::vector<AuditHistory> histories;
   for (std::size_t leaf = spans.size(); leaf-- > 0;) {
     if (!is_leaf[leaf]) continue;
     std::vector<AuditSpan> path{spans[leaf]};
-    for (auto index = find_parent(spans, leaf); index; index = find_parent(spans, *index)) {
+    for (auto index = find_parent(coverage, leaf); index; index = find_parent(coverage, *index)) {
       AuditSpan span = spans[*index];
       if (span.last.batch > path.back().predecessor.batch) {
         span.last.batch = path.back().predecessor.batch;

@@ -20,13 +20,15 @@ class AuditSink {
  public:
   virtual ~AuditSink() = default;
 
-  // One thread at a time calls append(), skip_to(), set_group() and has_group().
+  // One thread at a time calls the functions from append() to has_group().
   // Reports the next committed batch. Batches without events may be left out, though the trail then ends
   // earlier. Batches that were reported before, by this process or an earlier one, do no harm.
   virtual void append(const log::BatchHeader& header, std::span<const nat::NatEvent> events) = 0;
   // The next batch follows `position`, which is from AuditCursor. It may be behind the last batch reported,
   // or belong to another group. Discards the batches that still wait for set_group().
   virtual void skip_to(LogPosition position) = 0;
+  // Supplies the branch ID that the position of skip_to() lacked. No batch has been reported since then.
+  virtual void set_predecessor_branch(Epoch /*branch_id*/) {}
   // Names the group of the batches since skip_to(), which stay in memory until then. If is_from_disk, the
   // group is that of the node's stored state, and so of any audit files without a label.
   virtual void set_group(AuditGroup group, bool is_from_disk) = 0;

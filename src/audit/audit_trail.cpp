@@ -24,7 +24,6 @@ constexpr std::uint32_t kMaxPendingBackfillDelayMs = 2000;
 constexpr std::chrono::milliseconds kFlushTimeout(500);
 // A disk that hangs must not use up the channels that snapshots need too.
 constexpr std::ptrdiff_t kMaxServedChannelCount = 4;
-constexpr std::string_view kReserveName = "reserve";
 
 // Calls `function` and logs its exception. Returns whether there was none.
 template <class Function>
@@ -113,6 +112,8 @@ void AuditTrail::skip_to(LogPosition position) {
   request_backfill(position);
 }
 
+void AuditTrail::set_predecessor_branch(Epoch branch_id) { cursor_.epoch = branch_id; }
+
 void AuditTrail::set_group(AuditGroup group, bool is_from_disk) {
   const std::scoped_lock lock(mutex_);
   if (is_from_disk && !owner_id_) owner_id_ = group.id;
@@ -171,6 +172,7 @@ void AuditTrail::run_writer(const std::stop_token& stop_token) {
   configure_thread("audit-writer", {});
   // Without the directory, a lookup before the first write would take the trail for disabled.
   try_operation("creating the directory", [&] { std::filesystem::create_directories(options_.directory); });
+  try_operation("reserving space", [this] { reserve_.maintain_file(); });
   while (!stop_token.stop_requested()) {
     std::unique_lock lock(mutex_);
     wakeup_.wait_for(lock, stop_token, std::chrono::milliseconds(options_.flush_interval_ms),
@@ -225,43 +227,23 @@ void AuditTrail::finish() {
             format_wall_time(unwritten_blocks_.back().block.spans[0].last_time.wall_ms));
 }
 
-// Takes no space that a nearly full disk needs for a snapshot.
-void AuditTrail::allocate_reserve() const {
-  const std::filesystem::path path = options_.directory / kReserveName;
-  if (std::filesystem::space(options_.directory).available < 2 * options_.reserve_bytes ||
-      (std::filesystem::exists(path) ? std::filesystem::file_size(path) : 0) >= options_.reserve_bytes)
-    return;
-  const auto size_bytes = static_cast<off_t>(options_.reserve_bytes);
-  if (const int error = posix_fallocate(open_file(path, O_WRONLY | O_CREAT, 0640).get(), 0, size_bytes))
-    throw std::system_error(error, std::generic_category(), "cannot allocate " + path.string());
-}
-
-// Turns the reserve into a journal, which needs no free space. The last block goes first, so that the blocks
-// that do not fit show as a gap. Those stay in unwritten_blocks_.
+// The blocks that are not stored stay in unwritten_blocks_.
 void AuditTrail::write_into_reserve() {
-  const std::filesystem::path path = options_.directory / kReserveName;
-  const QueuedBlock& last = unwritten_blocks_.back();
-  select_group(last.group);
-  const std::size_t capacity_bytes = std::filesystem::file_size(path);
-  std::vector<std::uint8_t> bytes;
-  encode_audit_block(last.block, bytes);
+  std::vector<const AuditBlock*> blocks;
+  for (const QueuedBlock& queued : unwritten_blocks_) blocks.push_back(&queued.block);
+  // A label that lacks only static ports will do, since a new one needs free space.
+  const auto select_directory = [this](std::size_t index) {
+    const GroupPointer& group = unwritten_blocks_[index].group;
+    const std::optional<AuditGroup> label = read_group_label(options_.directory);
+    if (!label || label->id != group->id) select_group(group);
+  };
+  std::vector<bool> is_stored(blocks.size());
+  try_operation("writing into the reserve",
+                [&] { reserve_.store_blocks(blocks, select_directory, is_stored); });
   std::deque<QueuedBlock> remaining_blocks;
-  for (std::size_t index = 0; index + 1 < unwritten_blocks_.size(); ++index) {
-    const QueuedBlock& queued = unwritten_blocks_[index];
-    const std::size_t offset = bytes.size();
-    encode_audit_block(queued.block, bytes);
-    if (bytes.size() <= capacity_bytes && queued.group->id == last.group->id &&
-        queued.block.spans[0].last.epoch == last.block.spans[0].last.epoch)
-      continue;
-    bytes.resize(offset);
-    remaining_blocks.push_back({{.spans = queued.block.spans}});
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (!is_stored[index]) remaining_blocks.push_back(std::move(unwritten_blocks_[index]));
   }
-  const FileDescriptor file = open_file(path, O_WRONLY);
-  write_all(file, bytes, path);
-  check_system_call(ftruncate(file.get(), static_cast<off_t>(bytes.size())), "ftruncate");
-  check_system_call(fsync(file.get()), "fsync");
-  std::filesystem::rename(path, make_audit_path(options_.directory, last.block.spans[0]));
-  check_system_call(fsync(open_file(options_.directory, O_RDONLY).get()), "fsync of the directory");
   unwritten_blocks_ = std::move(remaining_blocks);
 }
 
@@ -383,11 +365,11 @@ bool AuditTrail::run_maintenance_pass(const std::stop_token& stop_token) {
                                          .now_wall_ms = options_.clock->get_wall_time_ms(),
                                          .stop_token = stop_token});
     });
-    try_operation("reserving space", [this] { allocate_reserve(); });
   }
   try_operation("maintenance", [&] {
     store_.run_on_groups([&](const std::vector<GroupFiles>& groups) { maintain_files(groups, limit.epoch); });
   });
+  if (group) try_operation("reserving space", [this] { reserve_.maintain_file(); });
   return is_complete;
 }
 

@@ -7,6 +7,7 @@
 #include <semaphore>
 
 #include "audit/audit_backfill.h"
+#include "audit/audit_reserve.h"
 #include "audit/audit_sink.h"
 #include "base/clock.h"
 #include "base/file_descriptor.h"
@@ -40,6 +41,7 @@ class AuditTrail final : public AuditSink {
 
   void append(const log::BatchHeader& header, std::span<const nat::NatEvent> events) override;
   void skip_to(LogPosition position) override;
+  void set_predecessor_branch(Epoch branch_id) override;
   void set_group(AuditGroup group, bool is_from_disk) override;
   [[nodiscard]] bool has_group() const override { return group_ != nullptr; }
   std::uint64_t request_flush() override;
@@ -75,7 +77,6 @@ class AuditTrail final : public AuditSink {
   void select_group(const GroupPointer& group);
   void write_block(const AuditBlock& block);
   void close_journal();
-  void allocate_reserve() const;
   void write_into_reserve();
   void run_maintenance(const std::stop_token& stop_token);
   void maintain_files(const std::vector<GroupFiles>& groups, Epoch branch_id);
@@ -84,6 +85,7 @@ class AuditTrail final : public AuditSink {
   const AuditOptions options_;
   AuditStatistics statistics_;
   AuditStore store_{options_.directory};
+  AuditReserve reserve_{options_.directory, options_.reserve_bytes};
   std::counting_semaphore<> serving_semaphore_;
 
   // Owned by the caller of append().

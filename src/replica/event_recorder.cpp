@@ -20,6 +20,8 @@ void EventRecorder::record_batch(log::BatchView batch) {
 
 void EventRecorder::record_held_batches(const log::BatchHeader& header) {
   last_wall_time_ms_.set(header.wall_time_ms);
+  if (const auto branch_id = cursor_.infer_predecessor_branch(header); branch_id && audit_sink_ != nullptr)
+    audit_sink_->set_predecessor_branch(*branch_id);
   for (const audit::BatchEvents& held : cursor_.advance_to(header)) report_events(held.header, held.events);
 }
 

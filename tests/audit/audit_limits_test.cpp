@@ -187,6 +187,41 @@ TEST_F(AuditLimits, StopWithAFullDiskKeepsThePendingRecordsOrLeavesAGap) {
   }
 }
 
+TEST_F(AuditLimits, ReserveTakesSeveralStopsBranchesAndAStaticMapping) {
+  if (dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr) GTEST_SKIP() << "the thread of TSan prevents unshare()";
+  for (std::uint32_t index = 0; index < 16; ++index) {
+    add_batch({{index, index + 1}});
+    if (index % 3 == 2) ++epoch_;
+  }
+  log_[3].header.kind = log::BatchKind::kPolicy;  // Its event changes the label's static ports.
+  const auto record_on_full_disk = [&] {
+    const std::filesystem::path disk = directory_.get_path() / "disk";
+    mount_small_disk(disk);
+    const auto run_node = [&](std::size_t first, std::size_t last, bool is_full) {
+      if (is_full) std::ofstream(disk / "filler", std::ios::app) << std::string(40U << 20, 'x');
+      if (!is_full) std::filesystem::remove(disk / "filler");
+      AuditTrail trail({.directory = disk / "audit", .retention_ms = 10'000 * kDayMs, .has_threads = false});
+      append_batches(trail, first, last);
+      trail.write_queue();
+      trail.run_maintenance_pass();
+      trail.finish();
+    };
+    run_node(1, 1, false);
+    run_node(2, 5, true);
+    run_node(6, 10, true);
+    std::filesystem::copy(disk / "audit", make_options("full").directory);
+    run_node(11, 11, false);
+    const bool is_reserve_empty = find_journal_end(disk / "audit" / "reserve") == 0;
+    run_node(12, 16, true);
+    std::filesystem::copy(disk / "audit", make_options("a").directory);
+    std::_Exit(is_reserve_empty ? 0 : 1);
+  };
+  ASSERT_EXIT(record_on_full_disk(), testing::ExitedWithCode(0), "");
+  EXPECT_EQ(check_lookups("a"), 0U);
+  log_.resize(11);
+  EXPECT_EQ(check_lookups("full"), 0U);
+}
+
 TEST_F(AuditLimits, ElectionsStartNoFileAndNoSpan) {
   log_[0].header.clock_error = ClockError::kNegligible;
   log_[0].header.flags = log::make_batch_flags(0, false, kStartMs);

@@ -1,0 +1,70 @@
+#include "audit/audit_reserve.h"
+
+#include <fcntl.h>
+
+#include <set>
+
+#include "audit/audit_file.h"
+#include "base/errors.h"
+#include "base/files.h"
+
+namespace ftnat::audit {
+namespace {
+
+// On a nearly full disk, the reserve takes one part in so many of the free space. A snapshot needs the rest.
+constexpr std::size_t kFreeSpaceDivisor = 8;
+
+}  // namespace
+
+void AuditReserve::maintain_file() {
+  const std::scoped_lock lock(mutex_);
+  const std::size_t file_bytes = std::filesystem::exists(path_) ? std::filesystem::file_size(path_) : 0;
+  // Records must not outlive their retention here.
+  if (const std::size_t used_bytes = file_bytes == 0 || is_linked() ? 0 : find_journal_end(path_))
+    write_all(open_file(path_, O_WRONLY), std::vector<std::uint8_t>(used_bytes), path_);
+  const std::size_t free_bytes = std::filesystem::space(path_.parent_path()).available + file_bytes;
+  const std::size_t target_bytes =
+      free_bytes >= 2 * size_bytes_ ? size_bytes_ : free_bytes / kFreeSpaceDivisor;
+  if (file_bytes >= target_bytes) return;
+  if (const int error = posix_fallocate(open_file(path_, O_WRONLY | O_CREAT, 0640).get(), 0,
+                                        static_cast<off_t>(target_bytes)))
+    throw std::system_error(error, std::generic_category(), "cannot allocate " + path_.string());
+}
+
+void AuditReserve::store_blocks(std::span<const AuditBlock* const> blocks,
+                                const std::function<void(std::size_t)>& select_directory,
+                                std::vector<bool>& is_stored) {
+  const std::scoped_lock lock(mutex_);
+  const std::size_t start_offset = is_linked() ? find_journal_end(path_) : 0;
+  const std::size_t file_bytes = std::filesystem::file_size(path_);
+  std::vector<std::uint8_t> bytes;
+  std::set<std::size_t> written_indexes;
+  // The last block goes first, so that the blocks that do not fit show as a gap.
+  for (std::size_t count = 0; count < blocks.size(); ++count) {
+    const std::size_t index = (count + blocks.size() - 1) % blocks.size();
+    const std::size_t offset = bytes.size();
+    encode_audit_block(*blocks[index], bytes);
+    if (start_offset + bytes.size() + kAuditBlockHeaderBytes <= file_bytes) {
+      written_indexes.insert(index);
+    } else {
+      bytes.resize(offset);
+    }
+  }
+  encode_audit_block({}, bytes);  // Ends the journal.
+  const FileDescriptor file = open_file(path_, O_WRONLY);
+  check_system_call(lseek(file.get(), static_cast<off_t>(start_offset), SEEK_SET), "lseek");
+  write_all(file, bytes, path_);
+  check_system_call(fsync(file.get()), "fsync");
+  std::set<Epoch> linked_branch_ids;
+  for (const std::size_t index : written_indexes) {
+    const AuditSpan& span = blocks[index]->spans[0];
+    if (linked_branch_ids.insert(span.last.epoch).second) {
+      select_directory(index);
+      std::filesystem::create_hard_link(path_, make_audit_path(path_.parent_path(), span));
+      check_system_call(fsync(open_file(path_.parent_path(), O_RDONLY).get()), "fsync of the directory");
+    }
+    is_stored[index] = true;
+  }
+}
+
+}  // namespace ftnat::audit

@@ -1,0 +1,37 @@
+// The reserve: a preallocated file in the audit directory, for the records that a full disk has refused when
+// the node stops.
+//
+// A stop appends blocks to it, and links it into the directory once for each branch, as that branch's
+// journal. Sealing a journal replaces its link, so the reserve never gives up its space. It is empty again
+// once no journal is linked to it. Any thread may call its functions, which throw std::system_error.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <mutex>
+
+#include "audit/audit_format.h"
+
+namespace ftnat::audit {
+
+class AuditReserve {
+ public:
+  AuditReserve(const std::filesystem::path& directory, std::size_t size_bytes)
+      : path_(directory / "reserve"), size_bytes_(size_bytes) {}
+
+  // Grows the file toward size_bytes, and erases the records of journals that have been sealed.
+  void maintain_file();
+  // Appends those of `blocks` that fit, and calls select_directory(index) before it links the journal of
+  // blocks[index]. Each block has one span. Sets is_stored[index] once that block is in a journal.
+  void store_blocks(std::span<const AuditBlock* const> blocks,
+                    const std::function<void(std::size_t)>& select_directory, std::vector<bool>& is_stored);
+
+ private:
+  [[nodiscard]] bool is_linked() const { return std::filesystem::hard_link_count(path_) > 1; }
+
+  const std::filesystem::path path_;
+  const std::size_t size_bytes_;
+  std::mutex mutex_;
+};
+
+}  // namespace ftnat::audit
