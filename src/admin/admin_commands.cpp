@@ -34,12 +34,20 @@ std::vector<std::string> find_restart_keys(const config::Config& running, config
   return keys;
 }
 
+// Only a fleet's agent states a version.
+std::optional<nat::SettingsVersion> parse_settings_version(const nlohmann::json& request) {
+  if (!request.contains("file_version")) return std::nullopt;
+  return nat::SettingsVersion{request["file_version"], request.value("granted_address_count", 0U)};
+}
+
 // Returns false if this node is not the primary, and has tried nothing.
-bool apply_settings(NodeControl& node, const nat::NatSettings& settings) {
+bool apply_settings(NodeControl& node, const nat::NatSettings& settings,
+                    std::optional<nat::SettingsVersion> version = {}) {
   if (!node.get_member_status().is_serving) return false;
   // An earlier reload that timed out may have installed these settings without a commit.
-  if (read_committed_policy(node)->get_settings() != settings)
-    primary::wait_for_change(node.get_operator_task().change_settings(settings));
+  const auto policy = read_committed_policy(node);
+  if (policy->get_settings() != settings || (version && *version != policy->get_data().version))
+    primary::wait_for_change(node.get_operator_task().change_settings(settings, version));
   return true;
 }
 
@@ -76,6 +84,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "reload_settings") return reload_settings(request);
   if (command == "reload_peers") return reload_peers(request);
   if (command == "addresses") return list_addresses();
+  if (command == "synced_policy") return show_synced_policy();
   if (command == "recover") return recover_group();
   if (command == "switchover") return switch_over(request);
   throw InputError("unknown command: " + command);
@@ -187,7 +196,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {});
     reload_lock.lock();
   } else {
-    is_applied = apply_settings(node_, next.nat);
+    is_applied = apply_settings(node_, next.nat, parse_settings_version(request));
   }
   bool is_in_force = is_applied;
   if (!is_applied && status.role == group::Role::kReplica) {

@@ -46,6 +46,8 @@ class AdminCommands {
   void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
   // The external addresses of the primary's policy, once that is committed. Elsewhere the epoch is 0.
   nlohmann::json list_addresses();
+  // The batch of this node's own policy, or 0 while that is not on its disk.
+  nlohmann::json show_synced_policy();
   nlohmann::json switch_over(const nlohmann::json& request);
   nlohmann::json recover_group();
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.

@@ -32,11 +32,8 @@ nlohmann::json AdminCommands::list_addresses() {
   // A reload whose client has timed out may still add addresses.
   const std::scoped_lock reload_lock(reload_mutex_);
   const group::MemberStatus member = node_.get_member_status();
-  std::vector<nat::PoolRange> ranges;
-  node_.read_committed_state([&](const nat::NatState& /*state*/, const nat::Policy& policy) {
-    ranges = policy.get_data().address_ranges;
-    return policy.get_batch();
-  });
+  const auto policy = read_committed_policy(node_);
+  std::vector<nat::PoolRange> ranges = policy->get_data().address_ranges;
   std::ranges::sort(ranges, {}, &nat::PoolRange::first);
   const auto format_addresses = [&](nat::AddressState state) {
     AddressSet addresses;
@@ -46,8 +43,20 @@ nlohmann::json AdminCommands::list_addresses() {
     return to_string(addresses);
   };
   return {{"epoch", member.is_serving ? member.epoch : Epoch{0}},
+          {"policy_batch", policy->get_batch()},
+          {"file_version", policy->get_data().version.file_version},
           {"active", format_addresses(nat::AddressState::kActive)},
           {"draining", format_addresses(nat::AddressState::kDraining)}};
+}
+
+nlohmann::json AdminCommands::show_synced_policy() {
+  // Read first: a batch that is on disk is committed, so a later policy with this index is the same one.
+  const BatchIndex synced_batch = node_.get_synced_batch();
+  BatchIndex policy_batch = 0;
+  node_.read_state(
+      [&](const nat::NatState& /*state*/, const nat::Policy& policy) { policy_batch = policy.get_batch(); });
+  return {{"epoch", node_.get_member_status().epoch},
+          {"policy_batch", policy_batch <= synced_batch ? policy_batch : BatchIndex{0}}};
 }
 
 }  // namespace ftnat::admin

@@ -42,6 +42,8 @@ class NodeControl {
   [[nodiscard]] virtual GroupTimeMs get_group_time() const = 0;
   // When the last committed batch that this node has seen was sealed, or 0.
   [[nodiscard]] virtual WallTimeMs get_last_wall_time_ms() const = 0;
+  // The last batch that this node would load from its disk, or 0.
+  [[nodiscard]] virtual BatchIndex get_synced_batch() = 0;
   // Only for get_refusal(), set_peer_address() and open_bulk_channel().
   [[nodiscard]] virtual group::PeerNetwork& get_network() const = 0;
   // `handler` gets the bulk channels that start with kAdminChannelTag. If it is empty, they are closed.

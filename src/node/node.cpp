@@ -155,6 +155,11 @@ group::MemberStatus Node::get_member_status() {
   return call_member(*components_.link_task, [](group::Member& member) { return member.get_status(); });
 }
 
+BatchIndex Node::get_synced_batch() {
+  return call_member(*components_.link_task,
+                     [this](group::Member& /*member*/) { return components_.host.get_synced_batch(); });
+}
+
 admin::NodeStatistics Node::get_statistics() const {
   admin::NodeStatistics statistics{
       .packets = components_.workers.get_statistics(),

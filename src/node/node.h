@@ -34,6 +34,7 @@ class Node final : public admin::NodeControl {
   [[nodiscard]] WallTimeMs get_last_wall_time_ms() const override {
     return components_.recorder.get_last_wall_time_ms();
   }
+  [[nodiscard]] BatchIndex get_synced_batch() override;
   [[nodiscard]] group::PeerNetwork& get_network() const override { return *network_; }
   void set_admin_channel_handler(transfer::BulkServer::Handler handler) override;
   void read_state(

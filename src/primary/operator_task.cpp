@@ -13,9 +13,10 @@ constexpr MonotonicNs kNoStepNs{INT64_MAX};
 
 }  // namespace
 
-std::future<void> OperatorTask::change_settings(nat::NatSettings settings) {
-  return submit_request([this, settings = std::move(settings)]() mutable {
-    return std::make_unique<SettingsChange>(writer_, rows_, std::move(settings));
+std::future<void> OperatorTask::change_settings(nat::NatSettings settings,
+                                                std::optional<nat::SettingsVersion> version) {
+  return submit_request([this, settings = std::move(settings), version]() mutable {
+    return std::make_unique<SettingsChange>(writer_, rows_, std::move(settings), version);
   });
 }
 

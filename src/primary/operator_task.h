@@ -24,8 +24,10 @@ class OperatorTask final : public Task {
 
   // Any thread may submit a request. Its future becomes ready once the change is visible. It holds a
   // NotPrimaryError if the change needs another node, and another std::runtime_error if nothing commits.
-  // Changes the policy, all or nothing. The error is an InputError on a conflict with the state.
-  std::future<void> change_settings(nat::NatSettings settings);
+  // Changes the policy, all or nothing. The error is an InputError on a conflict with the state, or if
+  // `version` is below the policy's.
+  std::future<void> change_settings(nat::NatSettings settings,
+                                    std::optional<nat::SettingsVersion> version = {});
   // Ends the live connections with these outbound keys.
   std::future<void> terminate_connections(std::vector<packet::FlowKey> keys);
 

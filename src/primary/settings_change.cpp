@@ -19,9 +19,12 @@ constexpr const char* kLogFullMessage = "the log does not accept changes now; no
 }  // namespace
 
 SettingsChange::SettingsChange(LogWriter& writer, nat::NatState& rows,
-                               std::optional<nat::NatSettings> settings)
-    : OperatorChange(writer), rows_(rows), previous_policy_(rows.share_policy()) {
+                               std::optional<nat::NatSettings> settings,
+                               std::optional<nat::SettingsVersion> version)
+    : OperatorChange(writer), rows_(rows), previous_policy_(rows.share_policy()), version_(version) {
   if (previous_policy_ == nullptr) throw NotPrimaryError(kEpochEndedMessage);
+  if (version && *version < previous_policy_->get_data().version)
+    throw InputError("the shard enforces a newer fleet file; nothing was applied");
   settings_ = std::move(settings).value_or(previous_policy_->get_settings());
   if (settings_.firewall_rules == previous_policy_->get_settings().firewall_rules) return;
   rules_.buffer = std::make_shared<std::vector<std::uint8_t>>(nat::encode_rules(settings_.firewall_rules));
@@ -93,7 +96,7 @@ void SettingsChange::derive_policy_batch() {
   const auto compiled =
       rules_.buffer ? rows_.rule_compiler.compile_rules(rows_.layout, rules_).get() : nullptr;
   if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
-  policy_batch_.policy = nat::derive_policy(rows_, settings_, {}, {}, compiled.get());
+  policy_batch_.policy = nat::derive_policy(rows_, settings_, {}, {}, compiled.get(), version_);
   rows_.pool.prefault(*policy_batch_.policy);
   policy_batch_.body = nat::encode_policy(
       policy_batch_.policy->get_data(), rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,

@@ -11,7 +11,9 @@ namespace ftnat::primary {
 class SettingsChange final : public OperatorChange {
  public:
   // Without `settings` it keeps the current ones. It always retires the addresses that have drained.
-  SettingsChange(LogWriter& writer, nat::NatState& rows, std::optional<nat::NatSettings> settings);
+  // Throws InputError if `version` is below that of the current policy.
+  SettingsChange(LogWriter& writer, nat::NatState& rows, std::optional<nat::NatSettings> settings,
+                 std::optional<nat::SettingsVersion> version = {});
   ~SettingsChange() override;
 
   // Throws InputError if the settings conflict with the state.
@@ -42,6 +44,7 @@ class SettingsChange final : public OperatorChange {
   nat::NatState& rows_;
   const std::shared_ptr<const nat::Policy> previous_policy_;  // Also keeps its destruction off the link task.
   nat::NatSettings settings_;
+  const std::optional<nat::SettingsVersion> version_;
   Phase phase_ = Phase::kDerivePolicy;
   std::optional<MonotonicNs> wait_start_ns_;
   nat::StagedRules rules_;  // Empty unless the firewall rules change.

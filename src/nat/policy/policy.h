@@ -44,6 +44,13 @@ struct RecoveryQuarantine {
 };
 static_assert(sizeof(RecoveryQuarantine) == 8, "an encoded policy has its bytes");
 
+// Orders the settings that a fleet gives to one shard. Zeroes outside a fleet.
+struct SettingsVersion {
+  std::int64_t file_version = 0;
+  std::uint32_t granted_address_count = 0;  // How many of that file's external addresses the settings have.
+  auto operator<=>(const SettingsVersion&) const = default;
+};
+
 // What a policy batch and a snapshot store.
 struct PolicyData {
   HashKey hash_key{};
@@ -54,6 +61,8 @@ struct PolicyData {
   bool resets_rule_counters = false;
   std::vector<StaticMapping> added_mappings;
   std::vector<StaticMapping> removed_mappings;
+
+  SettingsVersion version;
 };
 
 class Policy;

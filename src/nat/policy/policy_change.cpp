@@ -55,7 +55,7 @@ std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const 
 
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
                                       const HashKey& hash_key, std::optional<RecoveryQuarantine> recovery,
-                                      const Policy* compiled_rules) {
+                                      const Policy* compiled_rules, std::optional<SettingsVersion> version) {
   const auto previous = state.share_policy();
   const NatSettings no_settings;
   const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
@@ -68,7 +68,8 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
           .added_mappings = subtract_mappings(settings, previous_settings),
-          .removed_mappings = subtract_mappings(previous_settings, settings)},
+          .removed_mappings = subtract_mappings(previous_settings, settings),
+          .version = version.value_or(previous ? previous->get_data().version : SettingsVersion())},
       compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 

@@ -7,12 +7,14 @@
 namespace ftnat::nat {
 
 // The policy that follows the state's current one; hash_key is used only if there is none. Addresses that
-// `settings` no longer has start to drain, and those that have drained are retired. Without `recovery` it
-// keeps the current one. compiled_rules, if not null, has the rules of `settings`. Throws InputError.
+// `settings` no longer has start to drain, and those that have drained are retired. Without `recovery` or
+// `version` it keeps the current one. compiled_rules, if not null, has the rules of `settings`. Throws
+// InputError.
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
                                       const HashKey& hash_key,
                                       std::optional<RecoveryQuarantine> recovery = {},
-                                      const Policy* compiled_rules = nullptr);
+                                      const Policy* compiled_rules = nullptr,
+                                      std::optional<SettingsVersion> version = {});
 
 // The policy that starts a recovery quarantine at `now`.
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now);

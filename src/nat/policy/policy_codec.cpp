@@ -1,7 +1,7 @@
 // The stored form of PolicyData, part of the log and snapshot formats:
 //
 //   32-bit size | the differences from the previous policy | the other members | RuleSource | rules, or their
-//   hash
+//   hash | SettingsVersion, unless it is zeroes
 //
 // It is cereal's binary archive: the members in the order below, little-endian and without padding. A list is
 // a 32-bit count and its elements.
@@ -75,7 +75,7 @@ std::vector<std::uint8_t> write_archive(Write write) {
   return {data, data + stream.view().size()};
 }
 
-// Calls read(archive). Returns false if `bytes` are too few or invalid.
+// Calls read(archive, has_input). Returns false if `bytes` are too few or invalid.
 template <class Read>
 bool read_archive(Bytes bytes, Read read) try {
   struct Buffer : std::streambuf {
@@ -85,7 +85,7 @@ bool read_archive(Bytes bytes, Read read) try {
   buffer.setg(data, data, data + bytes.size());
   std::istream stream(&buffer);
   cereal::BinaryInputArchive archive(stream);
-  read(archive);
+  read(archive, [&] { return buffer.in_avail() > 0; });
   return true;
 } catch (const cereal::Exception&) {
   return false;
@@ -116,6 +116,11 @@ namespace ftnat::nat {
 template <class Archive>
 void serialize(Archive& archive, PoolRange& range) {
   archive(range.first.value, range.count, range.state);
+}
+
+template <class Archive>
+void serialize(Archive& archive, SettingsVersion& version) {
+  archive(version.file_version, version.granted_address_count);
 }
 
 template <class Archive>
@@ -152,8 +157,8 @@ void serialize_differences(Archive& archive, PolicyData& data) {
 
 template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
-  auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings] =
-      data;
+  auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
+         version] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -168,7 +173,7 @@ std::vector<std::uint8_t> encode_rules(const std::vector<FirewallRule>& rules) {
 
 std::optional<std::vector<FirewallRule>> decode_rules(Bytes bytes) {
   std::vector<FirewallRule> rules;
-  const bool is_valid = read_archive(bytes, [&](auto& archive) { archive(List(rules)); });
+  const bool is_valid = read_archive(bytes, [&](auto& archive, auto /*has_input*/) { archive(List(rules)); });
   return is_valid && rules.size() <= kMaxFirewallRuleCount ? std::optional(std::move(rules)) : std::nullopt;
 }
 
@@ -180,6 +185,7 @@ std::vector<std::uint8_t> encode_policy(const PolicyData& data, RuleSource sourc
     archive(source);
     if (source == RuleSource::kInline) archive(List(members.settings.firewall_rules));
     if (source == RuleSource::kStaged) archive(XXH3_64bits(staged_rules.data(), staged_rules.size()));
+    if (data.version != SettingsVersion()) archive(members.version);
   });
   std::ranges::copy(get_object_bytes(static_cast<std::uint32_t>(bytes.size())), bytes.begin());
   return bytes;
@@ -195,7 +201,7 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Byt
                                         const Policy* staged_policy) {
   PolicyData data;
   std::vector<FirewallRule>& rules = data.settings.firewall_rules;
-  const bool is_valid = read_archive(get_contents(bytes), [&](auto& archive) {
+  const bool is_valid = read_archive(get_contents(bytes), [&](auto& archive, auto has_input) {
     serialize_without_rules(archive, data);
     RuleSource source{};
     archive(source);
@@ -210,6 +216,7 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Byt
       require(source == RuleSource::kPrevious && previous != nullptr);
       rules = previous->get_settings().firewall_rules;
     }
+    if (has_input()) archive(data.version);
     require(data.recovery.optional_tick_count <= data.recovery.end_tick &&
             rules.size() <= kMaxFirewallRuleCount &&
             data.settings.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber);
@@ -219,8 +226,8 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Byt
 
 std::optional<PolicyData> decode_policy_differences(Bytes bytes) {
   PolicyData data;
-  const bool is_valid =
-      read_archive(get_contents(bytes), [&](auto& archive) { serialize_differences(archive, data); });
+  const bool is_valid = read_archive(
+      get_contents(bytes), [&](auto& archive, auto /*has_input*/) { serialize_differences(archive, data); });
   return is_valid ? std::optional(std::move(data)) : std::nullopt;
 }
 
