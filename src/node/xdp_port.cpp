@@ -10,8 +10,10 @@ namespace {
 
 constexpr MonotonicNs kInterfaceCheckIntervalNs = 250 * kMillisecondNs;
 
-bool has_interface_changed(const port::Interface& interface) {
+// Returns whether the interface has changed.
+bool refresh_interface(const port::Interface& interface) {
   try {
+    port::disable_kernel_forwarding(interface.name);  // A write to net.ipv4.ip_forward enables it again.
     return port::read_interface(interface.name) != interface;
   } catch (const std::system_error& error) {  // Such as a lack of file descriptors.
     log_warning("cannot check interface {}: {}", interface.name, error.what());
@@ -52,7 +54,7 @@ class XdpPort final : public port::QueueSet {
     if (get_monotonic_ns() < next_check_ns_) return;
     next_check_ns_ = get_monotonic_ns() + kInterfaceCheckIntervalNs;
     for (const port::Interface& interface : devices_.get_interfaces()) {
-      if (!has_interface_changed(interface)) continue;
+      if (!refresh_interface(interface)) continue;
       throw std::runtime_error(
           fmt::format("interface {} was re-created, or its queues, members, addresses or MTU changed; a "
                       "restart attaches to it again",
@@ -83,6 +85,7 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
                                  port::read_interface(datapath.xdp.segments[1].interface)};
   port::check_interface(interfaces[0], datapath.xdp, datapath.worker_count, nat.inside_mtu);
   port::check_interface(interfaces[1], datapath.xdp, datapath.worker_count, nat.outside_mtu);
+  for (const port::Interface& interface : interfaces) port::disable_kernel_forwarding(interface.name);
   const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, self, key);
   xdp_port->refresh_port(AddressSet(nat.external_prefixes));
   return {.queues = xdp_port,

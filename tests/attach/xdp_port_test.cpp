@@ -14,6 +14,7 @@
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
 #include "attach/segment/switch_filter.h"
+#include "base/background_loop.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
@@ -523,14 +524,44 @@ TEST_F(XdpPortTest, IgnoresHeartbeatsWithAnotherKeyAndFenceRepliesWithAnotherNon
   const port::EthernetHeader header{kBroadcastMac, client->interface.mac, {}, kEtherTypeProbe};
   const FenceProbe reply{{kProbeVersion, kFenceReply, kGroupId}, 0, htobe64(9)};
   client->socket.send(build_control_frame(header, get_object_bytes(reply)));
-  for (const auto& [epoch, sender_key] :
-       {std::pair(Epoch{8}, peer::generate_shared_key()), std::pair(Epoch{7}, key)}) {
-    client->socket.send(build_segment_heartbeat(
-        header, {.header = {kProbeVersion, kSegmentHeartbeat, kGroupId, 1}, .primary_epoch = epoch},
-        sender_key));
-  }
-  EXPECT_TRUE(poll_until([&] { return port->get_fence_epoch() == 7; }));
+  ControlSocket tap(client->interface, FrameClass::kProbes);
+  EXPECT_TRUE(poll_until([&] {
+    const std::optional<port::EthernetFrame> frame = tap.receive();
+    if (const auto received = frame ? parse_segment_heartbeat(*frame, kGroupId, key) : std::nullopt) {
+      for (const auto& [epoch, sender_key] :
+           {std::pair(Epoch{8}, peer::generate_shared_key()), std::pair(Epoch{7}, key)}) {
+        client->socket.send(
+            build_segment_heartbeat(header,
+                                    {.header = {kProbeVersion, kSegmentHeartbeat, kGroupId, 1},
+                                     .sequences = received->sequences,
+                                     .primary_epoch = epoch},
+                                    sender_key));
+      }
+    }
+    return port->get_fence_epoch() == 7;
+  }));
   EXPECT_FALSE(poll_until([&] { return port->get_fence_epoch() != 7; }, kSilenceMs));
+}
+
+TEST_F(XdpPortTest, AReplayedHeartbeatDoesNotKeepADeadNodesAddress) {
+  ControlSocket tap(client->interface, FrameClass::kProbes);
+  auto primary = open_primary("a", 3);
+  auto replica = open_replica("b");
+  ControlFrame recording{};
+  ASSERT_TRUE(poll_until([&] {
+    const std::optional<port::EthernetFrame> frame = tap.receive();
+    if (!frame) return false;
+    const std::optional<SegmentHeartbeat> heartbeat = parse_segment_heartbeat(*frame, kGroupId, key);
+    if (!heartbeat || heartbeat->primary_epoch != 3 || heartbeat->health != Health::kHealthy) return false;
+    recording = build_control_frame(frame->header, get_object_bytes(*heartbeat));
+    return true;
+  }));
+  const std::jthread replay_thread = start_background_loop(1, [&] { tap.send(recording); });
+  primary.reset();
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+  replica.reset();
+  replica = open_replica("c");  // It has never received the original.
+  EXPECT_TRUE(wait_for_sole_claim("c"));
 }
 
 TEST_F(XdpPortTest, AnswersArpForTheCurrentPool) {
@@ -572,6 +603,20 @@ TEST_F(XdpPortTest, AddedQueuesAndARecreatedInterfaceNeedARestart) {
   EXPECT_THAT([&] { nodes[1]->refresh_port(); },
               ThrowsMessage<std::runtime_error>(HasSubstr("b-out was re-")));
   nodes[2]->refresh_port();
+}
+
+TEST_F(XdpPortTest, KernelForwardingStaysDisabledOnTheTrafficInterfacesAlone) {
+  const std::string check =
+      "test $(sysctl -n net.ipv4.conf.a-in.forwarding net.ipv4.conf.a-out.forwarding "
+      "net.ipv4.conf.b-in.forwarding | paste -sd,) = 0,0,1";
+  run_shell("sysctl --quiet net.ipv4.ip_forward=1");
+  open_port("a");
+  run_shell(check);
+  const auto port = open_port("a");
+  run_shell("sysctl --quiet net.ipv4.ip_forward=0; sysctl --quiet net.ipv4.ip_forward=1");
+  poll_until([] { return false; }, 300);
+  port->refresh_port();
+  run_shell(check);
 }
 
 TEST_F(XdpPortTest, StartUpErrorsSayWhatToChange) {

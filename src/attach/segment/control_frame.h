@@ -11,7 +11,7 @@ namespace ftnat::attach {
 constexpr port::MacAddress kBroadcastMac = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF};
 
 // Zero-padded to the size of a heartbeat with two VLAN tags.
-using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 48>;
+using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 80>;
 ControlFrame build_control_frame(const port::EthernetHeader& header, Bytes payload);
 
 // RFC 826, for IPv4 over Ethernet.
@@ -32,10 +32,12 @@ struct SegmentHeartbeat {
   ProbeHeader header{};
   Health health = Health::kWithdrawn;
   std::uint8_t claim_mask = 0;  // Bit i: the sender claims the group's address i.
-  // By node: the sender's count of its heartbeats, and the last count that it has received from each other
-  // node.
-  std::array<std::uint16_t, kGroupSize> sequences{};
+  std::uint16_t side = 0;       // The index of the sender's Side.
   std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
+  std::uint32_t reserved = 0;
+  std::uint64_t session_id = 0;  // Of the sender's process. See ReplayFilter.
+  // By node: the sender's sequence number, and the last one that it has received from each other node.
+  std::array<std::uint64_t, kGroupSize> sequences{};
   Epoch primary_epoch = 0;
   MonotonicNs timeout_ns = 0;
   std::uint64_t tag = 0;  // Authenticates the other fields and the frame's source address.

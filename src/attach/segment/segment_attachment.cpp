@@ -25,8 +25,8 @@ SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& inter
                 : SteeringMode::kPrimary),
       segments_{Segment(interfaces[0], settings, Side::kInside, self, clock),
                 Segment(interfaces[1], settings, Side::kOutside, self, clock)},
-      probers_{SegmentProber(interfaces[0], settings, self, key, segments_[0]),
-               SegmentProber(interfaces[1], settings, self, key, segments_[1])} {
+      probers_{SegmentProber(interfaces[0], settings, Side::kInside, self, session_id_, key, segments_[0]),
+               SegmentProber(interfaces[1], settings, Side::kOutside, self, session_id_, key, segments_[1])} {
   MonotonicNs now_ns = clock_.get_monotonic_ns();
   for (const MonotonicNs deadline_ns = now_ns + kFirstReplyTimeoutNs;
        now_ns < deadline_ns && !get_path_fault(now_ns).empty(); now_ns = clock_.get_monotonic_ns()) {
@@ -36,7 +36,7 @@ SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& inter
 }
 
 void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
-  for (SegmentProber& prober : probers_) prober.receive_frames(segment_router_, now_ns);
+  receive_heartbeats(now_ns);
   segment_router_.update_forwarders(now_ns);
   port::ForwarderStates states = segment_router_.get_states();
   bool is_echo_expected = false;
@@ -57,6 +57,24 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
                         .primary_epoch = states[self_].primary_epoch,
                         .timeout_ns = heartbeat.timeout_ns},
                        now_ns);
+  }
+}
+
+// A heartbeat that one segment has delayed must not undo a later one from the other segment.
+void SegmentAttachment::receive_heartbeats(MonotonicNs now_ns) {
+  for (SegmentProber& prober : probers_) {
+    prober.receive_frames(
+        [&](const SegmentHeartbeat& heartbeat) {
+          const NodeIndex node = heartbeat.header.node;
+          SegmentHeartbeat& newest = newest_heartbeats_[node];
+          if (heartbeat.session_id == newest.session_id && heartbeat.sequences[node] < newest.sequences[node])
+            return;
+          newest = heartbeat;
+          segment_router_.handle_heartbeat(
+              node, {.health = heartbeat.health, .primary_epoch = heartbeat.primary_epoch},
+              heartbeat.timeout_ns, now_ns);
+        },
+        now_ns);
   }
 }
 

@@ -27,14 +27,17 @@ class SegmentAttachment final : public Attachment {
   Epoch get_fence_epoch() override;
 
  private:
+  void receive_heartbeats(MonotonicNs now_ns);
   [[nodiscard]] bool should_claim(std::size_t address_index, port::ForwarderStates states) const;
 
   const Clock& clock_;
   const NodeIndex self_;
   const SteeringMode mode_;
+  const std::uint64_t session_id_ = ReplayFilter::generate_session_id();
   std::array<Segment, 2> segments_;
   std::array<SegmentProber, 2> probers_;
-  port::Router segment_router_{SteeringMode::kPrimary};  // Knows only the heartbeats on the segments.
+  port::Router segment_router_{SteeringMode::kPrimary};         // Knows only the heartbeats on the segments.
+  std::array<SegmentHeartbeat, kGroupSize> newest_heartbeats_;  // Of either segment.
   std::uint8_t claim_mask_ = 0;
 };
 

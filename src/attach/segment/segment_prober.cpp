@@ -14,24 +14,29 @@ constexpr MonotonicNs kFilterTimeoutNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kMinEchoTimeoutNs = 30 * kMillisecondNs;
 constexpr MonotonicNs kArpProbeIntervalNs = 250 * kMillisecondNs;
 constexpr MonotonicNs kMaxHeartbeatIntervalNs = 5 * kMillisecondNs;
+constexpr std::size_t kMaxChallengeCount = 4;  // With each heartbeat.
 constexpr MonotonicNs kWarningDelayNs = kSecondNs;
 constexpr MonotonicNs kWarningIntervalNs = 30 * kSecondNs;
 
 }  // namespace
 
-SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSettings& settings,
-                             NodeIndex self, const peer::SharedKey& key, Segment& segment)
+SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
+                             NodeIndex self, std::uint64_t session_id, const peer::SharedKey& key,
+                             Segment& segment)
     : interface_(interface),
       tags_(settings.vlans.at(0)),
       group_id_(settings.group_id),
       requires_filter_(settings.requires_switch_filter),
+      side_(side),
       self_(self),
       key_(key),
       segment_(segment),
       socket_(interface, FrameClass::kProbes),
+      replay_filter_(self, session_id),
       fault_(find_fault()) {}
 
-void SegmentProber::receive_frames(port::Router& router, MonotonicNs now_ns) {
+void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbeat&)>& accept_heartbeat,
+                                   MonotonicNs now_ns) {
   constexpr int kMaxFrameCount = 512;  // More than the socket holds by default.
   for (int index = 0; index < kMaxFrameCount; ++index) {
     const std::optional<port::EthernetFrame> frame = socket_.receive();
@@ -41,18 +46,20 @@ void SegmentProber::receive_frames(port::Router& router, MonotonicNs now_ns) {
       filter_epoch_ = std::max(filter_epoch_.value_or(Epoch{0}), reply->epoch);
       filter_silence_.restart(now_ns);
     } else if (const auto heartbeat = parse_segment_heartbeat(*frame, group_id_, key_);
-               heartbeat && heartbeat->header.node != self_) {
-      handle_heartbeat(frame->header.source, *heartbeat, now_ns);
-      router.handle_heartbeat(heartbeat->header.node,
-                              {.health = heartbeat->health, .primary_epoch = heartbeat->primary_epoch},
-                              heartbeat->timeout_ns, now_ns);
+               heartbeat && heartbeat->header.node != self_ && heartbeat->side == to_index(side_)) {
+      if (handle_heartbeat(frame->header.source, *heartbeat, now_ns)) accept_heartbeat(*heartbeat);
     }
   }
 }
 
-void SegmentProber::handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
+bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
                                      MonotonicNs now_ns) {
-  Peer& peer = peers_[heartbeat.header.node];
+  const NodeIndex node = heartbeat.header.node;
+  const ReplayFilter::Verdict verdict = replay_filter_.check_heartbeat(heartbeat, now_ns);
+  if (verdict == ReplayFilter::Verdict::kUnverified && pending_challenges_.size() < kMaxChallengeCount)
+    pending_challenges_.push_back({source, node, heartbeat.sequences[node]});
+  if (verdict != ReplayFilter::Verdict::kAccepted) return false;
+  Peer& peer = peers_[node];
   if (heartbeat.sequences[self_] != peer.heartbeat.sequences[self_]) {
     echo_silence_.restart(now_ns);
     is_port_silent_ = false;
@@ -63,15 +70,15 @@ void SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
       segment_.repeat_announcements(1U << index);
   }
   peer = {heartbeat, source, now_ns + kPeerLifetimeNs};
+  return true;
 }
 
 void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) {
   heartbeat.header = {kProbeVersion, kSegmentHeartbeat, group_id_, self_};
   for (std::size_t index = 0; index < kGroupSize; ++index)
     heartbeat.steering_packet_counts[index] = segment_.get_steering_packet_count(index);
-  for (NodeIndex node = 0; node < kGroupSize; ++node)
-    heartbeat.sequences[node] = peers_[node].heartbeat.sequences[node];
-  heartbeat.sequences[self_] = ++sequence_;
+  heartbeat.side = to_index(side_);
+  replay_filter_.stamp_heartbeat(heartbeat, now_ns);
   const auto send_heartbeat = [&](const port::MacAddress& destination) {
     socket_.send(build_segment_heartbeat({destination, interface_.mac, tags_}, heartbeat, key_));
   };
@@ -81,6 +88,10 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
   }
   for (const Peer& peer : peers_) {
     if (now_ns < peer.expiry_ns) send_heartbeat(peer.mac);
+  }
+  for (const Challenge& challenge : std::exchange(pending_challenges_, {})) {
+    heartbeat.sequences[challenge.node] = challenge.sequence;
+    send_heartbeat(challenge.destination);
   }
   if (std::exchange(probed_epoch_, heartbeat.primary_epoch) == heartbeat.primary_epoch &&
       now_ns < next_port_probe_ns_)

@@ -5,6 +5,9 @@
 // port may be at fault, and a neighbour's ARP reply decides.
 #pragma once
 
+#include <functional>
+
+#include "attach/segment/replay_filter.h"
 #include "attach/segment/segment.h"
 #include "base/hash.h"
 #include "port/router.h"
@@ -13,11 +16,12 @@ namespace ftnat::attach {
 
 class SegmentProber {
  public:
-  SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, NodeIndex self,
-                const peer::SharedKey& key, Segment& segment);
+  SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
+                NodeIndex self, std::uint64_t session_id, const peer::SharedKey& key, Segment& segment);
 
-  // Passes the other nodes' heartbeats to `router`.
-  void receive_frames(port::Router& router, MonotonicNs now_ns);
+  // Passes the other nodes' heartbeats to accept_heartbeat, except for replayed ones.
+  void receive_frames(const std::function<void(const SegmentHeartbeat&)>& accept_heartbeat,
+                      MonotonicNs now_ns);
   // `heartbeat` has the node's state; this fills in the other fields.
   void send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns);
   // is_echo_expected: another node is alive and not withdrawn. It may have been dead for
@@ -38,7 +42,15 @@ class SegmentProber {
     MonotonicNs expiry_ns = 0;  // It gets every heartbeat until then.
   };
 
-  void handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
+  // A heartbeat that echoes the sequence number of an unverified one.
+  struct Challenge {
+    port::MacAddress destination;
+    NodeIndex node;
+    std::uint64_t sequence;
+  };
+
+  // Returns whether the ReplayFilter accepts it.
+  bool handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
                         MonotonicNs now_ns);
   void update_echo_timer(bool is_echo_expected, MonotonicNs timeout_ns, MonotonicNs now_ns);
   [[nodiscard]] std::string_view find_fault() const;
@@ -47,13 +59,15 @@ class SegmentProber {
   const port::VlanTags tags_;
   const std::uint8_t group_id_;
   const bool requires_filter_;
+  const Side side_;
   const std::uint8_t self_;
   const peer::SharedKey key_;
   const std::uint64_t fence_nonce_ = generate_random_word();
   Segment& segment_;
   ControlSocket socket_;
   std::array<Peer, kGroupSize> peers_;
-  std::uint16_t sequence_ = 0;
+  ReplayFilter replay_filter_;
+  std::vector<Challenge> pending_challenges_;
   MonotonicNs next_broadcast_ns_ = 0;
   MonotonicNs next_port_probe_ns_ = 0;
   Epoch probed_epoch_ = 0;

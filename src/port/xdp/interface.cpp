@@ -10,12 +10,14 @@
 #include <sys/socket.h>
 // These conflict with <net/if.h> if they precede it.
 #include <linux/if_bonding.h>
+#include <netlink/route/link/inet.h>
 #include <netlink/route/link/vlan.h>
 
 #include <algorithm>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "base/logging.h"
 #include "port/xdp/netlink.h"
 #include "port/xdp/wire_format.h"
 
@@ -161,6 +163,23 @@ void check_interface(const Interface& interface, const XdpSettings& settings, st
     require_property(!has_tags || !is_stripping_vlan_tags(device.name), device.name,
                      "removes VLAN tags before XDP sees them; run `ethtool -K {0} rxvlan off`");
   }
+}
+
+void disable_kernel_forwarding(const std::string& name) {
+  constexpr unsigned kForwardingId =
+      1;  // IPV4_DEVCONF_FORWARDING. <linux/ip.h> conflicts with <netinet/ip.h>.
+  const NetlinkPointer<rtnl_link> link = find_link(0, name);
+  std::uint32_t is_forwarding = 1;
+  rtnl_link_inet_get_conf(link.get(), kForwardingId, &is_forwarding);
+  if (is_forwarding == 0) return;
+  const std::string operation = fmt::format("setting net.ipv4.conf.{}.forwarding to 0", name);
+  const NetlinkPointer<rtnl_link> change(rtnl_link_alloc());
+  check_netlink_call(rtnl_link_inet_set_conf(change.get(), kForwardingId, 0), operation);
+  check_netlink_call(rtnl_link_change(open_netlink_socket().get(), link.get(), change.get(), 0), operation);
+  log_warning(
+      "{}, since the kernel would forward untranslated packets while ftnat does not run; make that setting "
+      "persistent",
+      operation);
 }
 
 std::vector<std::string> list_active_members(const std::string& bond_name) {

@@ -43,6 +43,11 @@ Interface read_interface(const std::string& name);
 void check_interface(const Interface& interface, const XdpSettings& settings, std::uint32_t worker_count,
                      std::uint32_t required_mtu);
 
+// Sets net.ipv4.conf.NAME.forwarding to 0 if it is not. The kernel gets the interface's traffic once this
+// process has ended, and would forward it untranslated and unfiltered. Throws std::runtime_error if that
+// fails.
+void disable_kernel_forwarding(const std::string& name);
+
 // The members of a bond on which it transmits now.
 std::vector<std::string> list_active_members(const std::string& bond_name);
 

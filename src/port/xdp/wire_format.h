@@ -21,7 +21,7 @@ enum {
   // The operations of a probe.
   kFenceRequest = 1,
   kFenceReply = 2,
-  kSegmentHeartbeat = 3,
+  kSegmentHeartbeat = 4,
 };
 
 struct __attribute__((packed)) TokenMac {
