@@ -2,8 +2,8 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 
+#include "metrics/http_server.h"
 #include "metrics/node_status.h"
 
 namespace ftnat::metrics {
@@ -15,13 +15,11 @@ std::string format_metrics(const NodeStatus& status);
 // monitoring never keeps a node from starting.
 class MetricsServer {
  public:
-  // `address` is "host:port". Several threads may call get_status at once.
+  // `address` is "host:port". While get_status blocks, requests get status 503.
   MetricsServer(const std::string& address, std::function<NodeStatus()> get_status);
-  ~MetricsServer();
 
  private:
-  struct Listener;
-  std::unique_ptr<Listener> listener_;
+  HttpServer server_;
 };
 
 }  // namespace ftnat::metrics

@@ -36,11 +36,6 @@ class Operations : public RunningGroup {
 };
 
 TEST_F(Operations, RollingRestartLosesNoPacket) {
-#ifdef FTNAT_HAS_TSAN
-  // Stopping the metrics server hits tests/tsan.supp. To match it, TSan halts the node for longer than the
-  // hold limit.
-  for (config::NodeConfig& node : config_.nodes) node.metrics_address.clear();
-#endif
   start_group();
   run_under_load([&] {
     for (NodeIndex index = 0; index < kGroupSize; ++index) {
