@@ -22,6 +22,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
   const MonotonicNs barrier_ns = permission_.get_barrier_ns();
   if (std::exchange(barrier_ns_, barrier_ns) != barrier_ns || policy.get_batch() > readable_batch_)
     readable_batch_ = permission_.get_readable_batch();
+  policy_ = &policy;
   now_ns_ = now_ns;
   now_ms_ = permission_.estimate_group_time(now_ns);
   timeouts_ = policy.get_timeouts();
@@ -46,7 +47,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
                                    is_plain_packet(packet, side) & !held_frames_.may_have_flow(item.hash) &
                                    (batch <= readable_batch_);
   if (!is_fast_path_packet || !connection.has_key(packet.flow.key) ||
-      connection.has_flag(nat::Connection::kHairpin) ||
+      policy_->is_external(connection.remote_address) ||
       !connection.is_steady_without_hint(packet.flow, now_ms_, timeouts_)) [[unlikely]] {
     return false;
   }

@@ -78,6 +78,7 @@ class BurstProcessor {
   FragmentExchange exchange_;
 
   // For the current burst.
+  const nat::Policy* policy_ = nullptr;
   MonotonicNs now_ns_ = 0;
   GroupTimeMs now_ms_ = 0;
   MonotonicNs barrier_ns_ = 0;

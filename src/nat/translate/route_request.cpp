@@ -78,6 +78,13 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
       route.identification =
           identifications.allocate_identification(external, key.remote_address, request.label);
     if (!is_hairpin) return route;
+    // A reload has put an exempt destination into the pool. An untranslated connection cannot be a hairpin.
+    if (external.address == key.local_address && !is_icmp_error) {
+      executor.execute({.type = RecordType::kTermination,
+                        .subscriber = route.outbound->subscriber,
+                        .input = {key},
+                        .time_ms = now_ms});
+    }
     key = {key.remote_address, external.address, key.remote_port,
            external.port,      key.protocol,     Side::kOutside};
   }
@@ -98,7 +105,8 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
   if (slot == kNoSlot) return judge_without_connection(state, request, readable_batch);
   Connection& connection = version.row;
   LocalVerdict verdict{.subscriber = connection.subscriber};
-  if (version.batch > readable_batch || connection.has_flag(Connection::kHairpin)) return verdict;
+  if (version.batch > readable_batch || state.get_policy().is_external(connection.remote_address))
+    return verdict;
   const TimeoutTable& timeouts = state.get_policy().get_timeouts();
   if (connection.is_steady(input, now_ms, timeouts)) {
     verdict.kind = LocalVerdict::Kind::kDecided;

@@ -79,10 +79,8 @@ ConnectionChange Transaction::plan_packet() {
   }
   if (exists && before.is_live(record_.time_ms)) {
     drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts());
-    if (drop_reason_ == packet::DropReason::kNone && before.is_reopened_by(record_.input)) {
-      drop_reason_ = judge_first_packet();
-      if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
-    }
+    if (drop_reason_ == packet::DropReason::kNone && before.is_reopened_by(record_.input))
+      return plan_reopening();
     return after == before ? ConnectionChange::kNone : ConnectionChange::kUpdate;
   }
   // A connection that is past its deadline but not yet removed is judged as a new one, and keeps its mapping.
@@ -90,6 +88,22 @@ ConnectionChange Transaction::plan_packet() {
   if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
   return exists ? ConnectionChange::kUpdate : ConnectionChange::kInsert;
+}
+
+// A new connection inherits the row's translation only if the policy in force would give it the same one.
+ConnectionChange Transaction::plan_reopening() {
+  const bool was_exempt = changes_.connection.has_flag(Connection::kExempt);
+  const bool is_exempt = policy_.is_exempt(changes_.connection.remote_address);
+  if (record_.input.key.side == Side::kInside && was_exempt != is_exempt) {
+    // A row's endpoints never change, so the client's retransmission gets a new row once this one is removed.
+    drop_reason_ = packet::DropReason::kInvalidDestination;
+    return plan_termination();
+  }
+  // An inbound SYN may be forged, so it ends no connection.
+  drop_reason_ = was_exempt && !is_exempt ? packet::DropReason::kUnsolicited : judge_first_packet();
+  const bool is_change =
+      drop_reason_ == packet::DropReason::kNone && changes_.connection != changes_.old_connection;
+  return is_change ? ConnectionChange::kUpdate : ConnectionChange::kNone;
 }
 
 packet::DropReason Transaction::plan_opening() {
@@ -100,7 +114,6 @@ packet::DropReason Transaction::plan_opening() {
   after.protocol = input.key.protocol;
   after.subscriber = record_.subscriber;
   after.set_local_endpoint(input.key.side, get_local_endpoint(input.key));
-  if (policy_.is_external(after.remote_address)) after.flags |= Connection::kHairpin;
   const packet::DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
   if (reason != packet::DropReason::kNone) return reason;
   if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))

@@ -43,6 +43,7 @@ class Transaction {
 
  private:
   ConnectionChange plan_packet();
+  ConnectionChange plan_reopening();
   ConnectionChange plan_expiry();
   ConnectionChange plan_termination();
   bool find_own_connection();
