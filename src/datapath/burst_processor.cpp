@@ -7,15 +7,18 @@ namespace ftnat::datapath {
 using VerdictKind = nat::LocalVerdict::Kind;
 
 BurstProcessor::BurstProcessor(const nat::NatState& state, const EmitPermission& permission,
-                               nat::FragmentCache& fragments, HoldQueue& held_frames, RequestClient& client,
-                               OutputQueue& output, MessageQueue& outbox, std::uint64_t seed)
+                               nat::FragmentCache& fragments, ResetTimeTable& emitted_resets,
+                               HoldQueue& held_frames, RequestClient& client, OutputQueue& output,
+                               MessageQueue& outbox, std::uint64_t seed)
     : state_(state),
       permission_(permission),
       held_frames_(held_frames),
       client_(client),
       output_(output),
       translator_(state, fragments, output, seed),
-      exchange_(fragments, outbox) {}
+      exchange_(fragments, outbox),
+      emitted_resets_(emitted_resets),
+      verifier_(state, emitted_resets, client) {}
 
 bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
   const nat::Policy& policy = state_.get_policy();
@@ -51,6 +54,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
       !connection.is_steady_without_hint(packet.flow, now_ms_, timeouts_)) [[unlikely]] {
     return false;
   }
+  verifier_.add_packet(packet.flow, item.slot);
   emit_plain_packet(frame, packet,
                     {connection.get_local_endpoint(get_opposite(side)), connection.subscriber});
   return true;
@@ -79,6 +83,8 @@ void BurstProcessor::predict_slots(std::span<Item> items) const {
 
 void BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
   remaining_opening_count_ = max_opening_count;
+  verifier_.begin_burst(kMaxBurstSize, now_ns_, permission_.estimate_group_time_ns(now_ns_),
+                        permission_.get_writable_epoch());
   // Equal groups, since a short one waits as long for memory as a full one.
   for (std::size_t count = (frames.size() + kMaxGroupSize - 1) / kMaxGroupSize; count > 0; --count) {
     const std::size_t group_size = frames.size() / count;
@@ -125,6 +131,9 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   nat::LocalVerdict verdict = reason != packet::DropReason::kNone || is_later_fragment
                                   ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
                                   : nat::judge_locally(state_, request, now_ms_, readable_batch_, item.slot);
+  if (verdict.kind == VerdictKind::kDecided && verdict.drop_reason == packet::DropReason::kNone &&
+      !is_later_fragment)
+    verifier_.add_packet(packet.flow, item.slot);
   if (verdict.needs_hint &&
       std::exchange(hint_times_ms_[item.hash % hint_times_ms_.size()], now_ms_) != now_ms_)
     client_.add_hint(packet.flow, verdict.subscriber);
@@ -194,6 +203,9 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
       output_.drop(held.frame, packet::DropReason::kHoldTimeout);
     } else {
       output_.record_arrival(held.arrival_ns);
+      const packet::FlowInput& input = held.packet.flow;
+      if ((input.tcp.flags & packet::kTcpRst) != 0 && held.route.drop_reason == packet::DropReason::kNone)
+        emitted_resets_.record_reset(state_.find_connection(input.key).slot, convert_to_wrapping_us(now_ns_));
       release_frame(held.frame, held.packet, held.route);
     }
     held_frames_.pop_releasable();

@@ -10,6 +10,7 @@
 #include "datapath/emit_permission.h"
 #include "datapath/fragment_exchange.h"
 #include "datapath/output_queue.h"
+#include "datapath/segment_verifier.h"
 
 namespace ftnat::datapath {
 
@@ -19,16 +20,20 @@ class BurstProcessor {
  public:
   // `seed` is that of the Translator.
   BurstProcessor(const nat::NatState& state, const EmitPermission& permission, nat::FragmentCache& fragments,
-                 HoldQueue& held_frames, RequestClient& client, OutputQueue& output, MessageQueue& outbox,
-                 std::uint64_t seed);
+                 ResetTimeTable& emitted_resets, HoldQueue& held_frames, RequestClient& client,
+                 OutputQueue& output, MessageQueue& outbox, std::uint64_t seed);
 
-  // Precedes the next three in each burst of the WorkerGate. The node has a lease at now_ns, which is after
+  // Precedes the next four in each burst of the WorkerGate. The node has a lease at now_ns, which is after
   // the frames' arrival. Returns false if the policy is not released yet, so that no frame can be judged.
   bool begin_burst(MonotonicNs now_ns);
   // After max_opening_count new connections, it refuses the others.
   void judge_frames(std::span<const Frame> frames, std::size_t max_opening_count);
   // Translates or drops held frames that are decided. Returns whether there were any.
   bool release_frames(MonotonicNs min_arrival_ns);
+  // See SegmentVerifier.
+  bool verify_segments() {
+    return verifier_.verify_segments(barrier_ns_, permission_.get_writable_epoch(), now_ns_);
+  }
   // Ends the burst: exchanges reports with the peers, and emits the fragments that waited for one or for a
   // buffer. Returns whether there was work.
   bool release_fragments();
@@ -36,6 +41,8 @@ class BurstProcessor {
   void add_fragment_reports(NodeIndex peer, Bytes reports) { exchange_.add_received_reports(peer, reports); }
   // Whether release_fragments() has work, now or soon.
   [[nodiscard]] bool has_fragment_work() const { return exchange_.has_reports() || translator_.has_copies(); }
+  [[nodiscard]] bool has_segment_work() const { return verifier_.has_work(permission_.get_barrier_ns()); }
+  [[nodiscard]] bool has_unreported_segments() const { return verifier_.has_unreported_segments(); }
 
   // Drops the held frames that arrived before min_arrival_ns. It does not use the state.
   void expire_frames(MonotonicNs min_arrival_ns);
@@ -76,6 +83,8 @@ class BurstProcessor {
   OutputQueue& output_;
   nat::Translator translator_;
   FragmentExchange exchange_;
+  ResetTimeTable& emitted_resets_;
+  SegmentVerifier verifier_;
 
   // For the current burst.
   const nat::Policy* policy_ = nullptr;

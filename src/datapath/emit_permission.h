@@ -16,10 +16,13 @@ class EmitPermission {
   // With a lease: a time that is not before the group clock, although the two machines' clocks drift.
   // A descheduled worker's now_ns may precede the barrier, and the group clock may have stood still in
   // between.
-  [[nodiscard]] GroupTimeMs estimate_group_time(MonotonicNs now_ns) const {
+  [[nodiscard]] MonotonicNs estimate_group_time_ns(MonotonicNs now_ns) const {
     const MonotonicNs time_ns =
         add_drift(now_ns) + load(clock_offset_ns_);  // First: the controller stores it second.
-    return GroupTimeMs{convert_to_whole_ms(std::max(time_ns, load(barrier_clock_ns_)))};
+    return std::max(time_ns, load(barrier_clock_ns_));
+  }
+  [[nodiscard]] GroupTimeMs estimate_group_time(MonotonicNs now_ns) const {
+    return GroupTimeMs{convert_to_whole_ms(estimate_group_time_ns(now_ns))};
   }
   // A row or a policy of no later batch is released, and may decide a packet without the primary.
   [[nodiscard]] BatchIndex get_readable_batch() const { return load(readable_batch_); }

@@ -44,7 +44,7 @@ struct MessageHeader {
 
 struct Request {
   nat::RouteRequest route_request;
-  RequestSequence sequence = 0;
+  RequestSequence sequence = 0;  // With kMayUndoReset: when the segment passed, as a WrappingTimeUs.
   std::uint32_t subscriber = nat::kNoIndex;  // Only for prefetching.
 };
 constexpr std::size_t kMaxRequestsPerMessage = 256;

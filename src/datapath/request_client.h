@@ -18,6 +18,11 @@ class RequestClient {
     queue_request(
         {.route_request = {.input = input, .flags = nat::RouteRequest::kIsHint}, .subscriber = subscriber});
   }
+  // The same for a report of the SegmentVerifier.
+  void add_emitted_segment(const packet::FlowInput& input, std::uint32_t group_time_us) {
+    queue_request({{.input = input, .flags = nat::RouteRequest::kIsHint | nat::RouteRequest::kMayUndoReset},
+                   group_time_us});
+  }
   void add_count(std::uint32_t counter, std::uint16_t ip_length, MonotonicNs now_ns) {
     if (open_counts_.is_full()) [[unlikely]]
       send_counts(now_ns);

@@ -32,12 +32,13 @@ bool accept_sequence(RequestSequence sequence, std::optional<RequestSequence>& l
 }  // namespace
 
 RequestServer::RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
-                             std::size_t worker_index)
+                             ResetTimeTable& judged_resets, std::size_t worker_index)
     : self_(environment.self),
       max_disk_wait_count_(environment.queues.get_queue(worker_index).get_buffer_count() / 4),
       permission_(environment.permission),
       group_clock_(environment.group_clock),
       identifications_(identifications),
+      judged_resets_(judged_resets),
       executor_(environment.state, environment.sequencer.get_stream(worker_index), worker_index),
       sweeper_(executor_, worker_index, environment.config.datapath.worker_count,
                GroupTimeMs{convert_to_whole_ms(environment.limits.get_max_emit_delay_ns())}, true),
@@ -54,6 +55,7 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
     return false;
   }
   const GroupTimeMs now_ms = group_clock_.get_time(now_ns);
+  step_time_us_ = convert_to_wrapping_us(group_clock_.get_time_ns(now_ns));
   executor_.set_durable_batch(permission_.get_durable_batch());
   const bool has_worked = run_waiting_requests(now_ms);
   const auto measure_backlog = [this] {
@@ -140,6 +142,12 @@ void RequestServer::prefetch_requests(std::span<const Request> requests) {
   prefetcher_.prefetch_inputs();
 }
 
+bool RequestServer::may_follow_reset(const Request& request) const {
+  const auto [slot, version] = executor_.get_state().find_connection(request.route_request.input.key);
+  return slot != nat::kNoSlot && version.row.tcp.is_reset() &&
+         !judged_resets_.has_reset_after(slot, request.sequence);
+}
+
 void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
   const log::Stream& stream = executor_.get_stream();
   const std::uint64_t start_bytes = stream.get_appended_bytes();
@@ -147,10 +155,16 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     if (index % nat::kPrefetchGroupSize == 0) prefetch_requests(std::span(requests_).subspan(index));
     const Request& request = requests_[index];
+    if (request.route_request.has_flag(nat::RouteRequest::kMayUndoReset) && !may_follow_reset(request))
+      continue;
+    const std::uint32_t predicted_slot = prefetcher_.get_predicted_slot(index % nat::kPrefetchGroupSize);
     const nat::Route route =
-        nat::decide_route(executor_, identifications_, request.route_request, now_ms,
-                          prefetcher_.get_predicted_slot(index % nat::kPrefetchGroupSize));
+        nat::decide_route(executor_, identifications_, request.route_request, now_ms, predicted_slot);
     if (is_hint(request)) continue;
+    const packet::FlowInput& input = request.route_request.input;
+    if ((input.tcp.flags & packet::kTcpRst) != 0 && route.drop_reason == packet::DropReason::kNone)
+      judged_resets_.record_reset(executor_.get_state().find_connection(input.key, predicted_slot).slot,
+                                  step_time_us_);
     if (route.drop_reason == packet::DropReason::kDiskWait &&
         disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
       ++disk_wait_counts_.at(holder.node);

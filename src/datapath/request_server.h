@@ -11,6 +11,7 @@
 
 #include "base/overload_detector.h"
 #include "datapath/messages.h"
+#include "datapath/reset_times.h"
 #include "datapath/worker_environment.h"
 #include "nat/pool/idle_reserver.h"
 #include "nat/state/sweeper.h"
@@ -23,7 +24,7 @@ class RequestClient;
 class RequestServer {
  public:
   RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
-                std::size_t worker_index);
+                ResetTimeTable& judged_resets, std::size_t worker_index);
 
   // The kPackets and kCounts messages that have not run yet.
   [[nodiscard]] MessageQueue& get_backlog() { return backlog_; }
@@ -66,6 +67,8 @@ class RequestServer {
                    GroupTimeMs now_ms);
   // For the first nat::kPrefetchGroupSize of them.
   void prefetch_requests(std::span<const Request> requests);
+  // For a report of the SegmentVerifier.
+  [[nodiscard]] bool may_follow_reset(const Request& request) const;
   // Runs and answers requests_.
   void run_requests(const Holder& holder, GroupTimeMs now_ms);
   void run_counts(const MessageHeader& header, Bytes entries);
@@ -82,6 +85,7 @@ class RequestServer {
   const EmitPermission& permission_;
   const GroupClock& group_clock_;
   nat::IdentificationTable& identifications_;
+  ResetTimeTable& judged_resets_;
   nat::Executor executor_;
   nat::Sweeper sweeper_;
   nat::IdleReserver reserver_;
@@ -89,7 +93,8 @@ class RequestServer {
   Counter remote_request_count_;
 
   Epoch epoch_ = 0;
-  bool is_writing_ = false;  // As of the last run_step().
+  bool is_writing_ = false;          // As of the last run_step().
+  WrappingTimeUs step_time_us_ = 0;  // On the group clock.
   GroupTimeMs trimmed_ms_ = 0;
   MessageQueue backlog_;
   OverloadDetector detector_;

@@ -18,7 +18,8 @@ constexpr double kBurstSizeWindow = 64;  // Bursts.
 }  // namespace
 
 Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback,
-               nat::FragmentCache& fragments, std::uint64_t node_id, std::size_t index)
+               nat::FragmentCache& fragments, ResetTimes& reset_times, std::uint64_t node_id,
+               std::size_t index)
     : index_(index),
       gate_(environment.state.worker_gate),
       replay_pool_(environment.state.replay_pool),
@@ -31,13 +32,13 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)),
       hold_limit_ns_(environment.limits.get_usable_hold_ns()),
       held_frames_(port_.get_buffer_count() / 2),
-      server_(environment, fragments.get_identifications(), index),
+      server_(environment, fragments.get_identifications(), reset_times.judged, index),
       client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
               held_frames_, server_.get_backlog(), outbox_.get_unpublished()),
       output_(port_, counters_, client_, waits_for_counts_),
       shedder_(port_, environment.state, held_frames_, output_, permission_, environment.random),
-      processor_(environment.state, permission_, fragments, held_frames_, client_, output_,
-                 outbox_.get_unpublished(), environment.random()) {}
+      processor_(environment.state, permission_, fragments, reset_times.emitted, held_frames_, client_,
+                 output_, outbox_.get_unpublished(), environment.random()) {}
 
 // The port is called outside of the gate, so that a port that blocks keeps no pause waiting.
 MonotonicNs Worker::step(MonotonicNs now_ns) {
@@ -59,8 +60,10 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   flush_output(now_ns);
   // A pause of this node's workers is no delay of the primary's.
   request_delay_ns_.set(std::min(client_.get_delay_ns(now_ns), now_ns - last_pause_ns_));
-  if (has_stopped_receiving(now_ns))
-    is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts());
+  if (has_stopped_receiving(now_ns)) {
+    const bool has_segments = processor_.has_unreported_segments() && permission_.has_lease(now_ns);
+    is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts() && !has_segments);
+  }
   has_spare_time_ = has_short_queue && server_.get_backlog().is_empty();
   if (has_spare_time_ && replay_pool_.try_run_task()) {
     if (busy_poll_ns_ > 0) replay_poll_end_ns_ = now_ns + kReplayPollNs;
@@ -139,7 +142,8 @@ bool Worker::run_burst(MonotonicNs now_ns) {
   bool has_worked = false;
   // The lease is read again inside the gate: without one, the state may be incomplete.
   if (permission_.has_lease(now_ns) &&
-      (unjudged_count_ > 0 || held_frames_.get_frame_count() > 0 || processor_.has_fragment_work()) &&
+      (unjudged_count_ > 0 || held_frames_.get_frame_count() > 0 || processor_.has_fragment_work() ||
+       processor_.has_segment_work()) &&
       processor_.begin_burst(now_ns)) {
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
@@ -150,6 +154,7 @@ bool Worker::run_burst(MonotonicNs now_ns) {
           frames, permission_.is_log_overloaded() || server_.refuses_connections() ? 0 : max_opening_count);
       has_worked = true;
     }
+    has_worked |= processor_.verify_segments();
     has_worked |= processor_.release_fragments();
   }
   client_.send_requests(now_ns);

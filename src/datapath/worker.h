@@ -27,7 +27,7 @@ class Worker final : public Task {
  public:
   // node_id is that of the Holder.
   Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback, nat::FragmentCache& fragments,
-         std::uint64_t node_id, std::size_t index);
+         ResetTimes& reset_times, std::uint64_t node_id, std::size_t index);
 
   // Never blocks.
   MonotonicNs step(MonotonicNs now_ns) override;

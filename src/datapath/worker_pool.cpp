@@ -7,7 +7,8 @@ WorkerPool::WorkerPool(const WorkerEnvironment& environment, std::size_t fragmen
       link_feedback_(environment.network),
       fragments_(environment.random(), environment.self, fragment_shard_count) {
   for (std::size_t index = 0; index < environment.config.datapath.worker_count; ++index) {
-    workers_.push_back(std::make_unique<Worker>(environment, link_feedback_, fragments_, node_id_, index));
+    workers_.push_back(
+        std::make_unique<Worker>(environment, link_feedback_, fragments_, reset_times_, node_id_, index));
     stall_detectors_.emplace_back(workers_.back()->get_step_counter());
   }
 }

@@ -42,6 +42,7 @@ class WorkerPool {
   const std::uint64_t node_id_;
   LinkFeedback link_feedback_;
   nat::FragmentCache fragments_;
+  ResetTimes reset_times_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<StallDetector> stall_detectors_;
   Delays delays_;

@@ -102,7 +102,6 @@ class TcpNetwork {
     for (int round = 0; round < 2; ++round) {
       drain_network();
       if (!ends_[0].is_open() || !ends_[1].is_open()) return;
-      nat_.advance_time(nat_.staleness_ms);  // A stale node may pass an ACK that would have undone a RST.
       for (TcpModel& end : ends_) end.send_keepalive();
     }
     drain_network();

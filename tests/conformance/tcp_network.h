@@ -13,7 +13,6 @@ namespace ftnat::test {
 struct TcpMiddlebox {
   std::function<std::string(Side, const packet::TcpSegment&)> send_segment;  // "pass", or the drop reason.
   std::function<void(GroupTimeMs)> advance_time;
-  GroupTimeMs staleness_ms = 0;  // How long it may judge by a state that it has changed.
 };
 
 struct TcpNetworkResult {

@@ -12,12 +12,15 @@ namespace ftnat::test {
 namespace {
 
 // A primary's row. Each segment reaches a node that has any version of the last staleness_ms, and passes
-// there if it is steady. Hints reach the primary late.
+// there if it is steady. Hints, and the segments that it passed after a RST, reach the primary late.
 class ReplicatedRow {
  public:
   ReplicatedRow(GroupTimeMs staleness_ms, std::uint32_t seed) : staleness_ms_(staleness_ms), random_(seed) {}
 
   void advance_time(GroupTimeMs duration_ms) {
+    for (; !reports_.empty() && reports_.front().first <= now_ms_ + duration_ms; reports_.pop_front()) {
+      if (versions_.back().row.tcp.is_reset()) run_at_primary(reports_.front().second);
+    }
     now_ms_ += duration_ms;
     while (versions_.size() > 1 && versions_[1].time_ms + staleness_ms_ <= now_ms_) versions_.pop_front();
     for (; !hints_.empty() && random_() % 4 == 0; hints_.pop_front()) run_at_primary(hints_.front());
@@ -27,6 +30,7 @@ class ReplicatedRow {
     const packet::FlowInput input{{.side = side}, segment};
     const nat::Connection& row = versions_[random_() % versions_.size()].row;
     if (staleness_ms_ == 0 || !row.is_steady(input, now_ms_, timeouts_)) return run_at_primary(input);
+    if (versions_.back().row.tcp.is_reset()) reports_.emplace_back(now_ms_ + staleness_ms_, input);
     if (!row.is_steady_without_hint(input, now_ms_, timeouts_)) hints_.push_back({input.key, segment, true});
     return packet::DropReason::kNone;
   }
@@ -36,7 +40,7 @@ class ReplicatedRow {
       const packet::DropReason reason = send_segment(side, segment);
       return std::string(reason == packet::DropReason::kNone ? "pass" : packet::get_name(reason));
     };
-    return {judge_segment, [this](GroupTimeMs duration_ms) { advance_time(duration_ms); }, staleness_ms_};
+    return {judge_segment, [this](GroupTimeMs duration_ms) { advance_time(duration_ms); }};
   }
   [[nodiscard]] bool is_live() const { return versions_.back().row.is_live(now_ms_); }
 
@@ -59,6 +63,7 @@ class ReplicatedRow {
     } else {
       reason = packet::DropReason::kTcpNoState;
     }
+    if (reason == packet::DropReason::kNone && (input.tcp.flags & packet::kTcpRst) != 0) reports_.clear();
     const bool is_steady = before.is_steady(input, now_ms_, timeouts_);
     const bool needs_no_hint = before.is_steady_without_hint(input, now_ms_, timeouts_);
     EXPECT_TRUE(is_steady ? reason == packet::DropReason::kNone : !needs_no_hint);
@@ -76,6 +81,7 @@ class ReplicatedRow {
   GroupTimeMs now_ms_ = 0;
   std::deque<Version> versions_{{0, {.protocol = packet::Protocol::kTcp}}};
   std::deque<packet::FlowInput> hints_;
+  std::deque<std::pair<GroupTimeMs, packet::FlowInput>> reports_;  // With their times of arrival.
 };
 
 std::uint32_t read_environment_number(const char* name, std::uint32_t default_value) {

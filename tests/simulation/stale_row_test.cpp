@@ -1,11 +1,12 @@
-// The last ACK of a handshake reaches a node that has an old version of the row.
+// The last ACK of a handshake, or a segment that undoes a RST, reaches a node that has an old version of the
+// row.
 #include "tests/mutants/mutant_switch.h"
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
 namespace {
 
-using packet::kTcpAck, packet::kTcpFin, packet::kTcpSyn;
+using packet::kTcpAck, packet::kTcpFin, packet::kTcpRst, packet::kTcpSyn;
 
 class StaleRowTest : public MemberTest {
  protected:
@@ -37,7 +38,18 @@ class StaleRowTest : public MemberTest {
     return send_segment(Side::kOutside, kTcpAck, 2001, 1001);
   }
 
- private:
+  void establish_connection() {
+    start_idle_group();
+    start_handshake(1000, 2000);
+    EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001));
+    run_rounds(1);
+  }
+
+  bool is_established_after_idling() {
+    world_.scheduler.run_for(convert_ms_to_ns(2 * kFlowTimeoutMs));
+    return send_segment(Side::kInside, kTcpAck, 1001, 2001, 2);
+  }
+
   static constexpr Flow kFlow{packet::Protocol::kTcp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
 
   void start_idle_group() {
@@ -90,6 +102,42 @@ TEST_F(StaleRowTest, AnOpeningRowSendsTheLastAckToThePrimary) { EXPECT_TRUE(open
 TEST_F(StaleRowTest, AnOpeningRowHidesTheLastAckWithTheMutant) {
   const mutants::ScopedMutant mutant("pass_opening_row");
   EXPECT_FALSE(open_and_idle());
+}
+
+TEST_F(StaleRowTest, AChallengeAckAtAStaleReplicaUndoesTheReset) {
+  establish_connection();
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, AnInboundSegmentAtAStaleReplicaUndoesTheResetAfterATakeover) {
+  establish_connection();
+  get_process(2).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpAck, 2001, 1001, 2));
+  get_process(0).crash();
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, ASegmentAtAStaleReplicaUndoesTheSubscribersReset) {
+  establish_connection();
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpRst, 1500, 0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, ASegmentBeforeTheResetDoesNotUndoIt) {
+  establish_connection();
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpFin | kTcpAck, 1001, 2001));  // Delays the replica's barriers.
+  run_rounds(1);
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1002, 2001, 1));
+  run_rounds(1);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  EXPECT_FALSE(is_established_after_idling());
 }
 
 }  // namespace

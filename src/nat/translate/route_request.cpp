@@ -46,7 +46,7 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
   const Policy& policy = executor.get_policy();
   const bool is_icmp_error = request.has_flag(RouteRequest::kIsIcmpError);
   packet::FlowInput input = request.input;
-  input.is_hint = request.has_flag(RouteRequest::kIsHint);
+  input.is_hint = request.has_flag(RouteRequest::kIsHint) && !request.has_flag(RouteRequest::kMayUndoReset);
   packet::FlowKey& key = input.key;
   Route route{.required_batch = policy.get_batch()};
   const auto run_leg = [&](std::optional<Route::Leg>& leg) {

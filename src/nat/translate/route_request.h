@@ -16,6 +16,9 @@ struct RouteRequest {
   static constexpr std::uint32_t kIsIcmpError = 2;  // `input` and `label` are those of the quoted packet.
   static constexpr std::uint32_t kLeavesAsFragments = 4;  // Set only for an outbound packet.
   static constexpr std::uint32_t kIsHint = 8;  // See nat/state/connection.h. It replaces input.is_hint.
+  // With kIsHint: the segment may have followed a RST, so it has all its effects
+  // (datapath/segment_verifier.h).
+  static constexpr std::uint32_t kMayUndoReset = 16;
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (flags & flag) != 0; }
   // For a request from a peer.

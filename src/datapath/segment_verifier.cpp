@@ -1,0 +1,71 @@
+#include "datapath/segment_verifier.h"
+
+namespace ftnat::datapath {
+namespace {
+
+constexpr std::size_t kMaxVerifiedSegmentsPerStep = 1024;        // More than a burst adds.
+constexpr MonotonicNs kFirstReportDelayNs = 3 * kMillisecondNs;  // Doubles after each send.
+constexpr unsigned kMaxReportSendCount = 10;
+
+}  // namespace
+
+void SegmentVerifier::begin_burst(std::size_t max_packet_count, MonotonicNs now_ns, MonotonicNs group_time_ns,
+                                  Epoch writable_epoch) {
+  // The ring also shrinks, or one late barrier would keep it out of the CPU's cache.
+  const std::size_t required_size = end_index_ - begin_index_ + max_packet_count;
+  if (required_size > segments_.size() || segments_.size() > 64 * required_size) [[unlikely]] {
+    std::vector<Segment> segments(std::bit_ceil(2 * required_size));
+    for (std::uint64_t index = begin_index_; index < end_index_; ++index)
+      segments[index & (segments.size() - 1)] = segments_[index & index_mask_];
+    segments_ = std::move(segments);
+    index_mask_ = segments_.size() - 1;
+  }
+  if (!bursts_.empty() && bursts_.back().begin_index == end_index_) bursts_.pop_back();
+  bursts_.push_back({end_index_, now_ns, group_time_ns, writable_epoch});
+}
+
+std::uint32_t SegmentVerifier::find_reset_slot(const Segment& segment, const Burst& burst) const {
+  const auto [slot, version] = state_.find_connection(segment.key, segment.predicted_slot);
+  const bool is_reset = slot != nat::kNoSlot && version.row.tcp.is_reset() &&
+                        !emitted_resets_.has_reset_after(slot, convert_to_wrapping_us(burst.time_ns));
+  return is_reset ? slot : nat::kNoSlot;
+}
+
+bool SegmentVerifier::verify_segments(MonotonicNs barrier_ns, Epoch writable_epoch, MonotonicNs now_ns) {
+  if (!reports_.empty() && now_ns >= next_scan_ns_) send_reports(now_ns);
+  std::size_t verified_count = 0;
+  for (; !bursts_.empty() && bursts_.front().time_ns <= barrier_ns; bursts_.pop_front()) {
+    if (verified_count >= kMaxVerifiedSegmentsPerStep) return true;
+    const Burst& burst = bursts_.front();
+    begin_index_ = bursts_.size() > 1 ? bursts_[1].begin_index : end_index_;
+    // The barrier shows that this node was the primary during the burst, so its rows were not stale.
+    if (writable_epoch != 0 && burst.writable_epoch == writable_epoch) continue;
+    for (std::uint64_t index = burst.begin_index; index < begin_index_; ++index)
+      prefetch_for_read(state_.connections.locate(segments_[index & index_mask_].predicted_slot));
+    for (std::uint64_t index = burst.begin_index; index < begin_index_; ++index, ++verified_count) {
+      const Segment& segment = segments_[index & index_mask_];
+      if (const std::uint32_t slot = find_reset_slot(segment, burst); slot != nat::kNoSlot) {
+        reports_.insert_or_assign({slot, segment.key.side, segment.tcp.payload_length > 0},
+                                  Report{segment, burst, now_ns + kFirstReportDelayNs});
+      }
+    }
+  }
+  return false;
+}
+
+void SegmentVerifier::send_reports(MonotonicNs now_ns) {
+  next_scan_ns_ = now_ns + kMillisecondNs;
+  for (auto& [key, report] : reports_) {
+    if (now_ns < report.next_send_ns) continue;
+    if (find_reset_slot(report.segment, report.burst) == nat::kNoSlot) {
+      report.send_count = kMaxReportSendCount;
+      continue;
+    }
+    client_.add_emitted_segment({report.segment.key, report.segment.tcp},
+                                convert_to_wrapping_us(report.burst.group_time_ns));
+    report.next_send_ns = now_ns + (1 << ++report.send_count) * kFirstReportDelayNs;
+  }
+  std::erase_if(reports_, [](const auto& entry) { return entry.second.send_count == kMaxReportSendCount; });
+}
+
+}  // namespace ftnat::datapath

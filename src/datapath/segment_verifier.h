@@ -1,0 +1,83 @@
+// Lets a TCP segment undo a RST although this node passed it by a row from before that RST.
+//
+// The worker records each steady segment. After the next read barrier its rows have every RST that was
+// emitted before the segment arrived. If the segment's connection is then reset, the worker *reports* the
+// segment, and the primary runs it like any other. A segment that is known to precede the RST is ignored
+// (reset_times.h).
+//
+// A report has no answer, so it is repeated for about 3 s of read leases while the connection stays reset.
+#pragma once
+
+#include <map>
+
+#include "datapath/request_client.h"
+#include "datapath/reset_times.h"
+
+namespace ftnat::datapath {
+
+class SegmentVerifier {
+ public:
+  SegmentVerifier(const nat::NatState& state, const ResetTimeTable& emitted_resets, RequestClient& client)
+      : state_(state), emitted_resets_(emitted_resets), client_(client) {}
+
+  // Makes room for max_packet_count calls of add_packet(). group_time_ns is not before the group clock.
+  void begin_burst(std::size_t max_packet_count, MonotonicNs now_ns, MonotonicNs group_time_ns,
+                   Epoch writable_epoch);
+  // For a steady packet. It always writes, since a branch on the protocol would be mispredicted.
+  void add_packet(const packet::FlowInput& input, std::uint32_t predicted_slot) {
+    segments_[end_index_ & index_mask_] = {input.key, input.tcp, predicted_slot};
+    end_index_ += input.key.protocol == packet::Protocol::kTcp ? 1 : 0;
+  }
+
+  [[nodiscard]] bool has_work(MonotonicNs barrier_ns) const {
+    return (!bursts_.empty() && bursts_.front().time_ns <= barrier_ns) || !reports_.empty();
+  }
+  // Whether a segment is not verified yet, or its report has never been sent.
+  [[nodiscard]] bool has_unreported_segments() const {
+    return begin_index_ != end_index_ ||
+           std::ranges::any_of(reports_, [](const auto& entry) { return entry.second.send_count == 0; });
+  }
+  // Needs a lease. The rows have every change that was committed before barrier_ns, and writable_epoch was
+  // read after barrier_ns. Returns whether more segments are due at once.
+  bool verify_segments(MonotonicNs barrier_ns, Epoch writable_epoch, MonotonicNs now_ns);
+
+ private:
+  struct Segment {
+    packet::FlowKey key;
+    packet::TcpSegment tcp;
+    std::uint32_t predicted_slot;
+  };
+  struct Burst {
+    std::uint64_t begin_index;
+    MonotonicNs time_ns;
+    MonotonicNs group_time_ns;
+    Epoch writable_epoch;
+  };
+  struct Report {
+    Segment segment;
+    Burst burst;
+    // The first one waits for this node to emit a RST that came right after the segment.
+    MonotonicNs next_send_ns;
+    unsigned send_count = 0;
+  };
+  // The slot, the side, and whether there is a payload. Segments that agree in these undo the same RSTs.
+  using ReportKey = std::tuple<std::uint32_t, Side, bool>;
+
+  // The slot of the segment's connection if a RST that may precede the segment has reset it, or kNoSlot.
+  [[nodiscard]] std::uint32_t find_reset_slot(const Segment& segment, const Burst& burst) const;
+  void send_reports(MonotonicNs now_ns);
+
+  const nat::NatState& state_;
+  const ResetTimeTable& emitted_resets_;
+  RequestClient& client_;
+  // A ring. No packet passes without a lease, so it has at most those of one lease.
+  std::vector<Segment> segments_;
+  std::uint64_t index_mask_ = 0;
+  std::uint64_t begin_index_ = 0;
+  std::uint64_t end_index_ = 0;
+  std::deque<Burst> bursts_;
+  std::map<ReportKey, Report> reports_;
+  MonotonicNs next_scan_ns_ = 0;
+};
+
+}  // namespace ftnat::datapath
