@@ -10,11 +10,15 @@
 
 namespace ftnat::nat {
 
-bool FragmentCache::Datagram::add_range(packet::FragmentRange range) {
-  if (total_bytes != 0 && range.end > total_bytes) return false;
+bool FragmentCache::Datagram::add_range(packet::FragmentRange range, std::uint16_t stated_total_bytes) {
+  if (total_bytes != 0 &&
+      (stated_total_bytes != 0 ? stated_total_bytes != total_bytes : range.end >= total_bytes))
+    return false;
   packet::FragmentRange* adjacent = nullptr;
   for (packet::FragmentRange& seen : std::span(ranges).first(range_count)) {
     if (range.begin < seen.end && (seen.begin < range.end || range.is_last)) return false;
+    // Without total_bytes, no fragment so far was the last one.
+    if (total_bytes == 0 && stated_total_bytes != 0 && seen.end >= stated_total_bytes) return false;
     if (range.begin == seen.end || range.end == seen.begin) adjacent = &seen;
   }
   if (adjacent != nullptr) {
@@ -25,18 +29,19 @@ bool FragmentCache::Datagram::add_range(packet::FragmentRange range) {
     return false;
   }
   received_bytes += range.end - range.begin;
-  if (range.is_last) total_bytes = range.end;
+  if (stated_total_bytes != 0) total_bytes = stated_total_bytes;
   return true;
 }
 
 bool FragmentCache::Datagram::add_fragment(const Fragment& fragment) {
-  if (!add_range(fragment.range)) {
+  if (!add_range(fragment.range, fragment.total_bytes)) {
     const auto seen = std::span(digests).first(std::min(fragment_count, kDigestCount));
     return std::ranges::find(seen, fragment.digest) != seen.end();
   }
   if (fragment_count == 0) has_only_duplicates = fragment.is_duplicate;
   digests[fragment_count++ % kDigestCount] = fragment.digest;
   sum = sum && fragment.sum ? std::optional(*sum + *fragment.sum) : std::nullopt;
+  if (fragment.range.begin > 0) later_sum += fragment.sum.value_or(0);
   if (sum && received_bytes == total_bytes) return packet::fold_sum(*sum) == 0xFFFF;
   return fragment.is_duplicate || !has_only_duplicates;
 }
@@ -46,9 +51,13 @@ bool FragmentCache::Datagram::is_verified_by(const Fragment& fragment) const {
          packet::fold_sum(*sum + *fragment.sum) == 0xFFFF;
 }
 
-bool FragmentCache::Datagram::is_complete() const {
-  return total_bytes != 0 &&
-         std::accumulate(peer_bytes.begin(), peer_bytes.end(), received_bytes) >= total_bytes;
+std::uint32_t FragmentCache::Datagram::count_bytes() const {
+  return std::accumulate(peer_bytes.begin(), peer_bytes.end(), received_bytes);
+}
+
+bool FragmentCache::Datagram::is_intact() const {
+  return count_bytes() == total_bytes &&
+         (!sum || packet::fold_sum(std::accumulate(peer_sums.begin(), peer_sums.end(), *sum)) == 0xFFFF);
 }
 
 bool FragmentCache::Arrival::is_close_to(Arrival earlier) const {
@@ -130,8 +139,9 @@ std::size_t FragmentCache::find_slot(Shard& shard, const packet::FlowKey& key, G
     result.expired_count += remove_slot(shard, 0);
   const std::size_t position = shard.find_position(key);
   if (position == shard.used_count) return position;
-  const std::optional<GroupTimeMs> end_ms = shard.get_datagram(position).peer_route_end_ms;
-  if (!end_ms || now_ms < *end_ms) return position;
+  const Datagram& datagram = shard.get_datagram(position);
+  if (!datagram.peer_route_end_ms || now_ms < *datagram.peer_route_end_ms || !datagram.held.empty())
+    return position;
   remove_slot(shard, position);
   return shard.used_count;
 }
@@ -161,14 +171,20 @@ std::size_t FragmentCache::insert_fragment(Shard& shard, std::size_t position, c
   return position;
 }
 
-void FragmentCache::set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route,
-                              Result& result) {
+void FragmentCache::set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route) {
   Datagram& datagram = shard.get_datagram(position);
   datagram.route = route;
   datagram.first = first;
-  result.released.swap(datagram.held);
   shard.slots[position].is_admitted = route.drop_reason == packet::DropReason::kNone;
-  set_held_bytes(shard, position, 0);
+}
+
+void FragmentCache::release_fragments(Shard& shard, std::size_t position, Result& result) {
+  Datagram& datagram = shard.get_datagram(position);
+  if (datagram.may_release_fragments()) {
+    result.released.swap(datagram.held);
+    set_held_bytes(shard, position, 0);
+  }
+  if (datagram.is_complete()) result.evicted_count += remove_slot(shard, position);
 }
 
 FragmentReport FragmentCache::create_report(Shard& shard, std::size_t position, const Route& route) const {
@@ -180,6 +196,7 @@ FragmentReport FragmentCache::create_report(Shard& shard, std::size_t position, 
                         .first_bytes = first.range.end,
                         .first_sum = first.sum.value_or(0),
                         .later_bytes = static_cast<std::uint16_t>(datagram.received_bytes - first.range.end),
+                        .later_sum = packet::fold_sum(datagram.later_sum),
                         .total_bytes = static_cast<std::uint16_t>(datagram.total_bytes)};
   report.set_route(route);
   if (first.sum) report.flags |= FragmentReport::kHasSum;
@@ -203,7 +220,8 @@ std::optional<FragmentReport> FragmentCache::share_route(const packet::FlowKey& 
 
 FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentReport& report,
                                                 GroupTimeMs now_ms) {
-  Fragment first{.range = {.end = report.first_bytes}, .digest = report.first_digest};
+  Fragment first{
+      .range = {.end = report.first_bytes}, .digest = report.first_digest, .total_bytes = report.total_bytes};
   if (report.has_flag(FragmentReport::kHasSum)) first.sum = report.first_sum;
   const Route route = report.get_route();
   Shard& shard = shards_[hash_key(report.key) % shards_.size()];
@@ -218,27 +236,33 @@ FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentRe
     // The third node's report of this datagram may still arrive, and then counts as a late duplicate.
     shard.record_digest(first.digest,
                         {now_ms, get_host_pair_count(report.key).load(std::memory_order_relaxed)});
-    if (has_same_route) remove_slot(shard, position);
-    return result;
+    if (!has_same_route) return result;
+    if (cached->held.empty()) {
+      remove_slot(shard, position);
+      return result;
+    }
   }
   if (has_route && !has_same_route) {
     // Either datagram may be the newer one, so neither route is safe.
-    remove_slot(shard, position);
+    result.evicted_count += remove_slot(shard, position);
     return result;
   }
   if (!has_route) {
     if (cached != nullptr && cached->is_ambiguous && !cached->is_verified_by(first)) return result;
     position = insert_fragment(shard, position, report.key, first, now_ms, result);
-    set_route(shard, position, first, route, result);
+    set_route(shard, position, first, route);
   }
 
   Datagram& datagram = shard.get_datagram(position);
   datagram.is_shared = true;
   if (!has_route || datagram.peer_route_end_ms) datagram.peer_route_end_ms = now_ms + kReportTimeoutMs;
-  datagram.peer_bytes.at(peer) = std::max(datagram.peer_bytes.at(peer), report.later_bytes);
+  if (report.later_bytes > datagram.peer_bytes.at(peer)) {
+    datagram.peer_bytes.at(peer) = report.later_bytes;
+    datagram.peer_sums.at(peer) = report.later_sum;
+  }
   if (datagram.total_bytes == 0) datagram.total_bytes = report.total_bytes;
-  if (!result.released.empty()) result.report = create_report(shard, position, route);
-  if (datagram.is_complete()) remove_slot(shard, position);
+  if (!has_route && !datagram.held.empty()) result.report = create_report(shard, position, route);
+  release_fragments(shard, position, result);
   return result;
 }
 
@@ -249,6 +273,13 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
   const std::uint64_t key_hash = hash_key(key);
   Fragment fragment{.range = packet::get_fragment_range(frame, packet),
                     .sum = packet::sum_fragment(frame, packet)};
+  if (fragment.range.is_last) {
+    fragment.total_bytes = fragment.range.end;
+  } else if (first_route && key.protocol == packet::Protocol::kUdp) {
+    fragment.total_bytes =
+        std::max(fragment.range.end,
+                 packet::load_be16(frame.data + packet.transport_offset + packet::kUdpLengthOffset));
+  }
   fragment.digest = XXH3_64bits_withSeed(frame.data + packet.transport_offset, packet.get_transport_length(),
                                          key_hash + fragment.range.begin + fragment.range.is_last);
   Shard& shard = shards_[key_hash % shards_.size()];
@@ -264,22 +295,20 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
     result.route->identification = datagram.route->identification;
     return result;
   }
-  if (first_route) set_route(shard, position, fragment, *first_route, result);
-  result.route = datagram.route;
-  if (!datagram.route) {
+  if (first_route) set_route(shard, position, fragment, *first_route);
+  if (first_route || datagram.may_release_fragments()) {
+    result.route = datagram.route;
+  } else {
     datagram.held.push_back({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}});
     set_held_bytes(shard, position,
                    datagram.held_bytes + sizeof(HeldFragment) + datagram.held.back().bytes.size());
-    while (shard.held_bytes > kHeldBytesPerShard) result.evicted_count += evict_datagram(shard, true);
-    return result;
   }
   if (datagram.peer_route_end_ms) datagram.peer_route_end_ms = now_ms + kReportTimeoutMs;
-  if (datagram.is_shared) result.report = create_report(shard, position, *datagram.route);
-  if (datagram.is_complete()) {
-    remove_slot(shard, position);
-  } else if (first_route && shard.slots[position].is_admitted) {
+  if (datagram.is_shared && datagram.route) result.report = create_report(shard, position, *datagram.route);
+  if (first_route && shard.slots[position].is_admitted && !datagram.is_complete())
     result.incomplete_key = key;
-  }
+  release_fragments(shard, position, result);
+  while (shard.held_bytes > kHeldBytesPerShard) result.evicted_count += evict_datagram(shard, true);
   return result;
 }
 

@@ -5,15 +5,18 @@
 //
 // A sender reuses identifications, also toward another subscriber, while a loss or a duplicate may have left
 // part of the earlier datagram here. So a fragment deletes the cached datagram and starts a new one if
-//   - it overlaps other bytes;
+//   - it overlaps other bytes, or contradicts the length that a UDP header or the last fragment gives;
 //   - it would complete the datagram with a wrong transport checksum;
 //   - it is no duplicate, the datagram consists of duplicates of a forgotten one, and no checksum shows that
 //     they belong together;
 //   - the two hosts have exchanged too many datagrams since (RFC 4963).
 //
+// Only a whole datagram shows that its fragments belong together. So later fragments toward a subscriber stay
+// here until the datagram is complete and its checksum is right, even if their route is known.
+//
 // Fragments may reach different nodes. The node with the first one then *shares* the route in a
-// FragmentReport, which a peer's cache takes as that fragment. From then on each node reports the bytes that
-// it passes, so that all three forget the datagram when it is complete.
+// FragmentReport, which a peer's cache takes as that fragment. From then on each node reports the length and
+// the sum of the fragments that it receives, so that all three can verify the datagram and then forget it.
 //
 // The cache is the only unlogged state: losing it drops fragments and misdelivers none. It is bounded, and a
 // full shard evicts a datagram of whoever uses most of the cache, the oldest among equals. So real datagrams
@@ -101,18 +104,25 @@ class FragmentCache {
     packet::FragmentRange range;
     std::uint32_t digest = 0;          // Of the datagram's key, the range and its bytes.
     std::optional<std::uint16_t> sum;  // See packet::sum_fragment().
+    std::uint16_t total_bytes = 0;     // Of its datagram, or 0 if it does not tell.
     bool is_duplicate = false;         // Of a fragment of any datagram.
   };
 
   struct Datagram {
     // Returns false, and changes nothing, if `range` contradicts the fragments seen or needs a range too
     // many.
-    bool add_range(packet::FragmentRange range);
+    bool add_range(packet::FragmentRange range, std::uint16_t stated_total_bytes);
     // Returns false if `fragment` belongs to another datagram. This one must then be deleted.
     bool add_fragment(const Fragment& fragment);
     // Whether `fragment` is all that is missing, and the transport checksum proves that it belongs here.
     [[nodiscard]] bool is_verified_by(const Fragment& fragment) const;
-    [[nodiscard]] bool is_complete() const;
+    // These two include the peers' fragments.
+    [[nodiscard]] std::uint32_t count_bytes() const;
+    [[nodiscard]] bool is_intact() const;  // It has exactly its length, and its checksum if there is one.
+    [[nodiscard]] bool is_complete() const { return total_bytes != 0 && count_bytes() >= total_bytes; }
+    [[nodiscard]] bool may_release_fragments() const {
+      return route && (!route->inbound || route->drop_reason != packet::DropReason::kNone || is_intact());
+    }
 
     std::optional<Route> route;
     Fragment first;  // With a route.
@@ -121,11 +131,13 @@ class FragmentCache {
     bool is_ambiguous = false;
     std::optional<GroupTimeMs> peer_route_end_ms;        // Set if the route is from a report.
     std::array<std::uint16_t, kGroupSize> peer_bytes{};  // FragmentReport::later_bytes, by node.
+    std::array<std::uint16_t, kGroupSize> peer_sums{};   // FragmentReport::later_sum, by node.
     std::vector<HeldFragment> held;
     std::size_t held_bytes = 0;
     std::uint32_t received_bytes = 0;
-    std::uint32_t total_bytes = 0;         // 0 until the last fragment arrives.
+    std::uint32_t total_bytes = 0;         // 0 until a fragment tells.
     std::optional<std::uint64_t> sum = 0;  // Empty if the datagram has no checksum.
+    std::uint64_t later_sum = 0;           // The part of `sum` that is not from the first fragment.
     bool has_only_duplicates = false;
     std::size_t range_count = 0;
     std::array<packet::FragmentRange, kMaxRangeCount> ranges;
@@ -168,9 +180,9 @@ class FragmentCache {
   // Adds `fragment` to the datagram at find_slot()'s `position`, or to a new one. Returns its position.
   std::size_t insert_fragment(Shard& shard, std::size_t position, const packet::FlowKey& key,
                               Fragment fragment, GroupTimeMs now_ms, Result& result);
-  // Moves the held fragments to `result`.
-  void set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route,
-                 Result& result);
+  static void set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route);
+  // Moves the held fragments that may leave to `result`, and forgets a complete datagram.
+  void release_fragments(Shard& shard, std::size_t position, Result& result);
   FragmentReport create_report(Shard& shard, std::size_t position, const Route& route) const;
   // These two return the number of held fragments deleted.
   std::size_t remove_slot(Shard& shard, std::size_t position);

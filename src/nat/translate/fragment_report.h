@@ -14,7 +14,7 @@ struct FragmentReport {
   static constexpr std::uint16_t kHasInboundLeg = 2;
   static constexpr std::uint16_t kHasIdentification = 4;
   static constexpr std::uint16_t kHasSum = 8;
-  static constexpr std::uint16_t kIsComplete = 16;      // Every fragment has left some node.
+  static constexpr std::uint16_t kIsComplete = 16;      // Every fragment has reached some node.
   static constexpr std::uint16_t kHasHeavySender = 32;  // See FragmentUsage::is_heavy_sender().
 
   // A later fragment has no port to replace.
@@ -53,9 +53,11 @@ struct FragmentReport {
   Leg inbound;
   std::uint16_t identification = 0;
   std::uint16_t later_bytes = 0;  // Of the later fragments that the reporting node has received.
-  std::uint16_t total_bytes = 0;  // 0 if the reporting node knows of no last fragment.
+  std::uint16_t later_sum = 0;    // Of the same fragments.
+  std::uint16_t total_bytes = 0;  // 0 if the reporting node does not know.
   std::uint16_t flags = 0;
+  std::array<std::uint16_t, 3> reserved{};
 };
-static_assert(sizeof(FragmentReport) == 56);
+static_assert(sizeof(FragmentReport) == 64);
 
 }  // namespace ftnat::nat

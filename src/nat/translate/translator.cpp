@@ -147,12 +147,14 @@ Side Translator::get_egress(const packet::FlowKey& key) const {
 void Translator::translate_fragment(Frame frame, const packet::Packet& packet,
                                     const std::optional<Route>& first_route, GroupTimeMs now) {
   FragmentCache::Result result = fragments_.add_fragment(frame, packet, first_route, now);
+  // The first fragment leaves first, and the others in the order of their arrival.
+  if (!first_route) apply_cache_result(result, now);
   if (result.route) {
     forward_frame(frame, packet, *result.route, now);
   } else {
     sink_.discard(frame);
   }
-  apply_cache_result(result, now);
+  if (first_route) apply_cache_result(result, now);
 }
 
 void Translator::apply_report(NodeIndex peer, const FragmentReport& report, GroupTimeMs now_ms) {
