@@ -43,11 +43,13 @@ class EmitPermission {
   // No node can still emit a packet that it judged by a row's value from before this batch.
   [[nodiscard]] BatchIndex get_reclaimable_batch() const { return load(reclaimable_batch_); }
 
+  // The most that another machine's clock can count meanwhile.
+  static MonotonicNs add_drift(MonotonicNs time_ns) { return time_ns + time_ns / 49; }
+
  private:
   friend class EmitController;
   EmitPermission() = default;
 
-  static MonotonicNs add_drift(MonotonicNs time_ns) { return time_ns + time_ns / 49; }
   // Acquire and release: a worker that sees one value sees those stored before it, and the rows that replay
   // had written by then.
   template <class Value>

@@ -1,10 +1,13 @@
 #include "datapath/segment_verifier.h"
 
+#include "datapath/emit_permission.h"
+
 namespace ftnat::datapath {
 namespace {
 
 constexpr std::size_t kMaxVerifiedSegmentsPerStep = 1024;        // More than a burst adds.
 constexpr MonotonicNs kFirstReportDelayNs = 3 * kMillisecondNs;  // Doubles after each send.
+constexpr MonotonicNs kMaxClockSampleAgeNs = 50 * kMillisecondNs;
 constexpr unsigned kMaxReportSendCount = 10;
 
 }  // namespace
@@ -21,7 +24,14 @@ void SegmentVerifier::begin_burst(std::size_t max_packet_count, MonotonicNs now_
     index_mask_ = segments_.size() - 1;
   }
   if (!bursts_.empty() && bursts_.back().begin_index == end_index_) bursts_.pop_back();
-  bursts_.push_back({end_index_, now_ns, group_time_ns, writable_epoch});
+  Burst& burst = bursts_.emplace_back(Burst{end_index_, now_ns, group_time_ns, writable_epoch});
+  // One slow barrier gives a loose bound, with which segments from before a RST would undo it.
+  if (clock_sample_ && now_ns - clock_sample_->time_ns < kMaxClockSampleAgeNs) {
+    burst.group_time_ns =
+        std::min(group_time_ns,
+                 clock_sample_->group_time_ns + EmitPermission::add_drift(now_ns - clock_sample_->time_ns));
+  }
+  if (burst.group_time_ns == group_time_ns) clock_sample_ = burst;
 }
 
 std::uint32_t SegmentVerifier::find_reset_slot(const Segment& segment, const Burst& burst) const {

@@ -76,6 +76,7 @@ class SegmentVerifier {
   std::uint64_t begin_index_ = 0;
   std::uint64_t end_index_ = 0;
   std::deque<Burst> bursts_;
+  std::optional<Burst> clock_sample_;  // The recent burst with the tightest bound on the group clock.
   std::map<ReportKey, Report> reports_;
   MonotonicNs next_scan_ns_ = 0;
 };

@@ -1,5 +1,7 @@
 // The last ACK of a handshake, or a segment that undoes a RST, reaches a node that has an old version of the
 // row.
+#include <gtest/gtest-spi.h>
+
 #include "tests/mutants/mutant_switch.h"
 #include "tests/simulation/member_fixture.h"
 
@@ -127,6 +129,17 @@ TEST_F(StaleRowTest, ASegmentAtAStaleReplicaUndoesTheSubscribersReset) {
   EXPECT_TRUE(send_segment(Side::kInside, kTcpRst, 1500, 0));
   EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
   EXPECT_TRUE(is_established_after_idling());
+}
+
+// An expected failure: a known issue.
+TEST_F(StaleRowTest, ACrashOfTheStaleReplicaLosesTheChallengeAck) {
+  establish_connection();
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  get_process(1).crash();
+  const bool is_established = is_established_after_idling();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_established), "is_established");
 }
 
 TEST_F(StaleRowTest, ASegmentBeforeTheResetDoesNotUndoIt) {
