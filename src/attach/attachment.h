@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/task.h"
+#include "port/path_monitor.h"
 #include "port/traffic_port.h"
 #include "port/xdp/next_hop.h"
 
@@ -14,6 +15,19 @@ class Attachment : public port::Steering {
   [[nodiscard]] virtual std::vector<Task*> get_tasks() = 0;
   // The external addresses whose traffic the node attracts. Any thread may call it.
   virtual void set_pool(const AddressSet& pool) = 0;
+  // See TrafficPort::set_mtus. Any thread may call it.
+  virtual void set_mtus(port::SideMtus mtus) = 0;
 };
+
+// The text for PathQuality::impairment.
+constexpr std::string_view describe_impairment(port::Impairment inside, port::Impairment outside) {
+  constexpr port::ImpairmentTexts kInsideTexts{.loss = "the inside link loses packets",
+                                               .delay = "the inside link delays packets",
+                                               .mtu = "the inside link has an MTU below inside_mtu"};
+  constexpr port::ImpairmentTexts kOutsideTexts{.loss = "the outside link loses packets",
+                                                .delay = "the outside link delays packets",
+                                                .mtu = "the outside link has an MTU below outside_mtu"};
+  return inside >= outside ? kInsideTexts.get_text(inside) : kOutsideTexts.get_text(outside);
+}
 
 }  // namespace ftnat::attach

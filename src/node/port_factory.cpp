@@ -20,7 +20,7 @@ port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex se
     const std::string& interface = config.nodes[self].interfaces[side];
     if (!interface.empty()) datapath.xdp.segments[side].interface = interface;
   }
-  return open_xdp_port(datapath, config.nat, self,
+  return open_xdp_port(datapath, config.layout, config.nat, self,
                        config.replication.enabled ? peer::load_shared_key(config.replication.key_file)
                                                   : peer::generate_shared_key());
 }
@@ -34,7 +34,7 @@ port::TrafficPort create_gateway_port(const config::Config& config, const port::
     return port::create_ring_port(datapath.ring_file, datapath.worker_count, options.gateway_index);
   datapath.xdp.requires_switch_filter = false;  // The gateway is the fence.
   datapath.steering = SteeringMode::kPrimary;   // One gateway has all the traffic, and spreads it itself.
-  return open_xdp_port(datapath, config.nat, options.gateway_index, options.tunnel.key);
+  return open_xdp_port(datapath, config.layout, config.nat, options.gateway_index, options.tunnel.key);
 }
 
 }  // namespace ftnat::node

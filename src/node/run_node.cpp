@@ -56,6 +56,10 @@ void supervise_node(Node& node) {
       log_warning("the link thread was delayed for {} ms; give it a CPU of its own", delay_ms);
     }
     node.get_port().refresh_port(collect_pool_addresses(node));
+    if (const auto policy = node.get_state().share_policy()) {
+      const nat::NatSettings& settings = policy->get_data().settings;
+      node.get_port().set_mtus({settings.inside_mtu, settings.outside_mtu});
+    }
     prefault_added_addresses(node, prefaulted_count);
   }
 }

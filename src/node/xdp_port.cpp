@@ -24,15 +24,18 @@ bool refresh_interface(const port::Interface& interface) {
 class XdpPort final : public port::QueueSet {
  public:
   XdpPort(const std::array<port::Interface, 2>& interfaces, const config::DatapathConfig& datapath,
-          NodeIndex self, const peer::SharedKey& key)
+          const nat::NatLayout& layout, const nat::NatSettings& nat, NodeIndex self,
+          const peer::SharedKey& key)
       : devices_(interfaces) {
     if (datapath.xdp.attachment == port::AttachmentKind::kRouted) {
-      attachment_ = std::make_unique<attach::RoutedAttachment>(devices_, datapath.xdp, self,
+      attachment_ = std::make_unique<attach::RoutedAttachment>(devices_, datapath.xdp,
+                                                               AddressSet(layout.inside_prefixes), self,
                                                                [this] { return get_oldest_token_ns(); });
     } else {
       attachment_ = std::make_unique<attach::SegmentAttachment>(interfaces, datapath.xdp, datapath.steering,
                                                                 self, key, kSystemClock);
     }
+    set_mtus({nat.inside_mtu, nat.outside_mtu});
     for (std::uint32_t index = 0; index < datapath.worker_count; ++index) {
       queues_.push_back(std::make_unique<port::XdpQueue>(devices_, attachment_->get_resolvers(), index,
                                                          datapath.worker_count,
@@ -47,6 +50,7 @@ class XdpPort final : public port::QueueSet {
 
   port::PortQueue& get_queue(std::size_t worker_index) override { return *queues_.at(worker_index); }
   port::Steering& get_steering() { return *attachment_; }
+  void set_mtus(port::SideMtus mtus) { attachment_->set_mtus(mtus); }
 
   // Held frames are in the sockets' buffers, so only a new process can bind other queues.
   void refresh_port(const AddressSet& pool) {
@@ -79,18 +83,19 @@ class XdpPort final : public port::QueueSet {
 
 }  // namespace
 
-port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatSettings& nat,
-                                NodeIndex self, const peer::SharedKey& key) {
+port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatLayout& layout,
+                                const nat::NatSettings& nat, NodeIndex self, const peer::SharedKey& key) {
   const std::array interfaces = {port::read_interface(datapath.xdp.segments[0].interface),
                                  port::read_interface(datapath.xdp.segments[1].interface)};
   port::check_interface(interfaces[0], datapath.xdp, datapath.worker_count, nat.inside_mtu);
   port::check_interface(interfaces[1], datapath.xdp, datapath.worker_count, nat.outside_mtu);
   for (const port::Interface& interface : interfaces) port::disable_kernel_forwarding(interface.name);
-  const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, self, key);
+  const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, layout, nat, self, key);
   xdp_port->refresh_port(AddressSet(nat.external_prefixes));
   return {.queues = xdp_port,
           .steering = {xdp_port, &xdp_port->get_steering()},
-          .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port)};
+          .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port),
+          .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port)};
 }
 
 }  // namespace ftnat::node

@@ -29,6 +29,9 @@ class Steering {
   [[nodiscard]] virtual Epoch get_fence_epoch() = 0;
 };
 
+// nat.inside_mtu and nat.outside_mtu, indexed by Side.
+using SideMtus = std::array<std::uint16_t, 2>;
+
 // The pointers are shared because one object may implement both parts. A decorator replaces one part.
 struct TrafficPort {
   std::shared_ptr<QueueSet> queues;
@@ -37,6 +40,8 @@ struct TrafficPort {
   // in use, or none if it does not know them. Throws std::runtime_error if the process must restart, because
   // an interface has changed.
   std::function<void(const AddressSet& pool)> refresh_port = [](const AddressSet&) {};
+  // The same thread calls it with the policy's MTUs, which are the size of the port's largest probes.
+  std::function<void(SideMtus mtus)> set_mtus = [](SideMtus) {};
 };
 
 }  // namespace ftnat::port

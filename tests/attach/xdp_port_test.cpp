@@ -13,6 +13,7 @@
 
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
+#include "attach/segment/segment_prober.h"
 #include "attach/segment/switch_filter.h"
 #include "base/background_loop.h"
 #include "base/clock.h"
@@ -62,6 +63,11 @@ class TestNode {
   void set_peer_primary(NodeIndex node, Epoch epoch) {
     const std::lock_guard lock(mutex_);
     heartbeat_.nodes.at(node) = {.health = Health::kHealthy, .primary_epoch = epoch};
+  }
+  // From now on the peer network says that another node could forward.
+  void add_cold_replica() {
+    const std::lock_guard lock(mutex_);
+    heartbeat_.can_peer_forward = true;
   }
   void pause() { thread_ = {}; }
   void resume() {
@@ -201,7 +207,7 @@ class XdpPortTest : public testing::Test {
     datapath.worker_count = worker_count;
     datapath.steering = SteeringMode::kSpread;
     datapath.xdp = settings;
-    return std::make_unique<TestNode>(node::open_xdp_port(datapath, nat, index, key), index);
+    return std::make_unique<TestNode>(node::open_xdp_port(datapath, {}, nat, index, key), index);
   }
 
   // The MAC address of the next announcement on the outside.
@@ -455,12 +461,33 @@ TEST_F(XdpPortTest, APortThatPassesNothingIsAPathFaultOfItsNodeAlone) {
   EXPECT_TRUE(nodes[0]->wait_for_fault("no carrier"));
 }
 
+TEST_F(XdpPortTest, ADeadPortIsAPathFaultBesideColdReplicas) {
+  const std::array nodes = {open_primary("a", 3), open_port("b"), open_port("c")};
+  nodes[0]->add_cold_replica();
+  run_shell("ip link set to-a-in nomaster");
+  EXPECT_TRUE(nodes[0]->wait_for_fault("exchanges no frame"));
+}
+
 TEST_F(XdpPortTest, ANeighbourDecidesWhichOfTwoNodesHasTheFaultyPort) {
   const std::array nodes = {open_primary("a", 3), open_replica("b")};
   run_shell("ip link set to-a-out nomaster");
   EXPECT_TRUE(nodes[0]->wait_for_fault("exchanges no frame"));
   EXPECT_TRUE(wait_for_sole_claim("b"));
   EXPECT_EQ(nodes[1]->get_fault(), "");
+}
+
+TEST_F(XdpPortTest, AnArpReplyFromBeforeAFaultDoesNotDelayItsDetection) {
+  settings.requires_switch_filter = false;
+  const port::Interface interface = read_interface("a-out");
+  Segment segment(interface, settings, Side::kOutside, 0, kSystemClock);
+  SegmentProber prober(interface, settings, Side::kOutside, 0, 1, key, segment);
+  ASSERT_TRUE(poll_until([&] {
+    segment.step(get_monotonic_ns());
+    return segment.get_arp_reply_count() != 0;
+  }));
+  for (int time_ms = 0; time_ms <= 35; ++time_ms)
+    prober.update_fault(true, kMillisecondNs, convert_ms_to_ns(time_ms));
+  EXPECT_THAT(std::string(prober.get_fault()), HasSubstr("exchanges no frame"));
 }
 
 TEST_F(XdpPortTest, ANodeThatOnlySendsDoesNotTakeTheAddresses) {

@@ -16,13 +16,14 @@ void feed_decoder(Bytes input) {
   while (input.size() > 2) {
     const Bytes bytes = input.subspan(2, std::min<std::size_t>(input[1], input.size() - 2));
     const std::vector<std::uint8_t> payload(bytes.begin(), bytes.end());  // So that ASan sees its end.
-    decoder.start_datagram({.sequence = input[0] % 64U, .node = input[0] / 64U}, payload);
+    decoder.start_datagram({.sequence = input[0] % 64U, .node = static_cast<std::uint16_t>(input[0] / 64)},
+                           payload);
     for (std::array<Frame, 2> frames; decoder.has_input();) {
       queue.transmit(std::span(frames).first(decoder.decode_frames(frames)), {});
     }
     input = input.subspan(2 + bytes.size());
   }
-  for (NodeIndex node = 0; node < kGroupSize; ++node) decoder.start_datagram({.node = node}, {});
+  for (const std::uint16_t node : {0, 1, 2}) decoder.start_datagram({.node = node}, {});
   FTNAT_ASSERT(queue.get_owned_count() == 0);
 }
 

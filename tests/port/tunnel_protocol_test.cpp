@@ -90,7 +90,7 @@ TEST(FrameCodecTest, ReassemblesTheAlternatingDatagramsOfTwoNodes) {
     DataCipher cipher({}, false);
     encoders[node].set_mtu(576);
     encoders[node].append_frame({sent[node].bytes.data(), 0, 1500});
-    trains.at(node) = encoders[node].finish_train(cipher, {.node = node});
+    trains.at(node) = encoders[node].finish_train(cipher, {.node = static_cast<std::uint16_t>(node)});
   }
   MemoryQueue queue;
   FrameDecoder decoder(queue);

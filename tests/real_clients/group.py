@@ -30,6 +30,7 @@ class GroupOptions:
     has_switch_filter: bool = True
     gateway_count: int = 0  # Above 0, the nodes use the tunnel port, and the gateways the interfaces.
     steering: str = "primary"
+    standby: str = "hot"
     address_count: int = 1
     worker_stall_timeout_ms: int = 300
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
@@ -62,6 +63,7 @@ class GroupOptions:
             filtering = "{self.filtering}"
             [replication]
             lease_ms = {self.lease_ms}
+            standby = "{self.standby}"
             worker_stall_timeout_ms = {self.worker_stall_timeout_ms}
             {output_commit_line}
             [tunnel]
@@ -86,6 +88,7 @@ class Group:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.gateways: dict[str, subprocess.Popen[bytes]] = {}
         self._run_command = options.run_command
+        self._forwarder_count = 1 if options.standby == "cold" else len(NODE_NAMES)
         self._config_path = network.log_directory / "ftnat.toml"
         self._config_path.write_text(options.format_config(network.is_routed))
         network.run("a", f"{FTNAT} keygen {self._config_path.with_suffix('.key')}")
@@ -141,7 +144,7 @@ class Group:
         """Returns the primary's name."""
         wait_until(lambda: all(self.get_status(name).get("is_protected") for name in NODE_NAMES),
                    "protected group")
-        self.network.wait_for_all_paths()
+        self.network.wait_for_all_paths(self._forwarder_count)
         return self.wait_for_primary()
 
     def run_command(self, arguments: str) -> str:

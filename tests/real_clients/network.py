@@ -155,7 +155,7 @@ class Network(contextlib.ExitStack):
     def reconnect_machine(self, name: str) -> None:
         self.configure("switch", f"link set {name}-peers master peers")
 
-    def wait_for_all_paths(self) -> None:
+    def wait_for_all_paths(self, forwarder_count: int) -> None:
         """Returns once the routing protocol, if there is one, has converged."""
 
     def configure(self, host: str, *ip_commands: str) -> None:

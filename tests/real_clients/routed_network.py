@@ -133,8 +133,9 @@ class RoutedNetwork(Network):
         wait_until(lambda: all(hops == names for hops in self.find_next_hops(table)),
                    f"routes through exactly {sorted(names)} in table {table}")
 
-    def wait_for_all_paths(self) -> None:
-        self.wait_for_next_hops(set(NODE_NAMES))
+    def wait_for_all_paths(self, forwarder_count: int) -> None:
+        wait_until(lambda: all(len(hops) == forwarder_count for hops in self.find_next_hops()),
+                   f"routes through {forwarder_count} nodes")
         for host in (*EDGE_ROUTERS.values(), *NODE_NAMES):  # Each has two tables.
             wait_until(lambda: self.run(host, "ip -4 route show table all").count("nexthop") == 4,
                        f"routes through both routers on {host}")

@@ -30,9 +30,10 @@ bool discard_events(nl_sock* socket) {
 }  // namespace
 
 // The kernel reports no route that it removes with an address or a link.
-KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table)
+KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table, AddressSet destinations)
     : interface_index_(interface.index),
       table_(table),
+      destinations_(std::move(destinations)),
       route_events_(subscribe_to_events({RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_IFADDR, RTNLGRP_LINK})),
       neighbour_events_(subscribe_to_events({RTNLGRP_NEIGH})),
       source_mac_(interface.mac, {.requires_switch_filter = false}, 0),
@@ -70,6 +71,14 @@ std::optional<port::MacAddress> KernelRoutes::resolve_neighbour(const port::Next
   const std::shared_ptr<const Snapshot> snapshot = snapshot_.get();
   const auto entry = snapshot->gateway_macs.find(hop.address);
   return entry == snapshot->gateway_macs.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::vector<Ipv4Address> KernelRoutes::list_gateways() const {
+  const std::shared_ptr<const Snapshot> snapshot = snapshot_.get();
+  std::vector<Ipv4Address> gateways;
+  gateways.reserve(snapshot->gateway_macs.size());
+  for (const auto& [gateway, mac] : snapshot->gateway_macs) gateways.push_back(gateway);
+  return gateways;
 }
 
 void KernelRoutes::read_routes() {
@@ -128,6 +137,13 @@ void KernelRoutes::publish_snapshot(Neighbours gateway_macs) {
   std::erase_if(routes, [](const auto& route) { return route.second.empty(); });
   snapshot_.set(std::make_shared<Snapshot>(Snapshot{port::RouteTable(routes), std::move(gateway_macs)}));
   version_.add();
+  std::vector<Ipv4Prefix> prefixes;
+  prefixes.reserve(routes.size());
+  for (const auto& [prefix, gateways] : routes) prefixes.push_back(prefix);
+  std::uint64_t address_count = 0;
+  for (const Ipv4Prefix& prefix : (AddressSet(std::move(prefixes)) & destinations_).get_prefixes())
+    address_count += prefix.get_address_count();
+  routed_address_count_.set(address_count);
   has_routes_.set(!routes.empty());
 }
 

@@ -2,6 +2,7 @@
 // to a gateway whose MAC address the kernel knows.
 #pragma once
 
+#include "base/address_set.h"
 #include "base/background_loop.h"
 #include "base/task.h"
 #include "port/xdp/interface.h"
@@ -14,7 +15,8 @@ namespace ftnat::attach {
 // methods.
 class KernelRoutes final : public Task, public port::NextHopResolver {
  public:
-  KernelRoutes(const port::Interface& interface, std::uint32_t table);
+  // `destinations` are the addresses to which the side may have to deliver packets.
+  KernelRoutes(const port::Interface& interface, std::uint32_t table, AddressSet destinations);
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
@@ -24,6 +26,10 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   [[nodiscard]] std::uint64_t get_version() const override { return version_.get(); }
   [[nodiscard]] port::SourceMac& get_source_mac() override { return source_mac_; }
   [[nodiscard]] bool has_routes() const { return has_routes_.get(); }
+  // Of `destinations`.
+  [[nodiscard]] std::uint64_t get_routed_address_count() const { return routed_address_count_.get(); }
+  // Those whose MAC address is known.
+  [[nodiscard]] std::vector<Ipv4Address> list_gateways() const;
 
  private:
   using Neighbours = std::map<Ipv4Address, port::MacAddress>;
@@ -39,6 +45,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
 
   const int interface_index_;
   const std::uint32_t table_;
+  const AddressSet destinations_;
   const port::NetlinkPointer<nl_sock> request_socket_ = port::open_netlink_socket();
   const port::NetlinkPointer<nl_sock> route_events_;
   const port::NetlinkPointer<nl_sock> neighbour_events_;
@@ -50,6 +57,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   SharedValue<std::shared_ptr<const Snapshot>> snapshot_;
   Counter version_;  // Follows snapshot_, whose lock orders its contents.
   Relaxed<bool> has_routes_;
+  Counter routed_address_count_;
 };
 
 }  // namespace ftnat::attach

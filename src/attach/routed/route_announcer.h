@@ -16,7 +16,13 @@
 
 namespace ftnat::attach {
 
-enum class RouteMetric : std::uint32_t { kNoRoutes = 0, kPreferred = 10, kDegraded = 20, kDraining = 30 };
+enum class RouteMetric : std::uint32_t {
+  kNoRoutes = 0,
+  kPreferred = 10,
+  kDegraded = 20,
+  kImpaired = 25,
+  kDraining = 30
+};
 
 // As a task it changes the routes, which can block. The setters never wait for it.
 class RouteAnnouncer final : public Task {

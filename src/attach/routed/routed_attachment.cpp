@@ -11,27 +11,52 @@ constexpr MonotonicNs kBfdSilenceTimeoutNs = kSecondNs;
 constexpr MonotonicNs kMinDegradedDurationNs = 100 * kMillisecondNs;
 // A withdrawn node keeps its routes for this long, so that the fence passes the packets that it still gets.
 constexpr MonotonicNs kDrainDurationNs = ForwardingLimits().hold_limit_ns;
+// When a router fails, the nodes lose its routes up to one BFD interval apart.
+constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
 
 }  // namespace
 
 RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::XdpSettings& settings,
-                                   NodeIndex self, std::function<MonotonicNs()> get_oldest_token_ns)
+                                   const AddressSet& inside_addresses, NodeIndex self,
+                                   std::function<MonotonicNs()> get_oldest_token_ns)
     : devices_(devices),
       self_(self),
       get_oldest_token_ns_(std::move(get_oldest_token_ns)),
-      routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table),
-              KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table)},
+      routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table, inside_addresses),
+              KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table,
+                           AddressSet({Ipv4Prefix{}}))},
+      probers_{RouterProber(devices.get_interfaces()[0], routes_[0]),
+               RouterProber(devices.get_interfaces()[1], routes_[1])},
       announcer_(settings.segments[0].route_table, settings.segments[1].route_table) {}
 
+void RoutedAttachment::set_mtus(port::SideMtus mtus) {
+  for (std::size_t side = 0; side < mtus.size(); ++side) probers_[side].set_mtu(mtus[side]);
+}
+
 void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+  update_quality(heartbeat.peer_routed_address_count, now_ns);
   announcer_.set_metric(choose_metric(heartbeat.nodes[self_].health, now_ns));
   if (now_ns >= next_bfd_update_ns_) update_bfd(now_ns);
+}
+
+void RoutedAttachment::update_quality(std::uint64_t peer_routed_address_count, MonotonicNs now_ns) {
+  hold_down_.update_impairment(
+      describe_impairment(probers_[0].get_impairment(), probers_[1].get_impairment()), now_ns);
+  quality_ = {hold_down_.get_impairment(),
+              routes_[0].get_routed_address_count() + routes_[1].get_routed_address_count()};
+  if (quality_.routed_address_count >= peer_routed_address_count) {
+    // A moment in which no peer counts, as during an election, proves nothing.
+    if (peer_routed_address_count != 0) missing_routes_deadline_ns_ = now_ns + kRouteConvergenceNs;
+  } else if (now_ns >= missing_routes_deadline_ns_) {
+    quality_.impairment = "its route tables lack destinations that another node has routes to";
+  }
 }
 
 RouteMetric RoutedAttachment::choose_metric(Health health, MonotonicNs now_ns) {
   if (health == Health::kWithdrawn)
     return now_ns < drain_end_ns_ ? RouteMetric::kDraining : RouteMetric::kNoRoutes;
   drain_end_ns_ = now_ns + kDrainDurationNs;
+  if (!quality_.impairment.empty()) return RouteMetric::kImpaired;
   if (health == Health::kHealthy || (health == Health::kRecovering && now_ns < preference_expiry_ns_))
     preference_expiry_ns_ = now_ns + kMinDegradedDurationNs;
   return now_ns < preference_expiry_ns_ ? RouteMetric::kPreferred : RouteMetric::kDegraded;

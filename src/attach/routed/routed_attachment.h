@@ -9,6 +9,7 @@
 #include "attach/attachment.h"
 #include "attach/routed/kernel_routes.h"
 #include "attach/routed/route_announcer.h"
+#include "attach/routed/router_prober.h"
 #include "port/silence_timer.h"
 #include "port/xdp/xdp_devices.h"
 
@@ -17,15 +18,20 @@ namespace ftnat::attach {
 class RoutedAttachment final : public Attachment {
  public:
   // get_oldest_token_ns() is the minimum of the workers' XdpQueue::get_token_ns().
-  RoutedAttachment(const port::XdpDevices& devices, const port::XdpSettings& settings, NodeIndex self,
+  RoutedAttachment(const port::XdpDevices& devices, const port::XdpSettings& settings,
+                   const AddressSet& inside_addresses, NodeIndex self,
                    std::function<MonotonicNs()> get_oldest_token_ns);
 
   [[nodiscard]] port::NextHopResolvers get_resolvers() override { return {&routes_[0], &routes_[1]}; }
-  [[nodiscard]] std::vector<Task*> get_tasks() override { return {&routes_[0], &routes_[1], &announcer_}; }
+  [[nodiscard]] std::vector<Task*> get_tasks() override {
+    return {&routes_[0], &routes_[1], &probers_[0], &probers_[1], &announcer_};
+  }
   void set_pool(const AddressSet& pool) override { announcer_.set_pool(pool); }
+  void set_mtus(port::SideMtus mtus) override;
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
   std::string_view get_path_fault(MonotonicNs now_ns) override;
+  PathQuality get_path_quality() override { return quality_; }
   Epoch get_fence_epoch() override { return 0; }  // A router records none.
 
  private:
@@ -35,14 +41,19 @@ class RoutedAttachment final : public Attachment {
   };
 
   RouteMetric choose_metric(Health health, MonotonicNs now_ns);
+  void update_quality(std::uint64_t peer_routed_address_count, MonotonicNs now_ns);
   void update_bfd(MonotonicNs now_ns);
 
   const port::XdpDevices& devices_;
   const NodeIndex self_;
   const std::function<MonotonicNs()> get_oldest_token_ns_;
-  std::array<KernelRoutes, 2> routes_;  // By Side, like bfd_monitors_.
+  std::array<KernelRoutes, 2> routes_;  // By Side, like probers_ and bfd_monitors_.
+  std::array<RouterProber, 2> probers_;
   std::array<BfdMonitor, 2> bfd_monitors_;
   RouteAnnouncer announcer_;
+  port::HoldDownTimer hold_down_;
+  PathQuality quality_;
+  MonotonicNs missing_routes_deadline_ns_ = 0;
   MonotonicNs next_bfd_update_ns_ = 0;
   MonotonicNs preference_expiry_ns_ = 0;
   MonotonicNs drain_end_ns_ = 0;

@@ -42,14 +42,15 @@ struct FenceMessage : FenceProbe {
   std::uint64_t nonce;
 };
 
-std::uint64_t compute_heartbeat_tag(const port::MacAddress& source, SegmentHeartbeat heartbeat,
-                                    const peer::SharedKey& key) {
+template <class Message>
+std::uint64_t compute_message_tag(const port::MacAddress& source, Message message,
+                                  const peer::SharedKey& key) {
   static constexpr std::uint8_t kPurpose[crypto_generichash_blake2b_PERSONALBYTES] = "ftnat segment";
-  heartbeat.tag = 0;
-  std::memcpy(&heartbeat.tag, source.data(), source.size());
+  message.tag = 0;
+  std::memcpy(&message.tag, source.data(), source.size());
   std::array<std::uint8_t, crypto_generichash_blake2b_BYTES_MIN> hash{};
-  crypto_generichash_blake2b_salt_personal(hash.data(), hash.size(), get_object_bytes(heartbeat).data(),
-                                           sizeof heartbeat, key.bytes.data(), key.bytes.size(), nullptr,
+  crypto_generichash_blake2b_salt_personal(hash.data(), hash.size(), get_object_bytes(message).data(),
+                                           sizeof message, key.bytes.data(), key.bytes.size(), nullptr,
                                            kPurpose);
   return load_unaligned<std::uint64_t>(hash.data());
 }
@@ -90,7 +91,7 @@ ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packe
 ControlFrame build_segment_heartbeat(port::EthernetHeader header, SegmentHeartbeat heartbeat,
                                      const peer::SharedKey& key) {
   header.ether_type = kEtherTypeProbe;
-  heartbeat.tag = compute_heartbeat_tag(header.source, heartbeat, key);
+  heartbeat.tag = compute_message_tag(header.source, heartbeat, key);
   return build_control_frame(header, get_object_bytes(heartbeat));
 }
 
@@ -101,8 +102,23 @@ std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFram
   const bool is_valid = heartbeat && heartbeat->header.node < kGroupSize &&
                         heartbeat->health <= Health::kHealthy && heartbeat->primary_epoch <= kMaxProbeEpoch &&
                         heartbeat->timeout_ns >= 0 && heartbeat->timeout_ns <= kMaxTimeoutNs &&
-                        heartbeat->tag == compute_heartbeat_tag(frame.header.source, *heartbeat, key);
+                        heartbeat->tag == compute_message_tag(frame.header.source, *heartbeat, key);
   return is_valid ? heartbeat : std::nullopt;
+}
+
+ControlFrame build_path_probe(port::EthernetHeader header, PathProbe probe, const peer::SharedKey& key) {
+  header.ether_type = kEtherTypeProbe;
+  probe.tag = compute_message_tag(header.source, probe, key);
+  return build_control_frame(header, get_object_bytes(probe));
+}
+
+std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
+                                          const peer::SharedKey& key) {
+  std::optional<PathProbe> probe = parse_probe<PathProbe>(frame, kPathProbe, group_id);
+  if (!probe) probe = parse_probe<PathProbe>(frame, kPathAnswer, group_id);
+  const bool is_valid = probe && probe->header.node < kGroupSize &&
+                        probe->tag == compute_message_tag(frame.header.source, *probe, key);
+  return is_valid ? probe : std::nullopt;
 }
 
 ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch,

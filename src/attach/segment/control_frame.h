@@ -1,4 +1,5 @@
-// The frames that a node itself exchanges on a segment: ARP packets, heartbeats and fence probes.
+// The frames that a node itself exchanges on a segment: ARP packets, heartbeats, path probes and fence
+// probes.
 #pragma once
 
 #include "base/forwarding.h"
@@ -49,6 +50,20 @@ ControlFrame build_segment_heartbeat(port::EthernetHeader header, SegmentHeartbe
 // Empty unless `frame` is an authentic heartbeat of this group with every field in range.
 std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFrame& frame,
                                                         std::uint8_t group_id, const peer::SharedKey& key);
+
+// A probe of a PathMonitor, or its answer. Padding may follow it.
+struct PathProbe {
+  ProbeHeader header{};
+  std::uint32_t socket_drop_count = 0;  // Of the sender's socket.
+  std::uint64_t sequence = 0;
+  std::uint64_t tag = 0;  // As in a SegmentHeartbeat.
+};
+static_assert(std::has_unique_object_representations_v<PathProbe>);
+
+ControlFrame build_path_probe(port::EthernetHeader header, PathProbe probe, const peer::SharedKey& key);
+// Empty unless `frame` is an authentic kPathProbe or kPathAnswer of this group.
+std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
+                                          const peer::SharedKey& key);
 
 struct FenceReply {
   std::uint32_t token = 0;

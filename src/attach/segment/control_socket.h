@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/socket.h"
+#include "port/socket_drops.h"
 #include "port/xdp/interface.h"
 
 namespace ftnat::attach {
@@ -20,6 +21,7 @@ class ControlSocket {
   // The next frame; empty if none is waiting or it is malformed. Valid until the next call.
   std::optional<port::EthernetFrame> receive();
 
+  [[nodiscard]] std::uint32_t count_drops() const { return port::count_socket_drops(descriptor_); }
   [[nodiscard]] bool has_carrier() const;
   // Until the socket is closed. It turns the interface's VLAN filter off.
   void enable_promiscuous_mode() const;

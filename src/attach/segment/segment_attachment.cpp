@@ -35,17 +35,24 @@ SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& inter
   }
 }
 
+void SegmentAttachment::set_mtus(port::SideMtus mtus) {
+  for (std::size_t side = 0; side < mtus.size(); ++side) probers_[side].get_path_prober().set_mtu(mtus[side]);
+}
+
 void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   receive_heartbeats(now_ns);
   segment_router_.update_forwarders(now_ns);
   port::ForwarderStates states = segment_router_.get_states();
-  bool is_echo_expected = false;
+  bool is_echo_expected = heartbeat.can_peer_forward;  // A cold replica is withdrawn, but echoes.
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     ForwarderState& state = states[node];
     if (state.is_suspected && !heartbeat.nodes[node].is_suspected) state = heartbeat.nodes[node];
     is_echo_expected |= node != self_ && !state.is_suspected && state.health != Health::kWithdrawn;
   }
   for (SegmentProber& prober : probers_) prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
+  hold_down_.update_impairment(describe_impairment(probers_[0].get_path_prober().get_impairment(),
+                                                   probers_[1].get_path_prober().get_impairment()),
+                               now_ns);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
   std::uint8_t claim_mask = 0;
   for (std::size_t index = 0; index < kGroupSize; ++index) claim_mask |= should_claim(index, states) << index;

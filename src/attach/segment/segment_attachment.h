@@ -21,9 +21,11 @@ class SegmentAttachment final : public Attachment {
   [[nodiscard]] port::NextHopResolvers get_resolvers() override { return {&segments_[0], &segments_[1]}; }
   [[nodiscard]] std::vector<Task*> get_tasks() override { return {&segments_[0], &segments_[1]}; }
   void set_pool(const AddressSet& pool) override { segments_[to_index(Side::kOutside)].set_pool(pool); }
+  void set_mtus(port::SideMtus mtus) override;
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
   std::string_view get_path_fault(MonotonicNs now_ns) override;
+  PathQuality get_path_quality() override { return {hold_down_.get_impairment()}; }
   Epoch get_fence_epoch() override;
 
  private:
@@ -38,6 +40,7 @@ class SegmentAttachment final : public Attachment {
   std::array<SegmentProber, 2> probers_;
   port::Router segment_router_{SteeringMode::kPrimary};         // Knows only the heartbeats on the segments.
   std::array<SegmentHeartbeat, kGroupSize> newest_heartbeats_;  // Of either segment.
+  port::HoldDownTimer hold_down_;
   std::uint8_t claim_mask_ = 0;
 };
 

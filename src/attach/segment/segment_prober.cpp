@@ -32,6 +32,7 @@ SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSe
       key_(key),
       segment_(segment),
       socket_(interface, FrameClass::kProbes),
+      path_prober_(interface, settings, self, key, socket_),
       replay_filter_(self, session_id),
       fault_(find_fault()) {}
 
@@ -48,6 +49,8 @@ void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbe
     } else if (const auto heartbeat = parse_segment_heartbeat(*frame, group_id_, key_);
                heartbeat && heartbeat->header.node != self_ && heartbeat->side == to_index(side_)) {
       if (handle_heartbeat(frame->header.source, *heartbeat, now_ns)) accept_heartbeat(*heartbeat);
+    } else {
+      path_prober_.handle_frame(*frame);
     }
   }
 }
@@ -62,6 +65,8 @@ bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
   Peer& peer = peers_[node];
   if (heartbeat.sequences[self_] != peer.heartbeat.sequences[self_]) {
     echo_silence_.restart(now_ns);
+    port_silence_.restart(now_ns);
+    arp_reply_expiry_ns_ = next_arp_probe_ns_ = 0;
     is_port_silent_ = false;
   }
   // The other node's ARP packet may have followed this node's last announcement.
@@ -69,6 +74,8 @@ bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
     if (heartbeat.steering_packet_counts[index] != peer.heartbeat.steering_packet_counts[index])
       segment_.repeat_announcements(1U << index);
   }
+  path_prober_.refresh_peer(node, source, heartbeat.session_id != peer.heartbeat.session_id,
+                            now_ns + kPeerLifetimeNs);
   peer = {heartbeat, source, now_ns + kPeerLifetimeNs};
   return true;
 }
@@ -93,6 +100,7 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
     heartbeat.sequences[challenge.node] = challenge.sequence;
     send_heartbeat(challenge.destination);
   }
+  path_prober_.send_due_probes(now_ns);
   if (std::exchange(probed_epoch_, heartbeat.primary_epoch) == heartbeat.primary_epoch &&
       now_ns < next_port_probe_ns_)
     return;
@@ -118,13 +126,18 @@ void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_ti
 }
 
 void SegmentProber::update_echo_timer(bool is_echo_expected, MonotonicNs timeout_ns, MonotonicNs now_ns) {
+  if (!is_echo_expected) echo_silence_.restart(now_ns);
+  const bool is_echo_late = echo_silence_.advance_to(now_ns, kMaxHeartbeatIntervalNs) > timeout_ns / 2;
   if (const std::uint64_t count = segment_.get_arp_reply_count();
       std::exchange(arp_reply_count_, count) != count) {
-    arp_reply_expiry_ns_ = now_ns + kArpProbeIntervalNs;
+    // A reply from before the echoes stopped says nothing about the port afterwards.
+    if (is_echo_late) arp_reply_expiry_ns_ = now_ns + kArpProbeIntervalNs;
+    next_arp_probe_ns_ = 0;
+    port_silence_.restart(now_ns);
     is_port_silent_ = false;
   }
-  if (!is_echo_expected || now_ns < arp_reply_expiry_ns_) echo_silence_.restart(now_ns);
-  const MonotonicNs silence_ns = echo_silence_.advance_to(now_ns, kMaxHeartbeatIntervalNs);
+  if (!is_echo_expected || now_ns < arp_reply_expiry_ns_) port_silence_.restart(now_ns);
+  const MonotonicNs silence_ns = port_silence_.advance_to(now_ns, kMaxHeartbeatIntervalNs);
   if (silence_ns > timeout_ns) is_port_silent_ = true;
   if ((is_port_silent_ || silence_ns > timeout_ns / 2) && now_ns >= next_arp_probe_ns_) {
     next_arp_probe_ns_ = now_ns + kArpProbeIntervalNs;

@@ -1,12 +1,13 @@
 // Exchanges heartbeats with the other nodes on one Ethernet segment, and probes with the switch filter. From
 // them it judges whether the node's port passes frames. Only the link thread uses it.
 //
-// The port works if another node echoes this node's heartbeats. If none does although one forwards, either
-// port may be at fault, and a neighbour's ARP reply decides.
+// The port works if another node echoes this node's heartbeats. If none does although one could forward,
+// either port may be at fault, and a neighbour's ARP reply decides.
 #pragma once
 
 #include <functional>
 
+#include "attach/segment/peer_path_prober.h"
 #include "attach/segment/replay_filter.h"
 #include "attach/segment/segment.h"
 #include "base/hash.h"
@@ -24,11 +25,12 @@ class SegmentProber {
                       MonotonicNs now_ns);
   // `heartbeat` has the node's state; this fills in the other fields.
   void send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns);
-  // is_echo_expected: another node is alive and not withdrawn. It may have been dead for
+  // is_echo_expected: another node is alive and could forward. It may have been dead for
   // suspicion_timeout_ns.
   void update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns, MonotonicNs now_ns);
 
   [[nodiscard]] std::string_view get_fault() const { return fault_; }
+  [[nodiscard]] PeerPathProber& get_path_prober() { return path_prober_; }
   [[nodiscard]] std::uint8_t get_claim_mask(NodeIndex node) const {
     return peers_[node].heartbeat.claim_mask;
   }
@@ -65,6 +67,7 @@ class SegmentProber {
   const std::uint64_t fence_nonce_ = generate_random_word();
   Segment& segment_;
   ControlSocket socket_;
+  PeerPathProber path_prober_;
   std::array<Peer, kGroupSize> peers_;
   ReplayFilter replay_filter_;
   std::vector<Challenge> pending_challenges_;
@@ -75,6 +78,7 @@ class SegmentProber {
   std::optional<Epoch> filter_epoch_;
   port::SilenceTimer filter_silence_;
   port::SilenceTimer echo_silence_;
+  port::SilenceTimer port_silence_;  // Without an echo or an ARP reply.
   bool is_port_silent_ = false;
   std::uint64_t arp_reply_count_ = 0;
   MonotonicNs arp_reply_expiry_ns_ = 0;

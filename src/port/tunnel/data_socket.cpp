@@ -3,10 +3,9 @@
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
-#include <bit>
-
 #include "base/clock.h"
 #include "base/logging.h"
+#include "port/path_monitor.h"
 
 namespace ftnat::port {
 namespace {
@@ -14,6 +13,7 @@ namespace {
 constexpr std::size_t kSlotBytes = std::size_t{64} << 10;
 // Holds the traffic that arrives while a thread is descheduled.
 constexpr int kSocketBufferBytes = 16 << 20;
+constexpr std::uint16_t kMaxProbeMtu = 9216;  // The largest jumbo frame. A loopback interface has more.
 
 // Sends each datagram of `train` by itself. Returns false at the first error.
 bool send_segments(const FileDescriptor& socket, Bytes train, std::size_t segment_bytes,
@@ -38,6 +38,8 @@ DataSocket::DataSocket(const HostPort& gateway, PortQueue& buffers, DatagramFilt
     set_socket_option(socket_, SOL_SOCKET, option, kSocketBufferBytes);
   }
   set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
+  // The kernel does not fragment a train that exceeds the path MTU, so it must not fragment a probe.
+  set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   slot_memory_.prefault(slot_memory_.size());
   for (std::size_t index = 0; index < kSlotCount; ++index) {
     Slot& slot = slots_[index];
@@ -62,8 +64,16 @@ std::size_t DataSocket::flush_frames(DataChannel& channel, const DataHeader& hea
   return std::exchange(channel.refused_frame_count, 0);
 }
 
-void DataSocket::send_header(DataChannel& channel, const DataHeader& header) const {
-  auto datagram = std::bit_cast<std::array<std::uint8_t, sizeof header>>(header);
+void DataSocket::send_probe(DataChannel& channel, DataHeader header, std::uint64_t sequence) const {
+  std::array<std::uint8_t, kMaxProbeMtu> buffer;
+  const MutableBytes datagram = MutableBytes(buffer).first(
+      PathMonitor::is_full_size(sequence) ? std::min(channel.path.mtu, kMaxProbeMtu) - kIpAndUdpHeaderBytes
+                                          : sizeof header + sizeof(DataProbe));
+  std::ranges::fill(datagram, 0);
+  header.is_probe = 1;
+  const DataProbe probe{sequence, count_drops()};
+  std::memcpy(datagram.data(), &header, sizeof header);
+  std::memcpy(&datagram[sizeof header], &probe, sizeof probe);
   channel.cipher.seal_datagram(datagram);
   send_datagram_to(socket_, datagram, channel.path.destination);
 }
@@ -140,6 +150,11 @@ void DataSocket::start_next_datagram() {
   if (datagram.size() < sizeof(DataHeader)) return;
   const auto header = load_unaligned<DataHeader>(datagram.data());
   if (filter_(header, datagram)) decoder_.start_datagram(header, datagram.subspan(sizeof header));
+}
+
+std::optional<DataProbe> parse_data_probe(const DataHeader& header, Bytes datagram) {
+  if (header.is_probe == 0 || datagram.size() < sizeof header + sizeof(DataProbe)) return std::nullopt;
+  return load_unaligned<DataProbe>(&datagram[sizeof header]);
 }
 
 std::uint16_t find_route_mtu(const Endpoint& destination, std::uint16_t max_mtu) {

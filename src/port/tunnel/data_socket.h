@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/memory.h"
+#include "port/socket_drops.h"
 #include "port/tunnel/frame_codec.h"
 
 namespace ftnat::port {
@@ -15,10 +16,16 @@ struct DataChannel {
     encoder.set_mtu(path.mtu);
   }
   [[nodiscard]] bool has_pending_frames() const { return pending_frame_count != 0; }
+  // No frame may be pending.
+  void select_mtu(bool is_minimal) {
+    uses_min_mtu = is_minimal;
+    encoder.set_mtu(is_minimal ? kMinTunnelMtu : path.mtu);
+  }
 
   DataPath path;
   DataCipher cipher;
-  FrameEncoder encoder;  // The pending train.
+  FrameEncoder encoder;       // The pending train.
+  bool uses_min_mtu = false;  // For frames. Probes keep testing path.mtu.
   std::size_t pending_frame_count = 0;
   std::size_t refused_frame_count = 0;  // Since the last flush.
 };
@@ -38,8 +45,9 @@ class DataSocket {
   void send_frames(std::span<const Frame> frames, DataChannel& channel, const DataHeader& header);
   // Returns how many frames since the previous flush were refused. They are the last ones.
   std::size_t flush_frames(DataChannel& channel, const DataHeader& header);
-  // Sends a datagram without frames.
-  void send_header(DataChannel& channel, const DataHeader& header) const;
+  // Sends a probe or its answer, at the size that PathMonitor gives `sequence`.
+  void send_probe(DataChannel& channel, DataHeader header, std::uint64_t sequence) const;
+  [[nodiscard]] std::uint32_t count_drops() const { return count_socket_drops(socket_); }
 
   // Makes at most one system call.
   std::size_t receive_frames(std::span<Frame> frames);
@@ -75,6 +83,9 @@ class DataSocket {
   std::size_t slot_offset_ = 0;
   double backlog_ = 0;
 };
+
+// Empty unless the opened `datagram` is a probe or its answer.
+std::optional<DataProbe> parse_data_probe(const DataHeader& header, Bytes datagram);
 
 // The MTU of the route to `destination`, at most max_mtu. 1500 stands in for a missing route's.
 std::uint16_t find_route_mtu(const Endpoint& destination, std::uint16_t max_mtu);

@@ -8,7 +8,6 @@
 namespace ftnat::port {
 namespace {
 
-constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 constexpr std::size_t kMaxSegmentCount = 64;                   // UDP_MAX_SEGMENTS of Linux 6.1.
 constexpr std::size_t kMaxFrameBytes = std::size_t{16} << 10;  // Fits in an empty train at any MTU.
 

@@ -211,6 +211,8 @@ void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
   for (const ForwarderState& node : router_.get_states())
     state.health =
         std::max(state.health, node.is_suspected ? std::min(node.health, Health::kDegraded) : node.health);
+  if (!network_.steering->get_path_quality().impairment.empty())
+    state.health = std::min(state.health, Health::kDegraded);
   if (!network_.steering->get_path_fault(now_ns).empty()) state.health = Health::kWithdrawn;
   if (now_ns < next_heartbeat_ns_ && state.health == reported_state_.health &&
       state.primary_epoch == reported_state_.primary_epoch)

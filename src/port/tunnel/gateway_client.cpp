@@ -13,6 +13,10 @@ constexpr MonotonicNs kRedialSilenceNs = 10 * kMillisecondNs;
 constexpr int kDegradedSilenceDivisor = 8;
 constexpr MonotonicNs kMaxReportIntervalNs = 5 * kMillisecondNs;
 constexpr MonotonicNs kFaultWarningDelayNs = kSecondNs;
+constexpr ImpairmentTexts kTunnelImpairments{
+    .loss = "the tunnel loses packets",
+    .delay = "the tunnel delays packets",
+    .mtu = "the tunnel loses packets of its full MTU; repair the link, or lower tunnel.max_mtu"};
 
 Endpoint resolve_gateway(const HostPort& address) {
   if (const auto endpoint = resolve_endpoint(address)) return *endpoint;
@@ -34,6 +38,7 @@ GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_i
 void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   update_session(now_ns);
   receive_statuses();
+  update_impairment(now_ns);
   if (!std::exchange(is_report_pending_, true)) silence_.restart(now_ns);
   const MonotonicNs silence_ns = silence_.advance_to(now_ns, kMaxReportIntervalNs);
   const ForwarderState& state = heartbeat.nodes[self_];
@@ -88,6 +93,13 @@ void GatewayClient::receive_statuses() {
   }
 }
 
+void GatewayClient::update_impairment(MonotonicNs now_ns) {
+  Impairment impairment = Impairment::kNone;
+  for (const QueueConnection* connection : connections_)
+    impairment = std::max(impairment, connection->get_impairment());
+  hold_down_.update_impairment(kTunnelImpairments.get_text(impairment), now_ns);
+}
+
 MonotonicNs GatewayClient::get_data_silence_ns() const {
   MonotonicNs silence_ns = 0;
   for (const QueueConnection* connection : connections_)
@@ -99,11 +111,11 @@ Health GatewayClient::get_path_health() const {
   if (!get_path_fault().empty()) return Health::kWithdrawn;
   const bool is_late = std::max(silence_.get_silence_ns(), get_data_silence_ns()) >
                        silence_timeout_ns_ / kDegradedSilenceDivisor;
-  return is_late ? Health::kDegraded : Health::kHealthy;
+  return is_late || !hold_down_.get_impairment().empty() ? Health::kDegraded : Health::kHealthy;
 }
 
 void GatewayClient::log_lasting_fault(MonotonicNs now_ns) {
-  const std::string_view fault = get_path_fault();
+  const std::string_view fault = get_path_fault().empty() ? hold_down_.get_impairment() : get_path_fault();
   if (fault.empty() || next_log_ns_ == 0) next_log_ns_ = now_ns + kFaultWarningDelayNs;
   if (now_ns < next_log_ns_) return;
   next_log_ns_ = now_ns + kSocketLogIntervalNs;

@@ -14,16 +14,18 @@ class GatewayClient {
   GatewayClient(const TunnelOptions& options, std::size_t gateway_index, NodeIndex self,
                 std::vector<QueueConnection*> connections);
 
-  // Reports a lower health than `heartbeat` has if the path to this gateway is late or faulty.
+  // Reports a lower health than `heartbeat` has if the path to this gateway is late, impaired or faulty.
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   // These have the contracts of Steering.
   [[nodiscard]] std::string_view get_path_fault() const;
+  [[nodiscard]] PathQuality get_path_quality() const { return {hold_down_.get_impairment()}; }
   [[nodiscard]] Epoch get_fence_epoch() const { return fence_epoch_; }
 
  private:
   [[nodiscard]] TunnelParameters create_parameters(std::uint16_t max_mtu) const;
   void update_session(MonotonicNs now_ns);
   void receive_statuses();
+  void update_impairment(MonotonicNs now_ns);
   [[nodiscard]] MonotonicNs get_data_silence_ns() const;
   [[nodiscard]] Health get_path_health() const;
   void log_lasting_fault(MonotonicNs now_ns);
@@ -40,6 +42,7 @@ class GatewayClient {
   bool was_answered_ = false;
   bool is_report_pending_ = false;
   SilenceTimer silence_;  // Since the first unanswered report.
+  HoldDownTimer hold_down_;
   Epoch fence_epoch_ = 0;
   MonotonicNs next_log_ns_ = 0;
   GatewayDialer dialer_;  // After socket_, whose port it announces.

@@ -72,7 +72,9 @@ void GatewayQueue::flush_frames(MonotonicNs now_ns) {
 }
 
 DataHeader GatewayQueue::create_header(NodeIndex node, MonotonicNs now_ns) const {
-  return {.time_ns = now_ns, .acknowledged_sequence = received_sequences_[node], .node = node};
+  return {.time_ns = now_ns,
+          .acknowledged_sequence = received_sequences_[node],
+          .node = static_cast<std::uint16_t>(node)};
 }
 
 void GatewayQueue::forward_to_network() {
@@ -94,8 +96,13 @@ bool GatewayQueue::accept_datagram(const DataHeader& header, MutableBytes datagr
   }
   received_sequences_[node] = static_cast<std::uint32_t>(header.sequence);
   const MonotonicNs now_ns = get_monotonic_ns();
-  if (datagram.size() == sizeof header) {  // A probe.
-    socket_.send_header(*channels_[node], create_header(node, now_ns));
+  if (const std::optional<DataProbe> probe = parse_data_probe(header, datagram)) {
+    DataChannel& channel = *channels_[node];
+    if (const bool is_minimal = header.requests_min_mtu != 0; is_minimal != channel.uses_min_mtu) {
+      flush_frames(now_ns);
+      channel.select_mtu(is_minimal);
+    }
+    socket_.send_probe(channel, create_header(node, now_ns), probe->sequence);
     return false;
   }
   // The fence (P6).

@@ -14,6 +14,8 @@
 namespace ftnat::port {
 
 constexpr std::size_t kMaxTunnelQueueCount = 64;
+constexpr std::uint16_t kMinTunnelMtu = 576;
+constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 
 // The settings of one group's tunnel. The gateway and the nodes use the same values.
 struct TunnelOptions {
@@ -55,10 +57,20 @@ struct DataHeader {
   // On the gateway's clock. From the gateway: the current time. From a node: the fence token.
   MonotonicNs time_ns = 0;
   std::uint32_t acknowledged_sequence =
-      0;                   // From the gateway: the low bits of the last `sequence` it received.
-  std::uint32_t node = 0;  // The node at either end.
+      0;                      // From the gateway: the low bits of the last `sequence` it received.
+  std::uint16_t node = 0;     // The node at either end.
+  std::uint8_t is_probe = 0;  // Not 0: a DataProbe and padding follow, instead of frames.
+  std::uint8_t requests_min_mtu =
+      0;  // In a node's probe. Not 0: the path passes no datagram of the full size.
 };
 static_assert(sizeof(DataHeader) == 40);
+
+// A probe of a node's PathMonitor, or the gateway's answer.
+struct DataProbe {
+  std::uint64_t sequence = 0;
+  std::uint32_t socket_drop_count = 0;  // Of the sender's socket.
+  std::uint32_t reserved = 0;
+};
 
 // One queue's share of a session, as one end sees it.
 struct DataPath {

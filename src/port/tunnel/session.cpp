@@ -48,8 +48,7 @@ std::optional<TunnelSession> create_tunnel_session(const peer::PendingConnection
                         .replaced_id = local.current_session_id,
                         .control_endpoint = {connection.remote.address, remote.control_port},
                         .control_codec = peer::DatagramCodec(tls.export_keys("control"))};
-  constexpr std::uint16_t kMinMtu = 576;
-  const std::uint16_t mtu = std::max(std::min(local.mtu, remote.mtu), kMinMtu);
+  const std::uint16_t mtu = std::max(std::min(local.mtu, remote.mtu), kMinTunnelMtu);
   for (std::uint32_t queue = 0; queue < kMaxTunnelQueueCount && local.data_ports[queue] != 0; ++queue) {
     session.paths.push_back(
         {tls.export_keys("data", queue), {connection.remote.address, remote.data_ports[queue]}, mtu});

@@ -34,6 +34,17 @@ class TunnelPort final : public QueueSet, public Steering {
     return fault;
   }
 
+  // So is one unimpaired gateway: the network prefers the gateway that has the healthiest node.
+  PathQuality get_path_quality() override {
+    PathQuality quality;
+    for (const GatewayClient& client : clients_) {
+      if (!client.get_path_fault().empty()) continue;
+      quality = client.get_path_quality();
+      if (quality.impairment.empty()) break;
+    }
+    return quality;
+  }
+
   Epoch get_fence_epoch() override {
     return std::ranges::max_element(clients_, {}, &GatewayClient::get_fence_epoch)->get_fence_epoch();
   }

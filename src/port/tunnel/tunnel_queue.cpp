@@ -7,7 +7,6 @@
 namespace ftnat::port {
 namespace {
 
-constexpr MonotonicNs kDataProbeIntervalNs = 10 * kMillisecondNs;
 // Frames that waited longer in the socket, as a paused node's do, are dropped.
 constexpr MonotonicNs kMaxFrameAgeNs = kSecondNs;
 
@@ -42,11 +41,14 @@ void QueueConnection::set_path(const DataPath& path) {
 
 void QueueConnection::run_probe(MonotonicNs now_ns) {
   update_channel();
-  if (!channel_ || now_ns < next_probe_ns_) return;
-  next_probe_ns_ = now_ns + kDataProbeIntervalNs;
+  const std::optional<std::uint64_t> sequence = channel_ ? monitor_.start_probe(now_ns) : std::nullopt;
+  if (!sequence) return;
   if (!std::exchange(is_probe_pending_, true)) silence_.restart(now_ns);
-  silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * kDataProbeIntervalNs) : kNeverAnsweredNs);
-  socket_.send_header(*channel_, {.node = self_});
+  silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * PathMonitor::kProbeIntervalNs)
+                                : kNeverAnsweredNs);
+  impairment_.set(monitor_.get_impairment());
+  channel_->select_mtu(monitor_.get_impairment() == Impairment::kMtu);
+  socket_.send_probe(*channel_, {.node = self_, .requests_min_mtu = channel_->uses_min_mtu}, *sequence);
 }
 
 std::size_t QueueConnection::send_frames(std::span<const Frame> frames, MonotonicNs token_ns) {
@@ -63,7 +65,7 @@ void QueueConnection::update_channel() {
   channel_ = std::move(next_channel_);
   clock_ = {};  // The gateway's machine may have restarted.
   acknowledged_sequence_ = 0;
-  next_probe_ns_ = 0;
+  monitor_ = PathMonitor();
 }
 
 bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes datagram) {
@@ -75,6 +77,10 @@ bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes dat
     was_answered_ = true;
     is_probe_pending_ = false;
     silence_ns_.set(0);
+  }
+  if (const std::optional<DataProbe> answer = parse_data_probe(header, datagram)) {
+    monitor_.handle_answer(answer->sequence, answer->socket_drop_count + socket_.count_drops());
+    return false;
   }
   return clock_.convert_time(now_ns) - header.time_ns <= kMaxFrameAgeNs;
 }

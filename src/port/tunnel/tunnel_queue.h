@@ -6,6 +6,7 @@
 
 #include "base/poll_waker.h"
 #include "base/threads.h"
+#include "port/path_monitor.h"
 #include "port/silence_timer.h"
 #include "port/tunnel/data_socket.h"
 
@@ -27,7 +28,7 @@ class GatewayClock {
 };
 
 // Joins one queue to one gateway. A probe is a datagram without frames, which the gateway answers. Any
-// datagram that acknowledges a new sequence number is an answer, so a congested path passes the probe.
+// datagram that acknowledges a new sequence number ends the silence, so a congested path is at most impaired.
 class QueueConnection {
  public:
   static constexpr MonotonicNs kNeverAnsweredNs = std::numeric_limits<MonotonicNs>::max();
@@ -39,6 +40,7 @@ class QueueConnection {
   void set_path(const DataPath& path);
   // For how long the worker has probed without an answer. It does not grow while the worker does not run.
   [[nodiscard]] MonotonicNs get_silence_ns() const { return silence_ns_.get(); }
+  [[nodiscard]] Impairment get_impairment() const { return impairment_.get(); }
 
   // The worker's methods.
   std::size_t receive_frames(std::span<Frame> frames) { return socket_.receive_frames(frames); }
@@ -52,7 +54,7 @@ class QueueConnection {
   void update_channel();
   bool accept_datagram(const DataHeader& header, MutableBytes datagram);
 
-  const NodeIndex self_;
+  const std::uint16_t self_;
   const bool encrypt_frames_;
   DataSocket socket_;
   std::unique_ptr<DataChannel> channel_;
@@ -60,7 +62,8 @@ class QueueConnection {
   std::uint32_t acknowledged_sequence_ = 0;
   bool was_answered_ = false;
   bool is_probe_pending_ = false;
-  MonotonicNs next_probe_ns_ = 0;
+  PathMonitor monitor_;
+  Relaxed<Impairment> impairment_;
   SilenceTimer silence_;
   Relaxed<MonotonicNs> silence_ns_;
   std::mutex mutex_;

@@ -22,6 +22,8 @@ enum {
   kFenceRequest = 1,
   kFenceReply = 2,
   kSegmentHeartbeat = 4,
+  kPathProbe = 5,
+  kPathAnswer = 6,
 };
 
 struct __attribute__((packed)) TokenMac {

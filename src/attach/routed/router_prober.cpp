@@ -1,0 +1,87 @@
+#include "attach/routed/router_prober.h"
+
+#include <linux/filter.h>
+#include <netinet/ip_icmp.h>
+
+#include "base/socket.h"
+#include "packet/checksum.h"
+#include "port/socket_drops.h"
+
+namespace ftnat::attach {
+namespace {
+
+// A monitor outlives its router's routes, so that it counts the interruptions of a link that keeps ending its
+// session.
+constexpr MonotonicNs kRouterPathLifetimeNs = 60 * kSecondNs;
+
+struct EchoMessage {
+  icmphdr header;
+  std::uint32_t nonce;  // Big-endian.
+  std::uint32_t reserved;
+  std::uint64_t sequence;
+};
+
+// Subscribers can reach the interface's address, and must not fill the socket.
+void attach_nonce_filter(const FileDescriptor& socket, std::uint32_t nonce) {
+  std::array<sock_filter, 4> instructions = {{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(iphdr) + offsetof(EchoMessage, nonce)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, nonce, 0, 1),
+      BPF_STMT(BPF_RET, UINT32_MAX),
+      BPF_STMT(BPF_RET, 0),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  check_system_call(setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program),
+                    "attaching a filter to an ICMP socket");
+}
+
+}  // namespace
+
+RouterProber::RouterProber(const port::Interface& interface, const KernelRoutes& routes)
+    : routes_(routes),
+      socket_(check_system_call(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP),
+                                "opening an ICMP socket, which needs CAP_NET_RAW")) {
+  attach_nonce_filter(socket_, nonce_);
+  check_system_call(
+      setsockopt(socket_.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &interface.index, sizeof interface.index),
+      "binding an ICMP socket to " + interface.name);
+  // Like a worker's frame, a request is not fragmented, whatever path MTU the kernel has learned.
+  set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+}
+
+MonotonicNs RouterProber::step(MonotonicNs now_ns) {
+  receive_replies();
+  port::Impairment impairment = port::Impairment::kNone;
+  for (const Ipv4Address router : routes_.list_gateways()) {
+    RouterPath& path = paths_[router];
+    path.expiry_ns = now_ns + kRouterPathLifetimeNs;
+    if (const auto sequence = path.monitor.start_probe(now_ns)) send_request(router, *sequence);
+    impairment = std::max(impairment, path.monitor.get_impairment());
+  }
+  impairment_.set(impairment);
+  std::erase_if(paths_, [&](const auto& entry) { return now_ns >= entry.second.expiry_ns; });
+  return now_ns + port::PathMonitor::kProbeIntervalNs;
+}
+
+void RouterProber::receive_replies() {
+  constexpr int kMaxReplyCount = 1024;  // More than the socket holds by default.
+  std::array<std::uint8_t, sizeof(iphdr) + sizeof(EchoMessage)> buffer{};
+  for (int index = 0; index < kMaxReplyCount; ++index) {
+    if (recv(socket_.get(), buffer.data(), buffer.size(), 0) != std::ssize(buffer)) return;
+    const auto path = paths_.find({ntohl(load_unaligned<iphdr>(buffer.data()).saddr)});
+    const auto reply = load_unaligned<EchoMessage>(&buffer[sizeof(iphdr)]);
+    if (path != paths_.end() && reply.header.type == ICMP_ECHOREPLY)
+      path->second.monitor.handle_answer(reply.sequence, port::count_socket_drops(socket_));
+  }
+}
+
+void RouterProber::send_request(Ipv4Address router, std::uint64_t sequence) {
+  EchoMessage message{.header = {.type = ICMP_ECHO}, .nonce = htonl(nonce_), .sequence = sequence};
+  message.header.un.echo = {static_cast<std::uint16_t>(nonce_), htons(static_cast<std::uint16_t>(sequence))};
+  const std::size_t packet_bytes = port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0;
+  std::vector<std::uint8_t> request(std::max(packet_bytes, sizeof(iphdr) + sizeof message) - sizeof(iphdr));
+  std::memcpy(request.data(), &message, sizeof message);
+  packet::fill_checksum(request, offsetof(icmphdr, checksum));
+  send_datagram_to(socket_, request, {router, 0});
+}
+
+}  // namespace ftnat::attach

@@ -1,0 +1,41 @@
+// Runs a PathMonitor toward each router of one side, with ICMP echo requests (RFC 792). BFD sends only small
+// packets, and detects only silence. A router that answers no request is not judged.
+#pragma once
+
+#include "attach/routed/kernel_routes.h"
+#include "base/file_descriptor.h"
+#include "base/hash.h"
+#include "port/path_monitor.h"
+
+namespace ftnat::attach {
+
+// As a task it sends the requests and reads the replies. Any thread may call the other methods.
+class RouterProber final : public Task {
+ public:
+  // `routes` outlives the prober.
+  RouterProber(const port::Interface& interface, const KernelRoutes& routes);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+
+  void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
+  // Of the worst path.
+  [[nodiscard]] port::Impairment get_impairment() const { return impairment_.get(); }
+
+ private:
+  struct RouterPath {
+    port::PathMonitor monitor{generate_random_word() >> 1};
+    MonotonicNs expiry_ns = 0;
+  };
+
+  void receive_replies();
+  void send_request(Ipv4Address router, std::uint64_t sequence);
+
+  const KernelRoutes& routes_;
+  const std::uint32_t nonce_ = generate_random_word();
+  const FileDescriptor socket_;
+  std::map<Ipv4Address, RouterPath> paths_;
+  Relaxed<std::uint16_t> mtu_;
+  Relaxed<port::Impairment> impairment_;
+};
+
+}  // namespace ftnat::attach

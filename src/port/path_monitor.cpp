@@ -1,0 +1,124 @@
+#include "port/path_monitor.h"
+
+#include <utility>
+
+namespace ftnat::port {
+namespace {
+
+// These are numbers of probes.
+constexpr std::uint64_t kReorderDistance =
+    2;                                       // A probe is lost once one that is this much later is answered.
+constexpr std::uint64_t kMaxAnswerAge = 25;  // Half of the age at which the fence drops a frame.
+constexpr std::uint64_t kMaxQueueingDelay = 10;  // An answer's age beyond the path's minimum.
+constexpr std::uint64_t kMinAgeLifetime = 6000;  // The minimum then follows a route that has become longer.
+constexpr std::uint64_t kLossWindow = 128;  // Also the time for which an impairment outlasts its evidence.
+constexpr std::uint64_t kMinLostFullSizeCount = 3;
+constexpr std::uint64_t kMinAnsweredSmallCount = 8;
+// An interruption is a longer loss burst, or a series of late answers. A link that fails whenever it gets
+// traffic causes one each time.
+constexpr std::uint64_t kMinInterruptionLength = 3;
+constexpr std::uint64_t kInterruptionWindow = 3000;
+
+constexpr int kMinLossBurstCount = 4;  // In kLossWindow. Half as many prolong an impairment.
+constexpr int kMinInterruptionCount = 3;
+// A far end that was paused answers its old probes all at once, and a standing queue does not.
+constexpr std::uint64_t kMinLateIntervalCount = 5;
+
+constexpr MonotonicNs kMinHoldDownNs = kSecondNs;
+constexpr MonotonicNs kMaxHoldDownNs = 64 * kSecondNs;
+constexpr MonotonicNs kHoldDownResetNs = 10 * kSecondNs;
+
+}  // namespace
+
+std::optional<std::uint64_t> PathMonitor::start_probe(MonotonicNs now_ns) {
+  if (now_ns < next_probe_ns_) return std::nullopt;
+  next_probe_ns_ = std::max(next_probe_ns_ + kProbeIntervalNs, now_ns + kProbeIntervalNs / 2);
+  return ++sent_sequence_;
+}
+
+void PathMonitor::handle_answer(std::uint64_t sequence, std::uint32_t socket_drop_count) {
+  if (sequence > sent_sequence_) return;
+  if (sequence <= answered_sequence_) {
+    if (const std::uint64_t distance = answered_sequence_ - sequence; distance < kReorderDistance)
+      answer_mask_ |= std::uint64_t{1} << distance;
+    return;
+  }
+  if (std::exchange(socket_drop_count_, socket_drop_count) != socket_drop_count)
+    discarded_sequence_ = sent_sequence_;
+  if (sequence > discarded_sequence_) judge_delay(sequence);
+  if (sequence - answered_sequence_ > kLossWindow)
+    answered_sequence_ = sequence - kLossWindow;  // Bounds the loop.
+  while (answered_sequence_ < sequence) {
+    answer_mask_ <<= 1;
+    if (++answered_sequence_ > discarded_sequence_ + kReorderDistance)
+      judge_probe(answered_sequence_ - kReorderDistance, (answer_mask_ >> kReorderDistance & 1) != 0);
+  }
+  answer_mask_ |= 1;
+}
+
+bool PathMonitor::is_working() const {
+  return answer_mask_ != 0 && sent_sequence_ - answered_sequence_ <= kMaxAnswerAge &&
+         get_impairment() == Impairment::kNone;
+}
+
+void PathMonitor::judge_probe(std::uint64_t sequence, bool is_answered) {
+  lost_count_ = is_answered ? 0 : lost_count_ + 1;
+  if (is_full_size(sequence)) {
+    lost_full_size_count_ = is_answered ? 0 : lost_full_size_count_ + 1;
+  } else {
+    answered_small_count_ = is_answered ? answered_small_count_ + 1 : 0;
+  }
+  if (lost_count_ == kMinInterruptionLength) record_interruption(Impairment::kLoss);
+  if (lost_count_ != 1) return;
+  loss_bursts_.add_event(sequence);
+  if (lost_full_size_count_ >= kMinLostFullSizeCount && answered_small_count_ >= kMinAnsweredSmallCount) {
+    set_impairment(Impairment::kMtu);
+  } else if (loss_bursts_.count_events(sequence, kLossWindow) >=
+             (get_impairment() == Impairment::kNone ? kMinLossBurstCount : kMinLossBurstCount / 2)) {
+    set_impairment(Impairment::kLoss);
+  }
+}
+
+void PathMonitor::judge_delay(std::uint64_t sequence) {
+  const std::uint64_t age = sent_sequence_ - sequence;
+  if (age <= min_age_ || sequence >= min_age_expiry_sequence_) {
+    // It rises by a step at a time, since this answer may be an outlier.
+    min_age_ = std::min(age, min_age_ + kMaxQueueingDelay / 2);
+    min_age_expiry_sequence_ = sequence + kMinAgeLifetime;
+  }
+  if (age <= std::min(min_age_ + kMaxQueueingDelay, kMaxAnswerAge)) {
+    late_interval_count_ = 0;
+  } else if (std::exchange(late_interval_sequence_, sent_sequence_) != sent_sequence_) {
+    if (++late_interval_count_ == 1 && age > kMaxAnswerAge) record_interruption(Impairment::kDelay);
+    if (late_interval_count_ >= kMinLateIntervalCount) set_impairment(Impairment::kDelay);
+  }
+}
+
+void PathMonitor::record_interruption(Impairment impairment) {
+  if (interruptions_.count_events(sent_sequence_, kMaxAnswerAge) != 0) return;  // The same one.
+  interruptions_.add_event(sent_sequence_);
+  if (interruptions_.count_events(sent_sequence_, kInterruptionWindow) >= kMinInterruptionCount)
+    set_impairment(impairment);
+}
+
+// Only a full-size answer refutes kMtu.
+void PathMonitor::set_impairment(Impairment impairment) {
+  if (get_impairment() != Impairment::kMtu || lost_full_size_count_ < kMinLostFullSizeCount)
+    impairment_ = impairment;
+  impairment_end_sequence_ = sent_sequence_ + kLossWindow;
+}
+
+void HoldDownTimer::update_impairment(std::string_view measured_impairment, MonotonicNs now_ns) {
+  if (measured_impairment.empty()) {
+    if (now_ns >= end_ns_) impairment_ = {};
+    return;
+  }
+  if (std::exchange(impairment_, measured_impairment).empty()) {
+    duration_ns_ = now_ns < end_ns_ + kHoldDownResetNs
+                       ? std::clamp(2 * duration_ns_, kMinHoldDownNs, kMaxHoldDownNs)
+                       : kMinHoldDownNs;
+  }
+  end_ns_ = now_ns + duration_ns_;
+}
+
+}  // namespace ftnat::port

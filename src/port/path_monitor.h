@@ -1,0 +1,122 @@
+// Judges whether a path that answers probes also passes what traffic needs. The tunnel, the shared segment
+// and the routed attachment all use it. No I/O and no clock.
+//
+// The owner sends a numbered probe every 10 ms, and the far end returns it at the same size. Every fourth
+// probe is as large as the largest packet. Mere silence is no impairment: each port has its own timeout for
+// that.
+//
+//   if (const auto sequence = monitor.start_probe(now_ns)) send(*sequence,
+//   PathMonitor::is_full_size(*sequence)); monitor.handle_answer(sequence, socket_drop_count);  // As they
+//   arrive. const Impairment impairment = monitor.get_impairment();
+//
+// Time is counted in probes, so a pause of the owner does not age them. Consecutive losses are one loss
+// burst, so a single outage is no impairment either.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace ftnat::port {
+
+// A greater value is the more specific diagnosis.
+enum class Impairment : std::uint8_t { kNone, kLoss, kDelay, kMtu };
+
+// One port's description of each Impairment, for the status.
+struct ImpairmentTexts {
+  std::string_view loss;
+  std::string_view delay;
+  std::string_view mtu;
+
+  [[nodiscard]] constexpr std::string_view get_text(Impairment impairment) const {
+    return std::array{std::string_view(), loss, delay, mtu}[static_cast<std::size_t>(impairment)];
+  }
+};
+
+class PathMonitor {
+ public:
+  static constexpr MonotonicNs kProbeIntervalNs = 10 * kMillisecondNs;
+
+  // The probes' numbers follow initial_sequence. A random one, below 2^63, keeps recorded answers from
+  // counting.
+  explicit PathMonitor(std::uint64_t initial_sequence = 0)
+      : sent_sequence_(initial_sequence), answered_sequence_(initial_sequence) {}
+
+  static constexpr bool is_full_size(std::uint64_t sequence) { return sequence % 4 == 0; }
+
+  // The sequence number of the probe to send, if one is due.
+  std::optional<std::uint64_t> start_probe(MonotonicNs now_ns);
+  // socket_drop_count is the sum of the drop counters of the two ends' sockets. If it has changed, a thread
+  // has not kept up with its socket, which is no fault of the path.
+  void handle_answer(std::uint64_t sequence, std::uint32_t socket_drop_count);
+  // The probes up to the next answer do not count. For a far end that has restarted.
+  void discard_pending_probes() { socket_drop_count_.reset(); }
+
+  [[nodiscard]] Impairment get_impairment() const {
+    return sent_sequence_ < impairment_end_sequence_ ? impairment_ : Impairment::kNone;
+  }
+  // Whether the path answers in time, and is not impaired.
+  [[nodiscard]] bool is_working() const;
+
+ private:
+  // The sequence numbers at the latest events of one kind, newest first.
+  class EventHistory {
+   public:
+    void add_event(std::uint64_t sequence) {
+      std::shift_right(sequences_.begin(), sequences_.end(), 1);
+      sequences_[0] = sequence;
+    }
+    // Those at most max_age probes before `sequence`.
+    [[nodiscard]] std::ptrdiff_t count_events(std::uint64_t sequence, std::uint64_t max_age) const {
+      return std::ranges::count_if(
+          sequences_, [=](std::uint64_t event) { return event != 0 && sequence - event <= max_age; });
+    }
+
+   private:
+    std::array<std::uint64_t, 4> sequences_{};
+  };
+
+  void judge_probe(std::uint64_t sequence, bool is_answered);
+  void judge_delay(std::uint64_t sequence);
+  void record_interruption(Impairment impairment);
+  void set_impairment(Impairment impairment);
+
+  MonotonicNs next_probe_ns_ = 0;
+  std::uint64_t sent_sequence_;
+  std::uint64_t answered_sequence_;       // The highest.
+  std::uint64_t answer_mask_ = 0;         // Bit i: answered_sequence_ - i is answered.
+  std::uint64_t discarded_sequence_ = 0;  // The probes up to this one do not count.
+  std::optional<std::uint32_t> socket_drop_count_;
+  // These three count consecutive probes.
+  std::uint64_t lost_count_ = 0;
+  std::uint64_t lost_full_size_count_ = 0;
+  std::uint64_t answered_small_count_ = 0;
+  std::uint64_t min_age_ = UINT32_MAX;  // Of the recent answers, in probes.
+  std::uint64_t min_age_expiry_sequence_ = 0;
+  // The probe intervals with a late answer since the last timely one, and sent_sequence_ in the last of them.
+  std::uint64_t late_interval_count_ = 0;
+  std::uint64_t late_interval_sequence_ = 0;
+  EventHistory loss_bursts_;
+  EventHistory interruptions_;
+  Impairment impairment_ = Impairment::kNone;
+  std::uint64_t impairment_end_sequence_ = 0;
+};
+
+// Prolongs an impairment, since a throttled link passes every probe once its traffic has moved. The hold-down
+// time doubles whenever the impairment returns soon after it has ended.
+class HoldDownTimer {
+ public:
+  // measured_impairment is a constant text, or empty if the probes show none.
+  void update_impairment(std::string_view measured_impairment, MonotonicNs now_ns);
+  [[nodiscard]] std::string_view get_impairment() const { return impairment_; }
+
+ private:
+  std::string_view impairment_;
+  MonotonicNs duration_ns_ = 0;
+  MonotonicNs end_ns_ = 0;
+};
+
+}  // namespace ftnat::port

@@ -1,0 +1,52 @@
+"""A part of the table of link faults, without time limits. measure_link_faults.py runs all of it."""
+import time
+
+import pytest
+
+from group import Group, GroupOptions
+from link_faults import FullSizeTraffic, LinkFault
+from network import NODE_NAMES, wait_until
+from routed_network import FENCE_TABLE, RoutedNetwork, get_link_address
+
+
+@pytest.mark.parametrize("fault", [LinkFault("tunnel", "tunnel", "lossy", "rx", "hot"),
+                                   LinkFault("segment", "inside", "dead", "both", "cold"),
+                                   LinkFault("segment", "outside", "mtu", "both", "cold"),
+                                   LinkFault("routed", "inside", "mtu", "both", "hot")], ids=str)
+def test_a_node_with_a_faulty_link_has_no_traffic_until_the_repair(
+        fault: LinkFault, tmp_path_factory: pytest.TempPathFactory) -> None:
+    with fault.run_group(tmp_path_factory) as group:
+        traffic = FullSizeTraffic(group.network)
+        name = group.wait_for_protection()
+        with fault.impair_link(group.network, name):
+            group.wait_for_reason(name, fault.get_expected_reason())
+            assert not group.get_status(group.wait_for_primary(excluded_name=name)).get("is_protected")
+            wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
+        group.wait_for_protection()
+
+
+def test_full_size_frames_pass_if_every_nodes_tunnel_has_a_low_mtu(
+        tmp_path_factory: pytest.TempPathFactory) -> None:
+    fault = LinkFault("tunnel", "tunnel", "mtu", "both", "hot")
+    with fault.run_group(tmp_path_factory) as group, fault.impair_link(group.network, "gateway"):
+        for name in NODE_NAMES:
+            group.wait_for_reason(name, fault.get_expected_reason())
+        traffic = FullSizeTraffic(group.network)
+        wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
+
+
+def test_a_routed_node_with_fewer_routes_than_a_peer_has_no_traffic(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions(inside_prefix="100.64.0.0/22"))
+
+    def add_route(name: str, prefix: str) -> None:
+        router = get_link_address(name, "inside", "inside1")
+        routed_network.configure(name, f"route add {prefix} via {router} table 101")
+
+    add_route("c", "100.64.4.0/24")  # No subscriber is there.
+    for name in ("b", "c"):
+        add_route(name, "100.64.2.0/24")
+    group.wait_for_reason("a", "route tables lack destinations")
+    routed_network.wait_for_next_hops({"b", "c"})
+    routed_network.wait_for_next_hops(set(NODE_NAMES), FENCE_TABLE)
+    add_route("a", "100.64.2.0/24")
+    group.wait_for_protection()
