@@ -97,7 +97,7 @@ WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs rete
 }
 
 void apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
-                           WallTimeMs now_ms) {
+                           WallTimeMs now_ms, const std::function<void(const AuditFile&)>& before_removal) {
   const GroupFiles& current = groups.front();
   const std::vector<AuditHistory> histories = list_histories(current.coverage);
   const auto history = std::ranges::find(
@@ -106,8 +106,9 @@ void apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_i
   const WallTimeMs archive_horizon_ms = get_archive_horizon_ms(current.coverage, retention_ms, now_ms);
   for (const GroupFiles& archive : std::span(groups).subspan(1)) {
     const std::vector<AuditSpan>& spans = archive.coverage.get_spans();
-    if (!spans.empty() && spans.back().last_time.wall_ms < archive_horizon_ms)
-      std::filesystem::remove_all(archive.directory);
+    if (spans.empty() || spans.back().last_time.wall_ms >= archive_horizon_ms) continue;
+    if (before_removal) std::ranges::for_each(archive.files, before_removal);
+    std::filesystem::remove_all(archive.directory);
   }
   const AuditTime horizon{now_ms - retention_ms,
                           history->spans.back().last_time.group_ms - retention_ms.get_value()};
@@ -116,6 +117,7 @@ void apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_i
   write_baseline(current, *history, *baseline);
   for (const AuditFile& file : current.files) {
     if (file.is_sealed && !file.spans.empty() && is_replaced_by(file.spans.back(), *baseline)) {
+      if (before_removal) before_removal(file);
       std::filesystem::remove(file.path);
     }
   }

@@ -386,7 +386,9 @@ void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups, Epoch bra
     }
   }
   ++pass_index_;
-  apply_audit_retention(groups, branch_id, options_.retention_ms, options_.clock->get_wall_time_ms());
+  if (options_.on_files_listed) options_.on_files_listed(groups);
+  apply_audit_retention(groups, branch_id, options_.retention_ms, options_.clock->get_wall_time_ms(),
+                        options_.on_file_expiring);
 }
 
 // Asks the peers even without a gap: after `ftnat recover` they may hold batches that the log has lost.

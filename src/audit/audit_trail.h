@@ -30,6 +30,10 @@ struct AuditOptions {
   // The size of a file that only a stop overwrites, with the records that a full disk has refused.
   std::size_t reserve_bytes = std::size_t{16} << 20;
   bool has_threads = true;  // If not, the owner calls write_queue(), run_maintenance_pass() and finish().
+  // For the export; either may be empty. Each maintenance pass reports all files, and then each that
+  // retention is about to remove.
+  std::function<void(const std::vector<GroupFiles>&)> on_files_listed;
+  std::function<void(const AuditFile&)> on_file_expiring;
 };
 
 class AuditTrail final : public AuditSink {

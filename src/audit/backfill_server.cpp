@@ -5,7 +5,7 @@
 namespace ftnat::audit {
 
 void BackfillServer::start_transfer(std::unique_ptr<group::BulkChannel> channel, Bytes request) {
-  if (request[0] != kAuditChannelTag) return;
+  if (request[0] != kAuditChannelTag && (request[0] != kExportChannelTag || exporter_ == nullptr)) return;
   std::erase_if(transfers_, [](const std::future<void>& transfer) {
     return transfer.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
   });
@@ -13,6 +13,7 @@ void BackfillServer::start_transfer(std::unique_ptr<group::BulkChannel> channel,
       std::async(std::launch::async, [this, request, channel = std::move(channel)]() mutable {
         try {
           peer::BlockingBulkChannel blocking_channel(std::move(channel));
+          if (request[0] == kExportChannelTag) return exporter_->serve_peer(blocking_channel, request);
           if (trail_ == nullptr) return serve_no_records(blocking_channel);
           trail_->serve_backfill(blocking_channel, request);
         } catch (const std::runtime_error& error) {

@@ -1,17 +1,20 @@
-// Answers the peers' requests for audit records, each on a thread of its own, since it waits for the disk.
+// Answers the peers' requests for audit records and for the export state, each on a thread of its own, since
+// it waits for the disk.
 #pragma once
 
 #include <future>
 
 #include "audit/audit_trail.h"
+#include "audit/event_exporter.h"
 
 namespace ftnat::audit {
 
 // One thread calls it. The destructor waits for the running transfers.
 class BackfillServer {
  public:
-  // `trail` is null if it is disabled.
-  explicit BackfillServer(AuditTrail* trail) : trail_(trail) {}
+  // Each is null if it is disabled.
+  explicit BackfillServer(AuditTrail* trail, EventExporter* exporter = nullptr)
+      : trail_(trail), exporter_(exporter) {}
 
   // `request` is the first message of `channel`, and is not empty. Closes the channel if it is of another
   // kind.
@@ -19,6 +22,7 @@ class BackfillServer {
 
  private:
   AuditTrail* const trail_;
+  EventExporter* const exporter_;
   std::vector<std::future<void>> transfers_;  // AuditTrail::serve_backfill() limits the running ones.
 };
 

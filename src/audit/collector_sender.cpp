@@ -1,6 +1,8 @@
 #include "audit/collector_sender.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/clock.h"
@@ -12,43 +14,23 @@ namespace ftnat::audit {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval(50);
+constexpr std::chrono::milliseconds kAcknowledgmentPollInterval(5);
 constexpr std::chrono::milliseconds kRetryInterval(500);
 // UDP has no flow control. This pause after kMaxEventCount events limits it to 160,000 events a second.
 constexpr std::chrono::microseconds kDatagramInterval(200);
 constexpr MonotonicNs kSocketTimeoutNs = 2 * kSecondNs;
-// By default TCP retransmits to a dead collector for about 15 minutes. By then the events that it never
-// acknowledged would have left the window, and the next connection could not send them again.
-constexpr int kAcknowledgmentTimeoutMs = (CollectorSender::kWindowMs / 2).get_value();
+// By default TCP retransmits to a dead collector for about 15 minutes, and never notices one while it is
+// idle. The failure must show before the events that the collector had only buffered are settled.
+constexpr int kAcknowledgmentTimeoutMs = convert_to_whole_ms(ExportQueue::kRepetitionNs / 2);
+constexpr int kKeepaliveIntervalS = 10;
+// More than a socket's receive buffer takes, so that a collector that does not read completes no full round.
+constexpr std::size_t kMaxRoundEventCount = std::size_t{1} << 16;
+// A deposed primary's last batches are delivered after its demotion, and at a stop it has no successor.
+constexpr MonotonicNs kExportAfterDemotionNs = kSecondNs;
 
-bool wait_until_writable(const FileDescriptor& connection) {
+bool wait_until_writable(const FileDescriptor& connection, MonotonicNs timeout_ns) {
   pollfd descriptor{.fd = connection.get(), .events = POLLOUT};
-  return wait_for_events({&descriptor, 1}, kSocketTimeoutNs);
-}
-
-// The first send reports a refused connection.
-FileDescriptor connect_to_collector(const std::string& collector, config::ExportTransport transport) {
-  const auto [host, port] = parse_host_port(collector).value();
-  const std::optional<Endpoint> endpoint = resolve_endpoint({host, port});
-  if (!endpoint) throw std::runtime_error("cannot resolve " + host);
-  const bool is_tcp = transport == config::ExportTransport::kTcp;
-  FileDescriptor connection = create_socket(is_tcp ? SOCK_STREAM : SOCK_DGRAM);
-  if (is_tcp) set_socket_option(connection, IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgmentTimeoutMs);
-  const sockaddr_in address = to_socket_address(*endpoint);
-  const int result = connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
-  if (errno != EINPROGRESS) check_system_call(result, "connect");
-  if (!wait_until_writable(connection)) throw std::runtime_error("connect timed out");
-  return connection;
-}
-
-// A collector that is slow is waited for, until the node stops or kAcknowledgmentTimeoutMs passes.
-void send_message(const FileDescriptor& connection, Bytes message, const std::stop_token& stop_token) {
-  while (!message.empty()) {
-    const ssize_t length = send(connection.get(), message.data(), message.size(), MSG_NOSIGNAL);
-    if (length < 0 && is_transient_error() &&
-        (wait_until_writable(connection) || !stop_token.stop_requested()))
-      continue;
-    message = message.subspan(check_system_call(length, "send"));
-  }
+  return wait_for_events({&descriptor, 1}, timeout_ns);
 }
 
 // A collector sends nothing, so a readable socket means that it has closed or refused the connection.
@@ -59,87 +41,121 @@ void check_connection(const FileDescriptor& connection) {
   if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
 }
 
+// The first send reports a refused connection.
+FileDescriptor connect_to_collector(const std::string& collector, config::ExportTransport transport) {
+  const auto [host, port] = parse_host_port(collector).value();
+  const std::optional<Endpoint> endpoint = resolve_endpoint({host, port});
+  if (!endpoint) throw std::runtime_error("cannot resolve " + host);
+  const bool is_tcp = transport == config::ExportTransport::kTcp;
+  FileDescriptor connection = create_socket(is_tcp ? SOCK_STREAM : SOCK_DGRAM);
+  if (is_tcp) {
+    set_socket_option(connection, IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgmentTimeoutMs);
+    set_socket_option(connection, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_socket_option(connection, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
+    set_socket_option(connection, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
+  }
+  const sockaddr_in address = to_socket_address(*endpoint);
+  const int result = connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  if (errno != EINPROGRESS) check_system_call(result, "connect");
+  if (!wait_until_writable(connection, kSocketTimeoutNs)) throw std::runtime_error("connect timed out");
+  return connection;
+}
+
 }  // namespace
 
-CollectorSender::CollectorSender(std::string collector, ExportFormat format, ExportStatistics& statistics)
+CollectorSender::CollectorSender(std::string collector, ExportFormat format, ExportQueue& queue,
+                                 ExportStatistics& statistics)
     : collector_(std::move(collector)),
       format_(std::move(format)),
+      queue_(queue),
       statistics_(statistics),
       thread_([this](const std::stop_token& stop_token) { run_sender(stop_token); }) {}
 
-void CollectorSender::append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events,
-                             const QuotaLimits& limits) {
-  const std::scoped_lock lock(mutex_);
-  for (const nat::NatEvent& event : events) {
-    if (!nat::is_reservation_event(event.kind))
-      window_.push_back({time_ms, {event, limits.get_limit(event.kind)}});
-  }
-  for (; !window_.empty(); window_.pop_front(), ++first_number_) {
-    const bool is_due = first_number_ >= next_number_ && first_number_ < end_number_;
-    if (window_.size() <= kMaxWindowEventCount && (is_due || window_.front().time_ms + kWindowMs > time_ms))
-      break;
-    if (is_due) ++statistics_.dropped_event_count;
-  }
-}
-
 void CollectorSender::set_primary(bool is_primary) {
-  const std::scoped_lock lock(mutex_);
-  end_number_ = is_primary ? UINT64_MAX : std::min(end_number_, first_number_ + window_.size());
-}
-
-bool CollectorSender::has_due_events() {
-  const std::scoped_lock lock(mutex_);
-  return std::max(next_number_, first_number_) < std::min(end_number_, first_number_ + window_.size());
-}
-
-std::vector<ExportedEvent> CollectorSender::take_events() {
-  const std::scoped_lock lock(mutex_);
-  std::vector<ExportedEvent> events;
-  const std::uint64_t end = std::min(end_number_, first_number_ + window_.size());
-  next_number_ = std::max(next_number_, first_number_);
-  for (; next_number_ < end && events.size() < EventEncoder::kMaxEventCount; ++next_number_) {
-    events.push_back(window_[next_number_ - first_number_].event);
+  if (is_primary) {
+    export_end_ns_.set(MonotonicNs{INT64_MAX});
+  } else if (export_end_ns_.get() == INT64_MAX) {
+    export_end_ns_.set(get_monotonic_ns() + kExportAfterDemotionNs);
   }
-  return events;
 }
 
 void CollectorSender::run_sender(const std::stop_token& stop_token) {
   configure_thread("export", {});
-  while (!stop_token.stop_requested()) {
-    std::this_thread::sleep_for(kPollInterval);
+  while (true) {
+    const bool is_stopping = stop_token.stop_requested();
     try {
-      if (has_due_events()) run_session(stop_token);
+      if (run_round(stop_token)) continue;
+      if (is_stopping) return;
+      std::this_thread::sleep_for(kPollInterval);
     } catch (const std::runtime_error& error) {
       log_warning("{} export to {} failed: {}", format_.name, collector_, error.what());
       ++statistics_.error_count;
-      {
-        const std::scoped_lock lock(mutex_);
-        next_number_ = 0;
-      }
+      connection_ = {};
+      queue_.reset_connection();
+      if (stop_token.stop_requested()) return;
       std::this_thread::sleep_for(kRetryInterval);
     }
   }
 }
 
-// At a stop it goes on for one socket timeout, to send what is due.
-void CollectorSender::run_session(const std::stop_token& stop_token) {
-  const FileDescriptor connection = connect_to_collector(collector_, format_.transport);
-  const std::unique_ptr<EventEncoder> encoder = format_.create_encoder();
-  MonotonicNs deadline_ns{INT64_MAX};
-  for (MonotonicNs now_ns = get_monotonic_ns(); now_ns < deadline_ns; now_ns = get_monotonic_ns()) {
-    const bool is_stopping = stop_token.stop_requested();
-    if (is_stopping) deadline_ns = std::min(deadline_ns, now_ns + kSocketTimeoutNs);
-    const std::vector<ExportedEvent> events = take_events();
-    if (events.empty()) {
-      if (is_stopping) return;
-      std::this_thread::sleep_for(kPollInterval);
-      check_connection(connection);
-      continue;
-    }
-    encoder->encode_events(events, [&](Bytes message) { send_message(connection, message, stop_token); });
-    statistics_.sent_event_count += events.size();
-    if (format_.transport == config::ExportTransport::kUdp) std::this_thread::sleep_for(kDatagramInterval);
+bool CollectorSender::run_round(const std::stop_token& stop_token) {
+  const MonotonicNs now_ns = get_monotonic_ns();
+  if (connection_.is_open()) check_connection(connection_);
+  queue_.settle_batches(now_ns);
+  if (now_ns >= export_end_ns_.get()) return false;
+  const ExportBatches round = queue_.copy_due_batches(kMaxRoundEventCount);
+  if (!round.events.empty()) send_events(round.events, stop_token);
+  queue_.mark_sent(round.batches);
+  statistics_.sent_event_count += round.events.size();
+  return !round.events.empty();
+}
+
+void CollectorSender::send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token) {
+  if (!connection_.is_open()) {
+    connection_ = connect_to_collector(collector_, format_.transport);
+    encoder_ = format_.create_encoder();
   }
+  const bool is_tcp = format_.transport == config::ExportTransport::kTcp;
+  for (std::vector<ExportedEvent> message_events; !events.empty();
+       events = events.subspan(message_events.size())) {
+    message_events.clear();
+    for (const QueuedEvent& queued : events.first(std::min(events.size(), EventEncoder::kMaxEventCount)))
+      message_events.push_back(queued.event);
+    encoder_->encode_events(message_events, [&](Bytes message) { send_message(message, stop_token); });
+    if (!is_tcp) std::this_thread::sleep_for(kDatagramInterval);
+  }
+  check_connection(connection_);
+  if (is_tcp) wait_for_acknowledgment(stop_token);
+}
+
+// A collector that is slow is waited for, until the node stops or kAcknowledgmentTimeoutMs passes.
+void CollectorSender::send_message(Bytes message, const std::stop_token& stop_token) {
+  while (!message.empty()) {
+    check_stop_deadline(stop_token);
+    const ssize_t length = send(connection_.get(), message.data(), message.size(), MSG_NOSIGNAL);
+    if (length < 0 && is_transient_error()) {
+      wait_until_writable(connection_, convert_ms_to_ns(kPollInterval.count()));
+    } else {
+      message = message.subspan(check_system_call(length, "send"));
+    }
+  }
+}
+
+void CollectorSender::wait_for_acknowledgment(const std::stop_token& stop_token) {
+  for (;; std::this_thread::sleep_for(kAcknowledgmentPollInterval)) {
+    int unacknowledged_bytes = 0;
+    check_system_call(ioctl(connection_.get(), SIOCOUTQ, &unacknowledged_bytes), "ioctl SIOCOUTQ");
+    if (unacknowledged_bytes == 0) return;
+    check_connection(connection_);
+    check_stop_deadline(stop_token);
+  }
+}
+
+void CollectorSender::check_stop_deadline(const std::stop_token& stop_token) {
+  if (!stop_token.stop_requested()) return;
+  const MonotonicNs now_ns = get_monotonic_ns();
+  stop_deadline_ns_ = std::min(stop_deadline_ns_, now_ns + kSocketTimeoutNs);
+  if (now_ns >= stop_deadline_ns_) throw std::runtime_error("the node is stopping, and events are still due");
 }
 
 }  // namespace ftnat::audit

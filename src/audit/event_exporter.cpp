@@ -2,10 +2,27 @@
 
 #include "audit/ipfix_encoder.h"
 #include "audit/syslog_encoder.h"
+#include "audit/trail_export.h"
+#include "base/background_loop.h"
+#include "base/files.h"
 
 namespace ftnat::audit {
+namespace {
 
-EventExporter::EventExporter(const config::TelemetryConfig& config) {
+constexpr std::size_t kExportMessageBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxReplyEventCount = std::size_t{1} << 18;  // For each collector.
+constexpr std::size_t kMaxExportStateBytes = std::size_t{1} << 31;
+// With a trail, an old file costs only duplicates, and a stop saves events only for those that the trail
+// omits.
+constexpr int kSaveIntervalCountWithTrail = 10;
+constexpr std::size_t kMaxSavedEventCountWithTrail = std::size_t{1} << 18;
+// Each so many bytes of the file delay the next save by one interval.
+constexpr std::size_t kSavedBytesPerInterval = std::size_t{1} << 20;
+
+}  // namespace
+
+EventExporter::EventExporter(const config::TelemetryConfig& config, ExportOptions options)
+    : options_(std::move(options)) {
   const auto create_ipfix_encoder = [config] {
     return std::make_unique<IpfixEncoder>(config.ipfix_transport, config.ipfix_observation_domain);
   };
@@ -16,18 +33,45 @@ EventExporter::EventExporter(const config::TelemetryConfig& config) {
       add_senders(config.ipfix_collectors, {"IPFIX", config.ipfix_transport, create_ipfix_encoder});
   syslog_statistics_ =
       add_senders(config.syslog_collectors, {"syslog", config.syslog_transport, create_syslog_encoder});
+  if (!options_.state_path.empty()) {
+    load_state();
+    threads_.push_back(start_background_loop(options_.interval_ms,
+                                             [this, step = RetriedStep("saving the export state")]() mutable {
+                                               configure_thread("export-disk", {});
+                                               step.run([this] { save_state_if_due(); });
+                                             }));
+  }
+  for (const NodeIndex peer : options_.peers) {
+    threads_.push_back(start_background_loop(options_.interval_ms, [this, peer] {
+      configure_thread("export-peer", {});
+      fetch_from_peer(peer);
+    }));
+  }
 }
 
 // The senders' timeouts at a stop run concurrently.
 EventExporter::~EventExporter() {
+  stop_source_.request_stop();
   for (CollectorSender& sender : senders_) sender.request_stop();
+  threads_.clear();
+  for (CollectorSender& sender : senders_) sender.wait_until_stopped();
+  if (options_.state_path.empty()) return;
+  try {
+    save_state(/*is_final=*/true);
+  } catch (const std::runtime_error& error) {
+    log_error("the unexported events are lost unless a peer or the audit trail has them: {}", error.what());
+  }
 }
 
 std::unique_ptr<ExportStatistics> EventExporter::add_senders(const std::vector<std::string>& collectors,
                                                              const ExportFormat& format) {
   if (collectors.empty()) return nullptr;
   auto statistics = std::make_unique<ExportStatistics>();
-  for (const std::string& collector : collectors) senders_.emplace_back(collector, format, *statistics);
+  for (const std::string& collector : collectors) {
+    const auto [entry, is_new] = queues_.try_emplace(format.name + " " + collector, *statistics,
+                                                     options_.has_trail, options_.queue_capacity);
+    if (is_new) senders_.emplace_back(collector, format, entry->second, *statistics);
+  }
   return statistics;
 }
 
@@ -35,14 +79,119 @@ void EventExporter::set_primary(bool is_primary) {
   for (CollectorSender& sender : senders_) sender.set_primary(is_primary);
 }
 
-void EventExporter::append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events,
+void EventExporter::append(LogPosition position, std::span<const nat::NatEvent> events,
                            const QuotaLimits& limits) {
-  for (CollectorSender& sender : senders_) sender.append(time_ms, events, limits);
+  for (auto& [name, queue] : queues_) queue.append_batch(position, events, limits);
 }
 
-std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConfig& config) {
-  if (config.ipfix_collectors.empty() && config.syslog_collectors.empty()) return nullptr;
-  return std::make_unique<EventExporter>(config);
+void EventExporter::load_from_trail(const std::vector<GroupFiles>& groups) {
+  for (auto& [name, queue] : queues_) fill_queue_from_trail(queue, groups);
+}
+
+void EventExporter::load_expiring_file(const AuditFile& file) {
+  for (auto& [name, queue] : queues_) fill_queue_from_expiring_file(queue, file);
+}
+
+void EventExporter::merge_state(const ExportState& state) {
+  for (const auto& [name, collector] : state) {
+    const auto queue = queues_.find(name);
+    if (queue == queues_.end()) continue;
+    queue->second.merge_progress(collector.progress);
+    queue->second.merge_batches(collector.queued);
+  }
+}
+
+void EventExporter::fetch_from_peer(NodeIndex peer) try {
+  const std::unique_ptr<peer::BlockingChannel> channel =
+      options_.open_channel(peer, stop_source_.get_token());
+  ExportState request;
+  for (const auto& [name, queue] : queues_) {
+    request[name] = {.progress = queue.get_progress(),
+                     .known_batches = queue.get_known_batches(),
+                     .free_event_count = queue.get_free_event_count()};
+  }
+  std::vector<std::uint8_t> bytes = encode_export_state(request);
+  bytes.insert(bytes.begin(), kExportChannelTag);
+  channel->send(bytes);
+  bytes.clear();
+  for (Bytes message; !(message = channel->receive()).empty();) {
+    bytes.insert(bytes.end(), message.begin(), message.end());
+    if (bytes.size() > kMaxExportStateBytes) throw std::runtime_error("the reply is too long");
+  }
+  merge_state(decode_export_state(bytes));
+} catch (const std::runtime_error& error) {
+  log_debug("cannot fetch the export state from node[{}]: {}", peer, error.what());
+}
+
+void EventExporter::serve_peer(peer::BlockingChannel& channel, Bytes request) {
+  const ExportState peer_state = decode_export_state(request.subspan(1));
+  merge_state(peer_state);
+  ExportState reply;
+  for (const auto& [name, collector] : peer_state) {
+    const auto queue = queues_.find(name);
+    if (queue == queues_.end()) continue;
+    reply[name] = {.progress = queue->second.get_progress(),
+                   .queued = queue->second.copy_batches(
+                       collector.known_batches, std::min(collector.free_event_count, kMaxReplyEventCount))};
+  }
+  const std::vector<std::uint8_t> bytes = encode_export_state(reply);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kExportMessageBytes)
+    channel.send(Bytes(bytes).subspan(offset, std::min(kExportMessageBytes, bytes.size() - offset)));
+  channel.send({});
+}
+
+void EventExporter::load_state() try {
+  if (!std::filesystem::exists(options_.state_path)) return;
+  const std::string contents = read_input_file(options_.state_path, kMaxExportStateBytes);
+  const ExportState state =
+      decode_export_state({reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()});
+  merge_state(state);
+  for (const auto& [name, collector] : state) {
+    if (!queues_.contains(name)) log_info("discarding the queue of {}, which is no longer configured", name);
+  }
+} catch (const std::runtime_error& error) {
+  log_warning("ignoring {}: {}", options_.state_path.string(), error.what());
+}
+
+void EventExporter::save_state_if_due() {
+  std::vector<LogPosition> first_positions;
+  first_positions.reserve(queues_.size());
+  for (const auto& [name, queue] : queues_) first_positions.push_back(queue.get_progress().first);
+  if (first_positions == saved_first_positions_ && get_monotonic_ns() < next_save_ns_) return;
+  const std::size_t interval_count = save_state(/*is_final=*/false) / kSavedBytesPerInterval +
+                                     (options_.has_trail ? kSaveIntervalCountWithTrail : 0);
+  saved_first_positions_ = std::move(first_positions);
+  next_save_ns_ =
+      get_monotonic_ns() + convert_ms_to_ns(static_cast<std::int64_t>(interval_count * options_.interval_ms));
+}
+
+std::size_t EventExporter::save_state(bool is_final) {
+  const std::size_t max_count_with_trail = is_final ? kMaxSavedEventCountWithTrail : 0;
+  ExportState state;
+  for (const auto& [name, queue] : queues_) {
+    CollectorState& collector = state[name];
+    collector.progress = queue.get_progress();
+    collector.queued = queue.copy_batches(is_final ? BatchSet() : collector.progress.acknowledged,
+                                          options_.has_trail ? max_count_with_trail : SIZE_MAX);
+  }
+  const std::vector<std::uint8_t> bytes = encode_export_state(state);
+  try {
+    replace_file(options_.state_path, {reinterpret_cast<const char*>(bytes.data()), bytes.size()}, 0640);
+  } catch (const std::system_error&) {
+    std::error_code error;
+    std::filesystem::remove(options_.state_path.string() + ".tmp", error);  // A full disk needs its space.
+    throw;
+  }
+  return bytes.size();
+}
+
+std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConfig& config,
+                                                     ExportOptions options) {
+  if (!config.ipfix_collectors.empty() || !config.syslog_collectors.empty())
+    return std::make_unique<EventExporter>(config, std::move(options));
+  std::error_code error;  // A read-only disk must not prevent the start.
+  std::filesystem::remove(options.state_path, error);
+  return nullptr;
 }
 
 }  // namespace ftnat::audit

@@ -1,22 +1,55 @@
-// Sends the committed events to every IPFIX and syslog collector. Each has its own CollectorSender, so one
-// that fails or is slow does not affect the others.
+// Sends the committed events to every IPFIX and syslog collector, at least once. Each has its own ExportQueue
+// and CollectorSender, so one that fails or is slow does not affect the others.
+//
+// A queue gets the batches that this process has not seen in the log from three sources: the peers' queues,
+// the file that the last process saved, and the audit trail.
 #pragma once
 
 #include <list>
 
+#include "audit/audit_store.h"
 #include "audit/collector_sender.h"
+#include "audit/export_state.h"
+#include "peer/blocking_channel.h"
 
 namespace ftnat::audit {
 
+// The first byte of a bulk channel's first message. An ExportState follows it. The reply is an ExportState in
+// several messages, and an empty one.
+constexpr std::uint8_t kExportChannelTag = 4;
+constexpr std::string_view kExportStateName = "export-state";  // In a node's data directory.
+
+struct ExportOptions {
+  std::filesystem::path state_path;  // If empty, nothing is saved.
+  bool has_trail = false;
+  // The other nodes. open_channel and its result throw std::runtime_error if the peer is unreachable, or once
+  // a stop is requested.
+  std::vector<NodeIndex> peers;
+  std::function<std::unique_ptr<peer::BlockingChannel>(NodeIndex, const std::stop_token&)> open_channel;
+  std::uint32_t interval_ms =
+      1000;  // Of the exchanges with each peer, and the shortest one between two saves.
+  std::size_t queue_capacity = ExportQueue::kDefaultCapacity;
+};
+
 class EventExporter {
  public:
-  // Starts a thread for each collector.
-  explicit EventExporter(const config::TelemetryConfig& config);
+  // Loads the saved state, and starts a thread for each collector, one for each peer and one for the disk.
+  explicit EventExporter(const config::TelemetryConfig& config, ExportOptions options = {});
+  // Sends what is due, and saves the state.
   ~EventExporter();
 
   void set_primary(bool is_primary);
-  // One thread reports each committed batch's events, on every node. It never waits for the network.
-  void append(GroupTimeMs time_ms, std::span<const nat::NatEvent> events, const QuotaLimits& limits = {});
+  // One thread reports each committed batch's events, on every node. `position` is from get_trail_position().
+  // It never waits for the network or the disk.
+  void append(LogPosition position, std::span<const nat::NatEvent> events, const QuotaLimits& limits = {});
+
+  // Any thread calls the rest.
+  // `request` is the channel's first message, which starts with kExportChannelTag.
+  void serve_peer(peer::BlockingChannel& channel, Bytes request);
+  // Queues the oldest batches of the trail that are due, as far as there is room.
+  void load_from_trail(const std::vector<GroupFiles>& groups);
+  // Queues the due batches of a file that retention is about to remove.
+  void load_expiring_file(const AuditFile& file);
   // Sums over the collectors of one format. Null if it has none.
   [[nodiscard]] const ExportStatistics* get_ipfix_statistics() const { return ipfix_statistics_.get(); }
   [[nodiscard]] const ExportStatistics* get_syslog_statistics() const { return syslog_statistics_.get(); }
@@ -24,13 +57,29 @@ class EventExporter {
  private:
   std::unique_ptr<ExportStatistics> add_senders(const std::vector<std::string>& collectors,
                                                 const ExportFormat& format);
+  void merge_state(const ExportState& state);
+  void fetch_from_peer(NodeIndex peer);
+  void load_state();
+  void save_state_if_due();
+  // Returns the size of the file in bytes.
+  std::size_t save_state(bool is_final);
 
+  const ExportOptions options_;
   std::unique_ptr<ExportStatistics> ipfix_statistics_;
   std::unique_ptr<ExportStatistics> syslog_statistics_;
+  std::map<std::string, ExportQueue> queues_;  // With the keys of ExportState.
   std::list<CollectorSender> senders_;
+
+  // Owned by the thread that saves the state.
+  MonotonicNs next_save_ns_ = 0;
+  std::vector<LogPosition> saved_first_positions_;
+
+  std::stop_source stop_source_;
+  std::vector<std::jthread> threads_;
 };
 
-// Null if no collector is configured.
-std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConfig& config);
+// Null if no collector is configured. Then it removes the saved state.
+std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConfig& config,
+                                                     ExportOptions options);
 
 }  // namespace ftnat::audit

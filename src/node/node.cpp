@@ -11,6 +11,7 @@
 #include "base/logging.h"
 #include "config/host_check.h"
 #include "config/log_size.h"
+#include "node/audit_factory.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "peer/shared_key.h"
@@ -53,22 +54,6 @@ recovery::ReplayOptions get_background_replay(const config::NodeConfig& node) {
   return {std::min(kMaxBackgroundThreadCount, cpu_count), node.replay_cpus};
 }
 
-std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,
-                                                      group::PeerNetwork& network, const Clock& clock) {
-  if (!config.telemetry.is_audit_enabled) return nullptr;
-  audit::AuditOptions options{
-      .directory = config.nodes[self].data_directory / audit::kAuditDirectoryName,
-      .retention_ms =
-          WallTimeMs{static_cast<std::int64_t>(config.telemetry.audit_retention_days * 86'400'000)},
-      .open_channel =
-          [&network](NodeIndex peer) {
-            return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer));
-          },
-      .clock = &clock};
-  if (config.replication.enabled) options.peers = {(self + 1) % kGroupSize, (self + 2) % kGroupSize};
-  return std::make_unique<audit::AuditTrail>(std::move(options));
-}
-
 std::unique_ptr<recovery::FileSystem> open_state_directory(const std::filesystem::path& data_directory) {
   auto files = recovery::open_directory(data_directory / "state");
   recovery::check_format_versions(*files);
@@ -93,8 +78,8 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
-      audit_trail_(create_audit_trail(config, self, *network_, *options.clock)),
-      event_exporter_(audit::create_event_exporter(config.telemetry)),
+      event_exporter_(create_event_exporter(config, self, *network_)),
+      audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
       components_(config, self, prepare_environment(config, self)) {}
 
 void Node::join_group(bool bootstrap) {

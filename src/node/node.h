@@ -56,9 +56,9 @@ class Node final : public admin::NodeControl {
   const std::unique_ptr<recovery::FileSystem> files_;
   const std::unique_ptr<peer::ClockExchange> network_;
   const port::TrafficPort port_;
+  const std::unique_ptr<audit::EventExporter> event_exporter_;  // The trail calls it.
   const std::unique_ptr<audit::AuditTrail> audit_trail_;
-  const std::unique_ptr<audit::EventExporter> event_exporter_;
-  audit::BackfillServer backfill_server_{audit_trail_.get()};
+  audit::BackfillServer backfill_server_{audit_trail_.get(), event_exporter_.get()};
   std::mutex admin_channel_mutex_;
   transfer::BulkServer::Handler admin_channel_handler_ GUARDED_BY(admin_channel_mutex_);
   ThreadCpuClock replay_cpu_clock_;

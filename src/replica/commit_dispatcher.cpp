@@ -103,8 +103,8 @@ std::size_t CommitDispatcher::deliver_batches(BatchIndex last_batch) {
   if (last_batch != 0 && state_.get_status() == group::StateStatus::kReady)
     recorder_.identify_group(/*is_from_disk=*/false);
   const auto [batches, size_bytes] = read_batches(log_, delivered_batch_, last_batch, kStepBytes);
-  if (batches.empty()) return 0;
   recorder_.set_primary(!state_.is_following());
+  if (batches.empty()) return 0;
   for (const log::BatchView batch : batches) {
     history_.record_commit(batch.get_header().position);
     if (batch.get_header().position.batch < log_.get_recovery_batch()) {

@@ -26,10 +26,11 @@ void EventRecorder::record_held_batches(const log::BatchHeader& header) {
 }
 
 void EventRecorder::report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events) {
-  if (audit_sink_ != nullptr) audit_sink_->append(header, events);
+  // The exporter comes first, or it could read the batch from the trail, which omits the refusals.
   if (event_exporter_ != nullptr)
-    event_exporter_->append(header.group_time_ms, events,
+    event_exporter_->append(audit::get_trail_position(header.position, header.get_branch_id()), events,
                             events.empty() ? audit::QuotaLimits() : get_quota_limits());
+  if (audit_sink_ != nullptr) audit_sink_->append(header, events);
 }
 
 audit::QuotaLimits EventRecorder::get_quota_limits() const {

@@ -55,7 +55,7 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
     EventExporter exporter(config_);
     exporter.set_primary(true);
     exporter.append(
-        0, events,
+        {1, 1}, events,
         {.max_connections = 900, .max_ports_per_subscriber = 80, .max_connections_per_subscriber = 7});
     ASSERT_TRUE(
         wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == events.size(); }));
@@ -79,24 +79,24 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
 TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
   {
     EventExporter exporter(config_);
-    exporter.append(0, std::array{make_event(nat::NatEventKind::kPortsAllocated, 1111)});
-    exporter.append(CollectorSender::kWindowMs,
-                    std::array{make_event(nat::NatEventKind::kPortsAllocated, 2222)});
+    exporter.append({1, 1}, std::array{make_event(nat::NatEventKind::kPortsAllocated, 1111)});
+    exporter.append({1, 2}, std::array{make_event(nat::NatEventKind::kPortsAllocated, 2222)});
     exporter.set_primary(true);
-    ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == 1; }));
-    close(accept(listener_.get(), nullptr, nullptr));
     ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == 2; }));
+    close(accept(listener_.get(), nullptr, nullptr));
+    ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == 4; }));
   }
   EXPECT_THAT(decode_connection(),
-              testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
+              testing::AllOf(HasSubstr("portRangeStart : 1111"), HasSubstr("portRangeStart : 2222"),
+                             HasSubstr(" 2 Data Records")));
 }
 
 TEST_F(IpfixTest, SpareBlocksAreNotExported) {
   {
     EventExporter exporter(config_);
-    exporter.append(0, std::array{make_event(nat::NatEventKind::kPortsReserved, 1111),
-                                  make_event(nat::NatEventKind::kReservationEnded, 1111),
-                                  make_event(nat::NatEventKind::kPortsAllocated, 2222)});
+    exporter.append({1, 1}, std::array{make_event(nat::NatEventKind::kPortsReserved, 1111),
+                                       make_event(nat::NatEventKind::kReservationEnded, 1111),
+                                       make_event(nat::NatEventKind::kPortsAllocated, 2222)});
     exporter.set_primary(true);
     ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count != 0; }));
   }
@@ -116,7 +116,8 @@ TEST_F(IpfixTest, BurstOfABootstrapIsSentWhole) {
   });
   EventExporter exporter(config_);
   exporter.set_primary(true);
-  for (std::size_t batch = 0; batch < kBatchCount; ++batch) exporter.append(GroupTimeMs{batch}, events);
+  for (std::size_t batch = 0; batch < kBatchCount; ++batch)
+    exporter.append({1, BatchIndex{batch + 1}}, events);
   const ExportStatistics& statistics = *exporter.get_ipfix_statistics();
   EXPECT_TRUE(wait_until([&] { return statistics.sent_event_count == kBatchCount * events.size(); }, 200));
   EXPECT_EQ(statistics.dropped_event_count, 0U);

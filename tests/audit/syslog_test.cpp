@@ -38,7 +38,7 @@ TEST(Syslog, RsyslogDecodesEveryEventKindOverTcpAndUdp) {
     EventExporter exporter({.syslog_collectors = {collector.get_address()}, .syslog_transport = transport});
     exporter.set_primary(true);
     exporter.append(
-        0, events,
+        {1, 1}, events,
         {.max_connections = 900, .max_ports_per_subscriber = 80, .max_connections_per_subscriber = 7});
     wait_until([&] { return collector.read_records().size() >= expected.size(); }, 30);
     EXPECT_EQ(collector.read_records(), expected);

@@ -70,5 +70,24 @@ TEST_F(OperationsSyslog, EveryCollectorHasEveryRecordAfterACrash) {
   }));
 }
 
+// The parameter is telemetry.audit.
+class OperationsSyslogRestart : public OperationsSyslog, public testing::WithParamInterface<bool> {};
+
+TEST_P(OperationsSyslogRestart, EventsOutliveAStopOfTheGroupWhileTheCollectorIsDown) {
+  const HostPort address = find_free_address();
+  config_.telemetry.syslog_collectors = {to_string(address)};
+  config_.telemetry.is_audit_enabled = GetParam();
+  start_group();
+  allocate_blocks(0);
+  for (const auto& node : nodes_) node->send_signal(SIGTERM);
+  for (const auto& node : nodes_) ASSERT_EQ(node->wait_for_exit(60'000), 0);
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  const RsyslogCollector collector(address);
+  wait_until([&] { return find_missing_messages(collector).empty(); }, 30);
+  EXPECT_THAT(find_missing_messages(collector), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(AuditTrail, OperationsSyslogRestart, testing::Bool());
+
 }  // namespace
 }  // namespace ftnat

@@ -1,0 +1,49 @@
+#include "node/audit_factory.h"
+
+namespace ftnat::node {
+namespace {
+
+std::vector<NodeIndex> list_audit_peers(const config::Config& config, NodeIndex self) {
+  if (!config.replication.enabled) return {};
+  return {(self + 1) % kGroupSize, (self + 2) % kGroupSize};
+}
+
+}  // namespace
+
+std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
+                                                            group::PeerNetwork& network) {
+  const auto open_channel = [&network](NodeIndex peer, const std::stop_token& stop_token) {
+    return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer), [stop_token] {
+      if (stop_token.stop_requested()) throw std::runtime_error("the node is stopping");
+      return false;
+    });
+  };
+  return audit::create_event_exporter(
+      config.telemetry, {.state_path = config.nodes[self].data_directory / audit::kExportStateName,
+                         .has_trail = config.telemetry.is_audit_enabled,
+                         .peers = list_audit_peers(config, self),
+                         .open_channel = open_channel});
+}
+
+std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,
+                                                      group::PeerNetwork& network, const Clock& clock,
+                                                      audit::EventExporter* exporter) {
+  if (!config.telemetry.is_audit_enabled) return nullptr;
+  audit::AuditOptions options{
+      .directory = config.nodes[self].data_directory / audit::kAuditDirectoryName,
+      .retention_ms =
+          WallTimeMs{static_cast<std::int64_t>(config.telemetry.audit_retention_days * 86'400'000)},
+      .peers = list_audit_peers(config, self),
+      .open_channel =
+          [&network](NodeIndex peer) {
+            return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer));
+          },
+      .clock = &clock};
+  if (exporter != nullptr) {
+    options.on_files_listed = std::bind_front(&audit::EventExporter::load_from_trail, exporter);
+    options.on_file_expiring = std::bind_front(&audit::EventExporter::load_expiring_file, exporter);
+  }
+  return std::make_unique<audit::AuditTrail>(std::move(options));
+}
+
+}  // namespace ftnat::node

@@ -1,0 +1,18 @@
+// Creates a node's audit trail and event export.
+#pragma once
+
+#include "audit/audit_trail.h"
+#include "audit/event_exporter.h"
+#include "group/peer_network.h"
+
+namespace ftnat::node {
+
+// Null without a collector.
+std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
+                                                            group::PeerNetwork& network);
+// Null if the trail is disabled. `exporter` may be null, and must outlive the result.
+std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,
+                                                      group::PeerNetwork& network, const Clock& clock,
+                                                      audit::EventExporter* exporter);
+
+}  // namespace ftnat::node

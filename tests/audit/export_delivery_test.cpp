@@ -1,0 +1,207 @@
+// An event stays due until the collector's TCP has acknowledged it.
+#include <sys/socket.h>
+
+#include <fstream>
+
+#include "audit/event_exporter.h"
+#include "audit/trail_export.h"
+#include "tests/audit/audit_fixture.h"
+#include "tests/base/free_port.h"
+
+namespace ftnat::audit {
+namespace {
+
+std::vector<nat::NatEvent> make_allocations(std::size_t count) {
+  return {count, nat::NatEvent{kStartMs, {0x64400001}, {0xCB007101}, 1024, 1087}};
+}
+
+std::size_t count_due_events(const ExportQueue& queue) {
+  return queue.copy_due_batches(SIZE_MAX).events.size();
+}
+
+// Returns the events.
+std::vector<QueuedEvent> acknowledge_due_batches(ExportQueue& queue) {
+  ExportBatches due = queue.copy_due_batches(SIZE_MAX);
+  queue.mark_sent(due.batches);
+  return std::move(due.events);
+}
+
+TEST(BatchSet, AgreesWithASetOfPositions) {
+  std::mt19937 random(1);
+  BatchSet batches;
+  std::set<LogPosition> expected;
+  for (int step = 0; step < 2000; ++step) {
+    const BatchIndex first{random() % 40};
+    const BatchRange range{Epoch{random() % 2}, first, first + random() % 8};
+    const bool is_added = random() % 2 == 0;
+    is_added ? batches.add_range(range) : batches.remove_range(range);
+    BatchSet rebuilt;
+    for (std::uint64_t index = 0; index < 100; ++index) {
+      const LogPosition position{Epoch{index / 50}, BatchIndex{index % 50}};
+      if (position.epoch == range.branch_id && position.batch >= range.first && position.batch <= range.last)
+        is_added ? void(expected.insert(position)) : void(expected.erase(position));
+      ASSERT_EQ(batches.contains(position), expected.contains(position));
+      if (expected.contains(position)) rebuilt.add_range({position.epoch, position.batch, position.batch});
+    }
+    ASSERT_EQ(batches, rebuilt);
+  }
+}
+
+TEST(ExportQueue, ANewConnectionRepeatsWhatWasAcknowledgedInTheLast60Seconds) {
+  ExportStatistics statistics;
+  ExportQueue primary(statistics, false);
+  ExportQueue replica(statistics, false);
+  const auto append_batch = [&](BatchIndex batch, std::size_t count) {
+    for (ExportQueue* queue : {&primary, &replica})
+      queue->append_batch({1, batch}, make_allocations(count), {});
+  };
+  MonotonicNs now_ns = 0;
+  const auto advance_time = [&](int duration_s) {
+    for (int count = 0; count < duration_s; ++count) primary.settle_batches(now_ns += kSecondNs);
+    replica.merge_progress(primary.get_progress());
+  };
+  append_batch(1, 1);
+  advance_time(1000);
+  EXPECT_EQ(count_due_events(replica), 1U);
+  EXPECT_EQ(acknowledge_due_batches(primary).size(), 1U);
+  advance_time(2);
+  append_batch(2, 10);
+  acknowledge_due_batches(primary);
+  append_batch(3, 100);
+  advance_time(60);
+  EXPECT_EQ(count_due_events(primary), 100U);
+  EXPECT_EQ(count_due_events(replica), 110U);
+  primary.reset_connection();
+  advance_time(1000);
+  EXPECT_EQ(count_due_events(primary), 110U);
+}
+
+TEST(ExportQueue, CountsWhatItDropsUnlessItIsAcknowledgedOrInTheTrail) {
+  for (const bool has_trail : {false, true}) {
+    ExportStatistics statistics;
+    ExportQueue queue(statistics, has_trail, 10);
+    std::vector<nat::NatEvent> events = make_allocations(5);
+    events[0].kind = nat::NatEventKind::kTableFull;
+    queue.append_batch({1, 1}, events, {});
+    acknowledge_due_batches(queue);
+    for (BatchIndex batch = 2; batch <= 5; ++batch) queue.append_batch({1, batch}, events, {});
+    EXPECT_EQ(statistics.dropped_event_count, has_trail ? 2U : 10U);
+    EXPECT_EQ(count_due_events(queue), 10U);
+  }
+}
+
+TEST(ExportQueue, ALateBatchIsFollowedByTheNewerOnesAgain) {
+  ExportStatistics statistics;
+  ExportQueue queue(statistics, false);
+  ExportQueue peer(statistics, false);
+  for (BatchIndex batch = 1; batch <= 3; ++batch) {
+    peer.append_batch({1, batch}, make_allocations(1), {});
+    if (batch != 2) queue.append_batch({1, batch}, make_allocations(1), {});
+  }
+  acknowledge_due_batches(queue);
+  queue.merge_batches(peer.copy_batches({}, SIZE_MAX));
+  EXPECT_EQ(queue.copy_due_batches(SIZE_MAX).batches.list_ranges(), (std::vector<BatchRange>{{1, 2, 3}}));
+  EXPECT_EQ(count_due_events(queue), 2U);
+}
+
+class ExportFromTrail : public AuditTest {
+ protected:
+  // The collector is configured from batch 21 on.
+  ExportFromTrail() {
+    add_random_batches(300);
+    for (std::size_t first = 1; first <= 300; first += 10) record_batches("a", first, first + 9);
+    for (const Batch& batch : std::span(log_).subspan(21)) {
+      queue_.append_batch(batch.header.position, batch.events, {});
+      expected_positions_.insert(expected_positions_.end(), batch.events.size(), batch.header.position);
+    }
+  }
+
+  std::vector<LogPosition> drain_queue() {
+    std::vector<LogPosition> positions;
+    for (int pass = 0; pass < 50; ++pass) {
+      for (const QueuedEvent& queued : acknowledge_due_batches(queue_)) positions.push_back(queued.position);
+      for (int count = 0; count < 2; ++count)
+        queue_.settle_batches((2 * pass + count) * ExportQueue::kRepetitionNs);
+      fill_queue_from_trail(queue_, store_.list_groups());
+    }
+    std::ranges::sort(positions);
+    return positions;
+  }
+
+  ExportStatistics statistics_;
+  ExportQueue queue_{statistics_, true, 100};
+  AuditStore store_{make_options("a").directory};
+  std::vector<LogPosition> expected_positions_;
+};
+
+TEST_F(ExportFromTrail, AFullQueueLosesNothing) {
+  ASSERT_GT(expected_positions_.size(), 400U);
+  EXPECT_EQ(drain_queue(), expected_positions_);
+  EXPECT_EQ(statistics_.dropped_event_count, 0U);
+}
+
+TEST_F(ExportFromTrail, WhatRetentionRemovesIsCounted) {
+  for (int pass = 0; pass < 10; ++pass)
+    apply_audit_retention(store_.list_groups(), epoch_, 150'000, kStartMs + kDayMs,
+                          [&](const AuditFile& file) { fill_queue_from_expiring_file(queue_, file); });
+  const std::size_t sent_count = drain_queue().size();
+  EXPECT_GT(statistics_.dropped_event_count, 0U);
+  EXPECT_EQ(sent_count + statistics_.dropped_event_count, expected_positions_.size());
+}
+
+// The collector accepts no connection, so its kernel acknowledges only as much as a small buffer takes.
+class ExportDelivery : public testing::Test {
+ protected:
+  void start_collector() {
+    set_socket_option(listener_, SOL_SOCKET, SO_RCVBUF, 4096);
+    listen(listener_.get(), 8);
+  }
+
+  static bool wait_until_sent(EventExporter& exporter, std::uint64_t count) {
+    exporter.set_primary(true);
+    return wait_until([&] { return exporter.get_syslog_statistics()->sent_event_count == count; }, 30);
+  }
+
+  TemporaryDirectory directory_;
+  Endpoint address_ = resolve_endpoint(find_free_address()).value();
+  FileDescriptor listener_ = create_bound_socket(SOCK_STREAM, address_);
+  config::TelemetryConfig config_{.syslog_collectors = {to_string(address_)},
+                                  .syslog_transport = config::ExportTransport::kTcp};
+  ExportOptions options_{.state_path = directory_.get_path() / kExportStateName};
+};
+
+TEST_F(ExportDelivery, EventsInTheSendBufferStayDueAcrossAStop) {
+  start_collector();
+  {
+    EventExporter exporter(config_, options_);
+    exporter.set_primary(true);
+    exporter.append({1, 1}, make_allocations(300));
+  }
+  listener_ = {};
+  listener_ = create_bound_socket(SOCK_STREAM, address_);
+  listen(listener_.get(), 8);
+  EventExporter exporter(config_, options_);
+  EXPECT_TRUE(wait_until_sent(exporter, 300));
+}
+
+TEST_F(ExportDelivery, ANodeFetchesTheEventsThatItHasSkipped) {
+  EventExporter peer(config_);
+  peer.append({1, 1}, make_allocations(3));
+  EventExporter exporter(config_, {.peers = {1}, .open_channel = [&](NodeIndex, const std::stop_token&) {
+                                     return std::make_unique<DirectoryChannel>(
+                                         std::bind_front(&EventExporter::serve_peer, &peer));
+                                   }});
+  start_collector();
+  EXPECT_TRUE(wait_until_sent(exporter, 3));
+}
+
+TEST_F(ExportDelivery, ADamagedStateFileDoesNotPreventTheExport) {
+  std::ofstream(options_.state_path) << "neither a checksum nor CBOR";
+  start_collector();
+  EventExporter exporter(config_, options_);
+  exporter.append({1, 1}, make_allocations(2));
+  EXPECT_TRUE(wait_until_sent(exporter, 2));
+}
+
+}  // namespace
+}  // namespace ftnat::audit
