@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "cli/command.h"
 #include "cli/lookup_trails.h"
+#include "fleet/fleet_file.h"
 
 namespace ftnat::cli {
 namespace {
@@ -17,6 +18,8 @@ constexpr int kUncertainExitCode = 3;
 constexpr int kUnreadableExitCode = 4;
 // How long a running node may take to write the batches up to a recent time.
 constexpr WallTimeMs kMaxTrailDelayMs = 2500;
+// The time of a shard's removal is from one machine's clock.
+constexpr WallTimeMs kShardRemovalMarginMs = 5000;
 
 struct LookupArguments {
   OperatorOptions common;
@@ -29,7 +32,7 @@ struct LookupArguments {
   std::filesystem::path fleet_path;
 };
 
-// By shard name. A group outside a fleet has the name "".
+// By shard name. The name "" stands for a group outside a fleet, or for the unknown shards of one.
 using ShardResults = std::map<std::string, audit::LookupResult>;
 
 audit::LookupQuery parse_lookup_query(const LookupArguments& options) {
@@ -52,12 +55,6 @@ audit::LookupQuery parse_lookup_query(const LookupArguments& options) {
                                  options.endpoint + options.subscriber));
   }
   return query;
-}
-
-std::map<std::string, TrailDirectories> find_trails(const LookupArguments& options) {
-  if (!options.fleet_path.empty()) return find_shard_trails(options.fleet_path, options.directory);
-  return {{"", options.directory.empty() ? find_node_trails(options.common)
-                                         : TrailDirectories{options.directory}}};
 }
 
 audit::LookupResult look_up_in_directory(const std::filesystem::path& directory,
@@ -86,14 +83,62 @@ audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
   return best.value();
 }
 
+// Sleeps and returns true if a running process may be about to write what covers the query's time.
+bool wait_for_recent_records(const audit::LookupQuery& query) {
+  if (std::abs((get_wall_time_ms() - query.time.last_ms).get_value()) >= kMaxTrailDelayMs) return false;
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  return true;
+}
+
 audit::LookupResult wait_for_answer(const TrailDirectories& directories, const audit::LookupQuery& query) {
   audit::LookupResult result = look_up_in_directories(directories, query);
-  while (result.is_after_end &&
-         std::abs((get_wall_time_ms() - query.time.last_ms).get_value()) < kMaxTrailDelayMs) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  while (result.is_after_end && wait_for_recent_records(query))
     result = look_up_in_directories(directories, query);
-  }
   return result;
+}
+
+// Why a shard that `catalog` lacks may have served at the time of the query.
+std::optional<std::string> explain_unknown_shards(const fleet::ShardCatalog& catalog,
+                                                  const audit::LookupQuery& query) {
+  if (catalog.complete_until_ms == INT64_MIN)
+    return fmt::format("no agent on this host has stored the list of the fleet's shards ({})",
+                       fleet::kShardCatalogName);
+  if (query.time.last_ms > catalog.complete_until_ms)
+    return "this host's list of the fleet's shards ends at " +
+           audit::format_wall_time(catalog.complete_until_ms);
+  if (query.time.first_ms < catalog.complete_from_ms)
+    return "the list of the fleet's shards lacks any that was removed before " +
+           audit::format_wall_time(catalog.complete_from_ms);
+  return std::nullopt;
+}
+
+ShardResults look_up_in_fleet(const LookupArguments& options, const audit::LookupQuery& query) {
+  const fleet::Fleet fleet = fleet::load_fleet(options.fleet_path, fleet::FileUse::kInUse);
+  const std::filesystem::path data_directory =
+      options.directory.empty() ? fleet.local.data_directory : options.directory;
+  fleet::ShardCatalog catalog = read_shard_catalogs(data_directory);
+  while (catalog.complete_until_ms < query.time.last_ms && wait_for_recent_records(query))
+    catalog = read_shard_catalogs(data_directory);
+  std::map<std::string, TrailDirectories> trails = find_shard_trails(fleet, data_directory);
+  for (const auto& [shard, removal_ms] : catalog.removal_times_ms) trails.try_emplace(shard);
+  ShardResults results;
+  for (const auto& [shard, directories] : trails) {
+    const auto removal = catalog.removal_times_ms.find(shard);
+    const bool was_removed = removal != catalog.removal_times_ms.end() &&
+                             removal->second < query.time.first_ms - kShardRemovalMarginMs;
+    audit::LookupResult result =
+        was_removed ? look_up_in_directories(directories, query) : wait_for_answer(directories, query);
+    if (!was_removed || (!directories.empty() && !result.is_after_end)) results[shard] = std::move(result);
+  }
+  if (const auto warning = explain_unknown_shards(catalog, query)) results[""].warnings = {*warning};
+  return results;
+}
+
+ShardResults look_up_in_trails(const LookupArguments& options, const audit::LookupQuery& query) {
+  if (!options.fleet_path.empty()) return look_up_in_fleet(options, query);
+  const TrailDirectories directories =
+      options.directory.empty() ? find_node_trails(options.common) : TrailDirectories{options.directory};
+  return {{"", wait_for_answer(directories, query)}};
 }
 
 // An address is in one shard's pool at a time, so a certain holder for the whole time of the query makes the
@@ -171,9 +216,7 @@ void print_result(const audit::LookupResult& result, const nlohmann::json& holdi
 // Returns the exit code.
 int run_lookup(const LookupArguments& options) {
   const audit::LookupQuery query = parse_lookup_query(options);
-  ShardResults results;
-  for (const auto& [shard, directories] : find_trails(options))
-    results[shard] = wait_for_answer(directories, query);
+  const ShardResults results = look_up_in_trails(options, query);
   const audit::LookupResult result = combine_shard_results(results, query);
   print_result(result, describe_holdings(results), query, options);
   for (const auto& [shard, shard_result] : results) {

@@ -4,7 +4,6 @@
 
 #include "audit/audit_file.h"
 #include "base/errors.h"
-#include "fleet/fleet_file.h"
 
 namespace ftnat::cli {
 namespace {
@@ -41,13 +40,11 @@ TrailDirectories find_node_trails(const OperatorOptions& options) {
 }
 
 // fleet/member_config.h describes the layout.
-std::map<std::string, TrailDirectories> find_shard_trails(const std::filesystem::path& fleet_path,
+std::map<std::string, TrailDirectories> find_shard_trails(const fleet::Fleet& fleet,
                                                           const std::filesystem::path& data_directory) {
-  const fleet::Fleet fleet = fleet::load_fleet(fleet_path, fleet::FileUse::kInUse);
   std::map<std::string, TrailDirectories> trails;
   for (const auto& [name, shard] : fleet.shards) trails[name] = {};
-  for (const auto& machine :
-       list_subdirectories(data_directory.empty() ? fleet.local.data_directory : data_directory)) {
+  for (const auto& machine : list_subdirectories(data_directory)) {
     for (const auto& shard : list_subdirectories(machine)) {
       for (const auto& member : list_subdirectories(shard)) {
         if (may_have_trail(member)) trails[shard.filename()].push_back(member / audit::kAuditDirectoryName);
@@ -55,6 +52,16 @@ std::map<std::string, TrailDirectories> find_shard_trails(const std::filesystem:
     }
   }
   return trails;
+}
+
+fleet::ShardCatalog read_shard_catalogs(const std::filesystem::path& data_directory) {
+  fleet::ShardCatalog newest;
+  for (const auto& machine : list_subdirectories(data_directory)) {
+    fleet::ShardCatalog catalog = fleet::load_shard_catalog(machine / fleet::kShardCatalogName);
+    if (catalog.complete_until_ms > newest.complete_until_ms) std::swap(catalog, newest);
+    newest.add_older_catalog(catalog);
+  }
+  return newest;
 }
 
 }  // namespace ftnat::cli

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cli/operator_options.h"
+#include "fleet/shard_catalog.h"
 
 namespace ftnat::cli {
 
@@ -12,9 +13,13 @@ using TrailDirectories = std::vector<std::filesystem::path>;
 
 // Those of the selected nodes. Throws InputError if this host has none.
 TrailDirectories find_node_trails(const OperatorOptions& options);
-// By shard name, with removed shards and retired members. A shard of the file has an empty list if it has no
-// trail in data_directory. If that is empty, it is the file's.
-std::map<std::string, TrailDirectories> find_shard_trails(const std::filesystem::path& fleet_path,
+
+// For these two, data_directory has the agents' directories.
+// By shard name, with removed shards and retired members. A shard of `fleet` has an empty list if it has no
+// trail there.
+std::map<std::string, TrailDirectories> find_shard_trails(const fleet::Fleet& fleet,
                                                           const std::filesystem::path& data_directory);
+// Merges the agents' copies.
+fleet::ShardCatalog read_shard_catalogs(const std::filesystem::path& data_directory);
 
 }  // namespace ftnat::cli

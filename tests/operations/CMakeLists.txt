@@ -1,5 +1,5 @@
 # Tests of the operator's commands on real node processes.
-add_layer_tests(operations ftnat_node CPU_COUNT 4 COST 10)
+add_layer_tests(operations ftnat_node ftnat_fleet CPU_COUNT 4 COST 10)
 add_dependencies(operations_tests ftnat)
 target_compile_definitions(operations_tests PRIVATE FTNAT_PROGRAM="$<TARGET_FILE:ftnat>"
                                                     FTNAT_ALERTS_FILE="${PROJECT_SOURCE_DIR}/packaging/alerts.yml"

@@ -3,6 +3,7 @@
 
 #include "audit/audit_trail.h"
 #include "base/files.h"
+#include "fleet/shard_catalog.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -26,6 +27,11 @@ tunnel.gateway = "127.0.0.4:2"
     write_trail("m1/north/retired", 0x64400000, 0, 5);
     write_trail("m2/north/member-4", 0x64400000, 0, 60);
     write_trail("m1/south/member-1", 0x64400100, 30, 60);
+    write_catalog();
+  }
+
+  void write_catalog() const {
+    fleet::save_shard_catalog(data_directory_ / "m1" / fleet::kShardCatalogName, catalog_);
   }
 
   // From start_s, two consecutive subscribers each hold ports 1024 to 1087 for 10 s. The trail ends at end_s.
@@ -77,6 +83,8 @@ tunnel.gateway = "127.0.0.4:2"
 
   TemporaryDirectory directory_;
   std::filesystem::path data_directory_ = directory_.get_path() / "fleet-data";
+  fleet::ShardCatalog catalog_{.complete_from_ms = WallTimeMs{INT64_MIN},
+                               .complete_until_ms = WallTimeMs{1'700'000'060'000}};
 };
 
 TEST_F(LookupCommand, FindsPortsAddressesAndSubscribersInEveryShard) {
@@ -95,6 +103,28 @@ TEST_F(LookupCommand, AMissingShardMakesEveryAnswerUncertainExceptAHolder) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0", "--at", "@1700000015"}), "3 north:100.64.0.1");
   EXPECT_THAT(run_lookup({"203.0.113.0:1030", "--at", "@1700000035"}).output,
               testing::HasSubstr("Uncertain: shard south: its audit trail is not on this host"));
+}
+
+TEST_F(LookupCommand, ARemovedShardMattersOnlyUntilItsRemoval) {
+  catalog_.removal_times_ms["removed"] = WallTimeMs{1'700'000'026'000};
+  write_catalog();
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "3");
+  EXPECT_EQ(summarize_lookup({"--subscriber", "100.64.2.0", "--at", "@1700000025"}), "3");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000055"}), "1");
+  write_trail("m3/removed/retired", 0x64400200, 22, 26);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "0 removed:100.64.2.0");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000035"}), "0 south:100.64.1.0");
+}
+
+TEST_F(LookupCommand, OnlyAHolderIsCertainWhereTheListOfShardsMayBeIncomplete) {
+  const WallTimeMs query_ms{1'700'000'025'000};
+  for (const fleet::ShardCatalog& catalog : std::vector<fleet::ShardCatalog>{
+           {}, {{}, WallTimeMs{INT64_MIN}, query_ms - 20'000}, {{}, query_ms + 1, query_ms + 20'000}}) {
+    catalog_ = catalog;
+    write_catalog();
+    EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "3");
+    EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 north:100.64.0.1");
+  }
 }
 
 TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {

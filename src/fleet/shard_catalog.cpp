@@ -1,0 +1,121 @@
+#include "fleet/shard_catalog.h"
+
+#include "base/background_loop.h"
+#include "base/clock.h"
+#include "base/errors.h"
+#include "base/files.h"
+#include "fleet/store.h"
+
+namespace ftnat::fleet {
+namespace {
+
+constexpr int kCatalogFormatVersion = 1;
+constexpr std::size_t kMaxCatalogBytes = std::size_t{16} << 20;
+constexpr std::uint32_t kCatalogIntervalMs = 1000;
+
+std::string format_catalog(const ShardCatalog& catalog) {
+  nlohmann::json shards = nlohmann::json::object();
+  for (const auto& [name, time_ms] : catalog.removal_times_ms) shards[name] = time_ms.get_value();
+  return nlohmann::json{{"version", kCatalogFormatVersion},
+                        {"removal_times_ms", shards},
+                        {"complete_from_ms", catalog.complete_from_ms.get_value()},
+                        {"complete_until_ms", catalog.complete_until_ms.get_value()}}
+      .dump();
+}
+
+ShardCatalog parse_catalog(const std::string& text) try {
+  const nlohmann::json value = nlohmann::json::parse(text);
+  if (value.at("version") != kCatalogFormatVersion) return {};
+  ShardCatalog catalog{.complete_from_ms = WallTimeMs{value.at("complete_from_ms").get<std::int64_t>()},
+                       .complete_until_ms = WallTimeMs{value.at("complete_until_ms").get<std::int64_t>()}};
+  for (const auto& [name, time_ms] : value.at("removal_times_ms").items())
+    catalog.removal_times_ms[name] = WallTimeMs{time_ms.get<std::int64_t>()};
+  return catalog;
+} catch (const nlohmann::json::exception&) {
+  return {};
+}
+
+class CatalogUpdater {
+ public:
+  CatalogUpdater(const Fleet& local_fleet, std::filesystem::path path)
+      : path_(std::move(path)),
+        key_(fmt::format("/ftnat/{}/v1/shard_catalog", local_fleet.local.name)),
+        store_(local_fleet),
+        client_(local_fleet.local) {}
+
+  void update_catalog() {
+    if (!copy_) copy_ = load_shard_catalog(path_);
+    const WallTimeMs start_ms = get_wall_time_ms();
+    const EtcdEntry entry = client_.get_entries(key_)[""];
+    store_.refresh();
+    if (!store_.get_desired_state().fleet) return;  // A new etcd, or one that has lost its data.
+    const ShardCatalog stored = parse_catalog(entry.value);
+    ShardCatalog catalog = stored;
+    catalog.add_older_catalog(*copy_);
+    catalog.record_shards(store_.get_desired_state(), get_wall_time_ms());
+    copy_ = catalog;
+    if (catalog != stored && !client_.commit({.expected_revisions = {{key_, entry.revision}},
+                                              .puts = {{key_, format_catalog(catalog)}}}))
+      return;
+    catalog.complete_until_ms = start_ms;
+    save_shard_catalog(path_, catalog);
+  }
+
+ private:
+  const std::filesystem::path path_;
+  const std::string key_;
+  FleetStore store_;
+  EtcdClient client_;
+  std::optional<ShardCatalog> copy_;
+};
+
+}  // namespace
+
+void ShardCatalog::add_older_catalog(const ShardCatalog& older) {
+  for (const auto& [name, time_ms] : older.removal_times_ms) {
+    WallTimeMs& removal_ms = removal_times_ms.try_emplace(name, time_ms).first->second;
+    // A restored etcd may have an earlier removal of the same name.
+    if (time_ms != kNotRemovedMs) removal_ms = std::max(removal_ms, time_ms);
+  }
+  complete_from_ms = std::min(complete_from_ms, older.complete_from_ms);
+}
+
+void ShardCatalog::record_shards(const DesiredState& desired, WallTimeMs now_ms) {
+  if (complete_from_ms == INT64_MAX) {
+    // The removal of a shard closes its claims, unless the fleet had no ledger yet.
+    const auto precedes_ledger = [](const auto& entry) { return entry.second.group_id == 0; };
+    const bool may_have_removed_shard =
+        !desired.ledger.closed_ids.empty() || std::ranges::any_of(desired.placement.shards, precedes_ledger);
+    complete_from_ms = may_have_removed_shard ? now_ms : WallTimeMs{INT64_MIN};
+  }
+  for (auto& [name, time_ms] : removal_times_ms) {
+    if (time_ms == kNotRemovedMs) time_ms = now_ms;
+  }
+  // A shard that has left the file may serve until the ledger frees its addresses.
+  for (const auto& [name, shard] : desired.fleet->shards) removal_times_ms[name] = kNotRemovedMs;
+  for (const auto& [name, shard] : desired.placement.shards) removal_times_ms[name] = kNotRemovedMs;
+  for (const auto& [id, claim] : desired.ledger.claims) removal_times_ms[claim.shard] = kNotRemovedMs;
+}
+
+void save_shard_catalog(const std::filesystem::path& path, const ShardCatalog& catalog) {
+  replace_file(path, format_catalog(catalog));
+}
+
+ShardCatalog load_shard_catalog(const std::filesystem::path& path) try {
+  return parse_catalog(read_input_file(path, kMaxCatalogBytes));
+} catch (const InputError&) {
+  return {};
+}
+
+std::jthread start_shard_catalog(const Fleet& local_fleet, const std::filesystem::path& agent_directory,
+                                 std::function<bool()> is_agent_current) {
+  return start_background_loop(
+      kCatalogIntervalMs,
+      [updater = std::make_shared<CatalogUpdater>(local_fleet, agent_directory / kShardCatalogName),
+       step = RetriedStep("update of the shard catalog"),
+       is_agent_current = std::move(is_agent_current)]() mutable {
+        if (is_agent_current()) step.run([&] { updater->update_catalog(); });
+      });
+}
+
+}  // namespace ftnat::fleet

@@ -1,0 +1,39 @@
+// Every shard that a fleet has had. `ftnat lookup --fleet` needs it to know that it has searched them all.
+//
+// Each agent merges the etcd key shard_catalog, the current shards and its own copy once a second, and writes
+// the result to both. So the catalog outlives a loss of etcd's data.
+#pragma once
+
+#include <thread>
+
+#include "fleet/desired_state.h"
+
+namespace ftnat::fleet {
+
+constexpr std::string_view kShardCatalogName = ".shards.json";  // In an agent's directory.
+
+struct ShardCatalog {
+  static constexpr WallTimeMs kNotRemovedMs{INT64_MAX};
+
+  std::map<std::string, WallTimeMs> removal_times_ms;  // By shard name.
+  // It has every shard that served between these two times. Only an agent's copy has the second.
+  WallTimeMs complete_from_ms{INT64_MAX};
+  WallTimeMs complete_until_ms{INT64_MIN};
+
+  // Adds the shards that it lacks, from a catalog that is not newer.
+  void add_older_catalog(const ShardCatalog& older);
+  // `desired` was read from etcd after this catalog, and before now_ms.
+  void record_shards(const DesiredState& desired, WallTimeMs now_ms);
+  bool operator==(const ShardCatalog&) const = default;
+};
+
+void save_shard_catalog(const std::filesystem::path& path, const ShardCatalog& catalog);
+// An absent or damaged file, or one of a later format, gives an empty catalog.
+ShardCatalog load_shard_catalog(const std::filesystem::path& path);
+
+// Keeps the catalog current in etcd and in agent_directory, while is_agent_current(), that is, while the
+// agent agrees with etcd's desired state. local_fleet must outlive the thread.
+std::jthread start_shard_catalog(const Fleet& local_fleet, const std::filesystem::path& agent_directory,
+                                 std::function<bool()> is_agent_current);
+
+}  // namespace ftnat::fleet

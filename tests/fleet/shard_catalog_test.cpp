@@ -1,0 +1,34 @@
+#include "fleet/shard_catalog.h"
+
+#include <gtest/gtest.h>
+
+namespace ftnat::fleet {
+namespace {
+
+TEST(ShardCatalog, AShardIsRemovedOnceItsAddressesAreFree) {
+  DesiredState desired{.fleet = std::make_shared<Fleet>()};
+  desired.placement.shards["north"].group_id = 7;
+  desired.ledger.claims[1] = {.shard = "north", .group_id = 7};
+  ShardCatalog catalog;
+  catalog.record_shards(desired, 1000);
+  desired.placement.shards.clear();
+  catalog.record_shards(desired, 2000);
+  EXPECT_EQ(catalog.removal_times_ms.at("north"), ShardCatalog::kNotRemovedMs);
+  const ShardCatalog stopped_agent_copy = catalog;
+  desired.ledger.close_entry(1);
+  catalog.record_shards(desired, 3000);
+  catalog.add_older_catalog(stopped_agent_copy);
+  catalog.record_shards(desired, 4000);
+  EXPECT_EQ(catalog, (ShardCatalog{{{"north", WallTimeMs{3000}}}, WallTimeMs{INT64_MIN}}));
+
+  ShardCatalog in_emptied_etcd;
+  in_emptied_etcd.add_older_catalog(catalog);
+  in_emptied_etcd.record_shards(desired, 5000);
+  EXPECT_EQ(in_emptied_etcd, catalog);
+  ShardCatalog after_upgrade;
+  after_upgrade.record_shards(desired, 6000);
+  EXPECT_EQ(after_upgrade.complete_from_ms, 6000);
+}
+
+}  // namespace
+}  // namespace ftnat::fleet
