@@ -44,6 +44,13 @@ void call_with_address(SystemCall system_call, const FileDescriptor& socket,
                     operation);
 }
 
+bool exceeds_depth(const nlohmann::json& value, int max_depth) {
+  return max_depth < 0 ||
+         (value.is_structured() && std::any_of(value.begin(), value.end(), [&](const auto& element) {
+            return exceeds_depth(element, max_depth - 1);
+          }));
+}
+
 }  // namespace
 
 std::string format_admin_line(const nlohmann::json& value) {
@@ -51,12 +58,10 @@ std::string format_admin_line(const nlohmann::json& value) {
 }
 
 nlohmann::json parse_admin_line(std::string_view line) {
-  // Copying and printing a JSON value recurse, so its depth is bounded.
-  const auto check_depth = [](int depth, auto /*event*/, auto& /*value*/) {
-    if (depth > kMaxJsonDepth) throw std::runtime_error("a line is nested too deeply");
-    return true;
-  };
-  nlohmann::json value = nlohmann::json::parse(line, check_depth, false);
+  nlohmann::json value = nlohmann::json::parse(line, nullptr, false);
+  // Parsing and destroying a JSON value do not recurse, but copying and printing do. The parser's callback
+  // could check the depth too, but takes quadratic time.
+  if (exceeds_depth(value, kMaxJsonDepth)) throw std::runtime_error("a line is nested too deeply");
   if (!value.is_object()) throw std::runtime_error("a line is not a JSON object");
   return value;
 }

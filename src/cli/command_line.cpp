@@ -29,7 +29,21 @@ int report_error(const std::exception& error, int exit_code) {
   return exit_code;
 }
 
+int parse_and_run(CLI::App& app, int argc, char** argv) try {
+  app.parse(argc, argv);
+  return 0;
+} catch (const CLI::RuntimeError& error) {
+  return error.get_exit_code();
+} catch (const CLI::ParseError& error) {
+  return app.exit(error) == 0 ? 0 : kInputErrorExitCode;
+}
+
 }  // namespace
+
+void flush_standard_output() {
+  check_system_call(std::fflush(stdout), "cannot write to standard output");
+  if (std::ferror(stdout) != 0) throw std::runtime_error("cannot write to standard output");
+}
 
 int run_command_line(const std::function<void(CLI::App&)>& define_command, int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("ftnat"));
@@ -37,12 +51,9 @@ int run_command_line(const std::function<void(CLI::App&)>& define_command, int a
   app.failure_message(format_usage_error);
   define_command(app);
   try {
-    app.parse(argc, argv);
-    return 0;
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kInputErrorExitCode;
+    const int exit_code = parse_and_run(app, argc, argv);
+    if (exit_code == 0) flush_standard_output();
+    return exit_code;
   } catch (const InputError& error) {
     return report_error(error, kInputErrorExitCode);
   } catch (const std::exception& error) {

@@ -17,4 +17,7 @@ constexpr const char* kMergeReportsDescription = "Merge the reports of `ftnat be
 // CLI::RuntimeError(exit_code).
 int run_command_line(const std::function<void(CLI::App&)>& define_command, int argc, char** argv);
 
+// Throws std::runtime_error if any output could not be written.
+void flush_standard_output();
+
 }  // namespace ftnat::cli

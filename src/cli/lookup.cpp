@@ -219,6 +219,7 @@ int run_lookup(const LookupArguments& options) {
   const ShardResults results = look_up_in_trails(options, query);
   const audit::LookupResult result = combine_shard_results(results, query);
   print_result(result, describe_holdings(results), query, options);
+  flush_standard_output();
   for (const auto& [shard, shard_result] : results) {
     if (result.has_unreadable_file && shard_result.has_unreadable_file)
       throw std::runtime_error("the audit trail is unreadable: " + shard_result.warnings.back());

@@ -49,6 +49,12 @@ TEST_F(AdminServerTest, RejectsInvalidRequests) {
   expect_error({{"a", json::parse(std::string(100, '[') + std::string(100, ']'))}}, "nested too deeply");
 }
 
+TEST_F(AdminServerTest, AnswersARequestWithManyObjects) {
+  const json request = {
+      {"command", "status"}, {"line_count", 1}, {"objects", std::vector(500'000, json::object())}};
+  EXPECT_EQ(send_admin_request(path_, request, 60'000), json({{"line_count", 1}}));
+}
+
 TEST_F(AdminServerTest, ServesOthersWhileClientsStallUpToTheLimit) {
   std::vector<AdminConnection> clients;
   for (std::size_t index = 0; index < kMaxAdminClientCount; ++index) {

@@ -133,6 +133,18 @@ TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {
             "3 north:100.64.0.1 removed:100.64.2.1");
 }
 
+TEST_F(LookupCommand, CommandsFailIfTheirOutputCannotBeWritten) {
+  const auto run_with_full_output = [&](const std::string& arguments) {
+    const CommandResult result = run_program({"sh", "-c", R"("$0" )" + arguments + " >/dev/full",
+                                              FTNAT_PROGRAM, directory_.get_path() / "fleet.toml"});
+    EXPECT_THAT(result.output, testing::HasSubstr("cannot write to standard output"));
+    return result.exit_code;
+  };
+  EXPECT_EQ(run_with_full_output("--version"), 1);
+  EXPECT_EQ(run_with_full_output(R"(lookup --fleet "$1" 203.0.113.0:1030 --at @1700000015)"), 4);
+  EXPECT_EQ(run_with_full_output(R"(lookup --fleet "$1" 203.0.113.0:1030 --at @1700000025)"), 4);
+}
+
 TEST_F(LookupCommand, RejectsInvalidQueries) {
   for (std::vector<std::string> arguments :
        std::vector<std::vector<std::string>>{{},
