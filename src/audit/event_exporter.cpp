@@ -84,6 +84,13 @@ void EventExporter::append(LogPosition position, std::span<const nat::NatEvent> 
   for (auto& [name, queue] : queues_) queue.append_batch(position, events, limits);
 }
 
+void EventExporter::append_recovered_allocations(Epoch branch_id, std::span<const nat::NatEvent> events) {
+  BatchSet batches;
+  batches.add_range({branch_id, 0, 0});
+  for (auto& [name, queue] : queues_) queue.mark_expired(batches);  // The trail does not have them.
+  append({branch_id, 0}, events);
+}
+
 void EventExporter::load_from_trail(const std::vector<GroupFiles>& groups) {
   for (auto& [name, queue] : queues_) fill_queue_from_trail(queue, groups);
 }

@@ -42,6 +42,9 @@ class EventExporter {
   // One thread reports each committed batch's events, on every node. `position` is from get_trail_position().
   // It never waits for the network or the disk.
   void append(LogPosition position, std::span<const nat::NatEvent> events, const QuotaLimits& limits = {});
+  // A recovery undoes the releases of the lost tail, which may have been exported. So its winner reports
+  // every allocation in force again, as batch 0 of the new branch. The other nodes copy that from it.
+  void append_recovered_allocations(Epoch branch_id, std::span<const nat::NatEvent> events);
 
   // Any thread calls the rest.
   // `request` is the channel's first message, which starts with kExportChannelTag.

@@ -42,6 +42,7 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   if (previous && is_recovery_) policy = nat::derive_recovery_policy(rows_, end.group_time_ms);
   std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.pool.prefault(*policy);
+  if (is_recovery_) follower_.dispatcher.prepare_recovery(epoch_);
   if (policy)
     policy_batch = {policy, nat::encode_policy(policy->get_data(), previous ? nat::RuleSource::kPrevious
                                                                             : nat::RuleSource::kInline)};

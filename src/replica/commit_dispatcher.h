@@ -31,6 +31,9 @@ class CommitDispatcher final : public Task {
   // Only the link task calls it.
   void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
 
+  // For a promotion; see EventRecorder.
+  void prepare_recovery(Epoch epoch) { recorder_.prepare_recovery(epoch); }
+
   // For SnapshotInstaller, which holds ReplicaState's step mutex.
   // Calls invalidate_rows() and empties the log, so that it ends at `position`. Returns false, with no
   // effect, during a step.

@@ -13,6 +13,7 @@ void EventRecorder::record_batch(log::BatchView batch) {
   if (header.kind == log::BatchKind::kPolicy) last_policy_batch_ = header.position.batch;
   record_held_batches(header);
   if (audit_sink_ == nullptr && event_exporter_ == nullptr) return;
+  if (header.follows_recovery() && event_exporter_ != nullptr) report_recovered_allocations(header);
   events_.clear();
   nat::extract_events(batch, events_);
   report_events(header, events_);
@@ -59,6 +60,34 @@ void EventRecorder::identify_group(bool is_from_disk) {
         audit::describe_audit_group(policy->get_data().hash_key, policy->get_settings().static_mappings),
         is_from_disk);
   }
+}
+
+void EventRecorder::prepare_recovery(Epoch epoch) {
+  const auto policy = rows_.share_policy();
+  if (event_exporter_ == nullptr || !policy) return;
+  std::vector<nat::NatEvent> events;
+  for (const auto& [protocol, inside, external] : policy->get_settings().static_mappings)
+    events.push_back({0, inside.address, external.address, external.port, external.port,
+                      nat::NatEventKind::kPortsAllocated, protocol});
+  const nat::PortPool& pool = rows_.pool;
+  for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
+    if (!pool.is_allocated(block)) continue;
+    const std::uint16_t first_port = pool.get_first_port(block);
+    events.push_back({0, rows_.numbering.get_address(pool.get_owner(block)),
+                      policy->get_address(pool.get_address_index(block)), first_port,
+                      static_cast<std::uint16_t>(first_port + pool.get_block_size() - 1)});
+  }
+  const std::scoped_lock lock(recovery_mutex_);
+  recovery_epoch_ = epoch;
+  recovered_allocations_ = std::move(events);
+}
+
+void EventRecorder::report_recovered_allocations(const log::BatchHeader& header) {
+  const std::scoped_lock lock(recovery_mutex_);
+  if (header.position.epoch != recovery_epoch_) return;
+  for (nat::NatEvent& event : recovered_allocations_) event.wall_time_ms = header.wall_time_ms;
+  event_exporter_->append_recovered_allocations(Epoch{header.get_branch_id()},
+                                                std::exchange(recovered_allocations_, {}));
 }
 
 void EventRecorder::set_primary(bool is_primary) {

@@ -27,6 +27,8 @@ class EventRecorder {
   void identify_group(bool is_from_disk);
   // Only the primary exports to the collectors.
   void set_primary(bool is_primary);
+  // This node is about to begin `epoch` as a recovery. Any thread may call it, while nothing writes the rows.
+  void prepare_recovery(Epoch epoch);
 
   // To save it with a snapshot, and to restore it before the first skip_to().
   [[nodiscard]] audit::AuditCursor& get_cursor() { return cursor_; }
@@ -37,6 +39,7 @@ class EventRecorder {
 
  private:
   void report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events);
+  void report_recovered_allocations(const log::BatchHeader& header);
   [[nodiscard]] audit::QuotaLimits get_quota_limits() const;
 
   const nat::NatState& rows_;
@@ -46,6 +49,9 @@ class EventRecorder {
   std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
   Relaxed<WallTimeMs> last_wall_time_ms_;
   std::atomic<BatchIndex> last_policy_batch_{0};
+  std::mutex recovery_mutex_;
+  Epoch recovery_epoch_ GUARDED_BY(recovery_mutex_) = 0;
+  std::vector<nat::NatEvent> recovered_allocations_ GUARDED_BY(recovery_mutex_);
 };
 
 }  // namespace ftnat::replica

@@ -70,6 +70,33 @@ TEST_F(OperationsSyslog, EveryCollectorHasEveryRecordAfterACrash) {
   }));
 }
 
+TEST_F(OperationsSyslog, ARecoveryExportsEveryAllocationInForceAgain) {
+  const RsyslogCollector collector;
+  config_.telemetry.syslog_collectors = {collector.get_address()};
+  config_.replication.wait_for_disk = true;
+  start_group();
+  allocate_blocks(0);
+  for (const auto& node : nodes_) node->send_signal(SIGKILL);
+  for (auto& node : nodes_) node.reset();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  const auto is_running = [](const config::NodeConfig& node) {
+    return admin::try_get_node_status(node.admin_socket).has_value();
+  };
+  ASSERT_TRUE(wait_until(
+      [&] {
+        return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
+      },
+      60));
+  // Duplicates have the same time, and are one record.
+  wait_until([&] { return collector.read_records().size() >= 2 * expected_messages_.size(); }, 30);
+  const std::set<std::string> records = collector.read_records();
+  for (const std::string& message : expected_messages_)
+    ASSERT_EQ(
+        std::ranges::count_if(records, [&](const std::string& record) { return record.ends_with(message); }),
+        2)
+        << message;
+}
+
 // The parameter is telemetry.audit.
 class OperationsSyslogRestart : public OperationsSyslog, public testing::WithParamInterface<bool> {};
 
