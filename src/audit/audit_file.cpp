@@ -21,6 +21,7 @@ constexpr std::size_t kPageBytes = kAuditBlockHeaderBytes + kPageRecordCount * s
 constexpr std::size_t kMaxThreadCount = 16;
 constexpr std::size_t kMinFilesPerThread = 64;
 constexpr std::string_view kExtension = ".audit";
+constexpr std::string_view kDamagedExtension = ".damaged";
 
 // Throws std::system_error if the file is unreadable.
 class BlockReader {
@@ -106,6 +107,17 @@ bool read_pages(BlockReader& reader, const std::vector<Ipv4Address>& page_addres
   return true;
 }
 
+std::vector<std::filesystem::path> list_files_by_extension(const std::filesystem::path& directory,
+                                                           std::string_view extension) {
+  std::vector<std::filesystem::path> paths;
+  if (!std::filesystem::exists(directory)) return paths;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().native().ends_with(extension)) paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths, {}, &std::filesystem::path::native);
+  return paths;
+}
+
 bool is_end_marker(const AuditBlock& block) { return !block.is_index && block.spans.empty(); }
 
 std::string format_name_prefix(Epoch branch_id) { return fmt::format("{:08}-", branch_id); }
@@ -153,17 +165,19 @@ AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addre
 } catch (const std::system_error& error) {
   // Retention may have removed the file since it was listed.
   if (error.code() == std::errc::no_such_file_or_directory) return {.path = path};
-  return {.path = path, .defect = FileDefect::kUnreadable, .error = error.what()};
+  const int code = error.code().value();
+  return {.path = path,
+          .defect = FileDefect::kUnreadable,
+          .error = error.what(),
+          .has_media_error = code == EIO || code == EBADMSG || code == EUCLEAN};
 }
 
 std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory) {
-  std::vector<std::filesystem::path> paths;
-  if (!std::filesystem::exists(directory)) return paths;
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().native().ends_with(kExtension)) paths.push_back(entry.path());
-  }
-  std::ranges::sort(paths, {}, &std::filesystem::path::native);
-  return paths;
+  return list_files_by_extension(directory, kExtension);
+}
+
+std::vector<std::filesystem::path> list_damaged_files(const std::filesystem::path& directory) {
+  return list_files_by_extension(directory, kDamagedExtension);
 }
 
 void run_file_operations(std::size_t count, const std::function<void(std::size_t)>& operation) {
@@ -222,15 +236,26 @@ void write_sealed_audit_file(AuditFile file) {
 
 void repair_audit_file(const std::filesystem::path& path) {
   AuditFile file = read_audit_file(path, kAllAddresses);
-  if (file.defect == FileDefect::kUnreadable) throw std::runtime_error(file.error);
-  if (!file.spans.empty()) {
-    if (!file.is_sealed) write_sealed_audit_file(std::move(file));
-  } else if (file.defect == FileDefect::kDamaged) {
+  if (file.defect == FileDefect::kUnreadable && !file.has_media_error) throw std::runtime_error(file.error);
+  if (file.defect != FileDefect::kNone) {
     log_error("audit trail: {}", file.error);
-    std::filesystem::rename(path, path.string() + ".damaged");
-  } else {
-    std::filesystem::remove(path);
+    const std::string damaged_path = path.string().append(kDamagedExtension);
+    if (file.spans.empty()) return std::filesystem::rename(path, damaged_path);
+    // Sealing drops the blocks after the damage.
+    std::filesystem::copy_file(path, damaged_path, std::filesystem::copy_options::overwrite_existing);
   }
+  if (file.spans.empty()) {
+    std::filesystem::remove(path);
+  } else if (!file.is_sealed) {
+    write_sealed_audit_file(std::move(file));
+  }
+}
+
+void restore_intact_file(const std::filesystem::path& damaged_path) {
+  const AuditFile file = read_audit_file(damaged_path, kAllAddresses);
+  const std::filesystem::path path = damaged_path.parent_path() / damaged_path.stem();
+  if (file.defect == FileDefect::kNone && !file.spans.empty() && !std::filesystem::exists(path))
+    std::filesystem::rename(damaged_path, path);
 }
 
 }  // namespace ftnat::audit

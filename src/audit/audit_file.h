@@ -28,7 +28,8 @@ struct AuditFile {
   std::vector<AuditRecord> records;
   bool is_sealed = false;
   FileDefect defect = FileDefect::kNone;
-  std::string error;  // Describes `defect`.
+  std::string error;             // Describes `defect`.
+  bool has_media_error = false;  // It is unreadable, and the disk or the file system reports corruption.
 };
 
 // The records to read: those whose external address is from `first` to `last`, and that match `port` and
@@ -48,6 +49,7 @@ AuditFile read_audit_file(const std::filesystem::path& path, AddressFilter addre
 std::size_t find_journal_end(const std::filesystem::path& path);
 // In the order of their names. A missing directory has no files.
 std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory);
+std::vector<std::filesystem::path> list_damaged_files(const std::filesystem::path& directory);
 std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses);
 AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
 
@@ -56,8 +58,11 @@ std::filesystem::path make_audit_path(const std::filesystem::path& directory, co
 // Creates or replaces file.path atomically and durably.
 void write_sealed_audit_file(AuditFile file);
 // Seals a journal that is no longer written, and removes one without a block. Renames a damaged file to
-// *.damaged, which leaves a gap for the backfill. Throws std::runtime_error if the file is unreadable.
+// *.damaged, which leaves a gap for the backfill. Throws std::runtime_error if the file is unreadable, except
+// by a media error.
 void repair_audit_file(const std::filesystem::path& path);
+// Gives a *.damaged file its name back if it is intact, since a read error may be transient.
+void restore_intact_file(const std::filesystem::path& damaged_path);
 
 // Calls operation(0) to operation(count - 1), on several threads if count is large. Passes an exception on.
 void run_file_operations(std::size_t count, const std::function<void(std::size_t)>& operation);

@@ -16,6 +16,15 @@ struct GroupTrail {
   std::vector<AuditHistory> histories;
 };
 
+// The files that a lookup reads.
+struct TrailSource {
+  std::filesystem::path directory;
+  WallTimeMs max_baseline_end_ms{INT64_MAX};  // It ignores the baselines that end later.
+  // Results of the reads so far.
+  std::vector<AuditFile> defective_files;
+  WallTimeMs last_baseline_end_ms{INT64_MIN};
+};
+
 // The answer of one history.
 struct Answer {
   LookupResult result;
@@ -101,17 +110,19 @@ void report_defects(const std::vector<AuditFile>& defective_files, const LookupQ
                                               defective_files.size() - 1));
 }
 
-// Adds to defective_files those that it lacks.
-std::vector<GroupTrail> read_trails(const std::filesystem::path& directory, const AddressFilter& filter,
-                                    std::vector<AuditFile>& defective_files) {
+std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& filter) {
   std::vector<GroupTrail> trails;
-  for (const std::filesystem::path& path : list_group_directories(directory)) {
+  for (const std::filesystem::path& path : list_group_directories(source.directory)) {
     GroupTrail& trail = trails.emplace_back();
     trail.files = read_audit_directory(path, filter);
-    for (const AuditFile& file : trail.files) {
+    for (AuditFile& file : trail.files) {
       if (file.defect != FileDefect::kNone &&
-          std::ranges::count(defective_files, file.path, &AuditFile::path) == 0)
-        defective_files.push_back(file);
+          std::ranges::count(source.defective_files, file.path, &AuditFile::path) == 0)
+        source.defective_files.push_back(file);
+      if (file.spans.empty() || !file.spans[0].has_flag(AuditSpan::kBaseline)) continue;
+      const WallTimeMs end_ms = file.spans[0].last_time.wall_ms;
+      source.last_baseline_end_ms = std::max(source.last_baseline_end_ms, end_ms);
+      if (end_ms > source.max_baseline_end_ms) file = {};
     }
     trail.group = read_group_label(path).value_or(AuditGroup());
     trail.histories = list_histories(compute_coverage(trail.files));
@@ -204,21 +215,20 @@ void add_to_listing(const LookupResult& port_result, const LookupQuery& query, L
 }
 
 // A listing is the union of the answers for its ports, so it has every warning that one of them has.
-LookupResult list_holdings(const std::filesystem::path& directory, LookupQuery query,
-                           std::vector<AuditFile>& defective_files) {
+LookupResult list_holdings(TrailSource& source, LookupQuery query) {
   std::set<Ipv4Address> addresses = {query.external.address};
   if (query.scope == LookupScope::kSubscriber) {
     // 0.0.0.0 has no records. It stands for the addresses on which a gap may hide those of the subscriber.
     addresses = {Ipv4Address{}};
     AddressFilter filter = kAllAddresses;
     filter.subscriber = query.subscriber;
-    visit_events(read_trails(directory, filter, defective_files),
+    visit_events(read_trails(source, filter),
                  [&](const nat::NatEvent& event) { addresses.insert(event.external_address); });
   }
   LookupResult listing;
   for (const Ipv4Address address : addresses) {
     query.external.address = address;
-    const std::vector<GroupTrail> trails = read_trails(directory, {address, address}, defective_files);
+    const std::vector<GroupTrail> trails = read_trails(source, {address, address});
     for (const std::uint16_t port : select_representative_ports(trails, query)) {
       query.external.port = port;
       add_to_listing(find_port_holdings(trails, query), query, listing);
@@ -228,16 +238,25 @@ LookupResult list_holdings(const std::filesystem::path& directory, LookupQuery q
   return listing;
 }
 
+LookupResult look_up_in_source(TrailSource& source, const LookupQuery& query) {
+  const AddressFilter filter{query.external.address, query.external.address, query.external.port};
+  LookupResult result = query.is_listing() ? list_holdings(source, query)
+                                           : find_port_holdings(read_trails(source, filter), query);
+  report_defects(source.defective_files, query, result);
+  return result;
+}
+
 }  // namespace
 
 LookupResult look_up_port(const std::filesystem::path& directory, const LookupQuery& query) {
-  const AddressFilter filter{query.external.address, query.external.address, query.external.port};
-  std::vector<AuditFile> defective_files;
-  LookupResult result = query.is_listing()
-                            ? list_holdings(directory, query, defective_files)
-                            : find_port_holdings(read_trails(directory, filter, defective_files), query);
-  report_defects(defective_files, query, result);
-  return result;
+  TrailSource source{directory};
+  LookupResult result = look_up_in_source(source, query);
+  // A backup may still have the files that a baseline has replaced.
+  source.max_baseline_end_ms = query.time.first_ms - kMaxStampLeadMs - kMaxEmissionDelayMs;
+  if (result.warnings.empty() || source.last_baseline_end_ms <= source.max_baseline_end_ms) return result;
+  LookupResult unfolded = look_up_in_source(source, query);
+  const bool is_better = unfolded.warnings.empty() || (result.holdings.empty() && !unfolded.holdings.empty());
+  return is_better ? unfolded : result;
 }
 
 }  // namespace ftnat::audit

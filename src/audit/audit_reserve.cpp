@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "audit/audit_file.h"
 #include "base/errors.h"
 #include "base/files.h"
 
@@ -13,8 +12,22 @@ namespace {
 
 // On a nearly full disk, the reserve takes one part in so many of the free space. A snapshot needs the rest.
 constexpr std::size_t kFreeSpaceDivisor = 8;
+// 2^22 records in 2^16 blocks take 135 MiB.
+constexpr std::size_t kMaxReserveBytes = std::size_t{144} << 20;
 
 }  // namespace
+
+void AuditReserve::adapt_to_trail(const std::vector<AuditFile>& files) {
+  std::size_t trail_bytes = 0;
+  for (auto file = files.begin(); file != files.end() && trail_bytes < kMaxReserveBytes && size_bytes_ != 0;
+       ++file) {
+    std::error_code error;
+    const std::size_t file_bytes = std::filesystem::file_size(file->path, error);
+    if (!error && file->is_sealed) trail_bytes += file_bytes;
+  }
+  const std::scoped_lock lock(mutex_);
+  trail_bytes_ = std::min(trail_bytes, kMaxReserveBytes);
+}
 
 void AuditReserve::maintain_file() {
   const std::scoped_lock lock(mutex_);
@@ -23,8 +36,9 @@ void AuditReserve::maintain_file() {
   if (const std::size_t used_bytes = file_bytes == 0 || is_linked() ? 0 : find_journal_end(path_))
     write_all(open_file(path_, O_WRONLY), std::vector<std::uint8_t>(used_bytes), path_);
   const std::size_t free_bytes = std::filesystem::space(path_.parent_path()).available + file_bytes;
-  const std::size_t target_bytes =
-      free_bytes >= 2 * size_bytes_ ? size_bytes_ : free_bytes / kFreeSpaceDivisor;
+  const std::size_t max_bytes =
+      std::max(free_bytes / kFreeSpaceDivisor, free_bytes >= 2 * size_bytes_ ? size_bytes_ : 0);
+  const std::size_t target_bytes = std::min(std::max(size_bytes_, trail_bytes_), max_bytes);
   if (file_bytes >= target_bytes) return;
   if (const int error = posix_fallocate(open_file(path_, O_WRONLY | O_CREAT, 0640).get(), 0,
                                         static_cast<off_t>(target_bytes)))

@@ -10,7 +10,7 @@
 #include <functional>
 #include <mutex>
 
-#include "audit/audit_format.h"
+#include "audit/audit_file.h"
 
 namespace ftnat::audit {
 
@@ -19,7 +19,9 @@ class AuditReserve {
   AuditReserve(const std::filesystem::path& directory, std::size_t size_bytes)
       : path_(directory / "reserve"), size_bytes_(size_bytes) {}
 
-  // Grows the file toward size_bytes, and erases the records of journals that have been sealed.
+  // Raises the target size from size_bytes to that of the trail's `files`, up to what the writer can queue.
+  void adapt_to_trail(const std::vector<AuditFile>& files);
+  // Grows the file toward its target size, and erases the records of journals that have been sealed.
   void maintain_file();
   // Appends those of `blocks` that fit, and calls select_directory(index) before it links the journal of
   // blocks[index]. Each block has one span. Sets is_stored[index] once that block is in a journal.
@@ -32,6 +34,7 @@ class AuditReserve {
   const std::filesystem::path path_;
   const std::size_t size_bytes_;
   std::mutex mutex_;
+  std::size_t trail_bytes_ = 0;
 };
 
 }  // namespace ftnat::audit

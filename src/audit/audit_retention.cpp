@@ -1,5 +1,7 @@
 #include "audit/audit_retention.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "audit/audit_holdings.h"
@@ -96,13 +98,13 @@ WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs rete
   return has_outlasted_retention ? now_ms - retention_ms : WallTimeMs{INT64_MIN};
 }
 
-void apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
+bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
                            WallTimeMs now_ms, const std::function<void(const AuditFile&)>& before_removal) {
   const GroupFiles& current = groups.front();
   const std::vector<AuditHistory> histories = list_histories(current.coverage);
   const auto history = std::ranges::find(
       histories, branch_id, [](const AuditHistory& entry) { return entry.spans.back().last.epoch; });
-  if (history == histories.end()) return;
+  if (history == histories.end()) return false;
   const WallTimeMs archive_horizon_ms = get_archive_horizon_ms(current.coverage, retention_ms, now_ms);
   for (const GroupFiles& archive : std::span(groups).subspan(1)) {
     const std::vector<AuditSpan>& spans = archive.coverage.get_spans();
@@ -113,7 +115,7 @@ void apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_i
   const AuditTime horizon{now_ms - retention_ms,
                           history->spans.back().last_time.group_ms - retention_ms.get_value()};
   const std::optional<AuditSpan> baseline = choose_baseline(current.files, *history, horizon);
-  if (!baseline) return;
+  if (!baseline) return false;
   write_baseline(current, *history, *baseline);
   for (const AuditFile& file : current.files) {
     if (file.is_sealed && !file.spans.empty() && is_replaced_by(file.spans.back(), *baseline)) {
@@ -121,6 +123,14 @@ void apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_i
       std::filesystem::remove(file.path);
     }
   }
+  // No record is newer than the last write to its file.
+  for (const std::filesystem::path& path : list_damaged_files(current.directory)) {
+    struct stat status {};
+    if (stat(path.c_str(), &status) == 0 &&
+        WallTimeMs{(status.st_mtime + 1) * 1000} <= baseline->last_time.wall_ms)
+      std::filesystem::remove(path);
+  }
+  return true;
 }
 
 }  // namespace ftnat::audit

@@ -9,7 +9,8 @@ namespace ftnat::audit {
 // that a wall clock that jumps ahead deletes nothing. Removes the archives that have expired as a whole.
 // `groups` is from AuditStore::run_on_groups(). branch_id is that of the node's log. Calls before_removal, if
 // it is set, for each file that it removes.
-void apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
+// Returns whether it folded any file; more may then have expired.
+bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
                            WallTimeMs now_ms,
                            const std::function<void(const AuditFile&)>& before_removal = {});
 

@@ -291,7 +291,7 @@ void AuditTrail::write_block(const AuditBlock& block) {
   const AuditSpan& span = block.spans[0];
   const std::int64_t age_ms = span.last_time.group_ms - journal_span_.first_time.group_ms;
   if (span.last.epoch != journal_span_.last.epoch || span.get_first() <= journal_span_.last ||
-      journal_record_count_ >= options_.rotation_record_count ||
+      journal_record_count_ >= options_.rotation_record_count || is_journal_damaged_.get() ||
       age_ms > std::min(kMaxRotationAgeMs, options_.retention_ms / 4)) {
     close_journal();
   }
@@ -307,6 +307,7 @@ void AuditTrail::write_block(const AuditBlock& block) {
     check_system_call(fsync(open_file(options_.directory, O_RDONLY).get()), "fsync of the directory");
     journal_span_ = span;
     journal_record_count_ = 0;
+    is_journal_damaged_.set(false);
   }
   std::vector<std::uint8_t> bytes;
   encode_audit_block(block, bytes);
@@ -367,28 +368,43 @@ bool AuditTrail::run_maintenance_pass(const std::stop_token& stop_token) {
     });
   }
   try_operation("maintenance", [&] {
-    store_.run_on_groups([&](const std::vector<GroupFiles>& groups) { maintain_files(groups, limit.epoch); });
+    store_.run_on_groups([&](const std::vector<GroupFiles>& groups) { maintain_files(groups); });
+    apply_retention(limit.epoch, stop_token);
   });
   if (group) try_operation("reserving space", [this] { reserve_.maintain_file(); });
   return is_complete;
 }
 
-// Seals the journals of earlier runs, verifies one sealed file of each group, and applies the retention.
-void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups, Epoch branch_id) {
+// Seals the journals of earlier runs, and verifies one sealed file and one damaged file of each group.
+void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups) {
   std::unique_lock lock(mutex_);
   const std::filesystem::path journal_path = journal_path_;
   lock.unlock();
   for (const GroupFiles& group : groups) {
     for (std::size_t index = 0; index < group.files.size(); ++index) {
       const AuditFile& file = group.files[index];
+      if (file.path == journal_path && (file.defect == FileDefect::kDamaged || file.has_media_error))
+        is_journal_damaged_.set(true);
       if ((!file.is_sealed || index == pass_index_ % group.files.size()) && file.path != journal_path)
         try_operation("checking a file", [&] { repair_audit_file(file.path); });
     }
+    if (const auto paths = list_damaged_files(group.directory); !paths.empty())
+      try_operation("checking a file", [&] { restore_intact_file(paths[pass_index_ % paths.size()]); });
   }
   ++pass_index_;
   if (options_.on_files_listed) options_.on_files_listed(groups);
-  apply_audit_retention(groups, branch_id, options_.retention_ms, options_.clock->get_wall_time_ms(),
-                        options_.on_file_expiring);
+  reserve_.adapt_to_trail(groups.front().files);
+}
+
+void AuditTrail::apply_retention(Epoch branch_id, const std::stop_token& stop_token) {
+  bool has_folded = false;
+  const auto fold_files = [&](const std::vector<GroupFiles>& groups) {
+    has_folded = apply_audit_retention(groups, branch_id, options_.retention_ms,
+                                       options_.clock->get_wall_time_ms(), options_.on_file_expiring);
+  };
+  do {
+    store_.run_on_groups(fold_files);
+  } while (has_folded && !stop_token.stop_requested() && !is_backfill_pending_.get());
 }
 
 // Asks the peers even without a gap: after `ftnat recover` they may hold batches that the log has lost.

@@ -27,7 +27,7 @@ struct AuditOptions {
   std::uint32_t write_timeout_ms =
       10'000;  // After this long in one round of writes, the disk counts as failed.
   std::uint32_t maintenance_interval_ms = 60'000;  // Of backfill, retention and verification, without a gap.
-  // The size of a file that only a stop overwrites, with the records that a full disk has refused.
+  // The least size of a file that only a stop overwrites, with the records that a full disk has refused.
   std::size_t reserve_bytes = std::size_t{16} << 20;
   bool has_threads = true;  // If not, the owner calls write_queue(), run_maintenance_pass() and finish().
   // For the export; either may be empty. Each maintenance pass reports all files, and then each that
@@ -83,7 +83,8 @@ class AuditTrail final : public AuditSink {
   void close_journal();
   void write_into_reserve();
   void run_maintenance(const std::stop_token& stop_token);
-  void maintain_files(const std::vector<GroupFiles>& groups, Epoch branch_id);
+  void maintain_files(const std::vector<GroupFiles>& groups);
+  void apply_retention(Epoch branch_id, const std::stop_token& stop_token);
   bool backfill_from_peers(BackfillOptions options);
 
   const AuditOptions options_;
@@ -120,6 +121,7 @@ class AuditTrail final : public AuditSink {
   AuditSpan journal_span_;
   std::size_t journal_record_count_ = 0;
   Relaxed<bool> has_write_error_;
+  Relaxed<bool> is_journal_damaged_;     // The maintenance sets it: readers would not see any further block.
   Relaxed<MonotonicNs> round_start_ns_;  // 0 between rounds.
 
   std::size_t pass_index_ = 0;  // Owned by the maintenance thread.

@@ -34,6 +34,10 @@ const std::map<std::string, int, std::less<>> kZoneOffsets = {
 // RFC 5322 section 4.3 defines these, but `date` also prints them in the Philippines and in Cuba. It defines
 // CST too, which mail from China carries nevertheless.
 const std::map<std::string, int, std::less<>> kMailZoneOffsets = {{"pst", -480}, {"cdt", -300}};
+// Every meaning, in minutes, of the common abbreviations that have several.
+const std::map<std::string, std::set<int>, std::less<>> kAmbiguousZoneOffsets = {
+    {"pst", {-480, 300, 480}}, {"cst", {-360, -300, 480, 570}}, {"cdt", {-300, -240}},
+    {"bst", {60, 360, 660}},   {"ist", {60, 120, 330}},         {"ast", {-240, 180}}};
 
 // A date's pattern after its separators have become spaces, and each way to read it.
 struct DateLayout {
@@ -161,6 +165,10 @@ minutes parse_zone(const std::string& text, bool is_mail_date) {
     if ((kZoneOffsets.contains(name) || is_match(name, R"((?:(?:utc?|gmt) ?)?[+-][\d:]+)")) &&
         parse_zone(name, false) != minutes(offset))
       throw InputError("the offset from UTC contradicts the zone's abbreviation");
+    if (const auto zone = kAmbiguousZoneOffsets.find(name);
+        zone != kAmbiguousZoneOffsets.end() && !zone->second.contains(offset))
+      throw InputError(
+          "the offset from UTC contradicts the zone's abbreviation, or it may be a range of times");
     return minutes(offset);
   }
   const std::string name = replace_all(text, R"(^\((.*)\)$|^(z)\[[^\]]*\]$)", "$1$2");
