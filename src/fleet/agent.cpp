@@ -12,6 +12,7 @@
 #include "fleet/desired_state.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_runner.h"
+#include "fleet/shard_catalog.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -214,6 +215,8 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
     session.run_step(report.get());
     instructions.set(session.get_instructions());
   });
+  const std::jthread catalog_thread =
+      start_shard_catalog(local_fleet, directory, [&] { return instructions.get().is_current; });
   while (!wait_for_stop_signal(local.poll_interval_ms / 2)) {
     const Instructions current = instructions.get();
     if (current.has_members_of_other_fleet) {
