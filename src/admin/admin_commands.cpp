@@ -46,8 +46,11 @@ bool apply_settings(NodeControl& node, const nat::NatSettings& settings,
   if (!node.get_member_status().is_serving) return false;
   // An earlier reload that timed out may have installed these settings without a commit.
   const auto policy = read_committed_policy(node);
-  if (policy->get_settings() != settings || (version && *version != policy->get_data().version))
+  if (policy->get_settings() != settings || (version && *version != policy->get_data().version)) {
     primary::wait_for_change(node.get_operator_task().change_settings(settings, version));
+  } else {
+    primary::wait_for_change(node.get_operator_task().confirm_change(policy->get_batch()));
+  }
   return true;
 }
 

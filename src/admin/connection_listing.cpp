@@ -33,7 +33,8 @@ std::vector<nat::Connection> find_ended_connections(const NodeControl& node,
   return ended;
 }
 
-void end_connections(NodeControl& node, const std::vector<nat::Connection>& connections,
+// Returns whether the termination is durable.
+bool end_connections(NodeControl& node, const std::vector<nat::Connection>& connections,
                      const AdminLineSink& write_line) {
   std::vector<packet::FlowKey> keys;
   keys.reserve(connections.size());
@@ -45,7 +46,10 @@ void end_connections(NodeControl& node, const std::vector<nat::Connection>& conn
     std::this_thread::sleep_for(std::chrono::nanoseconds(ForwardingLimits().read_lease_ns.get_value()));
     write_connections(find_ended_connections(node, connections), node.get_group_time(), write_line);
     throw;
+  } catch (const primary::NotDurableError&) {
+    return false;  // The caller must still end the remaining connections.
   }
+  return true;
 }
 
 }  // namespace
@@ -58,6 +62,8 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   std::uint64_t count = 0;
   std::optional<replica::StateIdentity> first_identity;
   std::vector<nat::Connection> connections;
+  std::shared_future<void> confirmation;
+  bool is_durable = true;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit;) {
     QueryResult<std::vector<nat::Connection>> found;
     GroupTimeMs now_ms = 0;
@@ -76,10 +82,17 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
     connections.insert(connections.end(), found.value.begin(), found.value.end());
     if (should_end && slot < end_slot && count < limit && connections.size() < kConnectionsPerTermination)
       continue;
-    if (should_end && !connections.empty()) end_connections(node, connections, write_line);
+    // An earlier command may have ended connections that match, and failed before that was durable.
+    if (should_end)
+      confirmation = node.get_operator_task().confirm_change(node.get_member_status().committed_batch);
+    if (should_end && !connections.empty()) is_durable = end_connections(node, connections, write_line);
     write_connections(std::exchange(connections, {}), now_ms, write_line);
   }
-  if (should_end) log_info("the operator ended {} connections", count);
+  if (should_end) {
+    log_info("the operator ended {} connections", count);
+    if (!is_durable) throw primary::NotDurableError();
+    if (confirmation.valid()) primary::wait_for_change(confirmation);
+  }
   return {{"count", count}};
 }
 

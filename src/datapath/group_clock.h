@@ -1,7 +1,9 @@
-// The time by which the primary judges packets and stamps batches. Each epoch continues it from the last
-// batch of the log, so it never steps back and does not count an outage.
+// The time by which the primary judges packets and stamps batches. It never steps back, and does not count an
+// outage: each epoch continues it from the last batch of the log, and within an epoch it stops at a limit
+// that only commits extend.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/types.h"
@@ -12,18 +14,42 @@ namespace ftnat::datapath {
 // worker reads it for every burst.
 class alignas(kCacheLineBytes) GroupClock {
  public:
-  [[nodiscard]] MonotonicNs get_time_ns(MonotonicNs now_ns) const { return now_ns + offset_ns_; }
+  [[nodiscard]] MonotonicNs get_time_ns(MonotonicNs now_ns) const {
+    // In the reverse order of extend_limit()'s stores.
+    const MonotonicNs limit_ns = limit_ns_;
+    const MonotonicNs time_ns = std::min(now_ns + offset_ns_.load(), limit_ns);
+    return std::max(time_ns, resume_time_ns_.load());
+  }
   [[nodiscard]] GroupTimeMs get_time(MonotonicNs now_ns) const {
     return GroupTimeMs{convert_to_whole_ms(get_time_ns(now_ns))};
   }
-  // Makes get_time(now_ns) the millisecond after last_time_ms. No worker is writing.
+  // Makes get_time(now_ns) the millisecond after last_time_ms. It stays there until extend_limit(). No worker
+  // is writing.
   void continue_after(GroupTimeMs last_time_ms, MonotonicNs now_ns) {
-    offset_ns_ = convert_ms_to_ns(last_time_ms.get_value() + 1) - now_ns;
+    const MonotonicNs time_ns = convert_ms_to_ns(last_time_ms.get_value() + 1);
+    resume_at(time_ns, now_ns);
+    limit_ns_ = time_ns;
+  }
+  // Lets the clock run for duration_ns from now_ns, or up to an eighth longer, so that the workers seldom
+  // lose the cache line. A stopped clock resumes where it stopped.
+  void extend_limit(MonotonicNs now_ns, MonotonicNs duration_ns) {
+    const MonotonicNs time_ns = get_time_ns(now_ns);
+    if (time_ns + duration_ns <= limit_ns_.load()) return;
+    if (time_ns == limit_ns_.load()) resume_at(time_ns, now_ns);
+    limit_ns_ = time_ns + duration_ns + duration_ns / 8;
   }
 
  private:
-  // Sequentially consistent: a worker that sees an epoch sees its offset.
+  void resume_at(MonotonicNs time_ns, MonotonicNs now_ns) {
+    resume_time_ns_ = time_ns;
+    offset_ns_ = time_ns - now_ns;
+  }
+
+  // Sequentially consistent: a worker that sees an epoch or a limit sees its offset.
   std::atomic<MonotonicNs> offset_ns_{0};
+  std::atomic<MonotonicNs> limit_ns_{MonotonicNs{INT64_MAX}};
+  // The least result, since a descheduled worker's now_ns may precede the offset.
+  std::atomic<MonotonicNs> resume_time_ns_{0};
 };
 
 }  // namespace ftnat::datapath

@@ -23,30 +23,18 @@ BatchIndex DurabilityTracker::get_synced_batch(NodeIndex node) const {
   return is_same_log ? heartbeat.synced_batch : 0;
 }
 
-// A peer that alone is silent has failed. If both are, this node may have paused, and nothing commits anyway.
-bool DurabilityTracker::is_disk_current(NodeIndex node) const {
-  if (disk_lags_[node].is_lagging()) return false;
-  if (node == context_.self) return true;
-  const NodeIndex other_peer = kGroupSize - context_.self - node;  // The three indexes add up to kGroupSize.
-  return context_.options.is_replicated &&
-         (membership_.is_live_member(node) || !membership_.is_live_member(other_peer));
-}
-
 void DurabilityTracker::advance() {
   const BatchIndex committed_batch = context_.committed_batch;
   std::array<BatchIndex, kGroupSize> synced_batches{};
-  std::size_t current_count = 0;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     synced_batches[node] = get_synced_batch(node);
     // A disk that lags is current again only well within the timeout.
     const MonotonicNs timeout_ns = convert_ms_to_ns(context_.options.disk_sync_interval_ms) +
                                    kDiskTimeoutNs / (disk_lags_[node].is_lagging() ? 2 : 1);
     disk_lags_[node].update_lag(synced_batches[node], committed_batch, context_.running_ns, timeout_ns);
-    current_count += is_disk_current(node) ? 1 : 0;
   }
   std::ranges::sort(synced_batches, std::greater());
-  const BatchIndex stored_batch =
-      current_count == 0 ? committed_batch : synced_batches[std::min(current_count, kRequiredDiskCount) - 1];
+  const BatchIndex stored_batch = synced_batches[context_.options.is_replicated ? kRequiredDiskCount - 1 : 0];
   const BatchIndex batch = std::min(std::max(durable_batch_, stored_batch), committed_batch);
   const BatchIndex newest_batch =
       std::min(std::max(newest_synced_batch_, synced_batches[0]), committed_batch);

@@ -65,7 +65,7 @@ class StateHost {
   [[nodiscard]] virtual BatchIndex get_applied_batch() const = 0;
   // The last batch of the current log that this node would load after a power loss. 0 while its disk fails.
   [[nodiscard]] virtual BatchIndex get_synced_batch() const = 0;
-  // The current log is on two nodes' disks up to `batch`, or on as many as work. Called in every role.
+  // The current log is on two nodes' disks up to `batch`. Called in every role.
   // `batch` is committed, and falls only after fetch_state().
   // newest_synced_batch is committed too, and is on at least one disk.
   virtual void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) = 0;

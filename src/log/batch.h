@@ -28,6 +28,8 @@ enum class BatchKind : std::uint8_t {
 struct BatchHeader {
   // The first batch after a recovery: batches that were committed may be missing before it.
   static constexpr std::uint64_t kFollowsRecovery = 1;
+  // The group clock has stood still since the previous batch of the same epoch.
+  static constexpr std::uint64_t kFollowsOutage = 0x80;
   static constexpr unsigned kBranchIdShift = 8;
 
   std::uint64_t checksum = 0;    // XXH3 of the rest of the batch.
@@ -41,6 +43,7 @@ struct BatchHeader {
   std::uint64_t flags = 0;  // The bits from kBranchIdShift on are the branch ID.
 
   [[nodiscard]] bool follows_recovery() const { return (flags & kFollowsRecovery) != 0; }
+  [[nodiscard]] bool follows_outage() const { return (flags & kFollowsOutage) != 0; }
   // A branch is a part of the log in which a committed batch's index identifies it. A recovery or a start
   // from disk begins a new one, since either may resume before batches that were committed. 0 before release
   // 0.3.0.

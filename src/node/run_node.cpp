@@ -40,8 +40,8 @@ AddressSet collect_pool_addresses(const Node& node) {
   return pool;
 }
 
-// Logs changes of role and protection until a stop signal.
-void supervise_node(Node& node) {
+// Logs changes of role and protection until a stop signal, and repeats open_admin_socket().
+void supervise_node(Node& node, const std::function<void()>& open_admin_socket) {
   std::string last_description;
   std::uint32_t prefaulted_count = 0;
   while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
@@ -61,6 +61,7 @@ void supervise_node(Node& node) {
       node.get_port().set_mtus({settings.inside_mtu, settings.outside_mtu});
     }
     prefault_added_addresses(node, prefaulted_count);
+    open_admin_socket();
   }
 }
 
@@ -81,10 +82,22 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
     // unused. Requests wait for the join, and fail if the task is destroyed first.
     std::packaged_task<void()> join_group([&] { node.join_group(options.bootstrap); });
     const std::shared_future<void> join_result = join_group.get_future();
-    admin.emplace(config.nodes[self].admin_socket, [&commands, join_result](const auto&... arguments) {
-      join_result.get();
-      return commands.handle_request(arguments...);
-    });
+    // By default the socket is in the data directory, and an unwritable disk must not keep the node down.
+    bool has_socket_error = false;
+    const auto open_admin_socket = [&] {
+      if (admin) return;
+      try {
+        admin.emplace(config.nodes[self].admin_socket, [&commands, join_result](const auto&... arguments) {
+          join_result.get();
+          return commands.handle_request(arguments...);
+        });
+      } catch (const std::system_error& error) {
+        if (std::exchange(has_socket_error, true)) return;
+        if (!recovery::is_unwritable_disk_error(error)) throw;
+        log_error("{}; the node runs without its admin socket until the disk is writable", error.what());
+      }
+    };
+    open_admin_socket();
     if (const std::string& address = config.nodes[self].metrics_address; !address.empty()) {
       metrics.emplace(address, [&commands, join_result] {
         join_result.get();
@@ -93,7 +106,7 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
     }
     join_group();
     join_result.get();
-    supervise_node(node);
+    supervise_node(node, open_admin_socket);
   } catch (const std::runtime_error&) {
     node.stop();
     throw;

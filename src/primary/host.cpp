@@ -61,6 +61,7 @@ bool Host::fetch_state(NodeIndex primary, LogPosition position) {
 }
 
 void Host::set_committed_batch(BatchIndex batch) {
+  writer_.record_commit();
   emit_controller_.set_committed_batch(batch);
   emit_controller_.release_batches(get_applied_batch());
   relay_.read_answers(batch);

@@ -33,6 +33,9 @@ class LogWriter {
   // Until this call, a truncation may replace the epoch by the rest of an earlier primary's reload, whose
   // replay needs the staged rules unchanged.
   void mark_epoch_committed();
+  // The commit index has advanced. Without a commit, no packet can refresh a connection and the leases end,
+  // so the group clock runs for only about one read lease after each call.
+  void record_commit();
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
   // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated,
@@ -67,6 +70,8 @@ class LogWriter {
   [[nodiscard]] bool is_epoch_open(Epoch epoch) const { return epoch != 0 && open_epoch_ == epoch; }
   // Whether position.epoch is open and its log is committed up to position.batch.
   [[nodiscard]] bool is_committed(LogPosition position) const;
+  // The last batch that a recovery on any two nodes would find.
+  [[nodiscard]] BatchIndex get_durable_batch() const { return permission_.get_durable_batch(); }
 
  private:
   void begin_epoch(MonotonicNs now_ns);
@@ -78,6 +83,8 @@ class LogWriter {
   log::Sequencer& sequencer_ GUARDED_BY(seal_mutex_);
   group::PeerNetwork& network_;  // To wake the link task.
   const Clock& clock_;
+  const datapath::EmitPermission& permission_;
+  const MonotonicNs read_lease_ns_;
   log::BatchLog& log_;
   transfer::LogFollower& follower_;
   datapath::GroupClock& group_clock_;
@@ -101,6 +108,7 @@ class LogWriter {
   BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
   recovery::StatePosition end_ GUARDED_BY(seal_mutex_);
   MonotonicNs last_batch_ns_ GUARDED_BY(seal_mutex_) = 0;
+  MonotonicNs last_clock_offset_ns_ GUARDED_BY(seal_mutex_) = 0;  // Of the group clock, at the last batch.
   std::atomic<bool> needs_batch_{false};  // Even an empty one. Written under seal_mutex_.
 };
 

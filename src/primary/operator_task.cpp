@@ -10,6 +10,16 @@ namespace {
 
 constexpr MonotonicNs kRetirementIntervalNs = kSecondNs;
 constexpr MonotonicNs kNoStepNs{INT64_MAX};
+// A change waits for the disks while the durable batch advances, but for less than a client does.
+constexpr MonotonicNs kDiskStallTimeoutNs = 8 * kSecondNs;
+constexpr MonotonicNs kDurabilityTimeoutNs = 60 * kSecondNs;
+constexpr MonotonicNs kDurabilityPollIntervalNs = 2 * kMillisecondNs;
+
+class Confirmation final : public OperatorChange {
+ public:
+  Confirmation(LogWriter& writer, BatchIndex batch) : OperatorChange(writer) { last_batch_ = batch; }
+  std::optional<MonotonicNs> step(MonotonicNs /*now_ns*/) override { return std::nullopt; }
+};
 
 }  // namespace
 
@@ -24,6 +34,10 @@ std::future<void> OperatorTask::terminate_connections(std::vector<packet::FlowKe
   return submit_request([this, keys = std::move(keys)]() mutable {
     return std::make_unique<ConnectionTermination>(writer_, std::move(keys));
   });
+}
+
+std::future<void> OperatorTask::confirm_change(BatchIndex batch) {
+  return submit_request([this, batch] { return std::make_unique<Confirmation>(writer_, batch); });
 }
 
 std::future<void> OperatorTask::submit_request(ChangeFactory create_change) {
@@ -66,17 +80,33 @@ MonotonicNs OperatorTask::poll_commits(MonotonicNs now_ns) {
       // now_ns precedes this step, so it may precede a commit that this step sees.
       if (commit.is_committed && !commit.visible_ns) commit.visible_ns = now_ns + limits_.read_lease_ns;
       commit.is_committed = commit.is_committed || commit.wait.poll_commit(history_, now_ns);
+      MonotonicNs poll_ns = commit.visible_ns.value_or(now_ns + kCommitPollIntervalNs);
       if (commit.visible_ns && now_ns >= *commit.visible_ns) {
-        commit.result.set_value();
-        continue;
+        if (poll_durability(commit, *commit.visible_ns, now_ns)) {
+          commit.result.set_value();
+          continue;
+        }
+        poll_ns = now_ns + kDurabilityPollIntervalNs;
       }
-      next_step_ns = std::min(next_step_ns, commit.visible_ns.value_or(now_ns + kCommitPollIntervalNs));
+      next_step_ns = std::min(next_step_ns, poll_ns);
       pending_commits_.push_back(std::move(commit));
     } catch (const std::runtime_error&) {
       commit.result.set_exception(std::current_exception());
     }
   }
   return next_step_ns;
+}
+
+bool OperatorTask::poll_durability(const PendingCommit& commit, MonotonicNs visible_ns, MonotonicNs now_ns) {
+  const BatchIndex durable_batch = writer_.get_durable_batch();
+  // Second: a durable batch that it confirms is of the change's log.
+  if (state_.get_identity().log_id != commit.log_id)
+    throw NotPrimaryError("the primary changed; the change was committed, but may not be durable");
+  if (durable_batch >= commit.batch) return true;
+  if (std::exchange(awaited_durable_batch_, durable_batch) != durable_batch) disk_progress_ns_ = now_ns;
+  if (now_ns - disk_progress_ns_ >= kDiskStallTimeoutNs || now_ns - visible_ns >= kDurabilityTimeoutNs)
+    throw NotDurableError();
+  return false;
 }
 
 MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
@@ -90,7 +120,8 @@ MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
   try {
     if (!change) change = create_change();
     if (const auto next_step_ns = change->step(now_ns)) return *next_step_ns;
-    pending_commits_.push_back({CommitWait(change->get_last_position()), std::move(result)});
+    pending_commits_.push_back({CommitWait(change->get_last_position()), std::move(result),
+                                change->get_last_position().batch, state_.get_identity().log_id});
   } catch (const std::exception&) {
     result.set_exception(std::current_exception());
   }
@@ -104,6 +135,8 @@ void wait_for_change(const std::shared_future<void>& result) try {
   throw InputError(error.what());
 } catch (const NotPrimaryError& error) {
   throw NotPrimaryError(error.what());
+} catch (const NotDurableError&) {
+  throw NotDurableError();
 } catch (const std::exception& error) {
   throw std::runtime_error(error.what());
 }

@@ -1,6 +1,7 @@
 // The task that applies the operator's changes on the primary, one at a time in the order of submission, and
-// reports when each is visible: one read lease after its commit, when no node can emit without it. It also
-// retires the external addresses that have drained.
+// reports when each is visible and durable. A change is visible one read lease after its commit, when no node
+// can emit without it, and durable once two disks have it. The task also retires the external addresses that
+// have drained.
 #pragma once
 
 #include <deque>
@@ -9,6 +10,15 @@
 #include "primary/operator_change.h"
 
 namespace ftnat::primary {
+
+// A change is visible, but too few disks work to make it durable.
+class NotDurableError : public std::runtime_error {
+ public:
+  NotDurableError()
+      : std::runtime_error(
+            "the change is in force, but not durable: too few disks have synced it, so a power loss on all "
+            "nodes would undo it; see `ftnat status`, and repeat the command to check again") {}
+};
 
 class OperatorTask final : public Task {
  public:
@@ -22,14 +32,17 @@ class OperatorTask final : public Task {
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
-  // Any thread may submit a request. Its future becomes ready once the change is visible. It holds a
-  // NotPrimaryError if the change needs another node, and another std::runtime_error if nothing commits.
-  // Changes the policy, all or nothing. The error is an InputError on a conflict with the state, or if
-  // `version` is below the policy's.
+  // Any thread may submit a request. Its future becomes ready once the change is visible and durable. It
+  // holds a NotPrimaryError if the change needs another node, a NotDurableError, or another
+  // std::runtime_error if nothing commits. Changes the policy, all or nothing. The error is an InputError on
+  // a conflict with the state, or if `version` is below the policy's.
   std::future<void> change_settings(nat::NatSettings settings,
                                     std::optional<nat::SettingsVersion> version = {});
   // Ends the live connections with these outbound keys.
   std::future<void> terminate_connections(std::vector<packet::FlowKey> keys);
+  // Changes nothing, and waits as for a change in `batch`. For a command that finds its change made already,
+  // since the command that made it may have failed.
+  std::future<void> confirm_change(BatchIndex batch);
 
  private:
   using ChangeFactory = std::function<std::unique_ptr<OperatorChange>()>;
@@ -41,11 +54,15 @@ class OperatorTask final : public Task {
   struct PendingCommit {
     CommitWait wait;
     std::promise<void> result;
+    BatchIndex batch = 0;
+    std::uint64_t log_id = 0;
     std::optional<MonotonicNs> visible_ns;  // Set in the step after the one that saw the commit.
     bool is_committed = false;
   };
 
   std::future<void> submit_request(ChangeFactory create_change);
+  // For a visible change. Returns whether it is durable, and throws if the wait has failed.
+  bool poll_durability(const PendingCommit& commit, MonotonicNs visible_ns, MonotonicNs now_ns);
   // These return the time of the next step that they need.
   MonotonicNs retire_drained_addresses(MonotonicNs now_ns);
   MonotonicNs poll_commits(MonotonicNs now_ns);
@@ -64,6 +81,9 @@ class OperatorTask final : public Task {
   std::vector<PendingCommit> pending_commits_;
   std::future<void> retirement_;  // Valid while a retirement is pending.
   MonotonicNs next_retirement_ns_ = 0;
+  // The durable batch that a waiting change saw last, and when one saw it first.
+  std::optional<BatchIndex> awaited_durable_batch_;
+  MonotonicNs disk_progress_ns_ = 0;
 };
 
 // Like result.get(), but throws a copy of the error. ThreadSanitizer cannot see the reference count of an

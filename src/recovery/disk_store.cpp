@@ -59,6 +59,7 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   chain_log_id_ = result.log_id;
   chain_end_ = result.last_snapshot;
   synced_batch_ = result.end.position.batch;
+  has_snapshot_ = result.end.position.batch != 0;
   return result.end;
 }
 
@@ -134,15 +135,6 @@ void DiskStore::probe_disk() {
   abandon_snapshot();
 }
 
-void DiskStore::remove_log() {
-  auto lock = acquire_lock();
-  log_file_.reset();
-  log_range_ = {};
-  synced_batch_ = chain_end_.position.batch;
-  update_synced_batch();
-  remove_files_if(lock, [](const StoredFile& file) { return file.is_log; });
-}
-
 BatchIndex DiskStore::get_snapshot_base(std::uint64_t log_id, std::uint64_t slot_layout_id) const {
   const bool extends_chain = can_extend_chain_ && log_id == chain_log_id_ &&
                              slot_layout_id == chain_end_.slot_layout_id && increment_bytes_ < full_bytes_ &&
@@ -207,7 +199,9 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   chain_log_id_ = log_id;
   update_synced_batch();
   chain_end_ = info;
+  has_snapshot_ = true;
   if (is_full) full_bytes_ = snapshot_bytes_;
+  largest_snapshot_bytes_ = std::max(is_full ? 0 : largest_snapshot_bytes_, snapshot_bytes_);
   increment_bytes_ = is_full ? 0 : increment_bytes_ + snapshot_bytes_;
   increment_count_ = is_full ? 0 : increment_count_ + 1;
   sync_log_file();
@@ -238,7 +232,13 @@ void DiskStore::save_clean_stop(Bytes contents) { write_chunk_file(files_, kClea
 std::vector<std::uint8_t> DiskStore::take_clean_stop() {
   if (std::ranges::count(files_.list_files(), kCleanStopName) == 0) return {};
   std::vector<std::uint8_t> contents = read_chunk_file(files_, kCleanStopName);
-  files_.remove_files(std::array{std::string(kCleanStopName)});
+  try {
+    files_.remove_files(std::array{std::string(kCleanStopName)});
+  } catch (const std::system_error& error) {
+    // A later start would find the file again, so it must not admit this one.
+    log_warning("starting as after a crash: {}", error.what());
+    return {};
+  }
   return contents;
 }
 

@@ -29,23 +29,25 @@ class DiskStore {
   void sync_log();
 
   // These queries take no lock, so they do not wait for the disk.
-  // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only with remove_log(),
-  // or when a snapshot finds that files have disappeared.
+  // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only when a snapshot
+  // finds that files have disappeared.
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const;
+  // Whether load() would find a state.
+  [[nodiscard]] bool has_snapshot() const { return has_snapshot_; }
   // Whether the log that was last written cannot be replayed until there is a newer snapshot.
   [[nodiscard]] bool has_log_gap() const { return get_gap_end_batch() != 0; }
   // The earliest cut of such a snapshot, or 0.
   [[nodiscard]] BatchIndex get_gap_end_batch() const { return gap_end_batch_; }
 
-  // Frees the space of the log, when the disk is too full for the snapshot that would supersede it.
-  void remove_log();
   // See FileSystem::reserve_space.
-  void reserve_space(std::size_t size_bytes) { files_.reserve_space(size_bytes); }
+  ReserveStatus reserve_space(std::uint64_t size_bytes) { return files_.reserve_space(size_bytes); }
   // Throws unless a file can be written and synced. Abandons any unfinished snapshot.
   void probe_disk();
 
   // The cut on which the next snapshot of this slot layout ID should build, or 0 for a full snapshot.
   [[nodiscard]] BatchIndex get_snapshot_base(std::uint64_t log_id, std::uint64_t slot_layout_id) const;
+  // The size of the largest snapshot that this process has written since its last full one, that included.
+  [[nodiscard]] std::uint64_t get_largest_snapshot_bytes() const { return largest_snapshot_bytes_; }
   // Abandons any unfinished snapshot.
   void begin_snapshot();
   void append_snapshot_chunk(Bytes chunk);
@@ -54,7 +56,8 @@ class DiskStore {
   void abandon_snapshot();
 
   void save_clean_stop(Bytes contents);
-  // Returns what save_clean_stop() stored, or nothing if it is corrupt or unreadable, and removes it durably.
+  // Removes what save_clean_stop() stored, durably, and returns it. Empty if it is corrupt or unreadable, or
+  // if it cannot be removed.
   std::vector<std::uint8_t> take_clean_stop();
   // The contents are those of audit::AuditCursor. They are empty if the file is missing or corrupt.
   void save_audit_cursor(Bytes contents);
@@ -97,6 +100,7 @@ class DiskStore {
   std::atomic<std::uint64_t> chain_log_id_{0};  // Of the snapshots that load() would use; 0 while it changes.
   std::atomic<BatchIndex> synced_batch_{0};
   std::atomic<BatchIndex> gap_end_batch_{0};
+  std::atomic<bool> has_snapshot_{false};
 
   // Owned by the thread that writes snapshots.
   std::unique_ptr<OutputFile> snapshot_file_;
@@ -105,6 +109,7 @@ class DiskStore {
   SnapshotInfo chain_end_;
   bool can_extend_chain_ = false;  // This process wrote the chain, and knows its last file.
   std::uint64_t full_bytes_ = 0;
+  std::uint64_t largest_snapshot_bytes_ = 0;
   std::uint64_t increment_bytes_ = 0;
   std::size_t increment_count_ = 0;
 };

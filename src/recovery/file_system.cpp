@@ -6,13 +6,13 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "recovery/space_reserve.h"
 
 namespace ftnat::recovery {
 namespace {
 
 constexpr off_t kWritebackBytes = off_t{1} << 20;
 constexpr off_t kTruncationBytes = off_t{32} << 20;
-constexpr const char* kReserveName = "reserve";
 
 void sync_directory(const std::filesystem::path& directory) {
   check_system_call(fsync(open_file(directory, O_RDONLY | O_DIRECTORY).get()),
@@ -27,27 +27,45 @@ void create_private_directory(const std::filesystem::path& directory) {
 
 // A sync of the log waits for the journal transaction that frees a file's blocks, so a large file is freed in
 // several.
-void free_unlinked_file(const FileDescriptor& file, const std::filesystem::path& directory) {
+void free_unlinked_file(FileDescriptor file, const std::filesystem::path& directory, SpaceReserve& reserve) {
+  if (!file.is_open()) return;
   struct stat status {};
   check_system_call(fstat(file.get(), &status), "fstat of a removed file");
-  // A backup may have a hard link to it.
-  if (status.st_nlink != 0 || status.st_size <= kTruncationBytes) return;
-  sync_directory(directory);  // Or a power loss could bring the file back truncated.
-  for (off_t size_bytes = status.st_size - kTruncationBytes; size_bytes > 0; size_bytes -= kTruncationBytes) {
+  if (status.st_nlink != 0) return;  // A backup has a hard link to it.
+  // Or a power loss could bring the file back truncated.
+  if (status.st_size > kTruncationBytes) sync_directory(directory);
+  off_t size_bytes = status.st_size;
+  while (size_bytes > kTruncationBytes) {
+    size_bytes -= kTruncationBytes;
     check_system_call(ftruncate(file.get(), size_bytes), "truncation of a removed file");
+    reserve.reclaim_space(kTruncationBytes);
     check_system_call(fdatasync(file.get()), "fdatasync of a removed file");
   }
+  file = {};
+  reserve.reclaim_space(size_bytes + status.st_blksize);
+}
+
+// Not open if the file is missing or read-only. Its removal then frees it at once.
+FileDescriptor open_for_removal(const std::filesystem::path& path) {
+  return FileDescriptor(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
 }
 
 // Writes back as it goes, with at most two ranges in flight, since a sync of the log queues behind whatever a
 // snapshot has submitted (journal/disk-writers.md). Written pages are dropped from the page cache.
 class PosixFile : public OutputFile {
  public:
-  explicit PosixFile(std::filesystem::path path)
-      : path_(std::move(path)), file_(open_file(path_, O_WRONLY | O_CREAT | O_TRUNC, 0600)) {}
+  PosixFile(std::filesystem::path path, SpaceReserve& reserve) : path_(std::move(path)), reserve_(reserve) {
+    reserve_.run_allocation(0, [this] { file_ = open_file(path_, O_WRONLY | O_CREAT | O_TRUNC, 0600); });
+  }
 
   void append(Bytes bytes) override {
-    write_all(file_, bytes, path_);
+    bool is_retry = false;
+    reserve_.run_allocation(bytes.size(), [&] {
+      // The attempt that failed may have written a part.
+      if (std::exchange(is_retry, true))
+        check_system_call(lseek(file_.get(), size_bytes_, SEEK_SET), "lseek in " + path_.string());
+      write_all(file_, bytes, path_);
+    });
     size_bytes_ += static_cast<off_t>(bytes.size());
     if (size_bytes_ - submitted_bytes_ < kWritebackBytes) return;
     const off_t earlier_bytes = std::exchange(submitted_bytes_, size_bytes_);
@@ -67,6 +85,7 @@ class PosixFile : public OutputFile {
   }
 
   std::filesystem::path path_;
+  SpaceReserve& reserve_;
   FileDescriptor file_;
   off_t size_bytes_ = 0;
   off_t submitted_bytes_ = 0;
@@ -78,6 +97,7 @@ class PosixFileSystem : public FileSystem {
 
   std::vector<std::string> list_files() override {
     std::vector<std::string> names;
+    if (!std::filesystem::exists(directory_)) return names;
     for (const auto& entry : std::filesystem::directory_iterator(directory_))
       names.push_back(entry.path().filename());
     return names;
@@ -97,41 +117,44 @@ class PosixFileSystem : public FileSystem {
   }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
     create_private_directory(directory_);  // The disk may have been replaced.
-    auto file = std::make_unique<PosixFile>(directory_ / name);
+    auto file = std::make_unique<PosixFile>(directory_ / name, reserve_);
     sync_directory(directory_);
     return file;
   }
   void rename_file(const std::string& name, const std::string& new_name) override {
-    std::filesystem::rename(directory_ / name, directory_ / new_name);
+    FileDescriptor replaced_file = open_for_removal(directory_ / new_name);
+    reserve_.run_allocation(0, [&] { std::filesystem::rename(directory_ / name, directory_ / new_name); });
+    free_unlinked_file(std::move(replaced_file), directory_, reserve_);
     sync_directory(directory_);
   }
   void remove_files(std::span<const std::string> names) override {
     for (const std::string& name : names) {
-      // Not open if the file is missing or read-only, and then freed at once.
-      const FileDescriptor file(open((directory_ / name).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+      FileDescriptor file = open_for_removal(directory_ / name);
       std::filesystem::remove(directory_ / name);
-      if (file.is_open()) free_unlinked_file(file, directory_);
+      free_unlinked_file(std::move(file), directory_, reserve_);
     }
     sync_directory(directory_);
   }
-  void reserve_space(std::size_t size_bytes) override {
-    const std::filesystem::path path = directory_ / kReserveName;
-    if (size_bytes == 0) return remove_files(std::array{std::string(kReserveName)});
-    size_bytes = std::min<std::uintmax_t>(size_bytes, std::filesystem::space(directory_).available / 4);
-    if (size_bytes == 0) return;
-    errno =
-        posix_fallocate(open_file(path, O_WRONLY | O_CREAT, 0600).get(), 0, static_cast<off_t>(size_bytes));
-    if (errno != 0) check_system_call(-1, "cannot allocate " + path.string());
-  }
+  ReserveStatus reserve_space(std::uint64_t size_bytes) override { return reserve_.update_size(size_bytes); }
 
  private:
   std::filesystem::path directory_;
+  SpaceReserve reserve_{directory_};
 };
 
 }  // namespace
 
+bool is_unwritable_disk_error(const std::system_error& error) {
+  const int number = error.code().value();
+  return number == EROFS || number == ENOSPC || number == EDQUOT || number == EIO;
+}
+
 std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory) {
-  create_private_directory(directory);
+  try {
+    create_private_directory(directory);
+  } catch (const std::system_error& error) {
+    if (!is_unwritable_disk_error(error)) throw;
+  }
   return std::make_unique<PosixFileSystem>(directory);
 }
 

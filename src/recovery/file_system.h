@@ -18,6 +18,11 @@ class OutputFile {
   virtual void sync() = 0;
 };
 
+struct ReserveStatus {
+  std::uint64_t size_bytes = 0;
+  bool is_disk_full = false;  // Until the disk has room to restore the reserve.
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -28,12 +33,17 @@ class FileSystem {
   virtual std::unique_ptr<OutputFile> create_file(const std::string& name) = 0;
   virtual void rename_file(const std::string& name, const std::string& new_name) = 0;
   virtual void remove_files(std::span<const std::string> names) = 0;
-  // Keeps up to size_bytes of the disk allocated, less if it is nearly full; 0 frees them. A disk that cannot
-  // fill up needs none.
-  virtual void reserve_space(std::size_t /*size_bytes*/) {}
+  // Keeps up to size_bytes of the disk allocated, less if it is nearly full. On a full disk, writes take
+  // their space from this reserve, and removed files return theirs. A disk that cannot fill up needs none. It
+  // reports no error.
+  virtual ReserveStatus reserve_space(std::uint64_t /*size_bytes*/) { return {}; }
 };
 
-// Creates `directory`, readable only by its owner, if it is missing.
+// Whether `error` comes from a disk that is read-only, full or failing, and not from the configuration.
+bool is_unwritable_disk_error(const std::system_error& error);
+
+// Creates `directory`, readable only by its owner, if it is missing. On an unwritable disk, the first write
+// that succeeds does.
 std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory);
 
 }  // namespace ftnat::recovery

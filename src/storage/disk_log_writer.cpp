@@ -45,6 +45,7 @@ MonotonicNs DiskLogWriter::step(MonotonicNs now_ns) {
   write_start_ns_.set(now_ns);
   try {
     store_.append_log(log_id, written_bytes_, last_batch);
+    total_bytes_.add(written_bytes_.size());
     store_.sync_log();
     options_.on_sync();
   } catch (const std::system_error& error) {

@@ -1,5 +1,5 @@
-// The task that writes and syncs a node's committed log as it arrives. By default nothing waits for it: if
-// the disk is slow or full, the log on disk gets a gap, which the next snapshot repairs.
+// The task that writes and syncs a node's committed log as it arrives. If the disk is too slow or
+// fails, the log on disk gets a gap, which the next snapshot repairs.
 #pragma once
 
 #include "base/clock.h"
@@ -40,6 +40,8 @@ class DiskLogWriter final : public Task {
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const {
     return store_.get_synced_batch(log_id);
   }
+  // The size of all batches that it has written.
+  [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_.get(); }
   // How long the running write and sync have taken so far, or 0.
   [[nodiscard]] MonotonicNs get_write_duration_ns() const;
   // Whether a batch that is queued now would soon be durable: the disk has a snapshot of `log_id` and the
@@ -61,6 +63,7 @@ class DiskLogWriter final : public Task {
   MonotonicNs next_sync_ns_ = 0;
   // Sequentially consistent: see DiskWriter::resume_log().
   std::atomic<bool> is_paused_{false};
+  Counter total_bytes_;
   Relaxed<MonotonicNs> write_start_ns_;  // 0 between writes.
 };
 

@@ -14,8 +14,21 @@ constexpr MonotonicNs kMinRetryDelayNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kMaxRetryDelayNs = 5 * kSecondNs;
 constexpr MonotonicNs kHangingWriteNs = 5 * kSecondNs;
 constexpr MonotonicNs kAuditFlushTimeoutNs = 30 * kSecondNs;
-// Given up on a full disk, so that the audit trail can store the records of the log that is then removed.
-constexpr std::size_t kReservedDiskBytes = std::size_t{16} << 20;
+constexpr MonotonicNs kReserveUpdateIntervalNs = 100 * kMillisecondNs;
+// The reserve has this much, and twice the size of a snapshot: once for the next snapshot, and once for the
+// log that arrives meanwhile and for the growth of the state.
+constexpr std::uint64_t kMinReserveBytes = std::uint64_t{32} << 20;
+constexpr std::uint64_t kReserveStepBytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t kSnapshotBytesPerConnection = 64;
+// A log is too long once it exceeds four snapshots by this much.
+constexpr std::uint64_t kMaxExcessLogBytes = std::uint64_t{8} << 30;
+
+// The state directory may still work, so this error does not pause the log.
+class AuditFlushError : public std::system_error {
+ public:
+  AuditFlushError()
+      : std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail") {}
+};
 
 }  // namespace
 
@@ -39,17 +52,20 @@ DiskWriter::DiskWriter(const config::ReplicationConfig& config, recovery::DiskSt
             .max_queued_bytes = options.max_queued_log_bytes}) {}
 
 MonotonicNs DiskWriter::step(MonotonicNs now_ns) {
+  if (now_ns >= next_reserve_update_ns_) update_reserve(now_ns);
   bool has_progressed = false;
   try {
     has_progressed = run_phase(now_ns);
   } catch (const recovery::SnapshotError& error) {
     if (is_final_) throw;
     log_debug("snapshot abandoned: {}", error.what());
+  } catch (const AuditFlushError& error) {
+    report_error(error);
+    schedule_retry();
   } catch (const std::system_error& error) {
     if (is_final_) throw;
     handle_error(error);
-    retry_time_ns_ = clock_.get_monotonic_ns() +
-                     std::clamp(attempt_bytes_ * kRetryDelayPerByteNs, kMinRetryDelayNs, kMaxRetryDelayNs);
+    schedule_retry();
   }
   if (phase_ == Phase::kIdle || phase_ == Phase::kStopped) return now_ns + kIdleIntervalNs;
   return has_progressed ? now_ns : now_ns + kPollIntervalNs;
@@ -59,8 +75,8 @@ bool DiskWriter::run_phase(MonotonicNs now_ns) try {
   switch (phase_) {
     case Phase::kIdle:
       return start_attempt(now_ns);
-    case Phase::kFreeingSpace:
-      return free_space(now_ns);
+    case Phase::kFlushingAudit:
+      return flush_audit(now_ns);
     case Phase::kResumingLog:
       return resume_log(now_ns);
     case Phase::kScanning:
@@ -86,40 +102,65 @@ bool DiskWriter::run_phase(MonotonicNs now_ns) try {
 void DiskWriter::begin_final_snapshot() {
   abandon_attempt();
   is_final_ = true;
-  phase_ = Phase::kFreeingSpace;
+  next_reserve_update_ns_ = 0;
+  phase_ = Phase::kFlushingAudit;
 }
 
 bool DiskWriter::start_attempt(MonotonicNs now_ns) {
   if (now_ns < retry_time_ns_ || (log_.is_paused() && now_ns < next_resume_ns_)) return false;
   attempt_start_ns_ = now_ns;
   attempt_bytes_ = 0;
-  if (!log_.is_paused()) {
-    if (is_snapshot_due(now_ns)) start_snapshot();
-  } else if (is_disk_full_) {
-    phase_ = Phase::kFreeingSpace;
-  } else {
+  if (log_.is_paused()) {
     probe_disk();
+  } else if (is_snapshot_due(now_ns)) {
+    phase_ = Phase::kFlushingAudit;
+    if (!has_audit_error_ || !needs_audit_flush()) start_snapshot();
   }
   return true;
 }
 
-bool DiskWriter::free_space(MonotonicNs now_ns) {
-  try {
-    if (is_disk_full_ && !audit_flush_) store_.reserve_space(0);
-    if (!poll_audit_flush(now_ns)) return false;
-    if (is_disk_full_) store_.remove_log();
-    is_disk_full_ = false;
-  } catch (const std::system_error& error) {
-    if (!is_final_) throw;
-    // A failing audit trail must not cost the connections too: the peers have its records.
-    log_error("{}", error.what());
-  }
-  if (is_final_) {
-    start_snapshot();
-  } else {
-    probe_disk();
-  }
+bool DiskWriter::flush_audit(MonotonicNs now_ns) {
+  if (!poll_audit_flush(now_ns)) return false;
+  start_snapshot();
   return true;
+}
+
+std::uint64_t DiskWriter::estimate_snapshot_bytes() const {
+  return std::max(source_.get_connection_count() * kSnapshotBytesPerConnection,
+                  store_.get_largest_snapshot_bytes());
+}
+
+void DiskWriter::update_reserve(MonotonicNs now_ns) {
+  next_reserve_update_ns_ = now_ns + kReserveUpdateIntervalNs;
+  const bool was_disk_full = reserve_.is_disk_full;
+  reserve_ = store_.reserve_space(kMinReserveBytes +
+                                  2 * estimate_snapshot_bytes() / kReserveStepBytes * kReserveStepBytes);
+  if (!reserve_.is_disk_full && !was_disk_full) return;
+  std::string warning;
+  if (reserve_.is_disk_full) {
+    warning = fmt::format(
+        "No space left on device: the log and the snapshots use state/reserve, which has {} MiB left",
+        reserve_.size_bytes >> 20);
+    if (!was_disk_full) log_error("{}", warning);
+  }
+  const std::lock_guard guard(error_mutex_);
+  full_disk_warning_ = std::move(warning);
+}
+
+// On a full disk, the log may take half of the reserve that the next snapshot leaves.
+bool DiskWriter::is_log_too_long() const {
+  const std::uint64_t log_bytes = log_.get_total_bytes() - superseded_log_bytes_;
+  const std::uint64_t snapshot_bytes = estimate_snapshot_bytes();
+  return reserve_.is_disk_full ? log_bytes != 0 && log_bytes + snapshot_bytes >= reserve_.size_bytes
+                               : has_audit_error_ && log_bytes >= 4 * snapshot_bytes + kMaxExcessLogBytes;
+}
+
+// A failing audit trail must not cost the connections too. So a snapshot does without the flush at a clean
+// stop, if there is no room to keep the log, and if it is the first, before which a restart reads no log. The
+// trail still has the records in memory, and marks a gap if it loses them.
+bool DiskWriter::needs_audit_flush() const {
+  return !is_final_ && store_.has_snapshot() && !is_log_too_long() &&
+         !(reserve_.is_disk_full && (log_.is_paused() || needs_repair()));
 }
 
 void DiskWriter::probe_disk() {
@@ -149,15 +190,20 @@ bool DiskWriter::is_snapshot_due(MonotonicNs now_ns) const {
   if (state_.get_status() != group::StateStatus::kReady || dispatcher_.get_committed_batch() == 0 ||
       state_.get_applied_batch() == 0)
     return false;
-  const bool needs_repair = store_.has_log_gap() || stored_log_id_ != state_.get_identity().log_id;
-  return (needs_repair && state_.get_applied_batch() >= get_required_batch()) ||
-         now_ns - get_last_snapshot_ns() >= snapshot_interval_ns_;
+  return (needs_repair() && state_.get_applied_batch() >= get_required_batch()) ||
+         now_ns - get_last_snapshot_ns() >= (is_log_too_long() ? kMinRetryDelayNs : snapshot_interval_ns_);
+}
+
+bool DiskWriter::needs_repair() const {
+  return store_.has_log_gap() || stored_log_id_ != state_.get_identity().log_id;
 }
 
 void DiskWriter::start_snapshot() {
   const auto get_base = [this](const replica::StateIdentity& identity) {
-    return store_.get_snapshot_base(identity.log_id, identity.slot_layout_id);
+    // Only a full snapshot frees the space of the earlier ones.
+    return reserve_.is_disk_full ? 0 : store_.get_snapshot_base(identity.log_id, identity.slot_layout_id);
   };
+  snapshot_log_bytes_ = log_.get_total_bytes();
   phase_ = Phase::kScanning;
   store_.begin_snapshot();
   scan_ = source_.start_snapshot({self_, get_base});
@@ -213,7 +259,8 @@ bool DiskWriter::finish_snapshot(MonotonicNs now_ns) {
   stored_log_id_ = has_required_batch ? snapshot_log_id_ : 0;
   last_snapshot_ns_.set(clock_.get_monotonic_ns());
   if (!log_.is_paused() && has_required_batch) set_error({});
-  store_.reserve_space(kReservedDiskBytes);
+  superseded_log_bytes_ = snapshot_log_bytes_;
+  update_reserve(now_ns);
   phase_ = Phase::kIdle;
   return true;
 }
@@ -237,11 +284,15 @@ bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {
     audit_flush_ = AuditFlush{audit_sink_->request_flush(), error_count, now_ns + kAuditFlushTimeoutNs};
   if (audit_sink_->is_flushed(audit_flush_->ticket)) {
     audit_flush_.reset();
+    has_audit_error_ = false;
     return true;
   }
-  if (error_count != audit_flush_->error_count || now_ns >= audit_flush_->deadline_ns)
-    throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail");
-  return false;
+  if (error_count == audit_flush_->error_count && now_ns < audit_flush_->deadline_ns) return false;
+  audit_flush_.reset();
+  has_audit_error_ = true;
+  if (needs_audit_flush()) throw AuditFlushError();
+  log_error("cannot write the audit trail; its newest records are in memory only");
+  return true;
 }
 
 void DiskWriter::abandon_attempt() {
@@ -251,10 +302,18 @@ void DiskWriter::abandon_attempt() {
   buffered_chunks_.clear();
 }
 
-void DiskWriter::handle_error(const std::system_error& error) {
+void DiskWriter::schedule_retry() {
+  retry_time_ns_ = clock_.get_monotonic_ns() +
+                   std::clamp(attempt_bytes_ * kRetryDelayPerByteNs, kMinRetryDelayNs, kMaxRetryDelayNs);
+}
+
+void DiskWriter::report_error(const std::system_error& error) {
   if (get_error() != error.what()) log_error("{}", error.what());
   set_error(error.what());
-  if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) is_disk_full_ = true;
+}
+
+void DiskWriter::handle_error(const std::system_error& error) {
+  report_error(error);
   log_.set_paused(true);
 }
 
@@ -267,7 +326,7 @@ std::string DiskWriter::get_error() const {
   if (log_.get_write_duration_ns() >= kHangingWriteNs)
     return fmt::format("a write of the log has not returned for {} s or more", kHangingWriteNs / kSecondNs);
   const std::lock_guard guard(error_mutex_);
-  return error_;
+  return error_.empty() ? full_disk_warning_ : error_;
 }
 
 }  // namespace ftnat::storage

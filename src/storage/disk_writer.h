@@ -2,12 +2,17 @@
 // the log since the last snapshot. After a disk error the log is paused. Once the disk works again the log
 // resumes, and a snapshot covers the gap.
 //
-//   After an error:  kIdle --> kFreeingSpace (if the disk is full) --> kResumingLog --> kIdle
+//   After an error:  kIdle --> kResumingLog --> kIdle
 //   A snapshot:      kIdle --> kScanning --> kWritingBuffer --> kAwaitingCommit --> kFinishing --> kIdle
-//   A clean stop:    kFreeingSpace --> kScanning --> kWritingBuffer --> kStopped
+//   A clean stop:    kFlushingAudit --> kScanning --> kWritingBuffer --> kStopped
 //
-// A restart restores audit records from the log, so no log is removed or replaced by a snapshot before the
-// audit trail has synced its records: kFreeingSpace, kResumingLog and kFinishing each wait for a flush first.
+// A full disk is no error while the reserve lasts (recovery/space_reserve.h): the log continues, and early
+// snapshots keep it short. No file is removed before a snapshot that supersedes it is synced.
+//
+// A restart restores audit records from the log, so a snapshot replaces the log only once the audit trail has
+// synced its records: kFlushingAudit, kResumingLog and kFinishing each wait for a flush first. While the
+// trail fails, the log grows instead, and each snapshot starts with kFlushingAudit. See needs_audit_flush()
+// for the exceptions.
 #pragma once
 
 #include <deque>
@@ -47,13 +52,13 @@ class DiskWriter final : public Task {
   [[nodiscard]] BatchIndex get_required_batch() const;
   // When the last snapshot was completed, or 0.
   [[nodiscard]] MonotonicNs get_last_snapshot_ns() const { return last_snapshot_ns_.get(); }
-  // The last disk error, until a snapshot succeeds; or that the disk hangs.
+  // The last disk error, until a snapshot succeeds; or that the disk hangs or is full.
   [[nodiscard]] std::string get_error() const;
 
  private:
   enum class Phase : std::uint8_t {
     kIdle,
-    kFreeingSpace,
+    kFlushingAudit,
     kResumingLog,
     kScanning,
     kWritingBuffer,
@@ -70,7 +75,7 @@ class DiskWriter final : public Task {
   // Each of these does one step's work of its phase. Those with a result return false if they must wait.
   bool run_phase(MonotonicNs now_ns);
   bool start_attempt(MonotonicNs now_ns);
-  bool free_space(MonotonicNs now_ns);
+  bool flush_audit(MonotonicNs now_ns);
   bool resume_log(MonotonicNs now_ns);
   bool scan_chunk();
   void write_buffered_chunk();
@@ -79,14 +84,22 @@ class DiskWriter final : public Task {
   void publish_snapshot();
 
   [[nodiscard]] bool is_snapshot_due(MonotonicNs now_ns) const;
+  [[nodiscard]] bool needs_repair() const;
+  // Whether the log has used its share of the disk, so that it can continue only after a snapshot.
+  [[nodiscard]] bool is_log_too_long() const;
+  [[nodiscard]] bool needs_audit_flush() const;
+  [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const;
+  void update_reserve(MonotonicNs now_ns);
   void probe_disk();
   void start_snapshot();
   // Throws SnapshotError if the node has left the log of the unfinished snapshot.
   void check_log_id() const;
-  // Requests a flush unless one is pending, and returns whether it has completed. Throws std::system_error
-  // if the audit trail cannot be written.
+  // Requests a flush unless one is pending, and returns whether it has completed. If the audit trail cannot
+  // be written, it throws std::system_error if needs_audit_flush(), and otherwise returns true.
   bool poll_audit_flush(MonotonicNs now_ns);
   void abandon_attempt();
+  void schedule_retry();
+  void report_error(const std::system_error& error);
   void handle_error(const std::system_error& error);
   void set_error(std::string error);
 
@@ -108,8 +121,14 @@ class DiskWriter final : public Task {
   MonotonicNs next_resume_ns_ = 0;    // A paused log stays paused until then.
   std::optional<AuditFlush> audit_flush_;
   std::uint64_t stored_log_id_ = 0;  // Of the last snapshot; 0 if a snapshot is needed whatever the log ID.
+  bool has_audit_error_ = false;     // The last flush failed.
+  recovery::ReserveStatus reserve_;
+  MonotonicNs next_reserve_update_ns_ = 0;
+  // DiskLogWriter::get_total_bytes() at the start of the last finished snapshot.
+  std::uint64_t superseded_log_bytes_ = 0;
 
   // The unfinished snapshot.
+  std::uint64_t snapshot_log_bytes_ = 0;
   std::unique_ptr<transfer::RunningSnapshot> scan_;
   recovery::SnapshotInfo snapshot_info_;
   std::uint64_t snapshot_log_id_ = 0;
@@ -121,7 +140,7 @@ class DiskWriter final : public Task {
   // Shared with the DiskLogWriter's steps and with other threads.
   mutable std::mutex error_mutex_;
   std::string error_ GUARDED_BY(error_mutex_);
-  std::atomic<bool> is_disk_full_{false};  // Sequentially consistent: whoever sees the pause also sees this.
+  std::string full_disk_warning_ GUARDED_BY(error_mutex_);
   Relaxed<MonotonicNs> last_snapshot_ns_;
   Relaxed<BatchIndex> discarded_batch_;  // The last one that the paused log may have discarded.
   DiskLogWriter log_;

@@ -62,6 +62,7 @@ class SnapshotSource {
 
   // Null if the node has no state to offer now.
   std::unique_ptr<RunningSnapshot> start_snapshot(const Request& request);
+  [[nodiscard]] std::uint64_t get_connection_count() const { return rows_.slots.get_used_count(); }
 
  private:
   friend class RunningSnapshot;

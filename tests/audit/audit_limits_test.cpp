@@ -1,8 +1,5 @@
 // The trail under pressure: frequent elections, an alternating clock error, a slow backfill and a full disk.
-#include <dlfcn.h>
 #include <fcntl.h>
-#include <sched.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -10,6 +7,7 @@
 #include "base/files.h"
 #include "peer/clock_vote.h"
 #include "tests/audit/audit_fixture.h"
+#include "tests/base/small_disk.h"
 
 namespace ftnat::audit {
 namespace {
@@ -139,25 +137,13 @@ TEST_F(AuditLimits, NodeLacksRecordsWhileAPeerHasThemOnlyInMemory) {
   EXPECT_EQ(check_lookups("a"), 0U);
 }
 
-// In namespaces of this process, which must have one thread.
-void mount_small_disk(const std::filesystem::path& directory) {
-  const std::string user_map = "0 " + std::to_string(getuid()) + " 1";
-  const std::string group_map = "0 " + std::to_string(getgid()) + " 1";
-  check_system_call(unshare(CLONE_NEWUSER | CLONE_NEWNS), "unshare");
-  std::ofstream("/proc/self/setgroups") << "deny";
-  std::ofstream("/proc/self/uid_map") << user_map;
-  std::ofstream("/proc/self/gid_map") << group_map;
-  std::filesystem::create_directories(directory);
-  check_system_call(mount("tmpfs", directory.c_str(), "tmpfs", 0, "size=40m"), "mount");
-}
-
 TEST_F(AuditLimits, StopWithAFullDiskKeepsThePendingRecordsOrLeavesAGap) {
-  if (dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr) GTEST_SKIP() << "the thread of TSan prevents unshare()";
+  if (!test::can_mount_small_disk()) GTEST_SKIP() << "the thread of TSan prevents unshare()";
   add_batch();
   for (std::uint32_t index = 0; index < 10; ++index) add_batch({{index, index + 1}});
   const auto record_on_full_disk = [&](const std::string& node) {
     const std::filesystem::path disk = directory_.get_path() / "disk";
-    mount_small_disk(disk);
+    test::mount_small_disk(disk);
     {
       AuditTrail trail(
           {.directory = disk / "audit", .retention_ms = 10'000 * kDayMs, .flush_interval_ms = 1});
@@ -188,7 +174,7 @@ TEST_F(AuditLimits, StopWithAFullDiskKeepsThePendingRecordsOrLeavesAGap) {
 }
 
 TEST_F(AuditLimits, ReserveTakesSeveralStopsBranchesAndAStaticMapping) {
-  if (dlsym(RTLD_DEFAULT, "__tsan_init") != nullptr) GTEST_SKIP() << "the thread of TSan prevents unshare()";
+  if (!test::can_mount_small_disk()) GTEST_SKIP() << "the thread of TSan prevents unshare()";
   for (std::uint32_t index = 0; index < 16; ++index) {
     add_batch({{index, index + 1}});
     if (index % 3 == 2) ++epoch_;
@@ -196,7 +182,7 @@ TEST_F(AuditLimits, ReserveTakesSeveralStopsBranchesAndAStaticMapping) {
   log_[3].header.kind = log::BatchKind::kPolicy;  // Its event changes the label's static ports.
   const auto record_on_full_disk = [&] {
     const std::filesystem::path disk = directory_.get_path() / "disk";
-    mount_small_disk(disk);
+    test::mount_small_disk(disk);
     const auto run_node = [&](std::size_t first, std::size_t last, bool is_full) {
       if (is_full) std::ofstream(disk / "filler", std::ios::app) << std::string(40U << 20, 'x');
       if (!is_full) std::filesystem::remove(disk / "filler");

@@ -298,6 +298,17 @@ TEST_F(OperationsAudit, OutageAndCleanStopAreNoClockSteps) {
   check_sampled_lookups();
 }
 
+TEST_F(OperationsAudit, OutageWithinOneEpochIsNoClockStep) {
+  start_group();
+  observe_packets(1000);
+  const NodeIndex primary = wait_until_protected();
+  for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize]->send_signal(SIGSTOP);
+  std::this_thread::sleep_for(std::chrono::milliseconds(2500));
+  for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize]->send_signal(SIGCONT);
+  observe_packets(1000);
+  check_sampled_lookups();
+}
+
 TEST_F(OperationsAudit, ReplacedNodeAnswersForAnEarlierGroup) {
   start_group();
   observe_packets(100);

@@ -17,12 +17,18 @@ struct FakeAuditSink final : audit::AuditSink {
   void skip_to(LogPosition /*position*/) override {}
   void set_group(audit::AuditGroup /*group*/, bool /*is_from_disk*/) override {}
   [[nodiscard]] bool has_group() const override { return true; }
-  std::uint64_t request_flush() override { return 0; }
-  [[nodiscard]] bool is_flushed(std::uint64_t /*ticket*/) const override { return !is_blocked; }
+  std::uint64_t request_flush() override {
+    if (is_failing) statistics.write_error_count.add();
+    return 0;
+  }
+  [[nodiscard]] bool is_flushed(std::uint64_t /*ticket*/) const override {
+    return !is_blocked && !is_failing;
+  }
   [[nodiscard]] bool lacks_records() const override { return false; }
   [[nodiscard]] const audit::AuditStatistics& get_statistics() const override { return statistics; }
 
   bool is_blocked = false;
+  bool is_failing = false;
   audit::AuditStatistics statistics;
 };
 
@@ -103,7 +109,56 @@ TEST_P(DiskErrorTest, TheBacklogIsWrittenOnceTheDiskReturns) {
   check_new_batch_is_durable();
 }
 
+TEST_P(DiskErrorTest, TheSyncedLogSurvivesRetriesAndAFailedFinalSnapshot) {
+  start_replica(config::Standby::kHot, kHourS);
+  for (int round = 0; round < 3; ++round) check_new_batch_is_durable();
+  const BatchIndex synced_batch = replica_->get_synced_batch();
+  fail_disk(GetParam());
+  runner_.now_ns += convert_s_to_ns(kHourS);
+  runner_.run_for(1000);
+  EXPECT_NE(get_error(), "");
+  check_restart(synced_batch);
+  replica_->writer.begin_final_snapshot();
+  EXPECT_THROW(runner_.run_for(100), std::system_error);
+  check_restart(synced_batch);
+}
+
 INSTANTIATE_TEST_SUITE_P(Errors, DiskErrorTest, testing::Values(ENOSPC, EDQUOT, EIO, EROFS));
+
+TEST_F(DiskWriterTest, AFullDiskStaysCurrentWithinItsReserveThoughTheAuditTrailFails) {
+  constexpr std::uint64_t kReserveBytes = 300'000;
+  start_replica(config::Standby::kHot, kHourS);
+  check_new_batch_is_durable();
+  replica_->disk.fill_disk(kReserveBytes);
+  audit_sink_.is_failing = true;
+  while (replica_->writer.get_log().get_total_bytes() < 3 * kReserveBytes) {
+    const BatchIndex batch = replica_->append_batch();
+    runner_.run_for(20);
+    ASSERT_EQ(replica_->get_synced_batch(), batch);
+  }
+  EXPECT_THAT(get_error(), HasSubstr("state/reserve"));
+  check_new_batch_is_durable();
+}
+
+TEST_F(DiskWriterTest, TheLogContinuesAndIsKeptWhileOnlyTheAuditTrailFails) {
+  start_replica(config::Standby::kHot, 1);
+  check_new_batch_is_durable();
+  const MonotonicNs snapshot_ns = replica_->writer.get_last_snapshot_ns();
+  audit_sink_.is_failing = true;
+  runner_.run_for(3000);
+  EXPECT_THAT(get_error(), HasSubstr("cannot write the audit trail"));
+  check_new_batch_is_durable();
+  EXPECT_EQ(replica_->writer.get_last_snapshot_ns(), snapshot_ns);
+  audit_sink_.is_failing = false;
+  EXPECT_TRUE(run_until([&] { return get_error().empty(); }));
+}
+
+TEST_F(DiskWriterTest, ACleanStopThatCannotBeRemovedIsIgnored) {
+  start_replica(config::Standby::kHot, kHourS);
+  replica_->store.save_clean_stop(std::array<std::uint8_t, 3>{1, 2, 3});
+  fail_disk(EROFS);
+  EXPECT_TRUE(replica_->store.take_clean_stop().empty());
+}
 
 // The batch after the snapshot's cut was still queued when the log resumed, so the log has no gap.
 TEST_F(DiskWriterTest, TheErrorIsClearedIfAPeriodicSnapshotPrecedesTheResumedLog) {
@@ -217,8 +272,9 @@ TEST_F(DiskWriterTest, ASnapshotCompletesIfTheWritersOutrunTheDisk) {
 
 TEST_F(DiskWriterTest, ASnapshotWaitsForTheAuditTrailFor30Seconds) {
   start_replica(config::Standby::kHot, kHourS);
+  check_new_batch_is_durable();
   audit_sink_.is_blocked = true;
-  replica_->append_batch();
+  replica_->fetch_state();
   runner_.run_for(29'900);
   EXPECT_EQ(get_error(), "");
   runner_.run_for(200);

@@ -52,7 +52,6 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
   struct PowerLoss {
     simulation::DiskImage image;
     RecordSet audit_records;
-    BatchIndex durable_batch;
     BatchIndex highest_durable_batch;  // That was ever reported.
   };
 
@@ -140,8 +139,8 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
          audit::read_audit_directory(audit_directory_.get_path(), audit::kAllAddresses)) {
       for (const audit::AuditRecord& record : file.records) add_record(records, record.batch, record.event);
     }
-    power_losses_.push_back({replica_->disk.create_crash_image(), std::move(records), durable_batch,
-                             std::max(highest_batch, durable_batch)});
+    power_losses_.push_back(
+        {replica_->disk.create_crash_image(), std::move(records), std::max(highest_batch, durable_batch)});
   }
 
   // A restart adds the records of the batches that it replays to the trail.
@@ -152,7 +151,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
       add_records(power_loss.audit_records, batch);
     };
     ASSERT_GE(recovery::DiskStore(disk).load(state, {}, visit_batch).position.batch,
-              power_loss.durable_batch);
+              power_loss.highest_durable_batch);
     for (const auto& record : expected_records) {
       ASSERT_TRUE(std::get<0>(record) > power_loss.highest_durable_batch ||
                   power_loss.audit_records.contains(record))
@@ -170,7 +169,7 @@ TEST_P(DurableBatchTest, SurvivesSnapshotsAndNewHistories) {
   }
 }
 
-TEST_P(DurableBatchTest, SurvivesTheRemovalOfTheLogOnAFullDisk) {
+TEST_P(DurableBatchTest, SurvivesAFullDisk) {
   run_batches(20);
   fail_once(Operation::kAppend, ENOSPC);
 }

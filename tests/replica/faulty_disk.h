@@ -26,7 +26,15 @@ class FaultyDisk final : public recovery::FileSystem {
     const std::lock_guard guard(mutex_);
     return disk_.create_crash_image(scheduler_);
   }
+  void fill_disk(std::uint64_t reserve_bytes) {
+    const std::lock_guard guard(mutex_);
+    disk_.fill_disk(reserve_bytes);
+  }
 
+  recovery::ReserveStatus reserve_space(std::uint64_t size_bytes) override {
+    const std::lock_guard guard(mutex_);
+    return disk_.reserve_space(size_bytes);
+  }
   std::vector<std::string> list_files() override {
     const std::lock_guard guard(mutex_);
     return disk_.list_files();

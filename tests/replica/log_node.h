@@ -81,7 +81,12 @@ struct LogNode {
     while (step_task(follower.dispatcher) < kIdlePollDelayNs) {
     }
   }
-  void commit_log() { follower.dispatcher.set_committed_batch(log.get_last_batch()); }
+  // Also makes it durable.
+  void commit_log() {
+    writer.record_commit();
+    follower.dispatcher.set_committed_batch(log.get_last_batch());
+    emit_controller.set_durable_batch(log.get_last_batch(), log.get_last_batch());
+  }
 
   void start_epoch(Epoch epoch) { writer.start(epoch, false); }
   // Makes the node the primary, with the first batch of `epoch` committed.

@@ -1,4 +1,4 @@
-// The durable batch: synced on two disks, or on as many as work.
+// The durable batch: synced on two disks, however slow they are.
 #include "tests/simulation/member_fixture.h"
 #include "tests/simulation/service_checker.h"
 
@@ -15,6 +15,14 @@ class DurabilityTest : public MemberTest {
     return std::ranges::count_if(world_.machines, [&](const Machine& machine) {
       return machine.process && machine.process->get_host().get_synced_batch() >= batch;
     });
+  }
+  // Reloads on node 0, and returns the command's error.
+  Process::Refusal run_reload(std::uint16_t denied_port_count) {
+    std::optional<Process::Refusal> result;
+    get_process(0).change_settings(create_nat_settings(denied_port_count),
+                                   [&](const Process::Refusal& refusal) { result.emplace(refusal); });
+    world_.run_until([&] { return result.has_value(); }, 15 * kSecondNs);
+    return result.value_or("the reload does not end");
   }
   // Runs for duration_ms, during which the durable batch of `node` must advance and be on disk_count disks.
   void expect_progress(NodeIndex node, std::int64_t duration_ms, std::size_t disk_count) {
@@ -35,7 +43,7 @@ TEST_F(DurabilityTest, OneStalledDiskDelaysNothingAndIsReported) {
   EXPECT_FALSE(get_status(1).is_protected);
 }
 
-TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
+TEST_F(DurabilityTest, StandsStillUntilTwoDisksWorkAgain) {
   start_group();
   for (const NodeIndex node : {0, 2}) get_process(node).stall_disk(2000 * kMillisecondNs);
   const BatchIndex durable_batch = std::max(get_host(0).get_synced_batch(), get_host(2).get_synced_batch());
@@ -43,28 +51,50 @@ TEST_F(DurabilityTest, UsesTheDisksThatWorkAndReturnsToTwo) {
   EXPECT_EQ(get_host(0).get_durable_batch(), durable_batch);
   run_ms(150);
   EXPECT_THAT(get_status(0).reason, HasSubstr("the disk of node 0 and node 2"));
-  expect_progress(0, 300, 1);
+  run_ms(300);
+  EXPECT_EQ(get_host(0).get_durable_batch(), durable_batch);
 
   get_process(1).stall_disk(1200 * kMillisecondNs);
   run_ms(510);
   EXPECT_THAT(get_status(0).reason, HasSubstr("node 0 and node 1 and node 2"));
-  expect_progress(0, 20, 0);
+  EXPECT_EQ(get_host(0).get_durable_batch(), durable_batch);
 
   wait_for_protection(world_);
   run_ms(200);
   expect_progress(0, 300, 2);
 }
 
-// A packet is held for 750 ms, so a batch that commits just after a sync began must not wait for two syncs.
-TEST_F(DurabilityTest, NoBatchWaitsForSlowDisksBeyondOneTimeout) {
+TEST_F(DurabilityTest, FollowsSlowDisks) {
   start_group({.log_bytes = 1 << 20});
-  world_.sync_delay_ns = 450 * kMillisecondNs;
-  std::deque<BatchIndex> committed_batches(52, 0);
-  for (int step = 0; step < 300; ++step, committed_batches.pop_front()) {
-    committed_batches.push_back(get_status(0).committed_batch);
-    run_ms(10);
-    ASSERT_GE(get_host(0).get_durable_batch(), committed_batches.front());
-  }
+  world_.sync_delay_ns = 700 * kMillisecondNs;
+  expect_progress(0, 3000, 2);
+}
+
+TEST_F(DurabilityTest, ThreeFullDisksCostNoPacket) {
+  constexpr std::uint64_t kReserveBytes = 60'000;
+  start_group({.log_bytes = 1 << 20, .waits_for_disk = true});
+  ServiceChecker checker(world_);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).get_disk().fill_disk(kReserveBytes);
+  const storage::DiskLogWriter& disk_log = get_process(0).get_components().disk_writer.get_log();
+  ASSERT_TRUE(
+      world_.run_until([&] { return disk_log.get_total_bytes() > 3 * kReserveBytes; }, 20 * kSecondNs));
+  checker.check_cost(0, {.delay_ns = kRoundNs});
+  expect_progress(0, 50, 2);
+}
+
+TEST_F(DurabilityTest, AReloadReturnsOnceTwoSlowDisksHaveIt) {
+  start_group({.log_bytes = 1 << 20});
+  world_.sync_delay_ns = 2 * kSecondNs;
+  EXPECT_EQ(run_reload(1), std::nullopt);
+  EXPECT_GE(count_disks_with(get_process(0).get_components().state.get_policy().get_batch()), 2);
+}
+
+TEST_F(DurabilityTest, AReloadWithOneWorkingDiskTakesEffectAndFails) {
+  start_group({.packet_interval_ns = kRoundNs});
+  for (const NodeIndex node : {1, 2}) get_process(node).fail_disk(EIO, 100, 20 * kSecondNs);
+  EXPECT_THAT(run_reload(1).value_or(""), HasSubstr("in force, but not durable"));
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    EXPECT_EQ(get_process(node).get_components().state.get_policy().get_settings(), create_nat_settings(1));
 }
 
 TEST_F(DurabilityTest, AStalledLogWriterOfThePrimaryDoesNotStopServiceWithWaitForDisk) {
@@ -128,13 +158,17 @@ TEST_F(DurabilityTest, SurvivesATakeover) {
 }
 
 // A node that has just fetched the state reports no synced batch until its first snapshot is on its disk.
-TEST_F(DurabilityTest, DoesNotWaitForTheDiskOfACrashedNode) {
+TEST_F(DurabilityTest, WaitsForTheSecondSurvivorsDiskAfterACrash) {
   start_group();
   get_process(2).stall_disk(2000 * kMillisecondNs);
   run_ms(600);
   get_process(0).crash();
   ASSERT_TRUE(world_.run_until([&] { return !get_status(1).peers[0].is_reachable; }, 2 * kRoundNs));
-  expect_progress(1, 20, 1);
+  const BatchIndex durable_batch = get_host(1).get_durable_batch();
+  run_ms(1300);
+  EXPECT_EQ(get_host(1).get_durable_batch(), durable_batch);
+  run_ms(400);
+  expect_progress(1, 50, 2);
 }
 
 // The recovered log is shorter than that of node 0, whose reports must not count.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "recovery/file_system.h"
 #include "tests/simulation/scheduler.h"
@@ -29,7 +30,14 @@ class MemoryDisk final : public recovery::FileSystem {
     }
     return image;
   }
+  // Another program takes all free space, and leaves the directory a reserve of reserve_bytes.
+  void fill_disk(std::uint64_t reserve_bytes) { capacity_bytes_ = count_used_bytes() + reserve_bytes; }
+  void free_disk() { capacity_bytes_.reset(); }
 
+  recovery::ReserveStatus reserve_space(std::uint64_t /*size_bytes*/) override {
+    if (!capacity_bytes_) return {};
+    return {*capacity_bytes_ - count_used_bytes(), true};
+  }
   std::vector<std::string> list_files() override {
     std::vector<std::string> names;
     for (const auto& [name, file] : image_) names.push_back(name);
@@ -60,6 +68,8 @@ class MemoryDisk final : public recovery::FileSystem {
     Output(MemoryDisk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
     void append(Bytes bytes) override {
       disk_.before_write_(false);
+      if (disk_.capacity_bytes_ && disk_.count_used_bytes() + bytes.size() > *disk_.capacity_bytes_)
+        throw std::system_error(ENOSPC, std::generic_category(), "write");
       std::ranges::copy(bytes, std::back_inserter(disk_.image_.at(name_).bytes));
     }
     void sync() override {
@@ -73,7 +83,14 @@ class MemoryDisk final : public recovery::FileSystem {
     std::string name_;
   };
 
+  [[nodiscard]] std::uint64_t count_used_bytes() const {
+    std::uint64_t size_bytes = 0;
+    for (const auto& [name, file] : image_) size_bytes += file.bytes.size();
+    return size_bytes;
+  }
+
   DiskImage image_;
+  std::optional<std::uint64_t> capacity_bytes_;
   std::function<void(bool)> before_write_;
 };
 

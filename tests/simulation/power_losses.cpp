@@ -6,9 +6,14 @@
 namespace ftnat::simulation {
 namespace {
 
-constexpr std::uint64_t kPowerLossCount = 2;
-// Below the 500 ms after which the group leaves a disk out.
+constexpr std::uint64_t kPowerLossCount = 3;  // The last one follows long faults of the disks.
 constexpr MonotonicNs kMaxDiskStallNs = 350 * kMillisecondNs;
+constexpr MonotonicNs kMaxDiskFaultNs = 2 * kSecondNs;
+
+void crash_all_nodes(World& world) {
+  for (Machine& machine : world.machines) machine.process->crash_at_any_step();
+  for (NodeIndex node = 0; node < kGroupSize; ++node) wait_for_exit(world, node);
+}
 
 // Hanging disks lengthen the lost tail.
 void cut_power(World& world, RunResult& result) {
@@ -21,8 +26,48 @@ void cut_power(World& world, RunResult& result) {
     if (scheduler.draw_percent(stall_percent)) machine.process->stall_disk(kSecondNs);
   }
   scheduler.run_for(delay_ns);
-  for (Machine& machine : world.machines) machine.process->crash_at_any_step();
-  for (NodeIndex node = 0; node < kGroupSize; ++node) wait_for_exit(world, node);
+  crash_all_nodes(world);
+}
+
+// Any number of disks hang, fail, fill up or slow down, for many flow timeouts. Returns the last batch that
+// must survive: one that a disk has synced, or that of a confirmed reload.
+BatchIndex cut_power_after_disk_faults(World& world, RunResult& result) {
+  Scheduler& scheduler = world.scheduler;
+  if (scheduler.draw_percent(30)) world.sync_delay_ns = scheduler.draw_between(0, kSecondNs);
+  const std::uint64_t full_percent = 50 * scheduler.draw_below(3);
+  for (Machine& machine : world.machines) {
+    if (scheduler.draw_percent(full_percent)) {
+      const std::size_t reserve_bytes = scheduler.draw_size(1, 100'000);
+      world.trace("the disk of node {} is full, with a reserve of {} bytes", machine.process->get_node(),
+                  reserve_bytes);
+      machine.process->get_disk().fill_disk(reserve_bytes);
+    } else if (scheduler.draw_percent(80)) {
+      inject_disk_fault(world, *machine.process, 2 * kMaxDiskFaultNs);
+    }
+  }
+  const std::uint64_t operation_count = result.operation_count;
+  Process* primary = world.find_primary();
+  if (primary != nullptr && scheduler.draw_percent(50)) start_reload(world, *primary, result);
+  BatchIndex required_batch = 0;
+  const auto record_synced_batches = [&] {
+    for (Machine& machine : world.machines)
+      required_batch = std::max(required_batch, machine.process->get_host().get_synced_batch());
+    return false;
+  };
+  world.run_until(record_synced_batches, scheduler.draw_between(0, kMaxDiskFaultNs));
+  if (primary != nullptr && result.operation_count != operation_count)
+    required_batch = std::max(required_batch, primary->get_components().recorder.get_last_policy_batch());
+  crash_all_nodes(world);
+  world.sync_delay_ns = 0;
+  return required_batch;
+}
+
+void check_loaded_batch(World& world, BatchIndex required_batch) {
+  const auto has_batch = [&](const Machine& machine) {
+    return machine.process->get_components().log.get_last_batch() >= required_batch;
+  };
+  if (std::ranges::none_of(world.machines, has_batch))
+    throw Violation(fmt::format("P2: no disk has batch {}, which was synced or confirmed", required_batch));
 }
 
 }  // namespace
@@ -34,8 +79,14 @@ void run_power_losses(World& world, RunResult& result) {
   bootstrap_group(world);
   for (; result.fault_count < kPowerLossCount; ++result.fault_count) {
     scheduler.run_for(scheduler.draw_scale(kMillisecondNs, kSecondNs));
-    cut_power(world, result);
+    BatchIndex required_batch = 0;
+    if (result.fault_count + 1 < kPowerLossCount) {
+      cut_power(world, result);
+    } else {
+      required_batch = cut_power_after_disk_faults(world, result);
+    }
     for (NodeIndex node = 0; node < kGroupSize; ++node) world.start_process(node);
+    check_loaded_batch(world, required_batch);
     scheduler.run_for(2 * kRoundNs);
     Process& process = *world.machines[scheduler.draw_below(kGroupSize)].process;
     if (const auto refusal = request_recovery(world, process, result, loss))

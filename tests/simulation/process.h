@@ -63,6 +63,7 @@ class Process : public std::enable_shared_from_this<Process> {
   [[nodiscard]] TaskRunner& get_runner() { return runner_; }
   [[nodiscard]] SimulatedNetwork& get_network() { return *network_; }
   [[nodiscard]] SimulatedPort& get_port() { return *port_; }
+  [[nodiscard]] MemoryDisk& get_disk() { return disk_; }
   [[nodiscard]] SimulatedAudit& get_audit() { return audit_; }
   [[nodiscard]] ObservedHost& get_host() { return *host_; }
   [[nodiscard]] node::NodeComponents& get_components() { return *components_; }

@@ -116,6 +116,8 @@ std::vector<Mutant> list_mutants() {
       {"emit_before_refresh", get_script_seeds("stall_primary_log"), "P1"},
       {"release_before_commit", get_script_seeds("stall_primary_log"), "P1"},
       {"release_before_sync", power_losses, "P2"},
+      {"ignore_lagging_disks", power_losses, "P3"},
+      {"confirm_before_durable", power_losses, "P2"},
       {"use_unsynced_port", power_losses, "P3"},
       {"answer_without_ending_disk_wait", power_losses, "P1"},
       {"recover_without_quarantine", power_losses, "P3"},

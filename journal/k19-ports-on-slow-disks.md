@@ -1,0 +1,20 @@
+# Slow or failed disks let a power loss bind ports twice
+
+- **Found in** the project's manual, which stated it as a limit.
+- **Symptom.** With syncs of 700 ms on all disks, a power loss and a recovery bound about 1,300 ports twice.
+- **Cause.** `DurabilityTracker` left out a disk that lagged by 500 ms. With fewer than two left, it called a batch durable that one disk had, or none.
+- **Fix.** The durable batch is the second highest synced one, always. Slow disks only delay the reservations. With fewer than two working disks, a subscriber's
+  new connections wait once its reserved ports are used. Full disks, the likeliest fault of all three, [keep working](k59-full-disk-deletes-log.md).
+- **Rejected: a marker.** Two nodes could record in a preallocated file that packets leave without reservations, and a recovery could then quarantine every
+  port. That refuses all new mappings for 338 s at least, and is not exact: a mapping of the recovered state may have expired in the long lost tail, and its
+  port gone to another subscriber. The recovery would revive it.
+- **Tests.** `DurabilityTest.StandsStillUntilTwoDisksWorkAgain`, `FollowsSlowDisks` and `WaitsForTheSecondSurvivorsDiskAfterACrash`, which replace three tests
+  of the old rule. The simulator's third power loss follows up to 2 s of hanging, failing, full or slow disks; with the mutant `ignore_lagging_disks` it breaks P3.
+- **Cost.** Availability. New connections also wait while one node is down and a second has fetched the state but not yet written it, and after a bootstrap or a
+  recovery until one replica has a snapshot on disk.
+
+## What remains: the early end of a full address's quarantine
+
+An address that would refuse a connection still ends its quarantine after 338 s, so a lost TCP connection's port can be bound before `tcp_established` has passed.
+The recovered state cannot tell which of its reserved ports the lost tail used, since only the tail recorded that. On an address whose other ports are all bound, any rule must
+therefore either refuse for 8,370 s or take such a port. `wait_for_disk` removes the lost connections, and a larger pool the need.

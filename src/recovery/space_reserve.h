@@ -1,0 +1,42 @@
+// The file `reserve` of a state directory, which keeps disk space allocated for the log and the snapshots.
+//
+// While the disk is full, their writes take space from the reserve, and the space of removed files returns to
+// it. So the directory's total size stays the same, and other writers cannot take its space.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "base/threads.h"
+#include "recovery/file_system.h"
+
+namespace ftnat::recovery {
+
+// Any thread may call its functions.
+class SpaceReserve {
+ public:
+  explicit SpaceReserve(const std::filesystem::path& directory) : path_(directory / "reserve") {}
+
+  // See FileSystem::reserve_space.
+  ReserveStatus update_size(std::uint64_t target_bytes);
+  // Calls allocate(), which needs up to size_bytes. If that throws for lack of space, frees them from the
+  // reserve and calls it again.
+  void run_allocation(std::uint64_t size_bytes, const std::function<void()>& allocate);
+  // size_bytes of the directory were freed. The reserve takes them if the disk is full.
+  void reclaim_space(std::uint64_t size_bytes);
+
+ private:
+  // The caller of these four holds mutex_. The last two do as much as the disk allows.
+  void mark_disk_full();
+  [[nodiscard]] std::uint64_t get_size_bytes() const;
+  void shrink_by(std::uint64_t size_bytes) const;
+  void grow_by(std::uint64_t size_bytes) const;
+
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+  std::uint64_t target_bytes_ GUARDED_BY(mutex_) = 0;
+  // Set while the disk counts as full: the reserve's size when the disk filled.
+  std::optional<std::uint64_t> size_before_full_bytes_ GUARDED_BY(mutex_);
+};
+
+}  // namespace ftnat::recovery

@@ -1,0 +1,68 @@
+// The group clock does not count an outage that the primary's process lives through.
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+class OutageTest : public MemberTest {
+ protected:
+  static constexpr MonotonicNs kOutageNs = 5 * kSecondNs;
+
+  OutageTest() {
+    start_group();
+    start_time_ms_ = get_committed_time_ms();
+  }
+  GroupTimeMs get_committed_time_ms() { return world_.log_checker.get_committed_batch().time.latest_ms; }
+  // Expects that the clock has counted little more than one read lease, and runs again.
+  void check_clock_after_outage() {
+    const LogPosition position = world_.log_checker.get_committed_position();
+    ASSERT_TRUE(world_.run_until(
+        [&] { return world_.log_checker.get_committed_position().batch > position.batch + 50; }, kOutageNs));
+    run_rounds(2);
+    const GroupTimeMs resumed_ms = get_committed_time_ms();
+    EXPECT_LT(resumed_ms, start_time_ms_ + 900);
+    world_.scheduler.run_for(kSecondNs);
+    EXPECT_GT(get_committed_time_ms(), resumed_ms + 900);
+  }
+
+  GroupTimeMs start_time_ms_ = 0;
+};
+
+TEST_F(OutageTest, AllLinksAreCut) {
+  for (const NodeIndex node : {0, 1})
+    world_.change_links(node, true, true, [](Link& link) { link.is_cut = true; });
+  world_.scheduler.run_for(kOutageNs);
+  world_.links = {};
+  check_clock_after_outage();
+}
+
+TEST_F(OutageTest, AllNodesArePaused) {
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).pause(kOutageNs);
+  world_.scheduler.run_for(kOutageNs);
+  check_clock_after_outage();
+}
+
+TEST_F(OutageTest, OneReplicaIsDownAndTheOtherIsStopped) {
+  get_process(1).crash();
+  run_rounds(8);
+  get_process(2).stop_cleanly();
+  wait_for_exit(world_, 2);
+  start_time_ms_ = get_committed_time_ms();
+  world_.scheduler.run_for(kOutageNs);
+  world_.start_process(2);
+  check_clock_after_outage();
+}
+
+TEST(GroupClockTest, AReadingFromBeforeAnOutageDoesNotStepBack) {
+  datapath::GroupClock clock;
+  clock.continue_after(999, 0);
+  EXPECT_EQ(clock.get_time(kSecondNs), 1000);
+  clock.extend_limit(kSecondNs, 800 * kMillisecondNs);
+  EXPECT_EQ(clock.get_time(100 * kSecondNs), 1900);
+  clock.extend_limit(100 * kSecondNs, 800 * kMillisecondNs);
+  EXPECT_EQ(clock.get_time(2 * kSecondNs), 1900);
+  EXPECT_EQ(clock.get_time(100'100 * kMillisecondNs), 2000);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
