@@ -31,6 +31,8 @@ class ThreadPool {
                  const TaskFunction& run_task);
   // For any thread. Runs one task of the current run_tasks(), if one is left. Never blocks.
   bool try_run_task();
+  // For any thread.
+  [[nodiscard]] std::size_t get_unfinished_count() const { return unfinished_count_; }
 
  private:
   bool try_run_task_as(std::size_t thread_index);

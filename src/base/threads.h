@@ -37,10 +37,18 @@ void run_on_threads(std::size_t thread_count, std::span<const int> cpus,
 // One wait loop's state: spins at first, then yields, so that a preempted thread on this CPU can finish.
 class SpinWait {
  public:
+  // If it is not null, the flag is set while the calling thread yields in a wait loop.
+  static inline thread_local std::atomic<bool>* waiting_flag = nullptr;
+
+  ~SpinWait() {
+    if (spin_count_ == kSpinLimit && waiting_flag != nullptr) *waiting_flag = false;
+  }
   void pause() {
-    if (++spin_count_ < kSpinLimit) {
+    if (spin_count_ < kSpinLimit) {
+      ++spin_count_;
       _mm_pause();
     } else {
+      if (waiting_flag != nullptr) *waiting_flag = true;
       std::this_thread::yield();
     }
   }

@@ -12,6 +12,8 @@ constexpr MonotonicNs kDrainIdleTimeoutNs = 20 * kMillisecondNs;
 // If no other node takes the traffic, the queue is never idle.
 constexpr MonotonicNs kMaxDrainNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kMaxHoldWaitNs = 20 * kMillisecondNs;
+// A longer WorkerPause counts as a stall of the workers. A reload gives up its own sooner.
+constexpr MonotonicNs kMaxPauseNs = 250 * kMillisecondNs;
 constexpr double kBacklogBurstSize = 16;
 constexpr double kBurstSizeWindow = 64;  // Bursts.
 
@@ -42,7 +44,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
 
 // The port is called outside of the gate, so that a port that blocks keeps no pause waiting.
 MonotonicNs Worker::step(MonotonicNs now_ns) {
-  step_count_.add();
+  if (pause_detector_.measure_stall_ns(now_ns) < kMaxPauseNs) step_count_.add();
   if (wait_reason_ >= WaitReason::kFrames) is_asleep_ = false;
   const bool has_messages = read_inbox();
   if (has_messages) link_feedback_.report_work();  // The link task may have more for the emptied inbox.
@@ -56,6 +58,7 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   } else {
     client_.send_requests(now_ns);  // A cold node may never get another lease.
   }
+  if (last_pause_ns_ != now_ns) unpaused_step_count_.add();
   notify_link_task();
   flush_output(now_ns);
   // A pause of this node's workers is no delay of the primary's.

@@ -8,6 +8,7 @@
 //                            RequestClient <--> RequestServer, here or through the link task
 #pragma once
 
+#include "base/stall_detector.h"
 #include "base/task.h"
 #include "datapath/link_feedback.h"
 #include "datapath/load_shedder.h"
@@ -106,6 +107,8 @@ class Worker final : public Task {
   MonotonicNs last_frame_ns_ = 0;
   MonotonicNs queue_served_ns_ = 0;  // When the worker last took frames to judge, or found none.
   MonotonicNs last_pause_ns_ = 0;
+  Counter unpaused_step_count_;
+  StallDetector pause_detector_{unpaused_step_count_};
   std::uint64_t reported_bytes_ = 0;
 
   // Sequentially consistent: see Mailbox.

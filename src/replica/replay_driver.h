@@ -75,9 +75,12 @@ class ReplayDriver final : public Task {
   // The lag as a share of that limit.
   [[nodiscard]] double compute_lag_ratio() const;
   [[nodiscard]] std::uint64_t get_replayed_record_count() const { return replayed_record_count_.get(); }
-  // Keeps growing while replay or a snapshot update runs. The task's thread takes part in all replay.
+  // Keeps changing while replay or a snapshot update does work, and not while it only waits for another
+  // thread.
   [[nodiscard]] std::uint64_t get_progress() const {
-    return awaits_workers_.get() ? 0 : options_.read_cpu_time_ns().get_value() + update_step_count_.get();
+    if (awaits_workers_.get()) return 0;
+    return options_.read_cpu_time_ns().get_value() + update_step_count_.get() +
+           rows_.replay_pool.get_unfinished_count();
   }
 
  private:

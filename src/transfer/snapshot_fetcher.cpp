@@ -76,6 +76,10 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   const BatchIndex reached_batch =
       job_.is_increment ? follower_.dispatcher.get_committed_batch() : log_.get_last_batch();
   if (reached_batch < info_.position.batch && now_ns < deadline_ns_) return now_ns + kTransferPollIntervalNs;
+  if (std::exchange(phase_, Phase::kInstalling) == Phase::kAwaitingCut && job_.is_increment) {
+    follower_.installer.compare_snapshot({staging_.data(), staged_bytes_});
+    return now_ns;  // The role may have changed meanwhile.
+  }
   if (!poll_worker_pause()) return now_ns + kTransferPollIntervalNs;
   install_snapshot();
   return end_job();
@@ -178,7 +182,7 @@ void SnapshotFetcher::install_snapshot() {
     return convert_to_whole_ms(clock_.get_monotonic_ns() - download_end_ns_);
   };
   if (job_.is_increment) {
-    if (!follower_.installer.update_state(job_.log_id, {staging_.data(), staged_bytes_}))
+    if (!follower_.installer.update_state(job_.log_id))
       throw recovery::SnapshotError("it no longer fits this node's log and state");
     log_debug("fetched {} bytes of snapshot in {} ms and applied them in {} ms", staged_bytes_, download_ms,
               measure_install_ms());

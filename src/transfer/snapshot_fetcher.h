@@ -1,7 +1,8 @@
 // The task that fetches snapshots from the primary: the whole state for a joining node, which it loads as
 // the chunks arrive, and a cold replica's periodic increments, which it stages until they are complete.
 //
-//   idle --> kPausing --> kReceiving --> kAwaitingCut --> idle     after any error: kBackingOff --> idle
+//   idle --> kPausing --> kReceiving --> kAwaitingCut --> kInstalling --> idle
+//   After any error: kBackingOff --> idle
 #pragma once
 
 #include "recovery/snapshot_loader.h"
@@ -36,7 +37,7 @@ class SnapshotFetcher final : public Task {
   void request_state(NodeIndex primary, std::uint64_t log_id);
 
  private:
-  enum class Phase : std::uint8_t { kIdle, kPausing, kReceiving, kAwaitingCut, kBackingOff };
+  enum class Phase : std::uint8_t { kIdle, kPausing, kReceiving, kAwaitingCut, kInstalling, kBackingOff };
   struct Job {
     NodeIndex primary = 0;
     std::uint64_t log_id = 0;

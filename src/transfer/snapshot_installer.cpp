@@ -58,19 +58,25 @@ std::optional<recovery::SnapshotInfo> SnapshotInstaller::get_held_snapshot() {
   return holds_last_snapshot() ? last_snapshot_ : std::nullopt;
 }
 
-bool SnapshotInstaller::update_state(std::uint64_t log_id, Bytes snapshot) {
+void SnapshotInstaller::compare_snapshot(Bytes snapshot) {
+  compared_version_.reset();
   std::unique_lock lock(state_.get_step_mutex());
-  if (!state_.is_following()) return false;
-  const LogPosition start = state_.get_position().position;
-  // A takeover does not wait for the comparison, and moves the position if it invalidates it.
+  if (!state_.is_following() || state_.has_lost_tail()) return;
+  const std::pair version(state_.get_position().position, state_.get_lost_tail_count());
   lock.unlock();
   diff_.compute(snapshot, replay_.get_update_threads().thread_count);
+  compared_version_ = version;
+}
+
+bool SnapshotInstaller::update_state(std::uint64_t log_id) {
+  const std::lock_guard guard(state_.get_step_mutex());
+  const LogPosition start = state_.get_position().position;
+  if (std::exchange(compared_version_, std::nullopt) != std::pair(start, state_.get_lost_tail_count()))
+    return false;
   const recovery::SnapshotInfo& info = diff_.get_info();
-  lock.lock();
   const bool has_base = info.base_batch == 0 || (holds_last_snapshot() && info.base_batch == start.batch &&
                                                  info.slot_layout_id == last_snapshot_->slot_layout_id);
-  if (state_.get_status() != group::StateStatus::kReady || !can_install(log_id, info) ||
-      state_.get_position().position != start || !has_base) {
+  if (state_.get_status() != group::StateStatus::kReady || !can_install(log_id, info) || !has_base) {
     return false;
   }
   // A running snapshot may still need the counters of its cut. Nothing is folded from here until the rows

@@ -2,7 +2,8 @@
 //
 //   A node without usable rows:  try_reset(), ReplicaState::write_rows() for each chunk, adopt_state()
 //   A node with a lost tail:     try_truncate(), which usually makes the snapshot unnecessary
-//   A cold replica, periodically: get_held_snapshot() as the base of an increment, update_state()
+//   A cold replica, periodically: get_held_snapshot() as the base of an increment, compare_snapshot(),
+//   update_state()
 #pragma once
 
 #include "recovery/snapshot_diff.h"
@@ -32,9 +33,12 @@ class SnapshotInstaller {
 
   // The info of the primary's snapshot that equals the rows, on which the next one can build.
   [[nodiscard]] std::optional<recovery::SnapshotInfo> get_held_snapshot();
-  // Moves the rows to `snapshot`, once the log has reached its cut. Returns false if it does not fit the
-  // log, the rows or the node's role any more. Throws SnapshotError if it is invalid.
-  bool update_state(std::uint64_t log_id, Bytes snapshot);
+  // Only reads the rows, so neither a takeover nor the workers wait for it. `snapshot` must outlive the next
+  // update_state(). Throws SnapshotError if it is invalid.
+  void compare_snapshot(Bytes snapshot);
+  // Moves the rows to that snapshot, once the log has reached its cut. Returns false if it does not fit the
+  // log, the rows or the node's role any more.
+  bool update_state(std::uint64_t log_id);
 
  private:
   [[nodiscard]] bool can_install(std::uint64_t log_id, const recovery::SnapshotInfo& info) const;
@@ -46,6 +50,8 @@ class SnapshotInstaller {
   replica::ReplayDriver& replay_;
   replica::CommitDispatcher& dispatcher_;
   recovery::SnapshotDiff diff_;
+  // The rows' position and count of lost tails before the comparison.
+  std::optional<std::pair<LogPosition, std::uint64_t>> compared_version_;
   // The last one installed since the log's reset.
   std::optional<recovery::SnapshotInfo> last_snapshot_ GUARDED_BY(state_.get_step_mutex());
 };

@@ -7,6 +7,9 @@
 #include <numeric>
 #include <random>
 
+#include "base/thread_cpu_clock.h"
+#include "tests/base/test_support.h"
+
 namespace ftnat {
 namespace {
 
@@ -64,6 +67,23 @@ TEST(ThreadPool, AnEmptyCpuListEndsAnEarlierRestriction) {
   EXPECT_EQ(count_cpus_by_thread({first_cpu})[1], 1);
   const std::vector<int> cpu_counts = count_cpus_by_thread({});
   EXPECT_EQ(cpu_counts[1], cpu_counts[0]);
+}
+
+TEST(ThreadPool, WaitingForAStalledThreadIsNoProgress) {
+  ThreadCpuClock clock;
+  ThreadPool pool("test", 2);
+  std::latch started_tasks(2);
+  std::latch stall_end(1);
+  const std::jthread caller([&] {
+    clock.bind_calling_thread();
+    pool.run_tasks(2, 2, {}, [&](std::size_t /*task_index*/, std::size_t thread_index) {
+      started_tasks.arrive_and_wait();
+      if (thread_index != 0) stall_end.wait();
+    });
+  });
+  started_tasks.wait();
+  EXPECT_TRUE(wait_until([&] { return clock.read_ns() == 0; }));
+  stall_end.count_down();
 }
 
 }  // namespace

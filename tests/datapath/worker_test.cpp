@@ -176,6 +176,22 @@ TEST_P(WorkerTest, JudgesNoFrameDuringAPause) {
   EXPECT_EQ(node_.workers.get_statistics().created_connection_count, 1U);
 }
 
+TEST_P(WorkerTest, OnlyALongPauseCountsAsAStall) {
+  const auto measure_stall_ns = [this](int duration_ms) {
+    MonotonicNs stall_ns = 0;
+    for (; duration_ms > 0; --duration_ms) {
+      advance_time(kMillisecondNs);
+      stall_ns = node_.workers.measure_delays(clock_.now_ns).stall_ns;
+    }
+    return stall_ns;
+  };
+  std::optional<log::WorkerPause> pause(state_.worker_gate);
+  EXPECT_EQ(measure_stall_ns(200), 0);
+  EXPECT_GE(measure_stall_ns(100), 40 * kMillisecondNs);
+  pause.reset();
+  EXPECT_EQ(measure_stall_ns(2), 0);
+}
+
 TEST(WorkerGate, APauseWaitsForTheRunningBurst) {
   log::WorkerGate gate(2);
   std::optional<log::WorkerPause> pause;

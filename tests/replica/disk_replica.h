@@ -51,8 +51,9 @@ class DiskReplica final : public SteppedReplica {
   void fetch_increment() {
     append_batch();
     const auto held = follower.installer.get_held_snapshot();
-    FTNAT_ASSERT(follower.installer.update_state(follower.state.get_identity().log_id,
-                                                 primary.take_snapshot(held ? held->position.batch : 0)));
+    const auto snapshot = primary.take_snapshot(held ? held->position.batch : 0);
+    follower.installer.compare_snapshot(snapshot);
+    FTNAT_ASSERT(follower.installer.update_state(follower.state.get_identity().log_id));
   }
 
   BatchIndex get_synced_batch() {

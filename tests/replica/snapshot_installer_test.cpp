@@ -90,7 +90,8 @@ TEST_F(SnapshotInstallerTest, AnIncrementReplacesReplayAndFolding) {
   fetch_state();
   const auto increment = advance_primary(state_.get_applied_batch());
   replica_.receive_log(primary_);
-  ASSERT_TRUE(installer_.update_state(log_id_, increment));
+  installer_.compare_snapshot(increment);
+  ASSERT_TRUE(installer_.update_state(log_id_));
   expect_state_of_primary();
   EXPECT_EQ(replica_.follower.replay.get_replayed_record_count(), 0);
   EXPECT_EQ(replica_.follower.replay.compute_lag_ratio(), 0);
@@ -101,7 +102,8 @@ TEST_F(SnapshotInstallerTest, RefusesAnIncrementOfASnapshotThatItDoesNotHold) {
   advance_primary();
   const auto increment = advance_primary(primary_.log.get_last_batch());
   replica_.receive_log(primary_);
-  EXPECT_FALSE(installer_.update_state(log_id_, increment));
+  installer_.compare_snapshot(increment);
+  EXPECT_FALSE(installer_.update_state(log_id_));
 }
 
 // Replay chooses its own slots, so the primary's increments no longer apply.
@@ -114,7 +116,17 @@ TEST_F(SnapshotInstallerTest, HoldsNoSnapshotAfterReplay) {
   EXPECT_FALSE(installer_.get_held_snapshot());
   const auto increment = advance_primary(state_.get_applied_batch());
   replica_.receive_log(primary_);
-  EXPECT_FALSE(installer_.update_state(log_id_, increment));
+  installer_.compare_snapshot(increment);
+  EXPECT_FALSE(installer_.update_state(log_id_));
+}
+
+TEST_F(SnapshotInstallerTest, RefusesAnUpdateIfAPromotionFollowsTheComparison) {
+  fetch_state();
+  const auto snapshot = advance_primary();
+  replica_.receive_log(primary_);
+  installer_.compare_snapshot(snapshot);
+  replica_.start_epoch(2);
+  EXPECT_FALSE(installer_.update_state(log_id_));
 }
 
 TEST_F(SnapshotInstallerTest, RefusesAnUpdateOnceAPromotionIsRequested) {
@@ -122,7 +134,8 @@ TEST_F(SnapshotInstallerTest, RefusesAnUpdateOnceAPromotionIsRequested) {
   const auto snapshot = advance_primary();
   replica_.receive_log(primary_);
   replica_.start_epoch(2);
-  EXPECT_FALSE(installer_.update_state(log_id_, snapshot));
+  installer_.compare_snapshot(snapshot);
+  EXPECT_FALSE(installer_.update_state(log_id_));
 }
 
 }  // namespace
