@@ -77,6 +77,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
                                                 const AdminLineSink& write_line) {
   const std::string command = request.at("command");
   if (command == "status") return get_status();
+  if (command == "connections" || command == "subscriber") node_.wait_for_read_barrier();
   if (command == "connections") return list_connections(node_, request, write_line);
   if (command == "counters") return list_counters(write_line);
   if (command == "subscriber") return show_subscriber(request);

@@ -32,6 +32,10 @@ std::vector<SubscriberCounters> read_counters(const nat::NatState& state, std::u
 
 // Not a snapshot: each subscriber's counters are read at a different time.
 nlohmann::json AdminCommands::list_counters(const AdminLineSink& write_line) {
+  // A cold replica has no lease, and answers as far as it has replayed.
+  const group::MemberStatus status = node_.get_member_status();
+  if (status.role != group::Role::kReplica || !status.peers[status.primary].is_reachable)
+    node_.wait_for_read_barrier();
   std::uint64_t count = 0;
   for (std::uint32_t index = 0, end_index = 1; index < end_index; index += kScanSubscriberCount) {
     std::vector<SubscriberCounters> rows;

@@ -53,7 +53,10 @@ class NodeControl {
   // snapshot load waits for it. Throws std::runtime_error if the node has no state.
   virtual void read_state(
       const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const = 0;
-  // Like read_state(), on the primary or any node with a read lease. `function` returns the newest batch that
+  // Returns once the rows have every change that was committed before the call. Throws NotPrimaryError if the
+  // node has no read lease, or loses it first.
+  virtual void wait_for_read_barrier() const = 0;
+  // Like read_state(), but needs a read lease in every role. `function` returns the newest batch that
   // it has seen, and is repeated if that does not commit. Returns the identity of the rows. Throws
   // NotPrimaryError if they do not follow the log, and std::runtime_error if nothing commits.
   virtual replica::StateIdentity read_committed_state(
@@ -71,6 +74,7 @@ class NodeControl {
 
 // Throws as NodeControl::read_committed_state() does.
 inline std::shared_ptr<const nat::Policy> read_committed_policy(const NodeControl& node) {
+  node.wait_for_read_barrier();
   std::shared_ptr<const nat::Policy> policy;
   node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
     policy = state.share_policy();

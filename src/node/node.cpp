@@ -209,6 +209,20 @@ std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
   return nullptr;
 }
 
+void Node::wait_for_read_barrier() const {
+  const datapath::EmitPermission& permission = components_.emit_controller.get_permission();
+  const MonotonicNs start_ns = get_monotonic_ns();
+  for (MonotonicNs now_ns = start_ns; !permission.has_lease(now_ns) || permission.get_barrier_ns() < start_ns;
+       now_ns = get_monotonic_ns()) {
+    // A new primary gets its first lease once its epoch is committed.
+    const bool expects_lease =
+        components_.follower.state.is_writing() && now_ns - start_ns < ForwardingLimits().read_lease_ns;
+    if (!permission.has_lease(now_ns) && !expects_lease)
+      throw NotPrimaryError("this node's state does not follow the log");
+    std::this_thread::sleep_for(std::chrono::nanoseconds(primary::kCommitPollIntervalNs.get_value()));
+  }
+}
+
 replica::StateIdentity Node::read_committed_state(
     const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const {
   const replica::ReplicaState& state = components_.follower.state;
@@ -219,7 +233,7 @@ replica::StateIdentity Node::read_committed_state(
   do {
     const BatchIndex earlier_committed_batch = components_.follower.dispatcher.get_committed_batch();
     if (!batch && !state.has_lost_tail()) {
-      if (!state.is_writing() && !components_.emit_controller.get_permission().has_lease(get_monotonic_ns()))
+      if (!components_.emit_controller.get_permission().has_lease(get_monotonic_ns()))
         throw NotPrimaryError("this node's state does not follow the log");
       read_state(
           [&](const nat::NatState& rows, const nat::Policy& policy) { batch = function(rows, policy); });
