@@ -35,9 +35,25 @@ TEST_F(ReplayFilterTest, AcceptsOnlyIncreasingSequenceNumbersOfASession) {
 TEST_F(ReplayFilterTest, AnEarlierSessionDoesNotReplaceALaterOne) {
   EXPECT_EQ(check_heartbeat(create_echo(7, 100)), Verdict::kAccepted);
   const SegmentHeartbeat undelivered = create_echo(7, 101);
+  now_ns_ += 100 * kMillisecondNs;
   EXPECT_EQ(check_heartbeat(create_echo(8, 5)), Verdict::kAccepted);
+  now_ns_ += 100 * kMillisecondNs;
   EXPECT_EQ(check_heartbeat(undelivered), Verdict::kUnverified);
   EXPECT_EQ(check_heartbeat(create_echo(8, 6)), Verdict::kAccepted);
+}
+
+TEST_F(ReplayFilterTest, OfTwoLiveSessionsTheOneThatForwardsPrevails) {
+  std::uint64_t sequence = 0;
+  const auto send_heartbeat = [&](std::uint64_t session_id, Health health) {
+    SegmentHeartbeat heartbeat = create_echo(session_id, ++sequence);
+    heartbeat.health = health;
+    return check_heartbeat(heartbeat);
+  };
+  EXPECT_EQ(send_heartbeat(7, Health::kWithdrawn), Verdict::kAccepted);
+  EXPECT_EQ(send_heartbeat(8, Health::kHealthy), Verdict::kAccepted);
+  EXPECT_EQ(send_heartbeat(7, Health::kWithdrawn), Verdict::kUnverified);
+  now_ns_ += 100 * kMillisecondNs;
+  EXPECT_EQ(send_heartbeat(9, Health::kWithdrawn), Verdict::kAccepted);
 }
 
 TEST_F(ReplayFilterTest, ANewSessionNeedsARecentEchoOfThisProcess) {

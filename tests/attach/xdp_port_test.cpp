@@ -69,6 +69,10 @@ class TestNode {
     const std::lock_guard lock(mutex_);
     heartbeat_.can_peer_forward = true;
   }
+  void adopt_epoch(Epoch epoch) {
+    const std::lock_guard lock(mutex_);
+    heartbeat_.adopted_epoch = epoch;
+  }
   void pause() { thread_ = {}; }
   void resume() {
     thread_ = std::jthread([this](const std::stop_token& stop) {
@@ -199,10 +203,11 @@ class XdpPortTest : public testing::Test {
 
   const FileDescriptor original_namespace = open_file("/proc/thread-self/ns/net", O_RDONLY);
 
-  std::unique_ptr<TestNode> open_port(const std::string& node, std::uint32_t worker_count = 1) {
+  std::unique_ptr<TestNode> open_port(const std::string& node, std::uint32_t worker_count = 1,
+                                      std::optional<NodeIndex> node_index = {}) {
     settings.segments[0].interface = node + "-in";
     settings.segments[1].interface = node + "-out";
-    const NodeIndex index = node[0] - 'a';
+    const NodeIndex index = node_index.value_or(node[0] - 'a');
     config::DatapathConfig datapath;
     datapath.worker_count = worker_count;
     datapath.steering = SteeringMode::kSpread;
@@ -490,6 +495,65 @@ TEST_F(XdpPortTest, AnArpReplyFromBeforeAFaultDoesNotDelayItsDetection) {
   EXPECT_THAT(std::string(prober.get_fault()), HasSubstr("exchanges no frame"));
 }
 
+TEST_F(XdpPortTest, AnyNeighbourThatTheOwnerHasHeardDecidesWhichPortIsFaulty) {
+  constexpr Ipv4Address kLiveSubscriber{0x6440000A};
+  constexpr Ipv4Address kSilentSubscriber{0x6440000B};
+  const std::array nodes = {open_primary("a", 3), open_replica("b")};
+  for (const Ipv4Address subscriber : {kLiveSubscriber, kSilentSubscriber}) {
+    client->socket.send(
+        build_arp_frame({read_interface("a-in").mac, client->interface.mac},
+                        {true, client->interface.mac, subscriber, {}, settings.segments[0].addresses[0]}));
+  }
+  ControlSocket tap(read_interface("b-in"), FrameClass::kProbes);
+  for (const Ipv4Address subscriber : {kSilentSubscriber, kLiveSubscriber}) {
+    ASSERT_TRUE(poll_until([&] {
+      const std::optional<port::EthernetFrame> frame = tap.receive();
+      const auto heartbeat = frame ? parse_segment_heartbeat(*frame, kGroupId, key) : std::nullopt;
+      return heartbeat && heartbeat->neighbour.address == subscriber;
+    }));
+  }
+  run_shell("ip link set to-a-in nomaster");
+  nodes[1]->add_cold_replica();  // It expects an echo even if node a withdraws first.
+  const port::MacAddress mac = read_interface("b-in").mac;
+  EXPECT_TRUE(client->receive_matching(
+      [&](const port::EthernetFrame& frame) {
+        const std::optional<ArpPacket> request = parse_arp(frame);
+        return request && request->sender_mac == mac && request->target_address == kLiveSubscriber;
+      },
+      kTimeoutMs));
+}
+
+TEST_F(XdpPortTest, AReplacedMemberLeavesTheAddressesToItsReplacement) {
+  const auto replaced = open_primary("a", 3);
+  replaced->adopt_epoch(3);
+  replaced->set_state(Health::kWithdrawn);
+  const auto replacement = open_port("b", 1, 0);
+  replacement->set_state(Health::kHealthy, 6);
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+}
+
+TEST_F(XdpPortTest, ThePrimaryTakesACrashedOwnersAddressesWhileTheGatewayIsDeadForAll) {
+  const std::array nodes = {open_primary("a", 3), open_port("b")};
+  gateway_thread = {};
+  for (const auto& node : nodes) ASSERT_TRUE(node->wait_for_fault("does not answer ARP"));
+  nodes[0]->pause();
+  nodes[1]->set_state(Health::kWithdrawn, 4);
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+}
+
+TEST_F(XdpPortTest, AStalledArpThreadIsAPathFault) {
+  settings.requires_switch_filter = false;
+  const port::Interface interface = read_interface("a-in");
+  Segment segment(interface, settings, Side::kInside, 0, kSystemClock);
+  SegmentProber prober(interface, settings, Side::kInside, 0, 1, key, segment);
+  for (int time_ms = 0; time_ms < 2000; ++time_ms) {
+    if (time_ms <= 1000 || time_ms >= 1800) segment.step(convert_ms_to_ns(time_ms));
+    prober.update_fault(false, kMillisecondNs, convert_ms_to_ns(time_ms));
+    ASSERT_EQ(prober.get_fault(), time_ms > 1500 && time_ms < 1800 ? "the ARP thread is stalled" : "")
+        << time_ms;
+  }
+}
+
 TEST_F(XdpPortTest, ANodeThatOnlySendsDoesNotTakeTheAddresses) {
   settings.requires_switch_filter = false;
   const std::array nodes = {open_primary("a", 3), open_replica("b"), open_replica("c")};
@@ -500,6 +564,20 @@ TEST_F(XdpPortTest, ANodeThatOnlySendsDoesNotTakeTheAddresses) {
     nft add rule bridge faults forward oifname '{ to-b-in, to-b-out }' drop)");
   EXPECT_TRUE(nodes[1]->wait_for_fault("exchanges no frame"));
   EXPECT_FALSE(wait_for_announcement("b", kSilenceMs));
+}
+
+TEST_F(XdpPortTest, AnOwnerThatOnlySendsStopsAnnouncingTheAddresses) {
+  settings.requires_switch_filter = false;
+  const std::array nodes = {open_primary("a", 3), open_replica("b")};
+  nodes[1]->set_state(Health::kHealthy, 4);
+  ASSERT_TRUE(wait_for_sole_claim("b"));
+  run_shell(R"(
+    nft add table bridge faults
+    nft add chain bridge faults forward '{ type filter hook forward priority 0; }'
+    nft add rule bridge faults forward oifname '{ to-b-in, to-b-out }' drop)");
+  EXPECT_TRUE(nodes[1]->wait_for_fault("exchanges no frame"));
+  EXPECT_TRUE(wait_for_sole_claim("a"));
+  EXPECT_FALSE(wait_for_announcement("b", 2000));
 }
 
 TEST_F(XdpPortTest, EachSourceAddressBelongsToOneNodeAndDiffersFromTheDestination) {

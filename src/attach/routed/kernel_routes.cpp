@@ -53,6 +53,7 @@ MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {
         publish_snapshot(std::move(gateway_macs));
     });
   }
+  progress_count_.add();
   return now_ns + kMaxRouteWaitNs;
 }
 

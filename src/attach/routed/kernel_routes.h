@@ -30,6 +30,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   [[nodiscard]] std::uint64_t get_routed_address_count() const { return routed_address_count_.get(); }
   // Those whose MAC address is known.
   [[nodiscard]] std::vector<Ipv4Address> list_gateways() const;
+  [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
   using Neighbours = std::map<Ipv4Address, port::MacAddress>;
@@ -57,6 +58,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   SharedValue<std::shared_ptr<const Snapshot>> snapshot_;
   Counter version_;  // Follows snapshot_, whose lock orders its contents.
   Relaxed<bool> has_routes_;
+  Counter progress_count_;
   Counter routed_address_count_;
 };
 

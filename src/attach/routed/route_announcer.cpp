@@ -15,6 +15,7 @@ namespace ftnat::attach {
 namespace {
 
 constexpr MonotonicNs kRouteRepairIntervalNs = kSecondNs;
+constexpr MonotonicNs kAnnouncerStepIntervalNs = 50 * kMillisecondNs;
 
 // Returns its interface index.
 int create_tun_device(const FileDescriptor& device) {
@@ -44,16 +45,21 @@ RouteAnnouncer::RouteAnnouncer(std::uint32_t inside_table, std::uint32_t outside
 void RouteAnnouncer::set_metric(RouteMetric metric) {
   if (metric == metric_.get()) return;
   metric_.set(metric);
+  has_change_ = true;
   wake();
 }
 
 void RouteAnnouncer::set_pool(const AddressSet& pool) {
   pool_.set(pool);
+  has_change_ = true;
   wake();
 }
 
-// Each step adds every route, which restores those that another program has removed.
+// Each update adds every route, which restores those that another program has removed.
 MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
+  progress_count_.add();
+  if (!has_change_.exchange(false) && now_ns < next_repair_ns_) return now_ns + kAnnouncerStepIntervalNs;
+  next_repair_ns_ = now_ns + kRouteRepairIntervalNs;
   std::set<Route> routes;
   if (const RouteMetric metric = metric_.get(); metric != RouteMetric::kNoRoutes) {
     routes.insert({inside_table_, {}, metric});
@@ -67,10 +73,11 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
       if (!routes.contains(route)) change_route(route, false);
     }
   }));
-  return now_ns + kRouteRepairIntervalNs;
+  return now_ns + kAnnouncerStepIntervalNs;
 }
 
 void RouteAnnouncer::change_route(const Route& route, bool is_added) {
+  progress_count_.add();
   const port::NetlinkPointer<rtnl_route> message(rtnl_route_alloc());
   rtnl_route_set_table(message.get(), route.table);
   rtnl_route_set_dst(message.get(), port::build_netlink_address(route.prefix).get());

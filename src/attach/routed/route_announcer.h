@@ -34,6 +34,7 @@ class RouteAnnouncer final : public Task {
   void set_metric(RouteMetric metric);
   void set_pool(const AddressSet& pool);
   [[nodiscard]] bool is_failing() const { return is_failing_.get(); }
+  [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
   struct Route {
@@ -52,9 +53,12 @@ class RouteAnnouncer final : public Task {
   const int device_index_;
   RetriedStep update_step_{"writing the announced routes"};
   std::set<Route> installed_routes_;
-  Relaxed<RouteMetric> metric_;  // wake() orders it.
+  Relaxed<RouteMetric> metric_;
   SharedValue<AddressSet> pool_;
+  std::atomic<bool> has_change_{false};  // Sequentially consistent: the task sees the metric that set it.
+  MonotonicNs next_repair_ns_ = 0;
   Relaxed<bool> is_failing_;
+  Counter progress_count_;
 };
 
 }  // namespace ftnat::attach

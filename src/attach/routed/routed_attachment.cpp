@@ -6,7 +6,9 @@ namespace {
 // With a BFD detection time of 300 ms, this leaves the routers 100 ms of the read lease to remove the routes.
 constexpr MonotonicNs kSessionRenewalNs = ForwardingLimits().read_lease_ns / 5;
 constexpr MonotonicNs kBfdUpdateIntervalNs = 10 * kMillisecondNs;
-constexpr MonotonicNs kBfdSilenceTimeoutNs = kSecondNs;
+// The longest detection time that the fence allows, and a margin. With cold standbys, all traffic waits for
+// it.
+constexpr MonotonicNs kBfdSilenceTimeoutNs = 400 * kMillisecondNs;
 // BGP is too slow to steer around a shorter delay.
 constexpr MonotonicNs kMinDegradedDurationNs = 100 * kMillisecondNs;
 // A withdrawn node keeps its routes for this long, so that the fence passes the packets that it still gets.
@@ -50,6 +52,16 @@ void RoutedAttachment::update_quality(std::uint64_t peer_routed_address_count, M
   } else if (now_ns >= missing_routes_deadline_ns_) {
     quality_.impairment = "its route tables lack destinations that another node has routes to";
   }
+  // The node can still forward on its last routes, and a large table may keep every node's thread busy at
+  // once.
+  for (std::size_t side = 0; side < routes_.size(); ++side) {
+    routes_stalls_[side].record_progress(routes_[side].get_progress_count(), now_ns);
+    prober_stalls_[side].record_progress(probers_[side].get_progress_count(), now_ns);
+    if (prober_stalls_[side].is_stalled())
+      quality_.impairment = "the thread that probes the routers is stalled";
+    if (routes_stalls_[side].is_stalled())
+      quality_.impairment = "the thread that reads the kernel's routes is stalled";
+  }
 }
 
 RouteMetric RoutedAttachment::choose_metric(Health health, MonotonicNs now_ns) {
@@ -64,7 +76,10 @@ RouteMetric RoutedAttachment::choose_metric(Health health, MonotonicNs now_ns) {
 
 void RoutedAttachment::update_bfd(MonotonicNs now_ns) {
   next_bfd_update_ns_ = now_ns + kBfdUpdateIntervalNs;
-  devices_.set_session_deadline(std::min(now_ns, get_oldest_token_ns_()) + kSessionRenewalNs);
+  // A stalled announcer cannot withdraw the routes, so the sessions must end.
+  announcer_stall_.record_progress(announcer_.get_progress_count(), now_ns);
+  if (!announcer_stall_.is_stalled())
+    devices_.set_session_deadline(std::min(now_ns, get_oldest_token_ns_()) + kSessionRenewalNs);
   for (const Side side : {Side::kInside, Side::kOutside}) {
     BfdMonitor& monitor = bfd_monitors_[to_index(side)];
     const std::uint64_t count = devices_.count_bfd_packets(side);
@@ -78,6 +93,7 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
                                          "no BFD session is up on the outside interface"};
   constexpr std::array kRouteFaults = {"inside.route_table has no route to a reachable router",
                                        "outside.route_table has no route to a reachable router"};
+  if (announcer_stall_.is_stalled()) return "the thread that announces the routes is stalled";
   for (std::size_t side = 0; side < routes_.size(); ++side) {
     const BfdMonitor& monitor = bfd_monitors_[side];
     if (monitor.packet_count == 0 || monitor.silence.get_silence_ns() > kBfdSilenceTimeoutNs)

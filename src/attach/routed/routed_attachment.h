@@ -10,6 +10,7 @@
 #include "attach/routed/kernel_routes.h"
 #include "attach/routed/route_announcer.h"
 #include "attach/routed/router_prober.h"
+#include "attach/stall_timer.h"
 #include "port/silence_timer.h"
 #include "port/xdp/xdp_devices.h"
 
@@ -51,6 +52,9 @@ class RoutedAttachment final : public Attachment {
   std::array<RouterProber, 2> probers_;
   std::array<BfdMonitor, 2> bfd_monitors_;
   RouteAnnouncer announcer_;
+  StallTimer announcer_stall_;
+  std::array<StallTimer, 2> routes_stalls_;
+  std::array<StallTimer, 2> prober_stalls_;
   port::HoldDownTimer hold_down_;
   PathQuality quality_;
   MonotonicNs missing_routes_deadline_ns_ = 0;

@@ -59,6 +59,7 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   }
   impairment_.set(impairment);
   std::erase_if(paths_, [&](const auto& entry) { return now_ns >= entry.second.expiry_ns; });
+  progress_count_.add();
   return now_ns + port::PathMonitor::kProbeIntervalNs;
 }
 

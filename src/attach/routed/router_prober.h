@@ -20,6 +20,7 @@ class RouterProber final : public Task {
   void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
   // Of the worst path.
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_.get(); }
+  [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
   struct RouterPath {
@@ -35,6 +36,7 @@ class RouterProber final : public Task {
   const FileDescriptor socket_;
   std::map<Ipv4Address, RouterPath> paths_;
   Relaxed<std::uint16_t> mtu_;
+  Counter progress_count_;
   Relaxed<port::Impairment> impairment_;
 };
 

@@ -2,6 +2,7 @@
 // probes.
 #pragma once
 
+#include "attach/segment/recent_neighbours.h"
 #include "base/forwarding.h"
 #include "peer/shared_key.h"
 #include "port/xdp/ethernet.h"
@@ -12,7 +13,7 @@ namespace ftnat::attach {
 constexpr port::MacAddress kBroadcastMac = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF};
 
 // Zero-padded to the size of a heartbeat with two VLAN tags.
-using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 80>;
+using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 88>;
 ControlFrame build_control_frame(const port::EthernetHeader& header, Bytes payload);
 
 // RFC 826, for IPv4 over Ethernet.
@@ -36,6 +37,7 @@ struct SegmentHeartbeat {
   std::uint16_t side = 0;       // The index of the sender's Side.
   std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
   std::uint32_t reserved = 0;
+  NeighbourEntry neighbour;
   std::uint64_t session_id = 0;  // Of the sender's process. See ReplayFilter.
   // By node: the sender's sequence number, and the last one that it has received from each other node.
   std::array<std::uint64_t, kGroupSize> sequences{};

@@ -58,7 +58,6 @@ Segment::Segment(const port::Interface& interface, const port::XdpSettings& sett
       socket_(interface, FrameClass::kOther),
       source_mac_(interface.mac, settings, self),
       gateway_tags_(settings.vlans.at(0)) {
-  if (link_.gateway) probed_neighbour_ = {*link_.gateway, gateway_tags_};
   if (settings.vlans != std::vector{port::VlanTags{}}) socket_.enable_promiscuous_mode();
   set_pool({});
 }
@@ -87,6 +86,10 @@ void Segment::set_claims(std::uint8_t claim_mask, MonotonicNs expiry_ns, Monoton
   repeat_announcements(claim_expiry_ns_.exchange(expiry_ns) <= now_ns ? UINT8_MAX : ~previous_mask);
 }
 
+void Segment::set_port_silent(bool is_silent) {
+  if (is_port_silent_.exchange(is_silent) && !is_silent) repeat_announcements(UINT8_MAX);
+}
+
 void Segment::repeat_announcements(std::uint8_t mask) {
   if ((mask & claim_mask_.load()) == 0) return;
   announcement_mask_ |= mask;
@@ -109,11 +112,12 @@ MonotonicNs Segment::step(MonotonicNs now_ns) {
   if (frame) {
     if (const std::optional<ArpPacket> packet = parse_arp(*frame)) handle_arp(frame->header, *packet, now_ns);
   }
-  if (should_probe_.exchange(false) && probed_neighbour_) send_arp_request(*probed_neighbour_);
+  if (should_probe_.exchange(false)) send_neighbour_probes();
   if (now_ns >= next_timer_ns_) {
     next_timer_ns_ = now_ns + NeighbourTable::kRetryIntervalNs;
     run_timers(now_ns);
   }
+  progress_count_.add();
   return frame ? now_ns : std::min(announcement_ns, now_ns + kIdleStepIntervalNs);
 }
 
@@ -126,12 +130,14 @@ void Segment::handle_arp(const port::EthernetHeader& header, const ArpPacket& pa
   if (packet.sender_mac == interface_.mac || (packet.sender_mac[0] & 1) != 0 ||
       claim_indexes_.contains(packet.sender_address))
     return;
-  const bool is_in_vlan = std::ranges::find(settings_.vlans, header.tags) != settings_.vlans.end();
+  const auto vlan = std::ranges::find(settings_.vlans, header.tags);
+  const bool is_in_vlan = vlan != settings_.vlans.end();
   const bool is_for_group = is_in_vlan && claim_indexes_.contains(packet.target_address);
   // Every node learns, so that the next claimant knows the neighbours that have broadcast a request.
   if (link_.subnet.contains(packet.sender_address)) {
     neighbours_.learn({packet.sender_address, header.tags}, packet.sender_mac, is_for_group, now_ns);
-    if (!link_.gateway && is_in_vlan) probed_neighbour_ = {packet.sender_address, header.tags};
+    if (!link_.gateway && is_in_vlan)
+      recent_neighbours_.add_neighbour({packet.sender_address, vlan - settings_.vlans.begin()}, now_ns);
   }
   if (!packet.is_request && header.destination == interface_.mac) {
     arp_reply_count_.add();
@@ -144,6 +150,13 @@ void Segment::handle_arp(const port::EthernetHeader& header, const ArpPacket& pa
   send_steering_packet(
       packet.sender_mac, header.tags,
       {false, interface_.mac, packet.target_address, packet.sender_mac, packet.sender_address});
+}
+
+void Segment::send_neighbour_probes() {
+  if (link_.gateway) return send_arp_request({*link_.gateway, gateway_tags_});
+  for (const auto& [address, vlan_index] : recent_neighbours_.list_neighbours()) {
+    if (vlan_index < settings_.vlans.size()) send_arp_request({address, settings_.vlans[vlan_index]});
+  }
 }
 
 void Segment::run_timers(MonotonicNs now_ns) {
@@ -188,6 +201,7 @@ MonotonicNs Segment::send_due_announcements(MonotonicNs now_ns) {
 
 bool Segment::send_steering_packet(const port::MacAddress& destination, const port::VlanTags& tags,
                                    const ArpPacket& packet) {
+  if (packet.is_request && is_port_silent_) return false;
   const std::uint32_t token = source_mac_.get_token();  // Before the check, like a worker's.
   const std::size_t claim_index = claim_indexes_.at(packet.sender_address);
   if (clock_.get_monotonic_ns() >= claim_expiry_ns_.load() || (claim_mask_.load() >> claim_index & 1) == 0)

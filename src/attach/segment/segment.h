@@ -44,10 +44,15 @@ class Segment final : public Task, public port::NextHopResolver {
   void set_pool(const AddressSet& pool);
   // The node answers ARP for the addresses in claim_mask until expiry_ns. A new claim announces them.
   void set_claims(std::uint8_t claim_mask, MonotonicNs expiry_ns, MonotonicNs now_ns);
+  // While the port may be receiving nothing, it only answers for its claims, since another node may have
+  // taken them.
+  void set_port_silent(bool is_silent);
   // Restarts the announcements of those addresses in `mask` that the node claims.
   void repeat_announcements(std::uint8_t mask);
-  // Sends an ARP request to the gateway, or else to the neighbour that was heard last.
+  // Sends an ARP request to the gateway, or else to the RecentNeighbours.
   void probe_neighbour();
+  [[nodiscard]] RecentNeighbours& get_recent_neighbours() { return recent_neighbours_; }
+  [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
   // Counts the ARP packets that this node has sent under one claim.
   [[nodiscard]] std::uint32_t get_steering_packet_count(std::size_t claim_index) const {
     return steering_packet_counts_[claim_index].get();
@@ -63,6 +68,7 @@ class Segment final : public Task, public port::NextHopResolver {
 
   // The caller of these holds mutex_.
   void handle_arp(const port::EthernetHeader& header, const ArpPacket& packet, MonotonicNs now_ns);
+  void send_neighbour_probes();
   void run_timers(MonotonicNs now_ns);
   // Returns the time of the next announcement.
   MonotonicNs send_due_announcements(MonotonicNs now_ns);
@@ -85,13 +91,15 @@ class Segment final : public Task, public port::NextHopResolver {
   std::atomic<std::uint8_t> claim_mask_{0};
   std::atomic<std::uint8_t> announcement_mask_{0};
   std::atomic<bool> should_probe_{false};
+  std::atomic<bool> is_port_silent_{false};
   std::array<Relaxed<std::uint32_t>, kGroupSize> steering_packet_counts_;
   Counter unanswered_gateway_probe_count_;
   Counter arp_reply_count_;
+  Counter progress_count_;
+  RecentNeighbours recent_neighbours_;
 
   std::mutex mutex_;
   NeighbourTable neighbours_ GUARDED_BY(mutex_);
-  std::optional<port::NextHop> probed_neighbour_ GUARDED_BY(mutex_);
   port::VlanTags gateway_tags_ GUARDED_BY(mutex_);  // Where the gateway last answered.
   std::map<Ipv4Address, std::size_t> claim_indexes_
       GUARDED_BY(mutex_);  // Of the group's and the on-link addresses.

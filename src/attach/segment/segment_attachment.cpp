@@ -9,6 +9,7 @@ constexpr MonotonicNs kFirstReplyTimeoutNs = 300 * kMillisecondNs;
 // A node whose link thread has stalled stops answering ARP after this, while its successor still repeats its
 // announcements.
 constexpr MonotonicNs kClaimLifetimeNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kSelfTestDurationNs = 2 * kSecondNs;
 // By address. The first forwarder claims it, so a node's loss moves only its own addresses, and with two
 // addresses to the idle node.
 constexpr NodeIndex kClaimantOrders[kGroupSize][kGroupSize] = {{0, 2, 1}, {1, 2, 0}, {2, 0, 1}};
@@ -43,17 +44,18 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   receive_heartbeats(now_ns);
   segment_router_.update_forwarders(now_ns);
   port::ForwarderStates states = segment_router_.get_states();
-  bool is_echo_expected = heartbeat.can_peer_forward;  // A cold replica is withdrawn, but echoes.
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     ForwarderState& state = states[node];
     if (state.is_suspected && !heartbeat.nodes[node].is_suspected) state = heartbeat.nodes[node];
-    is_echo_expected |= node != self_ && !state.is_suspected && state.health != Health::kWithdrawn;
   }
+  // A cold replica is withdrawn, but echoes.
+  const bool is_echo_expected = heartbeat.can_peer_forward || should_expect_echo(states, now_ns);
   for (SegmentProber& prober : probers_) prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
   hold_down_.update_impairment(describe_impairment(probers_[0].get_path_prober().get_impairment(),
                                                    probers_[1].get_path_prober().get_impairment()),
                                now_ns);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
+  drop_stale_claims(heartbeat, now_ns);
   std::uint8_t claim_mask = 0;
   for (std::size_t index = 0; index < kGroupSize; ++index) claim_mask |= should_claim(index, states) << index;
   claim_mask_ = claim_mask;
@@ -85,6 +87,42 @@ void SegmentAttachment::receive_heartbeats(MonotonicNs now_ns) {
   }
 }
 
+// If every other node falls silent at once, this one may have stopped receiving on both sides. For a while it
+// then needs an ARP reply on one of them.
+bool SegmentAttachment::should_expect_echo(const port::ForwarderStates& states, MonotonicNs now_ns) {
+  bool is_receiving = probers_[0].has_recent_arp_reply(now_ns) || probers_[1].has_recent_arp_reply(now_ns);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (node == self_ || states[node].is_suspected) continue;
+    is_receiving = true;
+    if (states[node].health == Health::kWithdrawn) continue;
+    self_test_end_ns_ = now_ns + kSelfTestDurationNs;
+    return true;
+  }
+  return !is_receiving && now_ns < self_test_end_ns_;
+}
+
+// A member that was cut from both peers, or paused, for a read lease may have been replaced. It ignores the
+// heartbeats of its replacement, which has the same index, so it would not yield the addresses to that one.
+void SegmentAttachment::drop_stale_claims(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+  const bool was_paused =
+      now_ns - std::exchange(last_heartbeat_ns_, now_ns) > ForwardingLimits().read_lease_ns;
+  const bool is_cut_off =
+      std::ranges::count(heartbeat.nodes, true, &ForwarderState::is_suspected) == kGroupSize - 1;
+  const ForwarderState& state = heartbeat.nodes[self_];
+  const bool is_member = heartbeat.adopted_epoch != 0;  // A gateway has no peer network.
+  if (is_member && state.health == Health::kWithdrawn &&
+      (was_paused || (is_cut_off && state.primary_epoch == 0)))
+    claim_mask_ = 0;
+}
+
+// A gateway that is dead withdraws every node, but on-link hosts still need an owner for the addresses. That
+// fault takes seconds, in which this node has heard the others.
+bool SegmentAttachment::may_claim_while_withdrawn(const ForwarderState& own_state) const {
+  const auto has_fault = [](const SegmentProber& prober) { return !prober.get_fault().empty(); };
+  return own_state.primary_epoch != 0 && std::ranges::any_of(probers_, has_fault) &&
+         std::ranges::none_of(probers_, &SegmentProber::has_own_fault);
+}
+
 bool SegmentAttachment::should_claim(std::size_t address_index, port::ForwarderStates states) const {
   port::ForwarderSet claimants;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
@@ -92,7 +130,8 @@ bool SegmentAttachment::should_claim(std::size_t address_index, port::ForwarderS
         node == self_ ? claim_mask_ : probers_[0].get_claim_mask(node) & probers_[1].get_claim_mask(node);
     if ((mask >> address_index & 1) != 0) {
       claimants.insert(node);
-    } else if (states[node].health == Health::kWithdrawn) {
+    } else if (states[node].health == Health::kWithdrawn &&
+               (node != self_ || !may_claim_while_withdrawn(states[node]))) {
       // It begins no claim: it may have just started, and not have heard the others yet.
       states[node] = port::kAbsentForwarder;
     }

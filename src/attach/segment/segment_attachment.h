@@ -29,6 +29,9 @@ class SegmentAttachment final : public Attachment {
   Epoch get_fence_epoch() override;
 
  private:
+  [[nodiscard]] bool should_expect_echo(const port::ForwarderStates& states, MonotonicNs now_ns);
+  void drop_stale_claims(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  [[nodiscard]] bool may_claim_while_withdrawn(const ForwarderState& own_state) const;
   void receive_heartbeats(MonotonicNs now_ns);
   [[nodiscard]] bool should_claim(std::size_t address_index, port::ForwarderStates states) const;
 
@@ -41,6 +44,8 @@ class SegmentAttachment final : public Attachment {
   port::Router segment_router_{SteeringMode::kPrimary};         // Knows only the heartbeats on the segments.
   std::array<SegmentHeartbeat, kGroupSize> newest_heartbeats_;  // Of either segment.
   port::HoldDownTimer hold_down_;
+  MonotonicNs self_test_end_ns_ = 0;
+  MonotonicNs last_heartbeat_ns_ = 0;
   std::uint8_t claim_mask_ = 0;
 };
 

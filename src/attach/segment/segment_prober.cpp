@@ -17,6 +17,7 @@ constexpr MonotonicNs kMaxHeartbeatIntervalNs = 5 * kMillisecondNs;
 constexpr std::size_t kMaxChallengeCount = 4;  // With each heartbeat.
 constexpr MonotonicNs kWarningDelayNs = kSecondNs;
 constexpr MonotonicNs kWarningIntervalNs = 30 * kSecondNs;
+constexpr std::string_view kSilentGatewayFault = "the gateway of a traffic interface does not answer ARP";
 
 }  // namespace
 
@@ -74,6 +75,7 @@ bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
     if (heartbeat.steering_packet_counts[index] != peer.heartbeat.steering_packet_counts[index])
       segment_.repeat_announcements(1U << index);
   }
+  if (heartbeat.claim_mask != 0) segment_.get_recent_neighbours().add_peer_entry(heartbeat.neighbour);
   path_prober_.refresh_peer(node, source, heartbeat.session_id != peer.heartbeat.session_id,
                             now_ns + kPeerLifetimeNs);
   peer = {heartbeat, source, now_ns + kPeerLifetimeNs};
@@ -84,6 +86,7 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
   heartbeat.header = {kProbeVersion, kSegmentHeartbeat, group_id_, self_};
   for (std::size_t index = 0; index < kGroupSize; ++index)
     heartbeat.steering_packet_counts[index] = segment_.get_steering_packet_count(index);
+  heartbeat.neighbour = segment_.get_recent_neighbours().get_next_entry();
   heartbeat.side = to_index(side_);
   replay_filter_.stamp_heartbeat(heartbeat, now_ns);
   const auto send_heartbeat = [&](const port::MacAddress& destination) {
@@ -117,7 +120,9 @@ void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_ti
       suspicion_timeout_ns = std::max(suspicion_timeout_ns, peer.heartbeat.timeout_ns);
   }
   update_echo_timer(is_echo_expected, std::max(kMinEchoTimeoutNs, 2 * suspicion_timeout_ns), now_ns);
+  segment_.set_port_silent(is_port_silent_);
   filter_silence_.advance_to(now_ns, kMaxHeartbeatIntervalNs);
+  segment_stall_.record_progress(segment_.get_progress_count(), now_ns);
   fault_ = find_fault();
   if (fault_.empty() || next_warning_ns_ == 0) next_warning_ns_ = now_ns + kWarningDelayNs;
   if (now_ns < next_warning_ns_) return;
@@ -147,13 +152,15 @@ void SegmentProber::update_echo_timer(bool is_echo_expected, MonotonicNs timeout
 
 std::string_view SegmentProber::find_fault() const {
   if (!has_carrier_) return "a traffic interface has no carrier";
+  if (segment_stall_.is_stalled()) return "the ARP thread is stalled";
   if (is_port_silent_) return "a traffic interface has carrier, but exchanges no frame with the other nodes";
-  if (segment_.is_gateway_silent()) return "the gateway of a traffic interface does not answer ARP";
   if (requires_filter_ && (!filter_epoch_ || filter_silence_.get_silence_ns() > kFilterTimeoutNs)) {
     return "no switch filter answers; run `ftnat switch-filter attach` on the switch, or set "
            "datapath.xdp.switch_filter = false";
   }
-  return {};
+  return segment_.is_gateway_silent() ? kSilentGatewayFault : std::string_view();
 }
+
+bool SegmentProber::has_own_fault() const { return !fault_.empty() && fault_ != kSilentGatewayFault; }
 
 }  // namespace ftnat::attach

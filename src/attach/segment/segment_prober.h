@@ -10,6 +10,7 @@
 #include "attach/segment/peer_path_prober.h"
 #include "attach/segment/replay_filter.h"
 #include "attach/segment/segment.h"
+#include "attach/stall_timer.h"
 #include "base/hash.h"
 #include "port/router.h"
 
@@ -30,6 +31,10 @@ class SegmentProber {
   void update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns, MonotonicNs now_ns);
 
   [[nodiscard]] std::string_view get_fault() const { return fault_; }
+  // Whether a neighbour's ARP reply stands in for the missing echoes.
+  [[nodiscard]] bool has_recent_arp_reply(MonotonicNs now_ns) const { return now_ns < arp_reply_expiry_ns_; }
+  // Whether it has a fault other than a silent gateway, which all nodes may have.
+  [[nodiscard]] bool has_own_fault() const;
   [[nodiscard]] PeerPathProber& get_path_prober() { return path_prober_; }
   [[nodiscard]] std::uint8_t get_claim_mask(NodeIndex node) const {
     return peers_[node].heartbeat.claim_mask;
@@ -83,6 +88,7 @@ class SegmentProber {
   std::uint64_t arp_reply_count_ = 0;
   MonotonicNs arp_reply_expiry_ns_ = 0;
   MonotonicNs next_arp_probe_ns_ = 0;
+  StallTimer segment_stall_;
   std::string_view fault_;
   MonotonicNs next_warning_ns_ = 0;
 };
