@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "fleet/member_pool.h"
+
 namespace ftnat::fleet {
 namespace {
 
@@ -20,7 +22,7 @@ class LedgerView {
       std::size_t voter_count = 0;
       std::size_t vote_count = 0;
       for (const std::string& machine : machines) {
-        if (is_declared_dead(machine)) continue;
+        if (state.is_declared_dead(machine)) continue;
         ++voter_count;
         if (has_stored_ledger(machine)) {
           ++vote_count;
@@ -89,7 +91,7 @@ class LedgerView {
   }
 
   // The addresses that the claim's group still has in its pool. Empty unless the reports prove that no member
-  // can add one that the claim no longer allows.
+  // can add one that the claim no longer allows, or bring one back through a recovery.
   [[nodiscard]] std::optional<AddressSet> find_final_pool(const AddressClaim& claim) const {
     if (!is_placed(claim)) {
       const bool has_stopped =
@@ -98,13 +100,19 @@ class LedgerView {
           });
       return has_stopped ? std::optional(AddressSet()) : std::nullopt;
     }
-    const MemberId generation = state_.placement.shards.at(claim.shard).get_generation();
-    if (generation < claim.generation) return std::nullopt;
+    const ShardPlacement& placement = state_.placement.shards.at(claim.shard);
+    const MemberId generation = placement.get_generation();
     const ShardHealth health = get_shard_health(state_, claim.shard);
+    // The old member of a move has an old pool, and may return.
+    if (generation < claim.generation || placement.move.has_started() || !health.primary) return std::nullopt;
+    const BatchIndex policy_batch = health.reports[*health.primary]->synced_policy_batch;
     // With one epoch in all reports, no member can have served between the primary's report and its own.
-    for (const MemberReport* report : health.reports) {
+    for (NodeIndex index = 0; index < kGroupSize; ++index) {
+      if (state_.is_declared_dead(placement.members[index].machine)) continue;
+      const MemberReport* report = health.reports[index];
       if (!report || report->generation != generation || report->epoch != health.epoch ||
-          report->ledger_digest != digest_) {
+          report->ledger_digest != digest_ || policy_batch == 0 ||
+          report->synced_policy_batch != policy_batch) {
         return std::nullopt;
       }
     }
@@ -115,11 +123,6 @@ class LedgerView {
   [[nodiscard]] bool has_stored_ledger(const std::string& machine) const {
     const auto digest = state_.ledger_digests.find(machine);
     return digest != state_.ledger_digests.end() && digest->second == digest_;
-  }
-  [[nodiscard]] bool is_declared_dead(const std::string& machine) const {
-    const auto drain = state_.drains.find(machine);
-    return drain != state_.drains.end() && drain->second == Drain::kForced &&
-           !state_.reports.contains(machine);
   }
 
   const FleetState& state_;
@@ -150,7 +153,9 @@ class AddressPlanner {
       if (next_claim.held.is_empty()) next_.close_entry(id);
     }
     for (const auto& [name, shard] : state_.placement.shards) {
-      if (fleet_.shards.contains(name)) claim_new_addresses(name);
+      if (!fleet_.shards.contains(name)) continue;
+      hold_recovered_addresses(name);
+      claim_new_addresses(name);
     }
     return next_;
   }
@@ -176,13 +181,13 @@ class AddressPlanner {
     }
   }
 
-  void add_claim(const std::string& shard, const AddressSet& addresses) {
+  AddressClaim& add_claim(const std::string& shard, const AddressSet& addresses) {
     const ShardPlacement& placement = state_.placement.shards.at(shard);
-    next_.claims[generate_id_()] = {.shard = shard,
-                                    .group_id = placement.group_id,
-                                    .generation = placement.get_generation(),
-                                    .held = addresses,
-                                    .usable = addresses};
+    return next_.claims[generate_id_()] = {.shard = shard,
+                                           .group_id = placement.group_id,
+                                           .generation = placement.get_generation(),
+                                           .held = addresses,
+                                           .usable = addresses};
   }
 
   // Groups that are older than the ledger get claims for what they already use.
@@ -229,6 +234,16 @@ class AddressPlanner {
                              return retired.overlaps(get_file_addresses(fleet_, entry.first));
                            });
     return is_needed ? retired : AddressSet();
+  }
+
+  // A recovery from a backup can bring back released addresses. No other group gets them until they have
+  // drained again. If one has them already, the primary's agent ends their connections instead.
+  void hold_recovered_addresses(const std::string& shard) {
+    AddressSet addresses = get_shard_health(state_, shard).find_pool().value_or(AddressSet());
+    for (const AddressClaim* claim : view_.get_claims(shard)) addresses = addresses - claim->held;
+    if (addresses.is_empty()) return;
+    addresses = addresses - find_foreign_addresses(next_, shard, view_.get_group_id(shard), addresses);
+    if (!addresses.is_empty()) add_claim(shard, addresses).usable = {};
   }
 
   void claim_new_addresses(const std::string& shard) {

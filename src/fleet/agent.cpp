@@ -26,16 +26,24 @@ struct Instructions {
   bool has_members_of_other_fleet = false;
 };
 
-// By shard name, the node index of each member on `machine`.
+// By shard name, the node index of each member on `machine`, the extra members of moves included.
 std::map<std::string, NodeIndex> find_local_members(const DesiredState& desired, const std::string& machine) {
   std::map<std::string, NodeIndex> members;
   for (const auto& [name, shard] : desired.placement.shards) {
     const auto* member = std::ranges::find(shard.members, machine, &MemberPlacement::machine);
-    if (member != shard.members.end() && desired.is_placed(name)) {
-      members[name] = member - shard.members.begin();
-    }
+    const MemberPlacement* extra = shard.move.find_extra_member();
+    if (!desired.is_placed(name)) continue;
+    if (member != shard.members.end()) members[name] = member - shard.members.begin();
+    if (extra && extra->machine == machine) members[name] = shard.move.index;
   }
   return members;
+}
+
+// `placement`, with the member on `machine` among its three members.
+ShardPlacement get_local_placement(ShardPlacement placement, const std::string& machine) {
+  const MemberPlacement* extra = placement.move.find_extra_member();
+  if (extra && extra->machine == machine) placement.members[placement.move.index] = *extra;
+  return placement;
 }
 
 // Whether the member's agent was free to start it under `desired`.
@@ -65,6 +73,7 @@ class EtcdSession {
       if (store_.refresh()) is_adopted_ = false;
       if (!is_adopted_) adopt_desired_state();
       if (term_ && is_adopted_) run_controller_round(store_, *term_, timers_);
+      if (!term_ && is_adopted_) advance_local_moves(store_, machine_);
     }) && is_adopted_;
     // Only the moves of external addresses wait for the disk, through the digest.
     if (!instructions_.ledger_digest.empty() || !instructions_.desired->fleet) return;
@@ -113,7 +122,7 @@ class EtcdSession {
     }
     if (!stored.fleet) return void(store_.write_file(parse_fleet(local_fleet_.text, local_fleet_.path), 0));
     for (const auto& [shard, index] : find_local_members(stored, machine_)) {
-      const ShardPlacement& placement = stored.placement.shards.at(shard);
+      const ShardPlacement placement = get_local_placement(stored.placement.shards.at(shard), machine_);
       const MemberPlacement& member = placement.members[index];
       if (member.may_bootstrap && could_start(stored, shard, index, placement.group_id) &&
           !could_start(known, shard, index, placement.group_id) && store_.claim_bootstrap(member.id)) {
@@ -158,7 +167,8 @@ class Supervisor {
       auto& [shard, runner] = *entry;
       const MemberReport member = runner.get_report();
       if (members.contains(shard) && desired.placement.shards.at(shard).group_id == member.group_id &&
-          desired.placement.shards.at(shard).members[members.at(shard)].id == member.id) {
+          get_local_placement(desired.placement.shards.at(shard), machine_).members[members.at(shard)].id ==
+              member.id) {
         ++entry;
         continue;
       }
@@ -168,8 +178,9 @@ class Supervisor {
     }
     AgentReport report{.ledger_digest = instructions.ledger_digest};
     for (const auto& [shard, index] : members) {
-      const ShardPlacement& placement = desired.placement.shards.at(shard);
+      const ShardPlacement placement = get_local_placement(desired.placement.shards.at(shard), machine_);
       const MemberAssignment assignment{.fleet = desired.fleet,
+                                        .ledger = {instructions.desired, &desired.ledger},
                                         .file_version = desired.file_version,
                                         .placement = placement,
                                         .pool = get_member_pool(desired, shard, index),

@@ -25,7 +25,8 @@ SlotAllocator::SlotAllocator(const Fleet& fleet, Placement& placement,
     : fleet_(fleet), placement_(placement), available_machines_(available_machines) {
   for (const auto& [name, machine] : fleet.machines) used_slots_[name] = {};
   for (const auto& [name, shard] : placement.shards) {
-    for (const MemberPlacement& member : shard.members) used_slots_[member.machine][member.slot] = name;
+    for (const MemberPlacement& member : shard.list_slot_owners())
+      used_slots_[member.machine][member.slot] = name;
   }
 }
 
@@ -59,9 +60,20 @@ void SlotAllocator::replace_member(const std::string& shard, NodeIndex index, co
   MemberPlacement& member = placement_.shards[shard].members[index];
   const bool is_first = member.id == 0;
   if (!is_first) used_slots_.at(member.machine).erase(member.slot);
+  member = allocate_member(shard, machine);
+  member.may_bootstrap = is_first;
+}
+
+void SlotAllocator::propose_move(const std::string& shard, NodeIndex index, const std::string& machine) {
+  ShardPlacement& placement = placement_.shards.at(shard);
+  placement.move = {MovePhase::kProposed, index, placement.members[index], allocate_member(shard, machine)};
+  placement.poll_id = placement.move.new_member.id;
+}
+
+MemberPlacement SlotAllocator::allocate_member(const std::string& shard, const std::string& machine) {
   std::uint32_t slot = 0;
   while (!used_slots_.at(machine).try_emplace(slot, shard).second) ++slot;
-  member = {.id = ++placement_.last_member_id, .machine = machine, .slot = slot, .may_bootstrap = is_first};
+  return {.id = ++placement_.last_member_id, .machine = machine, .slot = slot};
 }
 
 std::size_t SlotAllocator::get_member_count(const std::string& machine) const {

@@ -30,9 +30,12 @@ class SlotAllocator {
   [[nodiscard]] std::vector<std::string> find_replacements(const std::string& shard, NodeIndex index) const;
   // `machine` is a result of find_replacements().
   void replace_member(const std::string& shard, NodeIndex index, const std::string& machine);
+  // The same, but only takes a slot for the new member, and begins a move in MovePhase::kProposed.
+  void propose_move(const std::string& shard, NodeIndex index, const std::string& machine);
   [[nodiscard]] std::size_t get_member_count(const std::string& machine) const;
 
  private:
+  MemberPlacement allocate_member(const std::string& shard, const std::string& machine);
   [[nodiscard]] std::vector<std::string> rank_machines(const std::vector<std::string>& peer_machines) const;
   [[nodiscard]] std::map<std::string, std::size_t> get_free_slots_by_domain() const;
   [[nodiscard]] bool leaves_capacity(const std::vector<std::string>& machines, std::size_t shard_count) const;

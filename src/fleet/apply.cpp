@@ -14,43 +14,92 @@ namespace ftnat::fleet {
 namespace {
 
 constexpr std::uint32_t kDefaultWaitS = 30;
+constexpr std::chrono::milliseconds kApplyPollInterval(100);
 
-void check_restarts(const Fleet& current, const FleetState& state, const Fleet& next, bool may_restart) {
-  for (const auto& [name, status] : make_fleet_status(current, state, "").shards) {
-    if (status.members.empty() || !next.shards.contains(name) ||
-        get_stop_keys(current.shards.at(name).config) == get_stop_keys(next.shards.at(name).config)) {
-      continue;
-    }
-    // A group resumes by itself only if its members stop cleanly. One that does not serve may need the
-    // change.
-    if (may_restart && status.state != "degraded") continue;
-    throw InputError(fmt::format(
-        "{}: a change of nat.max_connections or tunnel.encrypt_frames restarts shard {}, which interrupts "
-        "its traffic; {}",
-        next.path.string(), name, may_restart ? "repair it first: " + status.reason : "add --restart"));
+// The placed shards that must restart for `next`.
+std::vector<std::string> find_restarted_shards(const DesiredState& current, const Fleet& next) {
+  std::vector<std::string> shards;
+  for (const auto& [name, shard] : next.shards) {
+    if (current.is_placed(name) &&
+        get_stop_keys(current.fleet->shards.at(name).config) != get_stop_keys(shard.config))
+      shards.push_back(name);
   }
+  return shards;
 }
 
-std::vector<std::string> describe_pending_shards(FleetStore& store, std::int64_t version,
+[[noreturn]] void refuse_restart(const Fleet& next, const std::string& shard, const std::string& advice) {
+  throw InputError(fmt::format(
+      "{}: a change of nat.max_connections or tunnel.encrypt_frames restarts shard {}, which interrupts "
+      "its traffic; {}",
+      next.path.string(), shard, advice));
+}
+
+// A group resumes by itself only if all three members stop cleanly and start again. One that does not serve
+// may need the change. Returns the first of `shards` whose agents have not all answered its poll_id.
+std::optional<std::string> check_restarts(const Fleet& current, const FleetState& state, const Fleet& next,
+                                          const std::vector<std::string>& shards) {
+  const FleetStatus fleet_status = make_fleet_status(current, state, "");
+  std::optional<std::string> unpolled_shard;
+  for (const std::string& name : shards) {
+    const ShardStatus& status = fleet_status.shards.at(name);
+    const bool has_all_agents = std::ranges::all_of(status.members, [&](const PlacedMemberStatus& member) {
+      return state.reports.contains(member.machine) || state.is_declared_dead(member.machine);
+    });
+    if (!has_all_agents || status.state == "degraded")
+      refuse_restart(next, name, "repair it first: " + status.reason);
+    if (!unpolled_shard && !find_unpolled_machines(state, name).empty()) unpolled_shard = name;
+  }
+  return unpolled_shard;
+}
+
+bool request_reports(FleetStore& store, const std::vector<std::string>& shards) {
+  Placement placement = store.get_desired_state().placement;
+  ++placement.last_member_id;
+  for (const std::string& name : shards) placement.shards.at(name).poll_id = placement.last_member_id;
+  return store.write_placement(placement);
+}
+
+// The wall time orders the file after those that a restored etcd has lost, and so do the shards' own
+// versions.
+std::int64_t choose_file_version(const DesiredState& current, const FleetState& state) {
+  std::int64_t version = std::max(current.file_version + 1, get_wall_time_ms().get_value());
+  for (const auto& [machine, report] : state.reports) {
+    for (const auto& [shard, member] : report) version = std::max(version, member.policy_file_version + 1);
+  }
+  return version;
+}
+
+std::vector<std::string> describe_pending_shards(FleetStore& store, const Fleet& next, std::int64_t version,
                                                  const std::set<std::string>& shards) {
   store.refresh();
+  const std::int64_t stored_version = store.get_desired_state().file_version;
+  if (stored_version >= version && store.get_fleet().text != next.text) {
+    throw std::runtime_error(
+        "another file has replaced this one in etcd: a later `apply`, or the agents' own after etcd lost "
+        "data");
+  }
   const FleetState state = store.read_state();
   std::vector<std::string> descriptions;
-  for (const auto& [name, status] : make_fleet_status(store.get_fleet(), state, "").shards) {
-    if (!shards.contains(name)) continue;
+  const FleetStatus fleet_status = make_fleet_status(store.get_fleet(), state, "");
+  for (const std::string& name : shards) {
+    if (stored_version < version) {
+      descriptions.push_back(name + " (etcd has lost the file)");
+      continue;
+    }
+    const ShardStatus& status = fleet_status.shards.at(name);
     const ShardHealth health = status.members.empty() ? ShardHealth() : get_shard_health(state, name);
-    if (!health.primary || health.reports[*health.primary]->file_version < version)
+    if (!health.primary || health.reports[*health.primary]->file_version != stored_version)
       descriptions.push_back(
           fmt::format("{} ({})", name, status.reason.empty() ? status.state : status.reason));
   }
   return descriptions;
 }
 
-void wait_until_in_force(FleetStore& store, std::int64_t version, const std::set<std::string>& shards,
-                         std::uint32_t timeout_s) {
+void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t version,
+                         const std::set<std::string>& shards, std::uint32_t timeout_s) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
-    const std::vector<std::string> pending_shards = describe_pending_shards(store, version, shards);
+  for (; !shards.empty(); std::this_thread::sleep_for(kApplyPollInterval)) {
+    const std::vector<std::string> pending_shards = describe_pending_shards(store, next, version, shards);
     if (pending_shards.empty()) return;
     if (get_monotonic_ns() >= deadline_ns) {
       throw std::runtime_error(fmt::format("the file is stored, but after {} s it is not in force on {}",
@@ -62,22 +111,40 @@ void wait_until_in_force(FleetStore& store, std::int64_t version, const std::set
 }  // namespace
 
 void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::optional<std::uint32_t> wait_s) {
+  std::optional<MonotonicNs> poll_deadline_ns;
   while (true) {
     store.refresh();
     const DesiredState& current = store.get_desired_state();
-    if (current.fleet) {
-      check_fleet_change(*current.fleet, current.placement, next);
-      check_restarts(*current.fleet, store.read_state(), next, may_restart);
+    const FleetState state = store.read_state();
+    if (current.fleet) check_fleet_change(*current.fleet, current.placement, next);
+    if (const std::vector<std::string> restarted = find_restarted_shards(current, next); !restarted.empty()) {
+      if (!may_restart) refuse_restart(next, restarted.front(), "add --restart");
+      const std::optional<std::string> unpolled_shard =
+          check_restarts(*current.fleet, state, next, restarted);
+      // A machine's last report outlives it by machine_timeout_s, so only a new one permits a restart.
+      if (!poll_deadline_ns) {
+        if (request_reports(store, restarted))
+          poll_deadline_ns = get_monotonic_ns() + convert_s_to_ns(next.local.machine_timeout_s);
+        continue;
+      }
+      if (unpolled_shard && get_monotonic_ns() >= *poll_deadline_ns) {
+        refuse_restart(next, *unpolled_shard,
+                       fmt::format("repair it first: no answer from the agent of {}",
+                                   fmt::join(find_unpolled_machines(state, *unpolled_shard), ", ")));
+      }
+      if (unpolled_shard) {
+        std::this_thread::sleep_for(kApplyPollInterval);
+        continue;
+      }
     }
-    // The wall time also orders this file after those that a restored etcd has lost.
-    const std::int64_t version = std::max(current.file_version + 1, get_wall_time_ms().get_value());
+    const std::int64_t version = choose_file_version(current, state);
     // A shard without members forwards nothing, so no packet can pass it by the earlier file.
     std::set<std::string> shards;
     for (const auto& [name, shard] : next.shards) {
       if (wait_s ? *wait_s != 0 : current.is_placed(name)) shards.insert(name);
     }
     if (store.write_file(next, version))
-      return wait_until_in_force(store, version, shards, wait_s.value_or(kDefaultWaitS));
+      return wait_until_in_force(store, next, version, shards, wait_s.value_or(kDefaultWaitS));
   }
 }
 

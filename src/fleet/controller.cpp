@@ -4,15 +4,19 @@
 #include "base/hash.h"
 #include "base/logging.h"
 #include "fleet/address_planner.h"
+#include "fleet/member_move.h"
 
 namespace ftnat::fleet {
 namespace {
+
+constexpr MonotonicNs kMaxTargetBackoffNs = 86'400 * kSecondNs;
 
 // True if etcd has lost data. The agent that knows the newer placement is about to restore it.
 bool is_placement_outdated(const FleetState& state) {
   for (const auto& [machine, report] : state.reports) {
     for (const auto& [shard, member] : report) {
-      if (std::max(member.id, member.generation) > state.placement.last_member_id) return true;
+      if (std::max({member.id, member.generation, member.poll_id}) > state.placement.last_member_id)
+        return true;
     }
   }
   return false;
@@ -26,6 +30,9 @@ void log_changes(const Placement& before, const Placement& after) {
       log_info("controller: member {} of shard {} is now on machine {}", index, name,
                shard.members[index].machine);
     }
+    if (shard.move.phase == MovePhase::kCancelling && previous.move != shard.move)
+      log_warning("controller: cancelling the move of shard {} to machine {}", name,
+                  shard.move.new_member.machine);
     if (shard.switchover_epoch > previous.switchover_epoch) {
       log_info("controller: shard {} switches over to machine {}", name,
                shard.members[shard.switchover_target].machine);
@@ -72,7 +79,42 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
   behind_since_ = std::move(behind_since);
   if (std::exchange(versions_, versions) != versions) unchanged_since_ = now;
   timers.may_rebalance = now - unchanged_since_ >= fleet.controller.rebalance_delay_s * kSecondNs;
+  update_moves(fleet, state, now, timers);
   return timers;
+}
+
+void ControllerTimers::update_moves(const Fleet& fleet, const FleetState& state, MonotonicNs now,
+                                    ExpiredTimers& timers) {
+  const MonotonicNs member_timeout_ns = convert_s_to_ns(fleet.controller.member_timeout_s);
+  auto earlier_moves = std::exchange(moving_since_, {});
+  for (const auto& [name, shard] : state.placement.shards) {
+    if (shard.move.phase == MovePhase::kNone) continue;
+    const MemberPlacement& member = shard.move.new_member;
+    const MemberReport* report = find_report(state, name, member);
+    const bool is_copying = shard.move.phase == MovePhase::kCopying && report &&
+                            (report->role == "joining" || report->role == "unresponsive");
+    const std::tuple key(member.id, shard.move.phase, is_copying);
+    const std::tuple total_key(member.id, shard.move.phase, true);
+    for (const auto& timer : {key, total_key})
+      moving_since_[timer] = earlier_moves.try_emplace(timer, now).first->second;
+    if (now - moving_since_[total_key] < member_timeout_ns &&
+        (is_copying || now - moving_since_[key] < convert_s_to_ns(fleet.local.machine_timeout_s))) {
+      continue;
+    }
+    timers.stalled_moves.insert(name);
+    const bool has_target_confirmed =
+        !shard.move.has_started() && report && report->poll_id == shard.poll_id && report->error.empty();
+    Backoff& backoff = target_backoffs_[member.machine];
+    if (has_target_confirmed || now < backoff.end_ns) continue;
+    backoff.duration_ns =
+        std::min(std::max(2 * backoff.duration_ns, 4 * member_timeout_ns), kMaxTargetBackoffNs);
+    backoff.end_ns = now + backoff.duration_ns;
+  }
+  // A drain is how the operator services a machine.
+  std::erase_if(target_backoffs_, [&](const auto& entry) { return state.drains.contains(entry.first); });
+  for (const auto& [machine, backoff] : target_backoffs_) {
+    if (now < backoff.end_ns) timers.avoided_machines.insert(machine);
+  }
 }
 
 std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetState& state,
@@ -95,6 +137,22 @@ void run_controller_round(FleetStore& store, const ControllerTerm& term, Control
     log_changes(state.placement, placement);
     log_changes(state.ledger, ledger);
   }
+}
+
+void advance_local_moves(FleetStore& store, const std::string& machine) {
+  std::vector<std::string> shards;
+  for (const auto& [name, shard] : store.get_desired_state().placement.shards) {
+    if (shard.move.has_started() &&
+        std::ranges::count(shard.members, machine, &MemberPlacement::machine) != 0)
+      shards.push_back(name);
+  }
+  if (shards.empty()) return;
+  const FleetState state = store.read_state();
+  if (is_placement_outdated(state)) return;
+  Placement placement = state.placement;
+  for (const std::string& shard : shards) advance_move(state, shard, /*has_timed_out=*/false, placement);
+  if (placement != state.placement && store.write_placement(placement))
+    log_changes(state.placement, placement);
 }
 
 }  // namespace ftnat::fleet

@@ -14,6 +14,17 @@ class ControllerTimers {
   ExpiredTimers update(const Fleet& fleet, const FleetState& state, MonotonicNs now);
 
  private:
+  struct Backoff {
+    MonotonicNs duration_ns = 0;
+    MonotonicNs end_ns = 0;
+  };
+
+  void update_moves(const Fleet& fleet, const FleetState& state, MonotonicNs now, ExpiredTimers& timers);
+
+  // By the new member's id, the phase, and whether the timer also runs while that member starts or catches
+  // up.
+  std::map<std::tuple<MemberId, MovePhase, bool>, MonotonicNs> moving_since_;
+  std::map<std::string, Backoff> target_backoffs_;  // By machine name.
   std::optional<MonotonicNs> unplaced_since_;
   std::map<MemberId, MonotonicNs> behind_since_;
   std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's switchover and generation.
@@ -27,5 +38,7 @@ std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetSt
 
 // One round of decisions, from the desired state of the store's last refresh().
 void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers);
+// Ends the started moves that involve `machine`, so that a rollback does not wait for a crashed controller.
+void advance_local_moves(FleetStore& store, const std::string& machine);
 
 }  // namespace ftnat::fleet

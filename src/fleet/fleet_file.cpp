@@ -319,7 +319,7 @@ void check_running_members(const Fleet& current, const Placement& placement, con
     if (!current.shards.contains(name)) {
       throw InputError(fmt::format("shard {} is still being removed; repeat the command", name));
     }
-    for (const MemberPlacement& member : shard.members) {
+    for (const MemberPlacement& member : shard.list_slot_owners()) {
       check_machine_change(member.machine, current.machines.at(member.machine), member.slot, next);
     }
     check_shard_change(name, current.shards.at(name).config, next);

@@ -14,7 +14,7 @@ config::Config make_group_config(const LocalSettings& local, const Fleet& fleet,
     const Machine& machine = fleet.machines.at(member.machine);
     const std::filesystem::path directory = local.data_directory / member.machine / shard;
     config::NodeConfig node = machine.slots.empty() ? config::NodeConfig() : machine.slots.at(member.slot);
-    node.name = static_cast<char>('a' + config.nodes.size());
+    node.name = get_node_name(config.nodes.size());
     node.host = machine.host;
     node.port = machine.first_port + member.slot;
     node.data_directory = directory / fmt::format("member-{}", member.id);
@@ -25,6 +25,7 @@ config::Config make_group_config(const LocalSettings& local, const Fleet& fleet,
 }
 
 void retire_data_directory(const std::filesystem::path& data_directory) {
+  if (!std::filesystem::exists(data_directory)) return;  // The member's node never started.
   const std::filesystem::path retired = data_directory.parent_path() / "retired";
   if (std::filesystem::exists(retired)) {
     const auto get_numbered_path = [&](int number) { return fmt::format("{}-{}", retired.string(), number); };

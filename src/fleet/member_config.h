@@ -11,6 +11,8 @@
 
 namespace ftnat::fleet {
 
+inline std::string get_node_name(NodeIndex index) { return {static_cast<char>('a' + index)}; }
+
 // `local` is from this process's copy of the file; `fleet` is the one in etcd.
 config::Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
                                  const ShardPlacement& placement);

@@ -8,7 +8,9 @@ MemberPool get_member_pool(const DesiredState& desired, const std::string& shard
   MemberPool pool;
   AddressSet granted;
   for (const auto& [id, claim] : desired.ledger.claims) {
-    if (!claim.is_granted || !claim.is_of_group(shard, placement.group_id)) continue;
+    if (!claim.is_of_group(shard, placement.group_id)) continue;
+    pool.has_revoked_addresses |= claim.held != claim.usable;
+    if (!claim.is_granted) continue;
     granted = granted | claim.usable;
     pool.routed = pool.routed | claim.held;
     if (placement.members[index].id <= claim.generation) pool.addable = pool.addable | claim.usable;
@@ -18,7 +20,24 @@ MemberPool get_member_pool(const DesiredState& desired, const std::string& shard
     granted = pool.routed = file_addresses;
   }
   pool.configured = granted.overlaps(file_addresses) ? granted & file_addresses : granted;
+  pool.is_complete = pool.configured == file_addresses;
+  pool.version.file_version = desired.file_version;
+  for (const Ipv4Prefix& prefix : (granted & file_addresses).get_prefixes())
+    pool.version.granted_address_count += prefix.get_address_count();
   return pool;
+}
+
+AddressSet find_foreign_addresses(const AddressLedger& ledger, const std::string& shard, GroupId group_id,
+                                  AddressSet pool) {
+  AddressSet foreign;
+  for (const auto& [id, claim] : ledger.claims) {
+    if (claim.is_of_group(shard, group_id)) {
+      pool = pool - claim.held;
+    } else if (claim.is_granted) {
+      foreign = foreign | (claim.held & pool);
+    }
+  }
+  return foreign & pool;
 }
 
 nat::NatSettings restrict_to_addresses(nat::NatSettings settings, const AddressSet& addresses) {

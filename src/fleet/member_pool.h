@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fleet/desired_state.h"
+#include "nat/policy/policy.h"
 
 namespace ftnat::fleet {
 
@@ -9,6 +10,9 @@ struct MemberPool {
   AddressSet configured;  // For the member's file. If it is empty, the node must not start or reload.
   AddressSet addable;     // What this member may add to its group's pool.
   AddressSet routed;      // `configured`, and what may still be draining.
+  bool has_revoked_addresses = false;  // The group holds addresses that it must give up.
+  bool is_complete = false;            // `configured` has exactly the file's addresses.
+  nat::SettingsVersion version;        // Of the file, restricted to `configured`.
 
   // Whether the primary may apply its file to a group whose active and draining addresses are current_pool.
   [[nodiscard]] bool may_reload(const AddressSet& current_pool) const {
@@ -18,6 +22,11 @@ struct MemberPool {
 
 // desired.is_placed(shard) is true.
 MemberPool get_member_pool(const DesiredState& desired, const std::string& shard, NodeIndex index);
+
+// The addresses of `pool` that are granted to another group than group_id of `shard`, and in no claim of
+// that.
+AddressSet find_foreign_addresses(const AddressLedger& ledger, const std::string& shard, GroupId group_id,
+                                  AddressSet pool);
 
 // `settings` with `addresses` as its pool, and without the static mappings on other addresses.
 nat::NatSettings restrict_to_addresses(nat::NatSettings settings, const AddressSet& addresses);

@@ -17,6 +17,7 @@ constexpr std::uint32_t kHookPollIntervalMs = 10;  // Adds to the outage of a sh
 constexpr std::uint32_t kOperationTimeoutMs = 10'000;
 constexpr std::uint32_t kCleanStopTimeoutMs = 60'000;  // A clean stop writes a snapshot.
 constexpr std::uint32_t kRetireTimeoutMs = 2000;
+constexpr MonotonicNs kRestartQuorumTimeoutNs = 2 * kSecondNs;
 
 }  // namespace
 
@@ -37,6 +38,8 @@ MemberRunner::MemberRunner(const LocalSettings& local, const peer::SharedKey& fl
       pool_step_("pool of shard " + shard),
       reload_step_("reload of shard " + shard),
       switchover_step_("switchover of shard " + shard),
+      move_step_("move of shard " + shard),
+      termination_step_("recovered pool of shard " + shard),
       thread_(start_background_loop(local.route_hook.empty() ? local.poll_interval_ms : kHookPollIntervalMs,
                                     [this] { run_step(); })) {}
 
@@ -61,29 +64,47 @@ void MemberRunner::retire() {
   file_step_.run([&] { retire_data_directory(config_.nodes[index_].data_directory); });
 }
 
+std::filesystem::path MemberRunner::find_admin_socket() const {
+  return process_ ? config_.nodes[index_].admin_socket : "";
+}
+
 void MemberRunner::run_step() {
-  const MemberAssignment assignment = assignment_.get();
+  MemberAssignment assignment = assignment_.get();
+  assignment.placement =
+      move_participant_.choose_placement(assignment.placement, find_admin_socket(), report_);
   derive_config(assignment);
   const bool is_file_current = file_step_.run([&] { write_config(); });
-  const bool may_start =
-      is_file_current && !assignment.pool.configured.is_empty() && get_monotonic_ns() >= next_start_ns_;
+  const bool may_start = is_file_current && !assignment.pool.configured.is_empty() &&
+                         get_monotonic_ns() >= next_start_ns_ &&
+                         MoveParticipant::may_start_node(assignment.placement, report_);
   if (process_ || may_start) start_step_.run([&] { start_node(assignment); });
-  read_status();
+  // Before the status, which must describe the peers of the reported generation.
+  const bool are_peers_current = peer_step_.run([&] { reload_peers(); });
+  const std::optional<metrics::NodeStatus> status = read_status();
   update_routes(assignment, served_epoch_);
-  if (peer_step_.run([&] { reload_peers(); }) && pool_step_.run([&] { read_pool(assignment); })) {
+  move_step_.run(
+      [&] { move_participant_.follow_move(assignment.placement, find_admin_socket(), status, report_); });
+  if (report_.is_abandoned) process_.reset();
+  if (are_peers_current && pool_step_.run([&] { read_pool(assignment); })) {
     report_.ledger_digest = assignment.ledger_digest;
     // A refusal stays in the report until the next attempt.
     if (report_.role != "primary" || get_monotonic_ns() >= next_reload_ns_) {
       reload_step_.run([&] { reload_settings(assignment); });
       pool_step_.run([&] { read_pool(assignment); });
     }
+    if (get_monotonic_ns() >= next_termination_ns_)
+      termination_step_.run([&] { end_foreign_connections(assignment); });
   } else {
     report_.ledger_digest.clear();
   }
-  report_.file_version =
-      reloaded_epoch_ != 0 && reloaded_epoch_ == report_.epoch ? config_source_.file_version : 0;
-  report_.error =
-      file_step_.get_error() + start_step_.get_error() + peer_step_.get_error() + reload_step_.get_error();
+  report_.poll_id = assignment.placement.poll_id;
+  if (!is_file_outdated_) report_.written_file_version = config_source_.file_version;
+  report_.needs_restart = process_ && get_stop_keys(config_) != started_stop_keys_;
+  const bool is_in_force = reloaded_epoch_ != 0 && reloaded_epoch_ == report_.epoch &&
+                           config_source_.pool.is_complete && !report_.needs_restart;
+  report_.file_version = is_in_force ? config_source_.file_version : 0;
+  report_.error = file_step_.get_error() + start_step_.get_error() + peer_step_.get_error() +
+                  reload_step_.get_error() + termination_step_.get_error();
   shared_report_.set(report_);
 
   if (assignment.is_current && report_.is_serving &&
@@ -100,6 +121,11 @@ void MemberRunner::run_step() {
 void MemberRunner::derive_config(const MemberAssignment& assignment) {
   if (assignment.pool.configured.is_empty()) return;
   const MemberAssignment previous = std::exchange(config_source_, assignment);
+  // The shard must learn a new version even if its settings are the same, to refuse the versions between.
+  if (assignment.pool.version != previous.pool.version) {
+    reloaded_epoch_ = 0;
+    next_reload_ns_ = 0;
+  }
   if (assignment.fleet == previous.fleet && assignment.placement.members == previous.placement.members &&
       assignment.pool.configured == previous.pool.configured) {
     return;
@@ -116,7 +142,7 @@ void MemberRunner::derive_config(const MemberAssignment& assignment) {
 
 void MemberRunner::write_config() {
   if (!is_file_outdated_) return;
-  std::filesystem::create_directories(config_.nodes[index_].data_directory);
+  std::filesystem::create_directories(config_.path.parent_path());
   replace_file(config_.path.parent_path() / config_.replication.key_file, peer::format_shared_key(key_),
                0600);
   replace_file(config_.path, config::format_config(config_));
@@ -124,15 +150,29 @@ void MemberRunner::write_config() {
 }
 
 json MemberRunner::send_config(const char* command) const {
-  return admin::send_admin_request(config_.nodes[index_].admin_socket,
-                                   {{"command", command}, {"text", config::format_config(config_)}},
-                                   kOperationTimeoutMs);
+  return admin::send_admin_request(
+      config_.nodes[index_].admin_socket,
+      {{"command", command},
+       {"text", config::format_config(config_)},
+       {"file_version", config_source_.pool.version.file_version},
+       {"granted_address_count", config_source_.pool.version.granted_address_count}},
+      kOperationTimeoutMs);
+}
+
+// With a new max_connections the peers refuse the node, so it waits until their agents have the file too.
+// Waiting is useless without a quorum, as when they have restarted already, or once the gateway refuses the
+// node.
+bool MemberRunner::may_restart(const MemberAssignment& assignment) const {
+  return assignment.placement.restart_file_version >= config_source_.file_version ||
+         status_read_ns_ - last_quorum_ns_ >= kRestartQuorumTimeoutNs ||
+         config_.tunnel.encrypt_frames != started_stop_keys_.encrypt_frames;
 }
 
 // Throws if the node has exited.
 void MemberRunner::start_node(const MemberAssignment& assignment) {
   const std::filesystem::path log_path = config_.path.parent_path() / "node.log";
-  if (process_ && !is_file_outdated_ && get_stop_keys(config_) != started_stop_keys_) {
+  if (process_ && !is_file_outdated_ && get_stop_keys(config_) != started_stop_keys_ &&
+      may_restart(assignment)) {
     log_info("restarting member {} of shard {} with new settings", report_.id, shard_);
     process_->stop(kCleanStopTimeoutMs);
     process_.reset();
@@ -154,8 +194,8 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
   }
 }
 
-void MemberRunner::read_status() {
-  const auto reply = process_ ? admin::try_get_node_status(config_.nodes[index_].admin_socket) : std::nullopt;
+std::optional<metrics::NodeStatus> MemberRunner::read_status() {
+  auto reply = process_ ? admin::try_get_node_status(config_.nodes[index_].admin_socket) : std::nullopt;
   const metrics::NodeStatus status = reply.value_or(metrics::NodeStatus());
   report_.role = reply ? group::get_role_name(status.role) : process_ ? "unresponsive" : "stopped";
   report_.epoch = status.epoch;
@@ -168,6 +208,10 @@ void MemberRunner::read_status() {
   report_.reason = status.is_primary() ? status.reason : "";
   if (!status.is_primary()) served_epoch_ = 0;
   if (report_.is_serving) served_epoch_ = report_.epoch;
+  status_read_ns_ = get_monotonic_ns();
+  if (status.is_serving || status.role == group::Role::kReplica || status.role == group::Role::kJoining)
+    last_quorum_ns_ = status_read_ns_;
+  return reply;
 }
 
 void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch) {
@@ -192,23 +236,55 @@ void MemberRunner::reload_peers() {
 void MemberRunner::read_pool(const MemberAssignment& assignment) {
   const bool is_primary = report_.role == "primary";
   if (is_primary && pool_epoch_ == report_.epoch && report_.ledger_digest == assignment.ledger_digest &&
-      get_monotonic_ns() < next_pool_read_ns_) {
+      get_monotonic_ns() < next_pool_read_ns_ && !assignment.pool.has_revoked_addresses) {
     return;
   }
   report_.pool = {};
   pool_epoch_ = 0;
+  read_synced_policy(assignment);
   if (!is_primary) return;
   const json reply =
       admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "addresses"}});
   if (reply.at("epoch") != report_.epoch.get_value()) return;
+  if (reply.at("policy_batch") != report_.synced_policy_batch.get_value()) report_.synced_policy_batch = 0;
+  report_.policy_file_version = reply.at("file_version");
   const AddressSet draining = reply.at("draining");
   report_.pool = reply.at("active").get<AddressSet>() | draining;
   pool_epoch_ = report_.epoch;
   next_pool_read_ns_ = draining.is_empty() ? MonotonicNs{INT64_MAX} : get_monotonic_ns() + kRetryIntervalNs;
 }
 
+void MemberRunner::read_synced_policy(const MemberAssignment& assignment) {
+  report_.synced_policy_batch = 0;
+  if (!assignment.pool.has_revoked_addresses || (report_.role != "primary" && report_.role != "replica"))
+    return;
+  const json reply =
+      admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "synced_policy"}});
+  if (reply.at("epoch") == report_.epoch.get_value())
+    reply.at("policy_batch").get_to(report_.synced_policy_batch);
+}
+
+// Only a recovery from a backup brings back an address that another shard has by now. After the reload it
+// drains, so it gets no new mapping. That reload also shows that this agent's file is not outdated.
+void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
+  if (reloaded_epoch_ == 0 || reloaded_epoch_ != pool_epoch_ || !assignment.is_current ||
+      assignment.pool.routed.contains(report_.pool))
+    return;
+  next_termination_ns_ = get_monotonic_ns() + kRetryIntervalNs;
+  const AddressSet addresses =
+      find_foreign_addresses(*assignment.ledger, shard_, report_.group_id, report_.pool);
+  if (addresses.is_empty()) return;
+  for (const Ipv4Prefix& prefix : addresses.get_prefixes()) {
+    admin::send_admin_request(config_.nodes[index_].admin_socket,
+                              {{"command", "connections"}, {"external", to_string(prefix)}, {"end", true}},
+                              kOperationTimeoutMs, [](std::string_view /*line*/) {});
+  }
+  throw std::runtime_error(
+      fmt::format("another shard holds {}, so its connections here were ended", to_string(addresses)));
+}
+
 // Only a primary applies the NAT settings, so a new one reloads too, in case the file changed during the
-// takeover. It does not while etcd is unreachable: its file might undo a newer change.
+// takeover. The node refuses a version below that of the shard's state.
 void MemberRunner::reload_settings(const MemberAssignment& assignment) {
   if (pool_epoch_ == 0 || pool_epoch_ == reloaded_epoch_ || !assignment.is_current ||
       !assignment.pool.may_reload(report_.pool)) {

@@ -5,12 +5,14 @@
 #include "base/child_process.h"
 #include "fleet/member_config.h"
 #include "fleet/member_pool.h"
+#include "fleet/move_participant.h"
 #include "fleet/route_hook.h"
 
 namespace ftnat::fleet {
 
 struct MemberAssignment {
   std::shared_ptr<const Fleet> fleet;
+  std::shared_ptr<const AddressLedger> ledger;
   std::int64_t file_version = 0;
   ShardPlacement placement;
   MemberPool pool;
@@ -36,17 +38,21 @@ class MemberRunner {
   void retire();
 
  private:
+  [[nodiscard]] std::filesystem::path find_admin_socket() const;  // Empty without a process.
   void run_step();
   void derive_config(const MemberAssignment& assignment);
   void write_config();
   // The request carries the configuration, so that a full disk delays no change.
   nlohmann::json send_config(const char* command) const;
   void start_node(const MemberAssignment& assignment);
-  void read_status();
+  [[nodiscard]] bool may_restart(const MemberAssignment& assignment) const;
+  std::optional<metrics::NodeStatus> read_status();
   void update_routes(const MemberAssignment& assignment, Epoch epoch);
   void reload_peers();
   void read_pool(const MemberAssignment& assignment);
+  void read_synced_policy(const MemberAssignment& assignment);
   void reload_settings(const MemberAssignment& assignment);
+  void end_foreign_connections(const MemberAssignment& assignment);
   void stop_node(std::uint32_t timeout_ms);
 
   const LocalSettings& local_;
@@ -72,6 +78,10 @@ class MemberRunner {
   MonotonicNs next_reload_ns_ = 0;
   MonotonicNs next_pool_read_ns_ = 0;
   MonotonicNs next_switchover_ns_ = 0;
+  MonotonicNs next_termination_ns_ = 0;
+  MonotonicNs status_read_ns_ = 0;
+  MonotonicNs last_quorum_ns_ = 0;  // Of the last status in which the node served, or followed a primary.
+  MoveParticipant move_participant_;
   RouteHook route_hook_;
   RetriedStep file_step_;
   RetriedStep start_step_;
@@ -79,6 +89,8 @@ class MemberRunner {
   RetriedStep pool_step_;
   RetriedStep reload_step_;
   RetriedStep switchover_step_;
+  RetriedStep move_step_;
+  RetriedStep termination_step_;
   std::jthread thread_;
 };
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "fleet/allocator.h"
+#include "fleet/member_move.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -15,8 +16,12 @@ std::set<std::string> get_available_machines(const Fleet& fleet, const FleetStat
   return machines;
 }
 
-Placement remove_deleted_shards(const Fleet& fleet, Placement placement) {
+// The steps that free slots: the removal of deleted shards, and the moves that have begun.
+Placement advance_placement(const Fleet& fleet, const FleetState& state, const ExpiredTimers& timers) {
+  Placement placement = state.placement;
   std::erase_if(placement.shards, [&](const auto& entry) { return !fleet.shards.contains(entry.first); });
+  for (const auto& [name, shard] : placement.shards)
+    advance_move(state, name, timers.stalled_moves.contains(name), placement);
   return placement;
 }
 
@@ -27,10 +32,12 @@ class Planner {
         state_(state),
         timers_(timers),
         available_machines_(get_available_machines(fleet, state)),
-        placement_(remove_deleted_shards(fleet, state.placement)),
+        placement_(advance_placement(fleet, state, timers)),
         allocator_(fleet, placement_, available_machines_) {
     for (auto& [name, shard] : placement_.shards) {
-      groups_.push_back({name, shard, get_shard_health(state, name)});
+      groups_.push_back(
+          {name, shard, get_shard_health(state, name), shard != state.placement.shards.at(name)});
+      allow_restart(groups_.back());
       end_obsolete_switchover(groups_.back());
       count_running_copies(groups_.back());
     }
@@ -59,7 +66,7 @@ class Planner {
     const std::string& name;
     ShardPlacement& placement;
     ShardHealth health;
-    bool is_changed = false;  // This plan replaces one of its members.
+    bool is_changed = false;  // This plan changes a member or a move, so `health` is outdated.
 
     [[nodiscard]] const std::string& get_machine(NodeIndex index) const {
       return placement.members[index].machine;
@@ -68,7 +75,8 @@ class Planner {
     [[nodiscard]] NodeIndex get_next_primary() const {
       return placement.switchover_epoch != 0 ? placement.switchover_target : health.primary.value_or(0);
     }
-    [[nodiscard]] bool is_unchanged() const { return !is_changed && placement.switchover_epoch == 0; }
+    [[nodiscard]] bool is_moving() const { return is_changed || placement.move.phase != MovePhase::kNone; }
+    [[nodiscard]] bool is_unchanged() const { return !is_moving() && placement.switchover_epoch == 0; }
     [[nodiscard]] bool is_idle() const { return is_unchanged() && health.is_protected(); }
     [[nodiscard]] bool can_move(NodeIndex index) const {
       return is_unchanged() && health.can_spare_member(index) && health.primary != index;
@@ -101,15 +109,28 @@ class Planner {
     if (is_obsolete) group.placement.switchover_epoch = 0;
   }
 
-  void count_copy(const Group& group, NodeIndex index) {
+  // Nodes with different values of max_connections refuse each other, so all three restart or none does.
+  static void allow_restart(Group& group) {
+    const auto& reports = group.health.reports;
+    if (std::ranges::count(reports, nullptr) != 0 ||
+        std::ranges::none_of(reports, &MemberReport::needs_restart))
+      return;
+    group.placement.restart_file_version =
+        std::ranges::min(reports, {}, &MemberReport::written_file_version)->written_file_version;
+  }
+
+  void count_copy(const Group& group, const std::string& target) {
     ++copy_count_;
-    copying_machines_.insert({group.get_machine(group.get_next_primary()), group.get_machine(index)});
+    copying_machines_.insert({group.get_machine(group.get_next_primary()), target});
   }
 
   // A restarted node's catch-up loads the network as a replacement does, so it counts too.
   void count_running_copies(const Group& group) {
+    const MemberMove& move = group.placement.move;
+    if (move.phase != MovePhase::kNone) return count_copy(group, move.new_member.machine);
     for (NodeIndex index = 0; group.health.primary && index < kGroupSize; ++index) {
-      if (!group.health.is_caught_up[index] && !has_failed(group, index)) count_copy(group, index);
+      if (!group.health.is_caught_up[index] && !has_failed(group, index))
+        count_copy(group, group.get_machine(index));
     }
   }
 
@@ -122,9 +143,13 @@ class Planner {
         is_copying(group.get_machine(group.get_next_primary()))) {
       return false;
     }
-    allocator_.replace_member(group.name, index, *target);
+    if (has_failed(group, index)) {
+      allocator_.replace_member(group.name, index, *target);
+    } else {
+      allocator_.propose_move(group.name, index, *target);
+    }
     group.is_changed = true;
-    count_copy(group, index);
+    count_copy(group, *target);
     return true;
   }
 
@@ -140,9 +165,17 @@ class Planner {
     allocator_.add_shards(shards);
   }
 
+  [[nodiscard]] std::vector<std::string> find_targets(const Group& group, NodeIndex index) const {
+    std::vector<std::string> machines = allocator_.find_replacements(group.name, index);
+    std::stable_partition(machines.begin(), machines.end(), [&](const std::string& machine) {
+      return !timers_.avoided_machines.contains(machine);
+    });
+    return machines;
+  }
+
   void replace_failed_member(Group& group, NodeIndex index) {
-    if (!has_failed(group, index)) return;
-    const std::vector<std::string> machines = allocator_.find_replacements(group.name, index);
+    if (!has_failed(group, index) || group.is_moving()) return;
+    const std::vector<std::string> machines = find_targets(group, index);
     if (machines.empty()) return;
     const auto drain = state_.drains.find(group.get_machine(index));
     if (std::ranges::count(group.health.is_confirmed, true) == kGroupSize - 1) {
@@ -154,7 +187,7 @@ class Planner {
 
   void move_drained_member(Group& group, NodeIndex index) {
     if (group.can_move(index) && state_.drains.contains(group.get_machine(index))) {
-      start_copy(group, index, allocator_.find_replacements(group.name, index));
+      start_copy(group, index, find_targets(group, index));
     }
   }
 
@@ -175,8 +208,9 @@ class Planner {
         // Ranking the machines is the expensive step, and a balanced fleet needs none.
         if (!group.can_move(index) || !is_move_balancing(source, *emptiest)) continue;
         std::vector<std::string> machines = allocator_.find_replacements(group.name, index);
-        std::erase_if(machines,
-                      [&](const std::string& target) { return !is_move_balancing(source, target); });
+        std::erase_if(machines, [&](const std::string& target) {
+          return !is_move_balancing(source, target) || timers_.avoided_machines.contains(target);
+        });
         if (start_copy(group, index, machines)) return;
       }
     }

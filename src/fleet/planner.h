@@ -2,7 +2,8 @@
 //
 // In order of priority, it places new shards, replaces failed members, empties drained machines, evens out
 // the members, and evens out the primaries. It changes a member only while the other two are confirmed, so
-// no group has two members changing at once. Only a forced drain overrides that.
+// no group has two members changing at once. Only a forced drain overrides that. A live member is not
+// replaced, but moved (member_move.h).
 #pragma once
 
 #include <set>
@@ -17,6 +18,8 @@ struct ExpiredTimers {
   bool may_place_without_lost_machines = false;  // New shards have waited machine_timeout_s for them.
   bool may_rebalance = false;                    // No switchover and no new member for rebalance_delay_s.
   std::set<MemberId> stalled_members;            // Not caught up for member_timeout_s.
+  std::set<std::string> stalled_moves;           // The shards whose move has been in its phase for too long.
+  std::set<std::string> avoided_machines;        // A move to each has recently stalled.
 };
 
 // The next placement. Every member of state.placement is in a slot of a machine of `fleet`, unless its shard

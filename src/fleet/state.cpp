@@ -1,7 +1,27 @@
 #include "fleet/state.h"
 
 namespace ftnat::fleet {
-namespace {
+
+std::vector<MemberPlacement> ShardPlacement::list_slot_owners() const {
+  std::vector<MemberPlacement> owners(members.begin(), members.end());
+  if (const MemberPlacement* extra = move.find_extra_member()) owners.push_back(*extra);
+  return owners;
+}
+
+void to_json(nlohmann::json& value, const Placement& placement) {
+  const nlohmann::json defaults = ShardPlacement();
+  value = {{"last_member_id", placement.last_member_id}, {"shards", placement.shards}};
+  for (nlohmann::json& shard : value["shards"]) {
+    for (const auto& item : defaults.items()) {
+      if (shard[item.key()] == item.value()) shard.erase(item.key());
+    }
+  }
+}
+
+void from_json(const nlohmann::json& value, Placement& placement) {
+  value.at("last_member_id").get_to(placement.last_member_id);
+  value.at("shards").get_to(placement.shards);
+}
 
 const MemberReport* find_report(const FleetState& state, const std::string& shard,
                                 const MemberPlacement& member) {
@@ -13,7 +33,16 @@ const MemberReport* find_report(const FleetState& state, const std::string& shar
   return is_reported ? &report->second : nullptr;
 }
 
-}  // namespace
+std::vector<std::string> find_unpolled_machines(const FleetState& state, const std::string& shard) {
+  const ShardPlacement& placement = state.placement.shards.at(shard);
+  std::vector<std::string> machines;
+  for (const MemberPlacement& member : placement.list_slot_owners()) {
+    const MemberReport* report = find_report(state, shard, member);
+    if (state.is_declared_dead(member.machine)) continue;
+    if (!report || report->poll_id != placement.poll_id) machines.push_back(member.machine);
+  }
+  return machines;
+}
 
 ShardHealth get_shard_health(const FleetState& state, const std::string& shard) {
   const ShardPlacement& placement = state.placement.shards.at(shard);

@@ -10,6 +10,11 @@
 
 #include "base/types.h"
 #include "fleet/address_ledger.h"
+#include "group/abandoned_incarnation.h"
+
+namespace ftnat::group {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AbandonedIncarnation, nonce, predecessor_nonce)
+}  // namespace ftnat::group
 
 namespace ftnat::fleet {
 
@@ -21,22 +26,48 @@ struct MemberPlacement {
   bool operator==(const MemberPlacement&) const = default;
 };
 
+// See member_move.h. Stored as its number.
+enum class MovePhase : std::uint8_t { kNone, kProposed, kCopying, kCancelling };
+
+struct MemberMove {
+  MovePhase phase = MovePhase::kNone;
+  NodeIndex index = 0;
+  MemberPlacement old_member;
+  MemberPlacement new_member;
+
+  // Whether new_member has replaced old_member in ShardPlacement::members.
+  [[nodiscard]] bool has_started() const { return phase > MovePhase::kProposed; }
+  // The one of the two that is not in ShardPlacement::members, and has a slot all the same. Null for kNone.
+  [[nodiscard]] const MemberPlacement* find_extra_member() const {
+    return phase == MovePhase::kNone ? nullptr : has_started() ? &old_member : &new_member;
+  }
+  bool operator==(const MemberMove&) const = default;
+};
+
 struct ShardPlacement {
   std::array<MemberPlacement, kGroupSize> members;
   Epoch switchover_epoch = 0;  // If not 0, the primary of this epoch hands over to switchover_target.
   NodeIndex switchover_target = 0;
   GroupId group_id = 0;
+  MemberId poll_id = 0;  // A new value asks the members' agents for reports that are newer than it.
+  MemberMove move;
+  MemberId rollback_generation = 0;                   // Of the last move that was rolled back.
+  group::AbandonedIncarnation abandoned_incarnation;  // Of that move's new member. Zeroes if it is not known.
+  std::int64_t restart_file_version =
+      0;  // All three agents have this file, so each may restart its node for it.
 
-  // Grows with each replacement of a member.
+  // Grows with each change of `members`.
   [[nodiscard]] MemberId get_generation() const {
-    return std::ranges::max(members, {}, &MemberPlacement::id).id;
+    return std::max(rollback_generation, std::ranges::max(members, {}, &MemberPlacement::id).id);
   }
+  // `members`, and the extra member of a move.
+  [[nodiscard]] std::vector<MemberPlacement> list_slot_owners() const;
   bool operator==(const ShardPlacement&) const = default;
 };
 
-// Written only by the controller.
+// Written by the controller. Other agents only end moves, and `apply` only sets poll_id.
 struct Placement {
-  MemberId last_member_id = 0;
+  MemberId last_member_id = 0;  // Also numbers polls and generations, so it orders two placements.
   std::map<std::string, ShardPlacement> shards;
   bool operator==(const Placement&) const = default;
 };
@@ -55,8 +86,19 @@ struct MemberReport {
   std::int64_t file_version = 0;  // On a primary: of the fleet file whose settings are in force.
   std::array<bool, kGroupSize> is_peer_caught_up{};  // On a primary.
   std::string reason;                                // On a primary: why the group is not protected.
-  AddressSet pool;    // On a primary: the active and draining addresses. Empty if they are not known.
-  std::string error;  // Why the agent could not start or reload the node.
+  AddressSet pool;  // On a primary: the active and draining addresses. Empty if they are not known.
+  std::int64_t policy_file_version = 0;  // On a primary: in the shard's state, even without the whole pool.
+  BatchIndex synced_policy_batch = 0;    // Of the node's own policy, once that is on its disk. Otherwise 0.
+  MemberId poll_id = 0;  // The agent had this ShardPlacement::poll_id before it read the rest.
+  std::int64_t written_file_version = 0;  // Of the fleet file with which the node would start.
+  bool needs_restart = false;             // That file has other StopKeys than the running node.
+  // The rest of the move's group has no quorum without the old member. The value is the new member's id.
+  MemberId failed_move_id = 0;
+  // On the new member of a cancelled move, one of these two is the answer.
+  bool may_have_voted = false;
+  bool is_abandoned = false;
+  group::AbandonedIncarnation abandoned_incarnation;  // Zeroes if no process was running.
+  std::string error;                                  // Why the agent could not start or reload the node.
   bool operator==(const MemberReport&) const = default;
 };
 
@@ -72,6 +114,11 @@ struct FleetState {
   std::map<std::string, MachineReport> reports;       // By machine name. A machine without one is lost.
   std::map<std::string, std::string> ledger_digests;  // By machine name, of the ledger on its disk.
   std::map<std::string, Drain> drains;                // By machine name.
+
+  [[nodiscard]] bool is_declared_dead(const std::string& machine) const {
+    const auto drain = drains.find(machine);
+    return drain != drains.end() && drain->second == Drain::kForced && !reports.contains(machine);
+  }
 };
 
 struct ShardHealth {
@@ -100,15 +147,27 @@ struct ShardHealth {
   }
 };
 
-// `shard` is in state.placement. The result points into state.reports.
+// For these three, `shard` is in state.placement. The results point into state.reports.
+// Null if the member's machine does not report it.
+const MemberReport* find_report(const FleetState& state, const std::string& shard,
+                                const MemberPlacement& member);
+// The machines of the shard's slot owners that have not answered its poll_id, and are not declared dead.
+std::vector<std::string> find_unpolled_machines(const FleetState& state, const std::string& shard);
 ShardHealth get_shard_health(const FleetState& state, const std::string& shard);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberPlacement, id, machine, slot, may_bootstrap)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberMove, phase, index, old_member, new_member)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShardPlacement, members, switchover_epoch, switchover_target,
-                                                group_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Placement, last_member_id, shards)
+                                                group_id, poll_id, move, rollback_generation,
+                                                abandoned_incarnation, restart_file_version)
+// Omits a shard's keys that have their default values, since etcd limits the size of a request.
+void to_json(nlohmann::json& value, const Placement& placement);
+void from_json(const nlohmann::json& value, Placement& placement);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, generation, ledger_digest, role,
                                                 epoch, is_serving, is_protected, is_disk_failing,
-                                                file_version, is_peer_caught_up, reason, pool, error)
+                                                file_version, is_peer_caught_up, reason, pool,
+                                                policy_file_version, synced_policy_batch, poll_id,
+                                                written_file_version, needs_restart, failed_move_id,
+                                                may_have_voted, is_abandoned, abandoned_incarnation, error)
 
 }  // namespace ftnat::fleet

@@ -21,6 +21,44 @@ void infer_new_primary(const ShardPlacement& placement, ShardHealth& health) {
   health.is_caught_up = health.is_confirmed = {true, true, true};
 }
 
+// The primary's machine has no report, but a replica that follows it has one.
+void infer_unreported_primary(const ShardPlacement& placement, ShardHealth& health) {
+  Epoch epoch = 0;
+  for (const MemberReport* report : health.reports) epoch = report ? std::max(epoch, report->epoch) : epoch;
+  const NodeIndex primary = group::get_epoch_owner(epoch);
+  for (NodeIndex index = 0; index < kGroupSize && !health.reports[primary]; ++index) {
+    const MemberReport* report = health.reports[index];
+    if (!report || report->role != "replica" || report->epoch != epoch || !report->is_protected) continue;
+    health.epoch = epoch;
+    health.primary = primary;
+    health.is_serving = health.is_caught_up[primary] = health.is_caught_up[index] = true;
+    health.is_confirmed[index] = report->generation == placement.get_generation();
+  }
+}
+
+std::string get_shard_state(const FleetState& state, const ShardPlacement& placement,
+                            const ShardHealth& health) {
+  if (health.is_serving) return health.is_protected() ? "protected" : "degraded";
+  // A quorum may exist among the members without a report, and those that still follow a primary.
+  std::size_t unreported_count = 0;
+  std::size_t following_count = 0;
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    const std::string& machine = placement.members[index].machine;
+    unreported_count += !state.reports.contains(machine) && !state.is_declared_dead(machine);
+    following_count += health.reports[index] && health.reports[index]->role == "replica";
+  }
+  return unreported_count > 0 && unreported_count + following_count > 1 ? "unknown" : "not_serving";
+}
+
+std::string describe_move(const FleetState& state, const std::string& shard, const MemberMove& move) {
+  if (move.phase == MovePhase::kNone) return "";
+  const MemberReport* report = move.has_started() ? nullptr : find_report(state, shard, move.new_member);
+  return fmt::format("{} from {} to {}{}",
+                     move.phase == MovePhase::kCancelling ? "cancelling a move" : "moving a member",
+                     move.old_member.machine, move.new_member.machine,
+                     report && !report->error.empty() ? ": " + report->error : "");
+}
+
 std::string describe_member_problem(const FleetState& state, const std::string& machine,
                                     const MemberReport* report, bool is_confirmed) {
   if (!state.reports.contains(machine)) return fmt::format("machine {} is lost", machine);
@@ -44,6 +82,7 @@ ShardStatus make_shard_status(const FleetState& state, const std::string& name,
   const ShardPlacement& placement = state.placement.shards.at(name);
   ShardHealth health = get_shard_health(state, name);
   if (!health.primary) infer_new_primary(placement, health);
+  if (!health.primary) infer_unreported_primary(placement, health);
   std::vector<PlacedMemberStatus> members;
   std::vector<std::string> problems;
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
@@ -58,7 +97,8 @@ ShardStatus make_shard_status(const FleetState& state, const std::string& name,
                        .is_caught_up = health.is_caught_up[index]});
     problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index]));
   }
-  if (health.primary) problems.push_back(health.reports[*health.primary]->reason);
+  if (health.primary && health.reports[*health.primary])
+    problems.push_back(health.reports[*health.primary]->reason);
   problems.push_back(address_reason);
   if (health.is_protected() && !health.is_serving) {
     problems.emplace_back("the primary waits for its gateway or switch filter");
@@ -66,10 +106,9 @@ ShardStatus make_shard_status(const FleetState& state, const std::string& name,
   if (placement.switchover_epoch != 0) {
     problems.push_back("switching over to " + placement.members[placement.switchover_target].machine);
   }
+  problems.push_back(describe_move(state, name, placement.move));
   std::erase(problems, "");
-  return {.state = !health.is_serving      ? "not_serving"
-                   : health.is_protected() ? "protected"
-                                           : "degraded",
+  return {.state = get_shard_state(state, placement, health),
           .epoch = health.epoch,
           .primary = health.primary ? placement.members[*health.primary].machine : "",
           .members = std::move(members),
@@ -94,6 +133,9 @@ FleetStatus make_fleet_status(const Fleet& fleet, const FleetState& state, const
     ShardStatus& status = result.shards[name] = make_shard_status(state, name, address_reasons[name]);
     status.vlan = shard.vlan;
     for (const PlacedMemberStatus& member : status.members) ++member_counts[member.machine];
+    if (const MemberPlacement* extra =
+            status.members.empty() ? nullptr : state.placement.shards.at(name).move.find_extra_member())
+      ++member_counts[extra->machine];
     ++primary_counts[status.primary];
     result.is_protected &= status.state == "protected";
   }

@@ -133,6 +133,12 @@ bool FleetStore::write_plan(const Placement& placement, const AddressLedger& led
   return commit_desired_state(std::move(transaction));
 }
 
+bool FleetStore::write_placement(const Placement& placement) {
+  EtcdTransaction transaction;
+  add_plan(transaction, placement, desired_.ledger);
+  return commit_desired_state(std::move(transaction));
+}
+
 bool FleetStore::restore_desired_state(const DesiredState& desired) {
   EtcdTransaction transaction;
   add_file(transaction, *desired.fleet, desired.file_version);

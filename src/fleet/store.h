@@ -44,10 +44,11 @@ class FleetStore {
   FleetState read_state();
   ControllerTerm read_controller();
 
-  // These three return false, having changed nothing, if the desired state has changed since the last
+  // These four return false, having changed nothing, if the desired state has changed since the last
   // refresh(), or if `term` has ended.
   bool write_file(const Fleet& fleet, std::int64_t version);
   bool write_plan(const Placement& placement, const AddressLedger& ledger, const ControllerTerm& term);
+  bool write_placement(const Placement& placement);
   bool restore_desired_state(const DesiredState& desired);
 
   void set_drain(const std::string& machine, std::optional<Drain> drain);

@@ -70,7 +70,8 @@ class AddressPlannerTest : public testing::Test {
                                               .ledger_digest = state_.ledger.compute_digest(),
                                               .role = member.machine == "m0" ? "primary" : "replica",
                                               .epoch = 3,
-                                              .pool = pool};
+                                              .pool = pool,
+                                              .synced_policy_batch = 20};
     }
   }
   AddressLedger plan_ledger() {
@@ -104,6 +105,31 @@ TEST_F(AddressPlannerTest, ReleasesOnlyOnReportsOfOneEpochAndGeneration) {
   report_members(other_addresses_);
   state_.reports["m0"]["s0"].generation = 4;
   EXPECT_TRUE(plan_ledger().claims.contains(kClaimId));
+}
+
+TEST_F(AddressPlannerTest, ReleasesOnlyOnceEveryLiveMemberHasSyncedThePrimarysPolicy) {
+  state_.ledger.claims[kClaimId].usable = {};
+  report_members(other_addresses_);
+  for (const BatchIndex batch : {BatchIndex{0}, BatchIndex{10}}) {
+    state_.reports["m2"]["s0"].synced_policy_batch = batch;
+    EXPECT_TRUE(plan_ledger().claims.contains(kClaimId));
+  }
+  state_.reports.erase("m2");
+  EXPECT_TRUE(plan_ledger().claims.contains(kClaimId));
+  state_.drains["m2"] = Drain::kForced;
+  EXPECT_FALSE(plan_ledger().claims.contains(kClaimId));
+  state_.placement.shards["s0"].move.phase = MovePhase::kCopying;
+  EXPECT_TRUE(plan_ledger().claims.contains(kClaimId)) << "the old member may return";
+}
+
+TEST_F(AddressPlannerTest, ChecksARecoveredPoolAgainstTheLedger) {
+  const AddressSet moved = *parse_address_set("198.51.100.0/25");
+  state_.ledger.claims[5] = {"s1", kGroupId + 1, 6, true, moved, moved};
+  report_members(addresses_ | other_addresses_);
+  EXPECT_EQ(find_foreign_addresses(state_.ledger, "s0", kGroupId, addresses_ | other_addresses_), moved);
+  const AddressLedger ledger = plan_ledger();
+  EXPECT_EQ(ledger.claims.at(last_id_),
+            (AddressClaim{"s0", kGroupId, 3, false, other_addresses_ - moved, {}}));
 }
 
 TEST_F(AddressPlannerTest, GivesAReplacementItsOwnClaimBeforeItAddsAnAddress) {

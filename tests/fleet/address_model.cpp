@@ -41,7 +41,7 @@ void AddressModel::apply_random_file(std::uint32_t first_address) {
   const auto add_machine = [&](const std::string& name) { fleet->machines[name] = {.failure_domain = name}; };
   for (std::size_t index = 0; index < machine_count; ++index) add_machine(get_machine_name(index));
   for (const auto& [name, shard] : etcd_.placement.shards) {
-    for (const MemberPlacement& member : shard.members) add_machine(member.machine);
+    for (const MemberPlacement& member : shard.list_slot_owners()) add_machine(member.machine);
   }
   for (std::uint32_t offset = 0; offset < kAddressCount; ++offset) {
     const std::string shard = fmt::format("s{}", draw_index(kShardCount));
@@ -118,7 +118,10 @@ void AddressModel::adopt_state(const std::string& machine, bool is_read_stale) {
   for (const auto& [name, shard] : known.placement.shards) {
     for (NodeIndex index = 0; index < kGroupSize; ++index) {
       const MemberPlacement& member = shard.members[index];
-      if (member.machine == machine && !has_member(stored, name, shard.group_id, index, member)) {
+      const bool is_leaving =
+          stored.is_placed(name) && stored.placement.shards.at(name).move.old_member == member;
+      if (member.machine == machine && !is_leaving &&
+          !has_member(stored, name, shard.group_id, index, member)) {
         retired_members_.emplace(shard.group_id, member.id, machine);
       }
     }
@@ -146,6 +149,9 @@ void AddressModel::run_members(const std::string& machine) {
       report.members[name] = run_member(known, name, index);
       report.members[name].ledger_digest = report.ledger_digest;
     }
+    const MemberPlacement* extra = shard.move.find_extra_member();
+    if (extra && extra->machine == machine && known.is_placed(name))
+      report.members[name] = {.id = extra->id, .group_id = shard.group_id, .poll_id = shard.poll_id};
   }
   if (partitioned_machines_.contains(machine)) return;
   std::vector<Report>& history = report_histories_[machine];
@@ -159,8 +165,10 @@ MemberReport AddressModel::run_member(const DesiredState& known, const std::stri
   const ShardPlacement& placement = known.placement.shards.at(shard);
   const GroupId id = placement.group_id;
   const MemberPool pool = get_member_pool(known, shard, index);
-  MemberReport report{
-      .id = placement.members[index].id, .group_id = id, .generation = placement.get_generation()};
+  MemberReport report{.id = placement.members[index].id,
+                      .group_id = id,
+                      .generation = placement.get_generation(),
+                      .poll_id = placement.poll_id};
   Group& group = groups_.try_emplace(id, Group{shard, placement.members}).first->second;
   if (group.members[index] != placement.members[index] || !is_running(id, index)) return report;
   if (group.epoch == 0 && count_running_members(id) == kGroupSize && !pool.configured.is_empty()) {
@@ -171,6 +179,7 @@ MemberReport AddressModel::run_member(const DesiredState& known, const std::stri
   report.epoch = group.epoch;
   report.role = group.epoch.get_value() % kGroupSize == index ? "primary" : "replica";
   report.is_protected = true;
+  report.synced_policy_batch = 1;
   if (report.role != "primary") return report;
   if (pool.may_reload(group.active | group.draining)) activate_addresses(id, pool.configured);
   report.is_serving = true;

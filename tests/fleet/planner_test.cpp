@@ -130,8 +130,17 @@ class FleetModel {
                 is_working(member) && epochs_[name].get_value() % 3 == index && get_working_count(shard) >= 2,
             .is_protected = is_working(member),
             .is_peer_caught_up = {is_working(shard.members[0]), is_working(shard.members[1]),
-                                  is_working(shard.members[2])}};
+                                  is_working(shard.members[2])},
+            .poll_id = shard.poll_id};
+        if (shard.move.new_member == member && !is_working(member))
+          state.reports[member.machine][name].role = "joining";
+        state.reports[member.machine][name].is_abandoned = shard.move.phase == MovePhase::kCancelling &&
+                                                           shard.move.new_member == member &&
+                                                           !is_working(member);
       }
+      const MemberPlacement* extra = shard.move.find_extra_member();
+      if (extra && state.reports.contains(extra->machine))
+        state.reports[extra->machine][name] = {.id = extra->id, .poll_id = shard.poll_id};
     }
   }
 
@@ -143,7 +152,9 @@ class FleetModel {
       for (const MemberPlacement& member : shard.members) {
         const Machine& machine = fleet.machines.at(member.machine);
         RC_ASSERT(domains.insert(machine.failure_domain).second);
-        RC_ASSERT(member.slot < machine.slot_count);
+      }
+      for (const MemberPlacement& member : shard.list_slot_owners()) {
+        RC_ASSERT(member.slot < fleet.machines.at(member.machine).slot_count);
         RC_ASSERT(slots.emplace(member.machine, member.slot).second);
         RC_ASSERT(ids.insert(member.id).second);
       }
@@ -157,9 +168,13 @@ class FleetModel {
       const ShardPlacement& after = state.placement.shards.at(name);
       for (NodeIndex index = 0; index < kGroupSize; ++index) {
         const MemberPlacement& member = after.members[index];
-        if (member == shard.members[index]) continue;
+        const bool is_rollback =
+            shard.move.phase == MovePhase::kCancelling && member == shard.move.old_member;
+        if (is_rollback) RC_ASSERT(!is_working(shard.members[index]));
+        if (member == shard.members[index] || is_rollback) continue;
         ++replacement_count;
-        RC_ASSERT(!member.may_bootstrap && member.id > before.last_member_id);
+        RC_ASSERT(!member.may_bootstrap &&
+                  (member.id > before.last_member_id || member == shard.move.new_member));
         RC_ASSERT(state.reports.contains(member.machine) && !state.drains.contains(member.machine));
         const auto drain = state.drains.find(shard.members[index].machine);
         if (drain != state.drains.end() && drain->second == Drain::kForced) continue;

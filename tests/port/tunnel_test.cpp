@@ -291,6 +291,27 @@ TEST_F(TunnelTest, ThreeNodesObtainSessionsOverARoundTripOf400Milliseconds) {
     EXPECT_TRUE(run_until([&] { return get_fault(node).empty(); }));
 }
 
+TEST_F(TunnelTest, LearnsTheAddressOfANodeThatTheCurrentPrimaryAnswers) {
+  start_gateway();
+  start_node(0, 3);
+  ASSERT_TRUE(run_until([&] { return nodes_[0].port.steering->get_fence_epoch() == 3; }));
+  const auto start_replica = [&](const char* host, Epoch epoch) {
+    options_.nodes[1] = {host, 1};
+    start_node(1);
+    nodes_[1].heartbeat.adopted_epoch = epoch;
+    nodes_[1].heartbeat.nodes[0] = {.health = Health::kHealthy, .primary_epoch = epoch};
+  };
+  start_replica("d", 2);
+  EXPECT_FALSE(run_until([&] { return get_fault(1).empty(); }, 100));
+  start_replica("d", 3);
+  ASSERT_TRUE(run_until([&] { return get_fault(1).empty(); }));
+  nodes_[1].heartbeat = create_heartbeat(1, Health::kHealthy, 4);
+  nodes_[0].heartbeat = create_heartbeat(0, Health::kWithdrawn);
+  ASSERT_TRUE(wait_for_steering(1));
+  start_replica("e", 4);
+  EXPECT_FALSE(run_until([&] { return get_fault(1).empty(); }, 100)) << "node 1 forwards at d";
+}
+
 TEST_F(TunnelTest, RefusesAnotherKeyAndAReplacedNode) {
   start_group();
   const peer::SharedKey key = std::exchange(options_.key, peer::generate_shared_key());

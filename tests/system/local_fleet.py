@@ -153,6 +153,14 @@ def create_fleet():
         shutil.rmtree(directory, ignore_errors=True)
 
 
+def run_failing_command(fleet, *arguments):
+    """Returns its standard error."""
+    result = subprocess.run([FTNAT, "fleet", *arguments, "--config", "fleet.toml"], cwd=fleet.directory,
+                            capture_output=True, text=True, timeout=60)
+    assert result.returncode != 0
+    return result.stderr
+
+
 def get_machines(status, shard):
     return [member["machine"] for member in status["shards"][shard]["members"]]
 

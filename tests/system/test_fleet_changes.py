@@ -11,7 +11,7 @@ import pytest
 
 from bench_process import FTNAT, ROOT, wait_until
 from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
-                         kill_process, read_arguments, read_stored_file)
+                         kill_process, read_arguments, read_stored_file, run_failing_command)
 
 MOVED_PREFIX = "198.18.0.0/30"
 S1_PREFIXES = '"198.18.0.7/32", "198.18.0.8/30", "198.18.0.12/31"'
@@ -46,7 +46,7 @@ def remove_prefix_from_s0(fleet):
 
 def add_prefix_to_s1(fleet):
     edit_file(fleet, S1_PREFIXES, f'"{MOVED_PREFIX}", {S1_PREFIXES}')
-    fleet.run_command("apply")
+    fleet.run_command("apply", "--wait", "0")
 
 
 def get_pool(fleet, shard):
@@ -72,7 +72,7 @@ def assert_pool_sizes_stay(fleet, expected_sizes):
 def finish_draining(fleet):
     # New connections would keep the subscribers' port blocks in use.
     edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nfirewall.rule = [{action = "deny"}]\n')
-    fleet.run_command("apply")
+    fleet.run_command("apply", "--wait", "0")
 
     def end_connections():
         run_group_command(fleet, "s0", "connections", "--external", MOVED_PREFIX, "--end")
@@ -114,9 +114,12 @@ def test_an_address_moves_only_after_its_shard_has_retired_it(fleet):
     assert_pool_sizes_stay(fleet, [3, 7])
     reason = fleet.get_status()["shards"]["s1"]["reason"]
     assert reason == f"{MOVED_PREFIX} is not used until shard s0 has retired it"
+    assert f"s1 ({reason})" in run_failing_command(fleet, "apply", "--wait", "3")
     routes_path = fleet.directory / "routes"
     assert not any(" s1 " in line and "198.18.0.0/" in line for line in routes_path.read_text().splitlines())
-    finish_move(fleet)
+    finish_draining(fleet)
+    fleet.run_command("apply")
+    assert get_pool_sizes(fleet) == [3, 11]
     wait_until(lambda: any(" announce s1 " in line and MOVED_PREFIX in line
                            for line in routes_path.read_text().splitlines()))
 

@@ -2,12 +2,11 @@
 
 import json
 import shutil
-import subprocess
 import time
 
 from bench_process import FTNAT, wait_until
 from local_fleet import (SHARDS, create_fleet, edit_file, encode_base64, find_primary, get_machines,
-                         kill_process, post_json, read_stored_file)
+                         kill_process, post_json, read_stored_file, run_failing_command)
 
 
 def start_fleet(fleet, program=FTNAT):
@@ -33,14 +32,6 @@ def create_ring(fleet):
 
 def get_firewall_hits(fleet):
     return wait_until(lambda: find_primary(fleet, "s0"))[1]["firewall_hits"]
-
-
-def run_failing_command(fleet, *arguments):
-    """Returns its standard error."""
-    result = subprocess.run([FTNAT, "fleet", *arguments, "--config", "fleet.toml"], cwd=fleet.directory,
-                            capture_output=True, text=True, timeout=60)
-    assert result.returncode != 0
-    return result.stderr
 
 
 def test_a_machine_from_another_fleet_changes_nothing():

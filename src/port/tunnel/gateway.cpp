@@ -98,7 +98,10 @@ std::vector<std::jthread> Gateway::start_threads(const std::vector<int>& cpus) {
 void Gateway::set_node_address(NodeIndex node, const HostPort& address) {
   const std::lock_guard lock(mutex_);
   if (node >= options_.nodes.size()) return;  // An unreplicated group has only its first node.
-  if (std::exchange(options_.nodes[node], address) != address) replace_session(node, std::nullopt);
+  const std::string previous_address = get_node_items(node).front().value;
+  if (std::exchange(options_.nodes[node], address) == address) return;
+  learned_addresses_[node].clear();
+  if (to_string(address) != previous_address) replace_session(node, std::nullopt);
 }
 
 std::map<std::string, std::uint64_t> Gateway::get_counters() const {
@@ -136,12 +139,42 @@ peer::Hello Gateway::create_hello(NodeIndex node, const Endpoint& remote) const 
   parameters.current_session_id = get_session_id(node);
   const std::optional<TunnelSession>& session = sessions_[node];
   parameters.has_peer_moved = session && session->control_endpoint.address != remote.address;
-  return create_tunnel_hello(options_, node, parameters);
+  peer::Hello hello = create_tunnel_hello(options_, node, parameters);
+  hello.items = get_node_items(node);
+  return hello;
+}
+
+std::vector<peer::CompatibilityItem> Gateway::get_node_items(NodeIndex node) const {
+  std::vector<peer::CompatibilityItem> items = get_tunnel_items(options_, node);
+  if (!learned_addresses_[node].empty()) items.front().value = learned_addresses_[node];
+  return items;
+}
+
+// The primary answers only a node whose address it knows, so that address is the current one. The node's next
+// handshake then succeeds. A replaced node that resumes from a pause may briefly state the same, so it cannot
+// displace one that forwards.
+bool Gateway::learn_node_address(const peer::Handshake& handshake) {
+  if (handshake.get_state() != peer::Handshake::State::kAuthenticated) return false;
+  const NodeIndex node = handshake.get_peer();
+  const peer::Hello& hello = handshake.get_peer_hello();
+  if (hello.items.empty() || hello.parameters.size() != sizeof(TunnelParameters)) return false;
+  const Epoch epoch = load_unaligned<TunnelParameters>(hello.parameters.data()).member_epoch;
+  std::vector<peer::CompatibilityItem> items = get_tunnel_items(options_, node);
+  items.front().value = hello.items.front().value;
+  if (epoch == 0 || epoch < highest_epoch_ || get_monotonic_ns() < forwarding_end_ns_[node] ||
+      peer::find_incompatibility(items, hello.items)) {
+    return false;
+  }
+  learned_addresses_[node] = items.front().value;
+  replace_session(node, std::nullopt);
+  log_info("node {} is at {} in epoch {}", node, learned_addresses_[node], epoch);
+  return true;
 }
 
 void Gateway::handle_connection(const peer::PendingConnection& connection) {
   const NodeIndex node = connection.handshake.get_peer();
   if (const std::optional<std::string> refusal = find_tunnel_refusal(connection.handshake)) {
+    if (const std::lock_guard lock(mutex_); learn_node_address(connection.handshake)) return;
     if (get_monotonic_ns() < next_log_ns_) return;
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;
     log_warning("refused node {} at {}: {}", node, to_string(connection.remote.address), *refusal);
@@ -149,8 +182,7 @@ void Gateway::handle_connection(const peer::PendingConnection& connection) {
     const std::lock_guard lock(mutex_);
     // A delayed handshake must not undo a newer session or address. Its node dials again if it still runs.
     if (session->replaced_id == get_session_id(node) &&
-        !peer::find_incompatibility(get_tunnel_items(options_, node),
-                                    connection.handshake.get_peer_hello().items)) {
+        !peer::find_incompatibility(get_node_items(node), connection.handshake.get_peer_hello().items)) {
       replace_session(node, std::move(session));
     }
   }
@@ -164,6 +196,7 @@ SessionId Gateway::get_session_id(NodeIndex node) const {
 void Gateway::replace_session(NodeIndex node, std::optional<TunnelSession> session) {
   sessions_[node] = std::move(session);
   report_counters_[node] = 0;
+  forwarding_end_ns_[node] = 0;
   ++session_version_;
 }
 
@@ -186,6 +219,9 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   report_counters_[*node] = report->counter;
   router_.handle_heartbeat(*node, {.health = report->health, .primary_epoch = report->primary_epoch},
                            report->timeout_ns, now_ns);
+  highest_epoch_ = router_.get_highest_epoch();
+  if (report->health != Health::kWithdrawn)
+    forwarding_end_ns_[*node] = now_ns + convert_ms_to_ns(options_.silence_timeout_ms);
   const GatewayStatus status{report->counter,
                              std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch())};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));

@@ -24,7 +24,8 @@ class Gateway {
   [[nodiscard]] std::vector<std::jthread> start_threads(const std::vector<int>& cpus = {});
 
   // Any thread calls the rest.
-  // Machine replacement: only a node that is configured with `address` counts as `node` from now on.
+  // Machine replacement: only a node that is configured with `address` counts as `node` from now on, unless
+  // another one shows that the group has admitted it.
   void set_node_address(NodeIndex node, const HostPort& address);
   [[nodiscard]] const TrafficPort& get_network() const { return network_; }
   [[nodiscard]] ForwarderSet get_forwarders() const { return forwarders_; }
@@ -44,6 +45,8 @@ class Gateway {
   void handle_connection(const peer::PendingConnection& connection);
   // These need mutex_.
   [[nodiscard]] SessionId get_session_id(NodeIndex node) const;
+  [[nodiscard]] std::vector<peer::CompatibilityItem> get_node_items(NodeIndex node) const;
+  bool learn_node_address(const peer::Handshake& handshake);
   void replace_session(NodeIndex node, std::optional<TunnelSession> session);
   void receive_reports(MonotonicNs now_ns);
   void handle_report(MutableBytes datagram, MonotonicNs now_ns);
@@ -75,8 +78,13 @@ class Gateway {
   TunnelOptions options_ GUARDED_BY(mutex_);  // With the nodes' current addresses.
   std::array<std::optional<TunnelSession>, kGroupSize> sessions_ GUARDED_BY(mutex_);
   std::array<std::uint64_t, kGroupSize> report_counters_
-      GUARDED_BY(mutex_) = {};              // The highest in each session.
-  std::optional<peer::Acceptor> acceptor_;  // Last: its thread uses the members above.
+      GUARDED_BY(mutex_) = {};  // The highest in each session.
+  // By node. If not empty, it overrides the address of options_.
+  std::array<std::string, kGroupSize> learned_addresses_ GUARDED_BY(mutex_);
+  // By node: until then, its session counts as that of a node with a read lease.
+  std::array<MonotonicNs, kGroupSize> forwarding_end_ns_ GUARDED_BY(mutex_) = {};
+  Epoch highest_epoch_ GUARDED_BY(mutex_) = 0;  // Of router_.
+  std::optional<peer::Acceptor> acceptor_;      // Last: its thread uses the members above.
 };
 
 }  // namespace ftnat::port

@@ -23,6 +23,13 @@ Endpoint resolve_gateway(const HostPort& address) {
   throw InputError(fmt::format("tunnel.gateway: cannot resolve the host name {}", address.host));
 }
 
+Epoch get_member_epoch(const SteeringHeartbeat& heartbeat) {
+  const bool has_primary = std::ranges::any_of(heartbeat.nodes, [&](const ForwarderState& node) {
+    return !node.is_suspected && node.primary_epoch == heartbeat.adopted_epoch;
+  });
+  return has_primary ? heartbeat.adopted_epoch : 0;
+}
+
 }  // namespace
 
 GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_index, NodeIndex self,
@@ -47,8 +54,8 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, Monotonic
                           .timeout_ns = heartbeat.timeout_ns,
                           .health = std::min(state.health, get_path_health())};
   if (session_) session_->send_message(socket_, self_, get_object_bytes(report));
-  dialer_.set_gateway_silent(!session_ ||
-                             std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs);
+  dialer_.set_gateway_silent(!session_ || std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs,
+                             get_member_epoch(heartbeat));
   log_lasting_fault(now_ns);
 }
 

@@ -22,8 +22,9 @@ GatewayDialer::GatewayDialer(const TunnelOptions& options, NodeIndex self, HostP
       parameters_(parameters),
       thread_([this](const std::stop_token& stop_token) { run_dialer(stop_token); }) {}
 
-void GatewayDialer::set_gateway_silent(bool is_silent) {
+void GatewayDialer::set_gateway_silent(bool is_silent, Epoch member_epoch) {
   const std::lock_guard lock(mutex_);
+  member_epoch_ = member_epoch;
   should_dial_ = is_silent && !new_session_;
   if (should_dial_) changed_.notify_one();
 }
@@ -46,6 +47,8 @@ void GatewayDialer::run_dialer(const std::stop_token& stop_token) {
 
 void GatewayDialer::dial_gateway(const std::stop_token& stop_token) {
   const auto create_hello = [this](NodeIndex) {
+    const std::lock_guard lock(mutex_);
+    parameters_.member_epoch = member_epoch_;
     return create_tunnel_hello(options_, tls_options_.self, parameters_);
   };
   peer::dial_until(

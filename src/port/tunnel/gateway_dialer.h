@@ -16,8 +16,8 @@ class GatewayDialer {
   GatewayDialer(const TunnelOptions& options, NodeIndex self, HostPort address, const Endpoint& gateway,
                 const TunnelParameters& parameters);
 
-  // The dialer asks for a session while the gateway is silent.
-  void set_gateway_silent(bool is_silent);
+  // The dialer asks for a session while the gateway is silent. See TunnelParameters::member_epoch.
+  void set_gateway_silent(bool is_silent, Epoch member_epoch);
   // The session that replaces the previous one, if there is a new one.
   std::optional<TunnelSession> take_session();
 
@@ -38,6 +38,7 @@ class GatewayDialer {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   bool should_dial_ GUARDED_BY(mutex_) = true;
+  Epoch member_epoch_ GUARDED_BY(mutex_) = 0;
   std::optional<TunnelSession> new_session_ GUARDED_BY(mutex_);
   std::jthread thread_;
 };

@@ -26,6 +26,7 @@ struct TunnelParameters {
   std::uint16_t control_port = 0;
   std::uint16_t mtu = 0;             // Of its route to the other end, at most tunnel.max_mtu.
   std::uint32_t has_peer_moved = 0;  // Not 0: the current session has another address for the other end.
+  Epoch member_epoch = 0;  // From a node: of the serving primary that it is, or that answers it. Otherwise 0.
 };
 static_assert(std::has_unique_object_representations_v<TunnelParameters>);
 
@@ -46,7 +47,7 @@ struct TunnelSession {
   std::vector<DataPath> paths;  // Of each queue.
 };
 
-// The settings on which the gateway and `node` must agree.
+// The settings on which the gateway and `node` must agree. The first is the node's address.
 std::vector<peer::CompatibilityItem> get_tunnel_items(const TunnelOptions& options, NodeIndex node);
 peer::Hello create_tunnel_hello(const TunnelOptions& options, NodeIndex node,
                                 const TunnelParameters& parameters);

@@ -1,0 +1,30 @@
+# K134: one crash during a planned move stops the shard
+
+**Found by** the project's manual, which stated both limits.
+
+**Symptom.** A crash while a moved member caught up needed `ftnat recover`, and moves are automatic. A gateway without etcd refused a newer member, so a takeover by it stopped the shard.
+
+**Cause.** The old member was retired at once, which left two voters. The gateway took the nodes' addresses only from etcd.
+
+**Options.**
+
+| Option | Verdict |
+| --- | --- |
+| Restart the old member from its clean disk | Fails once a peer has accepted the new incarnation: the disk is then stale by the protocol's rule |
+| Run `ftnat recover` automatically | Starts the recovery quarantine, and rests on old reports |
+| Copy to a fourth, non-voting node first | No outage, but every message and table has three nodes. Not tried |
+| Keep the old process running, and give it its vote back | Chosen |
+
+**Fix.** The old process withdraws, and stays a voter without peers. If the other two lose their quorum, the new member's agent has its node abandon its incarnation. The node refuses if it may ever have voted, and otherwise
+names the incarnation before it. If that is the old process, it takes the next incarnation number and remains a voter. So safety rests on the two nodes, not on etcd. Any agent of the shard
+writes these steps, since the crashed machine may be the controller. A member whose peer fails before the new one has answered keeps the old address meanwhile.
+
+A wrong guess: at first both peers had to report the same predecessor. A primary that crashed and restarted within the move reports none, and the shard stopped in 1 of 32 random crashes. One admitted peer is enough.
+
+A node tells the gateway the epoch of the primary that answers it, and the gateway then adopts its address.
+
+**Tests.** `MemberMoveTest` and `MemberMoveCrashTest` in the simulator, `FleetReportsTest.ACrashDuringAMoveBringsTheOldMemberBack`, `TunnelTest.LearnsTheAddressOfANodeThatTheCurrentPrimaryAnswers`,
+and `test_a_shard_outlives_its_primary_machine_during_a_move` in `tests/system/test_fleet_reports.py`.
+
+**Cost.** In 42 crashes of a random member or machine within 1.8 s of a drain, with small tables, `lease_ms = 200` and a shared host, no connection was lost and none needed an operator. 18 of them stopped new connections for
+1.1 to 1.9 s, which is still over the promised second; the others for at most 0.32 s. The rollback needs etcd. A move holds two slots. The tunnel's hello has 8 more bytes.

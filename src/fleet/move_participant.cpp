@@ -1,0 +1,93 @@
+#include "fleet/move_participant.h"
+
+#include "admin/admin_client.h"
+#include "base/clock.h"
+#include "fleet/member_config.h"
+
+namespace ftnat::fleet {
+namespace {
+
+// An election, or a short pause, must not cancel a long copy.
+constexpr MonotonicNs kQuorumLossTimeoutNs = 150 * kMillisecondNs;
+
+bool is_staying(const MemberMove& move, MemberId id) {
+  return move.has_started() && id != move.old_member.id && id != move.new_member.id;
+}
+
+// Whether the two members that stay are a quorum, as one of them sees it.
+bool has_staying_quorum(const MemberMove& move, const metrics::NodeStatus& status) {
+  return (status.is_primary() || status.role == group::Role::kReplica) &&
+         std::ranges::any_of(status.peers, [&](const metrics::PeerStatus& peer) {
+           return peer.name != get_node_name(move.index) && peer.is_reachable;
+         });
+}
+
+}  // namespace
+
+ShardPlacement MoveParticipant::choose_placement(ShardPlacement placement,
+                                                 const std::filesystem::path& admin_socket,
+                                                 const MemberReport& report) {
+  const MemberMove& move = placement.move;
+  if (!is_staying(move, report.id) || reached_member_id_ == move.new_member.id || admin_socket.empty())
+    return placement;
+  const std::optional<metrics::NodeStatus> status = admin::try_get_node_status(admin_socket);
+  if (!status) return placement;
+  const auto is_moved_peer_reachable = [&](const metrics::PeerStatus& peer) {
+    return peer.name == get_node_name(move.index) && peer.is_reachable;
+  };
+  if (report.generation == placement.get_generation() &&
+      std::ranges::any_of(status->peers, is_moved_peer_reachable)) {
+    reached_member_id_ = move.new_member.id;
+  } else if (!has_staying_quorum(move, *status)) {
+    placement.members[move.index] = move.old_member;
+  }
+  return placement;
+}
+
+bool MoveParticipant::may_start_node(const ShardPlacement& placement, const MemberReport& report) {
+  return !report.is_abandoned &&
+         (placement.move.new_member.id != report.id || placement.move.phase == MovePhase::kCopying);
+}
+
+void MoveParticipant::follow_move(const ShardPlacement& placement, const std::filesystem::path& admin_socket,
+                                  const std::optional<metrics::NodeStatus>& status, MemberReport& report) {
+  const MemberMove& move = placement.move;
+  check_quorum(move, status, report);
+  const bool is_cancelled = move.phase == MovePhase::kCancelling && move.new_member.id == report.id;
+  if (is_cancelled && !report.is_abandoned && !report.may_have_voted) {
+    if (!admin_socket.empty()) {
+      const nlohmann::json reply =
+          admin::send_admin_request(admin_socket, {{"command", "abandon_incarnation"}});
+      report.may_have_voted = !reply.contains("nonce");
+      if (!report.may_have_voted) reply.get_to(report.abandoned_incarnation);
+    }
+    report.is_abandoned = !report.may_have_voted;
+  }
+  // A placement from a restored etcd may keep an abandoned member, which must then start again.
+  if (!is_cancelled) report.is_abandoned = false;
+
+  if (admin_socket.empty()) {
+    may_be_leaving_ = false;
+  } else if (status && move.has_started() && move.old_member.id == report.id) {
+    may_be_leaving_ = true;
+    admin::send_admin_request(admin_socket, {{"command", "begin_leaving"}});
+  } else if (status && (may_be_leaving_ || rollback_generation_ != placement.rollback_generation)) {
+    nlohmann::json request = placement.abandoned_incarnation;
+    request["command"] = "cancel_leaving";
+    admin::send_admin_request(admin_socket, request);
+    may_be_leaving_ = false;
+    rollback_generation_ = placement.rollback_generation;
+  }
+}
+
+void MoveParticipant::check_quorum(const MemberMove& move, const std::optional<metrics::NodeStatus>& status,
+                                   MemberReport& report) {
+  const bool lacks_quorum = is_staying(move, report.id) && !(status && has_staying_quorum(move, *status));
+  const MonotonicNs now_ns = get_monotonic_ns();
+  const MonotonicNs loss_ns = quorum_loss_ns_.value_or(now_ns);
+  quorum_loss_ns_ = lacks_quorum ? std::optional(loss_ns) : std::nullopt;
+  report.failed_move_id =
+      quorum_loss_ns_ && now_ns - loss_ns >= kQuorumLossTimeoutNs ? move.new_member.id : 0;
+}
+
+}  // namespace ftnat::fleet

@@ -1,0 +1,153 @@
+#include "fleet/member_move.h"
+
+#include <gtest/gtest.h>
+
+#include "fleet/controller.h"
+#include "fleet/status.h"
+
+namespace ftnat::fleet {
+namespace {
+
+// Shard s0 is protected on m0, its primary, m1 and m2. m3 and m4 are empty.
+class FleetReportsTest : public testing::Test {
+ protected:
+  FleetReportsTest() {
+    fleet_.shards["s0"] = {};
+    for (const char* machine : {"m0", "m1", "m2", "m3", "m4"}) {
+      fleet_.machines[machine] = {.failure_domain = machine};
+      state_.reports[machine] = {};
+    }
+    state_.placement = {3, {{"s0", {.members = first_members_}}}};
+    for (const MemberPlacement& member : first_members_) {
+      get_report(member.machine) = {.id = member.id,
+                                    .generation = 3,
+                                    .role = member.id == 1 ? "primary" : "replica",
+                                    .epoch = 3,
+                                    .is_serving = member.id == 1,
+                                    .is_protected = true,
+                                    .is_peer_caught_up = {true, true, true}};
+    }
+  }
+
+  ShardPlacement& get_placement() { return state_.placement.shards.at("s0"); }
+  MemberReport& get_report(const std::string& machine) { return state_.reports[machine]["s0"]; }
+  ShardStatus get_status() { return make_fleet_status(fleet_, state_, "").shards.at("s0"); }
+  MovePhase run_planner(const ExpiredTimers& timers = {}) {
+    state_.placement = plan_placement(fleet_, state_, timers);
+    return get_placement().move.phase;
+  }
+  void answer_poll(std::initializer_list<const char*> machines) {
+    for (const char* machine : machines) get_report(machine).poll_id = get_placement().poll_id;
+  }
+  // From m2 to m3.
+  void propose_move() {
+    state_.drains["m2"] = Drain::kSafe;
+    ASSERT_EQ(run_planner(), MovePhase::kProposed);
+    get_report("m3").id = get_placement().move.new_member.id;
+  }
+  void start_move() {
+    propose_move();
+    answer_poll({"m0", "m1", "m2", "m3"});
+    ASSERT_EQ(run_planner(), MovePhase::kCopying);
+    ASSERT_EQ(get_placement().members[2].machine, "m3");
+    get_report("m0").generation = get_report("m1").generation = get_placement().get_generation();
+    get_report("m0").is_peer_caught_up[2] = false;
+    get_report("m3").role = "joining";
+  }
+
+  const std::array<MemberPlacement, kGroupSize> first_members_{{{1, "m0"}, {2, "m1"}, {3, "m2"}}};
+  Fleet fleet_;
+  FleetState state_;
+};
+
+TEST_F(FleetReportsTest, NoMemberMovesOnTheOldReportOfACrashedMachine) {
+  propose_move();
+  answer_poll({"m0", "m2", "m3"});
+  EXPECT_EQ(run_planner(), MovePhase::kProposed);
+  get_report("m0").is_peer_caught_up[1] = false;
+  EXPECT_EQ(run_planner(), MovePhase::kNone);
+  EXPECT_EQ(get_placement().members, first_members_);
+}
+
+TEST_F(FleetReportsTest, TheOldMemberStaysUntilTheNewOneIsAVoter) {
+  start_move();
+  EXPECT_EQ(run_planner(), MovePhase::kCopying);
+  EXPECT_EQ(get_placement().list_slot_owners().back(), first_members_[2]);
+  get_report("m3").role = "replica";
+  EXPECT_EQ(run_planner(), MovePhase::kNone);
+  EXPECT_EQ(get_placement().list_slot_owners().back().machine, "m3");
+}
+
+TEST_F(FleetReportsTest, ACrashDuringAMoveBringsTheOldMemberBack) {
+  start_move();
+  const MemberId generation = get_placement().get_generation();
+  get_report("m1").failed_move_id = get_placement().move.new_member.id;
+  EXPECT_EQ(run_planner(), MovePhase::kCancelling);
+  EXPECT_EQ(run_planner(), MovePhase::kCancelling);
+  get_report("m3").is_abandoned = true;
+  get_report("m3").abandoned_incarnation = {11, 12};
+  EXPECT_EQ(run_planner(), MovePhase::kNone);
+  EXPECT_EQ(get_placement().members, first_members_);
+  EXPECT_EQ(get_placement().abandoned_incarnation, (group::AbandonedIncarnation{11, 12}));
+  EXPECT_GT(get_placement().get_generation(), generation);
+  EXPECT_EQ(nlohmann::json(state_.placement).get<Placement>(), state_.placement);
+}
+
+TEST_F(FleetReportsTest, ANewMemberThatMayHaveVotedIsNotRolledBack) {
+  start_move();
+  get_report("m1").failed_move_id = get_placement().move.new_member.id;
+  ASSERT_EQ(run_planner(), MovePhase::kCancelling);
+  get_report("m3").may_have_voted = true;
+  EXPECT_EQ(run_planner(), MovePhase::kNone);
+  EXPECT_EQ(get_placement().members[2].machine, "m3");
+}
+
+TEST_F(FleetReportsTest, ATargetThatCannotWriteItsFilesGetsNoMemberAndIsAvoided) {
+  propose_move();
+  answer_poll({"m0", "m1", "m2", "m3"});
+  get_report("m3").error = "No space left on device";
+  ControllerTimers timers;
+  EXPECT_EQ(run_planner(timers.update(fleet_, state_, 100 * kSecondNs)), MovePhase::kProposed);
+  EXPECT_EQ(run_planner(timers.update(fleet_, state_, 110 * kSecondNs)), MovePhase::kNone);
+  EXPECT_EQ(run_planner(timers.update(fleet_, state_, 111 * kSecondNs)), MovePhase::kProposed);
+  EXPECT_EQ(get_placement().move.new_member.machine, "m4");
+}
+
+TEST_F(FleetReportsTest, ACopyHasTheMemberTimeoutAndAnUnreachableTargetTheMachineTimeout) {
+  start_move();
+  ControllerTimers timers;
+  EXPECT_EQ(run_planner(timers.update(fleet_, state_, 100 * kSecondNs)), MovePhase::kCopying);
+  get_report("m3").role = "waiting";
+  EXPECT_EQ(run_planner(timers.update(fleet_, state_, 300 * kSecondNs)), MovePhase::kCopying);
+  const ExpiredTimers expired = timers.update(fleet_, state_, 310 * kSecondNs);
+  EXPECT_EQ(run_planner(expired), MovePhase::kCancelling);
+  EXPECT_TRUE(expired.avoided_machines.contains("m3"));
+}
+
+TEST_F(FleetReportsTest, AShardWhosePrimaryHasNoReportIsDegraded) {
+  state_.reports.erase("m0");
+  EXPECT_EQ(get_status().state, "degraded");
+  EXPECT_EQ(get_status().primary, "m0");
+  EXPECT_EQ(get_status().reason, "machine m0 is lost");
+}
+
+TEST_F(FleetReportsTest, AShardIsNotServingOnlyIfTheReportsExcludeAQuorum) {
+  state_.reports.erase("m0");
+  get_report("m1").role = get_report("m2").role = "waiting";
+  EXPECT_EQ(get_status().state, "not_serving");
+  state_.reports.erase("m1");
+  EXPECT_EQ(get_status().state, "unknown");
+}
+
+TEST_F(FleetReportsTest, NoNodeRestartsForAFileThatOneAgentLacks) {
+  for (const char* machine : {"m1", "m2", "m0"}) {
+    EXPECT_EQ(get_placement().restart_file_version, 0);
+    get_report(machine).needs_restart = true;
+    get_report(machine).written_file_version = 9;
+    run_planner();
+  }
+  EXPECT_EQ(get_placement().restart_file_version, 9);
+}
+
+}  // namespace
+}  // namespace ftnat::fleet

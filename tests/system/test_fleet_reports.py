@@ -1,0 +1,119 @@
+"""A fleet whose agents or reports are behind what has happened."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+
+import pytest
+
+from bench_process import FTNAT, wait_until
+from local_fleet import (SHARDS, create_fleet, edit_file, find_primary, get_machines, kill_process,
+                         read_stored_file, run_failing_command)
+
+
+@pytest.fixture
+def fleet():
+    with create_fleet() as local_fleet:
+        local_fleet.start_all()
+        for shard in SHARDS:
+            local_fleet.start_generator(shard)
+        local_fleet.wait_for_balance()
+        yield local_fleet
+
+
+def send_request(fleet, machine, request):
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(30)
+        connection.connect(str(fleet.data_directory / machine / "s0/admin.sock"))
+        connection.sendall(json.dumps(request).encode() + b"\n")
+        return json.loads(connection.makefile().readline())
+
+
+def test_a_new_primary_refuses_the_file_before_the_one_in_force(fleet):
+    fleet.run_command("apply")
+    machine, status = wait_until(lambda: find_primary(fleet, "s0"))
+    old_request = {"command": "reload", "granted_address_count": 7,
+                   "text": (fleet.data_directory / machine / "s0/ftnat.toml").read_text(),
+                   "file_version": send_request(fleet, machine, {"command": "addresses"}).get("file_version")}
+    edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
+    fleet.run_command("apply")
+    kill_process(status["pid"])
+    machine = wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[1]["is_serving"]
+                         and primary[0])
+    assert "enforces a newer fleet file" in str(send_request(fleet, machine, old_request))
+
+
+def test_apply_trusts_neither_an_old_report_nor_the_version_of_another_file(fleet):
+    agent_pid = fleet.read_pid("agent-" + fleet.get_status()["shards"]["s0"]["primary"])
+    os.kill(agent_pid, signal.SIGSTOP)
+    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
+    assert "repair it first" in run_failing_command(fleet, "apply", "--restart", "--wait", "0")
+    wait_until(lambda: fleet.get_status()["shards"]["s0"]["state"] == "degraded")
+
+    edit_file(fleet, "nat.max_connections = 50000\n", 'firewall.rule = [{action = "deny"}]\n')
+    first_apply = fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml")
+    wait_until(lambda: read_stored_file(fleet) == (fleet.directory / "fleet.toml").read_text())
+    edit_file(fleet, 'firewall.rule = [{action = "deny"}]\n', "")
+    fleet.run_command("apply", "--wait", "0")
+    os.kill(agent_pid, signal.SIGCONT)
+    assert first_apply.wait(60) == 1
+
+
+def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
+    status = fleet.get_status()
+    shard = status["shards"]["s0"]
+    old_machine = next(name for name in get_machines(status, "s0") if name != shard["primary"])
+    new_machine, = set(status["machines"]) - set(get_machines(status, "s0"))
+    old_pid = fleet.get_node_status(old_machine, "s0")["pid"]
+    # The new member cannot create its socket, so it never joins.
+    (fleet.data_directory / new_machine / "s0/admin.sock/entry").mkdir(parents=True)
+    fleet.run_command("drain", old_machine)
+    wait_until(lambda: not fleet.get_node_status(old_machine, "s0").get("can_take_over"))
+    kill_process(fleet.read_pid("agent-" + shard["primary"]))
+    wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[0] != shard["primary"]
+               and primary[1]["is_serving"])
+    wait_until(lambda: fleet.get_node_status(old_machine, "s0").get("is_forwarding"))
+    assert fleet.get_node_status(old_machine, "s0")["pid"] == old_pid
+
+
+def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_address(fleet):
+    prefix = "198.18.0.0/30"
+
+    def run_connections(*options):
+        machine, _ = wait_until(lambda: find_primary(fleet, "s0"))
+        return subprocess.run([FTNAT, "connections", "--external", prefix, "--json", *options, "--socket",
+                               fleet.data_directory / machine / "s0/admin.sock"], capture_output=True)
+    edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
+    fleet.wait_for_traffic("s0")
+    fleet.run_command("apply")
+    assert run_connections().stdout
+    machines = get_machines(fleet.get_status(), "s0")
+    pids = fleet.find_node_pids(machines, ["s0"])
+    state_directories = list(fleet.data_directory.glob("*/s0/member-*/state"))
+    os.kill(pids[0], signal.SIGSTOP)
+    backed_up_directory, = (fleet.data_directory / machines[0]).glob("s0/member-*/state")
+    shutil.copytree(backed_up_directory, fleet.directory / "backup")
+    os.kill(pids[0], signal.SIGCONT)
+
+    edit_file(fleet, f'"{prefix}", ', "")
+    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nfirewall.rule = [{action = "deny"}]\n')
+    fleet.run_command("apply")
+    edit_file(fleet, '"198.18.0.7/32"', f'"{prefix}", "198.18.0.7/32"')
+    assert run_connections("--end").returncode == 0
+    fleet.run_command("apply")
+
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    for directory in state_directories:
+        shutil.rmtree(directory)
+    shutil.copytree(fleet.directory / "backup", backed_up_directory)
+    for pid in pids:
+        kill_process(pid)
+    socket_path = fleet.data_directory / machines[0] / "s0/admin.sock"
+    wait_until(lambda: subprocess.run([FTNAT, "recover", "--socket", socket_path]).returncode == 0)
+    wait_until(lambda: any(f"another shard holds {prefix}" in path.read_text()
+                           for path in fleet.data_directory.glob("agent-*.log")))
+    wait_until(lambda: (result := run_connections()).returncode == 0 and not result.stdout)
