@@ -89,7 +89,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "reload_peers") return reload_peers(request);
   if (command == "addresses") return list_addresses();
   if (command == "synced_policy") return show_synced_policy();
-  if (command == "recover") return recover_group();
+  if (command == "recover") return recover_group(request);
   if (command == "switchover") return switch_over(request);
   throw InputError("unknown command: " + command);
 }
@@ -111,11 +111,17 @@ nlohmann::json AdminCommands::switch_over(const nlohmann::json& request) {
   return wait_for_new_primary(status.epoch);
 }
 
-nlohmann::json AdminCommands::recover_group() {
+nlohmann::json AdminCommands::recover_group(const nlohmann::json& request) {
   const WallTimeMs wall_time_ms = node_.get_last_wall_time_ms();
-  const group::MemberStatus before = node_.get_member_status();
-  node_.recover();
+  const std::string name = request.value("source", "");
+  const group::MemberStatus before =
+      node_.recover(name.empty() ? std::nullopt : std::optional(config::find_node(node_.get_config(), name)));
   nlohmann::json reply = wait_for_new_primary(before.epoch);
+  reply["absent_nodes"] = nlohmann::json::array();
+  for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
+    if (peer != node_.get_index() && !before.peers[peer].is_reachable)
+      reply["absent_nodes"].push_back(node_.get_config().nodes[peer].name);
+  }
   const NodeIndex primary = config::find_node(node_.get_config(), reply["primary"].get<std::string>());
   const LogPosition position =
       primary == node_.get_index() ? before.position : before.peers[primary].position;

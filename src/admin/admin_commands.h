@@ -49,7 +49,7 @@ class AdminCommands {
   // The batch of this node's own policy, or 0 while that is not on its disk.
   nlohmann::json show_synced_policy();
   nlohmann::json switch_over(const nlohmann::json& request);
-  nlohmann::json recover_group();
+  nlohmann::json recover_group(const nlohmann::json& request);
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
 

@@ -67,7 +67,8 @@ class NodeControl {
 
   // These two return once the operation has ended, and throw std::runtime_error if it failed.
   virtual void switch_over(std::optional<NodeIndex> target) = 0;
-  virtual void recover() = 0;
+  // See group::Member::request_recover(). Returns the status just before the recovery.
+  virtual group::MemberStatus recover(std::optional<NodeIndex> source) = 0;
 
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
 };

@@ -6,10 +6,14 @@
 namespace ftnat::cli {
 namespace {
 
-void recover_group(const OperatorOptions& options) {
-  const nlohmann::json reply =
-      admin::send_admin_request(find_newest_node(query_nodes(options)).node.admin_socket,
-                                {{"command", "recover"}}, kOperationTimeoutMs);
+struct RecoverOptions : OperatorOptions {
+  std::string source_name;
+};
+
+void recover_group(const RecoverOptions& options) {
+  const nlohmann::json reply = admin::send_admin_request(
+      find_newest_node(query_nodes(options)).node.admin_socket,
+      {{"command", "recover"}, {"source", options.source_name}}, kOperationTimeoutMs);
   if (options.is_json) return print_json(reply);
   fmt::print("Recovered: node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));
@@ -23,12 +27,19 @@ void recover_group(const OperatorOptions& options) {
       reply.contains("complete_until")
           ? ", which has every change until " + format_cell(reply["complete_until"])
           : "");
+  for (const nlohmann::json& name : reply.at("absent_nodes"))
+    fmt::print("Node {} took no part. It discards its state when it returns, even if that is newer.\n",
+               format_cell(name));
 }
 
 const CommandRegistration kRecoverCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand("recover", "Resume a group that has lost two nodes' memory");
-  const auto options = std::make_shared<OperatorOptions>();
+  const auto options = std::make_shared<RecoverOptions>();
   add_admin_options(*command, *options);
+  command
+      ->add_option("--from", options->source_name,
+                   "Resume from the state of this node, and discard the others")
+      ->type_name("NAME");
   command->footer(
       "Resumes from the newest state of the reachable nodes. Connections newer than that state break.");
   command->callback([options] { recover_group(*options); });

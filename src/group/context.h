@@ -46,6 +46,23 @@ struct GroupContext {
   BatchIndex committed_batch = 0;
   std::uint64_t last_id = options.nonce;
 
+  // Of the log. It changes only with a fetch, or when this node starts a group or a recovery.
+  log::History history = options.history;
+  // Known to be committed when the log was loaded or its fetch began.
+  LogPosition base_committed_position = options.committed_position;
+  WallTimeMs base_commit_time_ms = 0;
+  std::optional<StateSummary> discarded_state;  // The committed part of the state that a fetch is replacing.
+
+  [[nodiscard]] StateSummary get_state_summary() const {
+    if (discarded_state) return *discarded_state;
+    // The log has no position for a batch before the start of a fetch.
+    const LogPosition committed = log.find_position(committed_batch);
+    return {history, log.get_position(),
+            std::max(base_committed_position, committed.batch == committed_batch ? committed : LogPosition()),
+            committed_batch != 0 ? options.read_commit_time()
+                                 : std::max(base_commit_time_ms, options.read_commit_time())};
+  }
+
   // A read barrier, a request or a worker is late beyond this. An election ends sooner, or all traffic would
   // stay at a dead primary while its replicas are degraded.
   [[nodiscard]] MonotonicNs get_delay_limit_ns() const { return compute_delay_limit_ns(election_timeout_ns); }

@@ -31,7 +31,9 @@ bool is_electing(const Announcement& state, Epoch adopted_epoch) {
 
 }  // namespace
 
-std::optional<Epoch> Election::advance(bool is_recovering) {
+std::optional<Epoch> Election::advance(bool is_recovering, NodeIndex chosen_node) {
+  sources_ = is_recovering ? find_recovery_sources(context_, membership_, receiver_, chosen_node)
+                           : RecoverySources();
   if (stalled_replay_progress_ && stalled_replay_progress_ != context_.host.get_replay_progress())
     stalled_replay_progress_.reset();
   is_eligible_ = !has_other_successor() && receiver_.is_ready() && context_.condition.can_promote &&
@@ -51,8 +53,8 @@ std::optional<Epoch> Election::advance(bool is_recovering) {
     election_state_ = ElectionState::kIdle;
   } else {
     if (election_state_ != ElectionState::kCandidate) election_state_ = ElectionState::kPreVoting;
-    cast_vote(is_recovering);
-    if (election_state_ != ElectionState::kFollowing) update_candidacy(is_recovering);
+    cast_vote();
+    if (election_state_ != ElectionState::kFollowing) update_candidacy();
   }
   // A deposed primary may still send batches. A voter that stored them would always be ahead of the
   // candidate.
@@ -168,13 +170,14 @@ Epoch Election::win_election() {
   if (is_forced_) {
     membership_.set_admission_state(AdmissionState::kVoter);
     membership_.trust_log();
+    if (context_.log.get_position() != LogPosition()) membership_.record_recovery(candidate_epoch_);
     membership_.retire_absent_peers(candidate_epoch_);
   }
   election_state_ = ElectionState::kIdle;
   return candidate_epoch_;
 }
 
-void Election::cast_vote(bool is_recovering) {
+void Election::cast_vote() {
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& request = membership_.get_heartbeat(peer);
     if (!is_responsive(peer) || request.state.election_state != ElectionState::kCandidate ||
@@ -184,10 +187,9 @@ void Election::cast_vote(bool is_recovering) {
     }
     const bool is_voter = membership_.get_admission_state() == AdmissionState::kVoter;
     const bool is_complete = request.position >= receiver_.get_vote_position();
-    // A recovery cannot resume from a node whose state is not ready, so that node's log is not compared.
-    const bool may_vote = request.state.is_forced ? is_recovering && (is_complete || !receiver_.is_ready())
-                                                  : is_voter && is_complete;
-    if (!may_vote) continue;
+    if (request.state.is_forced ? !sources_.has_node(peer) : !(is_voter && is_complete)) continue;
+    if (request.state.is_forced && request.position != LogPosition())
+      membership_.record_recovery(request.state.claimed_epoch);
     if (!is_voter || !is_complete) membership_.set_admission_state(AdmissionState::kJoining);
     membership_.adopt_epoch(request.state.claimed_epoch);
     receiver_.follow_primary(std::nullopt);
@@ -205,35 +207,45 @@ bool Election::is_outranked_by(NodeIndex peer) const {
              get_rank(context_.self, receiver_.get_vote_position(), context_.has_fault());
 }
 
-bool Election::should_be_candidate(bool is_forced) const {
-  if (!is_eligible_ || (!is_forced && membership_.get_admission_state() != AdmissionState::kVoter))
-    return false;
+bool Election::should_be_candidate() const {
+  if (!is_eligible_ || membership_.get_admission_state() != AdmissionState::kVoter) return false;
   const LogPosition position = receiver_.get_vote_position();
   std::size_t voter_count = 0;
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    if (!is_responsive(peer) || !is_electing(heartbeat.state, membership_.get_adopted_epoch())) {
-      if (is_forced && membership_.has_recent_echo(peer))
-        return false;  // A recovery compares every reachable log.
-    } else if (is_forced || heartbeat.state.admission_state == AdmissionState::kVoter) {
-      if (is_forced && heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position > position)
-        return false;
-      // A peer that has just caught up with this candidate outranks it, but may already have voted for it.
-      // Withdrawing would waste that vote.
-      const bool may_have_voted = !is_forced && election_state_ == ElectionState::kCandidate &&
-                                  heartbeat.state.election_state == ElectionState::kPreVoting &&
-                                  heartbeat.position <= position;
-      if (is_outranked_by(peer) && !may_have_voted) return false;
-      voter_count += (is_forced && position != LogPosition()) || heartbeat.position <= position;
-    }
+    if (!is_responsive(peer) || !is_electing(heartbeat.state, membership_.get_adopted_epoch()) ||
+        heartbeat.state.admission_state != AdmissionState::kVoter)
+      continue;
+    // A peer that has just caught up with this candidate outranks it, but may already have voted for it.
+    // Withdrawing would waste that vote.
+    const bool may_have_voted = election_state_ == ElectionState::kCandidate &&
+                                heartbeat.state.election_state == ElectionState::kPreVoting &&
+                                heartbeat.position <= position;
+    if (is_outranked_by(peer) && !may_have_voted) return false;
+    voter_count += heartbeat.position <= position;
   }
-  const bool is_bootstrap = is_forced && position == LogPosition();
-  return voter_count >= (is_bootstrap ? context_.peers.size() : 1);
+  return voter_count >= 1;
 }
 
-void Election::update_candidacy(bool is_recovering) {
-  const bool is_forced = !should_be_candidate(false);
-  if (is_forced && !(is_recovering && should_be_candidate(true))) {
+bool Election::should_start_recovery() const {
+  if (!is_eligible_ || !sources_.has_node(context_.self)) return false;
+  const bool is_bootstrap = receiver_.get_vote_position() == LogPosition();
+  std::size_t participant_count = 0;
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    if (is_responsive(peer) && is_electing(heartbeat.state, membership_.get_adopted_epoch())) {
+      if (sources_.has_node(peer) && is_outranked_by(peer)) return false;
+      participant_count += !is_bootstrap || heartbeat.position == LogPosition();
+    } else if (membership_.has_recent_echo(peer)) {
+      return false;  // Every reachable node takes part.
+    }
+  }
+  return participant_count >= (is_bootstrap ? context_.peers.size() : 1);
+}
+
+void Election::update_candidacy() {
+  const bool is_forced = !should_be_candidate();
+  if (is_forced && !should_start_recovery()) {
     election_state_ = ElectionState::kPreVoting;
     return;
   }

@@ -4,12 +4,12 @@
 // otherwise announces kPreVoting. Among the nodes that see each other in that state,
 // the one with the newest log becomes a candidate, and one vote elects it. A candidate adopts its epoch only
 // when it wins, so a failed candidacy does not depose the current primary. In a forced election, which is a
-// bootstrap or a recovery, nodes that are not voters take part too.
+// bootstrap or a recovery, nodes that are not voters take part too, and only a recovery source may win.
 #pragma once
 
 #include "group/failure_detector.h"
 #include "group/lag_detector.h"
-#include "group/log_receiver.h"
+#include "group/recovery_source.h"
 
 namespace ftnat::group {
 
@@ -19,8 +19,8 @@ class Election {
            const FailureDetector& detector)
       : context_(context), membership_(membership), receiver_(receiver), detector_(detector) {}
 
-  // Returns the epoch if this node has just won it.
-  std::optional<Epoch> advance(bool is_recovering);
+  // Returns the epoch if this node has just won it. See find_recovery_sources() for chosen_node.
+  std::optional<Epoch> advance(bool is_recovering, NodeIndex chosen_node = kNoNode);
   // This node's term has ended. For a moment, only `successor` may become a candidate, or with kNoNode either
   // peer.
   // This node may have the longest log, but also the fault that ended the term.
@@ -47,10 +47,11 @@ class Election {
   [[nodiscard]] bool has_other_successor();
   [[nodiscard]] bool has_vote() const;
   Epoch win_election();
-  void cast_vote(bool is_recovering);
-  void update_candidacy(bool is_recovering);
+  void cast_vote();
+  void update_candidacy();
   [[nodiscard]] bool is_outranked_by(NodeIndex peer) const;
-  [[nodiscard]] bool should_be_candidate(bool is_forced) const;
+  [[nodiscard]] bool should_start_recovery() const;
+  [[nodiscard]] bool should_be_candidate() const;
 
   GroupContext& context_;
   Membership& membership_;
@@ -68,6 +69,7 @@ class Election {
   std::optional<std::uint64_t> stalled_replay_progress_;
   Epoch candidate_epoch_ = 0;  // Of the last candidacy.
   bool is_forced_ = false;
+  RecoverySources sources_;  // Empty outside a recovery.
   NodeIndex successor_ = kNoNode;
   MonotonicNs successor_end_ns_ = 0;
   std::uint64_t switchover_id_ = 0;  // The last switchover for which this node advertised the next hop.

@@ -17,13 +17,4 @@ constexpr Epoch get_next_owned_epoch(Epoch epoch, NodeIndex node) {
   return epoch + 1 + (node + kGroupSize - get_epoch_owner(epoch + 1)) % kGroupSize;
 }
 
-// Whether committed batches may be missing between `log_end` and the first batch of `epoch`.
-//
-// The winner of a recovery can be replaced before its first batch commits. Its successor then wins an
-// ordinary election with the same incomplete log, perhaps after a restart. Epochs only rise, so the skipped
-// epochs identify that case too, which the kind of the election would not.
-constexpr bool is_recovery(LogPosition log_end, Epoch epoch) {
-  return log_end.batch != 0 && epoch >= log_end.epoch + kRecoveryEpochGap;
-}
-
 }  // namespace ftnat::group

@@ -1,7 +1,5 @@
 #include "group/log_receiver.h"
 
-#include "group/epoch.h"
-
 namespace ftnat::group {
 namespace {
 
@@ -16,7 +14,13 @@ void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
   if (primary == primary_ && epoch == epoch_) return;
   primary_ = primary;
   epoch_ = epoch;
-  if (primary) context_.host.follow_primary(*primary);
+  if (primary) {
+    context_.host.follow_primary(*primary);
+    // An empty log can take a new group's batches from the first one on.
+    const std::optional<StateSummary>& state = membership_.get_summary(*primary);
+    if (state && state->history.recovery_count == 0 && context_.log.get_position() == LogPosition())
+      context_.history = state->history;
+  }
   catch_up_position_.reset();
   is_log_unusable_ = false;
   start_session();
@@ -50,11 +54,13 @@ void LogReceiver::repeat_request() {
 }
 
 bool LogReceiver::needs_snapshot() const {
-  // A snapshot from an earlier primary may hold batches that this one does not have. A recovery may resume
-  // from a backup, whose positions another history has used too.
-  return is_log_unusable_ || !membership_.is_log_trusted() ||
+  // Two histories may have used the same positions.
+  const bool has_other_history =
+      primary_ && membership_.get_heartbeat(*primary_).state.history_id != context_.history.get_id();
+  // A snapshot from an earlier primary may hold batches that this one does not have.
+  return is_log_unusable_ || !membership_.is_log_trusted() || has_other_history ||
          context_.host.get_state_status() == StateStatus::kMissing ||
-         (fetch_epoch_ != epoch_ && (is_fetching() || is_recovery(context_.log.get_position(), epoch_)));
+         (fetch_epoch_ != epoch_ && is_fetching());
 }
 
 SessionState LogReceiver::get_session_state() const {
@@ -64,7 +70,10 @@ SessionState LogReceiver::get_session_state() const {
 }
 
 void LogReceiver::advance_session() {
-  if (is_fetching() && context_.host.get_state_status() == StateStatus::kReady) discarded_position_.reset();
+  if (is_fetching() && context_.host.get_state_status() == StateStatus::kReady) {
+    discarded_position_.reset();
+    context_.discarded_state.reset();
+  }
   if (!primary_) return;
   const NodeIndex primary = *primary_;
   const SessionState state = get_session_state();
@@ -97,13 +106,19 @@ void LogReceiver::truncate_log(LogPosition shared_limit) {
 }
 
 void LogReceiver::fetch_snapshot(NodeIndex primary) {
-  if (!context_.check_deadline(next_fetch_ns_)) return;
+  const std::optional<StateSummary>& primary_state = membership_.get_summary(primary);
+  if (!primary_state || !context_.check_deadline(next_fetch_ns_)) return;
+  const StateSummary own_state = context_.get_state_summary();
   const LogPosition position = get_vote_position();
   if (!context_.schedule_retry_unless(
           context_.host.fetch_state(primary, membership_.get_heartbeat(primary).position))) {
     return;
   }
   discarded_position_ = position;
+  context_.discarded_state = own_state.get_committed_prefix();
+  context_.history = primary_state->history;
+  context_.base_committed_position = primary_state->committed_position;
+  context_.base_commit_time_ms = primary_state->commit_time_ms;
   fetch_epoch_ = epoch_;
   next_fetch_ns_ = context_.now_ns + kMinFetchIntervalNs;
   is_log_unusable_ = false;

@@ -20,7 +20,11 @@ Member::Protocol::Protocol(MemberOptions options, PeerNetwork& network, log::Bat
 }
 
 void Member::Protocol::handle_datagram(NodeIndex peer, Bytes payload) {
-  if (const auto heartbeat = parse_heartbeat(payload)) membership_.handle_heartbeat(peer, *heartbeat);
+  if (const auto heartbeat = parse_heartbeat(payload)) {
+    membership_.handle_heartbeat(peer, *heartbeat, parse_state_summary(payload));
+  } else if (parse_loading_notice(payload)) {
+    membership_.handle_loading_notice(peer);
+  }
 }
 
 void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
@@ -186,17 +190,27 @@ void Member::Protocol::advance_replica(bool is_recovering) {
   if (membership_.is_retired()) membership_.restart_incarnation();
   std::optional<Epoch> epoch;
   if (context_.options.is_replicated) {
-    epoch = election_.advance(is_recovering);
+    epoch = election_.advance(is_recovering, get_recovery_source());
   } else if (receiver_.is_ready()) {
-    epoch = get_next_owned_epoch(membership_.get_highest_epoch(), context_.self);
-    membership_.adopt_epoch(*epoch);
-    // No peer can admit this node, and no other log exists. A lease and a clean stop need both.
-    membership_.set_admission_state(AdmissionState::kVoter);
-    membership_.trust_log();
+    epoch = start_epoch_alone();
   }
   if (!epoch) return;
   ++takeover_count_;
   primary_.emplace(context_, membership_, *epoch).advance_term(false);
+}
+
+// A crash has lost the batches that were not synced, and a group may have gone on without this node.
+Epoch Member::Protocol::start_epoch_alone() {
+  const bool is_recovery = takeover_count_ == 0 && context_.log.get_position() != LogPosition() &&
+                           !membership_.has_stopped_alone();
+  const Epoch epoch = get_next_owned_epoch(
+      membership_.get_highest_epoch() + (is_recovery ? kRecoveryEpochGap : 0), context_.self);
+  membership_.adopt_epoch(epoch);
+  if (is_recovery) membership_.record_recovery(epoch);
+  // No peer can admit this node, and no other log exists. A lease and a clean stop need both.
+  membership_.set_admission_state(AdmissionState::kVoter);
+  membership_.trust_log();
+  return epoch;
 }
 
 bool Member::Protocol::is_group_empty() const {
@@ -214,10 +228,24 @@ bool Member::Protocol::requests_recovery() const {
 }
 
 bool Member::Protocol::is_recovering() const {
-  return requests_recovery() || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
-           return membership_.get_heartbeat(peer).state.requests_recovery &&
-                  membership_.has_recent_echo(peer);
-         });
+  return requests_recovery() || find_recovering_peer(/*includes_relays=*/true);
+}
+
+std::optional<NodeIndex> Member::Protocol::find_recovering_peer(bool includes_relays) const {
+  for (const NodeIndex peer : context_.peers) {
+    const Announcement& state = membership_.get_heartbeat(peer).state;
+    if ((state.requests_recovery || (includes_relays && state.relays_recovery)) &&
+        membership_.has_recent_echo(peer))
+      return peer;
+  }
+  return std::nullopt;
+}
+
+NodeIndex Member::Protocol::get_recovery_source() const {
+  if (requests_recovery()) return recovery_source_;
+  std::optional<NodeIndex> peer = find_recovering_peer(/*includes_relays=*/false);
+  if (!peer) peer = find_recovering_peer(/*includes_relays=*/true);
+  return peer ? membership_.get_heartbeat(*peer).state.recovery_source : kNoNode;
 }
 
 std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
@@ -260,6 +288,8 @@ void Member::Protocol::send_heartbeats() {
       election_.fill_announcement(peer, heartbeat.state);
     }
     heartbeat.state.requests_recovery = requests_recovery();
+    heartbeat.state.relays_recovery = find_recovering_peer(/*includes_relays=*/false).has_value();
+    heartbeat.state.recovery_source = get_recovery_source();
     heartbeat.state.has_fault = context_.has_fault();
     heartbeat.state.is_overloaded =
         primary_ ? is_log_overloaded()
@@ -272,13 +302,26 @@ void Member::Protocol::send_heartbeats() {
     if (heartbeat.state != sent.state || owes_echo || context_.now_ns >= sent.due_ns) {
       heartbeat.sequence = ++heartbeat_sequence_;
       heartbeat.state_flags |= get_state_flags(peer);
-      context_.network.send_datagram(peer, get_object_bytes(heartbeat));
+      send_heartbeat(peer, heartbeat);
       if (should_probe_link(peer)) context_.network.send_message(peer, get_object_bytes(kPadding), {});
       sent = {heartbeat.state, heartbeat.echo_sent_ns,
               context_.now_ns + context_.heartbeat_interval_ns * (primary_ ? 3 : 2) / 2};
     }
     context_.check_deadline(sent.due_ns);
   }
+}
+
+void Member::Protocol::send_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
+  static_assert(sizeof(HeartbeatWithSummary) <= kMaxDatagramBytes);
+  const Announcement& own = heartbeat.state;
+  const Announcement& other = membership_.get_heartbeat(peer).state;
+  const bool needs_summary = !is_admitted(own.admission_state) ||
+                             other.admission_state < AdmissionState::kJoining ||
+                             own.history_id != other.history_id ||
+                             own.session_state == SessionState::kNeedsSnapshot || is_recovering();
+  if (!needs_summary) return context_.network.send_datagram(peer, get_object_bytes(heartbeat));
+  context_.network.send_datagram(
+      peer, get_object_bytes(HeartbeatWithSummary{heartbeat, context_.get_state_summary()}));
 }
 
 void Member::Protocol::send_steering_heartbeat() {
@@ -318,7 +361,9 @@ std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> t
   return protocol_->request_switchover(target);
 }
 
-std::optional<std::string> Member::request_recover() { return protocol_->request_recover(); }
+std::optional<std::string> Member::request_recover(std::optional<NodeIndex> source) {
+  return protocol_->request_recover(source);
+}
 
 void Member::request_stop() {
   if (protocol_->stop_request_ns_ != kNeverNs) return;
@@ -332,6 +377,10 @@ bool Member::has_stopped() const {
 }
 
 std::optional<CleanStopState> Member::get_clean_stop_state() const { return protocol_->clean_stop_state_; }
+
+LogPosition Member::get_committed_position() const {
+  return protocol_->context_.get_state_summary().committed_position;
+}
 
 Epoch Member::get_adopted_epoch() const { return protocol_->membership_.get_adopted_epoch(); }
 

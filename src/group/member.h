@@ -40,8 +40,9 @@ class Member {
   // Each of these two returns why it refuses. If it accepts, MemberStatus::operation reports the outcome.
   // On the primary: hands the group to `target`, or to any caught-up replica, without losing a packet.
   std::optional<std::string> request_switchover(std::optional<NodeIndex> target);
-  // On any node: resumes a group that has lost its quorum from the newest state among the reachable nodes.
-  std::optional<std::string> request_recover();
+  // On any node: resumes a group that has lost its quorum from the newest state among the reachable nodes,
+  // or from that of `source`.
+  std::optional<std::string> request_recover(std::optional<NodeIndex> source = std::nullopt);
 
   // Leaves the group. The node withdraws and serves what still arrives. A primary then ships its last
   // batches, so that a replica takes over at once. The caller repeats step() until has_stopped().
@@ -51,6 +52,8 @@ class Member {
   // After has_stopped(): what to save once the whole log is on disk. Empty if this node's state is not a
   // complete replica. The host deletes the saved copy at the next start, just before the first step().
   [[nodiscard]] std::optional<CleanStopState> get_clean_stop_state() const;
+  // The last position of the log that is known to be committed.
+  [[nodiscard]] LogPosition get_committed_position() const;
 
   [[nodiscard]] Epoch get_adopted_epoch() const;
   // Allocates: not for every step.

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/forwarding.h"
+#include "group/state_summary.h"
 
 namespace ftnat::group {
 
@@ -24,8 +25,11 @@ struct CleanStopState {
   LogPosition position;
   Incarnations incarnations;
   std::uint64_t witness_mask = 0;  // The bit of the one peer whose answer admits the next run, or 0.
+  Epoch recovery_epoch = 0;        // See Membership::is_recovery().
+  WallTimeMs commit_time_ms = 0;   // See StateSummary.
+  std::uint64_t node_mask = 0;     // The bit of the node that stopped. A migrated file has all three.
 };
-static_assert(sizeof(CleanStopState) == 80);
+static_assert(sizeof(CleanStopState) == 104);
 
 struct MemberOptions {
   NodeIndex self = 0;
@@ -39,7 +43,13 @@ struct MemberOptions {
   // Present if the last run stopped cleanly. Ignored unless the loaded log ends at its position. Without it,
   // a loaded state (any log position but 0, 0) is used only by request_recover().
   std::optional<CleanStopState> clean_stop;
+  // These two are of the loaded state.
+  log::History history;
+  LogPosition committed_position;
   std::function<MonotonicNs()> read_clock;
+  std::function<WallTimeMs()> read_wall_clock = [] { return WallTimeMs{0}; };
+  // When the last batch that the host has loaded or dispatched was sealed, or 0.
+  std::function<WallTimeMs()> read_commit_time = [] { return WallTimeMs{0}; };
   std::array<std::string, kGroupSize> node_names = {"node 0", "node 1", "node 2"};  // For status texts.
 };
 

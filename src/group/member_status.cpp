@@ -45,7 +45,7 @@ std::optional<std::string> Member::Protocol::request_switchover(std::optional<No
   return std::nullopt;
 }
 
-std::optional<std::string> Member::Protocol::request_recover() {
+std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeIndex> source) {
   if (!context_.options.is_replicated) return "replication is disabled";
   const auto gives_quorum = [](ElectionState election_state, AdmissionState admission_state) {
     return election_state == ElectionState::kFollowing && is_admitted(admission_state);
@@ -64,11 +64,15 @@ std::optional<std::string> Member::Protocol::request_recover() {
     has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }
   if (has_primary) return "the group has a primary with a quorum, so there is nothing to recover";
+  const std::string refusal =
+      find_recovery_sources(context_, membership_, receiver_, source.value_or(kNoNode)).refusal;
+  if (!refusal.empty()) return refusal;
   if (!has_peer) return "no peer is reachable; a recovery needs two running nodes";
   if (!has_state && !is_group_empty()) {
     return "no reachable node has a complete state in memory; start all three nodes, and restart those that "
            "were fetching a snapshot, so that they load their disks";
   }
+  recovery_source_ = source.value_or(kNoNode);
   start_operation(std::nullopt);
   return std::nullopt;
 }
@@ -86,14 +90,18 @@ void Member::Protocol::advance_operation() {
   const bool is_overdue = context_.check_deadline(operation_deadline_ns_);
   const auto followed_primary =
       election_.get_election_state() == ElectionState::kFollowing ? receiver_.get_primary() : std::nullopt;
-  const auto finish_operation = [&](bool has_succeeded, const char* error) {
+  const auto finish_operation = [&](bool has_succeeded, const std::string& error) {
     operation_.state = has_succeeded ? OperationStatus::State::kSucceeded : OperationStatus::State::kFailed;
     if (!has_succeeded) operation_.error = error;
   };
   if (!operation_.switchover_target) {
     const bool has_primary = followed_primary || (primary_ && primary_->has_quorum());
     if (has_primary || is_overdue) {
-      finish_operation(has_primary, "no reachable node with a usable state was elected in time");
+      const std::string refusal =
+          find_recovery_sources(context_, membership_, receiver_, recovery_source_).refusal;
+      finish_operation(has_primary, refusal.empty()
+                                        ? "no reachable node with a usable state was elected in time"
+                                        : refusal);
     }
   } else if (primary_) {
     if (!primary_->get_successor())
@@ -144,6 +152,7 @@ MemberStatus Member::Protocol::get_status() const {
                                   heartbeat.state.admission_state == AdmissionState::kVoter,
                               lag.get_value()};
     status.peers[peer].position = heartbeat.position;
+    status.peers[peer].is_loading = membership_.is_loading(peer);
   }
   if (status.role == Role::kSuperseded) {
     status.reason = "the peers have accepted a later incarnation of this node, and refuse this one";
@@ -167,6 +176,7 @@ std::string Member::Protocol::explain_unreachable(NodeIndex peer) const {
   const std::string& name = context_.options.node_names[peer];
   if (const auto refusal = context_.network.get_refusal(peer))
     return fmt::format("{} is refused: {}", name, *refusal);
+  if (membership_.is_loading(peer)) return fmt::format("{} is loading its state", name);
   return fmt::format("{} does not answer within {} ms", name,
                      convert_to_whole_ms(context_.get_peer_timeout_ns()));
 }
@@ -267,6 +277,8 @@ std::string Member::Protocol::explain_waiting() const {
       reasons.push_back(explain_unreachable(peer));
     }
   }
+  if (std::string reason = membership_.explain_later_history(); !reason.empty() && reachable_count >= 2)
+    reasons.push_back(std::move(reason));
   // A refused peer may have the state in a later format, and a recovery would discard that.
   const bool has_refused_peer = std::ranges::any_of(
       context_.peers, [&](NodeIndex peer) { return context_.network.get_refusal(peer).has_value(); });

@@ -37,7 +37,8 @@ struct PeerStatus {
   bool is_reachable = false;  // A round trip to it completed within the peer timeout.
   bool is_caught_up = false;
   std::uint64_t lag_batches = 0;
-  LogPosition position;  // From its last heartbeat.
+  LogPosition position;     // From its last heartbeat.
+  bool is_loading = false;  // It runs, and is not reachable because it still loads its state.
 };
 
 // The members that `ftnat status` reports too, under these names.

@@ -1,5 +1,7 @@
 #include "group/membership.h"
 
+#include <fmt/format.h>
+
 namespace ftnat::group {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr std::uint64_t kRetiredNonce = 0;
 // How long a node that has a witness still waits for the other peer, which may know more.
 constexpr MonotonicNs kSecondAnswerTimeoutNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kRetirementTimeoutNs = 500 * kMillisecondNs;
+constexpr MonotonicNs kLoadingNoticeTimeoutNs = kSecondNs;
+// How long a group that starts from its disks waits for a fence, such as a gateway, to report its epoch.
+constexpr MonotonicNs kFenceAnswerTimeoutNs = 100 * kMillisecondNs;
 
 bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
   return reported.number >= incarnation.number && reported != incarnation;
@@ -20,13 +25,27 @@ bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
 
 Membership::Membership(GroupContext& context) : context_(context), clean_disk_(context.options.clean_stop) {
   incarnations_[context_.self].nonce = context_.create_id();
-  // A node that ran without replication has no number, and knows nothing of its peers.
+  // Another node's clean stop says nothing of this node's votes and acknowledgements.
   if (!clean_disk_ || clean_disk_->position != context_.log.get_position() ||
-      clean_disk_->incarnations[context_.self].number == 0)
+      (clean_disk_->node_mask >> context_.self & 1) == 0) {
     forget_clean_disk();
+    return;
+  }
+  context_.base_commit_time_ms = clean_disk_->commit_time_ms;
+  if (clean_disk_->incarnations[context_.self].number != 0) return;
+  // A node that ran without replication has no number, knows nothing of its peers, and has committed its log.
+  context_.base_committed_position = clean_disk_->position;
+  if (clean_disk_->position.epoch >= clean_disk_->recovery_epoch)
+    lone_stop_epoch_ = clean_disk_->adopted_epoch;
+  forget_clean_disk();
 }
 
-void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
+void Membership::handle_loading_notice(NodeIndex peer) {
+  loading_end_ns_[peer] = context_.running_ns + kLoadingNoticeTimeoutNs;
+}
+
+void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
+                                  const std::optional<StateSummary>& summary) {
   const Incarnation& sender = heartbeat.state.incarnations[peer];
   Heartbeat& last = heartbeats_[peer];
   const bool is_same_sender = last.state.incarnations[peer].nonce == sender.nonce;
@@ -49,6 +68,8 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
     merge_incarnations(heartbeat.state.incarnations);
   }
   last = heartbeat;
+  summaries_[peer] = summary;
+  record_recovery(heartbeat.state.recovery_epoch);
   refused_retirements_[peer].reset();
   max_received_epoch_ =
       std::max({max_received_epoch_, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
@@ -105,7 +126,17 @@ void Membership::choose_incarnation_number(bool is_recovering) {
     number = std::max(number, get_heartbeat(peer).state.incarnations[context_.self].number);
   }
   const bool has_both_answers = answer_count == context_.peers.size();
-  const bool is_confirmed = has_both_answers ? is_clean_disk_current() : is_confirmed_by_witness();
+  bool is_confirmed = has_both_answers ? is_clean_disk_current() : is_confirmed_by_witness();
+  if (is_confirmed && !explain_later_history().empty()) {
+    if (!is_recovering) return;  // The disk stays clean, so the group resumes if that history is removed.
+    is_confirmed = false;
+  }
+  const auto is_peer_admitted = [&](NodeIndex peer) {
+    return is_admitted(get_heartbeat(peer).state.admission_state);
+  };
+  if (is_confirmed && context_.running_ns < kFenceAnswerTimeoutNs && context_.host.get_fence_epoch() == 0 &&
+      std::ranges::none_of(context_.peers, is_peer_admitted))
+    return;
   if (!has_both_answers && !is_confirmed && (answer_count == 0 || !is_recovering)) return;
   // An absent peer, or a stale disk after all three have lost their memory, may know a higher number.
   number = std::max(number, get_highest_epoch().get_value() << kIncarnationEpochShift);
@@ -113,6 +144,7 @@ void Membership::choose_incarnation_number(bool is_recovering) {
     merge_incarnations(clean_disk_->incarnations);
     number = std::max(number, clean_disk_->incarnations[context_.self].number);
     adopt_epoch(clean_disk_->adopted_epoch);
+    record_recovery(clean_disk_->recovery_epoch);
   } else {
     forget_clean_disk();
   }
@@ -126,7 +158,7 @@ bool Membership::is_clean_disk_current() const {
   bool is_unknown_to_running_group = true;
   for (const NodeIndex peer : context_.peers) {
     const Announcement& state = get_heartbeat(peer).state;
-    if (displaces(state.incarnations[context_.self], saved)) return false;
+    if (contradicts_clean_disk(peer, saved)) return false;
     is_unknown_to_running_group &=
         is_admitted(state.admission_state) && state.incarnations[context_.self] != saved;
   }
@@ -138,6 +170,74 @@ bool Membership::is_clean_disk_current() const {
   };
   const auto [first, second] = context_.peers;
   return !is_unknown_to_running_group && !has_no_evidence(first, second) && !has_no_evidence(second, first);
+}
+
+// The incarnation numbers of different histories are not comparable.
+bool Membership::contradicts_clean_disk(NodeIndex peer, const Incarnation& saved) const {
+  const Announcement& state = get_heartbeat(peer).state;
+  const Incarnation& reported = state.incarnations[context_.self];
+  const StateSummary own = context_.get_state_summary();
+  const std::optional<StateSummary>& other = summaries_[peer];
+  if (!has_trusted_state(peer) || !other || has_same_history(own, *other)) return displaces(reported, saved);
+  // Until its own disk is confirmed, the peer may be the stale one.
+  return state.admission_state != AdmissionState::kQueryingPeers && reported != saved &&
+         (displaces(reported, saved) || !covers_state(context_.self, own, peer, *other));
+}
+
+std::string Membership::explain_later_history() const {
+  if (!clean_disk_ || admission_state_ != AdmissionState::kQueryingPeers) return "";
+  const StateSummaries summaries = collect_summaries();
+  const StateSummary own = context_.get_state_summary();
+  std::vector<std::pair<NodeIndex, StateSummary>> trusted_states = {{context_.self, own}};
+  Epoch known_epoch = clean_disk_->adopted_epoch;
+  std::size_t admitted_count = 0;
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& heartbeat = get_heartbeat(peer);
+    const std::optional<StateSummary>& state = summaries[peer];
+    if (!state) continue;
+    const bool is_peer_admitted = is_admitted(heartbeat.state.admission_state);
+    const bool is_trusted = has_trusted_state(peer) &&
+                            (has_same_history(own, *state) || heartbeat.state.incarnations[context_.self] ==
+                                                                  clean_disk_->incarnations[context_.self]);
+    admitted_count += is_peer_admitted ? 1 : 0;
+    if (is_trusted) trusted_states.emplace_back(peer, *state);
+    if (is_trusted || is_peer_admitted)
+      known_epoch = std::max({known_epoch, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
+  }
+  if (admitted_count == context_.peers.size()) return "";
+  for (const NodeIndex peer : context_.peers) {
+    const std::string& name = context_.options.node_names[peer];
+    if (is_loading(peer) && admitted_count == 0) return fmt::format("the state of {} may be newer", name);
+    const std::optional<StateSummary>& state = summaries[peer];
+    if (!state || is_state_outvoted(summaries, peer)) continue;
+    // A migrated clean stop has no committed position, but still shows that another group has run.
+    const StateSummary committed =
+        state->history.group_id == own.history.group_id ? state->get_committed_prefix() : *state;
+    const auto covers_peer = [&](const auto& trusted) {
+      return covers_state(trusted.first, trusted.second, peer, committed);
+    };
+    if (std::ranges::none_of(trusted_states, covers_peer))
+      return fmt::format("{} has a state that may be newer than this node's: {}", name,
+                         describe_state(*state));
+  }
+  const Epoch fence_epoch = context_.host.get_fence_epoch();
+  return fence_epoch > known_epoch
+             ? fmt::format("the fence has seen epoch {}, which no cleanly stopped node knows", fence_epoch)
+             : "";
+}
+
+bool Membership::has_trusted_state(NodeIndex peer) const {
+  return get_heartbeat(peer).state.admission_state == AdmissionState::kVoter ||
+         get_heartbeat(peer).has_flag(Heartbeat::kHasCleanDisk);
+}
+
+StateSummaries Membership::collect_summaries() const {
+  StateSummaries summaries;
+  summaries[context_.self] = context_.get_state_summary();
+  for (const NodeIndex peer : context_.peers) {
+    if (has_recent_echo(peer)) summaries[peer] = summaries_[peer];
+  }
+  return summaries;
 }
 
 bool Membership::is_witness(NodeIndex peer) const {
@@ -205,6 +305,8 @@ void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
   state.incarnations[context_.self] = get_incarnation();
   state.admission_state = admission_state_;
   state.adopted_epoch = adopted_epoch_;
+  state.recovery_epoch = recovery_epoch_;
+  state.history_id = context_.history.get_id();
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
   if (has_seen_log_) heartbeat.state_flags |= Heartbeat::kHasSeenLog;
   if (clean_disk_) heartbeat.state_flags |= Heartbeat::kHasCleanDisk;
@@ -258,7 +360,13 @@ std::optional<CleanStopState> Membership::get_clean_stop_state() const {
   if (is_superseded_ || is_retired_) return std::nullopt;
   if (admission_state_ == AdmissionState::kQueryingPeers) return clean_disk_;
   if (admission_state_ != AdmissionState::kVoter && !clean_disk_) return std::nullopt;
-  return CleanStopState{adopted_epoch_, context_.log.get_position(), incarnations_, choose_witness()};
+  return CleanStopState{adopted_epoch_,
+                        context_.log.get_position(),
+                        incarnations_,
+                        choose_witness(),
+                        recovery_epoch_,
+                        context_.get_state_summary().commit_time_ms,
+                        std::uint64_t{1} << context_.self};
 }
 
 void Membership::retire_absent_peers(Epoch epoch) {
@@ -273,6 +381,7 @@ void Membership::restart_incarnation() {
   incarnations_[context_.self] = {0, context_.create_id()};
   admission_state_ = AdmissionState::kQueryingPeers;
   is_retired_ = false;
+  recovery_epoch_ = 0;
   forget_clean_disk();
 }
 

@@ -13,6 +13,10 @@
 // A node that stops cleanly while one peer is down names the other as its witness. Its next incarnation then
 // needs the witness's answer and no other. The witness thus knows of every later incarnation, and can detect
 // a stale disk alone (journal/restart-with-one-peer.md).
+//
+// Two stale disks may confirm each other. So a node with a clean disk also stays in kQueryingPeers while a
+// reachable node or the fence shows committed history that no trusted state covers. Every committed batch was
+// on two nodes, so two current states cover all of it.
 #pragma once
 
 #include "group/context.h"
@@ -24,7 +28,9 @@ class Membership {
  public:
   explicit Membership(GroupContext& context);
 
-  void handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat);
+  void handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
+                        const std::optional<StateSummary>& summary);
+  void handle_loading_notice(NodeIndex peer);
   // In a recovery, one peer's answer is enough to choose an incarnation number.
   void advance_admission(bool is_recovering);
   void fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const;
@@ -48,6 +54,18 @@ class Membership {
   [[nodiscard]] bool is_current_incarnation(NodeIndex node, std::uint64_t nonce) const {
     return incarnations_[node].nonce == nonce;
   }
+  // Whether `peer` runs, and has not yet loaded its state.
+  [[nodiscard]] bool is_loading(NodeIndex peer) const {
+    return context_.running_ns < loading_end_ns_[peer] && !has_recent_echo(peer);
+  }
+  // The one that came with get_heartbeat(peer), if any.
+  [[nodiscard]] const std::optional<StateSummary>& get_summary(NodeIndex peer) const {
+    return summaries_[peer];
+  }
+  // Of this node, and of the peers with a recent echo.
+  [[nodiscard]] StateSummaries collect_summaries() const;
+  // What keeps this node from using its clean disk. Empty if nothing does, or if it has none.
+  [[nodiscard]] std::string explain_later_history() const;
   // The highest epoch that this node has adopted or logged, or has seen in a heartbeat or at the egress
   // fence.
   [[nodiscard]] Epoch get_highest_epoch() const;
@@ -61,6 +79,19 @@ class Membership {
   [[nodiscard]] Epoch get_adopted_epoch() const { return adopted_epoch_; }
   // Does nothing unless `epoch` is above the adopted epoch.
   void adopt_epoch(Epoch epoch);
+  // This node has voted in or won a recovery into `epoch`.
+  void record_recovery(Epoch epoch) { recovery_epoch_ = std::max(recovery_epoch_, epoch); }
+  // Whether committed batches may be missing after the end of the log, because it has no batch since the last
+  // recovery that this node has heard of. The winner of a recovery can be replaced before its first batch
+  // commits. Its successor then wins an ordinary election with the same incomplete log.
+  [[nodiscard]] bool is_recovery() const {
+    const LogPosition end = context_.log.get_position();
+    return end.batch != 0 && end.epoch < recovery_epoch_;
+  }
+  // Whether the log is that of a clean stop without replication, and the fence has seen no later epoch.
+  [[nodiscard]] bool has_stopped_alone() const {
+    return lone_stop_epoch_ != 0 && context_.host.get_fence_epoch() <= lone_stop_epoch_;
+  }
   [[nodiscard]] const Incarnation& get_incarnation() const { return incarnations_[context_.self]; }
   [[nodiscard]] bool is_superseded() const { return is_superseded_; }
 
@@ -93,8 +124,10 @@ class Membership {
   [[nodiscard]] std::uint64_t choose_witness() const;
   [[nodiscard]] bool is_witness(NodeIndex peer) const;
   [[nodiscard]] bool knows_incarnations(NodeIndex peer) const;
+  [[nodiscard]] bool has_trusted_state(NodeIndex peer) const;
   // Requires a clean disk.
   [[nodiscard]] bool has_unknown_fence_epoch(NodeIndex peer) const;
+  [[nodiscard]] bool contradicts_clean_disk(NodeIndex peer, const Incarnation& saved) const;
   [[nodiscard]] bool is_confirmed_by_witness() const;
   void merge_incarnations(const Incarnations& incarnations);
   void handle_conflict(const Incarnation& reported);
@@ -105,6 +138,8 @@ class Membership {
 
   GroupContext& context_;
   std::array<Heartbeat, kGroupSize> heartbeats_;
+  StateSummaries summaries_;
+  std::array<MonotonicNs, kGroupSize> loading_end_ns_{};  // In GroupContext::running_ns.
   Incarnations incarnations_;
   std::array<std::optional<Retirement>, kGroupSize> refused_retirements_;
   std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.
@@ -112,6 +147,8 @@ class Membership {
   Epoch adopted_epoch_ = 0;
   Epoch max_received_epoch_ =
       0;  // The highest in any heartbeat so far. Its sender may since have forgotten it.
+  Epoch recovery_epoch_ = 0;
+  Epoch lone_stop_epoch_ = 0;  // The adopted epoch, if the last run stopped cleanly without replication.
   bool is_log_trusted_ = true;
   bool has_seen_log_ = false;
   bool is_superseded_ = false;

@@ -21,7 +21,9 @@ constexpr std::array<std::uint8_t, 16> kMaxByteValues = {static_cast<std::uint8_
                                                          1,
                                                          1,
                                                          1,
-                                                         1};
+                                                         1,
+                                                         1,
+                                                         kNoNode};
 static_assert(offsetof(Announcement, admission_state) + kMaxByteValues.size() == sizeof(Announcement));
 
 bool is_in_range(const Heartbeat& heartbeat) {
@@ -32,7 +34,8 @@ bool is_in_range(const Heartbeat& heartbeat) {
        static_cast<std::uint64_t>(heartbeat.group_clock_ns.get_value()), heartbeat.position.batch.get_value(),
        std::ranges::max(state.incarnations, {}, &Incarnation::number).number});
   return counter < kMaxCounter && heartbeat.election_timeout_ns > 0 &&
-         std::max({state.adopted_epoch, state.claimed_epoch, heartbeat.position.epoch}) < kMaxEpoch;
+         std::max({state.adopted_epoch, state.recovery_epoch, state.claimed_epoch,
+                   heartbeat.position.epoch}) < kMaxEpoch;
 }
 
 template <class Message>
@@ -46,13 +49,24 @@ std::optional<Message> parse_message(Bytes payload) {
 }  // namespace
 
 std::optional<Heartbeat> parse_heartbeat(Bytes payload) {
-  if (payload.size() != sizeof(Heartbeat)) return std::nullopt;
+  if (payload.size() != sizeof(Heartbeat) && payload.size() != sizeof(HeartbeatWithSummary))
+    return std::nullopt;
+  payload = payload.first(sizeof(Heartbeat));
   if (!std::ranges::equal(payload.last(kMaxByteValues.size()), kMaxByteValues, std::less_equal())) {
     return std::nullopt;
   }
   const auto heartbeat = load_unaligned<Heartbeat>(payload.data());
   if (heartbeat.version != kGroupProtocolVersion || !is_in_range(heartbeat)) return std::nullopt;
   return heartbeat;
+}
+
+std::optional<StateSummary> parse_state_summary(Bytes heartbeat_payload) {
+  if (heartbeat_payload.size() != sizeof(HeartbeatWithSummary)) return std::nullopt;
+  return load_unaligned<StateSummary>(&heartbeat_payload[offsetof(HeartbeatWithSummary, summary)]);
+}
+
+std::optional<LoadingNotice> parse_loading_notice(Bytes payload) {
+  return parse_message<LoadingNotice>(payload);
 }
 
 std::optional<BatchesHeader> parse_batches_header(Bytes payload) {

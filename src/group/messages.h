@@ -4,6 +4,8 @@
 // concerns the receiver. A lost, repeated or late heartbeat therefore needs no handling of its own. The log
 // travels on the message connection: a BatchesHeader and batches one way, an Ack the other.
 // The workers' requests to the primary share that connection.
+//
+// While a node starts or fetches, and during a recovery, the sender's StateSummary follows the heartbeat.
 #pragma once
 
 #include <optional>
@@ -12,7 +14,7 @@
 
 namespace ftnat::group {
 
-constexpr std::uint32_t kGroupProtocolVersion = 3;
+constexpr std::uint32_t kGroupProtocolVersion = 4;
 constexpr std::uint8_t kNoNode = kGroupSize;
 constexpr int kHeartbeatsPerTimeout = 4;
 constexpr MonotonicNs kMinHeartbeatIntervalNs = 250 * kMicrosecondNs;
@@ -48,6 +50,8 @@ struct Announcement {
   // The newest that the sender knows. Its own identifies it, and has the number 0 while kQueryingPeers.
   Incarnations incarnations;
   Epoch adopted_epoch = 0;
+  Epoch recovery_epoch = 0;      // See Membership::is_recovery().
+  std::uint64_t history_id = 0;  // Of the sender's log.
   Epoch claimed_epoch = 0;       // 0 unless the sender is a candidate or the primary.
   std::uint64_t echo_nonce = 0;  // Of the last heartbeat from the receiver.
   Epoch voted_epoch = 0;         // The epoch of the sender's last vote, if that went to the receiver.
@@ -68,7 +72,9 @@ struct Announcement {
   bool is_forced = false;          // The candidacy is part of a bootstrap or a recovery.
   // From a replica: it does not keep up with the log. From the primary: it refuses new connections.
   bool is_overloaded = false;
-  std::array<std::uint8_t, 4> reserved{};
+  bool relays_recovery = false;            // A node that the sender reaches requests one.
+  std::uint8_t recovery_source = kNoNode;  // The node whose state the operator has chosen for that recovery.
+  std::array<std::uint8_t, 2> reserved{};
   bool operator==(const Announcement&) const = default;
 };
 
@@ -112,14 +118,15 @@ struct Heartbeat {
   std::uint64_t routed_address_count = 0;  // See PathQuality.
   Announcement state;
 };
-static_assert(sizeof(Heartbeat) == 216 && std::has_unique_object_representations_v<Heartbeat>);
+static_assert(sizeof(Heartbeat) == 232 && std::has_unique_object_representations_v<Heartbeat>);
 
 enum class MessageKind : std::uint32_t {
   kBatches = 1,
   kAck = 2,
   kPadding = 3,
   kRequests = 4,
-  kFragments = 5
+  kFragments = 5,
+  kLoading = 6
 };
 
 // From the primary. Whole batches with consecutive indexes follow.
@@ -166,8 +173,21 @@ struct Padding {
 };
 inline constexpr Padding kPadding;
 
+// A datagram from a node that is loading its state, and sends no heartbeat yet.
+struct LoadingNotice {
+  std::uint32_t version = kGroupProtocolVersion;
+  MessageKind kind = MessageKind::kLoading;
+};
+
+struct HeartbeatWithSummary {
+  Heartbeat heartbeat;
+  StateSummary summary;
+};
+
 // Each returns nothing for another kind, version or size, or for a field that is out of range.
 std::optional<Heartbeat> parse_heartbeat(Bytes payload);
+std::optional<StateSummary> parse_state_summary(Bytes heartbeat_payload);
+std::optional<LoadingNotice> parse_loading_notice(Bytes payload);
 std::optional<BatchesHeader> parse_batches_header(Bytes payload);
 std::optional<Ack> parse_ack(Bytes payload);
 std::optional<RequestsHeader> parse_requests_header(Bytes payload);

@@ -12,7 +12,7 @@
 
 namespace ftnat::group {
 
-constexpr std::size_t kMaxDatagramBytes = 512;
+constexpr std::size_t kMaxDatagramBytes = 576;
 constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
 
 // Receives what PeerNetwork::poll() finds. A payload is valid only during the call.

@@ -15,7 +15,25 @@ Primary::Primary(GroupContext& context, const Membership& membership, Epoch epoc
     : context_(context), membership_(membership), epoch_(epoch), sender_(context, membership, epoch) {
   FTNAT_ASSERT(get_epoch_owner(epoch_) == context_.self);
   FTNAT_ASSERT(epoch_ > context_.log.get_position().epoch && epoch_ <= membership_.get_adopted_epoch());
-  context_.host.start_primary(epoch_, is_recovery(context_.log.get_position(), epoch_));
+  const bool is_recovery = membership_.is_recovery();
+  if (is_recovery) record_recovery();
+  if (context_.log.get_position() == LogPosition())
+    context_.history = {context_.create_id(), context_.options.read_wall_clock()};
+  context_.host.start_primary(epoch_, is_recovery, context_.history);
+}
+
+void Primary::record_recovery() {
+  const StateSummaries summaries = membership_.collect_summaries();
+  const StateSummary own = context_.get_state_summary();
+  std::uint32_t compared_mask = 0;
+  for (NodeIndex node = 0; node < kGroupSize && context_.options.is_replicated; ++node) {
+    if (const std::optional<StateSummary>& state = summaries[node]; state && descends_from(own, *state))
+      compared_mask |= 1U << node;
+  }
+  // An earlier term may have ended before it logged its recovery.
+  context_.history.remove_recoveries_after(own.position.batch, own.position);
+  context_.history.add_recovery({context_.create_id(), own.position}, context_.options.read_wall_clock(),
+                                compared_mask);
 }
 
 void Primary::advance_term(bool is_recovering) {

@@ -46,6 +46,7 @@ class Primary {
   enum class Phase : std::uint8_t { kServing, kPreparing, kStopping, kFlushing, kFinished };
 
   [[nodiscard]] bool has_first_batch() const { return context_.log.get_position().epoch == epoch_; }
+  void record_recovery();
   void check_promotion();
   [[nodiscard]] bool has_newer_epoch() const;
   [[nodiscard]] bool has_admitted_peer() const;

@@ -45,10 +45,16 @@ class Member::Protocol final : public PeerListener {
   [[nodiscard]] std::uint16_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;
   [[nodiscard]] bool is_recovering() const;
+  // A reachable peer that requests a recovery or, with includes_relays, relays such a request.
+  [[nodiscard]] std::optional<NodeIndex> find_recovering_peer(bool includes_relays) const;
+  // The operator's choice for the running recovery, or kNoNode.
+  [[nodiscard]] NodeIndex get_recovery_source() const;
+  [[nodiscard]] Epoch start_epoch_alone();
+  void send_heartbeat(NodeIndex peer, const Heartbeat& heartbeat);
   [[nodiscard]] bool is_group_empty() const;
 
   std::optional<std::string> request_switchover(std::optional<NodeIndex> target);
-  std::optional<std::string> request_recover();
+  std::optional<std::string> request_recover(std::optional<NodeIndex> source);
   void start_operation(std::optional<NodeIndex> switchover_target);
   [[nodiscard]] MemberStatus get_status() const;
   [[nodiscard]] Role get_role() const;
@@ -84,6 +90,7 @@ class Member::Protocol final : public PeerListener {
 
   OperationStatus operation_;
   MonotonicNs operation_deadline_ns_ = 0;
+  NodeIndex recovery_source_ = kNoNode;  // Of the last request_recover().
 };
 
 }  // namespace ftnat::group

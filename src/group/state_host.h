@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/forwarding.h"
+#include "log/history.h"
 
 namespace ftnat::group {
 
@@ -85,7 +86,8 @@ class StateHost {
   // This node won `epoch` with a ready state. The host replays to the end of the log; only after that does
   // seal_batch() append the epoch's first batch. The caller appends nothing until stop_primary() is true.
   // is_recovery: the log may lack batches that were committed, so ports that it shows as free may be in use.
-  virtual void start_primary(Epoch epoch, bool is_recovery) = 0;
+  // The first batch of a recovery, or of an empty log, records `history`.
+  virtual void start_primary(Epoch epoch, bool is_recovery, const log::History& history) = 0;
   // A value that keeps changing unless the thread that replays is blocked.
   [[nodiscard]] virtual std::uint64_t get_replay_progress() const = 0;
   // Appends one batch to the log if there is anything to append, and returns whether it did. While the

@@ -14,6 +14,7 @@
 #include "node/audit_factory.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
+#include "node/task_thread.h"
 #include "peer/shared_key.h"
 #include "recovery/migration/migration.h"
 #include "storage/state_migration.h"
@@ -21,7 +22,8 @@
 namespace ftnat::node {
 namespace {
 
-constexpr MonotonicNs kPolicyTimeoutNs = 8 * kSecondNs;  // Several of a cold replica's snapshot intervals.
+constexpr MonotonicNs kPolicyTimeoutNs = 8 * kSecondNs;     // Several of a cold replica's snapshot intervals.
+constexpr MonotonicNs kPeerLoadTimeoutNs = 20 * kSecondNs;  // A recovery then refuses.
 constexpr std::size_t kMaxBackgroundThreadCount = 4;
 
 FileDescriptor lock_directory(const std::filesystem::path& directory) {
@@ -77,12 +79,15 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       files_(open_state_directory(config.nodes[self].data_directory)),
       network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
+      loading_announcer_(*network_, self),
+      loading_thread_(start_task_thread(loading_announcer_, "loading")),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       event_exporter_(create_event_exporter(config, self, *network_)),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
       components_(config, self, prepare_environment(config, self)) {}
 
 void Node::join_group(bool bootstrap) {
+  loading_thread_ = {};
   components_.join_group(components_.host, bootstrap);
   threads_.emplace(components_, replay_cpu_clock_);
 }
@@ -182,8 +187,17 @@ void Node::switch_over(std::optional<NodeIndex> target) {
   if (!operation.switchover_target) throw std::runtime_error("`ftnat recover` has ended the switchover");
 }
 
-void Node::recover() {
-  run_operation([](group::Member& member) { return member.request_recover(); });
+group::MemberStatus Node::recover(std::optional<NodeIndex> source) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kPeerLoadTimeoutNs;
+  group::MemberStatus status = get_member_status();
+  while (!source && !status.is_serving && status.role != group::Role::kReplica &&
+         get_monotonic_ns() < deadline_ns &&
+         std::ranges::any_of(status.peers, &group::PeerStatus::is_loading)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    status = get_member_status();
+  }
+  run_operation([source](group::Member& member) { return member.request_recover(source); });
+  return status;
 }
 
 group::OperationStatus Node::run_operation(

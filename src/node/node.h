@@ -6,6 +6,7 @@
 #include "audit/backfill_server.h"
 #include "audit/event_exporter.h"
 #include "base/file_descriptor.h"
+#include "group/loading_announcer.h"
 #include "node/node_threads.h"
 #include "node/run_node.h"
 
@@ -41,7 +42,7 @@ class Node final : public admin::NodeControl {
       const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const override;
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const override;
   void switch_over(std::optional<NodeIndex> target) override;
-  void recover() override;
+  group::MemberStatus recover(std::optional<NodeIndex> source) override;
   [[nodiscard]] primary::OperatorTask& get_operator_task() override { return components_.operator_task; }
   void wait_for_read_barrier() const override;
   replica::StateIdentity read_committed_state(
@@ -56,6 +57,8 @@ class Node final : public admin::NodeControl {
   const FileDescriptor directory_lock_;
   const std::unique_ptr<recovery::FileSystem> files_;
   const std::unique_ptr<peer::ClockExchange> network_;
+  group::LoadingAnnouncer loading_announcer_;
+  std::jthread loading_thread_;  // Runs loading_announcer_ until join_group().
   const port::TrafficPort port_;
   const std::unique_ptr<audit::EventExporter> event_exporter_;  // The trail calls it.
   const std::unique_ptr<audit::AuditTrail> audit_trail_;

@@ -90,7 +90,12 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
       .is_replicated = config.replication.enabled,
       .bootstrap = bootstrap,
       .nonce = environment.random(),
-      .read_clock = [&clock = environment.clock] { return clock.get_monotonic_ns(); }};
+      .history = state.share_policy() ? state.share_policy()->get_data().history : log::History(),
+      .committed_position = disk_store.get_loaded_committed_position(),
+      .read_clock = [&clock = environment.clock] { return clock.get_monotonic_ns(); },
+      .read_wall_clock =
+          [this] { return environment.network.get_time(environment.clock.get_monotonic_ns()).wall_ms; },
+      .read_commit_time = [this] { return recorder.get_last_wall_time_ms(); }};
   for (NodeIndex index = 0; index < std::min<std::size_t>(config.nodes.size(), kGroupSize); ++index)
     options.node_names[index] = config.nodes[index].name;
   if (const auto saved = disk_store.take_clean_stop(); saved.size() == sizeof(group::CleanStopState))
@@ -119,6 +124,7 @@ std::vector<NamedTask> NodeComponents::list_tasks() {
 void NodeComponents::save_clean_stop(const group::CleanStopState& stop_state) {
   if (stop_state.position.batch == 0) return;
   follower.finish();
+  snapshot_source.set_last_committed_position(member.value().get_committed_position());
   disk_writer.begin_final_snapshot();
   environment.run_task_until(disk_writer, [this] { return disk_writer.has_final_snapshot(); });
   disk_store.save_clean_stop(get_object_bytes(stop_state));

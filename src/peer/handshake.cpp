@@ -9,7 +9,7 @@
 namespace ftnat::peer {
 namespace {
 
-constexpr std::uint8_t kProtocolVersion = 3;
+constexpr std::uint8_t kProtocolVersion = 4;
 constexpr std::size_t kMaxHelloBytes = std::size_t{256} << 10;
 
 // The parameters follow, and then the items' names and values, each ended by a zero byte.

@@ -82,11 +82,11 @@ void Host::prepare_takeover() {
   follower_.replay.wake();
 }
 
-void Host::start_primary(Epoch epoch, bool is_recovery) {
+void Host::start_primary(Epoch epoch, bool is_recovery, const log::History& history) {
   fetcher_.forget_primary();
   FTNAT_ASSERT(epoch_ == 0);
   epoch_ = epoch;
-  writer_.start(epoch, is_recovery);
+  writer_.start(epoch, is_recovery, history);
 }
 
 void Host::set_writable(bool is_writable) {

@@ -50,7 +50,7 @@ class Host final : public group::StateHost {
   bool drain_traffic() override { return workers_.drain_workers(clock_.get_monotonic_ns()); }
 
   void prepare_takeover() override;
-  void start_primary(Epoch epoch, bool is_recovery) override;
+  void start_primary(Epoch epoch, bool is_recovery, const log::History& history) override;
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return follower_.replay.get_progress(); }
   bool seal_batch(bool is_probing) override { return writer_.seal_batch(is_probing); }
   [[nodiscard]] MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const override {

@@ -31,10 +31,14 @@ LogWriter::LogWriter(const datapath::WorkerEnvironment& environment, log::BatchL
       operator_executor_(rows_, sequencer_.get_stream(environment.config.datapath.worker_count),
                          environment.config.datapath.worker_count) {}
 
-void LogWriter::start(Epoch epoch, bool is_recovery) {
+void LogWriter::start(Epoch epoch, bool is_recovery, const log::History& history) {
   FTNAT_ASSERT(epoch != 0 && epoch_ == 0);
   epoch_ = epoch;
   is_recovery_ = is_recovery;
+  {
+    const std::lock_guard guard(history_mutex_);
+    history_ = history;
+  }
   follower_.replay.request_promotion();
 }
 
@@ -42,6 +46,12 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   const auto previous = rows_.share_policy();
   std::shared_ptr<nat::Policy> policy = previous ? nullptr : initial_policy_;
   if (previous && is_recovery_) policy = nat::derive_recovery_policy(rows_, end.group_time_ms);
+  if (policy) {
+    std::unique_lock lock(history_mutex_);
+    const log::History history = history_;
+    lock.unlock();
+    policy = policy->replace_history(rows_.layout, history);
+  }
   std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.pool.prefault(*policy);
   if (is_recovery_) follower_.dispatcher.prepare_recovery(epoch_);

@@ -28,7 +28,7 @@ class LogWriter {
             const peer::ClockExchange& wall_clock, std::shared_ptr<nat::Policy> initial_policy);
 
   // For the link task; see StateHost. None of them blocks.
-  void start(Epoch epoch, bool is_recovery);
+  void start(Epoch epoch, bool is_recovery, const log::History& history = {});
   bool seal_batch(bool is_probing = false);
   // Until this call, a truncation may replace the epoch by the rest of an earlier primary's reload, whose
   // replay needs the staged rules unchanged.
@@ -96,6 +96,9 @@ class LogWriter {
   std::atomic<Epoch> open_epoch_{0};       // epoch_ while it is open, and 0 otherwise.
   std::atomic<Epoch> committed_epoch_{0};  // epoch_ at the last mark_epoch_committed().
   std::atomic<bool> is_recovery_{false};   // Of epoch_.
+
+  std::mutex history_mutex_;                         // Held only for a copy.
+  log::History history_ GUARDED_BY(history_mutex_);  // Of epoch_.
 
   // The link task only tries to lock these two, so whoever unlocks one wakes it. operator_mutex_ comes first.
   std::mutex operator_mutex_;

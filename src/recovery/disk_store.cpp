@@ -53,11 +53,14 @@ DiskStore::StoredFile DiskStore::create_name(std::uint64_t log_id, bool is_log) 
 }
 
 StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options,
-                              const BatchVisitor& visit_batch) {
-  const LoadResult result = load_state(files_, state, options, visit_batch);
+                              const BatchVisitor& visit_batch, std::uint16_t format_version) {
+  const LoadResult result = load_state(files_, state, options, visit_batch, format_version);
   const auto lock = acquire_lock();
   chain_log_id_ = result.log_id;
   chain_end_ = result.last_snapshot;
+  // The log on disk has only committed batches.
+  loaded_committed_position_ =
+      result.end.position == chain_end_.position ? chain_end_.committed_position : result.end.position;
   synced_batch_ = result.end.position.batch;
   has_snapshot_ = result.end.position.batch != 0;
   return result.end;

@@ -19,8 +19,11 @@ class DiskStore {
 
   // Calls load_state(), and continues the files that it used.
   StatePosition load(nat::NatState& state, const ReplayOptions& options = {},
-                     const BatchVisitor& visit_batch = {});
+                     const BatchVisitor& visit_batch = {},
+                     std::uint16_t format_version = kSnapshotFormatVersion);
 
+  // After load(): the last loaded position that is known to be committed.
+  [[nodiscard]] LogPosition get_loaded_committed_position() const { return loaded_committed_position_; }
   // After load(): a log ID for the batches that follow. If it is the loaded one, they need no new snapshot.
   [[nodiscard]] std::uint64_t choose_log_id(const RandomSource& random = generate_random_word) const;
 
@@ -86,6 +89,7 @@ class DiskStore {
                        const std::function<bool(const StoredFile&)>& is_obsolete);
 
   FileSystem& files_;
+  LogPosition loaded_committed_position_;
   mutable std::mutex fairness_mutex_;
   mutable std::mutex mutex_;
   // The logs are in sequence, and so are the snapshots.

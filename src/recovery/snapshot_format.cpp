@@ -36,9 +36,12 @@ void finish_chunk(ChunkKind kind, std::uint64_t index, MutableBytes chunk) {
 
 std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes) {
   const auto chunk = parse_chunk(bytes);
-  if (!chunk || chunk->header.kind != ChunkKind::kStart || chunk->payload.size() < sizeof(SnapshotInfo))
-    return std::nullopt;
-  return load_unaligned<SnapshotInfo>(chunk->payload.data());
+  if (!chunk || chunk->header.kind != ChunkKind::kStart) return std::nullopt;
+  const std::size_t size_bytes = get_snapshot_info_size(chunk->header.version);
+  if (chunk->payload.size() < size_bytes) return std::nullopt;
+  std::array<std::uint8_t, sizeof(SnapshotInfo)> info{};
+  std::ranges::copy(chunk->payload.first(size_bytes), info.begin());
+  return load_unaligned<SnapshotInfo>(info.data());
 }
 
 std::uint64_t compute_layout_hash(const nat::NatLayout& layout) {

@@ -15,7 +15,7 @@
 
 namespace ftnat::recovery {
 
-constexpr std::uint16_t kSnapshotFormatVersion = 3;
+constexpr std::uint16_t kSnapshotFormatVersion = 4;
 
 enum class ChunkKind : std::uint16_t { kStart = 1, kRows = 2, kEnd = 3 };
 
@@ -34,13 +34,20 @@ struct SnapshotInfo {
   BatchIndex base_batch = 0;  // 0: a full snapshot.
   // Identifies the assignment of connections to slots. An increment applies only to its own slot layout ID.
   std::uint64_t slot_layout_id = 0;
-  // The scanner fills in the rest.
+  // The scanner fills in these four.
   std::uint64_t layout_hash = 0;
   BatchIndex policy_batch = 0;
   std::uint32_t connection_end_slot = 0;
   std::uint32_t max_connections = 0;
+  // On disk: the cut, unless a clean stop saved batches that it did not know to be committed.
+  LogPosition committed_position = position;
 };
-static_assert(sizeof(SnapshotInfo) == 64);
+static_assert(sizeof(SnapshotInfo) == 80);
+
+// Before version 4, it ends before committed_position.
+constexpr std::size_t get_snapshot_info_size(std::uint16_t version) {
+  return version < 4 ? offsetof(SnapshotInfo, committed_position) : sizeof(SnapshotInfo);
+}
 
 struct Chunk {
   ChunkHeader header;

@@ -21,6 +21,11 @@ std::vector<Bytes> split_chunks(Bytes bytes) {
   return chunks;
 }
 
+// The payload of a valid start chunk, after its SnapshotInfo.
+Bytes get_policy_bytes(const Chunk& start_chunk) {
+  return start_chunk.payload.subspan(get_snapshot_info_size(start_chunk.header.version));
+}
+
 }  // namespace
 
 SnapshotError describe_invalid_chunk(std::uint64_t index) {
@@ -43,20 +48,20 @@ SnapshotInfo read_snapshot_info(const nat::NatState& state, Bytes start_chunk) {
 }
 
 std::shared_ptr<nat::Policy> read_snapshot_policy(const nat::NatState& state, Bytes start_chunk) try {
-  const Bytes payload = parse_chunk(start_chunk).value().payload;
+  const Chunk chunk = parse_chunk(start_chunk).value();
   const auto previous = state.share_policy();
-  auto data = nat::decode_policy(payload.subspan(sizeof(SnapshotInfo)), previous.get());
+  auto data = nat::decode_policy(get_policy_bytes(chunk), previous.get());
   if (!data) throw describe_invalid_chunk(0);
   auto policy =
       std::make_shared<nat::Policy>(state.layout, std::move(*data), state.share_last_policy().get());
-  policy->set_batch(load_unaligned<SnapshotInfo>(payload.data()).policy_batch);
+  policy->set_batch(load_unaligned<BatchIndex>(&chunk.payload[offsetof(SnapshotInfo, policy_batch)]));
   return policy;
 } catch (const InputError& error) {
   throw SnapshotError(error.what());
 }
 
 nat::StagedRules read_staged_rules(Bytes start_chunk) {
-  const Bytes bytes = parse_chunk(start_chunk).value().payload.subspan(sizeof(SnapshotInfo));
+  const Bytes bytes = get_policy_bytes(parse_chunk(start_chunk).value());
   const auto rules = nat::StagedRules::decode(bytes.subspan(nat::get_encoded_policy_size(bytes)));
   if (!rules) throw describe_invalid_chunk(0);
   return *rules;

@@ -8,7 +8,8 @@ namespace ftnat::storage {
 recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log,
                                          replica::EventRecorder& recorder,
                                          const recovery::ReplayOptions& options,
-                                         const std::function<bool()>& can_fetch_state) {
+                                         const std::function<bool()>& can_fetch_state,
+                                         std::uint16_t format_version) {
   bool has_started = false;
   const auto start_at_snapshot = [&](LogPosition position) {
     if (std::exchange(has_started, true)) return;
@@ -18,7 +19,7 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
   recovery::StatePosition loaded;
   std::optional<log::BatchHeader> last_held_header;
   try {
-    loaded = store.load(rows, options, [&](LogPosition predecessor, log::BatchView batch) {
+    const auto visit_batch = [&](LogPosition predecessor, log::BatchView batch) {
       start_at_snapshot(predecessor);
       recorder.identify_group(/*is_from_disk=*/true);
       // Each batch is held until it is known whether a recovery follows it.
@@ -29,7 +30,8 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
         recorder.hold_batch(batch);
         last_held_header = batch.get_header();
       }
-    });
+    };
+    loaded = store.load(rows, options, visit_batch, format_version);
   } catch (const recovery::TableTooSmallError&) {
     if (!can_fetch_state()) throw;
     log_warning("the saved connections exceed nat.max_connections; fetching the primary's state instead");

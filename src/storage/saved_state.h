@@ -13,6 +13,7 @@ namespace ftnat::storage {
 recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log,
                                          replica::EventRecorder& recorder,
                                          const recovery::ReplayOptions& options,
-                                         const std::function<bool()>& can_fetch_state);
+                                         const std::function<bool()>& can_fetch_state,
+                                         std::uint16_t format_version = recovery::kSnapshotFormatVersion);
 
 }  // namespace ftnat::storage

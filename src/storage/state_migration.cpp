@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "recovery/migration/migration.h"
+#include "storage/saved_state.h"
 
 namespace ftnat::storage {
 namespace {
@@ -31,10 +32,23 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
     if (!audit_trail->has_group()) audit_trail->set_group(audit::describe_audit_group(hash_key, {}), true);
     audit_trail->append(header, events);
   };
+  std::vector<std::uint8_t> audit_cursor;
+  const auto load_with_audit_cursor = [&](nat::NatState& rows, std::uint16_t version) {
+    recovery::DiskStore store(files);
+    log::BatchLog log(sizeof(log::BatchHeader));
+    replica::EventRecorder recorder(rows, audit_trail, nullptr);
+    const recovery::StatePosition end = load_saved_state(
+        store, rows, log, recorder, {.thread_count = thread_count}, [] { return false; }, version);
+    wall_time_ms = recorder.get_last_wall_time_ms();
+    audit_cursor = recorder.get_cursor().encode_state();
+    return end;
+  };
   const auto flush_events = [&] {
     if (audit_trail != nullptr) wait_until_written(*audit_trail);
+    if (!audit_cursor.empty()) recovery::DiskStore(files).save_audit_cursor(audit_cursor);
   };
-  recovery::migrate_state_directory(files, layout, {thread_count, append_events, flush_events});
+  recovery::migrate_state_directory(files, layout,
+                                    {thread_count, append_events, flush_events, load_with_audit_cursor});
   return wall_time_ms;
 } catch (const std::system_error& error) {
   throw std::runtime_error(

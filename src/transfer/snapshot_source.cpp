@@ -34,6 +34,10 @@ std::optional<Bytes> RunningSnapshot::poll_chunk() {
   return chunk;
 }
 
+void SnapshotSource::set_last_committed_position(LogPosition position) {
+  follower_.state.run_between_steps([&](auto /*replica_position*/) { last_committed_position_ = position; });
+}
+
 std::unique_ptr<RunningSnapshot> SnapshotSource::start_snapshot(const Request& request) {
   rows_.captures.snapshots[request.capture_index].prefault();
   rows_.counters.prefault_copy(request.capture_index);
@@ -43,8 +47,9 @@ std::unique_ptr<RunningSnapshot> SnapshotSource::start_snapshot(const Request& r
     follower_.state.watch_cut(request.capture_index);
     const BatchIndex base = request.get_base(identity);
     const auto arm = [&](const recovery::StatePosition& cut) {
-      snapshot.reset(new RunningSnapshot(*this, request.capture_index, identity,
-                                         {cut.position, cut.group_time_ms, base, identity.slot_layout_id}));
+      recovery::SnapshotInfo info{cut.position, cut.group_time_ms, base, identity.slot_layout_id};
+      info.committed_position = std::min(cut.position, last_committed_position_.value_or(cut.position));
+      snapshot.reset(new RunningSnapshot(*this, request.capture_index, identity, info));
       snapshot->awaits_inputs_ = !replica_position;
     };
     if (!replica_position) {

@@ -63,6 +63,8 @@ class SnapshotSource {
   // Null if the node has no state to offer now.
   std::unique_ptr<RunningSnapshot> start_snapshot(const Request& request);
   [[nodiscard]] std::uint64_t get_connection_count() const { return rows_.slots.get_used_count(); }
+  // For a clean stop, whose snapshot does not wait for a commit: no batch after `position` will commit.
+  void set_last_committed_position(LogPosition position);
 
  private:
   friend class RunningSnapshot;
@@ -71,6 +73,7 @@ class SnapshotSource {
   LogFollower& follower_;
   PrimaryCuts& primary_;
   const std::size_t chunk_entry_count_;
+  std::optional<LogPosition> last_committed_position_;  // Used only between two steps of replay.
 };
 
 }  // namespace ftnat::transfer

@@ -61,7 +61,7 @@ class Environment final : public group::PeerNetwork, public test::IdleHost {
   void set_durable_batch(BatchIndex batch, BatchIndex) override {
     FTNAT_ASSERT(batch <= log.get_last_batch());
   }
-  void start_primary(Epoch epoch, bool) override { epoch_ = epoch; }
+  void start_primary(Epoch epoch, bool, const log::History&) override { epoch_ = epoch; }
   bool seal_batch(bool) override {
     return log.append(
         log::BatchView(log::build_batch({.position = {epoch_, log.get_last_batch() + 1}}, {}).data()));
@@ -93,6 +93,8 @@ class Environment final : public group::PeerNetwork, public test::IdleHost {
     const Epoch epoch = sent_.state.adopted_epoch + draw_below(2);
     heartbeat.state = {.incarnations = sent_.state.incarnations,
                        .adopted_epoch = epoch,
+                       .recovery_epoch = draw_below(8) == 1 ? epoch : 0,
+                       .history_id = sent_.state.history_id + (draw_below(8) == 1 ? 1 : 0),
                        .claimed_epoch = epoch,
                        .echo_nonce = sent_.state.incarnations[0].nonce,
                        .voted_epoch = sent_.state.claimed_epoch,
@@ -108,7 +110,11 @@ class Environment final : public group::PeerNetwork, public test::IdleHost {
                        .is_resigning = draw_below(8) == 1,
                        .requests_recovery = draw_below(2) == 0};
     heartbeat.state.incarnations[peer] = {1, peer};
-    return copy_bytes(get_object_bytes(heartbeat));
+    if (draw_below(4) == 1) return copy_bytes(get_object_bytes(heartbeat));
+    group::StateSummary summary{{heartbeat.state.history_id}, heartbeat.position, draw_position()};
+    for (std::uint64_t count = draw_below(12); count > 0; --count)
+      summary.history.add_recovery({draw_below(3), draw_position()}, 0, draw_below(8));
+    return copy_bytes(get_object_bytes(group::HeartbeatWithSummary{heartbeat, summary}));
   }
 
   std::vector<std::uint8_t> build_ack(NodeIndex peer) {

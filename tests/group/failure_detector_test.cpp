@@ -28,7 +28,7 @@ class FailureDetectorTest : public testing::Test {
                         .election_timeout_ns = peer_timeout_ns_};
     heartbeat.state.incarnations[1] = {1, 1};
     heartbeat.state.echo_nonce = membership_.get_incarnation().nonce;
-    membership_.handle_heartbeat(1, heartbeat);
+    membership_.handle_heartbeat(1, heartbeat, std::nullopt);
     advance_time(0);
     EXPECT_FALSE(detector_.is_suspected(1));
     return was_suspected;

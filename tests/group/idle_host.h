@@ -21,7 +21,7 @@ struct IdleHost : group::StateHost {
   [[nodiscard]] Epoch get_fence_epoch() const override { return 0; }
   bool drain_traffic() override { return true; }
   void prepare_takeover() override {}
-  void start_primary(Epoch, bool) override {}
+  void start_primary(Epoch, bool, const log::History&) override {}
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return 0; }
   bool seal_batch(bool) override { return false; }
   [[nodiscard]] MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const override { return time_ns; }

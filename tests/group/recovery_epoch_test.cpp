@@ -11,7 +11,9 @@ namespace ftnat::group {
 namespace {
 
 struct RecordingHost final : test::IdleHost {
-  void start_primary(Epoch /*epoch*/, bool is_recovery) override { has_started_recovery = is_recovery; }
+  void start_primary(Epoch /*epoch*/, bool is_recovery, const log::History& /*history*/) override {
+    has_started_recovery = is_recovery;
+  }
 
   std::optional<bool> has_started_recovery;
 };
@@ -27,6 +29,7 @@ class RecoveryEpochTest : public testing::Test {
     context_.health = Health::kHealthy;
     Heartbeat heartbeat{.position = log_end,
                         .state = {.adopted_epoch = adopted_epoch,
+                                  .recovery_epoch = adopted_epoch == kRecoveryEpoch ? kRecoveryEpoch : 0,
                                   .admission_state = AdmissionState::kVoter,
                                   .election_state = ElectionState::kPreVoting}};
     std::optional<Epoch> epoch;
@@ -38,7 +41,7 @@ class RecoveryEpochTest : public testing::Test {
       heartbeat.state.voted_epoch = announcement.claimed_epoch;
       heartbeat.state.echo_nonce = membership_.get_incarnation().nonce;
       heartbeat.state.incarnations = {membership_.get_incarnation(), {1, 1}};
-      membership_.handle_heartbeat(1, heartbeat);
+      membership_.handle_heartbeat(1, heartbeat, context_.get_state_summary());
       membership_.advance_admission(true);  // Chooses an incarnation number without node 2.
       if (!is_recovering) membership_.set_admission_state(AdmissionState::kVoter);
       detector_.update_suspicions();
@@ -60,6 +63,11 @@ class RecoveryEpochTest : public testing::Test {
 
 TEST_F(RecoveryEpochTest, ATakeoverIsNoRecovery) {
   win_election({kOldEpoch, 130}, kOldEpoch, false);
+  EXPECT_EQ(host_.has_started_recovery, false);
+}
+
+TEST_F(RecoveryEpochTest, ATakeoverAfterManyUnusedEpochsIsNoRecovery) {
+  win_election({kOldEpoch, 130}, kRecoveryEpoch + kRecoveryEpochGap, false);
   EXPECT_EQ(host_.has_started_recovery, false);
 }
 

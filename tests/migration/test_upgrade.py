@@ -3,6 +3,7 @@ import json
 import os
 import signal
 import struct
+from datetime import datetime, timezone
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ from local_group import NODE_NAMES, SECOND_POLICY, SUBSCRIBERS, WAIT_TIMEOUT_S, 
 from make_fixtures import DROP_TIMEOUT_S, copy_data_directories
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
-VERSIONS = ["version1", "version2"]
+VERSIONS = ["version1", "version2", "version3"]
 SIZE_OFFSET = 8
 VERSION_OFFSET = 12
 POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
@@ -57,8 +58,12 @@ def count_packets(state):
                for subscriber in state["subscribers"] for direction in ("outbound", "inbound"))
 
 
-def check_state(group, expected):
+def check_state(group, expected, may_drain=False):
+    """With may_drain, a new primary may have released spare blocks of the draining address."""
     state = group.describe_state()
+    if may_drain:
+        assert state["pool"]["draining_blocks"] <= expected["pool"]["draining_blocks"]
+        state["pool"]["draining_blocks"] = expected["pool"]["draining_blocks"]
     assert [row[:-1] for row in state["connections"]] == [row[:-1] for row in expected["connections"]]
     for row, expected_row in zip(state["connections"], expected["connections"]):
         assert row[-1] == pytest.approx(expected_row[-1], abs=WAIT_TIMEOUT_S), row
@@ -83,10 +88,15 @@ def test_directories_open_whole(version, stop_kind, tmp_path):
         check_state(group, expected)
         for name in NODE_NAMES:
             assert "migrated" in (tmp_path / f"{name}.log").read_text()
-            old_names = set(read_state_files(FIXTURES / fixture / name))
+            old_names = set(read_state_files(FIXTURES / fixture / name)) - {"audit-cursor"}
             assert old_names.isdisjoint(read_state_files(tmp_path / name))
             for endpoint, wall_time, answer in expected["lookups"]:
                 assert group.look_up(name, endpoint, wall_time) == answer, (name, endpoint, wall_time)
+        # The records from before the migration and those since form one history.
+        now = datetime.now(timezone.utc).isoformat("T", "milliseconds")
+        endpoint, _, answer = expected["lookups"][0]
+        for name in NODE_NAMES:
+            wait_until(lambda: group.look_up(name, endpoint, now) == answer, f"certain lookup on {name}")
         packet_count = count_packets(expected)
         for side, packet, translation in expected["packets"]:
             timeout_s = WAIT_TIMEOUT_S if translation else DROP_TIMEOUT_S
@@ -100,10 +110,10 @@ def test_directories_open_whole(version, stop_kind, tmp_path):
         state = group.describe_state()
         for name in NODE_NAMES.replace(group.wait_for_primary(), ""):
             group.run_command("switchover", "--to", name)
-            check_state(group, state)
+            check_state(group, state, may_drain=version == "version3")
         group.stop_nodes(signal.SIGTERM)
         group.start_nodes()
-        check_state(group, state)
+        check_state(group, state, may_drain=version == "version3")
         for name in NODE_NAMES:
             assert "discarding the state" not in (tmp_path / f"{name}.log").read_text()
 
@@ -112,7 +122,7 @@ def test_directories_open_whole(version, stop_kind, tmp_path):
 def test_a_node_alone_writes_the_events_of_its_old_log_to_its_audit_trail(version, tmp_path):
     endpoint, wall_time, answer = read_expected(f"{version}/crash")["lookups"][-1]
     with create_group(f"{version}/crash", tmp_path) as group:
-        if version == "version2":  # Its trail was written before the crash.
+        if version != "version1":  # Its trail was written before the crash.
             max((tmp_path / "b" / "audit").glob("*.audit")).unlink()
         assert group.look_up("b", endpoint, wall_time)[1] == []
         group.start_nodes(names="b")

@@ -173,13 +173,13 @@ void ObservedHost::prepare_takeover() {
   host_.prepare_takeover();
 }
 
-void ObservedHost::start_primary(Epoch epoch, bool is_recovery) {
+void ObservedHost::start_primary(Epoch epoch, bool is_recovery, const log::History& history) {
   if (epoch_ != 0 || get_state_status() != group::StateStatus::kReady)
     throw Violation("P5: start_primary() without a ready state");
   epoch_ = epoch;
   delay_cold_replay();
   if (!process_.has_exited()) world_.handle_transition(process_.get_node());
-  host_.start_primary(epoch, is_recovery);
+  host_.start_primary(epoch, is_recovery, history);
 }
 
 bool ObservedHost::observe_appends(const std::function<bool()>& call) {

@@ -41,7 +41,7 @@ class ObservedHost final : public group::StateHost {
   void set_committed_batch(BatchIndex batch) override;
   void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override;
   void prepare_takeover() override;
-  void start_primary(Epoch epoch, bool is_recovery) override;
+  void start_primary(Epoch epoch, bool is_recovery, const log::History& history) override;
   bool seal_batch(bool is_probing) override;
   void set_read_barrier(std::optional<group::ReadBarrier> barrier) override;
   bool truncate_log(BatchIndex last_batch) override;

@@ -41,14 +41,20 @@ Process::Process(World& world, NodeIndex self, bool bootstrap)
           world.scheduler, clock_, [this] { handle_thread_switch(); }, [this] { reach_fault_point(); }),
       disk_(world.machines[self].disk, [this](bool is_sync) { begin_disk_write(is_sync); }),
       audit_([this](LogPosition position) {
-        if (!has_exited()) world_.log_checker.check_saved(self_, position);
+        if (!has_exited() && world_.settings.are_hosts_observed)
+          world_.log_checker.check_saved(self_, position);
       }),
       port_(std::make_shared<SimulatedPort>(world, *this)) {
+  clock_.set_true_wall_time(world.settings.has_true_wall_clocks);
   create_components();
-  world_.log_checker.check_saved(self, components_->log.get_position());
   host_ = std::make_unique<ObservedHost>(world, *this, components_->host);
-  host_->check_replayed_state();
-  components_->join_group(*host_, bootstrap);
+  if (world.settings.are_hosts_observed) {
+    world_.log_checker.check_saved(self, components_->log.get_position());
+    host_->check_replayed_state();
+    components_->join_group(*host_, bootstrap);
+  } else {
+    components_->join_group(components_->host, bootstrap);
+  }
   for (const node::NamedTask& task : components_->list_tasks()) runner_.start_task(task.name, task.task);
   runner_.start_thread("connector", [this] { run_periodic_work(); });
 }
@@ -115,7 +121,9 @@ Process::Refusal Process::request_switchover(std::optional<NodeIndex> target) {
   return call_member([target](group::Member& member) { return member.request_switchover(target); });
 }
 
-Process::Refusal Process::request_recover() { return call_member(&group::Member::request_recover); }
+Process::Refusal Process::request_recover() {
+  return call_member([](group::Member& member) { return member.request_recover(); });
+}
 
 void Process::stop_cleanly() { post_to_member(&group::Member::request_stop); }
 
@@ -213,7 +221,7 @@ void Process::begin_disk_write(bool is_sync) {
 }
 
 void Process::handle_thread_switch() {
-  host_->observe_state();
+  if (world_.settings.are_hosts_observed) host_->observe_state();
   if (world_.settings.is_traced && std::exchange(traced_state_, describe()) != traced_state_) {
     const LogPosition position = components_->log.get_position();
     world_.trace("{} at ({}, {})", traced_state_, position.epoch, position.batch);
@@ -225,7 +233,7 @@ void Process::handle_thread_switch() {
 void Process::run_periodic_work() {
   while (!has_exited()) {
     network_->connect_peers();
-    if (world_.scheduler.draw_percent(5)) host_->check_replayed_state();
+    if (world_.scheduler.draw_percent(5) && world_.settings.are_hosts_observed) host_->check_replayed_state();
     runner_.sleep_for(world_.scheduler.draw_between(kMillisecondNs, kMaxReconnectNs));
   }
 }
@@ -234,7 +242,7 @@ void Process::run_periodic_work() {
 void Process::save_and_exit() {
   try {
     if (const auto stop_state = get_member().get_clean_stop_state()) {
-      world_.log_checker.record_clean_stop(stop_state->position);
+      if (world_.settings.are_hosts_observed) world_.log_checker.record_clean_stop(stop_state->position);
       runner_.stop_tasks("disk");
       components_->save_clean_stop(*stop_state);
     }

@@ -196,6 +196,11 @@ void start_termination(World& world, Process& process, RunResult& result) {
 
 std::optional<std::string> start_recovery(World& world, group::Member& member, RunResult& result, Loss loss) {
   auto refusal = member.request_recover();
+  // Wall clocks that start anywhere can leave two histories unordered.
+  if (refusal && refusal->find("--from") != std::string::npos) {
+    for (NodeIndex source = 0; refusal && source < kGroupSize; ++source)
+      refusal = member.request_recover(source);
+  }
   world.trace("recover: {}", refusal.value_or("accepted"));
   if (refusal) return refusal;
   ++result.recovery_count;
@@ -274,7 +279,7 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
         run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults,
         run_power_losses};
-    kSchedules.at(seed % kScheduleCount)(world, result);
+    (seed >= kFirstHistorySeed ? run_history_faults : kSchedules.at(seed % kScheduleCount))(world, result);
   } catch (const Violation& violation) {
     result.violation = violation.what();
   }

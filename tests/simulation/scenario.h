@@ -15,6 +15,8 @@ enum class Schedule : std::uint8_t {
   kPowerLosses
 };
 constexpr std::uint64_t kScheduleCount = 5;
+// Every seed from this one on has the schedule run_history_faults().
+constexpr std::uint64_t kFirstHistorySeed = 1'000'000'000'000;
 
 struct SeedSequence {
   std::uint64_t first_seed = 0;
@@ -66,6 +68,9 @@ void run_scripted_faults(World& world, RunResult& result);
 
 // All three machines lose power. Checks what the recovery must keep.
 void run_power_losses(World& world, RunResult& result);
+
+// Nodes start from stale and foreign disks. Checks that the last confirmed reload survives.
+void run_history_faults(World& world, RunResult& result);
 
 // The faults of a link whose heartbeats still pass.
 enum class LinkFault : std::uint8_t { kLoss, kSmallMtu, kThrottle };

@@ -290,6 +290,8 @@ class ScriptedFaults {
     const bool loses_memory = scheduler_.draw_percent(50);
     if (loses_memory) {
       get_process(primary_).crash();
+      // Otherwise its disk shows that the log went on.
+      if (scheduler_.draw_percent(50)) world_.machines[primary_].disk.clear();
       world_.start_process(primary_);
     } else {
       isolate_node(primary_);

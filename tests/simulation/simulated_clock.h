@@ -23,8 +23,10 @@ class SimulatedClock final : public Clock {
     return clock_ns;
   }
   [[nodiscard]] WallTimeMs get_wall_time_ms() const override {
-    return WallTimeMs{peek_ns() / kMillisecondNs};
+    return WallTimeMs{(has_true_wall_time_ ? kSecondNs + scheduler_.get_time_ns() : peek_ns()) /
+                      kMillisecondNs};
   }
+  void set_true_wall_time(bool is_true) { has_true_wall_time_ = is_true; }
 
   // The reading, without the callbacks.
   [[nodiscard]] MonotonicNs peek_ns() const {
@@ -45,6 +47,7 @@ class SimulatedClock final : public Clock {
   std::function<void()> after_reading_;
   MonotonicNs offset_ns_;
   std::int64_t speed_percent_;
+  bool has_true_wall_time_ = false;
 };
 
 }  // namespace ftnat::simulation

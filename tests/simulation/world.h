@@ -43,7 +43,9 @@ struct WorldSettings {
   bool waits_for_disk = false;
   bool holds_all_packets = false;  // output_commit = "all"
   bool is_replicated = true;
-  bool compares_digests = true;  // A digest encodes the policy, which takes long if that has megabytes.
+  bool compares_digests = true;       // A digest encodes the policy, which takes long if that has megabytes.
+  bool are_hosts_observed = true;     // False: no checker sees what the nodes log, commit or save.
+  bool has_true_wall_clocks = false;  // Otherwise that of each process starts anywhere.
   bool is_traced = false;
   bool are_packets_traced = false;
 

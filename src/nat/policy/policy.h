@@ -7,6 +7,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "log/history.h"
 #include "nat/events.h"
 #include "nat/policy/address_ranges.h"
 #include "nat/policy/firewall.h"
@@ -63,6 +64,7 @@ struct PolicyData {
   std::vector<StaticMapping> removed_mappings;
 
   SettingsVersion version;
+  log::History history;
 };
 
 class Policy;
@@ -89,6 +91,14 @@ class Policy {
   // It shares the compiled rules of `previous` if they are equal.
   Policy(const NatLayout& layout, PolicyData data, const Policy* previous = nullptr);
   static std::uint32_t get_max_address_count(const NatLayout& layout);
+
+  // A copy with another history, and without a batch.
+  [[nodiscard]] std::shared_ptr<Policy> replace_history(const NatLayout& layout,
+                                                        const log::History& history) const {
+    PolicyData data = data_;
+    data.history = history;
+    return std::make_shared<Policy>(layout, std::move(data), this);
+  }
 
   [[nodiscard]] const PolicyData& get_data() const { return data_; }
   [[nodiscard]] const NatSettings& get_settings() const { return data_.settings; }

@@ -69,7 +69,8 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
           .added_mappings = subtract_mappings(settings, previous_settings),
           .removed_mappings = subtract_mappings(previous_settings, settings),
-          .version = version.value_or(previous ? previous->get_data().version : SettingsVersion())},
+          .version = version.value_or(previous ? previous->get_data().version : SettingsVersion()),
+          .history = previous ? previous->get_data().history : log::History()},
       compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 

@@ -1,7 +1,9 @@
 // The stored form of PolicyData, part of the log and snapshot formats:
 //
 //   32-bit size | the differences from the previous policy | the other members | RuleSource | rules, or their
-//   hash | SettingsVersion, unless it is zeroes
+//   hash | SettingsVersion | log::History
+//
+// It ends early if the last one or two of these are zeroes.
 //
 // It is cereal's binary archive: the members in the order below, little-endian and without padding. A list is
 // a 32-bit count and its elements.
@@ -158,7 +160,7 @@ void serialize_differences(Archive& archive, PolicyData& data) {
 template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
-         version] = data;
+         version, history] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -185,7 +187,9 @@ std::vector<std::uint8_t> encode_policy(const PolicyData& data, RuleSource sourc
     archive(source);
     if (source == RuleSource::kInline) archive(List(members.settings.firewall_rules));
     if (source == RuleSource::kStaged) archive(XXH3_64bits(staged_rules.data(), staged_rules.size()));
-    if (data.version != SettingsVersion()) archive(members.version);
+    const bool has_history = data.history != log::History();
+    if (has_history || data.version != SettingsVersion()) archive(members.version);
+    if (has_history) archive(cereal::binary_data(&data.history, sizeof data.history));
   });
   std::ranges::copy(get_object_bytes(static_cast<std::uint32_t>(bytes.size())), bytes.begin());
   return bytes;
@@ -217,6 +221,7 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Byt
       rules = previous->get_settings().firewall_rules;
     }
     if (has_input()) archive(data.version);
+    if (has_input()) archive(cereal::binary_data(&data.history, sizeof data.history));
     require(data.recovery.optional_tick_count <= data.recovery.end_tick &&
             rules.size() <= kMaxFirewallRuleCount &&
             data.settings.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber);

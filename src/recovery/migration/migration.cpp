@@ -14,6 +14,17 @@ namespace {
 
 constexpr const char* kUnfinishedCleanStopName = "clean-stop.tmp";
 
+// The payload of the current clean-stop file. Version 1 ends before witness_mask, and 2 and 3 end after it.
+struct CleanStopPayload {
+  Epoch adopted_epoch = 0;
+  LogPosition position;
+  std::array<std::uint64_t, std::size_t{2} * kGroupSize> incarnations{};
+  std::uint64_t witness_mask = 0;
+  Epoch recovery_epoch = 0;
+  WallTimeMs commit_time_ms = 0;
+  std::uint64_t node_mask = 0;
+};
+
 struct VersionedFile : StateFile {
   std::uint16_t version = 0;  // 0: unreadable or corrupt.
 };
@@ -51,15 +62,29 @@ std::vector<VersionedFile> list_versioned_files(FileSystem& files) {
   return state_files;
 }
 
+bool has_clean_stop(FileSystem& files) { return std::ranges::count(files.list_files(), kCleanStopName) != 0; }
+
+// Every node of a group derives the same ID, since the bootstrap chose the hash key at random.
+void assign_group_id(nat::NatState& state) {
+  const auto previous = state.share_policy();
+  const auto policy = previous->replace_history(
+      state.layout, {.group_id = previous->compute_keyed_hash(UINT64_MAX, UINT64_MAX) | 1});
+  policy->set_batch(previous->get_batch());
+  state.install_policy(policy);
+}
+
 // A full snapshot of a new log ID supersedes every other snapshot and log, so the store removes them.
 void write_migrated_snapshot(FileSystem& files, nat::NatState& state, StatePosition end,
                              std::uint16_t old_version, const MigrationOptions& options) {
   options.flush_events();
+  assign_group_id(state);
   DiskStore store(files);
+  // Only a clean stop saves uncommitted batches, and the old formats do not say how many.
   SnapshotScanner scanner(state, 0,
                           {.position = end.position,
                            .group_time_ms = end.group_time_ms,
-                           .slot_layout_id = generate_random_word()});
+                           .slot_layout_id = generate_random_word(),
+                           .committed_position = has_clean_stop(files) ? LogPosition() : end.position});
   try {
     store.begin_snapshot();
     for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
@@ -73,7 +98,9 @@ void write_migrated_snapshot(FileSystem& files, nat::NatState& state, StatePosit
            state.slots.get_used_count(), end.position.batch, end.position.epoch, old_version);
 }
 
-void migrate_version2(FileSystem& files, const nat::NatLayout& layout, const MigrationOptions& options) {
+// For version 2 and later, whose logs have rows.
+void migrate_rows(FileSystem& files, std::uint16_t version, const nat::NatLayout& layout,
+                  const MigrationOptions& options) {
   nat::NatState state(layout, options.thread_count);
   std::vector<nat::NatEvent> events;
   const auto append_events = [&](LogPosition predecessor, log::BatchView batch) {
@@ -82,10 +109,12 @@ void migrate_version2(FileSystem& files, const nat::NatLayout& layout, const Mig
     options.append_events(predecessor, batch.get_header(), events, state.get_policy().get_data().hash_key);
   };
   const StatePosition end =
-      load_state(files, state, {.thread_count = options.thread_count}, append_events, version2::kVersion).end;
+      version > version2::kVersion && options.load_with_audit_cursor
+          ? options.load_with_audit_cursor(state, version)
+          : load_state(files, state, {.thread_count = options.thread_count}, append_events, version).end;
   if (end.position.batch == 0) return;
-  version2::convert_connections(state);
-  write_migrated_snapshot(files, state, end, version2::kVersion, options);
+  if (version == version2::kVersion) version2::convert_connections(state);
+  write_migrated_snapshot(files, state, end, version, options);
 }
 
 class Version1Migration {
@@ -205,17 +234,24 @@ class Version1Migration {
   bool uses_log_ = true;
 };
 
-// Version 2 appends a word that names a witness. 0 names none.
 void migrate_clean_stop(FileSystem& files) {
-  std::vector<std::uint8_t> chunk;
+  // Before version 4, the only trace of a recovery that has logged nothing is that it skipped these epochs.
+  constexpr Epoch kRecoveryEpochGap = 1000;
+  std::vector<std::uint8_t> payload;
   files.read_file(kCleanStopName, [&](Bytes bytes) {
-    if (const auto payload = version1::parse_chunk(bytes, version1::ChunkHeader::kEnd, 0)) {
-      chunk.resize(sizeof(ChunkHeader));
-      chunk.insert(chunk.end(), payload->begin(), payload->end());
-      chunk.resize(chunk.size() + sizeof(std::uint64_t));
+    if (const auto old_chunk = parse_chunk(bytes)) {
+      payload.assign(old_chunk->payload.begin(), old_chunk->payload.end());
+    } else if (const auto old_payload = version1::parse_chunk(bytes, version1::ChunkHeader::kEnd, 0)) {
+      payload.assign(old_payload->begin(), old_payload->end());
     }
   });
-  if (chunk.empty()) return;
+  if (payload.empty()) return;
+  payload.resize(sizeof(CleanStopPayload));
+  auto stop = load_unaligned<CleanStopPayload>(payload.data());
+  if (stop.adopted_epoch >= stop.position.epoch + kRecoveryEpochGap) stop.recovery_epoch = stop.adopted_epoch;
+  stop.node_mask = (1U << kGroupSize) - 1;
+  std::vector<std::uint8_t> chunk(sizeof(ChunkHeader) + sizeof stop);
+  std::memcpy(&chunk[sizeof(ChunkHeader)], &stop, sizeof stop);
   finish_chunk(ChunkKind::kEnd, 0, chunk);
   const auto file = files.create_file(kUnfinishedCleanStopName);
   file->append(chunk);
@@ -227,29 +263,28 @@ void migrate_clean_stop(FileSystem& files) {
 
 void check_format_versions(FileSystem& files) {
   list_versioned_files(files);
-  if (std::ranges::count(files.list_files(), kCleanStopName) != 0) read_version(files, kCleanStopName);
+  if (has_clean_stop(files)) read_version(files, kCleanStopName);
 }
 
 void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
                              const MigrationOptions& options) {
-  const bool has_old_clean_stop = std::ranges::count(files.list_files(), kCleanStopName) != 0 &&
-                                  read_version(files, kCleanStopName) == version1::kVersion;
+  const std::uint16_t clean_stop_version = has_clean_stop(files) ? read_version(files, kCleanStopName) : 0;
+  const auto is_old = [](std::uint16_t version) { return version != 0 && version < kSnapshotFormatVersion; };
   std::vector<VersionedFile> state_files = list_versioned_files(files);
   std::vector<std::string> old_names;
   std::uint16_t snapshot_version = 0;  // Of the newest one that is readable.
   for (const VersionedFile& file : state_files) {
-    if (file.version == version1::kVersion || file.version == version2::kVersion)
-      old_names.push_back(file.name);
+    if (is_old(file.version)) old_names.push_back(file.name);
     if (!file.is_log && file.version != 0) snapshot_version = file.version;
   }
   if (snapshot_version == version1::kVersion) {
     Version1Migration(files, std::move(state_files), layout, options).migrate_files();
-  } else if (snapshot_version == version2::kVersion) {
-    migrate_version2(files, layout, options);
+  } else if (is_old(snapshot_version)) {
+    migrate_rows(files, snapshot_version, layout, options);
   } else if (snapshot_version != 0 && !old_names.empty()) {
     files.remove_files(old_names);  // An earlier migration was interrupted after it had written its snapshot.
   }
-  if (has_old_clean_stop) migrate_clean_stop(files);
+  if (is_old(clean_stop_version)) migrate_clean_stop(files);
 }
 
 }  // namespace ftnat::recovery

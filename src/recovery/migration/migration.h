@@ -8,7 +8,7 @@
 #include "log/batch.h"
 #include "nat/events.h"
 #include "nat/policy/settings.h"
-#include "recovery/file_system.h"
+#include "recovery/state_loader.h"
 
 namespace ftnat::recovery {
 
@@ -20,6 +20,9 @@ struct MigrationOptions {
       append_events = [](auto&&...) {};
   // Returns once the appended events are durable, or throws.
   std::function<void()> flush_events = [] {};
+  // If set, it replaces load_state() and append_events for version 3 and later, whose audit records are
+  // numbered by the branches in the audit cursor.
+  std::function<StatePosition(nat::NatState& state, std::uint16_t version)> load_with_audit_cursor;
 };
 
 // Throws InputError if a file is of a later version. A node calls it before it opens its audit trail.

@@ -1,0 +1,21 @@
+// Chooses the nodes from whose state a recovery may resume. The node that gets the command, the candidate and
+// the voter each apply it to the nodes that they reach.
+#pragma once
+
+#include "group/log_receiver.h"
+
+namespace ftnat::group {
+
+struct RecoverySources {
+  std::uint32_t node_mask = 0;  // The nodes whose state in memory covers that of every reachable node.
+  // Why there is none, and what the operator can do. Empty while a peer's summary has not arrived.
+  std::string refusal;
+
+  [[nodiscard]] bool has_node(NodeIndex node) const { return (node_mask >> node & 1) != 0; }
+};
+
+// chosen_node is the operator's choice, which replaces the comparison, or kNoNode.
+RecoverySources find_recovery_sources(const GroupContext& context, const Membership& membership,
+                                      const LogReceiver& receiver, NodeIndex chosen_node);
+
+}  // namespace ftnat::group

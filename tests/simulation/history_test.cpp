@@ -1,0 +1,232 @@
+// Starts and recoveries with disks of different histories. The checker would report any lost record.
+#include "group/messages.h"
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+class HistoryTest : public MemberTest {
+ protected:
+  using Nodes = std::initializer_list<NodeIndex>;
+
+  void stop_nodes(Nodes nodes) {
+    for (const NodeIndex node : nodes) {
+      get_process(node).stop_cleanly();
+      wait_for_exit(world_, node);
+    }
+  }
+  void crash_nodes(Nodes nodes) {
+    for (const NodeIndex node : nodes) get_process(node).crash();
+  }
+  void start_nodes(Nodes nodes) {
+    for (const NodeIndex node : nodes) world_.start_process(node);
+    run_rounds(12);
+  }
+  // Returns the new primary.
+  NodeIndex recover_on(NodeIndex node, std::optional<NodeIndex> source = std::nullopt) {
+    world_.log_checker.allow_loss(Loss::kEverything, world_.scheduler.get_time_ns() + kSecondNs);
+    EXPECT_EQ(get_process(node).call_member(
+                  [source](group::Member& member) { return member.request_recover(source); }),
+              std::nullopt);
+    if (!world_.run_until([&] { return world_.find_primary() != nullptr; }, kSecondNs))
+      throw Violation("no primary:" + world_.describe_nodes());
+    return world_.find_primary()->get_node();
+  }
+  log::History get_history(NodeIndex node) {
+    return get_process(node).get_components().state.get_policy().get_data().history;
+  }
+  // Without traffic and checkers, for histories in which epochs repeat.
+  void start_unobserved_group() {
+    world_.is_traffic_paused = true;
+    world_.start({.are_hosts_observed = false, .has_true_wall_clocks = true});
+    start_new_group();
+  }
+  void start_new_group() {
+    world_.far_end.fence_epoch = 0;
+    for (const NodeIndex node : {0, 1, 2}) world_.machines[node].disk.clear();
+    for (const NodeIndex node : {0, 1, 2}) world_.start_process(node, true);
+    ASSERT_TRUE(wait_until_protected());
+  }
+  bool wait_until_protected() {
+    return world_.run_until([&] { return world_.is_protected(); }, 2 * kSecondNs);
+  }
+};
+
+TEST_F(HistoryTest, TwoBackupsDoNotOutvoteACrashedNodesDisk) {
+  start_group();
+  stop_nodes({0, 1, 2});
+  const std::array backups = {world_.machines[1].disk, world_.machines[2].disk};
+  start_nodes({0, 1, 2});
+  wait_for_protection(world_);
+  crash_nodes({0, 1, 2});
+  world_.far_end.fence_epoch = 0;
+  for (const NodeIndex node : {1, 2}) world_.machines[node].disk = backups[node - 1];
+  start_nodes({0, 1, 2});
+  EXPECT_THAT(get_status(1).reason, testing::HasSubstr("node 0 has a state that may be newer"));
+  EXPECT_EQ(recover_on(1), 0);
+}
+
+TEST_F(HistoryTest, TheFenceExposesTwoBackupsBesideAnEmptyDisk) {
+  start_group();
+  stop_nodes({2, 1, 0});
+  const std::array backups = {world_.machines[0].disk, world_.machines[1].disk, DiskImage()};
+  start_nodes({0, 1, 2});
+  wait_for_protection(world_);
+  stop_nodes({0, 1, 2});
+  for (const NodeIndex node : {0, 1, 2}) world_.machines[node].disk = backups[node];
+  start_nodes({0, 1, 2});
+  EXPECT_THAT(get_status(0).reason, testing::HasSubstr("the fence has seen epoch"));
+}
+
+// Nothing else shows that the log went on after node 2 had stopped.
+TEST_F(HistoryTest, APeersCleanStopIsNotThisNodes) {
+  start_group();
+  stop_nodes({2});
+  run_rounds(8);
+  crash_nodes({0, 1});
+  world_.machines[0].disk.clear();
+  world_.machines[1].disk = world_.machines[2].disk;
+  start_nodes({0, 1, 2});
+  EXPECT_THAT(get_status(2).reason, testing::HasSubstr("ftnat recover"));
+}
+
+TEST_F(HistoryTest, AnUncommittedTailWithoutItsCleanStopDoesNotKeepTheGroupDown) {
+  start_group();
+  stop_nodes({2, 1});
+  run_rounds(4);
+  stop_nodes({0});
+  ASSERT_EQ(world_.machines[0].disk.erase("clean-stop"), 1);
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  ASSERT_GT(get_status(0).position, get_status(1).position);
+  wait_for_protection(world_);
+}
+
+TEST_F(HistoryTest, AnEarlierGroupsDiskWithAHigherEpochIsDiscarded) {
+  start_unobserved_group();
+  crash_nodes({0, 1, 2});
+  start_nodes({0, 1, 2});
+  recover_on(0);
+  ASSERT_TRUE(wait_until_protected());
+  stop_nodes({0, 1, 2});
+  const DiskImage backup = world_.machines[2].disk;
+  start_new_group();
+  const std::uint64_t group_id = get_history(0).group_id;
+  for (const bool is_clean : {true, false}) {
+    is_clean ? stop_nodes({0, 1, 2}) : crash_nodes({0, 1, 2});
+    world_.machines[2].disk = backup;
+    start_nodes({2, 0, 1});
+    if (!is_clean) recover_on(2);
+    ASSERT_TRUE(wait_until_protected()) << world_.describe_nodes();
+    for (const NodeIndex node : {0, 1, 2}) EXPECT_EQ(get_history(node).group_id, group_id);
+  }
+}
+
+TEST_F(HistoryTest, TheOperatorChoosesBetweenALaterGroupAndTwoDisksOfAnEarlierOne) {
+  start_unobserved_group();
+  stop_nodes({2, 1, 0});
+  const std::array backups = {world_.machines[0].disk, world_.machines[1].disk};
+  start_new_group();
+  stop_nodes({0, 1, 2});
+  world_.far_end.fence_epoch = 0;
+  for (const NodeIndex node : {0, 1}) world_.machines[node].disk = backups[node];
+  start_nodes({0, 1, 2});
+  EXPECT_THAT(get_process(0).request_recover(), testing::Optional(testing::HasSubstr("--from NAME")));
+  EXPECT_EQ(recover_on(0, 2), 2);
+  EXPECT_TRUE(wait_until_protected());
+}
+
+TEST_F(HistoryTest, RunningAloneIsARecoveryUnlessTheNodeStoppedAlone) {
+  start_unobserved_group();
+  stop_nodes({0, 1, 2});
+  world_.settings.is_replicated = false;
+  start_nodes({0});
+  EXPECT_EQ(get_history(0).recovery_count, 1);
+  EXPECT_NE(get_process(0).get_components().state.get_policy().get_recovery().end_tick, nat::kNoTick);
+  stop_nodes({0});
+  start_nodes({0});
+  EXPECT_EQ(get_history(0).recovery_count, 1);
+  crash_nodes({0});
+  start_nodes({0});
+  EXPECT_EQ(get_history(0).recovery_count, 2);
+  stop_nodes({0});
+  world_.settings.is_replicated = true;
+  world_.far_end.fence_epoch = 0;
+  start_nodes({1, 2, 0});
+  EXPECT_EQ(recover_on(1), 0);
+}
+
+TEST_F(HistoryTest, ARecoveryWaitsForTheNewerDiskOfAFetchingNode) {
+  start_group({.log_bytes = 1 << 20});
+  stop_nodes({2});
+  run_rounds(8);
+  get_process(0).stall_tasks("bulk", kSecondNs);
+  get_process(1).get_host().lose_state();
+  run_rounds(2);
+  crash_nodes({0});
+  start_nodes({2});
+  run_rounds(20);
+  EXPECT_THAT(get_process(2).request_recover(), testing::Optional(testing::HasSubstr("disk of node 1")));
+  crash_nodes({1});
+  start_nodes({1});
+  EXPECT_EQ(recover_on(2), 1);
+}
+
+// The command runs on the node that reaches both others, or on the one that is cut from the newest state.
+TEST_F(HistoryTest, ARecoveryWithOneLinkCutElectsTheNewestState) {
+  start_group();
+  for (const NodeIndex node : {1, 2}) {
+    crash_nodes({1});
+    run_rounds(4);
+    crash_nodes({2});
+    world_.links[0][2].is_cut = world_.links[2][0].is_cut = true;
+    start_nodes({1, 2});
+    EXPECT_EQ(recover_on(node), 0);
+    world_.links = {};
+    wait_for_protection(world_);
+  }
+}
+
+TEST_F(HistoryTest, ARecoveryWaitsForANodeThatLoadsItsState) {
+  start_group();
+  crash_nodes({0, 1, 2});
+  start_nodes({0, 1, 2});
+  get_process(0).pause(kSecondNs);
+  run_rounds(4);
+  get_process(0).get_network().send_datagram(1, get_object_bytes(group::LoadingNotice()));
+  run_rounds(1);
+  EXPECT_THAT(get_process(1).request_recover(),
+              testing::Optional(testing::HasSubstr("node 0 is still loading")));
+}
+
+// Only node 2 has saved the first recovery, which has the higher epoch.
+TEST_F(HistoryTest, ARecoveryDoesNotElectAnAbandonedOne) {
+  start_unobserved_group();
+  crash_nodes({0, 1, 2});
+  const std::array disks = {world_.machines[0].disk, world_.machines[1].disk};
+  start_nodes({0, 1, 2});
+  recover_on(2);
+  ASSERT_TRUE(wait_until_protected());
+  if (world_.find_primary()->get_node() != 2) {
+    ASSERT_EQ(world_.find_primary()->request_switchover(2), std::nullopt);
+  }
+  run_rounds(8);
+  const Epoch abandoned_epoch = get_status(2).epoch;
+  crash_nodes({0, 1, 2});
+  for (const NodeIndex node : {0, 1}) world_.machines[node].disk = disks[node];
+  world_.far_end.fence_epoch = 0;
+  start_nodes({0, 1});
+  const NodeIndex primary = recover_on(0);
+  ASSERT_LT(get_status(primary).epoch, abandoned_epoch);
+  run_rounds(8);
+  crash_nodes({1 - primary});
+  start_nodes({1 - primary, 2});
+  EXPECT_EQ(recover_on(2), primary);
+}
+
+TEST(SimulationHistories, KeepTheLastConfirmedReload) {
+  for (std::uint64_t seed = kFirstHistorySeed; seed < kFirstHistorySeed + 30; ++seed)
+    EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
