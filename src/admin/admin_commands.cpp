@@ -7,32 +7,10 @@
 #include "base/files.h"
 #include "base/logging.h"
 #include "config/host_check.h"
-#include "config/nat_config.h"
-#include "peer/shared_key.h"
+#include "config/toml_table.h"
 
 namespace ftnat::admin {
 namespace {
-
-// Returns the changed keys that take effect at this node's next start. Throws InputError for a key that all
-// nodes must agree on.
-std::vector<std::string> find_restart_keys(const config::Config& running, config::Config next,
-                                           NodeIndex self) {
-  config::Config current = running;
-  current.nat = next.nat = {};
-  for (NodeIndex index = 0; index < std::min(current.nodes.size(), next.nodes.size()); ++index) {
-    if (index == self) continue;
-    const std::string name = std::exchange(next.nodes[index], current.nodes[index]).name;
-    next.nodes[index].name = name;
-  }
-  std::vector<std::string> keys = config::find_changed_keys(current, next);
-  for (const std::string& key : keys) {
-    if (key.starts_with("nat.") || key == "replication.enabled" || key == "node" || key.ends_with("].name")) {
-      config::TomlDocument(running.path)
-          .reject(key, "cannot change while the group runs; nothing was applied");
-    }
-  }
-  return keys;
-}
 
 // Only a fleet's agent states a version.
 std::optional<nat::SettingsVersion> parse_settings_version(const nlohmann::json& request) {
@@ -84,6 +62,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "config") return show_config(write_line);
   if (command == "reload") return reload_config(request, /*is_dry_run=*/false);
   if (command == "reload_dry_run") return reload_config(request, /*is_dry_run=*/true);
+  if (command == "check_settings") return reload_check_.answer_request(request);
   if (command == "compare_settings") return compare_settings(request);
   if (command == "reload_settings") return reload_settings(request);
   if (command == "reload_peers") return reload_peers(request);
@@ -164,7 +143,7 @@ const config::Config& AdminCommands::parse_file(const std::string& text) {
 nlohmann::json AdminCommands::reload_settings(const nlohmann::json& request) {
   const std::scoped_lock reload_lock(reload_mutex_);
   const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
-  find_restart_keys(node_.get_config(), next, node_.get_index());
+  reload_check_.check_group_keys(next);
   config::check_memory(next);
   if (!apply_settings(node_, next.nat))
     throw NotPrimaryError("[nat] and [firewall] were not applied: the primary is not serving");
@@ -178,14 +157,16 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
   const std::string text = request.contains("text") ? request["text"].get<std::string>()
                                                     : read_input_file(running.path, config::kMaxFileBytes);
   const config::Config next = parse_file(text);
-  const std::vector<std::string> restart_keys = find_restart_keys(running, next, node_.get_index());
+  const std::vector<std::string> restart_keys = reload_check_.check_own_file(next);
   config::check_memory(next);
-  if (next.replication.key_file != running.replication.key_file)
-    peer::load_shared_key(next.replication.key_file);
+  const nlohmann::json requirements = reload_check_.describe_requirements(next, text);
+  reload_check_.check_requirements(requirements);
   nlohmann::json reply = {{"node", running.nodes[node_.get_index()].name},
                           {"path", running.path.string()},
-                          {"settings_digest", config::compute_settings_digest(next.nat)},
+                          {"settings_digest", requirements.at("settings_digest")},
                           {"restart_keys", restart_keys}};
+  if (request.value("should_forward", false))
+    reply["peers"] = reload_check_.check_peers(forwarder_, requirements);
   // A request of its own, since a reload_settings that is repeated after an election may find no change left.
   const auto add_changes = [&] {
     reply.update(

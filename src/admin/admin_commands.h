@@ -13,7 +13,8 @@ class AdminCommands {
  public:
   explicit AdminCommands(NodeControl& node)
       : node_(node),
-        config_monitor_(node),
+        reload_check_(node),
+        config_monitor_(node, reload_check_),
         nodes_(node.get_config().nodes),
         forwarder_(node, std::bind_front(&AdminCommands::run_local_request, this)) {}
 
@@ -54,6 +55,7 @@ class AdminCommands {
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
 
   NodeControl& node_;
+  const ReloadCheck reload_check_;
   ConfigMonitor config_monitor_;
   Relaxed<bool> was_protected_;  // In the last settled status.
   std::mutex reload_mutex_;      // One reload at a time.

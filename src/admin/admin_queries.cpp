@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/errors.h"
 #include "nat/records.h"
 
@@ -133,13 +135,20 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
     active_count += is_active ? 1 : 0;
     draining_count += !is_active && owned_count != spare_count ? 1 : 0;
   }
+  std::set<std::uint32_t> static_blocks;
+  for (const nat::StaticMapping& mapping : policy.get_settings().static_mappings)
+    static_blocks.insert(state.pool.find_block(policy, mapping.external));
+  static_blocks.erase(nat::kNoIndex);
+  // Spare blocks fill at most 90% of an address, so those taken since the recovery raise no false alarm.
+  const std::uint64_t quarantined_block_count = policy.get_recovery().is_active(now) ? spare_block_count : 0;
   return {.addresses = active_count,
           .total_blocks = active_count * state.pool.get_blocks_per_address(),
           .used_blocks = used_block_count,
           .spare_blocks = spare_block_count,
           .draining_addresses = draining_count,
           .draining_blocks = draining_block_count,
-          .recovery_quarantine_s = get_seconds_until(policy.get_recovery().end_tick * nat::kTickMs, now)};
+          .recovery_quarantine_s = get_seconds_until(policy.get_recovery().end_tick * nat::kTickMs, now),
+          .unavailable_blocks = static_blocks.size() + quarantined_block_count};
 }
 
 metrics::NamedCounts get_firewall_hits(const nat::NatState& state, const nat::Policy& policy) {

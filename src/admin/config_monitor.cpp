@@ -9,8 +9,10 @@ constexpr std::uint32_t kComparisonIntervalMs = 1000;
 
 }  // namespace
 
-ConfigMonitor::ConfigMonitor(const NodeControl& node)
-    : node_(node), thread_(start_background_loop(kComparisonIntervalMs, [this] { compare_file(); })) {}
+ConfigMonitor::ConfigMonitor(const NodeControl& node, const ReloadCheck& reload_check)
+    : node_(node),
+      reload_check_(reload_check),
+      thread_(start_background_loop(kComparisonIntervalMs, [this] { compare_file(); })) {}
 
 void ConfigMonitor::read_changed_file() {
   const std::filesystem::path& path = node_.get_config().path;
@@ -20,27 +22,21 @@ void ConfigMonitor::read_changed_file() {
   if (std::exchange(file_identity_, identity) == identity && exists) return;
   try {
     // A pipe can be read only once.
-    file_settings_ = S_ISFIFO(status.st_mode) ? node_.get_config().nat : config::load_config(path).nat;
+    config::Config file = S_ISFIFO(status.st_mode) ? node_.get_config() : config::load_config(path);
+    std::ignore = reload_check_.check_own_file(file);
+    file_settings_ = std::move(file.nat);
     file_error_.clear();
   } catch (const std::exception& error) {
     file_error_ = error.what();
   }
 }
 
-std::shared_ptr<const nat::Policy> ConfigMonitor::find_policy() const try {
-  std::shared_ptr<const nat::Policy> policy;
-  node_.read_state(
-      [&](const nat::NatState& state, const nat::Policy& /*policy*/) { policy = state.share_policy(); });
-  return policy;
-} catch (const std::runtime_error&) {
-  return nullptr;
-}
-
 void ConfigMonitor::compare_file() {
   read_changed_file();
   std::string mismatch = file_error_;
-  if (const auto policy = find_policy();
-      mismatch.empty() && policy && policy->get_settings() != file_settings_) {
+  if (const auto policy = find_policy(node_); mismatch.empty() && policy &&
+                                              policy->get_batch() >= node_.get_last_policy_batch() &&
+                                              policy->get_settings() != file_settings_) {
     mismatch =
         fmt::format("[nat] and [firewall] of {} are not in force; correct the file, or run `ftnat reload`",
                     node_.get_config().path.string());

@@ -2,24 +2,25 @@
 // It has its own thread, so that a status request waits for no disk.
 #pragma once
 
-#include "admin/node_control.h"
+#include "admin/reload_check.h"
 #include "base/background_loop.h"
 
 namespace ftnat::admin {
 
 class ConfigMonitor {
  public:
-  explicit ConfigMonitor(const NodeControl& node);
+  ConfigMonitor(const NodeControl& node, const ReloadCheck& reload_check);
 
-  // Why the file's [nat] and [firewall] are not in force. Empty if they are, or if the node has no state.
+  // Why a reload would refuse the file, or its [nat] and [firewall] are not in force. Otherwise empty, also
+  // if the node's rows lack the current policy.
   [[nodiscard]] std::string get_mismatch() const { return mismatch_.get(); }
 
  private:
   void compare_file();
   void read_changed_file();
-  [[nodiscard]] std::shared_ptr<const nat::Policy> find_policy() const;
 
   const NodeControl& node_;
+  const ReloadCheck& reload_check_;
   SharedValue<std::string> mismatch_;
   // The rest belongs to thread_.
   std::tuple<ino_t, off_t, time_t, long> file_identity_;  // Inode, size and change time of file_settings_.

@@ -61,6 +61,8 @@ class NodeControl {
   // NotPrimaryError if they do not follow the log, and std::runtime_error if nothing commits.
   virtual replica::StateIdentity read_committed_state(
       const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const = 0;
+  // The last committed policy batch in this node's log, or 0. A cold replica's rows may not have it yet.
+  [[nodiscard]] virtual BatchIndex get_last_policy_batch() const = 0;
   // On a replica: the policy of the last barrier in its log, which a cold one installs only with its next
   // snapshot. Null if that takes too long.
   [[nodiscard]] virtual std::shared_ptr<const nat::Policy> wait_for_current_policy() const = 0;
@@ -72,6 +74,16 @@ class NodeControl {
 
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
 };
+
+// That of the node's rows, committed or not. Null if it has no state.
+inline std::shared_ptr<const nat::Policy> find_policy(const NodeControl& node) try {
+  std::shared_ptr<const nat::Policy> policy;
+  node.read_state(
+      [&](const nat::NatState& state, const nat::Policy& /*policy*/) { policy = state.share_policy(); });
+  return policy;
+} catch (const std::runtime_error&) {
+  return nullptr;
+}
 
 // Throws as NodeControl::read_committed_state() does.
 inline std::shared_ptr<const nat::Policy> read_committed_policy(const NodeControl& node) {

@@ -9,7 +9,6 @@ namespace {
 
 // Covers a promotion, and the time until the new primary's replicas have caught up.
 constexpr MonotonicNs kRefusalTimeoutNs = 3 * kSecondNs;
-constexpr MonotonicNs kRequestTimeoutNs = 110 * kSecondNs;  // Less than the command line's timeout.
 constexpr std::chrono::milliseconds kAttemptInterval(5);
 
 Bytes get_line_bytes(std::string_view text) {
@@ -74,21 +73,21 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
 }
 
 peer::BlockingBulkChannel RequestForwarder::wrap_channel(std::unique_ptr<group::BulkChannel> channel,
-                                                         NodeIndex peer) {
-  const MonotonicNs deadline_ns = get_monotonic_ns() + kRequestTimeoutNs;
+                                                         NodeIndex peer, MonotonicNs timeout_ns) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_ns;
   return peer::BlockingBulkChannel(std::move(channel), [this, peer, deadline_ns] {
     return get_monotonic_ns() < deadline_ns && node_.get_member_status().peers[peer].is_reachable;
   });
 }
 
 nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json request,
-                                              const AdminLineSink& write_line) {
+                                              const AdminLineSink& write_line, MonotonicNs timeout_ns) {
   const std::string text = request.value("text", "");
   request.erase("text");
   const std::string& name = node_.get_config().nodes[peer].name;
   std::optional<peer::BlockingBulkChannel> channel;
   try {
-    channel = wrap_channel(node_.get_network().open_bulk_channel(peer), peer);
+    channel = wrap_channel(node_.get_network().open_bulk_channel(peer), peer, timeout_ns);
     channel->send(std::array{kAdminChannelTag, static_cast<std::uint8_t>(node_.get_index())});
     channel->receive();
     channel->send(get_line_bytes(format_admin_line(request)));

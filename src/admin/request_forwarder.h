@@ -14,6 +14,7 @@
 namespace ftnat::admin {
 
 constexpr std::uint8_t kAdminChannelTag = 3;
+constexpr MonotonicNs kRequestTimeoutNs = 110 * kSecondNs;  // Less than the command line's timeout.
 
 class RequestForwarder {
  public:
@@ -27,11 +28,13 @@ class RequestForwarder {
   // it is not repeated after its first line. Throws std::runtime_error if the node that runs it fails.
   nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line);
   // One attempt on `peer`.
-  nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line);
+  nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line,
+                              MonotonicNs timeout_ns = kRequestTimeoutNs);
 
  private:
   // The channel may be silent for the whole time of a request, while `peer` answers heartbeats.
-  peer::BlockingBulkChannel wrap_channel(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
+  peer::BlockingBulkChannel wrap_channel(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer,
+                                         MonotonicNs timeout_ns = kRequestTimeoutNs);
   void serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
 
   NodeControl& node_;

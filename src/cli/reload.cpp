@@ -33,6 +33,11 @@ void print_changes(const nlohmann::json& changes, std::size_t change_count) {
 void print_reply(const nlohmann::json& reply) {
   fmt::print("{}: {} {}\n", format_cell(reply["node"]), format_cell(reply["path"]), describe_outcome(reply));
   if (reply.contains("changes")) print_changes(reply["changes"], reply["change_count"]);
+  for (const nlohmann::json& peer : reply.value("peers", nlohmann::json::array())) {
+    if (peer.contains("error"))
+      fmt::print("  Node {} and its file were not checked: {}\n", format_cell(peer["node"]),
+                 format_cell(peer["error"]));
+  }
   if (reply["restart_keys"].empty()) return;
   fmt::print("  These changes take effect when the node restarts: {}\n",
              fmt::join(reply["restart_keys"].get<std::vector<std::string>>(), ", "));
@@ -52,6 +57,11 @@ void check_outcome(const OperatorOptions& options, const std::optional<std::stri
   if (digest && digest != group_digest) reject_file(options.config_path);
   for (const nlohmann::json& reply : replies) {
     if (reply.at("settings_digest") != group_digest) reject_file(reply["path"]);
+  }
+  if (!first.contains("is_applied")) return;  // A dry run may precede the copying of the file.
+  for (const nlohmann::json& peer : first.value("peers", nlohmann::json::array())) {
+    if (!peer.value("has_same_settings", true))
+      reject_file(fmt::format("{} on node {}", format_cell(peer["path"]), format_cell(peer["node"])));
   }
 }
 

@@ -15,6 +15,8 @@ using metrics::NodeStatus;
 using nlohmann::json;
 
 constexpr std::chrono::milliseconds kRateInterval(250);
+constexpr std::chrono::milliseconds kStatusRetryInterval(20);
+constexpr MonotonicNs kPrimaryAnswerTimeoutNs = 2 * kSecondNs;
 constexpr double kMegabyte = 1e6;
 
 // The growth of a node's counters in one second.
@@ -119,6 +121,9 @@ void print_counts(std::string_view heading, const metrics::NamedCounts& counts, 
 void print_pool(const metrics::PoolStatus& pool) {
   fmt::print("Pool         {} of {} port blocks on {} addresses, and {} spare\n", pool.used_blocks,
              pool.total_blocks, pool.addresses, pool.spare_blocks);
+  if (pool.unavailable_blocks != 0)
+    fmt::print("Unavailable  {} more port blocks, for static mappings or a recovery's quarantine\n",
+               pool.unavailable_blocks);
   if (pool.draining_addresses != 0) {
     fmt::print("Draining     {} port blocks on {} addresses\n", pool.draining_blocks,
                pool.draining_addresses);
@@ -136,7 +141,11 @@ void print_usage(const NodeStatus& status, const std::optional<Rates>& rates) {
                rates->received_packets, rates->emitted_packets, rates->created_connections, rates->log_bytes);
   }
   fmt::print("Table        {} of {} entries\n", status.table_entries, status.table_capacity);
-  if (status.pool) print_pool(*status.pool);
+  if (status.pool) {
+    print_pool(*status.pool);
+  } else {
+    fmt::print("Pool         unknown, as are draining addresses: no primary answered\n");
+  }
   print_counts("packets", status.drops, "drop_reason");
   if (status.firewall_hits) print_counts("hits", *status.firewall_hits, "firewall_rule");
 }
@@ -180,11 +189,28 @@ json build_json_output(const std::vector<NodeReply>& nodes, const NodeStatus& ne
   return output;
 }
 
+// An election between two queries, or a node's limit of clients, can leave a round without a primary's
+// answer. Sets local_status to that of the newest node on this host.
+std::vector<NodeReply> query_group(const OperatorOptions& options, NodeStatus& local_status) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + kPrimaryAnswerTimeoutNs;
+  for (;; std::this_thread::sleep_for(kStatusRetryInterval)) {
+    std::vector<NodeReply> nodes = query_nodes(options);
+    const NodeReply& local = find_newest_node(nodes);
+    local_status = local.status.value();
+    query_other_hosts(nodes, local.node.admin_socket);
+    const NodeStatus& newest = find_newest_node(nodes).status.value();
+    const bool is_group_forwarding = std::ranges::any_of(
+        nodes, [](const NodeReply& entry) { return entry.status && entry.status->is_forwarding(); });
+    if (newest.pool || nodes.size() == 1 || (!newest.primary && !is_group_forwarding) ||
+        get_monotonic_ns() >= deadline_ns)
+      return nodes;
+  }
+}
+
 void show_status(const OperatorOptions& options) {
-  std::vector<NodeReply> nodes = query_nodes(options);
-  const NodeReply& local = find_newest_node(nodes);
-  query_other_hosts(nodes, local.node.admin_socket);
-  NodeStatus status = (options.is_json ? local : find_newest_node(nodes)).status.value();
+  NodeStatus status;
+  const std::vector<NodeReply> nodes = query_group(options, status);
+  if (!options.is_json) status = find_newest_node(nodes).status.value();
   status.drops = sum_drops(nodes);
   const std::optional<Rates> rates = measure_total_rates(nodes);
   if (options.is_json) return print_json(build_json_output(nodes, status, rates));

@@ -1,8 +1,9 @@
 #include "config/log_size.h"
 
+#include <set>
+
 #include "group/peer_network.h"
 #include "log/sequencer.h"
-#include "nat/policy/policy.h"
 
 namespace ftnat::config {
 namespace {
@@ -30,11 +31,30 @@ std::size_t get_stream_bytes(const Config& config) {
   return std::min(log::Stream::kMaxCapacityBytes, std::bit_floor(max_batch_bytes / get_stream_count(config)));
 }
 
-std::size_t get_required_log_bytes(const Config& config) {
-  const std::size_t policy_bytes =
-      nat::encode_policy({.settings = config.nat, .added_mappings = config.nat.static_mappings}).size();
+std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::PolicyData* previous) {
+  nat::PolicyData data{.settings = settings, .added_mappings = settings.static_mappings};
+  std::size_t range_count = settings.external_prefixes.size();
+  if (previous != nullptr) {
+    // Removed addresses keep their ranges, and each end of a prefix can split one.
+    const bool has_same_pool = previous->settings.external_prefixes == settings.external_prefixes;
+    range_count = previous->address_ranges.size() + (has_same_pool ? 0 : 2 * range_count);
+    std::set<std::tuple<packet::Protocol, Endpoint, Endpoint>> kept_mappings;
+    for (const auto& [protocol, inside, external] : settings.static_mappings)
+      kept_mappings.emplace(protocol, inside, external);
+    std::ranges::copy_if(
+        previous->settings.static_mappings, std::back_inserter(data.removed_mappings),
+        [&](const nat::StaticMapping& mapping) {
+          return !kept_mappings.contains({mapping.protocol, mapping.inside, mapping.external});
+        });
+  }
+  data.address_ranges.resize(range_count);
   // A batch never wraps, so only one of under half the ring fits at every offset.
-  return std::max(kMinBatchesPerLog * kMinStreamBytes * get_stream_count(config), policy_bytes * 9 / 4);
+  return nat::encode_policy(data).size() * 9 / 4;
+}
+
+std::size_t get_required_log_bytes(const Config& config) {
+  return std::max(kMinBatchesPerLog * kMinStreamBytes * get_stream_count(config),
+                  get_policy_log_bytes(config.nat, nullptr));
 }
 
 }  // namespace ftnat::config

@@ -61,7 +61,8 @@ void add_state_metrics(MetricList& list, const NodeStatus& status) {
   list.add_value("table_entries", status.table_entries, "Connections in the table, closed ones included.");
   list.add_value("table_capacity", status.table_capacity, "The value of nat.max_connections.");
   if (const auto& pool = status.pool) {
-    list.add_value("pool_used_blocks", pool->used_blocks, "Port blocks that are held or in quarantine.");
+    list.add_value("pool_used_blocks", pool->used_blocks + pool->unavailable_blocks,
+                   "Port blocks that are held, in quarantine or around a static mapping.");
     list.add_value("pool_spare_blocks", pool->spare_blocks,
                    "Port blocks that are reserved and have had no mapping.");
     list.add_value("pool_blocks", pool->total_blocks, "Port blocks in the pool.");

@@ -34,6 +34,8 @@ struct PoolStatus {
   std::uint64_t draining_addresses = 0;
   std::uint64_t draining_blocks = 0;
   double recovery_quarantine_s = 0;  // The time that remains.
+  // Not used, yet not available: around a static mapping, or spare during a recovery quarantine.
+  std::uint64_t unavailable_blocks = 0;
 };
 
 struct AuditStatus {

@@ -41,6 +41,9 @@ class Node final : public admin::NodeControl {
   void read_state(
       const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const override;
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const override;
+  [[nodiscard]] BatchIndex get_last_policy_batch() const override {
+    return components_.recorder.get_last_policy_batch();
+  }
   void switch_over(std::optional<NodeIndex> target) override;
   group::MemberStatus recover(std::optional<NodeIndex> source) override;
   [[nodiscard]] primary::OperatorTask& get_operator_task() override { return components_.operator_task; }

@@ -125,6 +125,13 @@ TEST(Config, RefusesWhatNoNodeCouldStartWith) {
   EXPECT_THAT(get_error(kXdpText + large_rule + "]", {"replication.log_buffer_mb=1"}),
               HasSubstr("log_buffer_mb: expected 0, or at least"));
 
+  // The policy has each prefix twice: as a setting, and as a range of the pool.
+  std::string large_pool = "nat.inside_prefixes = '100.64.0.0/24'\nnat.external_prefixes = [";
+  for (int index = 0; index < 60'000; ++index)
+    large_pool += fmt::format("'10.{}.{}.1',", index / 256, index % 256);
+  EXPECT_THAT(get_error(large_pool + "]", {"replication.log_buffer_mb=1"}),
+              HasSubstr("log_buffer_mb: expected 0, or at least"));
+
   const std::string nodes = format_config(parse_config(kXdpText, "/f.toml"));
   const Cases node_cases = {
       {"node[1].inside_interface=eth2", "node[1]: its inside and outside interfaces are both eth2"},

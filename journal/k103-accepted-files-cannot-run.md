@@ -1,0 +1,15 @@
+# `reload` and `check-config` accepted files with which a node cannot run
+
+- **Found by** two independent testers (models), areas: operator's tools, and limits.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Another key was accepted, and the restarted node was refused | `key_file` counted as a key that a restart applies | Refused, unless the new file has the running key | `OperationsReloadCheck.AKeyThatNeedsAStopIsRefusedAndReported` |
+| An MTU above the interface's was accepted, and the node did not start again | Only a start read the interfaces | Every reachable node checks a raised MTU first | `tests/real_clients/test_reload.py` |
+| A replica could never store a policy larger than its running log | The check used the file's size, not the running one | Every reachable node checks its running log and its memory first. Removed mappings count too | `OperationsReloadCheck.ReloadRefusesAPolicyThatExceedsTheLogOfAPeer` |
+| A valid file's group never served | The required log size omitted the pool's ranges | They count | The large pool in `tests/config/bad_input_test.cpp` |
+
+Peers get the requirements, not the file, so that none parses a large one again.
+
+- **Cost.** That of [the check of the peers' files](k102-files-of-other-hosts.md), which is the same request.
+- **Remains.** A node that is cut off during the reload is not checked; the command says so. If its running log is too small, it catches up only after a restart.

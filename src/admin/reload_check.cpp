@@ -1,0 +1,134 @@
+#include "admin/reload_check.h"
+
+#include <xxhash.h>
+
+#include "base/errors.h"
+#include "base/files.h"
+#include "config/host_check.h"
+#include "config/log_size.h"
+#include "config/nat_config.h"
+
+namespace ftnat::admin {
+namespace {
+
+// A peer whose disk or bulk connections hang must not delay a reload for longer.
+constexpr MonotonicNs kPeerCheckTimeoutNs = 5 * kSecondNs;
+
+// Returns the changed keys that take effect at this node's next start. Throws InputError for a key that all
+// nodes must agree on.
+std::vector<std::string> find_restart_keys(const config::Config& running, config::Config next,
+                                           NodeIndex self) {
+  config::Config current = running;
+  current.nat = next.nat = {};
+  for (NodeIndex index = 0; index < std::min(current.nodes.size(), next.nodes.size()); ++index) {
+    if (index == self) continue;
+    const std::string name = std::exchange(next.nodes[index], current.nodes[index]).name;
+    next.nodes[index].name = name;
+  }
+  std::vector<std::string> keys = config::find_changed_keys(current, next);
+  for (const std::string& key : keys) {
+    if (key.starts_with("nat.") || key == "replication.enabled" || key == "node" || key.ends_with("].name")) {
+      config::TomlDocument(running.path)
+          .reject(key, "cannot change while the group runs; nothing was applied");
+    }
+  }
+  return keys;
+}
+
+std::optional<peer::SharedKey> try_load_key(const std::filesystem::path& path) try {
+  return peer::load_shared_key(path);
+} catch (const InputError&) {
+  return std::nullopt;
+}
+
+std::uint64_t compute_file_checksum(const std::string& text) { return XXH3_64bits(text.data(), text.size()); }
+
+}  // namespace
+
+ReloadCheck::ReloadCheck(NodeControl& node)
+    : node_(node), running_key_(try_load_key(node.get_config().replication.key_file)) {}
+
+std::vector<std::string> ReloadCheck::check_own_file(const config::Config& next) const {
+  const config::Config& running = node_.get_config();
+  std::vector<std::string> keys = find_restart_keys(running, next, node_.get_index());
+  if (next.replication.key_file == running.replication.key_file) return keys;
+  if (const peer::SharedKey key = peer::load_shared_key(next.replication.key_file);
+      running.replication.enabled && key != running_key_) {
+    config::TomlDocument(running.path)
+        .reject("replication.key_file",
+                "has another key, which cannot change while the group runs; nothing was applied");
+  }
+  return keys;
+}
+
+void ReloadCheck::check_group_keys(const config::Config& next) const {
+  find_restart_keys(node_.get_config(), next, node_.get_index());
+}
+
+nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, const std::string& text) const {
+  const auto policy = find_policy(node_);
+  return {{"command", "check_settings"},
+          {"file_checksum", compute_file_checksum(text)},
+          {"settings_digest", config::compute_settings_digest(next.nat)},
+          {"address_count", nat::AddressNumbering(next.nat.external_prefixes).get_count()},
+          {"log_bytes", config::get_policy_log_bytes(next.nat, policy ? &policy->get_data() : nullptr)},
+          {"mtus", {next.nat.inside_mtu, next.nat.outside_mtu}}};
+}
+
+void ReloadCheck::check_requirements(const nlohmann::json& request) const {
+  const config::Config& running = node_.get_config();
+  config::check_memory(running, request.at("address_count").get<std::size_t>());
+  if (const std::size_t log_bytes = request.at("log_bytes");
+      running.replication.log_buffer_mb != 0 && log_bytes > config::get_log_bytes(running)) {
+    throw InputError(
+        fmt::format("these settings need replication.log_buffer_mb = {} or more, and the node runs with {}; "
+                    "restart it with that value first",
+                    (log_bytes >> 20) + 1, running.replication.log_buffer_mb));
+  }
+  // An interface whose MTU has been lowered must not block the other changes.
+  const auto policy = find_policy(node_);
+  const nat::NatSettings& current = policy ? policy->get_settings() : running.nat;
+  for (const auto& [side, current_mtu] :
+       {std::pair(Side::kInside, current.inside_mtu), std::pair(Side::kOutside, current.outside_mtu)}) {
+    if (const std::uint32_t mtu = request.at("mtus").at(to_index(side)); mtu > current_mtu)
+      config::check_interface_mtu(running, node_.get_index(), side, mtu);
+  }
+}
+
+nlohmann::json ReloadCheck::answer_request(const nlohmann::json& request) const {
+  check_requirements(request);
+  const std::filesystem::path& path = node_.get_config().path;
+  nlohmann::json reply = {{"path", path.string()}, {"has_same_settings", true}};
+  if (std::filesystem::is_fifo(path)) return reply;  // A pipe can be read only once.
+  try {
+    const std::string text = read_input_file(path, config::kMaxFileBytes);
+    if (request.at("file_checksum") != compute_file_checksum(text))
+      reply["has_same_settings"] = request.at("settings_digest") ==
+                                   config::compute_settings_digest(config::parse_config(text, path).nat);
+  } catch (const InputError&) {
+    reply["has_same_settings"] = false;
+  }
+  return reply;
+}
+
+nlohmann::json ReloadCheck::check_peers(RequestForwarder& forwarder, const nlohmann::json& request) const {
+  const config::Config& running = node_.get_config();
+  const group::MemberStatus status = node_.get_member_status();
+  nlohmann::json replies = nlohmann::json::array();
+  for (NodeIndex peer = 0; running.replication.enabled && peer < kGroupSize; ++peer) {
+    if (peer == node_.get_index()) continue;
+    const std::string& name = running.nodes[peer].name;
+    try {
+      if (!status.peers[peer].is_reachable) throw std::runtime_error("it answers no heartbeat");
+      replies.push_back(forwarder.send_request(peer, request, {}, kPeerCheckTimeoutNs));
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("node {}: {}; nothing was applied", name, error.what()));
+    } catch (const std::runtime_error& error) {
+      replies.push_back({{"error", error.what()}});
+    }
+    replies.back()["node"] = name;
+  }
+  return replies;
+}
+
+}  // namespace ftnat::admin

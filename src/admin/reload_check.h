@@ -1,0 +1,36 @@
+// Whether a running node could run with a new file, and restart with it. A reload checks that on every node
+// that it reaches before it changes anything.
+#pragma once
+
+#include "admin/request_forwarder.h"
+#include "peer/shared_key.h"
+
+namespace ftnat::admin {
+
+// Any thread may call its functions. Each throws InputError if the node could not run.
+class ReloadCheck {
+ public:
+  explicit ReloadCheck(NodeControl& node);
+
+  // `next` is this node's own file. Returns the changed keys that take effect at its next start, and refuses
+  // those that all nodes must agree on.
+  [[nodiscard]] std::vector<std::string> check_own_file(const config::Config& next) const;
+  // The same for a file of another host, whose paths may differ.
+  void check_group_keys(const config::Config& next) const;
+
+  // The request "check_settings": what [nat] and [firewall] of `next`, which was parsed from `text`, need of
+  // each node.
+  [[nodiscard]] nlohmann::json describe_requirements(const config::Config& next,
+                                                     const std::string& text) const;
+  void check_requirements(const nlohmann::json& request) const;
+  // Checks the requirements. The reply says whether this node's own file has those settings.
+  [[nodiscard]] nlohmann::json answer_request(const nlohmann::json& request) const;
+  // Sends `request` to both peers. Returns their replies, with "error" for a peer that gave none.
+  nlohmann::json check_peers(RequestForwarder& forwarder, const nlohmann::json& request) const;
+
+ private:
+  NodeControl& node_;
+  const std::optional<peer::SharedKey> running_key_;  // Empty if the node runs without one.
+};
+
+}  // namespace ftnat::admin

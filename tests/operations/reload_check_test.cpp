@@ -1,0 +1,149 @@
+// What a reload checks on the other nodes, each of which has a file of its own, and what the status shows.
+#include "admin/admin_server.h"
+#include "base/errors.h"
+#include "base/files.h"
+#include "metrics/metrics.h"
+#include "peer/shared_key.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+class OperationsReloadCheck : public RunningGroup {
+ protected:
+  // Restarts node 2 from a copy of the present file.
+  void give_last_node_own_file() {
+    std::filesystem::copy_file(config_.path, own_path_);
+    nodes_[2]->send_signal(SIGTERM);
+    nodes_[2]->wait_for_exit(60'000);
+    nodes_[2] =
+        std::make_unique<ChildProcess>(std::vector<std::string>{FTNAT_PROGRAM, "run", "--config", own_path_,
+                                                                "--node", config_.nodes[2].name},
+                                       directory_.get_path() / "nodes.log");
+    wait_until_protected();
+  }
+
+  [[nodiscard]] CommandResult reload_first_node() const {
+    write_config();
+    return run_command({"reload", "--node", config_.nodes[0].name});
+  }
+
+  void add_static_mappings(std::uint32_t count) {
+    const Ipv4Address external = config_.nat.external_prefixes[0].address;
+    for (std::uint32_t index = 0; index < count; ++index) {
+      const auto port = static_cast<std::uint16_t>(1024 + index);
+      config_.nat.static_mappings.push_back({packet::Protocol::kTcp, {{0x64400001}, port}, {external, port}});
+    }
+  }
+
+  [[nodiscard]] bool wait_for_mismatch(NodeIndex node, const testing::Matcher<std::string>& matcher) const {
+    return wait_until(
+        [&] {
+          return matcher.Matches(admin::get_node_status(config_.nodes[node].admin_socket).config_mismatch);
+        },
+        30);
+  }
+
+  std::filesystem::path own_path_ = directory_.get_path() / "other-host.toml";
+};
+
+TEST_F(OperationsReloadCheck, ReloadFailsUntilTheFileOfEveryHostIsInForce) {
+  start_group();
+  give_last_node_own_file();
+  config_.nat.timeouts.udp_ms = 123'000;
+  const CommandResult result = reload_first_node();
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, testing::HasSubstr("other-host.toml on node " + config_.nodes[2].name));
+  replace_file(own_path_, "# A comment\n" + config::format_config(config_));
+  EXPECT_EQ(reload_first_node().exit_code, 0);
+}
+
+TEST_F(OperationsReloadCheck, ReloadRefusesAPolicyThatExceedsTheLogOfAPeer) {
+  config_.replication.log_buffer_mb = 64;
+  start_group();
+  config_.replication.log_buffer_mb = 1;
+  write_config();
+  give_last_node_own_file();
+  config_.replication.log_buffer_mb = 64;
+  add_static_mappings(45'000);
+  const CommandResult result = reload_first_node();
+  EXPECT_EQ(result.exit_code, 2);
+  EXPECT_THAT(result.output, testing::HasSubstr("node " + config_.nodes[2].name + ": these settings need"));
+}
+
+TEST_F(OperationsReloadCheck, AKeyThatNeedsAStopIsRefusedAndReported) {
+  start_group();
+  const std::filesystem::path copied_key = directory_.get_path() / "copied.key";
+  std::filesystem::copy_file(config_.replication.key_file, copied_key);
+  config_.replication.key_file = directory_.get_path() / "new.key";
+  peer::create_shared_key_file(config_.replication.key_file);
+  EXPECT_EQ(reload_first_node().exit_code, 2);
+  EXPECT_TRUE(wait_for_mismatch(0, testing::HasSubstr("replication.key_file")));
+  config_.replication.key_file = copied_key;
+  EXPECT_EQ(reload_first_node().exit_code, 0);
+  ++config_.layout.max_connections;
+  write_config();
+  EXPECT_TRUE(wait_for_mismatch(0, testing::HasSubstr("nat.max_connections")));
+}
+
+TEST_F(OperationsReloadCheck, AColdStandbyReportsNoMismatchAfterAReload) {
+  config_.replication.standby = config::Standby::kCold;
+  config_.replication.cold_snapshot_interval_ms = 600'000;
+  start_group();
+  config_.nat.timeouts.udp_ms = 123'000;
+  write_config();
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    ASSERT_TRUE(wait_for_mismatch(node, testing::HasSubstr("not in force")));
+  ASSERT_EQ(run_command({"reload", "--node", config_.nodes[wait_until_protected()].name}).exit_code, 0);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) ASSERT_TRUE(wait_for_mismatch(node, ""));
+}
+
+TEST_F(OperationsReloadCheck, ThePoolMetricCountsBlocksThatNoSubscriberCanTake) {
+  add_static_mappings(100);
+  config_.replication.wait_for_disk = true;
+  start_group();
+  metrics::NodeStatus status;
+  const auto read_pool = [&] {
+    status = admin::get_node_status(config_.nodes[wait_until_protected()].admin_socket);
+    return status.pool && status.pool->spare_blocks > 0;
+  };
+  ASSERT_TRUE(wait_until(read_pool, 30));
+  EXPECT_EQ(status.pool.value().unavailable_blocks, 2U);
+  ASSERT_TRUE(
+      wait_until([&] { return !send_datagrams(make_requests(10, 1), Side::kInside, 200).empty(); }, 30));
+  for (const auto& node : nodes_) node->send_signal(SIGKILL);
+  for (auto& node : nodes_) node.reset();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  const auto is_running = [](const config::NodeConfig& node) {
+    return admin::try_get_node_status(node.admin_socket).has_value();
+  };
+  ASSERT_TRUE(wait_until(
+      [&] {
+        return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
+      },
+      60));
+  ASSERT_TRUE(wait_until(read_pool, 30));
+  const metrics::PoolStatus& pool = status.pool.value();
+  EXPECT_THAT(metrics::format_metrics(status),
+              testing::HasSubstr("\nftnat_pool_used_blocks " +
+                                 std::to_string(pool.used_blocks + pool.spare_blocks + 2) + "\n"));
+}
+
+TEST_F(OperationsReloadCheck, StatusAsksAgainIfNoAnswerIsAPrimarys) {
+  write_config();
+  std::atomic<int> request_count = 0;
+  const admin::AdminServer server(config_.nodes[0].admin_socket,
+                                  [&](const auto& /*request*/, const auto& /*write_line*/) {
+                                    metrics::NodeStatus status;
+                                    status.node = config_.nodes[0].name;
+                                    const bool is_primary = ++request_count > 10;
+                                    status.role = is_primary ? group::Role::kPrimary : group::Role::kReplica;
+                                    status.primary = {.name = config_.nodes[is_primary ? 0 : 1].name};
+                                    if (is_primary) status.pool = {.draining_addresses = 1};
+                                    return nlohmann::json(status);
+                                  });
+  EXPECT_THAT(run_command({"status"}).output, testing::HasSubstr("\nDraining"));
+}
+
+}  // namespace
+}  // namespace ftnat
