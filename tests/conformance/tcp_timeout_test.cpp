@@ -11,6 +11,20 @@ TEST_P(Tcp, EstablishedAndHalfClosedLast7440Seconds) {
                        {kServerSide, packet::kTcpAck, 501, 102, "unsolicited", 7440 * 1.125}});
 }
 
+TEST_P(Tcp, SimultaneousOpenIsEstablishedInEveryOrder) {
+  run_each_way([&](Side client, Side server) {
+    Exchange handshake = {{client, packet::kTcpSyn, 100, 0},
+                          {server, packet::kTcpSyn, 500, 0},
+                          {client, kTcpSynAck, 100, 501},
+                          {server, kTcpSynAck, 500, 101},
+                          {client, packet::kTcpAck, 101, 501, "pass", 7440}};
+    run_exchange(handshake);
+    restart();
+    std::swap(handshake[2], handshake[3]);
+    run_exchange(handshake);
+  });
+}
+
 TEST_P(Tcp, OpeningLasts240Seconds) {
   run_exchange({{kClientSide, packet::kTcpSyn, 100, 0}, {kServerSide, kTcpSynAck, 500, 101, "pass", 240}});
   restart();
