@@ -11,6 +11,6 @@ that the ledger has granted, since an agent with the same file and an older ledg
 are equal: otherwise files A, B, A would leave B acceptable. `apply` chooses a version above the wall time, etcd's and every reported shard's, so it works after etcd
 is restored or emptied, also with a slow clock. An operator's own `ftnat reload` has no version, and keeps the stored one.
 
-**Tests.** `test_a_new_primary_refuses_the_file_before_the_one_in_force` in `tests/system/test_fleet_reports.py`.
+**Tests.** `OperatorTaskTest.ReplicatesTheSettingsVersionAndRefusesAnOlderOne`, and `test_a_new_primary_refuses_the_file_before_the_one_in_force` in `tests/system/test_fleet_reports.py`.
 
 **Cost.** Each `apply` now causes a policy batch in every shard, and so takes at least 500 ms. A policy with a version is 12 bytes longer.

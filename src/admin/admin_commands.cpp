@@ -69,6 +69,8 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "addresses") return list_addresses();
   if (command == "synced_policy") return show_synced_policy();
   if (command == "recover") return recover_group(request);
+  if (command == "begin_leaving" || command == "abandon_incarnation" || command == "cancel_leaving")
+    return run_move_step(request);
   if (command == "switchover") return switch_over(request);
   throw InputError("unknown command: " + command);
 }

@@ -44,6 +44,8 @@ class AdminCommands {
   nlohmann::json reload_settings(const nlohmann::json& request);
   // Applies only the peer addresses of the file, whatever else it holds.
   nlohmann::json reload_peers(const nlohmann::json& request);
+  // Calls the function of group::Member that the request's command names.
+  nlohmann::json run_move_step(const nlohmann::json& request);
   void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
   // The external addresses of the primary's policy, once that is committed. Elsewhere the epoch is 0.
   nlohmann::json list_addresses();

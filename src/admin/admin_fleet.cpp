@@ -28,6 +28,20 @@ nlohmann::json AdminCommands::reload_peers(const nlohmann::json& request) {
   return nlohmann::json::object();
 }
 
+nlohmann::json AdminCommands::run_move_step(const nlohmann::json& request) {
+  const std::string command = request.at("command");
+  const group::AbandonedIncarnation successor{request.value("nonce", std::uint64_t{0}),
+                                              request.value("predecessor_nonce", std::uint64_t{0})};
+  std::optional<group::AbandonedIncarnation> abandoned;
+  node_.run_on_link_task([&](group::Member& member) {
+    if (command == "begin_leaving") member.begin_leaving();
+    if (command == "abandon_incarnation") abandoned = member.abandon_incarnation();
+    if (command == "cancel_leaving") member.cancel_leaving(successor);
+  });
+  if (!abandoned) return nlohmann::json::object();
+  return {{"nonce", abandoned->nonce}, {"predecessor_nonce", abandoned->predecessor_nonce}};
+}
+
 nlohmann::json AdminCommands::list_addresses() {
   // A reload whose client has timed out may still add addresses.
   const std::scoped_lock reload_lock(reload_mutex_);

@@ -5,7 +5,7 @@
 #include "audit/event_exporter.h"
 #include "config/config.h"
 #include "datapath/worker_pool.h"
-#include "group/member_status.h"
+#include "group/member.h"
 #include "primary/operator_task.h"
 #include "transfer/bulk_server.h"
 
@@ -44,6 +44,8 @@ class NodeControl {
   [[nodiscard]] virtual WallTimeMs get_last_wall_time_ms() const = 0;
   // The last batch that this node would load from its disk, or 0.
   [[nodiscard]] virtual BatchIndex get_synced_batch() = 0;
+  // Returns once the link task has called `function`.
+  virtual void run_on_link_task(const std::function<void(group::Member&)>& function) = 0;
   // Only for get_refusal(), set_peer_address() and open_bulk_channel().
   [[nodiscard]] virtual group::PeerNetwork& get_network() const = 0;
   // `handler` gets the bulk channels that start with kAdminChannelTag. If it is empty, they are closed.

@@ -16,6 +16,7 @@
 
 #include <memory>
 
+#include "group/abandoned_incarnation.h"
 #include "group/member_options.h"
 #include "group/member_status.h"
 #include "group/peer_network.h"
@@ -43,6 +44,14 @@ class Member {
   // On any node: resumes a group that has lost its quorum from the newest state among the reachable nodes,
   // or from that of `source`.
   std::optional<std::string> request_recover(std::optional<NodeIndex> source = std::nullopt);
+
+  // A planned move of this node to another machine. See group/membership.h.
+  // On the old process: it withdraws from the traffic, and keeps running when the peers accept its successor.
+  void begin_leaving();
+  // On the new process: stops it for good. Does nothing, and returns nothing, if it may have voted.
+  std::optional<AbandonedIncarnation> abandon_incarnation();
+  // On the old process. Any later incarnation but `successor` supersedes it.
+  void cancel_leaving(const AbandonedIncarnation& successor);
 
   // Leaves the group. The node withdraws and serves what still arrives. A primary then ships its last
   // batches, so that a replica takes over at once. The caller repeats step() until has_stopped().

@@ -56,6 +56,7 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
   } else if (admission_state_ != AdmissionState::kQueryingPeers) {
     const bool is_refused = displaces(incarnations_[peer], sender);
     const Incarnation& reported = heartbeat.state.incarnations[context_.self];
+    if (is_leaving_ && displaces(reported, get_incarnation())) return;  // As if the heartbeat were lost.
     // A refused sender cannot end an admitted incarnation. It can make this node choose a higher number
     // before admission; otherwise the two could refuse each other for ever.
     if (displaces(reported, get_incarnation()) &&
@@ -101,15 +102,19 @@ void Membership::merge_incarnations(const Incarnations& incarnations) {
 void Membership::handle_conflict(const Incarnation& reported) {
   if (admission_state_ == AdmissionState::kAwaitingAcceptance) {
     incarnations_[context_.self].number = reported.number + 1;
+    predecessor_nonce_ = 0;
     forget_clean_disk();
   } else if (reported.nonce == kRetiredNonce) {
     is_retired_ = true;
+  } else if (abandoned_successor_ == AbandonedIncarnation{reported.nonce, get_incarnation().nonce}) {
+    incarnations_[context_.self].number = reported.number + 1;
   } else {
     is_superseded_ = true;
   }
 }
 
 void Membership::advance_admission(bool is_recovering) {
+  may_have_voted_ |= is_recovering || admission_state_ == AdmissionState::kVoter;
   // If every node of an epoch has lost its state, only the egress fence still records that epoch. Adopting it
   // tells a candidate that cannot read the fence.
   if (is_recovering) adopt_epoch(context_.host.get_fence_epoch());
@@ -148,6 +153,7 @@ void Membership::choose_incarnation_number(bool is_recovering) {
   } else {
     forget_clean_disk();
   }
+  predecessor_nonce_ = find_predecessor_nonce();
   incarnations_[context_.self].number = number + 1;
   admission_state_ = AdmissionState::kAwaitingAcceptance;
 }

@@ -17,8 +17,13 @@
 // Two stale disks may confirm each other. So a node with a clean disk also stays in kQueryingPeers while a
 // reachable node or the fence shows committed history that no trusted state covers. Every committed batch was
 // on two nodes, so two current states cover all of it.
+//
+// In a planned move, the old incarnation keeps running until its successor is a voter. If the successor is
+// abandoned before that, the old one still has every vote and acknowledgement of this node. It then takes the
+// next number, and stays a voter.
 #pragma once
 
+#include "group/abandoned_incarnation.h"
 #include "group/context.h"
 #include "group/messages.h"
 
@@ -113,6 +118,12 @@ class Membership {
   [[nodiscard]] bool is_retired() const { return is_retired_; }
   void restart_incarnation();
 
+  // See the functions of Member with these names.
+  std::optional<AbandonedIncarnation> abandon_incarnation();
+  void begin_leaving() { is_leaving_ = true; }
+  void cancel_leaving(const AbandonedIncarnation& successor);
+  [[nodiscard]] bool is_leaving() const { return is_leaving_; }
+
  private:
   // An unbroken run of refused heartbeats that say that a recovery has retired this node.
   struct Retirement {
@@ -135,6 +146,7 @@ class Membership {
   [[nodiscard]] bool is_clean_disk_current() const;
   void forget_clean_disk();
   void complete_admission();
+  [[nodiscard]] std::uint64_t find_predecessor_nonce() const;
 
   GroupContext& context_;
   std::array<Heartbeat, kGroupSize> heartbeats_;
@@ -153,6 +165,10 @@ class Membership {
   bool has_seen_log_ = false;
   bool is_superseded_ = false;
   bool is_retired_ = false;
+  std::uint64_t predecessor_nonce_ = 0;
+  bool may_have_voted_ = false;  // This process has been a voter, or has seen a recovery.
+  bool is_leaving_ = false;
+  AbandonedIncarnation abandoned_successor_;
 };
 
 }  // namespace ftnat::group

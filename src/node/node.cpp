@@ -150,6 +150,10 @@ BatchIndex Node::get_synced_batch() {
                      [this](group::Member& /*member*/) { return components_.host.get_synced_batch(); });
 }
 
+void Node::run_on_link_task(const std::function<void(group::Member&)>& function) {
+  call_member(*components_.link_task, function);
+}
+
 admin::NodeStatistics Node::get_statistics() const {
   admin::NodeStatistics statistics{
       .packets = components_.workers.get_statistics(),

@@ -36,6 +36,7 @@ class Node final : public admin::NodeControl {
     return components_.recorder.get_last_wall_time_ms();
   }
   [[nodiscard]] BatchIndex get_synced_batch() override;
+  void run_on_link_task(const std::function<void(group::Member&)>& function) override;
   [[nodiscard]] group::PeerNetwork& get_network() const override { return *network_; }
   void set_admin_channel_handler(transfer::BulkServer::Handler handler) override;
   void read_state(

@@ -253,6 +253,24 @@ TEST(OperatorTaskTest, ADeposedPrimaryReportsWhetherItsSuccessorKeptTheChange) {
   }
 }
 
+TEST(OperatorTaskTest, ReplicatesTheSettingsVersionAndRefusesAnOlderOne) {
+  Primary node;
+  const nat::NatSettings settings{.external_prefixes = {{{0xC6120002}, 32}}};
+  ASSERT_EQ(node.run_request(node.operator_task.change_settings(settings, {{7, 2}})), "");
+  node.run_steps(1100);
+  ASSERT_EQ(node.rows.get_policy().get_address_state(0), nat::AddressState::kRetired);
+  LogNode replica;
+  replica.follow_log(node);
+  EXPECT_EQ(replica.rows.get_policy().get_data().version, (nat::SettingsVersion{7, 2}));
+  const nat::NatSettings other_settings = LogNode::get_initial_settings();
+  for (const nat::SettingsVersion version : {nat::SettingsVersion{6, 3}, nat::SettingsVersion{7, 1}}) {
+    EXPECT_EQ(node.run_request(node.operator_task.change_settings(other_settings, version)),
+              "the shard enforces a newer fleet file; nothing was applied");
+    EXPECT_EQ(node.get_settings(), settings);
+  }
+  EXPECT_EQ(node.run_request(node.operator_task.change_settings(other_settings, {{8, 0}})), "");
+}
+
 TEST(OperatorTaskTest, RetiresADrainedAddress) {
   Primary node;
   ASSERT_EQ(node.run_request(node.operator_task.change_settings({.external_prefixes = {{{0xC6120002}, 32}}})),
