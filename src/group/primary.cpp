@@ -45,10 +45,11 @@ void Primary::advance_term(bool is_recovering) {
   sender_.check_replicas();
   const bool is_degraded = is_writable_ && context_.health <= Health::kDegraded;
   degraded_since_ns_ = is_degraded ? std::min(degraded_since_ns_, context_.now_ns) : kNeverNs;
+  // First: a stopping node drains in any step that ends without a successor.
+  if (successor_ && phase_ < Phase::kStopping) advance_switchover(*successor_);
   for (const NodeIndex peer : sort_peers_by_health()) {
     if (phase_ == Phase::kServing && is_writable_ && should_hand_over(peer)) start_switchover(peer);
   }
-  if (successor_ && phase_ < Phase::kStopping) advance_switchover(*successor_);
   if (phase_ == Phase::kServing && is_stop_requested_) begin_stop();
   update_writable();
   if (phase_ >= Phase::kStopping) advance_stop();
@@ -115,7 +116,8 @@ std::array<NodeIndex, 2> Primary::sort_peers_by_health() const {
   const auto [first, second] = context_.peers;
   const auto get_rank = [this](NodeIndex peer) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    return std::pair(!heartbeat.has_flag(Heartbeat::kHasImpairedPath), heartbeat.state.health);
+    return std::tuple(-preparation_timeout_counts_[peer], !heartbeat.has_flag(Heartbeat::kHasImpairedPath),
+                      heartbeat.state.health);
   };
   const bool is_sorted = get_rank(first) >= get_rank(second);
   return is_sorted ? context_.peers : std::array{second, first};
@@ -162,7 +164,9 @@ std::optional<std::string> Primary::start_switchover(std::optional<NodeIndex> ta
 }
 
 void Primary::advance_switchover(NodeIndex target) {
-  if (!can_take_over(target) || context_.check_deadline(phase_deadline_ns_)) {
+  const bool has_timed_out = context_.check_deadline(phase_deadline_ns_);
+  if (!can_take_over(target) || has_timed_out) {
+    preparation_timeout_counts_[target] += has_timed_out ? 1 : 0;
     successor_.reset();
     phase_ = Phase::kServing;
   } else if (membership_.get_heartbeat(target).state.switchover_id == switchover_id_) {

@@ -72,6 +72,7 @@ class Primary {
   bool is_deposed_ = false;
   std::optional<NodeIndex> successor_;
   std::uint64_t switchover_id_ = 0;
+  std::array<int, kGroupSize> preparation_timeout_counts_{};  // By target.
 
   std::uint64_t replay_progress_ = 0;
   MonotonicNs replay_progress_ns_ = context_.running_ns;  // When replay_progress_ last changed.

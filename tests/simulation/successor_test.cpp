@@ -1,0 +1,22 @@
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+using SuccessorTest = MemberTest;
+
+TEST_F(SuccessorTest, AStoppingPrimaryServesUntilItHasPassedOverAStalledColdReplica) {
+  start_group({.min_replay_ns = kMillisecondNs, .max_replay_ns = 2 * kMillisecondNs, .log_bytes = 4 << 20});
+  wait_for_protection(world_);
+  get_process(1).stall_tasks("replay", 60 * kSecondNs);
+  get_process(0).stop_cleanly();
+  for (int interval = 0; interval < 50; ++interval) {
+    const std::uint64_t emitted_count = world_.packet_checker.get_emitted_count();
+    world_.scheduler.run_for(100 * kMillisecondNs);
+    ASSERT_GT(world_.packet_checker.get_emitted_count(), emitted_count) << interval;
+  }
+  EXPECT_TRUE(get_status(2).is_serving);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
