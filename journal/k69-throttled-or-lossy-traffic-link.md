@@ -19,6 +19,7 @@ The ports measured only the gap between answers, not their age or the share that
 - Time is counted in probes, so the prober's own pause ages nothing.
 - Consecutive losses are one event, and late answers must arrive in five separate intervals. A paused far end answers all at once.
 - Each answer has the drop counter of the far end's socket. If that or the local one changes, the pending probes do not count.
+  The far end also adds its pauses. Without that, repeated pauses of a gateway counted as interruptions, and kept the group unprotected for over 30 s.
 
 The first limit for the age was 250 ms alone. Six of 20 throttled cases then missed the second, with up to 2,044 ms, partly because that run's load was unpaced and its queues grew slowly.
 With 100 ms above the path's minimum and a paced load, 19 took 302 to 428 ms. The tunnel's throttled transmit direction with cold standbys took 844 ms, probably because the old
@@ -31,5 +32,5 @@ now pass the throttled tunnel, 29,787 of 30,003 the lossy one, and no packet is 
 
 ## Cost and limits
 
-An idle throttled link passes every probe. So its node is tried again, and the group counts as protected, after 2.3 s and then at intervals that grow to a minute; each try
+An idle throttled link passes every probe. So its node is tried again, and the group counts as protected, after 2.3 s and then at intervals that grow to 17 s; each try
 disturbs that node's flows for about 300 ms. Loss below about 3% is not reliably detected. A tunnel with a round trip of over 250 ms is now degraded.

@@ -24,6 +24,8 @@ port::GatewayOptions make_gateway_options(const config::Config& config, const pe
     options.gateways.push_back({host, port});
   }
   for (const config::NodeConfig& node : config.nodes) options.nodes.push_back({node.host, node.port});
+  if (config.gateway.port == config::PortKind::kXdp)
+    options.outside_subnet = config.datapath.xdp.segments[to_index(Side::kOutside)].subnet;
   if (!config.replication.enabled) options.nodes.resize(1);
   return {options,
           config.gateway.thread_count,

@@ -6,11 +6,13 @@
 namespace ftnat::gateway {
 
 bool log_counters_until_stopped(const port::Gateway& gateway, const std::function<bool()>& needs_restart) {
-  constexpr std::uint32_t kPollIntervalMs = 100;
+  constexpr std::uint32_t kPollIntervalMs = 20;
   constexpr std::uint32_t kCounterIntervalMs = 60'000;
   for (std::uint64_t elapsed_ms = kPollIntervalMs;; elapsed_ms += kPollIntervalMs) {
     const bool is_stopped = wait_for_stop_signal(kPollIntervalMs);
     gateway.get_network().refresh_port({});
+    if (const std::optional<AddressSet> pool = gateway.collect_on_link_pool())
+      gateway.get_network().set_pool(*pool);
     const bool is_last = is_stopped || needs_restart();
     if (!is_last && elapsed_ms % kCounterIntervalMs != 0) continue;
     std::string text;

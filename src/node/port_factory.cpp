@@ -32,9 +32,12 @@ port::TrafficPort create_gateway_port(const config::Config& config, const port::
   }
   if (config.gateway.port != config::PortKind::kXdp)
     return port::create_ring_port(datapath.ring_file, datapath.worker_count, options.gateway_index);
-  datapath.xdp.requires_switch_filter = false;  // The gateway is the fence.
-  datapath.steering = SteeringMode::kPrimary;   // One gateway has all the traffic, and spreads it itself.
-  return open_xdp_port(datapath, config.layout, config.nat, options.gateway_index, options.tunnel.key);
+  // The gateway is the nodes' fence. A switch filter adds one for the gateway itself.
+  datapath.xdp.is_switch_filter_optional = std::exchange(datapath.xdp.requires_switch_filter, false);
+  datapath.steering = SteeringMode::kPrimary;  // One gateway has all the traffic, and spreads it itself.
+  nat::NatSettings nat = config.nat;
+  nat.external_prefixes.clear();  // The nodes send the pool that is in force.
+  return open_xdp_port(datapath, config.layout, nat, options.gateway_index, options.tunnel.key);
 }
 
 }  // namespace ftnat::node

@@ -50,11 +50,14 @@ class XdpPort final : public port::QueueSet {
 
   port::PortQueue& get_queue(std::size_t worker_index) override { return *queues_.at(worker_index); }
   port::Steering& get_steering() { return *attachment_; }
+  void set_pool(const AddressSet& pool) {
+    if (std::exchange(pool_, pool) != pool) attachment_->set_pool(pool);
+  }
   void set_mtus(port::SideMtus mtus) { attachment_->set_mtus(mtus); }
 
   // Held frames are in the sockets' buffers, so only a new process can bind other queues.
   void refresh_port(const AddressSet& pool) {
-    if (!pool.is_empty() && std::exchange(pool_, pool) != pool) attachment_->set_pool(pool);
+    if (!pool.is_empty()) set_pool(pool);
     if (get_monotonic_ns() < next_check_ns_) return;
     next_check_ns_ = get_monotonic_ns() + kInterfaceCheckIntervalNs;
     for (const port::Interface& interface : devices_.get_interfaces()) {
@@ -95,6 +98,7 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
   return {.queues = xdp_port,
           .steering = {xdp_port, &xdp_port->get_steering()},
           .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port),
+          .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
           .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port)};
 }
 

@@ -25,7 +25,7 @@ constexpr int kMinInterruptionCount = 3;
 constexpr std::uint64_t kMinLateIntervalCount = 5;
 
 constexpr MonotonicNs kMinHoldDownNs = kSecondNs;
-constexpr MonotonicNs kMaxHoldDownNs = 64 * kSecondNs;
+constexpr MonotonicNs kMaxHoldDownNs = 16 * kSecondNs;
 constexpr MonotonicNs kHoldDownResetNs = 10 * kSecondNs;
 
 }  // namespace
@@ -36,14 +36,14 @@ std::optional<std::uint64_t> PathMonitor::start_probe(MonotonicNs now_ns) {
   return ++sent_sequence_;
 }
 
-void PathMonitor::handle_answer(std::uint64_t sequence, std::uint32_t socket_drop_count) {
+void PathMonitor::handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count) {
   if (sequence > sent_sequence_) return;
   if (sequence <= answered_sequence_) {
     if (const std::uint64_t distance = answered_sequence_ - sequence; distance < kReorderDistance)
       answer_mask_ |= std::uint64_t{1} << distance;
     return;
   }
-  if (std::exchange(socket_drop_count_, socket_drop_count) != socket_drop_count)
+  if (std::exchange(host_fault_count_, host_fault_count) != host_fault_count)
     discarded_sequence_ = sent_sequence_;
   if (sequence > discarded_sequence_) judge_delay(sequence);
   if (sequence - answered_sequence_ > kLossWindow)

@@ -6,7 +6,7 @@
 // that.
 //
 //   if (const auto sequence = monitor.start_probe(now_ns)) send(*sequence,
-//   PathMonitor::is_full_size(*sequence)); monitor.handle_answer(sequence, socket_drop_count);  // As they
+//   PathMonitor::is_full_size(*sequence)); monitor.handle_answer(sequence, host_fault_count);  // As they
 //   arrive. const Impairment impairment = monitor.get_impairment();
 //
 // Time is counted in probes, so a pause of the owner does not age them. Consecutive losses are one loss
@@ -49,11 +49,11 @@ class PathMonitor {
 
   // The sequence number of the probe to send, if one is due.
   std::optional<std::uint64_t> start_probe(MonotonicNs now_ns);
-  // socket_drop_count is the sum of the drop counters of the two ends' sockets. If it has changed, a thread
-  // has not kept up with its socket, which is no fault of the path.
-  void handle_answer(std::uint64_t sequence, std::uint32_t socket_drop_count);
+  // host_fault_count is the sum of both sockets' drop counters and the far end's PauseCounter. If it has
+  // changed, a thread has not kept up, which is no fault of the path.
+  void handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count);
   // The probes up to the next answer do not count. For a far end that has restarted.
-  void discard_pending_probes() { socket_drop_count_.reset(); }
+  void discard_pending_probes() { host_fault_count_.reset(); }
 
   [[nodiscard]] Impairment get_impairment() const {
     return sent_sequence_ < impairment_end_sequence_ ? impairment_ : Impairment::kNone;
@@ -89,7 +89,7 @@ class PathMonitor {
   std::uint64_t answered_sequence_;       // The highest.
   std::uint64_t answer_mask_ = 0;         // Bit i: answered_sequence_ - i is answered.
   std::uint64_t discarded_sequence_ = 0;  // The probes up to this one do not count.
-  std::optional<std::uint32_t> socket_drop_count_;
+  std::optional<std::uint32_t> host_fault_count_;
   // These three count consecutive probes.
   std::uint64_t lost_count_ = 0;
   std::uint64_t lost_full_size_count_ = 0;
@@ -103,6 +103,22 @@ class PathMonitor {
   EventHistory interruptions_;
   Impairment impairment_ = Impairment::kNone;
   std::uint64_t impairment_end_sequence_ = 0;
+};
+
+// Counts the pauses of the thread that answers probes.
+class PauseCounter {
+ public:
+  // Call it at least every 10 ms, and before each answer. Returns the count.
+  std::uint32_t count_pauses(MonotonicNs now_ns) {
+    constexpr MonotonicNs kMinPauseNs = 50 * kMillisecondNs;
+    count_ += now_ns - last_call_ns_ > kMinPauseNs;
+    last_call_ns_ = std::max(last_call_ns_, now_ns);
+    return count_;
+  }
+
+ private:
+  MonotonicNs last_call_ns_ = 0;
+  std::uint32_t count_ = 0;
 };
 
 // Prolongs an impairment, since a throttled link passes every probe once its traffic has moved. The hold-down

@@ -40,6 +40,8 @@ struct TrafficPort {
   // in use, or none if it does not know them. Throws std::runtime_error if the process must restart, because
   // an interface has changed.
   std::function<void(const AddressSet& pool)> refresh_port = [](const AddressSet&) {};
+  // A gateway's owner calls it on that thread instead of passing a pool there. This pool may be empty.
+  std::function<void(const AddressSet& pool)> set_pool = [](const AddressSet&) {};
   // The same thread calls it with the policy's MTUs, which are the size of the port's largest probes.
   std::function<void(SideMtus mtus)> set_mtus = [](SideMtus) {};
 };

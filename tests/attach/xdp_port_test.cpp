@@ -20,6 +20,7 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "port/xdp/source_mac.h"
+#include "port/xdp/xdp_queue.h"
 #include "tests/port/heartbeats.h"
 
 namespace ftnat::attach {
@@ -390,18 +391,119 @@ TEST_F(XdpPortTest, FilterDropsFramesAndAnnouncementsWithAnExpiredToken) {
   const ControlFrame announcement =
       build_arp_frame({kBroadcastMac, source}, {true, {2, 0, 0, 0, 0, 1}, kOnLinkServer, {}, kOnLinkServer});
   const ControlSocket socket(read_interface("a-out"), FrameClass::kOther);
+  const auto transmit_with_old_token = [&](const Frame& frame) {
+    std::ignore = queue.take_fence_token(get_monotonic_ns());  // Passes the queue's own check.
+    EXPECT_EQ(queue.transmit({&frame, 1}, token), 1);
+  };
   poll_until([] { return false; }, 500);
-  queue.transmit(std::span(frames).first(1), token);
+  transmit_with_old_token(frames[0]);
   transmit_frames(queue, std::span(frames).subspan(1, 1));
   EXPECT_EQ(load_unaligned<iphdr>(server->receive_ip().value().payload.data()).id, 1);
   socket.send(announcement);
   EXPECT_FALSE(server->receive_arp(true, kOnLinkServer, kOnLinkServer, kSilenceMs));
 
   detach_switch_filter(kGroupId, kNodePorts);
-  queue.transmit(std::span(frames).last(1), token);
+  transmit_with_old_token(frames[2]);
   EXPECT_TRUE(server->receive_ip());
   socket.send(announcement);
   EXPECT_TRUE(server->receive_arp(true, kOnLinkServer, kOnLinkServer));
+}
+
+TEST_F(XdpPortTest, WithoutTheFilterTheQueueDropsFramesWhoseTokenExpires) {
+  settings.requires_switch_filter = false;
+  const auto port = open_primary("a", 3);
+  port::PortQueue& queue = port->get_queue();
+  const std::vector<Frame> frames = inject_frames(queue, "a", kRemoteServer, 3);
+  run_shell("ip link set a-out down");
+  const port::FenceToken token = queue.take_fence_token(get_monotonic_ns());
+  EXPECT_EQ(queue.transmit({&frames[0], 1}, token), 1);  // It stays in the transmit ring.
+  poll_until([] { return false; }, 500);
+  run_shell(
+      "ip link set a-out up; until bridge link show dev to-a-out | grep -q forwarding; do sleep 0.01; done");
+  ASSERT_TRUE(port->wait_for_working_path());
+  EXPECT_EQ(queue.transmit({&frames[1], 1}, token), 0);
+  queue.wait_for_frames(1);
+  transmit_frames(queue, {&frames[2], 1});
+  EXPECT_EQ(load_unaligned<iphdr>(server->receive_ip().value().payload.data()).id, 2);
+}
+
+TEST_F(XdpPortTest, AGatewayUsesTheFilterWhileItAnswers) {
+  settings.requires_switch_filter = false;
+  settings.is_switch_filter_optional = true;
+  const auto port = open_primary("a", 3);
+  port::PortQueue& queue = port->get_queue();
+  const auto does_stale_frame_pass = [&] {
+    const std::vector<Frame> frames = inject_frames(queue, "a", kRemoteServer, 2);
+    const port::FenceToken token = queue.take_fence_token(get_monotonic_ns() - 500 * kMillisecondNs);
+    transmit_frames(queue, {&frames[0], 1});
+    queue.transmit({&frames[1], 1}, token);
+    EXPECT_TRUE(server->receive_ip());
+    return server->receive_ip(kSilenceMs).has_value();
+  };
+  EXPECT_TRUE(poll_until(std::not_fn(does_stale_frame_pass)));
+  detach_switch_filter(kGroupId, kNodePorts);
+  EXPECT_TRUE(poll_until(does_stale_frame_pass));
+  EXPECT_EQ(port->get_fault(), "");
+}
+
+TEST_F(XdpPortTest, ANodeTakesNoTokenAfterItsClockHasStopped) {
+  const auto port = open_primary("a", 3);
+  port->pause();
+  detach_switch_filter(kGroupId, {"to-a-in"});
+  ControlSocket filter(read_interface("to-a-in"), FrameClass::kProbes);
+  const auto get_token = [&] {
+    return static_cast<std::uint32_t>(port->get_queue().take_fence_token(get_monotonic_ns()));
+  };
+  constexpr std::uint32_t kSuspensionTicks = 100'000;
+  const std::uint32_t old_token = get_token();
+  port->resume();
+  EXPECT_TRUE(poll_until([&] {
+    const std::optional<port::EthernetFrame> frame = filter.receive();
+    if (!frame || load_unaligned<ProbeHeader>(frame->payload.data()).operation != kFenceRequest) return false;
+    std::vector<std::uint8_t> payload(frame->payload.begin(), frame->payload.begin() + 32);
+    const FenceProbe reply{{kProbeVersion, kFenceReply, kGroupId}, htonl(old_token + kSuspensionTicks)};
+    std::ranges::copy(get_object_bytes(reply), payload.begin());
+    filter.send(
+        build_control_frame({frame->header.source, client->interface.mac, {}, kEtherTypeProbe}, payload));
+    return true;
+  }));
+  EXPECT_TRUE(port->wait_for_fault("suspended"));
+  EXPECT_LT(get_token(), old_token + kSuspensionTicks / 2);
+  attach_switch_filter(kGroupId, kNodePorts);
+  EXPECT_TRUE(port->wait_for_working_path());
+}
+
+TEST_F(XdpPortTest, TheRoutedFenceSeesTheTokenOfAFrameThatWaitedForItsNextHop) {
+  struct Resolver : port::NextHopResolver {
+    [[nodiscard]] std::shared_ptr<const port::RouteTable> get_routes() const override {
+      return std::make_shared<port::RouteTable>(port::Routes{{Ipv4Prefix{}, {kGateway}}});
+    }
+    std::optional<port::MacAddress> resolve_neighbour(const port::NextHop& /*hop*/) override {
+      return resolve ? std::optional(resolve()) : std::nullopt;
+    }
+    [[nodiscard]] std::uint64_t get_version() const override { return resolve ? 2 : 1; }
+    port::SourceMac& get_source_mac() override { return source_mac; }
+
+    std::function<port::MacAddress()> resolve;
+    port::SourceMac source_mac{{}, {}, 0};
+  } resolver;
+  const port::XdpDevices devices({read_interface("a-in"), read_interface("a-out")});
+  port::XdpQueue queue(devices, {&resolver, &resolver}, 0, 1, false);
+  std::optional<MonotonicNs> published_ns;
+  MonotonicNs token_ns = 0;
+  ASSERT_TRUE(poll_until([&] {
+    resolver.resolve = {};
+    const std::vector<Frame> frames = inject_frames(queue, "a", kRemoteServer);
+    token_ns = get_monotonic_ns();
+    queue.transmit(frames, queue.take_fence_token(token_ns));
+    resolver.resolve = [&] {
+      published_ns = queue.get_token_ns();
+      return server->interface.mac;
+    };
+    queue.receive({});
+    return published_ns.has_value();
+  }));
+  EXPECT_EQ(published_ns, token_ns);
 }
 
 TEST_F(XdpPortTest, NewPortLearnsTheHighestEpochFromTheFilter) {

@@ -28,7 +28,7 @@ class PathMonitorTest : public testing::Test {
       if (const int round_trip = path(sequence); round_trip != kLost)
         answers_.emplace(sequence + round_trip, sequence);
       for (; !answers_.empty() && answers_.begin()->first <= sequence; answers_.erase(answers_.begin()))
-        monitor_.handle_answer(answers_.begin()->second, socket_drop_count_);
+        monitor_.handle_answer(answers_.begin()->second, host_fault_count_);
       impairment = std::max(impairment, monitor_.get_impairment());
     }
     return impairment;
@@ -38,7 +38,7 @@ class PathMonitorTest : public testing::Test {
 
   PathMonitor monitor_;
   MonotonicNs now_ns_ = 0;
-  std::uint32_t socket_drop_count_ = 0;
+  std::uint32_t host_fault_count_ = 0;
   std::multimap<std::uint64_t, std::uint64_t> answers_;  // By the probe interval of their arrival.
 };
 
@@ -94,6 +94,18 @@ TEST_F(PathMonitorTest, APauseOfEitherEndIsNoImpairment) {
   }
 }
 
+TEST_F(PathMonitorTest, PausesThatTheFarEndCountsAreNoInterruptions) {
+  PauseCounter far_end;
+  for (int index = 0; index < 5; ++index) {
+    int remaining_count = 100;
+    const PathModel path = [&](std::uint64_t) {
+      if (--remaining_count <= 0) host_fault_count_ = far_end.count_pauses(now_ns_);
+      return std::max(remaining_count, 0);
+    };
+    EXPECT_EQ(run_probes(200, path), Impairment::kNone);
+  }
+}
+
 TEST_F(PathMonitorTest, OnlyTheThirdInterruptionIsAnImpairment) {
   for (const Impairment expected : {Impairment::kNone, Impairment::kNone, Impairment::kLoss}) {
     run_probes(200, create_constant_path(kLost));
@@ -104,7 +116,7 @@ TEST_F(PathMonitorTest, OnlyTheThirdInterruptionIsAnImpairment) {
 
 TEST_F(PathMonitorTest, ASocketsDropsAreNoImpairment) {
   const PathModel path = [&](std::uint64_t sequence) {
-    socket_drop_count_ += sequence % 10 == 0;
+    host_fault_count_ += sequence % 10 == 0;
     return sequence % 10 == 0 ? kLost : 0;
   };
   EXPECT_EQ(run_probes(500, path), Impairment::kNone);
@@ -128,7 +140,7 @@ TEST(HoldDownTimer, DoublesWhileTheImpairmentKeepsReturning) {
     }
     return duration_s;
   };
-  for (const int expected_s : {1, 2, 4, 8, 16, 32, 64, 64}) EXPECT_EQ(measure_hold_down_s(), expected_s);
+  for (const int expected_s : {1, 2, 4, 8, 16, 16}) EXPECT_EQ(measure_hold_down_s(), expected_s);
   now_ns += 10 * kSecondNs;
   EXPECT_EQ(measure_hold_down_s(), 1);
 }

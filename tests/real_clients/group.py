@@ -153,8 +153,8 @@ class Group:
     def wait_for_reason(self, name: str, text: str) -> None:
         wait_until(lambda: text in self.get_status(name).get("reason", ""), f"`{text}` in {name}'s status")
 
-    def reload_pool(self, prefix: str) -> None:
-        self._config_path.write_text(self._config_path.read_text().replace(EXTERNAL_PREFIX, prefix))
+    def reload_pool(self, prefix: str, old_prefix: str = EXTERNAL_PREFIX) -> None:
+        self._config_path.write_text(self._config_path.read_text().replace(old_prefix, prefix))
         self.run_command("reload")
 
     def _count_messages(self, name: str, text: str) -> int:

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/logging.h"
 #include "bench/faults/forwarding_port.h"
 #include "node/run_node.h"
@@ -35,6 +36,9 @@ class PausingQueue final : public bench::ForwardingQueue {
     std::fputs("pausing before the transmit\n", stderr);  // The logger's thread may stop too.
     if (!has_marker(frames, kThreadPauseMarker)) std::raise(SIGSTOP);
     while (!is_continued) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    // As if the pause had begun after the XDP port's own check of the token, so that only a fence can stop
+    // the frames.
+    std::ignore = ForwardingQueue::take_fence_token(get_monotonic_ns());
     const std::size_t count = ForwardingQueue::transmit(frames, token);
     if (count == frames.size()) log_info("transmitted after the pause");
     return count;

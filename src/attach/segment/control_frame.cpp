@@ -40,6 +40,7 @@ std::optional<Probe> parse_probe(const port::EthernetFrame& frame, std::uint8_t 
 // The filter returns the bytes after the probe unchanged.
 struct FenceMessage : FenceProbe {
   std::uint64_t nonce;
+  MonotonicNs request_ns;
 };
 
 template <class Message>
@@ -122,19 +123,17 @@ std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std:
 }
 
 ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch,
-                                 std::uint64_t nonce) {
-  // IEEE 802.1Q's "nearest bridge" address, which a switch without the filter does not forward.
-  constexpr port::MacAddress kNearestBridgeMac = {0x01, 0x80, 0xC2, 0x00, 0x00, 0x0E};
-  const FenceMessage probe{{{kProbeVersion, kFenceRequest, group_id}, 0, htobe64(primary_epoch.get_value())},
-                           nonce};
-  return build_control_frame({kNearestBridgeMac, source, {}, kEtherTypeProbe}, get_object_bytes(probe));
+                                 std::uint64_t nonce, MonotonicNs now_ns) {
+  const FenceMessage probe{
+      {{kProbeVersion, kFenceRequest, group_id}, 0, htobe64(primary_epoch.get_value())}, nonce, now_ns};
+  return build_control_frame({port::kNearestBridgeMac, source, {}, kEtherTypeProbe}, get_object_bytes(probe));
 }
 
 std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, std::uint8_t group_id,
                                             std::uint64_t nonce) {
   const auto probe = parse_probe<FenceMessage>(frame, kFenceReply, group_id);
   if (!probe || probe->nonce != nonce) return std::nullopt;
-  const FenceReply reply{ntohl(probe->token), Epoch{be64toh(probe->epoch)}};
+  const FenceReply reply{ntohl(probe->token), Epoch{be64toh(probe->epoch)}, probe->request_ns};
   return reply.epoch <= kMaxProbeEpoch ? std::optional(reply) : std::nullopt;
 }
 

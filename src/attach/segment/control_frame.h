@@ -56,7 +56,7 @@ std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFram
 // A probe of a PathMonitor, or its answer. Padding may follow it.
 struct PathProbe {
   ProbeHeader header{};
-  std::uint32_t socket_drop_count = 0;  // Of the sender's socket.
+  std::uint32_t host_fault_count = 0;  // The sender's part. See PathMonitor::handle_answer().
   std::uint64_t sequence = 0;
   std::uint64_t tag = 0;  // As in a SegmentHeartbeat.
 };
@@ -70,11 +70,12 @@ std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std:
 struct FenceReply {
   std::uint32_t token = 0;
   Epoch epoch = 0;
+  MonotonicNs request_ns = 0;  // When the request was sent.
 };
 
 // Only the switch sees a request, so no other host can forge a reply with its nonce.
 ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch,
-                                 std::uint64_t nonce);
+                                 std::uint64_t nonce, MonotonicNs now_ns);
 std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, std::uint8_t group_id,
                                             std::uint64_t nonce);
 

@@ -1,5 +1,7 @@
 #include "attach/segment/peer_path_prober.h"
 
+#include "base/clock.h"
+
 namespace ftnat::attach {
 namespace {
 
@@ -39,11 +41,12 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
     send_probe(frame.header.source, kPathAnswer, probe->sequence, frame.payload.size());
   } else {
     peers_[probe->header.node].monitor.handle_answer(probe->sequence,
-                                                     probe->socket_drop_count + socket_.count_drops());
+                                                     probe->host_fault_count + socket_.count_drops());
   }
 }
 
 void PeerPathProber::send_due_probes(MonotonicNs now_ns) {
+  pause_counter_.count_pauses(now_ns);
   port::Impairment impairment = port::Impairment::kNone;
   std::size_t impaired_count = 0;
   bool has_working_path = false;
@@ -65,9 +68,11 @@ void PeerPathProber::send_due_probes(MonotonicNs now_ns) {
 
 void PeerPathProber::send_probe(const port::MacAddress& destination, std::uint8_t operation,
                                 std::uint64_t sequence, std::size_t payload_bytes) {
+  const std::uint32_t host_fault_count =
+      socket_.count_drops() + pause_counter_.count_pauses(get_monotonic_ns());
   const ControlFrame frame =
       build_path_probe({destination, mac_, tags_},
-                       {{kProbeVersion, operation, group_id_, self_}, socket_.count_drops(), sequence}, key_);
+                       {{kProbeVersion, operation, group_id_, self_}, host_fault_count, sequence}, key_);
   std::ranges::copy(frame, frame_buffer_.begin());
   socket_.send(
       Bytes(frame_buffer_)

@@ -47,6 +47,7 @@ class PeerPathProber {
   std::vector<std::uint8_t> frame_buffer_;  // As long as the longest frame that the socket accepts.
   Relaxed<std::uint16_t> mtu_;
   std::array<Peer, kGroupSize> peers_;
+  port::PauseCounter pause_counter_;
   port::Impairment impairment_ = port::Impairment::kNone;
 };
 

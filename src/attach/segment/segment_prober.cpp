@@ -28,6 +28,7 @@ SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSe
       tags_(settings.vlans.at(0)),
       group_id_(settings.group_id),
       requires_filter_(settings.requires_switch_filter),
+      is_filter_optional_(settings.is_switch_filter_optional),
       side_(side),
       self_(self),
       key_(key),
@@ -44,9 +45,7 @@ void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbe
     const std::optional<port::EthernetFrame> frame = socket_.receive();
     if (!frame) return;
     if (const std::optional<FenceReply> reply = parse_fence_reply(*frame, group_id_, fence_nonce_)) {
-      segment_.get_source_mac().set_token(reply->token);
-      filter_epoch_ = std::max(filter_epoch_.value_or(Epoch{0}), reply->epoch);
-      filter_silence_.restart(now_ns);
+      handle_fence_reply(*reply, now_ns);
     } else if (const auto heartbeat = parse_segment_heartbeat(*frame, group_id_, key_);
                heartbeat && heartbeat->header.node != self_ && heartbeat->side == to_index(side_)) {
       if (handle_heartbeat(frame->header.source, *heartbeat, now_ns)) accept_heartbeat(*heartbeat);
@@ -54,6 +53,16 @@ void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbe
       path_prober_.handle_frame(*frame);
     }
   }
+}
+
+void SegmentProber::handle_fence_reply(const FenceReply& reply, MonotonicNs now_ns) {
+  constexpr MonotonicNs kTickNs{1 << kTickShift};
+  const MonotonicNs switch_ns = kTickNs * std::int64_t{reply.token};
+  suspension_.check_lower_bound(switch_ns, get_monotonic_ns());  // now_ns may precede the arrival.
+  suspension_.add_upper_bound(switch_ns + kTickNs, reply.request_ns);
+  if (!suspension_.was_suspended(now_ns)) segment_.get_source_mac().set_token(reply.token);
+  filter_epoch_ = std::max(filter_epoch_.value_or(Epoch{0}), reply.epoch);
+  filter_silence_.restart(now_ns);
 }
 
 bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
@@ -109,8 +118,8 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
     return;
   next_port_probe_ns_ = now_ns + kPortProbeIntervalNs;
   has_carrier_ = socket_.has_carrier();
-  if (requires_filter_)
-    socket_.send(build_fence_request(interface_.mac, group_id_, probed_epoch_, fence_nonce_));
+  if (requires_filter_ || is_filter_optional_)
+    socket_.send(build_fence_request(interface_.mac, group_id_, probed_epoch_, fence_nonce_, now_ns));
 }
 
 void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns,
@@ -122,6 +131,9 @@ void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_ti
   update_echo_timer(is_echo_expected, std::max(kMinEchoTimeoutNs, 2 * suspicion_timeout_ns), now_ns);
   segment_.set_port_silent(is_port_silent_);
   filter_silence_.advance_to(now_ns, kMaxHeartbeatIntervalNs);
+  if (is_filter_optional_ && filter_silence_.get_silence_ns() > kFilterTimeoutNs)
+    segment_.get_source_mac().clear_token();
+  was_suspended_ = suspension_.was_suspended(now_ns);
   segment_stall_.record_progress(segment_.get_progress_count(), now_ns);
   fault_ = find_fault();
   if (fault_.empty() || next_warning_ns_ == 0) next_warning_ns_ = now_ns + kWarningDelayNs;
@@ -152,6 +164,7 @@ void SegmentProber::update_echo_timer(bool is_echo_expected, MonotonicNs timeout
 
 std::string_view SegmentProber::find_fault() const {
   if (!has_carrier_) return "a traffic interface has no carrier";
+  if (was_suspended_) return port::kSuspensionFault;
   if (segment_stall_.is_stalled()) return "the ARP thread is stalled";
   if (is_port_silent_) return "a traffic interface has carrier, but exchanges no frame with the other nodes";
   if (requires_filter_ && (!filter_epoch_ || filter_silence_.get_silence_ns() > kFilterTimeoutNs)) {

@@ -13,6 +13,7 @@
 #include "attach/stall_timer.h"
 #include "base/hash.h"
 #include "port/router.h"
+#include "port/suspension_detector.h"
 
 namespace ftnat::attach {
 
@@ -56,6 +57,7 @@ class SegmentProber {
     std::uint64_t sequence;
   };
 
+  void handle_fence_reply(const FenceReply& reply, MonotonicNs now_ns);
   // Returns whether the ReplayFilter accepts it.
   bool handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
                         MonotonicNs now_ns);
@@ -66,6 +68,7 @@ class SegmentProber {
   const port::VlanTags tags_;
   const std::uint8_t group_id_;
   const bool requires_filter_;
+  const bool is_filter_optional_;
   const Side side_;
   const std::uint8_t self_;
   const peer::SharedKey key_;
@@ -82,6 +85,8 @@ class SegmentProber {
   bool has_carrier_ = true;
   std::optional<Epoch> filter_epoch_;
   port::SilenceTimer filter_silence_;
+  port::SuspensionDetector suspension_;
+  bool was_suspended_ = false;
   port::SilenceTimer echo_silence_;
   port::SilenceTimer port_silence_;  // Without an echo or an ARP reply.
   bool is_port_silent_ = false;

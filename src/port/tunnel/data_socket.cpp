@@ -64,14 +64,15 @@ std::size_t DataSocket::flush_frames(DataChannel& channel, const DataHeader& hea
   return std::exchange(channel.refused_frame_count, 0);
 }
 
-void DataSocket::send_probe(DataChannel& channel, DataHeader header, std::uint64_t sequence) const {
+void DataSocket::send_probe(DataChannel& channel, DataHeader header, DataProbe probe) const {
   std::array<std::uint8_t, kMaxProbeMtu> buffer;
-  const MutableBytes datagram = MutableBytes(buffer).first(
-      PathMonitor::is_full_size(sequence) ? std::min(channel.path.mtu, kMaxProbeMtu) - kIpAndUdpHeaderBytes
-                                          : sizeof header + sizeof(DataProbe));
+  const MutableBytes datagram =
+      MutableBytes(buffer).first(PathMonitor::is_full_size(probe.sequence)
+                                     ? std::min(channel.path.mtu, kMaxProbeMtu) - kIpAndUdpHeaderBytes
+                                     : sizeof header + sizeof(DataProbe));
   std::ranges::fill(datagram, 0);
   header.is_probe = 1;
-  const DataProbe probe{sequence, count_drops()};
+  probe.host_fault_count += count_drops();
   std::memcpy(datagram.data(), &header, sizeof header);
   std::memcpy(&datagram[sizeof header], &probe, sizeof probe);
   channel.cipher.seal_datagram(datagram);

@@ -45,8 +45,9 @@ class DataSocket {
   void send_frames(std::span<const Frame> frames, DataChannel& channel, const DataHeader& header);
   // Returns how many frames since the previous flush were refused. They are the last ones.
   std::size_t flush_frames(DataChannel& channel, const DataHeader& header);
-  // Sends a probe or its answer, at the size that PathMonitor gives `sequence`.
-  void send_probe(DataChannel& channel, DataHeader header, std::uint64_t sequence) const;
+  // Sends a probe or its answer, at the size that PathMonitor gives its sequence number. Adds the socket's
+  // drops to host_fault_count.
+  void send_probe(DataChannel& channel, DataHeader header, DataProbe probe) const;
   [[nodiscard]] std::uint32_t count_drops() const { return count_socket_drops(socket_); }
 
   // Makes at most one system call.

@@ -104,6 +104,17 @@ void Gateway::set_node_address(NodeIndex node, const HostPort& address) {
   if (to_string(address) != previous_address) replace_session(node, std::nullopt);
 }
 
+std::optional<AddressSet> Gateway::collect_on_link_pool() const {
+  const std::lock_guard lock(mutex_);
+  const MonotonicNs now_ns = get_monotonic_ns();
+  std::optional<AddressSet> addresses;
+  for (const NodePool& pool : pools_) {
+    if (now_ns < pool.expiry_ns && pool.assembler.get_version() != 0)
+      addresses = addresses.value_or(AddressSet()) | pool.assembler.get_pool();
+  }
+  return addresses;
+}
+
 std::map<std::string, std::uint64_t> Gateway::get_counters() const {
   std::map<std::string, std::uint64_t> totals;
   for (const GatewayQueue& queue : queues_) {
@@ -196,6 +207,7 @@ SessionId Gateway::get_session_id(NodeIndex node) const {
 void Gateway::replace_session(NodeIndex node, std::optional<TunnelSession> session) {
   sessions_[node] = std::move(session);
   report_counters_[node] = 0;
+  pools_[node] = {};
   forwarding_end_ns_[node] = 0;
   ++session_version_;
 }
@@ -214,6 +226,11 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   const std::optional<NodeIndex> node = peer::find_datagram_source(datagram);
   if (!node) return;
   std::optional<TunnelSession>& session = sessions_[*node];
+  NodePool& pool = pools_[*node];
+  if (session && datagram.size() == sizeof(peer::DatagramHeader) + sizeof(PoolChunk)) {
+    if (const auto chunk = session->open_message<PoolChunk>(datagram)) pool.assembler.add_chunk(*chunk);
+    return;
+  }
   const auto report = session ? session->open_message<NodeReport>(datagram) : std::nullopt;
   if (!report || report->counter <= report_counters_[*node] || report->health > Health::kHealthy) return;
   report_counters_[*node] = report->counter;
@@ -222,8 +239,10 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   highest_epoch_ = router_.get_highest_epoch();
   if (report->health != Health::kWithdrawn)
     forwarding_end_ns_[*node] = now_ns + convert_ms_to_ns(options_.silence_timeout_ms);
+  if (report->health != Health::kWithdrawn) pool.expiry_ns = now_ns + ForwardingLimits().read_lease_ns;
   const GatewayStatus status{report->counter,
-                             std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch())};
+                             std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch()),
+                             pool.assembler.get_version()};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
 }
 

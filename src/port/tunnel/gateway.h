@@ -8,6 +8,7 @@
 
 #include "peer/acceptor.h"
 #include "port/tunnel/gateway_queue.h"
+#include "port/tunnel/pool_transfer.h"
 #include "port/tunnel/session.h"
 
 namespace ftnat::port {
@@ -28,6 +29,9 @@ class Gateway {
   // another one shows that the group has admitted it.
   void set_node_address(NodeIndex node, const HostPort& address);
   [[nodiscard]] const TrafficPort& get_network() const { return network_; }
+  // The union of the on-link pools of the nodes that may be forwarding. Empty while no such node has sent
+  // one.
+  [[nodiscard]] std::optional<AddressSet> collect_on_link_pool() const;
   [[nodiscard]] ForwarderSet get_forwarders() const { return forwarders_; }
   [[nodiscard]] std::map<std::string, std::uint64_t> get_counters() const;
 
@@ -37,6 +41,11 @@ class Gateway {
     std::vector<pollfd> descriptors;  // The queues' sockets, and for thread 0 the control socket.
     std::uint64_t frame_count = 0;
     std::uint64_t session_version = 0;  // The last that its queues have applied.
+  };
+
+  struct NodePool {
+    PoolAssembler assembler;
+    MonotonicNs expiry_ns = 0;  // A withdrawn node's pool may be outdated.
   };
 
   void apply_sessions(Thread& thread);
@@ -76,6 +85,7 @@ class Gateway {
 
   mutable std::mutex mutex_;
   TunnelOptions options_ GUARDED_BY(mutex_);  // With the nodes' current addresses.
+  std::array<NodePool, kGroupSize> pools_ GUARDED_BY(mutex_);
   std::array<std::optional<TunnelSession>, kGroupSize> sessions_ GUARDED_BY(mutex_);
   std::array<std::uint64_t, kGroupSize> report_counters_
       GUARDED_BY(mutex_) = {};  // The highest in each session.

@@ -12,6 +12,7 @@ constexpr MonotonicNs kRedialSilenceNs = 10 * kMillisecondNs;
 // node.
 constexpr int kDegradedSilenceDivisor = 8;
 constexpr MonotonicNs kMaxReportIntervalNs = 5 * kMillisecondNs;
+constexpr MonotonicNs kPoolResendIntervalNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kFaultWarningDelayNs = kSecondNs;
 constexpr ImpairmentTexts kTunnelImpairments{
     .loss = "the tunnel loses packets",
@@ -46,6 +47,7 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, Monotonic
   update_session(now_ns);
   receive_statuses();
   update_impairment(now_ns);
+  send_pool_if_due(now_ns);
   if (!std::exchange(is_report_pending_, true)) silence_.restart(now_ns);
   const MonotonicNs silence_ns = silence_.advance_to(now_ns, kMaxReportIntervalNs);
   const ForwarderState& state = heartbeat.nodes[self_];
@@ -95,9 +97,22 @@ void GatewayClient::receive_statuses() {
         session_->open_message<GatewayStatus>(MutableBytes(buffer).first(datagram->bytes.size()));
     if (!status) continue;
     was_answered_ = true;
+    acknowledged_pool_version_ = status->pool_version;
     is_report_pending_ = false;
     fence_epoch_ = std::max(fence_epoch_, status->fence_epoch);
   }
+}
+
+void GatewayClient::set_pool(const std::vector<PoolChunk>& chunks) {
+  pool_chunks_.set(chunks);
+  pool_version_.set(chunks.front().version);
+}
+
+void GatewayClient::send_pool_if_due(MonotonicNs now_ns) {
+  if (!session_ || acknowledged_pool_version_ == pool_version_.get() || now_ns < next_pool_send_ns_) return;
+  next_pool_send_ns_ = now_ns + kPoolResendIntervalNs;
+  for (const PoolChunk& chunk : pool_chunks_.get())
+    session_->send_message(socket_, self_, get_object_bytes(chunk));
 }
 
 void GatewayClient::update_impairment(MonotonicNs now_ns) {

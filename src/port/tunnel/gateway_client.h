@@ -1,7 +1,8 @@
 // A node's session with one gateway: its heartbeats, and what their answers and the queues' probes show. Only
-// the link thread uses it.
+// the link thread uses it, but for set_pool().
 #pragma once
 
+#include "base/background_loop.h"
 #include "port/tunnel/gateway_dialer.h"
 #include "port/tunnel/tunnel_queue.h"
 
@@ -16,6 +17,8 @@ class GatewayClient {
 
   // Reports a lower health than `heartbeat` has if the path to this gateway is late, impaired or faulty.
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  // Any one thread may call it, with the result of split_pool().
+  void set_pool(const std::vector<PoolChunk>& chunks);
   // These have the contracts of Steering.
   [[nodiscard]] std::string_view get_path_fault() const;
   [[nodiscard]] PathQuality get_path_quality() const { return {hold_down_.get_impairment()}; }
@@ -25,6 +28,7 @@ class GatewayClient {
   [[nodiscard]] TunnelParameters create_parameters(std::uint16_t max_mtu) const;
   void update_session(MonotonicNs now_ns);
   void receive_statuses();
+  void send_pool_if_due(MonotonicNs now_ns);
   void update_impairment(MonotonicNs now_ns);
   [[nodiscard]] MonotonicNs get_data_silence_ns() const;
   [[nodiscard]] Health get_path_health() const;
@@ -43,6 +47,10 @@ class GatewayClient {
   bool is_report_pending_ = false;
   SilenceTimer silence_;  // Since the first unanswered report.
   HoldDownTimer hold_down_;
+  SharedValue<std::vector<PoolChunk>> pool_chunks_;
+  Counter pool_version_;  // Follows pool_chunks_, whose lock orders its contents.
+  std::uint64_t acknowledged_pool_version_ = 0;
+  MonotonicNs next_pool_send_ns_ = 0;
   Epoch fence_epoch_ = 0;
   MonotonicNs next_log_ns_ = 0;
   GatewayDialer dialer_;  // After socket_, whose port it announces.

@@ -39,6 +39,7 @@ void GatewayQueue::set_paths(const NodePaths& paths) {
 }
 
 bool GatewayQueue::forward_to_nodes(ForwarderSet forwarders, MonotonicNs now_ns) {
+  pause_counter_.count_pauses(now_ns);
   const std::span<const Frame> frames(frames_.data(), network_.receive(frames_));
   if (!frames.empty()) {
     if (forwarders.is_empty()) {
@@ -102,7 +103,8 @@ bool GatewayQueue::accept_datagram(const DataHeader& header, MutableBytes datagr
       flush_frames(now_ns);
       channel.select_mtu(is_minimal);
     }
-    socket_.send_probe(channel, create_header(node, now_ns), probe->sequence);
+    socket_.send_probe(channel, create_header(node, now_ns),
+                       {probe->sequence, probe->sent_ns, pause_counter_.count_pauses(now_ns)});
     return false;
   }
   // The fence (P6).

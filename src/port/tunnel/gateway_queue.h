@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/threads.h"
+#include "port/path_monitor.h"
 #include "port/router.h"
 #include "port/tunnel/data_socket.h"
 
@@ -63,6 +64,7 @@ class GatewayQueue {
   std::array<std::unique_ptr<DataChannel>, kGroupSize> channels_;  // Null for a node without a session.
   std::array<std::uint32_t, kGroupSize> received_sequences_{};
   MonotonicNs oldest_token_ns_ = 0;  // Of the accepted datagrams of the socket's last read.
+  PauseCounter pause_counter_;
   MonotonicNs next_flush_ns_ = 0;
   std::array<Frame, 128> frames_;
   GatewayCounters counters_;

@@ -29,6 +29,9 @@ struct TunnelOptions {
   // Hides the frames from the path, and protects them from changes. A hop then takes 1.4 to 3.6 times as long
   // (journal/tunnel.md, "Encrypting the frames"). The gateway refuses a node with the other value.
   bool encrypt_frames = true;
+  // Of a gateway on Linux interfaces. The nodes tell it the pool's addresses in there, for which it answers
+  // ARP.
+  std::optional<Ipv4Prefix> outside_subnet;
 };
 
 struct NodeReport {
@@ -40,15 +43,28 @@ struct NodeReport {
 };
 
 struct GatewayStatus {
-  std::uint64_t counter = 0;  // Of the report that it answers.
-  Epoch fence_epoch = 0;      // See Steering::get_fence_epoch.
+  std::uint64_t counter = 0;       // Of the report that it answers.
+  Epoch fence_epoch = 0;           // See Steering::get_fence_epoch.
+  std::uint64_t pool_version = 0;  // The last of which all PoolChunks have arrived in this session.
 };
 static_assert(std::has_unique_object_representations_v<NodeReport> &&
               std::has_unique_object_representations_v<GatewayStatus>);
 
-// The size of the encrypted datagram with the larger message.
-constexpr std::size_t kControlDatagramBytes = sizeof(peer::DatagramHeader) + sizeof(NodeReport);
-static_assert(sizeof(GatewayStatus) <= sizeof(NodeReport));
+// A part of the on-link pool of a node's policy. The node repeats all parts until a GatewayStatus has their
+// version.
+struct PoolChunk {
+  static constexpr std::size_t kCapacity = 112;  // Fits kMinTunnelMtu.
+
+  std::uint64_t version = 0;  // Counts the pools of a node process.
+  std::uint32_t pool_address_count = 0;
+  std::uint32_t index = 0;
+  std::array<Ipv4Address, kCapacity> addresses{};  // The pool's, from index * kCapacity on.
+};
+static_assert(std::has_unique_object_representations_v<PoolChunk>);
+
+// The size of the encrypted datagram with the largest message.
+constexpr std::size_t kControlDatagramBytes = sizeof(peer::DatagramHeader) + sizeof(PoolChunk);
+static_assert(kControlDatagramBytes + kIpAndUdpHeaderBytes <= kMinTunnelMtu);
 
 // Starts each data datagram.
 struct DataHeader {
@@ -68,7 +84,8 @@ static_assert(sizeof(DataHeader) == 40);
 // A probe of a node's PathMonitor, or the gateway's answer.
 struct DataProbe {
   std::uint64_t sequence = 0;
-  std::uint32_t socket_drop_count = 0;  // Of the sender's socket.
+  MonotonicNs sent_ns = 0;             // Of the probe, on the node's clock.
+  std::uint32_t host_fault_count = 0;  // The sender's part. See PathMonitor::handle_answer().
   std::uint32_t reserved = 0;
 };
 

@@ -1,13 +1,15 @@
 #include "port/tunnel/tunnel_port.h"
 
 #include "port/tunnel/gateway_client.h"
+#include "port/tunnel/pool_transfer.h"
 
 namespace ftnat::port {
 namespace {
 
 class TunnelPort final : public QueueSet, public Steering {
  public:
-  TunnelPort(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes) {
+  TunnelPort(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes)
+      : outside_subnet_(options.outside_subnet) {
     for (std::size_t index = 0; index < options.queue_count; ++index)
       queues_.emplace_back(options, self, max_frame_bytes);
     for (std::size_t gateway_index = 0; gateway_index < options.gateways.size(); ++gateway_index) {
@@ -26,6 +28,11 @@ class TunnelPort final : public QueueSet, public Steering {
 
   // One gateway is enough.
   std::string_view get_path_fault(MonotonicNs /*now_ns*/) override {
+    for (TunnelQueue& queue : queues_) {
+      for (std::size_t index = 0; index < clients_.size(); ++index) {
+        if (queue.get_connection(index).was_suspended()) return kSuspensionFault;
+      }
+    }
     std::string_view fault;
     for (const GatewayClient& client : clients_) {
       fault = client.get_path_fault();
@@ -49,7 +56,19 @@ class TunnelPort final : public QueueSet, public Steering {
     return std::ranges::max_element(clients_, {}, &GatewayClient::get_fence_epoch)->get_fence_epoch();
   }
 
+  void refresh_port(const AddressSet& pool) {
+    if (pool.is_empty() || !outside_subnet_) return;
+    const AddressSet on_link_pool = pool & AddressSet({*outside_subnet_});
+    if (std::exchange(on_link_pool_, on_link_pool) == on_link_pool) return;
+    const std::vector<PoolChunk> chunks = split_pool(on_link_pool, ++pool_version_);
+    for (GatewayClient& client : clients_) client.set_pool(chunks);
+  }
+
  private:
+  // Only refresh_port() uses these three.
+  const std::optional<Ipv4Prefix> outside_subnet_;
+  std::optional<AddressSet> on_link_pool_;
+  std::uint64_t pool_version_ = 0;
   std::deque<TunnelQueue> queues_;
   std::deque<GatewayClient> clients_;
 };
@@ -58,7 +77,7 @@ class TunnelPort final : public QueueSet, public Steering {
 
 TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes) {
   const auto port = std::make_shared<TunnelPort>(options, self, max_frame_bytes);
-  return {port, port};
+  return {port, port, std::bind_front(&TunnelPort::refresh_port, port)};
 }
 
 }  // namespace ftnat::port

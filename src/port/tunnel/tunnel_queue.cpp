@@ -46,9 +46,11 @@ void QueueConnection::run_probe(MonotonicNs now_ns) {
   if (!std::exchange(is_probe_pending_, true)) silence_.restart(now_ns);
   silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * PathMonitor::kProbeIntervalNs)
                                 : kNeverAnsweredNs);
+  was_suspended_.set(suspension_.was_suspended(now_ns));
   impairment_.set(monitor_.get_impairment());
   channel_->select_mtu(monitor_.get_impairment() == Impairment::kMtu);
-  socket_.send_probe(*channel_, {.node = self_, .requests_min_mtu = channel_->uses_min_mtu}, *sequence);
+  socket_.send_probe(*channel_, {.node = self_, .requests_min_mtu = channel_->uses_min_mtu},
+                     {*sequence, now_ns});
 }
 
 std::size_t QueueConnection::send_frames(std::span<const Frame> frames, MonotonicNs token_ns) {
@@ -64,6 +66,7 @@ void QueueConnection::update_channel() {
   has_next_channel_ = false;
   channel_ = std::move(next_channel_);
   clock_ = {};  // The gateway's machine may have restarted.
+  suspension_.discard_upper_bound();
   acknowledged_sequence_ = 0;
   monitor_ = PathMonitor();
 }
@@ -72,14 +75,20 @@ bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes dat
   update_channel();
   if (!channel_ || !channel_->cipher.open_datagram(datagram)) return false;
   const MonotonicNs now_ns = get_monotonic_ns();  // After the arrival, or the sample would be no lower bound.
+  suspension_.check_lower_bound(header.time_ns, now_ns);
+  if (suspension_.was_suspended(now_ns)) was_suspended_.set(true);
+  const std::optional<DataProbe> answer = parse_data_probe(header, datagram);
+  if (answer && clock_.convert_time(answer->sent_ns) > header.time_ns)
+    clock_ = {};  // The gateway's clock has stopped.
   clock_.add_sample(header.time_ns, now_ns);
   if (std::exchange(acknowledged_sequence_, header.acknowledged_sequence) != header.acknowledged_sequence) {
     was_answered_ = true;
     is_probe_pending_ = false;
     silence_ns_.set(0);
   }
-  if (const std::optional<DataProbe> answer = parse_data_probe(header, datagram)) {
-    monitor_.handle_answer(answer->sequence, answer->socket_drop_count + socket_.count_drops());
+  if (answer) {
+    suspension_.add_upper_bound(header.time_ns, answer->sent_ns);
+    monitor_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_drops());
     return false;
   }
   return clock_.convert_time(now_ns) - header.time_ns <= kMaxFrameAgeNs;

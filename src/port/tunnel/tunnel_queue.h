@@ -8,6 +8,7 @@
 #include "base/threads.h"
 #include "port/path_monitor.h"
 #include "port/silence_timer.h"
+#include "port/suspension_detector.h"
 #include "port/tunnel/data_socket.h"
 
 namespace ftnat::port {
@@ -41,13 +42,14 @@ class QueueConnection {
   // For how long the worker has probed without an answer. It does not grow while the worker does not run.
   [[nodiscard]] MonotonicNs get_silence_ns() const { return silence_ns_.get(); }
   [[nodiscard]] Impairment get_impairment() const { return impairment_.get(); }
+  [[nodiscard]] bool was_suspended() const { return was_suspended_.get(); }
 
   // The worker's methods.
   std::size_t receive_frames(std::span<Frame> frames) { return socket_.receive_frames(frames); }
   void run_probe(MonotonicNs now_ns);
   // Returns how many of `frames`, from the first on, were sent. token_ns is a local time.
   std::size_t send_frames(std::span<const Frame> frames, MonotonicNs token_ns);
-  [[nodiscard]] bool can_send() const { return clock_.has_sample(); }
+  [[nodiscard]] bool can_send() const { return clock_.has_sample() && !was_suspended(); }
   [[nodiscard]] const DataSocket& get_socket() const { return socket_; }
 
  private:
@@ -59,6 +61,8 @@ class QueueConnection {
   DataSocket socket_;
   std::unique_ptr<DataChannel> channel_;
   GatewayClock clock_;
+  SuspensionDetector suspension_;
+  Relaxed<bool> was_suspended_;
   std::uint32_t acknowledged_sequence_ = 0;
   bool was_answered_ = false;
   bool is_probe_pending_ = false;

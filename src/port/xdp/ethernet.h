@@ -8,6 +8,9 @@ namespace ftnat::port {
 
 using MacAddress = std::array<std::uint8_t, 6>;
 
+// IEEE 802.1Q's "nearest bridge" address, which a switch does not forward.
+constexpr MacAddress kNearestBridgeMac = {0x01, 0x80, 0xC2, 0x00, 0x00, 0x0E};
+
 constexpr std::size_t kEtherTypeOffset = 12;
 constexpr std::size_t kVlanTagBytes = 4;
 constexpr std::size_t kMaxEthernetHeaderBytes = 22;  // With two VLAN tags.

@@ -19,22 +19,28 @@ static_assert(ForwardingLimits().read_lease_ns.get_value() >> kTickShift == kTok
 class alignas(kCacheLineBytes) SourceMac {
  public:
   SourceMac(const MacAddress& own_mac, const XdpSettings& settings, NodeIndex self)
-      : own_mac_(own_mac),
-        has_filter_(settings.requires_switch_filter),
-        group_id_(settings.group_id),
-        self_(self) {}
+      : own_mac_(own_mac), group_id_(settings.group_id), self_(self) {
+    if (!settings.requires_switch_filter) clear_token();
+  }
 
   void set_token(std::uint32_t token) { token_.set(token & kTokenMask); }
+  void clear_token() {
+    if (token_.get() != kNoToken) token_.set(kNoToken);
+  }
   [[nodiscard]] std::uint32_t get_token() const { return token_.get(); }
+  static std::uint32_t backdate_token(std::uint32_t token, MonotonicNs age_ns) {
+    return token == kNoToken ? token : (token - (age_ns.get_value() >> kTickShift)) & kTokenMask;
+  }
   [[nodiscard]] MacAddress make_address(std::uint32_t token) const {
-    if (!has_filter_) return own_mac_;
+    if (token == kNoToken) return own_mac_;
     return std::bit_cast<MacAddress>(
         TokenMac{kTokenMacMarker, group_id_, htonl(self_ << kTokenBits | token)});
   }
 
  private:
+  static constexpr std::uint32_t kNoToken = UINT32_MAX;
+
   const MacAddress own_mac_;
-  const bool has_filter_;
   const std::uint8_t group_id_;
   const NodeIndex self_;
   Relaxed<std::uint32_t> token_;

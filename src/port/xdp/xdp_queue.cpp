@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxWaitingFrameCount = 512;
 constexpr MonotonicNs kWaitTimeoutNs = 50 * kMillisecondNs;
 constexpr std::uint32_t kWaitingPollIntervalUs = 200;
+constexpr MonotonicNs kTokenLifetimeNs = ForwardingLimits().read_lease_ns;
 
 // A FenceToken, by Side: each side may have another switch.
 using SideTokens = std::array<std::uint32_t, 2>;
@@ -30,14 +31,20 @@ XdpQueue::XdpQueue(const XdpDevices& devices, const NextHopResolvers& resolvers,
 }
 
 std::size_t XdpQueue::receive(std::span<Frame> frames) {
-  token_ns_.set(kNoTokenNs);
   retry_waiting_frames();
+  token_ns_.set(kNoTokenNs);
   return sockets_.receive(frames);
 }
 
 FenceToken XdpQueue::take_fence_token(MonotonicNs now_ns) {
   token_ns_.set(now_ns);
-  return std::bit_cast<FenceToken>(SideTokens{sources_[0]->get_token(), sources_[1]->get_token()});
+  latest_token_ns_ = now_ns;
+  const SideTokens tokens = {sources_[0]->get_token(), sources_[1]->get_token()};
+  // A gateway passes the time of a node's token. The clock is read last, so that a pause only ages the
+  // tokens.
+  const MonotonicNs age_ns = get_monotonic_ns() - now_ns;
+  return std::bit_cast<FenceToken>(
+      SideTokens{SourceMac::backdate_token(tokens[0], age_ns), SourceMac::backdate_token(tokens[1], age_ns)});
 }
 
 std::size_t XdpQueue::transmit(std::span<const Frame> frames, FenceToken token) {
@@ -45,13 +52,14 @@ std::size_t XdpQueue::transmit(std::span<const Frame> frames, FenceToken token) 
   const auto tokens = std::bit_cast<SideTokens>(token);
   const std::array sources = {sources_[0]->make_address(tokens[0]), sources_[1]->make_address(tokens[1])};
   std::size_t accepted_count = 0;
-  for (const Frame& frame : frames) {
+  const MonotonicNs expiry_ns = latest_token_ns_ + kTokenLifetimeNs;
+  for (const Frame& frame : frames.first(get_monotonic_ns() < expiry_ns ? frames.size() : 0)) {
     const std::optional<Path> path = find_path(frame);
     if (path) std::ranges::copy(sources[to_index(frame.side)], frame.data + sizeof(MacAddress));
     if (path && set_destination(frame, path->hop)) {
-      if (!sockets_.enqueue(frame, path->flow_hash)) break;
+      if (!sockets_.enqueue(frame, path->flow_hash, expiry_ns)) break;
     } else if (path && waiting_frames_.size() < kMaxWaitingFrameCount) {
-      waiting_frames_.push_back({frame, *path, get_monotonic_ns() + kWaitTimeoutNs});
+      waiting_frames_.push_back({frame, *path, get_monotonic_ns() + kWaitTimeoutNs, latest_token_ns_});
     } else {
       drop_frame(frame);
     }
@@ -107,15 +115,18 @@ void XdpQueue::retry_waiting_frames() {
     has_new_version = true;
   }
   if (waiting_frames_.empty()) return;
+  // The routed fence must cover a pause between the check of the deadlines and the flush.
+  token_ns_.set(waiting_frames_.front().token_ns);
   const MonotonicNs now = get_monotonic_ns();
   if (!has_new_version && now < waiting_frames_.front().deadline) return;
   std::erase_if(waiting_frames_, [&](const WaitingFrame& waiting) {
     if (now < waiting.deadline)
       return set_destination(waiting.frame, waiting.path.hop) &&
-             sockets_.enqueue(waiting.frame, waiting.path.flow_hash);
+             sockets_.enqueue(waiting.frame, waiting.path.flow_hash, waiting.token_ns + kTokenLifetimeNs);
     drop_frame(waiting.frame);
     return true;
   });
+  sockets_.flush();
 }
 
 }  // namespace ftnat::port

@@ -10,6 +10,9 @@
 namespace ftnat::port {
 
 // A frame whose next hop is unresolved waits for a bounded time. It keeps its fence token.
+//
+// The queue itself drops a frame whose token has expired, for networks without a fence. It takes the time of
+// each token from the latest take_fence_token().
 class XdpQueue final : public PortQueue {
  public:
   static constexpr MonotonicNs kNoTokenNs = std::numeric_limits<MonotonicNs>::max();
@@ -58,6 +61,7 @@ class XdpQueue final : public PortQueue {
     Frame frame;
     Path path;
     MonotonicNs deadline;
+    MonotonicNs token_ns;
   };
 
   [[nodiscard]] std::optional<Path> find_path(const Frame& frame) const;
@@ -72,6 +76,7 @@ class XdpQueue final : public PortQueue {
   std::array<NeighbourCache, 2> caches_;
   std::vector<WaitingFrame> waiting_frames_;  // Oldest first.
   Counter unresolved_frame_count_;
+  MonotonicNs latest_token_ns_ = 0;
   Relaxed<MonotonicNs> token_ns_;
 };
 

@@ -9,9 +9,11 @@
 #include <thread>
 #include <utility>
 
+#include "base/clock.h"
 #include "base/errors.h"
 #include "packet/checksum.h"
 #include "packet/flow.h"
+#include "port/xdp/wire_format.h"
 
 namespace ftnat::port {
 namespace {
@@ -101,7 +103,8 @@ XdpSockets::XdpSockets(const XdpDevices& devices, std::uint32_t worker_index, st
       buffer_count_(
           2 * (sockets_.size() * receive_ring_size_ + devices.get_devices().size() * kTransmitRingSize)),
       memory_(buffer_count_ << buffer_shift_),
-      free_buffers_(buffer_count_) {
+      free_buffers_(buffer_count_),
+      expiry_times_ns_(buffer_count_, kNoExpiryNs) {
   std::iota(free_buffers_.rbegin(), free_buffers_.rend(), 0);
   const xsk_umem_config config{receive_ring_size_, kTransmitRingSize, 1U << buffer_shift_};
   xsk_umem* umem = nullptr;
@@ -196,7 +199,7 @@ void XdpSockets::refill(Socket& socket) {
   }
 }
 
-bool XdpSockets::enqueue(Frame frame, std::uint32_t flow_hash) {
+bool XdpSockets::enqueue(Frame frame, std::uint32_t flow_hash, MonotonicNs expiry_ns) {
   Socket& socket = sockets_[devices_.select_device(frame.side, flow_hash)];
   if (socket.transmit_count == kTransmitRingSize) flush();
   std::uint32_t position = 0;
@@ -209,7 +212,9 @@ bool XdpSockets::enqueue(Frame frame, std::uint32_t flow_hash) {
   *xsk_ring_prod__tx_desc(&socket.transmit_ring, position) = {
       static_cast<std::uint64_t>(frame.data - memory_.data()), frame.length, 0};
   xsk_ring_prod__submit(&socket.transmit_ring, 1);
-  ++socket.transmit_count;
+  expiry_times_ns_[frame.handle] = expiry_ns;
+  socket.next_expiry_ns =
+      socket.transmit_count++ == 0 ? expiry_ns : std::min(socket.next_expiry_ns, expiry_ns);
   return true;
 }
 
@@ -219,12 +224,34 @@ void XdpSockets::flush() {
     // In copy mode each call transmits up to 32 frames. One that makes no progress is repeated next time.
     std::uint32_t backlog = count_waiting_frames(socket.transmit_ring);
     while (backlog != 0 && xsk_ring_prod__needs_wakeup(&socket.transmit_ring)) {
+      erase_expired_frames(socket);  // Each time, since a pause usually begins as a system call returns.
       sendto(socket.descriptor, nullptr, 0, MSG_DONTWAIT, nullptr, 0);
       const std::uint32_t previous_backlog =
           std::exchange(backlog, count_waiting_frames(socket.transmit_ring));
       if (is_zero_copy_ || backlog == previous_backlog) break;
     }
     reclaim_buffers(socket);
+    if (socket.transmit_count != 0) erase_expired_frames(socket);
+  }
+}
+
+// A descriptor cannot be taken back, so its frame becomes an empty probe that no switch forwards.
+void XdpSockets::erase_expired_frames(Socket& socket) {
+  const MonotonicNs now_ns = get_monotonic_ns();
+  if (now_ns < socket.next_expiry_ns) return;
+  socket.next_expiry_ns = kNoExpiryNs;
+  for (std::uint32_t position = 0; position < kTransmitRingSize; ++position) {
+    const xdp_desc& descriptor = *xsk_ring_prod__tx_desc(&socket.transmit_ring, position);
+    if (descriptor.len < kMaxEthernetHeaderBytes) continue;  // It has never been used.
+    if (const MonotonicNs expiry_ns = expiry_times_ns_[descriptor.addr >> buffer_shift_];
+        now_ns < expiry_ns) {
+      socket.next_expiry_ns = std::min(socket.next_expiry_ns, expiry_ns);
+      continue;
+    }
+    std::uint8_t* data = memory_.data() + descriptor.addr;
+    std::ranges::copy(kNearestBridgeMac, data);
+    std::fill(data + kEtherTypeOffset, data + descriptor.len, 0);
+    packet::store_be16(data + kEtherTypeOffset, kEtherTypeProbe);
   }
 }
 
@@ -239,6 +266,19 @@ void XdpSockets::reclaim_buffers(Socket& socket) {
     xsk_ring_cons__release(&socket.completion_ring, count);
     socket.transmit_count -= count;
   }
+}
+
+// Polling a socket also transmits its queued frames, and the kernel repeats a poll after a pause of any
+// length. So the worker only sleeps briefly while there are any that have not been erased.
+void XdpSockets::wait_for_frames(std::uint32_t timeout_us) {
+  constexpr std::uint32_t kFlushRetryIntervalUs = 50;
+  const bool has_queued_frames = !is_zero_copy_ && std::ranges::any_of(sockets_, [](const Socket& socket) {
+    return socket.transmit_count != 0 && socket.next_expiry_ns != kNoExpiryNs &&
+           count_waiting_frames(socket.transmit_ring) != 0;
+  });
+  if (has_queued_frames) timeout_us = std::min(timeout_us, kFlushRetryIntervalUs);
+  waker_.wait(std::span(poll_events_).last(has_queued_frames ? 1 : poll_events_.size()),
+              convert_us_to_ns(timeout_us));
 }
 
 std::uint64_t XdpSockets::count_overflow_frames() const {

@@ -22,13 +22,14 @@ class XdpSockets {
              bool allows_zero_copy);
 
   std::size_t receive(std::span<Frame> frames);
-  // Queues the frame for flush(). Returns false if the transmit ring is full.
-  bool enqueue(Frame frame, std::uint32_t flow_hash);
+  // Queues the frame for flush(). Returns false if the transmit ring is full. If the frame has not left by
+  // expiry_ns, as on an interface that is down, the next flush() erases it.
+  bool enqueue(Frame frame, std::uint32_t flow_hash, MonotonicNs expiry_ns);
   // Hands the queued frames to the drivers, and reclaims the buffers of frames that have left.
   void flush();
   void release(const Frame& frame) { free_buffers_.push_back(frame.handle); }
   std::optional<Frame> allocate();
-  void wait_for_frames(std::uint32_t timeout_us) { waker_.wait(poll_events_, convert_us_to_ns(timeout_us)); }
+  void wait_for_frames(std::uint32_t timeout_us);
   void wake() { waker_.wake(); }
   // See PortQueue::measure_backlog().
   [[nodiscard]] double get_backlog() const { return backlog_; }
@@ -38,6 +39,8 @@ class XdpSockets {
   [[nodiscard]] bool is_zero_copy() const { return is_zero_copy_; }
 
  private:
+  static constexpr MonotonicNs kNoExpiryNs = std::numeric_limits<MonotonicNs>::max();
+
   struct Socket {
     const XdpDevice& device;
     std::uint32_t queue_index = 0;
@@ -45,8 +48,9 @@ class XdpSockets {
     xsk_ring_prod fill_ring{};
     xsk_ring_prod transmit_ring{};
     xsk_ring_cons completion_ring{};
-    std::uint32_t fill_deficit = 0;    // Received buffers that the fill ring has not got back.
-    std::uint32_t transmit_count = 0;  // Frames that are queued and not completed.
+    std::uint32_t fill_deficit = 0;            // Received buffers that the fill ring has not got back.
+    std::uint32_t transmit_count = 0;          // Frames that are queued and not completed.
+    MonotonicNs next_expiry_ns = kNoExpiryNs;  // Not after that of any of those.
     int descriptor = -1;
   };
 
@@ -54,6 +58,7 @@ class XdpSockets {
                                            std::uint32_t worker_count);
   void bind_socket(Socket& socket, bool allows_zero_copy);
   void refill(Socket& socket);
+  void erase_expired_frames(Socket& socket);
   void reclaim_buffers(Socket& socket);
   [[nodiscard]] std::uint64_t get_buffer_offset(std::uint32_t handle) const {
     return std::uint64_t{handle} << buffer_shift_;
@@ -71,7 +76,8 @@ class XdpSockets {
   PollWaker waker_;
   std::vector<pollfd> poll_events_;
   std::vector<std::uint32_t> free_buffers_;
-  std::size_t first_socket_index_ = 0;  // Rotates, so that no socket starves.
+  std::vector<MonotonicNs> expiry_times_ns_;  // By handle. kNoExpiryNs unless the frame is queued.
+  std::size_t first_socket_index_ = 0;        // Rotates, so that no socket starves.
   double backlog_ = 0;
   bool is_zero_copy_ = false;
 };
