@@ -179,7 +179,7 @@ TEST_F(AuditLimits, ReserveTakesSeveralStopsBranchesAndAStaticMapping) {
     add_batch({{index, index + 1}});
     if (index % 3 == 2) ++epoch_;
   }
-  log_[3].header.kind = log::BatchKind::kPolicy;  // Its event changes the label's static ports.
+  log_[14].header.kind = log::BatchKind::kPolicy;  // Its event changes the label's static ports.
   const auto record_on_full_disk = [&] {
     const std::filesystem::path disk = directory_.get_path() / "disk";
     test::mount_small_disk(disk);

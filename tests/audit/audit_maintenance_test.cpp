@@ -89,14 +89,15 @@ TEST_F(AuditMaintenance, TheWriterLeavesAJournalThatIsDamaged) {
   AuditOptions options = make_options("b");
   options.has_threads = false;
   AuditTrail trail(options);
-  append_batches(trail, 1, 10);
+  add_batch();
+  append_batches(trail, 400, 400);
   trail.write_queue();
   std::fstream(list_audit_files(options.directory).at(0)).seekp(40).put('\x55');
   trail.run_maintenance_pass();
-  trail.append(log_[11].header, log_[11].events);
+  trail.append(log_[401].header, log_[401].events);
   trail.write_queue();
   EXPECT_EQ(compute_coverage(read_audit_directory(options.directory, kNoAddresses)).get_end(),
-            log_[11].header.position);
+            log_[401].header.position);
 }
 
 TEST_F(AuditMaintenance, TheReserveGrowsWithTheTrail) {

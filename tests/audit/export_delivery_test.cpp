@@ -5,6 +5,7 @@
 
 #include "audit/event_exporter.h"
 #include "audit/trail_export.h"
+#include "base/files.h"
 #include "tests/audit/audit_fixture.h"
 #include "tests/base/free_port.h"
 
@@ -175,13 +176,16 @@ TEST_F(ExportDelivery, EventsInTheSendBufferStayDueAcrossAStop) {
   {
     EventExporter exporter(config_, options_);
     exporter.set_primary(true);
-    exporter.append({1, 1}, make_allocations(300));
+    exporter.append({1, 1}, make_allocations(80));
   }
+  const std::string contents = read_input_file(options_.state_path, SIZE_MAX);
+  const ExportState state = decode_export_state(std::vector<std::uint8_t>(contents.begin(), contents.end()));
+  EXPECT_FALSE(state.at("syslog " + to_string(address_)).progress.acknowledged.contains({1, 1}));
   listener_ = {};
   listener_ = create_bound_socket(SOCK_STREAM, address_);
   listen(listener_.get(), 8);
   EventExporter exporter(config_, options_);
-  EXPECT_TRUE(wait_until_sent(exporter, 300));
+  EXPECT_TRUE(wait_until_sent(exporter, 80));
 }
 
 TEST_F(ExportDelivery, ANodeFetchesTheEventsThatItHasSkipped) {
