@@ -27,10 +27,12 @@ struct GroupContext {
   MonotonicNs election_timeout_ns = 0;
   MonotonicNs median_timeout_ns = 0;  // Of the three nodes' election timeouts.
   MonotonicNs heartbeat_interval_ns = 0;
+  MonotonicNs distant_round_trip_ns = 0;  // To the more distant peer. 0 with a fixed election timeout.
   // As of the latest control step.
   HostCondition condition;
   Health health = Health::kWithdrawn;
   bool has_recent_barrier = false;
+  bool has_recent_probe = false;  // From the other replica, within the election timeout.
 
   // The thread may be paused between any two statements, so each step reads the clock twice.
   // Read before the network poll, so every message that had arrived by then has been handled. Timeouts
@@ -75,7 +77,7 @@ struct GroupContext {
   }
   // A peer whose answers take longer counts as unreachable, for the status and for admission.
   [[nodiscard]] MonotonicNs get_peer_timeout_ns() const {
-    return std::max(50 * kMillisecondNs, 2 * election_timeout_ns);
+    return std::max({50 * kMillisecondNs, 2 * election_timeout_ns, 2 * distant_round_trip_ns});
   }
   // Whether `deadline` has passed. If not, the control timer fires when it does.
   bool check_deadline(MonotonicNs deadline) {

@@ -17,9 +17,11 @@ constexpr MonotonicNs kCommitBackoffResetNs = 250 * kMillisecondNs;
 // A new primary makes a fetch start again, so a fetching node waits longer for one that may only be late.
 constexpr MonotonicNs kFetchingVoteDelayNs = 500 * kMillisecondNs;
 
-// Among equal logs, the node that wrote the last batch is preferred: it has nothing to replay.
-auto get_rank(NodeIndex node, LogPosition position, bool has_fault) {
-  return std::tuple(position, !has_fault, get_epoch_owner(position.epoch) == node, kGroupSize - node);
+// Among equal logs, a trusted one has the traffic counts, and the node that wrote the last batch has nothing
+// to replay.
+auto get_rank(NodeIndex node, LogPosition position, bool is_log_trusted, bool has_fault) {
+  return std::tuple(position, is_log_trusted, !has_fault, get_epoch_owner(position.epoch) == node,
+                    kGroupSize - node);
 }
 
 // A peer that has voted for an epoch which the receiver has not won would vote for the next one too.
@@ -85,8 +87,10 @@ bool Election::is_primary_alive() const {
   const NodeIndex owner = get_epoch_owner(epoch);
   if (epoch == 0 || owner == context_.self || !is_responsive(owner)) return false;
   const Announcement& state = membership_.get_heartbeat(owner).state;
+  // A successor that cannot commit either would grant no read lease, and so stop the steady packets too.
+  const bool is_replaceable = has_probe_since_lag_ || !state.is_serving;
   return state.claimed_epoch == epoch && !state.is_resigning &&
-         !(commit_lag_.is_lagging() && detector_.get_listening_ns() >= grace_end_ns_);
+         !(commit_lag_.is_lagging() && is_replaceable && detector_.get_listening_ns() >= grace_end_ns_);
 }
 
 // A node that would not store a batch itself cannot blame the primary for a log that does not commit.
@@ -109,6 +113,7 @@ void Election::update_commit_lag() {
                                  std::min(2 * context_.election_timeout_ns, kMaxCommitMarginNs);
   // Only the primary's own commit index shows that messages reach it.
   commit_lag_.update_lag(heartbeat.committed_batch, expects_commit ? expected_batch : 0, now_ns, timeout_ns);
+  has_probe_since_lag_ = commit_lag_.is_lagging() && (has_probe_since_lag_ || context_.has_recent_probe);
 }
 
 void Election::follow_primary() {
@@ -203,8 +208,9 @@ void Election::cast_vote() {
 bool Election::is_outranked_by(NodeIndex peer) const {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
   return heartbeat.state.is_eligible &&
-         get_rank(peer, heartbeat.position, heartbeat.state.has_fault) >
-             get_rank(context_.self, receiver_.get_vote_position(), context_.has_fault());
+         get_rank(peer, heartbeat.position, heartbeat.has_flag(Heartbeat::kHasTrustedLog),
+                  heartbeat.state.has_fault) > get_rank(context_.self, receiver_.get_vote_position(),
+                                                        membership_.is_log_trusted(), context_.has_fault());
 }
 
 bool Election::should_be_candidate() const {

@@ -30,6 +30,9 @@ class Election {
   void fill_announcement(NodeIndex peer, Announcement& state) const;
 
   [[nodiscard]] bool has_stalled_replay() const { return stalled_replay_progress_.has_value(); }
+  [[nodiscard]] bool suspects_primary() const {
+    return commit_lag_.is_lagging() || election_state_ == ElectionState::kPreVoting;
+  }
   [[nodiscard]] ElectionState get_election_state() const { return election_state_; }
 
  private:
@@ -61,6 +64,7 @@ class Election {
   Vote vote_;
   LagDetector commit_lag_;  // Of the primary's commit index behind its log.
   Epoch commit_lag_epoch_ = 0;
+  bool has_probe_since_lag_ = false;
   MonotonicNs grace_ns_ = 0;  // From the start of that epoch, for which its log may lag.
   MonotonicNs grace_end_ns_ = 0;
   MonotonicNs backoff_end_ns_ = 0;

@@ -7,6 +7,8 @@ constexpr MonotonicNs kMinGapTimeoutNs = 2 * kMillisecondNs;
 constexpr MonotonicNs kMaxGapTimeoutNs = 20 * kMillisecondNs;
 // A raise by an eighth and this time constant balance at about two long gaps a second.
 constexpr MonotonicNs kTimeoutDecayNs = 4 * kSecondNs;
+// A takeover takes about five round trips. A peer counts as unreachable beyond twice this one.
+constexpr MonotonicNs kMaxDistantRoundTripNs = 80 * kMillisecondNs;
 
 }  // namespace
 
@@ -53,6 +55,10 @@ void FailureDetector::update_timeout() {
       context_.options.election_timeout_ms != 0
           ? convert_ms_to_ns(context_.options.election_timeout_ms)
           : gap_timeout_ns_ + std::min(peers_[first].round_trip_ns, peers_[second].round_trip_ns);
+  if (context_.options.election_timeout_ms == 0) {
+    context_.distant_round_trip_ns =
+        std::min(std::max(peers_[first].round_trip_ns, peers_[second].round_trip_ns), kMaxDistantRoundTripNs);
+  }
   std::array timeouts_ns = {context_.election_timeout_ns,
                             membership_.get_heartbeat(first).election_timeout_ns,
                             membership_.get_heartbeat(second).election_timeout_ns};

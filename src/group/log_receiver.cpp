@@ -101,8 +101,11 @@ void LogReceiver::truncate_log(LogPosition shared_limit) {
   const std::optional<LogPosition> end = context_.log.find_shared_limit(shared_limit);
   // Only a recovery loses committed batches.
   is_log_unusable_ = !end || end->batch < context_.committed_batch;
-  if (is_log_unusable_ || context_.schedule_retry_unless(context_.host.truncate_log(end->batch)))
-    start_session();
+  if (is_log_unusable_) return start_session();
+  if (!context_.schedule_retry_unless(context_.host.truncate_log(end->batch))) return;
+  // A host that cannot undo the batches leaves them in the log. They must not count in a vote either.
+  if (context_.log.get_position() != *end && !is_fetching()) discarded_position_ = end;
+  start_session();
 }
 
 void LogReceiver::fetch_snapshot(NodeIndex primary) {

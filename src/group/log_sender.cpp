@@ -19,9 +19,6 @@ constexpr std::size_t kMaxCoalescedBytes = std::size_t{256} << 10;
 // A policy batch can have tens of megabytes. It gets the time that it takes at 200 Mbit/s.
 constexpr MonotonicNs kPolicyByteNs = 40;
 constexpr MonotonicNs kConnectionStallTimeoutNs = 500 * kMillisecondNs;
-constexpr MonotonicNs kPaddingIntervalNs = 100 * kMillisecondNs;
-// A lossy link stalls again and again, so it counts as slow for this long after each stall.
-constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 
 }  // namespace
 
@@ -147,7 +144,8 @@ Bytes LogSender::get_adjacent_batches(BatchIndex& last_batch) const {
 void LogSender::check_replicas() {
   if (context_.now_ns >= next_sample_ns_) {
     overdue_batch_ = std::exchange(sampled_batch_, context_.log.get_position().batch);
-    next_sample_ns_ = context_.now_ns + context_.get_peer_timeout_ns() / 2;
+    next_sample_ns_ = context_.now_ns +
+                      std::max(context_.get_peer_timeout_ns() / 2, context_.distant_round_trip_ns * 3 / 2);
   }
   for (const NodeIndex peer : context_.peers) {
     ReplicaProgress& replica = replicas_[peer];

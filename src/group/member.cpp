@@ -11,6 +11,8 @@ constexpr MonotonicNs kMaxStepIntervalNs = 10 * kMillisecondNs;
 // Without a primary, a stopping node's last requests are never answered.
 constexpr MonotonicNs kDrainTimeoutNs = 400 * kMillisecondNs;
 constexpr MonotonicNs kFetchWaitTimeoutNs = 20 * kSecondNs;
+// A fetch survives a pause or a cut of its peer, and can itself delay the heartbeats.
+constexpr MonotonicNs kFetchSilenceTimeoutNs = 5 * kSecondNs;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ Member::Protocol::Protocol(MemberOptions options, PeerNetwork& network, log::Bat
 void Member::Protocol::handle_datagram(NodeIndex peer, Bytes payload) {
   if (const auto heartbeat = parse_heartbeat(payload)) {
     membership_.handle_heartbeat(peer, *heartbeat, parse_state_summary(payload));
+    link_monitor_.count_heartbeat(peer, *heartbeat);
   } else if (parse_loading_notice(payload)) {
     membership_.handle_loading_notice(peer);
   }
@@ -30,6 +33,8 @@ void Member::Protocol::handle_datagram(NodeIndex peer, Bytes payload) {
 void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
   if (parse_fragments_header(payload)) {
     context_.host.handle_fragment_reports(peer, payload.subspan(sizeof(FragmentsHeader)));
+  } else if (const auto padding = parse_padding(payload)) {
+    link_monitor_.handle_padding(peer, padding->probe_number);
   } else if (primary_) {
     if (const auto ack = parse_ack(payload)) primary_->get_sender().handle_ack(peer, *ack);
     if (!parse_requests_header(payload)) return;
@@ -43,6 +48,7 @@ void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
 // A replica repeats its Ack when the primary's heartbeat no longer names its session.
 void Member::Protocol::handle_connection_reset(NodeIndex peer) {
   if (primary_) primary_->get_sender().end_session(peer);
+  link_monitor_.handle_connection_reset(peer);
   context_.host.handle_connection_reset(peer);
   context_.request_control_step();
 }
@@ -81,6 +87,7 @@ void Member::Protocol::advance_control() {
   if (primary_) advance_primary(*primary_, is_in_recovery);
   if (stop_request_ns_ != kNeverNs && !is_stopping_) advance_drain();
   if (!primary_) advance_replica(is_in_recovery);
+  link_monitor_.advance(receiver_.get_primary(), election_.suspects_primary());
   durability_.advance();
   advance_lease();
   record_overloads();
@@ -98,12 +105,17 @@ bool Member::Protocol::awaits_second_voter() const {
   int voter_count = own_state == AdmissionState::kVoter && receiver_.is_ready() ? 1 : 0;
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    if (!membership_.is_live_member(peer) || !is_admitted(heartbeat.state.admission_state)) continue;
+    if (!membership_.is_accepted(peer) || !membership_.has_echo(peer) ||
+        !is_admitted(heartbeat.state.admission_state) ||
+        context_.polled_ns - heartbeat.echo_sent_ns >= kFetchSilenceTimeoutNs)
+      continue;
     ++admitted_count;
     if (heartbeat.state.admission_state == AdmissionState::kVoter && heartbeat.has_flag(Heartbeat::kHasState))
       ++voter_count;
   }
-  return (primary_ || get_role() == Role::kJoining) && voter_count == 1 && admitted_count > 1;
+  const bool is_joining =
+      receiver_.get_primary() && !(own_state == AdmissionState::kVoter && receiver_.is_ready());
+  return (primary_ || is_joining) && voter_count == 1 && admitted_count > 1;
 }
 
 void Member::Protocol::advance_drain() {
@@ -256,7 +268,9 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   return Heartbeat::kHasState | (backlog.has_replay_lag ? Heartbeat::kHasReplayLag : 0) |
          (context_.condition.is_replay_late ? Heartbeat::kIsReplayLate : 0) |
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
-         (membership_.has_recent_echo(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
+         (link_monitor_.can_carry_log(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
+         (link_monitor_.has_lossy_link() ? Heartbeat::kHasLossyLink : 0) |
+         (membership_.is_log_trusted() ? Heartbeat::kHasTrustedLog : 0) |
          (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |
          (context_.condition.path.impairment.empty() ? 0 : Heartbeat::kHasImpairedPath) |
          (request_delay_ns > limit_ns / 4 && request_delay_ns < 3 * limit_ns ? Heartbeat::kRequestsProbe
@@ -300,7 +314,8 @@ void Member::Protocol::send_heartbeats() {
     const bool owes_echo = primary_ && heartbeat.echo_sent_ns != sent.echo_sent_ns &&
                            membership_.get_heartbeat(peer).state.election_state != ElectionState::kPrimary;
     if (heartbeat.state != sent.state || owes_echo || context_.now_ns >= sent.due_ns) {
-      heartbeat.sequence = ++heartbeat_sequence_;
+      heartbeat.sequence = ++heartbeat_sequences_[peer];
+      link_monitor_.fill_heartbeat(peer, heartbeat);
       heartbeat.state_flags |= get_state_flags(peer);
       send_heartbeat(peer, heartbeat);
       if (should_probe_link(peer)) context_.network.send_message(peer, get_object_bytes(kPadding), {});

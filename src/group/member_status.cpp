@@ -210,7 +210,13 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
     return !membership_.get_heartbeat(peer).has_flag(Heartbeat::kReachesThirdNode);
   };
   if (reasons.empty() && std::ranges::any_of(context_.peers, is_cut_from_replica))
-    reasons.emplace_back("the replicas do not reach each other, so neither could take over");
+    reasons.emplace_back(
+        "the replicas do not reach each other with full packets, so neither could take over");
+  for (NodeIndex node = 0; reasons.empty() && node < kGroupSize; ++node) {
+    if (node == context_.self ? link_monitor_.has_lossy_link()
+                              : membership_.get_heartbeat(node).has_flag(Heartbeat::kHasLossyLink))
+      reasons.push_back(fmt::format("a peer's link to {} loses packets", context_.options.node_names[node]));
+  }
   if (std::string reason = durability_.explain_lagging_disks(); !reason.empty())
     reasons.push_back(std::move(reason));
   if (audit_copy_count < 2)

@@ -108,6 +108,8 @@ void Membership::handle_conflict(const Incarnation& reported) {
     is_retired_ = true;
   } else if (abandoned_successor_ == AbandonedIncarnation{reported.nonce, get_incarnation().nonce}) {
     incarnations_[context_.self].number = reported.number + 1;
+  } else if (reported.number == get_incarnation().number) {
+    is_retired_ = true;  // That is no later run, but an earlier one that only this peer has heard of.
   } else {
     is_superseded_ = true;
   }

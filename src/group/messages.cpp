@@ -73,6 +73,10 @@ std::optional<BatchesHeader> parse_batches_header(Bytes payload) {
   return parse_message<BatchesHeader>(payload);
 }
 
+std::optional<Padding> parse_padding(Bytes payload) {
+  return payload.size() == sizeof(Padding) ? parse_message<Padding>(payload) : std::nullopt;
+}
+
 std::optional<Ack> parse_ack(Bytes payload) {
   return payload.size() == sizeof(Ack) ? parse_message<Ack>(payload) : std::nullopt;
 }

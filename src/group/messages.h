@@ -20,6 +20,9 @@ constexpr int kHeartbeatsPerTimeout = 4;
 constexpr MonotonicNs kMinHeartbeatIntervalNs = 250 * kMicrosecondNs;
 // An inbound packet without a connection waits for a read barrier, which takes up to two intervals.
 constexpr MonotonicNs kMaxHeartbeatIntervalNs = 2 * kMillisecondNs;
+constexpr MonotonicNs kPaddingIntervalNs = 100 * kMillisecondNs;
+// A lossy link stalls again and again, so it counts as slow for this long after each stall.
+constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 
 // How far a restarted node is from being trusted to vote. It passes through these in order.
 enum class AdmissionState : std::uint8_t {
@@ -91,7 +94,7 @@ struct Heartbeat {
   // The sender is not admitted yet, and its incarnations are those that it saved at a clean stop.
   static constexpr std::uint16_t kHasCleanDisk = 32;
   static constexpr std::uint16_t kHasSeenLog = 64;  // The sender has heard of a log that was not empty.
-  static constexpr std::uint16_t kReachesThirdNode = 128;  // That node answers the sender in time.
+  static constexpr std::uint16_t kReachesThirdNode = 128;  // That node's answers and probes arrive in time.
   static constexpr std::uint16_t kCanForward = 256;        // Now or, as a cold replica, after a takeover.
   static constexpr std::uint16_t kIsProtected = 512;  // The sender is the primary, and any one node may fail.
   // The sender is stopping, and still needs a quorum for its last frames and counts.
@@ -101,13 +104,16 @@ struct Heartbeat {
   // A request of the sender is about to be late.
   static constexpr std::uint16_t kRequestsProbe = 4096;
   static constexpr std::uint16_t kHasImpairedPath = 8192;  // See PathQuality::impairment.
+  static constexpr std::uint16_t kHasLossyLink = 16384;    // See PeerLinkMonitor::has_lossy_link().
+  // The sender's state has the traffic counts of its whole log, unlike the disk of a crashed node.
+  static constexpr std::uint16_t kHasTrustedLog = 32768;
 
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
 
   std::uint32_t version = kGroupProtocolVersion;
   std::uint16_t state_flags = 0;
   std::uint16_t reserved = 0;
-  std::uint64_t sequence = 0;
+  std::uint64_t sequence = 0;    // Counts the sender's heartbeats to this receiver.
   MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
   MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.
   MonotonicNs election_timeout_ns = kHeartbeatsPerTimeout * kMaxHeartbeatIntervalNs;
@@ -116,9 +122,12 @@ struct Heartbeat {
   BatchIndex committed_batch = 0;
   BatchIndex synced_batch = 0;             // See StateHost::get_synced_batch.
   std::uint64_t routed_address_count = 0;  // See PathQuality.
+  // Of the last probe to the receiver, and from it: see PeerLinkMonitor.
+  std::uint64_t probe_number = 0;
+  std::uint64_t echo_probe_number = 0;
   Announcement state;
 };
-static_assert(sizeof(Heartbeat) == 232 && std::has_unique_object_representations_v<Heartbeat>);
+static_assert(sizeof(Heartbeat) == 248 && std::has_unique_object_representations_v<Heartbeat>);
 
 enum class MessageKind : std::uint32_t {
   kBatches = 1,
@@ -164,12 +173,13 @@ struct FragmentsHeader {
   MessageKind kind = MessageKind::kFragments;
 };
 
-// The receiver ignores it. It fills a packet, so that a link with a too small MTU stalls at once and
+// It fills a packet, so that a link with a too small MTU stalls at once and
 // not at the first burst of traffic.
 struct Padding {
   std::uint32_t version = kGroupProtocolVersion;
   MessageKind kind = MessageKind::kPadding;
-  std::array<std::uint8_t, 1492> bytes{};
+  std::uint64_t probe_number = 0;  // 0 unless a PeerLinkMonitor has sent it.
+  std::array<std::uint8_t, 1484> bytes{};
 };
 inline constexpr Padding kPadding;
 
@@ -189,6 +199,7 @@ std::optional<Heartbeat> parse_heartbeat(Bytes payload);
 std::optional<StateSummary> parse_state_summary(Bytes heartbeat_payload);
 std::optional<LoadingNotice> parse_loading_notice(Bytes payload);
 std::optional<BatchesHeader> parse_batches_header(Bytes payload);
+std::optional<Padding> parse_padding(Bytes payload);
 std::optional<Ack> parse_ack(Bytes payload);
 std::optional<RequestsHeader> parse_requests_header(Bytes payload);
 std::optional<FragmentsHeader> parse_fragments_header(Bytes payload);

@@ -6,6 +6,7 @@
 #include "group/election.h"
 #include "group/health_monitor.h"
 #include "group/member.h"
+#include "group/peer_link_monitor.h"
 #include "group/primary.h"
 
 namespace ftnat::group {
@@ -70,6 +71,7 @@ class Member::Protocol final : public PeerListener {
   Membership membership_{context_};
   LogReceiver receiver_{context_, membership_};
   FailureDetector detector_{context_, membership_};
+  PeerLinkMonitor link_monitor_{context_, membership_};
   Election election_{context_, membership_, receiver_, detector_};
   ReadLease lease_{context_, membership_};
   HealthMonitor health_monitor_{context_, lease_};
@@ -79,7 +81,7 @@ class Member::Protocol final : public PeerListener {
   std::array<MonotonicNs, kGroupSize> overload_end_ns_{};  // A second after each peer last reported one.
   SteeringHeartbeat steering_heartbeat_;                   // The last one sent.
   MonotonicNs steering_due_ns_ = 0;
-  std::uint64_t heartbeat_sequence_ = 0;
+  std::array<std::uint64_t, kGroupSize> heartbeat_sequences_{};
   std::uint64_t takeover_count_ = 0;
 
   MonotonicNs stop_request_ns_ = kNeverNs;

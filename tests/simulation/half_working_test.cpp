@@ -30,13 +30,10 @@ TEST_P(HalfWorkingLinkTest, OnAReplicaCostsNothingAndIsReported) {
   start_group();
   impair_links(1);
   EXPECT_LE(measure_commit_delay(world_, kSecondNs), kMillisecondNs);
-  // An Ack is shorter than the MTU.
-  const bool is_log_affected =
-      std::get<0>(GetParam()) != LinkFault::kSmallMtu || std::get<1>(GetParam()).second;
   for (int sample = 0; sample < 100; ++sample) {
     ASSERT_LE(measure_commit_delay(world_, 20 * kMillisecondNs), kMillisecondNs);
-    ASSERT_EQ(get_status(0).is_protected, !is_log_affected) << sample;
-    ASSERT_EQ(get_status(1).is_protected, !is_log_affected) << sample;
+    ASSERT_FALSE(get_status(0).is_protected) << sample;
+    ASSERT_FALSE(get_status(1).is_protected) << sample;
   }
   EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
   world_.links = {};

@@ -156,8 +156,9 @@ TEST_F(RestartTest, ARecoveryExtendsNoLogButItsWinners) {
   run_rounds(4);
   ASSERT_EQ(get_status(0).position, get_status(2).position);
   const std::uint64_t fetch_count = world_.fetch_counts[2];
-  RunResult result;
-  restore_service(world_, result, true);
+  ASSERT_EQ(get_process(0).call_member([](group::Member& member) { return member.request_recover(0); }),
+            std::nullopt);
+  wait_for_protection(world_);
   ASSERT_TRUE(get_status(0).is_serving);
   EXPECT_EQ(world_.fetch_counts[2], fetch_count + 1);
 }

@@ -1,0 +1,83 @@
+#include "group/peer_link_monitor.h"
+
+namespace ftnat::group {
+namespace {
+
+constexpr int kLossWindowHeartbeatCount = 256;
+constexpr int kMinLossyGapCount = 12;
+// Until then only one probe is in flight, so that probes do not fill a slow link.
+constexpr MonotonicNs kProbeRetryNs = kSecondNs;
+
+}  // namespace
+
+// A cut is one gap, and a heartbeat that was only overtaken closes its gap.
+void PeerLinkMonitor::count_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
+  Reception& reception = links_[peer].reception;
+  if (heartbeat.state.incarnations[peer].nonce != reception.nonce) return;
+  if (heartbeat.sequence > reception.heartbeat_sequence + 1) ++reception.gap_count;
+  if (heartbeat.sequence < reception.heartbeat_sequence) --reception.gap_count;
+  reception.heartbeat_sequence = std::max(reception.heartbeat_sequence, heartbeat.sequence);
+  if (reception.gap_count >= kMinLossyGapCount) {
+    lossy_end_ns_ = context_.running_ns + kSlowLinkHoldNs;
+  } else if (++reception.heartbeat_count < kLossWindowHeartbeatCount) {
+    return;
+  }
+  reception.heartbeat_count = reception.gap_count = 0;
+}
+
+void PeerLinkMonitor::handle_padding(NodeIndex peer, std::uint64_t probe_number) {
+  if (probe_number == 0) return;
+  update_reception(peer);
+  links_[peer].reception.received_number = probe_number;
+  links_[peer].reception.received_ns = context_.running_ns;
+}
+
+void PeerLinkMonitor::advance(std::optional<NodeIndex> primary, bool is_suspected) {
+  for (const NodeIndex peer : context_.peers) update_reception(peer);
+  context_.has_recent_probe = false;
+  if (!primary) return;
+  const NodeIndex replica = kGroupSize - context_.self - *primary;
+  send_probe_if_due(replica, is_suspected ? context_.heartbeat_interval_ns : kPaddingIntervalNs);
+  const std::optional<MonotonicNs> received_ns = links_[replica].reception.received_ns;
+  context_.has_recent_probe =
+      received_ns && context_.running_ns - *received_ns < context_.election_timeout_ns;
+}
+
+// A probe that cannot be sent keeps its number, so that the peer misses it.
+void PeerLinkMonitor::send_probe_if_due(NodeIndex peer, MonotonicNs interval_ns) {
+  Link& link = links_[peer];
+  if (link.was_queued && membership_.get_heartbeat(peer).echo_probe_number != link.sent_number)
+    interval_ns = kProbeRetryNs;
+  if ((link.sent_ns && context_.running_ns - *link.sent_ns < interval_ns) ||
+      !membership_.is_live_member(peer))
+    return;
+  link.sent_ns = context_.running_ns;
+  link.was_queued =
+      context_.network.send_message(peer, get_object_bytes(Padding{.probe_number = ++link.sent_number}), {});
+}
+
+void PeerLinkMonitor::update_reception(NodeIndex peer) {
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  Reception& reception = links_[peer].reception;
+  if (const std::uint64_t nonce = heartbeat.state.incarnations[peer].nonce; nonce != reception.nonce)
+    links_[peer] = {.reception = {nonce}};
+  reception.awaited_number = std::min(reception.awaited_number, heartbeat.probe_number);
+  if (reception.received_number >= reception.awaited_number) {
+    reception.awaited_number = membership_.has_echo(peer) ? heartbeat.probe_number : 0;
+    reception.awaited_since_ns = context_.running_ns;
+  }
+  const bool was_overdue = reception.is_overdue;
+  reception.is_overdue = context_.running_ns - reception.awaited_since_ns > context_.get_peer_timeout_ns();
+  // A peer that is paused or cut off stops answering before its probe is overdue.
+  const bool is_slow =
+      context_.running_ns < reception.slow_end_ns || (!was_overdue && membership_.is_live_member(peer));
+  if (reception.is_overdue && is_slow) reception.slow_end_ns = context_.running_ns + kSlowLinkHoldNs;
+}
+
+bool PeerLinkMonitor::can_carry_log(NodeIndex peer) const {
+  const Reception& reception = links_[peer].reception;
+  return membership_.has_recent_echo(peer) && !reception.is_overdue &&
+         context_.running_ns >= reception.slow_end_ns;
+}
+
+}  // namespace ftnat::group

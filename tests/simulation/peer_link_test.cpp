@@ -1,0 +1,61 @@
+// The status and the elections with links that pass heartbeats, but could not carry the log.
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+class PeerLinkTest : public MemberTest {
+ protected:
+  bool becomes_protected(MonotonicNs timeout_ns) {
+    return world_.run_until([&] { return get_status(0).is_protected; }, timeout_ns);
+  }
+};
+
+TEST_F(PeerLinkTest, ALinkBetweenTheReplicasThatCannotCarryTheLogIsNoProtection) {
+  start_group();
+  for (const Link& link : {Link{.max_message_bytes = 1400}, Link{.is_stream_stalled = true}}) {
+    for (const NodeIndex sender : {1, 2}) {
+      world_.links[sender][kGroupSize - sender] = link;
+      run_rounds(8);
+      EXPECT_FALSE(becomes_protected(1500 * kMillisecondNs));
+      EXPECT_THAT(get_status(0).reason, testing::HasSubstr("do not reach each other with full packets"));
+      world_.links = {};
+      wait_for_protection(world_);
+    }
+  }
+}
+
+TEST_F(PeerLinkTest, ALossyLinkIsNoProtection) {
+  start_group({.election_timeout_ms = 8});
+  world_.is_traffic_paused = true;
+  for (const auto& [sender, receiver] : {std::pair(0, 2), std::pair(2, 0), std::pair(1, 2)}) {
+    world_.links[sender][receiver].loss_percent = 10;
+    run_rounds(24);
+    EXPECT_FALSE(becomes_protected(3 * kSecondNs)) << sender << " to " << receiver;
+    world_.links = {};
+    EXPECT_TRUE(becomes_protected(2 * kSecondNs));
+  }
+}
+
+TEST_F(PeerLinkTest, LeasesContinueWhileNoLinkCarriesTheLog) {
+  start_group({.log_bytes = 1 << 20});
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    world_.change_links(node, true, true, [](Link& link) { link.is_stream_stalled = true; });
+  run_rounds(60);
+  EXPECT_TRUE(get_process(0).get_host().has_lease()) << world_.describe_nodes();
+  world_.links = {};
+  wait_for_protection(world_);
+}
+
+TEST_F(PeerLinkTest, AGroupWithOneDistantNodeStartsAndSurvivesACrash) {
+  world_.change_links(2, true, true, [](Link& link) { link.extra_delay_ns = 30 * kMillisecondNs; });
+  start_group({.log_bytes = 1 << 20});
+  EXPECT_FALSE(world_.run_until([&] { return !world_.is_protected(); }, kSecondNs))
+      << world_.describe_nodes();
+  get_process(0).crash();
+  EXPECT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 500 * kMillisecondNs));
+  EXPECT_LT(measure_commit_delay(world_, kSecondNs), 500 * kMillisecondNs);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
