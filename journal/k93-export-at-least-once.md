@@ -5,7 +5,7 @@
   105 s; all 500 of an outage of 2 s during restarts; and a few at each clean stop of the group.
 - **Cause.** The sender took an event for delivered once it had left the queue, and the queue was a window of 60 s in one process's memory. No node knew what
   the collector had received.
-- **Fix.** Each node keeps, for each collector, the set of log batches that are acknowledged, and of those that are settled (acknowledged 60 s ago). It queues all
+- **Fix.** Each node keeps, for each collector, the set of log batches that are acknowledged, and of those that are settled (acknowledged 60 s ago, on a connection that still works). It queues all
   others. The sender works in rounds, each of which ends when `SIOCOUTQ` is 0. Both sets only grow, so the nodes merge them once a second over a bulk channel, and
   save them in `export-state`. A queue gets the batches that it lacks from the peers, that file or the audit trail. A deposed primary exports for one more second.
 

@@ -101,7 +101,7 @@ void CollectorSender::run_sender(const std::stop_token& stop_token) {
 bool CollectorSender::run_round(const std::stop_token& stop_token) {
   const MonotonicNs now_ns = get_monotonic_ns();
   if (connection_.is_open()) check_connection(connection_);
-  queue_.settle_batches(now_ns);
+  queue_.settle_batches(now_ns, connection_.is_open());
   if (now_ns >= export_end_ns_.get()) return false;
   const ExportBatches round = queue_.copy_due_batches(kMaxRoundEventCount);
   if (!round.events.empty()) send_events(round.events, stop_token);

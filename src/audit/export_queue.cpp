@@ -13,6 +13,14 @@ auto find_first_entry(auto& entries, BatchIndex batch) {
                               [batch](const auto& entry) { return entry.batch < batch; });
 }
 
+// Adds a sample, and returns the newest one that is at least age_ns old, or else an empty set.
+BatchSet add_and_age_samples(std::deque<std::pair<MonotonicNs, BatchSet>>& samples, MonotonicNs time_ns,
+                             BatchSet batches, MonotonicNs age_ns) {
+  samples.emplace_back(time_ns, std::move(batches));
+  while (samples.size() > 1 && time_ns - samples[1].first >= age_ns) samples.pop_front();
+  return time_ns - samples[0].first >= age_ns ? samples[0].second : BatchSet();
+}
+
 }  // namespace
 
 void ExportQueue::append_batch(LogPosition position, std::span<const nat::NatEvent> events,
@@ -110,14 +118,18 @@ void ExportQueue::mark_sent(const BatchSet& batches) {
   progress_.acknowledged |= batches;
 }
 
-void ExportQueue::settle_batches(MonotonicNs now_ns) {
+void ExportQueue::settle_batches(MonotonicNs now_ns, bool is_connected) {
   const std::scoped_lock lock(mutex_);
-  auto& samples = acknowledgment_samples_;
-  if (!samples.empty() && now_ns - samples.back().first < kAcknowledgmentSampleIntervalNs) return;
-  samples.emplace_back(now_ns, progress_.acknowledged - progress_.settled);
-  while (samples.size() > 1 && now_ns - samples[1].first >= kRepetitionNs) samples.pop_front();
-  if (now_ns - samples[0].first < kRepetitionNs) return;
-  const BatchSet batches = samples[0].second & sent_;
+  const bool is_first_sample = sent_samples_.empty();
+  if (sent_.is_empty() ||
+      (!is_first_sample && now_ns - sent_samples_.back().first < kAcknowledgmentSampleIntervalNs))
+    return;
+  BatchSet batches = add_and_age_samples(sent_samples_, now_ns, sent_ - progress_.settled, kRepetitionNs);
+  if (is_connected && !is_first_sample) {
+    connected_ns_ += kAcknowledgmentSampleIntervalNs;
+    batches |= sent_ & add_and_age_samples(acknowledgment_samples_, connected_ns_,
+                                           progress_.acknowledged - progress_.settled, kMaxRepetitionNs);
+  }
   progress_.settled |= batches;
   remove_batches(batches);
 }
@@ -125,6 +137,7 @@ void ExportQueue::settle_batches(MonotonicNs now_ns) {
 void ExportQueue::reset_connection() {
   const std::scoped_lock lock(mutex_);
   sent_ = {};
+  sent_samples_.clear();
 }
 
 ExportBatches ExportQueue::collect_events(const BatchSet& batches, std::size_t max_event_count) const {

@@ -3,9 +3,8 @@
 // A committed batch is
 //   *acknowledged* once the collector's TCP has acknowledged its events, on any node's connection;
 //   *sent* if that was on this node's current connection;
-//   *settled* once it has been acknowledged for kRepetitionNs, and is sent. A collector that crashes loses
-//   what
-//     it has only buffered, so each new connection repeats every batch that is not settled;
+//   *settled* once it has been sent for kRepetitionNs. A collector that crashes loses what it has only
+//     buffered, so each new connection repeats every batch that is not settled;
 //   *queued* if it is not settled and this node has its events in memory.
 //
 // Every node queues every batch. The acknowledged and the settled batches only grow, so the nodes and their
@@ -52,6 +51,9 @@ class ExportQueue {
  public:
   static constexpr std::size_t kDefaultCapacity = std::size_t{1} << 22;
   static constexpr MonotonicNs kRepetitionNs = 60 * kSecondNs;
+  // For a collector that keeps no connection for kRepetitionNs: a sent batch is also settled once this node
+  // has been connected for so long in all since the batch was first acknowledged.
+  static constexpr MonotonicNs kMaxRepetitionNs = 600 * kSecondNs;
 
   // `capacity` is a count of events.
   ExportQueue(ExportStatistics& statistics, bool has_trail, std::size_t capacity = kDefaultCapacity)
@@ -76,8 +78,8 @@ class ExportQueue {
   // For the sender. The due batches are those that are queued and not sent.
   [[nodiscard]] ExportBatches copy_due_batches(std::size_t max_event_count) const;
   void mark_sent(const BatchSet& batches);
-  // The connection has not failed until now_ns.
-  void settle_batches(MonotonicNs now_ns);
+  // The connection, if there is one, has not failed until now_ns.
+  void settle_batches(MonotonicNs now_ns, bool is_connected = true);
   void reset_connection();
 
  private:
@@ -103,8 +105,11 @@ class ExportQueue {
   BatchSet expired_;
   std::map<Epoch, std::deque<Entry>> entries_;  // By branch ID. None is empty, and each is sorted by batch.
   std::size_t entry_count_ = 0;
-  // Earlier values of progress_.acknowledged, the oldest first.
+  // Earlier values of sent_ by monotonic time, and of progress_.acknowledged by connected_ns_. The oldest is
+  // first.
+  std::deque<std::pair<MonotonicNs, BatchSet>> sent_samples_;
   std::deque<std::pair<MonotonicNs, BatchSet>> acknowledgment_samples_;
+  MonotonicNs connected_ns_ = 0;
 };
 
 }  // namespace ftnat::audit

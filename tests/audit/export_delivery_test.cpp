@@ -77,6 +77,20 @@ TEST(ExportQueue, ANewConnectionRepeatsWhatWasAcknowledgedInTheLast60Seconds) {
   EXPECT_EQ(count_due_events(primary), 110U);
 }
 
+TEST(ExportQueue, ShortConnectionsRepeatABatchUntilTheyAddUpToTenMinutes) {
+  ExportStatistics statistics;
+  ExportQueue queue(statistics, false);
+  queue.append_batch({1, 1}, make_allocations(1), {});
+  int connection_count = 0;
+  for (MonotonicNs now_ns = 0; connection_count < 100 && !acknowledge_due_batches(queue).empty();
+       ++connection_count) {
+    now_ns += 1000 * kSecondNs;
+    for (int age_s = 0; age_s <= 45; ++age_s) queue.settle_batches(now_ns + age_s * kSecondNs);
+    queue.reset_connection();
+  }
+  EXPECT_EQ(connection_count, 14);
+}
+
 TEST(ExportQueue, CountsWhatItDropsUnlessItIsAcknowledgedOrInTheTrail) {
   for (const bool has_trail : {false, true}) {
     ExportStatistics statistics;

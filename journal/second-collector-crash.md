@@ -1,0 +1,9 @@
+# A collector that crashed twice lost events
+
+- **Found by** an independent tester (a model), reviewing the fix in [k93-export-at-least-once.md](k93-export-at-least-once.md).
+- **Symptom.** A collector crashed with unread events, was down for 60 s, and crashed again 3 s after its start. 100 of 100 allocations never arrived.
+- **Cause.** The 60 s of repetition counted from a batch's first acknowledgment, so a repeated batch settled within a second.
+- **Fix.** They count from the acknowledgment on the current connection. So that a collector which closes every connection sooner does not get an ever
+  longer history, a batch also settles after 10 minutes of connections in all. A connection of under a second adds nothing to that.
+- **Test.** `ExportQueue.ShortConnectionsRepeatABatchUntilTheyAddUpToTenMinutes`.
+- **Cost.** Such a collector gets up to 10 minutes of duplicates on each connection, not one.
