@@ -64,17 +64,22 @@ struct SteeringHeartbeat {
   MonotonicNs timeout_ns = 0;
   // An unsuspected peer could forward, if only as a cold replica after a takeover.
   bool can_peer_forward = false;
-  // The greatest PathQuality::routed_address_count of those peers, without the impaired ones.
+  // The number of those peers that are not impaired, and their greatest PathQuality::routed_address_count.
+  std::size_t unimpaired_peer_count = 0;
   std::uint64_t peer_routed_address_count = 0;
 };
 
 // What a node's traffic port knows about a path that passes frames.
 struct PathQuality {
   // Why the path fails part of the traffic, such as "the tunnel loses packets". Empty if it does not. The
-  // text is a constant. An impaired node is degraded, so it forwards only if no healthier node does.
+  // text is a constant.
   std::string_view impairment;
   // With the routed attachment, the destinations that have a route. Otherwise 0.
   std::uint64_t routed_address_count = 0;
+  bool should_keep_traffic = false;   // Despite the impairment.
+  bool is_announcing_routes = false;  // A stopping node forwards until this ends, which takes a bounded time.
+
+  [[nodiscard]] bool is_degraded() const { return !impairment.empty() && !should_keep_traffic; }
 };
 
 }  // namespace ftnat

@@ -22,7 +22,7 @@ class HealthMonitor {
     // A slow link lengthens the timeout of its own node, which must not excuse that node's delay.
     const MonotonicNs limit_ns = GroupContext::compute_delay_limit_ns(
         std::min(context_.election_timeout_ns, context_.median_timeout_ns));
-    if (is_withdrawn || !condition.path.impairment.empty() ||
+    if (is_withdrawn || condition.path.is_degraded() ||
         std::max({barrier_age_ns, condition.stall_ns, condition.request_delay_ns}) > limit_ns) {
       context_.health = is_withdrawn ? Health::kWithdrawn : Health::kDegraded;
       recovery_end_ns_ = context_.now_ns + kRecoveryNs;

@@ -123,8 +123,9 @@ void Member::Protocol::advance_drain() {
     stop_request_ns_ = context_.now_ns;
     return;
   }
-  // A cold successor can take the traffic only after its replay.
-  const bool is_handing_over = primary_ && primary_->get_successor();
+  // A cold successor can take the traffic only after its replay, and routers only after a BGP update.
+  const bool is_handing_over =
+      (primary_ && primary_->get_successor()) || context_.condition.path.is_announcing_routes;
   if (is_handing_over) stop_request_ns_ = context_.now_ns;
   is_draining_ = is_handing_over || !context_.host.drain_traffic();
   const bool has_draining_peer = std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
@@ -351,6 +352,7 @@ void Member::Protocol::send_steering_heartbeat() {
     if (detector_.is_suspected(peer) || !received.has_flag(Heartbeat::kCanForward)) continue;
     heartbeat.can_peer_forward = true;
     if (received.has_flag(Heartbeat::kHasImpairedPath)) continue;
+    ++heartbeat.unimpaired_peer_count;
     heartbeat.peer_routed_address_count =
         std::max(heartbeat.peer_routed_address_count, received.routed_address_count);
   }

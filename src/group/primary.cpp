@@ -126,12 +126,16 @@ std::array<NodeIndex, 2> Primary::sort_peers_by_health() const {
 bool Primary::can_take_over(NodeIndex peer) const {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
   return sender_.is_caught_up(peer) && heartbeat.state.is_eligible && !heartbeat.state.has_fault &&
-         (!heartbeat.has_flag(Heartbeat::kHasImpairedPath) || context_.has_fault());
+         (!heartbeat.has_flag(Heartbeat::kHasImpairedPath) || context_.has_fault() ||
+          !context_.condition.path.impairment.empty());
 }
 
 bool Primary::should_hand_over(NodeIndex peer) const {
   if (!can_take_over(peer)) return false;
-  if (!context_.condition.fault.empty() || !context_.condition.path.impairment.empty()) return true;
+  if (!context_.condition.fault.empty()) return true;
+  if (!context_.condition.path.impairment.empty() &&
+      !membership_.get_heartbeat(peer).has_flag(Heartbeat::kHasImpairedPath))
+    return true;
   // Each new primary makes a joining node start its fetch again, which a delay alone does not justify.
   const NodeIndex third_node = kGroupSize - context_.self - peer;
   if (membership_.has_recent_echo(third_node) &&

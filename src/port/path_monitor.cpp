@@ -61,12 +61,23 @@ bool PathMonitor::is_working() const {
          get_impairment() == Impairment::kNone;
 }
 
+bool PathMonitor::has_recent_failure() const {
+  return get_impairment() != Impairment::kNone ||
+         loss_bursts_.count_events(sent_sequence_, kLossWindow) != 0 ||
+         (late_interval_count_ != 0 && sent_sequence_ - late_interval_sequence_ <= kLossWindow);
+}
+
+bool PathMonitor::has_lost_small_probe() const {
+  return small_probe_losses_.count_events(sent_sequence_, 2 * kLossWindow) != 0;
+}
+
 void PathMonitor::judge_probe(std::uint64_t sequence, bool is_answered) {
   lost_count_ = is_answered ? 0 : lost_count_ + 1;
   if (is_full_size(sequence)) {
     lost_full_size_count_ = is_answered ? 0 : lost_full_size_count_ + 1;
   } else {
     answered_small_count_ = is_answered ? answered_small_count_ + 1 : 0;
+    if (!is_answered) small_probe_losses_.add_event(sequence);
   }
   if (lost_count_ == kMinInterruptionLength) record_interruption(Impairment::kLoss);
   if (lost_count_ != 1) return;
@@ -113,10 +124,15 @@ void HoldDownTimer::update_impairment(std::string_view measured_impairment, Mono
     if (now_ns >= end_ns_) impairment_ = {};
     return;
   }
-  if (std::exchange(impairment_, measured_impairment).empty()) {
+  if (impairment_.empty()) {
     duration_ns_ = now_ns < end_ns_ + kHoldDownResetNs
                        ? std::clamp(2 * duration_ns_, kMinHoldDownNs, kMaxHoldDownNs)
                        : kMinHoldDownNs;
+  }
+  // Under congestion the diagnosis alternates, and each change is logged.
+  if (impairment_.empty() || now_ns >= next_text_change_ns_) {
+    impairment_ = measured_impairment;
+    next_text_change_ns_ = now_ns + kSecondNs;
   }
   end_ns_ = now_ns + duration_ns_;
 }

@@ -18,7 +18,7 @@
 #include <optional>
 #include <string_view>
 
-#include "base/types.h"
+#include "base/forwarding.h"
 
 namespace ftnat::port {
 
@@ -60,6 +60,9 @@ class PathMonitor {
   }
   // Whether the path answers in time, and is not impaired.
   [[nodiscard]] bool is_working() const;
+  // Whether any recent probe was lost or late, even if too few were for an impairment.
+  [[nodiscard]] bool has_recent_failure() const;
+  [[nodiscard]] bool has_lost_small_probe() const;
 
  private:
   // The sequence numbers at the latest events of one kind, newest first.
@@ -100,6 +103,7 @@ class PathMonitor {
   std::uint64_t late_interval_count_ = 0;
   std::uint64_t late_interval_sequence_ = 0;
   EventHistory loss_bursts_;
+  EventHistory small_probe_losses_;
   EventHistory interruptions_;
   Impairment impairment_ = Impairment::kNone;
   std::uint64_t impairment_end_sequence_ = 0;
@@ -128,9 +132,15 @@ class HoldDownTimer {
   // measured_impairment is a constant text, or empty if the probes show none.
   void update_impairment(std::string_view measured_impairment, MonotonicNs now_ns);
   [[nodiscard]] std::string_view get_impairment() const { return impairment_; }
+  // Congestion looks like any impairment, and fewer than two other nodes could not carry the load either.
+  [[nodiscard]] PathQuality create_quality(const SteeringHeartbeat& heartbeat) const {
+    return {.impairment = impairment_,
+            .should_keep_traffic = heartbeat.unimpaired_peer_count < kGroupSize - 1};
+  }
 
  private:
   std::string_view impairment_;
+  MonotonicNs next_text_change_ns_ = 0;
   MonotonicNs duration_ns_ = 0;
   MonotonicNs end_ns_ = 0;
 };

@@ -5,7 +5,7 @@ import pytest
 
 from group import Group, GroupOptions
 from link_faults import FullSizeTraffic, LinkFault
-from network import NODE_NAMES, wait_until
+from network import NODE_NAMES, Network, wait_until
 from routed_network import FENCE_TABLE, RoutedNetwork, get_link_address
 
 
@@ -35,7 +35,41 @@ def test_full_size_frames_pass_if_every_nodes_tunnel_has_a_low_mtu(
         wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
 
 
-def test_a_routed_node_with_fewer_routes_than_a_peer_has_no_traffic(routed_network: RoutedNetwork) -> None:
+def test_an_impaired_trunk_leaves_the_traffic_on_the_routers_switch(network: Network) -> None:
+    network.configure("switch", "link add second up type bridge",
+                      "link add trunk up master outside type veth peer name trunk-peer",
+                      "link set trunk-peer up master second",
+                      "link set a-outside master second", "link set b-outside master second")
+    group = Group(network, GroupOptions())
+    traffic = FullSizeTraffic(network)
+    network.configure("switch", "link set trunk mtu 1400")
+    for name in ("a", "b"):
+        group.wait_for_reason(name, "MTU")
+    wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
+
+
+def test_a_routers_limit_on_echo_replies_is_no_impairment(routed_network: RoutedNetwork) -> None:
+    routed_network.run("outside1", "nft --file -", """table ip policer { chain input {
+        type filter hook input priority 0; icmp type echo-request numgen random mod 2 0 drop; }; }""")
+    group = Group(routed_network, GroupOptions())
+    time.sleep(1)
+    group.wait_for_protection()
+
+
+def test_two_impaired_nodes_do_not_leave_all_traffic_to_the_third(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    for name, expected_names in (("a", {"b", "c"}), ("b", set(NODE_NAMES))):
+        routed_network.configure("switch", f"link set {name}-inside mtu 1400")
+        group.wait_for_reason(name, "MTU")
+        routed_network.wait_for_next_hops(expected_names)
+    routed_network.configure("switch", "link set c-inside mtu 1400")
+    group.wait_for_reason("c", "MTU")
+    group.run_command("switchover")
+
+
+@pytest.mark.parametrize("missing_prefix", ["100.64.2.0/24", "100.64.1.0/24"], ids=["disjoint", "specific"])
+def test_a_routed_node_with_fewer_routes_than_a_peer_has_no_traffic(
+        routed_network: RoutedNetwork, missing_prefix: str) -> None:
     group = Group(routed_network, GroupOptions(inside_prefix="100.64.0.0/22"))
 
     def add_route(name: str, prefix: str) -> None:
@@ -44,9 +78,9 @@ def test_a_routed_node_with_fewer_routes_than_a_peer_has_no_traffic(routed_netwo
 
     add_route("c", "100.64.4.0/24")  # No subscriber is there.
     for name in ("b", "c"):
-        add_route(name, "100.64.2.0/24")
+        add_route(name, missing_prefix)
     group.wait_for_reason("a", "route tables lack destinations")
     routed_network.wait_for_next_hops({"b", "c"})
     routed_network.wait_for_next_hops(set(NODE_NAMES), FENCE_TABLE)
-    add_route("a", "100.64.2.0/24")
+    add_route("a", missing_prefix)
     group.wait_for_protection()

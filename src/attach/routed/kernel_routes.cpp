@@ -27,13 +27,25 @@ bool discard_events(nl_sock* socket) {
   return has_events;
 }
 
+// `prefixes` are disjoint and sorted.
+std::uint64_t count_common_addresses(const std::vector<Ipv4Prefix>& prefixes, const Ipv4Prefix& prefix) {
+  auto element = std::ranges::lower_bound(prefixes, prefix.address, {}, &Ipv4Prefix::address);
+  if (element != prefixes.begin() && std::prev(element)->contains(prefix.address))
+    return prefix.get_address_count();
+  std::uint64_t count = 0;
+  for (; element != prefixes.end() && prefix.contains(element->address); ++element)
+    count += element->get_address_count();
+  return std::min<std::uint64_t>(count, prefix.get_address_count());
+}
+
 }  // namespace
 
 // The kernel reports no route that it removes with an address or a link.
-KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table, AddressSet destinations)
+KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table,
+                           const AddressSet& destinations)
     : interface_index_(interface.index),
       table_(table),
-      destinations_(std::move(destinations)),
+      destinations_(destinations.get_prefixes()),
       route_events_(subscribe_to_events({RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_IFADDR, RTNLGRP_LINK})),
       neighbour_events_(subscribe_to_events({RTNLGRP_NEIGH})),
       source_mac_(interface.mac, {.requires_switch_filter = false}, 0),
@@ -138,12 +150,9 @@ void KernelRoutes::publish_snapshot(Neighbours gateway_macs) {
   std::erase_if(routes, [](const auto& route) { return route.second.empty(); });
   snapshot_.set(std::make_shared<Snapshot>(Snapshot{port::RouteTable(routes), std::move(gateway_macs)}));
   version_.add();
-  std::vector<Ipv4Prefix> prefixes;
-  prefixes.reserve(routes.size());
-  for (const auto& [prefix, gateways] : routes) prefixes.push_back(prefix);
   std::uint64_t address_count = 0;
-  for (const Ipv4Prefix& prefix : (AddressSet(std::move(prefixes)) & destinations_).get_prefixes())
-    address_count += prefix.get_address_count();
+  for (const auto& [prefix, gateways] : routes)
+    address_count += count_common_addresses(destinations_, prefix);
   routed_address_count_.set(address_count);
   has_routes_.set(!routes.empty());
 }

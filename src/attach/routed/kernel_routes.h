@@ -16,7 +16,7 @@ namespace ftnat::attach {
 class KernelRoutes final : public Task, public port::NextHopResolver {
  public:
   // `destinations` are the addresses to which the side may have to deliver packets.
-  KernelRoutes(const port::Interface& interface, std::uint32_t table, AddressSet destinations);
+  KernelRoutes(const port::Interface& interface, std::uint32_t table, const AddressSet& destinations);
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
@@ -26,7 +26,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   [[nodiscard]] std::uint64_t get_version() const override { return version_.get(); }
   [[nodiscard]] port::SourceMac& get_source_mac() override { return source_mac_; }
   [[nodiscard]] bool has_routes() const { return has_routes_.get(); }
-  // Of `destinations`.
+  // Of `destinations`, summed over the routes: an aggregate does not replace a more specific route.
   [[nodiscard]] std::uint64_t get_routed_address_count() const { return routed_address_count_.get(); }
   // Those whose MAC address is known.
   [[nodiscard]] std::vector<Ipv4Address> list_gateways() const;
@@ -46,7 +46,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
 
   const int interface_index_;
   const std::uint32_t table_;
-  const AddressSet destinations_;
+  const std::vector<Ipv4Prefix> destinations_;  // Disjoint and sorted.
   const port::NetlinkPointer<nl_sock> request_socket_ = port::open_netlink_socket();
   const port::NetlinkPointer<nl_sock> route_events_;
   const port::NetlinkPointer<nl_sock> neighbour_events_;

@@ -36,16 +36,18 @@ void RoutedAttachment::set_mtus(port::SideMtus mtus) {
 }
 
 void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
-  update_quality(heartbeat.peer_routed_address_count, now_ns);
+  update_quality(heartbeat, now_ns);
   announcer_.set_metric(choose_metric(heartbeat.nodes[self_].health, now_ns));
   if (now_ns >= next_bfd_update_ns_) update_bfd(now_ns);
 }
 
-void RoutedAttachment::update_quality(std::uint64_t peer_routed_address_count, MonotonicNs now_ns) {
+void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   hold_down_.update_impairment(
       describe_impairment(probers_[0].get_impairment(), probers_[1].get_impairment()), now_ns);
-  quality_ = {hold_down_.get_impairment(),
-              routes_[0].get_routed_address_count() + routes_[1].get_routed_address_count()};
+  const std::uint64_t peer_routed_address_count = heartbeat.peer_routed_address_count;
+  quality_ = hold_down_.create_quality(heartbeat);
+  quality_.routed_address_count =
+      routes_[0].get_routed_address_count() + routes_[1].get_routed_address_count();
   if (quality_.routed_address_count >= peer_routed_address_count) {
     // A moment in which no peer counts, as during an election, proves nothing.
     if (peer_routed_address_count != 0) missing_routes_deadline_ns_ = now_ns + kRouteConvergenceNs;
@@ -62,13 +64,14 @@ void RoutedAttachment::update_quality(std::uint64_t peer_routed_address_count, M
     if (routes_stalls_[side].is_stalled())
       quality_.impairment = "the thread that reads the kernel's routes is stalled";
   }
+  if (quality_.impairment != hold_down_.get_impairment()) quality_.should_keep_traffic = false;
 }
 
 RouteMetric RoutedAttachment::choose_metric(Health health, MonotonicNs now_ns) {
   if (health == Health::kWithdrawn)
     return now_ns < drain_end_ns_ ? RouteMetric::kDraining : RouteMetric::kNoRoutes;
   drain_end_ns_ = now_ns + kDrainDurationNs;
-  if (!quality_.impairment.empty()) return RouteMetric::kImpaired;
+  if (quality_.is_degraded()) return RouteMetric::kImpaired;
   if (health == Health::kHealthy || (health == Health::kRecovering && now_ns < preference_expiry_ns_))
     preference_expiry_ns_ = now_ns + kMinDegradedDurationNs;
   return now_ns < preference_expiry_ns_ ? RouteMetric::kPreferred : RouteMetric::kDegraded;

@@ -42,7 +42,7 @@ class RoutedAttachment final : public Attachment {
   };
 
   RouteMetric choose_metric(Health health, MonotonicNs now_ns);
-  void update_quality(std::uint64_t peer_routed_address_count, MonotonicNs now_ns);
+  void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   void update_bfd(MonotonicNs now_ns);
 
   const port::XdpDevices& devices_;

@@ -36,10 +36,12 @@ void attach_nonce_filter(const FileDescriptor& socket, std::uint32_t nonce) {
 
 }  // namespace
 
-RouterProber::RouterProber(const port::Interface& interface, const KernelRoutes& routes)
+RouterProber::RouterProber(const port::Interface& interface, KernelRoutes& routes)
     : routes_(routes),
       socket_(check_system_call(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP),
-                                "opening an ICMP socket, which needs CAP_NET_RAW")) {
+                                "opening an ICMP socket, which needs CAP_NET_RAW")),
+      arp_socket_(interface, FrameClass::kOther),
+      arp_sender_(interface, {}, arp_socket_) {
   attach_nonce_filter(socket_, nonce_);
   check_system_call(
       setsockopt(socket_.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &interface.index, sizeof interface.index),
@@ -50,12 +52,14 @@ RouterProber::RouterProber(const port::Interface& interface, const KernelRoutes&
 
 MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   receive_replies();
+  receive_arp_replies();
   port::Impairment impairment = port::Impairment::kNone;
   for (const Ipv4Address router : routes_.list_gateways()) {
     RouterPath& path = paths_[router];
     path.expiry_ns = now_ns + kRouterPathLifetimeNs;
     if (const auto sequence = path.monitor.start_probe(now_ns)) send_request(router, *sequence);
-    impairment = std::max(impairment, path.monitor.get_impairment());
+    if (!test_for_rate_limit(router, path, now_ns))
+      impairment = std::max(impairment, path.monitor.get_impairment());
   }
   impairment_.set(impairment);
   std::erase_if(paths_, [&](const auto& entry) { return now_ns >= entry.second.expiry_ns; });
@@ -73,6 +77,29 @@ void RouterProber::receive_replies() {
     if (path != paths_.end() && reply.header.type == ICMP_ECHOREPLY)
       path->second.monitor.handle_answer(reply.sequence, port::count_socket_drops(socket_));
   }
+}
+
+void RouterProber::receive_arp_replies() {
+  constexpr int kMaxFrameCount = 1024;
+  for (int index = 0; index < kMaxFrameCount; ++index) {
+    const std::optional<port::EthernetFrame> frame = arp_socket_.receive();
+    if (!frame) return;
+    const std::optional<ArpPacket> packet = parse_arp(*frame);
+    const auto path = packet && !packet->is_request ? paths_.find(packet->sender_address) : paths_.end();
+    if (path != paths_.end()) ++path->second.arp_reply_count;
+  }
+}
+
+bool RouterProber::test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns) {
+  const std::optional<port::MacAddress> mac =
+      path.monitor.has_lost_small_probe() ? routes_.resolve_neighbour({router}) : std::nullopt;
+  if (!mac) {
+    path.arp_prober.reset_monitor();
+    return false;
+  }
+  path.arp_prober.send_due_probe(arp_sender_, {router, *mac, path.arp_reply_count}, mtu_.get(), now_ns);
+  return path.monitor.get_impairment() != port::Impairment::kDelay &&
+         !path.arp_prober.get_monitor().has_recent_failure();
 }
 
 void RouterProber::send_request(Ipv4Address router, std::uint64_t sequence) {

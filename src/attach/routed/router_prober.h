@@ -1,8 +1,12 @@
 // Runs a PathMonitor toward each router of one side, with ICMP echo requests (RFC 792). BFD sends only small
 // packets, and detects only silence. A router that answers no request is not judged.
+//
+// A router may limit the rate of its echo replies. So the loss of small requests counts only if ARP probes
+// are lost too.
 #pragma once
 
 #include "attach/routed/kernel_routes.h"
+#include "attach/segment/arp_path_prober.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "port/path_monitor.h"
@@ -13,7 +17,7 @@ namespace ftnat::attach {
 class RouterProber final : public Task {
  public:
   // `routes` outlives the prober.
-  RouterProber(const port::Interface& interface, const KernelRoutes& routes);
+  RouterProber(const port::Interface& interface, KernelRoutes& routes);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
@@ -26,14 +30,20 @@ class RouterProber final : public Task {
   struct RouterPath {
     port::PathMonitor monitor{generate_random_word() >> 1};
     MonotonicNs expiry_ns = 0;
+    ArpPathProber arp_prober;
+    std::uint64_t arp_reply_count = 0;
   };
 
   void receive_replies();
+  void receive_arp_replies();
+  bool test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns);
   void send_request(Ipv4Address router, std::uint64_t sequence);
 
-  const KernelRoutes& routes_;
+  KernelRoutes& routes_;
   const std::uint32_t nonce_ = generate_random_word();
   const FileDescriptor socket_;
+  ControlSocket arp_socket_;
+  PaddedFrameSender arp_sender_;
   std::map<Ipv4Address, RouterPath> paths_;
   Relaxed<std::uint16_t> mtu_;
   Counter progress_count_;

@@ -36,7 +36,7 @@ struct SegmentHeartbeat {
   std::uint8_t claim_mask = 0;  // Bit i: the sender claims the group's address i.
   std::uint16_t side = 0;       // The index of the sender's Side.
   std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
-  std::uint32_t reserved = 0;
+  std::uint32_t is_gateway_path_impaired = 0;                      // See PeerPathProber.
   NeighbourEntry neighbour;
   std::uint64_t session_id = 0;  // Of the sender's process. See ReplayFilter.
   // By node: the sender's sequence number, and the last one that it has received from each other node.

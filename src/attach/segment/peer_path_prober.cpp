@@ -5,33 +5,28 @@
 namespace ftnat::attach {
 namespace {
 
-std::size_t count_header_bytes(const port::VlanTags& tags) {
-  return port::kMaxEthernetHeaderBytes - std::ranges::count(tags, 0U) * port::kVlanTagBytes;
-}
-
-// A packet socket lets a frame exceed the MTU only by an outer 802.1Q tag.
-std::size_t compute_max_frame_bytes(const port::Interface& interface, const port::VlanTags& tags) {
-  return interface.mtu + count_header_bytes({tags[0] >> 16 == port::kEtherTypeVlan ? tags[0] : 0});
-}
+// ARP does not show every impairment. So a working gateway path only delays the verdict, until the other
+// nodes have tested theirs.
+constexpr MonotonicNs kConfirmationTimeoutNs = 300 * kMillisecondNs;
 
 }  // namespace
 
 PeerPathProber::PeerPathProber(const port::Interface& interface, const port::XdpSettings& settings,
                                NodeIndex self, const peer::SharedKey& key, const ControlSocket& socket)
-    : mac_(interface.mac),
-      tags_(settings.vlans.at(0)),
-      group_id_(settings.group_id),
+    : group_id_(settings.group_id),
       self_(self),
       key_(key),
       socket_(socket),
-      frame_buffer_(compute_max_frame_bytes(interface, tags_)) {}
+      sender_(interface, settings.vlans.at(0), socket) {}
 
-void PeerPathProber::refresh_peer(NodeIndex node, const port::MacAddress& mac, bool has_restarted,
+void PeerPathProber::refresh_peer(const SegmentHeartbeat& heartbeat, const port::MacAddress& mac,
                                   MonotonicNs expiry_ns) {
-  Peer& peer = peers_[node];
+  Peer& peer = peers_[heartbeat.header.node];
+  peer.is_gateway_path_impaired = heartbeat.is_gateway_path_impaired != 0;
   peer.mac = mac;
   peer.expiry_ns = expiry_ns;
-  if (has_restarted) peer.monitor.discard_pending_probes();
+  if (std::exchange(peer.session_id, heartbeat.session_id) != heartbeat.session_id)
+    peer.monitor.discard_pending_probes();
 }
 
 void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
@@ -45,25 +40,40 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
   }
 }
 
-void PeerPathProber::send_due_probes(MonotonicNs now_ns) {
+void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>& gateway,
+                                     MonotonicNs now_ns) {
   pause_counter_.count_pauses(now_ns);
-  port::Impairment impairment = port::Impairment::kNone;
-  std::size_t impaired_count = 0;
-  bool has_working_path = false;
-  for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    if (node == self_) continue;
-    Peer& peer = peers_[node];
+  bool has_failure = false;
+  for (Peer& peer : peers_) {
     // The monitor of a silent node runs too, so that its impairment expires.
     if (const auto sequence = peer.monitor.start_probe(now_ns); sequence && now_ns < peer.expiry_ns)
       send_probe(peer.mac, kPathProbe, *sequence,
                  port::PathMonitor::is_full_size(*sequence) ? mtu_.get() : 0);
+    has_failure |= peer.monitor.has_recent_failure();
+  }
+  if (gateway && has_failure) {
+    gateway_prober_.send_due_probe(sender_, *gateway, mtu_.get(), now_ns);
+  } else {
+    gateway_prober_.reset_monitor();
+  }
+  update_impairment(now_ns);
+}
+
+void PeerPathProber::update_impairment(MonotonicNs now_ns) {
+  const bool has_working_peer = std::ranges::any_of(peers_, &port::PathMonitor::is_working, &Peer::monitor);
+  const bool has_working_gateway = gateway_prober_.get_monitor().is_working();
+  port::Impairment impairment = port::Impairment::kNone;
+  std::size_t impaired_count = is_gateway_path_impaired();
+  for (const Peer& peer : peers_) {
+    if (peer.is_gateway_path_impaired && (has_working_peer || has_working_gateway)) continue;
     impairment = std::max(impairment, peer.monitor.get_impairment());
     impaired_count += peer.monitor.get_impairment() != port::Impairment::kNone;
-    has_working_path |= peer.monitor.is_working();
   }
-  const bool is_own_port =
-      impaired_count == kGroupSize - 1 || (impairment_ != port::Impairment::kNone && !has_working_path);
-  impairment_ = is_own_port ? impairment : port::Impairment::kNone;
+  if (impaired_count < 2) confirmation_deadline_ns_ = now_ns + kConfirmationTimeoutNs;
+  const bool is_confirmed =
+      impaired_count >= 2 && (!has_working_gateway || now_ns >= confirmation_deadline_ns_);
+  const bool is_lasting = impairment_ != port::Impairment::kNone && !has_working_peer;
+  impairment_ = is_confirmed || is_lasting ? impairment : port::Impairment::kNone;
 }
 
 void PeerPathProber::send_probe(const port::MacAddress& destination, std::uint8_t operation,
@@ -71,12 +81,9 @@ void PeerPathProber::send_probe(const port::MacAddress& destination, std::uint8_
   const std::uint32_t host_fault_count =
       socket_.count_drops() + pause_counter_.count_pauses(get_monotonic_ns());
   const ControlFrame frame =
-      build_path_probe({destination, mac_, tags_},
+      build_path_probe(sender_.create_header(destination),
                        {{kProbeVersion, operation, group_id_, self_}, host_fault_count, sequence}, key_);
-  std::ranges::copy(frame, frame_buffer_.begin());
-  socket_.send(
-      Bytes(frame_buffer_)
-          .first(std::clamp(count_header_bytes(tags_) + payload_bytes, frame.size(), frame_buffer_.size())));
+  sender_.send_frame(frame, payload_bytes);
 }
 
 }  // namespace ftnat::attach

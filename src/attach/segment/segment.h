@@ -8,6 +8,7 @@
 
 #include <mutex>
 
+#include "attach/segment/arp_path_prober.h"
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
 #include "attach/segment/neighbour_table.h"
@@ -57,6 +58,8 @@ class Segment final : public Task, public port::NextHopResolver {
   [[nodiscard]] std::uint32_t get_steering_packet_count(std::size_t claim_index) const {
     return steering_packet_counts_[claim_index].get();
   }
+  // Empty until the gateway has answered in the first VLAN.
+  [[nodiscard]] std::optional<ArpPathProber::Router> get_gateway() const;
   [[nodiscard]] bool is_gateway_silent() const;
   [[nodiscard]] std::uint64_t get_arp_reply_count() const { return arp_reply_count_.get(); }
 
@@ -95,6 +98,8 @@ class Segment final : public Task, public port::NextHopResolver {
   std::array<Relaxed<std::uint32_t>, kGroupSize> steering_packet_counts_;
   Counter unanswered_gateway_probe_count_;
   Counter arp_reply_count_;
+  Counter gateway_reply_count_;
+  Counter gateway_mac_;  // Its first six bytes, or 0.
   Counter progress_count_;
   RecentNeighbours recent_neighbours_;
 

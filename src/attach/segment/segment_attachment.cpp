@@ -54,6 +54,7 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   hold_down_.update_impairment(describe_impairment(probers_[0].get_path_prober().get_impairment(),
                                                    probers_[1].get_path_prober().get_impairment()),
                                now_ns);
+  quality_ = hold_down_.create_quality(heartbeat);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
   drop_stale_claims(heartbeat, now_ns);
   std::uint8_t claim_mask = 0;

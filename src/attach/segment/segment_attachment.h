@@ -25,7 +25,7 @@ class SegmentAttachment final : public Attachment {
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
   std::string_view get_path_fault(MonotonicNs now_ns) override;
-  PathQuality get_path_quality() override { return {hold_down_.get_impairment()}; }
+  PathQuality get_path_quality() override { return quality_; }
   Epoch get_fence_epoch() override;
 
  private:
@@ -44,6 +44,7 @@ class SegmentAttachment final : public Attachment {
   port::Router segment_router_{SteeringMode::kPrimary};         // Knows only the heartbeats on the segments.
   std::array<SegmentHeartbeat, kGroupSize> newest_heartbeats_;  // Of either segment.
   port::HoldDownTimer hold_down_;
+  PathQuality quality_;
   MonotonicNs self_test_end_ns_ = 0;
   MonotonicNs last_heartbeat_ns_ = 0;
   std::uint8_t claim_mask_ = 0;

@@ -85,8 +85,7 @@ bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
       segment_.repeat_announcements(1U << index);
   }
   if (heartbeat.claim_mask != 0) segment_.get_recent_neighbours().add_peer_entry(heartbeat.neighbour);
-  path_prober_.refresh_peer(node, source, heartbeat.session_id != peer.heartbeat.session_id,
-                            now_ns + kPeerLifetimeNs);
+  path_prober_.refresh_peer(heartbeat, source, now_ns + kPeerLifetimeNs);
   peer = {heartbeat, source, now_ns + kPeerLifetimeNs};
   return true;
 }
@@ -96,6 +95,7 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
   for (std::size_t index = 0; index < kGroupSize; ++index)
     heartbeat.steering_packet_counts[index] = segment_.get_steering_packet_count(index);
   heartbeat.neighbour = segment_.get_recent_neighbours().get_next_entry();
+  heartbeat.is_gateway_path_impaired = path_prober_.is_gateway_path_impaired();
   heartbeat.side = to_index(side_);
   replay_filter_.stamp_heartbeat(heartbeat, now_ns);
   const auto send_heartbeat = [&](const port::MacAddress& destination) {
@@ -112,7 +112,7 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
     heartbeat.sequences[challenge.node] = challenge.sequence;
     send_heartbeat(challenge.destination);
   }
-  path_prober_.send_due_probes(now_ns);
+  path_prober_.send_due_probes(segment_.get_gateway(), now_ns);
   if (std::exchange(probed_epoch_, heartbeat.primary_epoch) == heartbeat.primary_epoch &&
       now_ns < next_port_probe_ns_)
     return;

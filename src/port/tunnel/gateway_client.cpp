@@ -46,7 +46,7 @@ GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_i
 void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   update_session(now_ns);
   receive_statuses();
-  update_impairment(now_ns);
+  update_impairment(heartbeat, now_ns);
   send_pool_if_due(now_ns);
   if (!std::exchange(is_report_pending_, true)) silence_.restart(now_ns);
   const MonotonicNs silence_ns = silence_.advance_to(now_ns, kMaxReportIntervalNs);
@@ -115,11 +115,12 @@ void GatewayClient::send_pool_if_due(MonotonicNs now_ns) {
     session_->send_message(socket_, self_, get_object_bytes(chunk));
 }
 
-void GatewayClient::update_impairment(MonotonicNs now_ns) {
+void GatewayClient::update_impairment(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   Impairment impairment = Impairment::kNone;
   for (const QueueConnection* connection : connections_)
     impairment = std::max(impairment, connection->get_impairment());
   hold_down_.update_impairment(kTunnelImpairments.get_text(impairment), now_ns);
+  quality_ = hold_down_.create_quality(heartbeat);
 }
 
 MonotonicNs GatewayClient::get_data_silence_ns() const {
@@ -133,7 +134,7 @@ Health GatewayClient::get_path_health() const {
   if (!get_path_fault().empty()) return Health::kWithdrawn;
   const bool is_late = std::max(silence_.get_silence_ns(), get_data_silence_ns()) >
                        silence_timeout_ns_ / kDegradedSilenceDivisor;
-  return is_late || !hold_down_.get_impairment().empty() ? Health::kDegraded : Health::kHealthy;
+  return is_late || quality_.is_degraded() ? Health::kDegraded : Health::kHealthy;
 }
 
 void GatewayClient::log_lasting_fault(MonotonicNs now_ns) {

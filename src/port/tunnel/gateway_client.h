@@ -21,7 +21,7 @@ class GatewayClient {
   void set_pool(const std::vector<PoolChunk>& chunks);
   // These have the contracts of Steering.
   [[nodiscard]] std::string_view get_path_fault() const;
-  [[nodiscard]] PathQuality get_path_quality() const { return {hold_down_.get_impairment()}; }
+  [[nodiscard]] PathQuality get_path_quality() const { return quality_; }
   [[nodiscard]] Epoch get_fence_epoch() const { return fence_epoch_; }
 
  private:
@@ -29,7 +29,7 @@ class GatewayClient {
   void update_session(MonotonicNs now_ns);
   void receive_statuses();
   void send_pool_if_due(MonotonicNs now_ns);
-  void update_impairment(MonotonicNs now_ns);
+  void update_impairment(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   [[nodiscard]] MonotonicNs get_data_silence_ns() const;
   [[nodiscard]] Health get_path_health() const;
   void log_lasting_fault(MonotonicNs now_ns);
@@ -47,6 +47,7 @@ class GatewayClient {
   bool is_report_pending_ = false;
   SilenceTimer silence_;  // Since the first unanswered report.
   HoldDownTimer hold_down_;
+  PathQuality quality_;
   SharedValue<std::vector<PoolChunk>> pool_chunks_;
   Counter pool_version_;  // Follows pool_chunks_, whose lock orders its contents.
   std::uint64_t acknowledged_pool_version_ = 0;
