@@ -11,4 +11,7 @@ answered, and the shard can still spare the member. A crash after the answer is 
 
 **Tests.** `FleetReportsTest.NoMemberMovesOnTheOldReportOfACrashedMachine`. The models of `tests/fleet` now answer polls, and accept a proposal's ID and a rollback as changes of a member.
 
-**Cost.** A move takes one more round trip through etcd. Member IDs have gaps, since polls use the same counter.
+**Cost.** A move takes one more round trip through etcd.
+
+**A wrong guess.** Polls first took their IDs from the members' counter, which orders placements. Polls on a restored etcd could then outrank a member that it had lost.
+`FleetAddresses.AreNeverInTwoGroupsWhateverEtcdReturns` showed that as more incomplete groups, and polls got their own counter.

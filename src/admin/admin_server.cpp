@@ -29,7 +29,7 @@ AdminServer::AdminServer(std::filesystem::path path, AdminHandler handler, std::
       accept_thread_([this](const std::stop_token& stop_token) { accept_clients(stop_token); }) {}
 
 AdminServer::~AdminServer() {
-  unlink(path_.c_str());
+  if (!is_agent_socket(path_)) unlink(path_.c_str());
   accept_thread_.request_stop();
   shutdown(listener_.get(), SHUT_RDWR);
   accept_thread_.join();
@@ -45,6 +45,7 @@ void AdminServer::accept_clients(const std::stop_token& stop_token) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
       continue;
     }
+    if (is_agent_socket(path_) && !has_same_user(socket)) continue;
     AdminConnection connection(std::move(socket), client_timeout_ms_);
     if (clients_.size() >= kMaxAdminClientCount) {
       const std::string error = fmt::format("the limit of {} admin clients is reached", kMaxAdminClientCount);

@@ -25,6 +25,17 @@ ssize_t check_socket_call(ssize_t result, const std::string& operation) {
   return check_system_call(result, operation);
 }
 
+// Calls bind() or connect() with the abstract address of `name`.
+template <class SystemCall>
+void call_with_abstract_address(SystemCall system_call, const FileDescriptor& socket, const std::string& name,
+                                const std::string& operation) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
+  check_socket_call(TEMP_FAILURE_RETRY(system_call(socket.get(), generic_address, sizeof address)),
+                    operation);
+}
+
 // Calls bind() or connect(). sun_path holds 107 bytes, so the address names the directory by a descriptor.
 template <class SystemCall>
 void call_with_address(SystemCall system_call, const FileDescriptor& socket,
@@ -76,7 +87,14 @@ AdminConnection::AdminConnection(FileDescriptor socket, std::uint32_t timeout_ms
 
 AdminConnection AdminConnection::connect(const std::filesystem::path& path, std::uint32_t timeout_ms) {
   AdminConnection connection(create_socket(), timeout_ms);
-  call_with_address(::connect, connection.socket_, path, "cannot connect to " + path.string());
+  const std::string operation = "cannot connect to " + path.string();
+  if (is_agent_socket(path)) {
+    call_with_abstract_address(::connect, connection.socket_, path, operation);
+    if (!has_same_user(connection.socket_))
+      throw std::system_error(EACCES, std::generic_category(), operation);
+  } else {
+    call_with_address(::connect, connection.socket_, path, operation);
+  }
   return connection;
 }
 
@@ -118,7 +136,20 @@ std::string_view AdminConnection::read_line(std::size_t max_bytes) {
 
 void AdminConnection::shut_down() const { shutdown(socket_.get(), SHUT_RDWR); }
 
+bool has_same_user(const FileDescriptor& socket) {
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
+         credentials.uid == geteuid();
+}
+
 FileDescriptor listen_on_admin_socket(const std::filesystem::path& path) {
+  if (is_agent_socket(path)) {
+    FileDescriptor socket = create_socket();
+    call_with_abstract_address(::bind, socket, path, "cannot listen on " + path.string());
+    check_system_call(listen(socket.get(), kListenBacklog), "listen");
+    return socket;
+  }
   std::filesystem::create_directories(std::filesystem::absolute(path).parent_path());
   if (std::filesystem::is_socket(path)) {
     try {

@@ -44,4 +44,13 @@ class AdminConnection {
 // Listens with mode 0660. Replaces a socket file that no process listens on.
 FileDescriptor listen_on_admin_socket(const std::filesystem::path& path);
 
+// A path with this prefix names an abstract socket, through which a fleet's agent reaches its node without a
+// disk. It has no file mode, so both ends check has_same_user().
+constexpr std::string_view kAgentSocketPrefix = "@ftnat-agent-";
+inline bool is_agent_socket(const std::filesystem::path& path) {
+  return path.native().starts_with(kAgentSocketPrefix);
+}
+// Whether the peer of the connected `socket` has this process's effective user ID.
+bool has_same_user(const FileDescriptor& socket);
+
 }  // namespace ftnat::admin

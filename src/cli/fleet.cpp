@@ -88,6 +88,7 @@ void check_fleet(const fleet::Fleet& fleet, const FleetArguments& /*arguments*/)
 }
 
 void apply_fleet(const fleet::Fleet& fleet, const FleetArguments& arguments) {
+  peer::check_key_file_mode(fleet.local.key_file);
   fleet::FleetStore store(fleet);
   fleet::apply_file(store, fleet, arguments.may_restart, arguments.apply_wait_s);
   check_fleet(fleet, arguments);

@@ -17,6 +17,7 @@ const CommandRegistration kRunCommand([](CLI::App& app) {
   command->add_option("--node", arguments->node_name, "The name of this node in the file")->required();
   command->add_flag("--bootstrap", arguments->options.bootstrap,
                     "Start a new group if all three nodes are empty");
+  command->add_option("--agent-socket", arguments->options.agent_socket)->group("");  // Hidden.
   command->callback([arguments] {
     const config::Config config = config::load_config(arguments->config_path);
     node::run_node(config, config::find_node(config, arguments->node_name), arguments->options);

@@ -60,6 +60,13 @@ class LedgerView {
     return granted;
   }
 
+  // The groups of one name share a key, so a new one could take an old member for its peer.
+  [[nodiscard]] bool has_earlier_group(const std::string& shard) const {
+    const auto claims = claims_.lower_bound({shard, 0});
+    return claims != claims_.end() && claims->first.first == shard &&
+           !state_.placement.shards.contains(shard);
+  }
+
   // A claim of another group than the shard's that holds one of `addresses`, or null.
   [[nodiscard]] const AddressClaim* find_conflict(const std::string& shard,
                                                   const AddressSet& addresses) const {
@@ -282,6 +289,9 @@ std::string explain_wait(const FleetState& state, const LedgerView& view, const 
   if (view.has_majority() && !state.ledger.is_complete) {
     return "every shard and machine has reported its addresses" + describe_missing_voters(view);
   }
+  if (view.has_earlier_group(shard))
+    return fmt::format("the removed shard {} has stopped on every machine{}", shard,
+                       describe_missing_voters(view));
   const AddressClaim* conflict = view.find_conflict(shard, missing);
   if (!conflict) return "a majority of the machines has stored its claim" + describe_missing_voters(view);
   if (view.is_placed(*conflict)) return fmt::format("shard {} has retired it", conflict->shard);
@@ -302,7 +312,7 @@ std::set<std::string> find_blocked_shards(const Fleet& fleet, const FleetState& 
   for (const auto& [name, shard] : fleet.shards) {
     if (state.placement.shards.contains(name)) continue;
     const std::vector<Ipv4Prefix>& prefixes = shard.config.nat.external_prefixes;
-    if (!view.has_majority() || !state.ledger.is_complete ||
+    if (!view.has_majority() || !state.ledger.is_complete || view.has_earlier_group(name) ||
         view.select_free_prefixes(name, AddressSet(prefixes), prefixes).is_empty()) {
       shards.insert(name);
     }

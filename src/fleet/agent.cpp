@@ -21,7 +21,6 @@ namespace {
 struct Instructions {
   std::shared_ptr<const DesiredState> desired;
   std::string ledger_digest;  // Empty while the copy on disk is older than `desired`.
-  std::set<std::pair<GroupId, MemberId>> bootstrap_members;
   bool is_current = false;
   bool has_members_of_other_fleet = false;
 };
@@ -46,12 +45,6 @@ ShardPlacement get_local_placement(ShardPlacement placement, const std::string& 
   return placement;
 }
 
-// Whether the member's agent was free to start it under `desired`.
-bool could_start(const DesiredState& desired, const std::string& shard, NodeIndex index, GroupId group_id) {
-  return desired.is_placed(shard) && desired.placement.shards.at(shard).group_id == group_id &&
-         !get_member_pool(desired, shard, index).configured.is_empty();
-}
-
 // The agent's exchange with etcd. It blocks while etcd is down, so it runs on its own thread.
 class EtcdSession {
  public:
@@ -67,9 +60,7 @@ class EtcdSession {
   void run_step(const AgentReport& report) {
     instructions_.is_current = step_.run([&] {
       if (!has_joined_) return join_fleet();
-      if (get_monotonic_ns() >= next_renewal_ns_) renew_lease();
-      if (report != written_report_) store_.write_report(machine_, report);
-      written_report_ = report;
+      publish_report(report);
       if (store_.refresh()) is_adopted_ = false;
       if (!is_adopted_) adopt_desired_state();
       if (term_ && is_adopted_) run_controller_round(store_, *term_, timers_);
@@ -78,9 +69,17 @@ class EtcdSession {
     // Only the moves of external addresses wait for the disk, through the digest.
     if (!instructions_.ledger_digest.empty() || !instructions_.desired->fleet) return;
     save_step_.run([&] {
-      save_desired_state(cache_path_, *instructions_.desired);
+      save_task_.run_operation(desired_version_, [path = cache_path_, desired = instructions_.desired] {
+        save_desired_state(path, *desired);
+      });
       instructions_.ledger_digest = instructions_.desired->ledger.compute_digest();
     });
+  }
+
+  // Once the members have stopped, since the previous report would outlast them by machine_timeout_s.
+  void write_last_report() {
+    if (instructions_.is_current)
+      step_.run([&] { publish_report({.ledger_digest = instructions_.ledger_digest}); });
   }
 
   [[nodiscard]] const Instructions& get_instructions() const { return instructions_; }
@@ -96,7 +95,30 @@ class EtcdSession {
       log_warning("ignoring {}, which is from another fleet", cache_path_.string());
       instructions_ = {.desired = std::make_shared<DesiredState>()};
     }
+    // A machine that was removed from a fleet looks like one of its spares, until the file has a shard.
+    if (find_local_members(*instructions_.desired, machine_).empty() &&
+        may_begin_new_fleet(*instructions_.desired, store_.get_desired_state(), local_fleet_)) {
+      if (!store_.get_desired_state().fleet)
+        store_.write_file(parse_fleet(local_fleet_.text, local_fleet_.path), 0);
+      throw std::runtime_error(
+          fmt::format("{} may be from another fleet; waiting for a file with a shard", cache_path_.string()));
+    }
     has_joined_ = true;
+  }
+
+  void publish_report(const AgentReport& report) {
+    const bool is_renewal_due = get_monotonic_ns() >= next_renewal_ns_;
+    if (is_renewal_due) renew_lease();
+    try {
+      if (report != written_report_) store_.write_report(machine_, report);
+    } catch (const EtcdError&) {
+      // A full etcd renews leases and refuses writes. The outdated report must then expire.
+      if (is_renewal_due && std::exchange(has_refused_write_, true)) store_.abandon_lease();
+      written_report_.reset();  // The write may have taken effect.
+      throw;
+    }
+    has_refused_write_ = false;
+    written_report_ = report;
   }
 
   void renew_lease() {
@@ -121,14 +143,7 @@ class EtcdSession {
       return;
     }
     if (!stored.fleet) return void(store_.write_file(parse_fleet(local_fleet_.text, local_fleet_.path), 0));
-    for (const auto& [shard, index] : find_local_members(stored, machine_)) {
-      const ShardPlacement placement = get_local_placement(stored.placement.shards.at(shard), machine_);
-      const MemberPlacement& member = placement.members[index];
-      if (member.may_bootstrap && could_start(stored, shard, index, placement.group_id) &&
-          !could_start(known, shard, index, placement.group_id) && store_.claim_bootstrap(member.id)) {
-        instructions_.bootstrap_members.emplace(placement.group_id, member.id);
-      }
-    }
+    ++desired_version_;
     instructions_.desired = std::make_shared<DesiredState>(stored);
     instructions_.ledger_digest.clear();
     is_adopted_ = true;
@@ -140,8 +155,12 @@ class EtcdSession {
   FleetStore store_;
   RetriedStep step_{"exchange with etcd"};
   RetriedStep save_step_{"copy of the desired state"};
+  DiskTask save_task_;
+  std::uint64_t desired_version_ = 0;  // Counts the changes of instructions_.desired.
   Instructions instructions_;
   bool has_joined_ = false;
+  bool has_refused_write_ =
+      false;  // A report's write has failed directly after a renewal, and none has succeeded since.
   bool is_adopted_ = false;  // instructions_ has the store's desired state.
   MonotonicNs next_renewal_ns_ = 0;
   std::optional<AgentReport> written_report_;
@@ -149,14 +168,34 @@ class EtcdSession {
   ControllerTimers timers_;
 };
 
+// Repeats the failed `withdraw` of a retired member until it succeeds.
+class PendingWithdrawal {
+ public:
+  PendingWithdrawal(RouteHook hook, std::uint32_t interval_ms)
+      : hook_(std::move(hook)), thread_(start_background_loop(interval_ms, [this] {
+          hook_.repeat_failed_run();
+          has_succeeded_ = hook_.get_error().empty();
+        })) {}
+
+  [[nodiscard]] bool has_succeeded() const { return has_succeeded_; }
+
+ private:
+  RouteHook hook_;
+  std::atomic<bool> has_succeeded_ = false;
+  std::jthread thread_;
+};
+
 // Starts and retires the machine's members.
 class Supervisor {
  public:
   Supervisor(const LocalSettings& local, std::string machine)
       : local_(local), machine_(std::move(machine)), key_(peer::load_shared_key(local.key_file)) {}
+  ~Supervisor() { stop_members(); }
+
   // The nodes stop in parallel.
-  ~Supervisor() {
+  void stop_members() {
     for (auto& [shard, runner] : runners_) runner.request_stop();
+    runners_.clear();
   }
 
   AgentReport follow_instructions(const Instructions& instructions) {
@@ -173,21 +212,26 @@ class Supervisor {
         continue;
       }
       log_info("retiring member {} of shard {}: it is no longer placed here", member.id, shard);
-      runner.retire();
+      if (RouteHook hook = runner.retire(); !hook.get_error().empty())
+        withdrawals_.try_emplace(shard, std::move(hook), local_.poll_interval_ms);
       entry = runners_.erase(entry);
     }
+    // A new member of the shard runs the hook itself.
+    std::erase_if(withdrawals_, [&](const auto& entry) {
+      return members.contains(entry.first) || entry.second.has_succeeded();
+    });
     AgentReport report{.ledger_digest = instructions.ledger_digest};
     for (const auto& [shard, index] : members) {
       const ShardPlacement placement = get_local_placement(desired.placement.shards.at(shard), machine_);
-      const MemberAssignment assignment{.fleet = desired.fleet,
-                                        .ledger = {instructions.desired, &desired.ledger},
-                                        .file_version = desired.file_version,
-                                        .placement = placement,
-                                        .pool = get_member_pool(desired, shard, index),
-                                        .ledger_digest = instructions.ledger_digest,
-                                        .may_bootstrap = instructions.bootstrap_members.contains(
-                                            {placement.group_id, placement.members[index].id}),
-                                        .is_current = instructions.is_current};
+      const MemberAssignment assignment{
+          .fleet = desired.fleet,
+          .ledger = {instructions.desired, &desired.ledger},
+          .file_version = desired.file_version,
+          .placement = placement,
+          .pool = get_member_pool(desired, shard, index),
+          .ledger_digest = instructions.ledger_digest,
+          .may_bootstrap = instructions.is_current && placement.awaits_bootstrap,
+          .is_current = instructions.is_current};
       MemberRunner& runner =
           runners_.try_emplace(shard, local_, key_, shard, index, assignment).first->second;
       runner.set_assignment(assignment);
@@ -201,6 +245,7 @@ class Supervisor {
   const std::string machine_;
   const peer::SharedKey key_;
   std::map<std::string, MemberRunner> runners_;
+  std::map<std::string, PendingWithdrawal> withdrawals_;
 };
 
 }  // namespace
@@ -222,7 +267,7 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
   EtcdSession session(local_fleet, machine, directory / ".desired.json");
   SharedValue<Instructions> instructions(session.get_instructions());
   SharedValue<AgentReport> report(supervisor.follow_instructions(instructions.get()));
-  const std::jthread etcd_thread = start_background_loop(local.poll_interval_ms, [&] {
+  std::jthread etcd_thread = start_background_loop(local.poll_interval_ms, [&] {
     session.run_step(report.get());
     instructions.set(session.get_instructions());
   });
@@ -238,6 +283,10 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
     }
     report.set(supervisor.follow_instructions(current));
   }
+  etcd_thread.request_stop();
+  supervisor.stop_members();
+  etcd_thread.join();
+  session.write_last_report();
 }
 
 }  // namespace ftnat::fleet

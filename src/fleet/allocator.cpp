@@ -45,6 +45,7 @@ void SlotAllocator::add_shards(std::span<const std::string> shards) {
       FTNAT_ASSERT(is_found);
     }
     for (NodeIndex index = 0; index < kGroupSize; ++index) replace_member(shard, index, machines[index]);
+    placement_.shards.at(shard).awaits_bootstrap = true;
   }
 }
 
@@ -58,16 +59,14 @@ std::vector<std::string> SlotAllocator::find_replacements(const std::string& sha
 
 void SlotAllocator::replace_member(const std::string& shard, NodeIndex index, const std::string& machine) {
   MemberPlacement& member = placement_.shards[shard].members[index];
-  const bool is_first = member.id == 0;
-  if (!is_first) used_slots_.at(member.machine).erase(member.slot);
+  if (member.id != 0) used_slots_.at(member.machine).erase(member.slot);
   member = allocate_member(shard, machine);
-  member.may_bootstrap = is_first;
 }
 
 void SlotAllocator::propose_move(const std::string& shard, NodeIndex index, const std::string& machine) {
   ShardPlacement& placement = placement_.shards.at(shard);
   placement.move = {MovePhase::kProposed, index, placement.members[index], allocate_member(shard, machine)};
-  placement.poll_id = placement.move.new_member.id;
+  placement.poll_id = ++placement_.last_poll_id;
 }
 
 MemberPlacement SlotAllocator::allocate_member(const std::string& shard, const std::string& machine) {

@@ -54,8 +54,8 @@ std::optional<std::string> check_restarts(const Fleet& current, const FleetState
 
 bool request_reports(FleetStore& store, const std::vector<std::string>& shards) {
   Placement placement = store.get_desired_state().placement;
-  ++placement.last_member_id;
-  for (const std::string& name : shards) placement.shards.at(name).poll_id = placement.last_member_id;
+  ++placement.last_poll_id;
+  for (const std::string& name : shards) placement.shards.at(name).poll_id = placement.last_poll_id;
   return store.write_placement(placement);
 }
 
@@ -95,11 +95,35 @@ std::vector<std::string> describe_pending_shards(FleetStore& store, const Fleet&
   return descriptions;
 }
 
+// The `removed` groups that still run, or that may have a quorum among the machines without a report.
+std::vector<std::string> describe_running_groups(const FleetState& state, const Placement& removed) {
+  std::vector<std::string> descriptions;
+  for (const auto& [name, shard] : removed.shards) {
+    std::size_t running_count = 0;
+    std::size_t unreported_count = 0;
+    for (const MemberPlacement& member : shard.list_slot_owners()) {
+      const auto report = state.reports.find(member.machine);
+      if (report == state.reports.end()) {
+        unreported_count += !state.is_declared_dead(member.machine);
+      } else {
+        running_count += report->second.contains(name) && report->second.at(name).group_id == shard.group_id;
+      }
+    }
+    if (running_count > 0 || unreported_count > 1)
+      descriptions.push_back(name + " (removed, but may still run)");
+  }
+  return descriptions;
+}
+
 void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t version,
-                         const std::set<std::string>& shards, std::uint32_t timeout_s) {
+                         const std::set<std::string>& shards, const Placement& removed,
+                         std::uint32_t timeout_s) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
-  for (; !shards.empty(); std::this_thread::sleep_for(kApplyPollInterval)) {
-    const std::vector<std::string> pending_shards = describe_pending_shards(store, next, version, shards);
+  for (; !shards.empty() || !removed.shards.empty(); std::this_thread::sleep_for(kApplyPollInterval)) {
+    std::vector<std::string> pending_shards = describe_pending_shards(store, next, version, shards);
+    if (!removed.shards.empty())
+      std::ranges::copy(describe_running_groups(store.read_state(), removed),
+                        std::back_inserter(pending_shards));
     if (pending_shards.empty()) return;
     if (get_monotonic_ns() >= deadline_ns) {
       throw std::runtime_error(fmt::format("the file is stored, but after {} s it is not in force on {}",
@@ -143,8 +167,10 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
     for (const auto& [name, shard] : next.shards) {
       if (wait_s ? *wait_s != 0 : current.is_placed(name)) shards.insert(name);
     }
+    Placement removed = wait_s == 0U ? Placement() : current.placement;
+    std::erase_if(removed.shards, [&](const auto& entry) { return next.shards.contains(entry.first); });
     if (store.write_file(next, version))
-      return wait_until_in_force(store, next, version, shards, wait_s.value_or(kDefaultWaitS));
+      return wait_until_in_force(store, next, version, shards, removed, wait_s.value_or(kDefaultWaitS));
   }
 }
 

@@ -15,7 +15,8 @@ constexpr MonotonicNs kMaxTargetBackoffNs = 86'400 * kSecondNs;
 bool is_placement_outdated(const FleetState& state) {
   for (const auto& [machine, report] : state.reports) {
     for (const auto& [shard, member] : report) {
-      if (std::max({member.id, member.generation, member.poll_id}) > state.placement.last_member_id)
+      if (std::max(member.id, member.generation) > state.placement.last_member_id ||
+          member.poll_id > state.placement.last_poll_id)
         return true;
     }
   }
@@ -63,10 +64,17 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
   timers.may_place_without_lost_machines = now - unplaced_since >= fleet.local.machine_timeout_s * kSecondNs;
 
   std::map<MemberId, MonotonicNs> behind_since;
+  auto empty_since = std::exchange(empty_since_, {});
   std::vector<std::pair<Epoch, MemberId>> versions;
   for (const auto& [name, shard] : state.placement.shards) {
     const ShardHealth health = get_shard_health(state, name);
     versions.emplace_back(shard.switchover_epoch, shard.get_generation());
+    if (shard.awaits_bootstrap) {
+      const MonotonicNs since = empty_since.try_emplace(shard.get_generation(), now).first->second;
+      empty_since_[shard.get_generation()] = since;
+      if (now - since >= convert_s_to_ns(fleet.local.machine_timeout_s))
+        timers.stalled_bootstraps.insert(name);
+    }
     for (NodeIndex index = 0; health.primary && index < kGroupSize; ++index) {
       if (health.is_caught_up[index]) continue;
       const MemberId id = shard.members[index].id;

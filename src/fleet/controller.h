@@ -27,6 +27,7 @@ class ControllerTimers {
   std::map<std::string, Backoff> target_backoffs_;  // By machine name.
   std::optional<MonotonicNs> unplaced_since_;
   std::map<MemberId, MonotonicNs> behind_since_;
+  std::map<MemberId, MonotonicNs> empty_since_;       // By generation.
   std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's switchover and generation.
   MonotonicNs unchanged_since_ = 0;
 };

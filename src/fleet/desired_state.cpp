@@ -55,16 +55,22 @@ bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, 
   return !may_describe_same_fleet(stored.fleet ? *stored.fleet : local_fleet, *known.fleet);
 }
 
+bool may_begin_new_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet) {
+  const Fleet& file = stored.fleet ? *stored.fleet : local_fleet;
+  return known.fleet && file.shards.empty() && stored.placement.last_member_id == 0 &&
+         2 * list_hosts(file).size() <= list_hosts(*known.fleet).size();
+}
+
 std::optional<DesiredState> repair_desired_state(const DesiredState& known, const DesiredState& stored) {
   if (!known.fleet) return std::nullopt;
   AddressLedger ledger = stored.ledger;
   ledger.merge_with(known.ledger);
   if (stored.fleet && ledger == stored.ledger && stored.file_version >= known.file_version &&
-      stored.placement.last_member_id >= known.placement.last_member_id) {
+      stored.placement.get_version() >= known.placement.get_version()) {
     return std::nullopt;
   }
   const auto get_rank = [](const DesiredState& desired) {
-    return std::tuple(desired.fleet != nullptr, desired.placement.last_member_id, desired.file_version);
+    return std::tuple(desired.fleet != nullptr, desired.placement.get_version(), desired.file_version);
   };
   const bool is_stored_newer = get_rank(stored) > get_rank(known);
   DesiredState repaired = is_stored_newer ? stored : known;

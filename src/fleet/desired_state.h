@@ -28,6 +28,10 @@ std::optional<DesiredState> repair_desired_state(const DesiredState& known, cons
 // with the copy, and an external address if it has any.
 bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet);
 
+// Whether that file has no shards and at most half of the copy's hosts, so that it may as well begin a new
+// fleet. is_from_other_fleet() is false for the same arguments.
+bool may_begin_new_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet);
+
 // `desired.fleet` is not null.
 void save_desired_state(const std::filesystem::path& path, const DesiredState& desired);
 // An absent or damaged copy gives an empty state, and one of a later format an InputError. fleet_path is the

@@ -73,7 +73,7 @@ void advance_move(const FleetState& state, const std::string& shard, bool has_ti
     case MoveStep::kEnd:
       move = {};
   }
-  placement.poll_id = ++next.last_member_id;
+  placement.poll_id = ++next.last_poll_id;
 }
 
 }  // namespace ftnat::fleet

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/hash.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -18,6 +19,16 @@ constexpr std::uint32_t kOperationTimeoutMs = 10'000;
 constexpr std::uint32_t kCleanStopTimeoutMs = 60'000;  // A clean stop writes a snapshot.
 constexpr std::uint32_t kRetireTimeoutMs = 2000;
 constexpr MonotonicNs kRestartQuorumTimeoutNs = 2 * kSecondNs;
+
+// An unchanged file needs no free space.
+void update_file(const std::filesystem::path& path, const std::string& text, unsigned mode) {
+  std::error_code error;
+  const bool is_unchanged =
+      std::filesystem::file_size(path, error) == text.size() &&
+      (static_cast<unsigned>(std::filesystem::status(path).permissions()) & ~mode) == 0 &&
+      read_input_file(path, text.size()) == text;
+  if (!is_unchanged) replace_file(path, text, mode);
+}
 
 }  // namespace
 
@@ -58,21 +69,25 @@ void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   process_.reset();
 }
 
-void MemberRunner::retire() {
+RouteHook MemberRunner::retire() {
   stop_node(kRetireTimeoutMs);
-  if (config_.nodes.empty()) return;
-  file_step_.run([&] { retire_data_directory(config_.nodes[index_].data_directory); });
+  if (config_.nodes.empty()) return route_hook_;
+  file_step_.run([&] {
+    DiskTask().run_operation(0,
+                             [path = config_.nodes[index_].data_directory] { retire_data_directory(path); });
+  });
+  return route_hook_;
 }
 
-std::filesystem::path MemberRunner::find_admin_socket() const {
-  return process_ ? config_.nodes[index_].admin_socket : "";
-}
+std::filesystem::path MemberRunner::find_admin_socket() const { return process_ ? agent_socket_ : ""; }
 
 void MemberRunner::run_step() {
   MemberAssignment assignment = assignment_.get();
   assignment.placement =
       move_participant_.choose_placement(assignment.placement, find_admin_socket(), report_);
   derive_config(assignment);
+  // The disk may have been replaced since the files were written.
+  if (!process_ && has_started_ && get_monotonic_ns() >= next_start_ns_) is_file_outdated_ = true;
   const bool is_file_current = file_step_.run([&] { write_config(); });
   const bool may_start = is_file_current && !assignment.pool.configured.is_empty() &&
                          get_monotonic_ns() >= next_start_ns_ &&
@@ -86,6 +101,7 @@ void MemberRunner::run_step() {
       [&] { move_participant_.follow_move(assignment.placement, find_admin_socket(), status, report_); });
   if (report_.is_abandoned) process_.reset();
   if (are_peers_current && pool_step_.run([&] { read_pool(assignment); })) {
+    update_routes(assignment, served_epoch_);
     report_.ledger_digest = assignment.ledger_digest;
     // A refusal stays in the report until the next attempt.
     if (report_.role != "primary" || get_monotonic_ns() >= next_reload_ns_) {
@@ -105,6 +121,8 @@ void MemberRunner::run_step() {
   report_.file_version = is_in_force ? config_source_.file_version : 0;
   report_.error = file_step_.get_error() + start_step_.get_error() + peer_step_.get_error() +
                   reload_step_.get_error() + termination_step_.get_error();
+  report_.is_hook_failing = !route_hook_.get_error().empty();
+  if (report_.is_hook_failing) report_.error += "route_hook: " + route_hook_.get_error();
   shared_report_.set(report_);
 
   if (assignment.is_current && report_.is_serving &&
@@ -112,8 +130,7 @@ void MemberRunner::run_step() {
       report_.epoch == assignment.placement.switchover_epoch && get_monotonic_ns() >= next_switchover_ns_) {
     const json request = {{"command", "switchover"},
                           {"target", config_.nodes[assignment.placement.switchover_target].name}};
-    switchover_step_.run(
-        [&] { admin::send_admin_request(config_.nodes[index_].admin_socket, request, kOperationTimeoutMs); });
+    switchover_step_.run([&] { admin::send_admin_request(agent_socket_, request, kOperationTimeoutMs); });
     next_switchover_ns_ = get_monotonic_ns() + kRetryIntervalNs;
   }
 }
@@ -135,6 +152,7 @@ void MemberRunner::derive_config(const MemberAssignment& assignment) {
   config.path = config.nodes[index_].admin_socket.parent_path() / "ftnat.toml";
   if (!config_.nodes.empty() && config::format_config(config) == config::format_config(config_)) return;
   config_ = std::move(config);
+  ++config_version_;
   is_file_outdated_ = are_peers_outdated_ = true;
   reloaded_epoch_ = 0;
   next_reload_ns_ = 0;
@@ -142,16 +160,19 @@ void MemberRunner::derive_config(const MemberAssignment& assignment) {
 
 void MemberRunner::write_config() {
   if (!is_file_outdated_) return;
-  std::filesystem::create_directories(config_.path.parent_path());
-  replace_file(config_.path.parent_path() / config_.replication.key_file, peer::format_shared_key(key_),
-               0600);
-  replace_file(config_.path, config::format_config(config_));
+  config_task_.run_operation(config_version_,
+                             [path = config_.path, key_name = config_.replication.key_file,
+                              key = peer::format_shared_key(key_), text = config::format_config(config_)] {
+                               std::filesystem::create_directories(path.parent_path());
+                               update_file(path.parent_path() / key_name, key, 0600);
+                               update_file(path, text, 0644);
+                             });
   is_file_outdated_ = false;
 }
 
 json MemberRunner::send_config(const char* command) const {
   return admin::send_admin_request(
-      config_.nodes[index_].admin_socket,
+      agent_socket_,
       {{"command", command},
        {"text", config::format_config(config_)},
        {"file_version", config_source_.pool.version.file_version},
@@ -177,13 +198,23 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     process_->stop(kCleanStopTimeoutMs);
     process_.reset();
   }
+  // It was started before the agent had reached etcd. One node with the option is enough.
+  if (process_ && index_ == 0 && assignment.may_bootstrap && !has_seen_epoch_ && !has_bootstrap_option_ &&
+      report_.role == "waiting") {
+    process_->stop(kCleanStopTimeoutMs);
+    process_.reset();
+  }
   if (!process_) {
     next_start_ns_ = get_monotonic_ns() + kRetryIntervalNs;
-    std::vector<std::string> arguments = {get_executable_path(), "run",    "--config",
-                                          config_.path,          "--node", config_.nodes[index_].name};
-    if (assignment.may_bootstrap && !has_started_) arguments.emplace_back("--bootstrap");
+    agent_socket_ = fmt::format("{}{:016x}", admin::kAgentSocketPrefix, generate_random_word());
+    std::vector<std::string> arguments = {get_executable_path(), "run",        "--config",
+                                          config_.path,          "--node",     config_.nodes[index_].name,
+                                          "--agent-socket",      agent_socket_};
+    has_bootstrap_option_ = assignment.may_bootstrap && !has_seen_epoch_;
+    if (has_bootstrap_option_) arguments.emplace_back("--bootstrap");
     process_.emplace(arguments, log_path);
     has_started_ = true;
+    served_epoch_ = 0;
     started_stop_keys_ = get_stop_keys(config_);
     are_peers_outdated_ = false;
     report_.generation = config_source_.placement.get_generation();
@@ -195,7 +226,7 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
 }
 
 std::optional<metrics::NodeStatus> MemberRunner::read_status() {
-  auto reply = process_ ? admin::try_get_node_status(config_.nodes[index_].admin_socket) : std::nullopt;
+  auto reply = process_ ? admin::try_get_node_status(agent_socket_) : std::nullopt;
   const metrics::NodeStatus status = reply.value_or(metrics::NodeStatus());
   report_.role = reply ? group::get_role_name(status.role) : process_ ? "unresponsive" : "stopped";
   report_.epoch = status.epoch;
@@ -206,7 +237,10 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   for (const metrics::PeerStatus& peer : status.peers)
     report_.is_peer_caught_up[config::find_node(config_, peer.name)] = peer.is_caught_up;
   report_.reason = status.is_primary() ? status.reason : "";
-  if (!status.is_primary()) served_epoch_ = 0;
+  has_seen_epoch_ |= status.epoch != 0;
+  // A node that does not answer may still be the primary. If it is not, its successor announces a higher
+  // epoch.
+  if (reply ? !status.is_primary() : !process_) served_epoch_ = 0;
   if (report_.is_serving) served_epoch_ = report_.epoch;
   status_read_ns_ = get_monotonic_ns();
   if (status.is_serving || status.role == group::Role::kReplica || status.role == group::Role::kJoining)
@@ -217,7 +251,12 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
 void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch) {
   const Shard& shard = assignment.fleet->shards.at(shard_);
   const std::vector<Ipv4Prefix>& file_prefixes = shard.config.nat.external_prefixes;
-  const AddressSet& routed = assignment.pool.routed;
+  // An agent without etcd may not know every address of its group.
+  AddressSet unknown =
+      epoch != 0 && epoch == last_pool_epoch_ ? last_pool_ - assignment.pool.routed : AddressSet();
+  if (reloaded_epoch_ == epoch && !unknown.is_empty())
+    unknown = unknown - find_foreign_addresses(*assignment.ledger, shard_, report_.group_id, unknown);
+  const AddressSet routed = assignment.pool.routed | unknown;
   // Without addresses there is nothing to announce, but a crashed agent's routes must be withdrawn.
   if (routed.is_empty()) return route_hook_.update_routes(shard, file_prefixes, 0);
   route_hook_.update_routes(
@@ -243,14 +282,14 @@ void MemberRunner::read_pool(const MemberAssignment& assignment) {
   pool_epoch_ = 0;
   read_synced_policy(assignment);
   if (!is_primary) return;
-  const json reply =
-      admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "addresses"}});
+  const json reply = admin::send_admin_request(agent_socket_, {{"command", "addresses"}});
   if (reply.at("epoch") != report_.epoch.get_value()) return;
   if (reply.at("policy_batch") != report_.synced_policy_batch.get_value()) report_.synced_policy_batch = 0;
   report_.policy_file_version = reply.at("file_version");
   const AddressSet draining = reply.at("draining");
   report_.pool = reply.at("active").get<AddressSet>() | draining;
-  pool_epoch_ = report_.epoch;
+  last_pool_ = report_.pool;
+  last_pool_epoch_ = pool_epoch_ = report_.epoch;
   next_pool_read_ns_ = draining.is_empty() ? MonotonicNs{INT64_MAX} : get_monotonic_ns() + kRetryIntervalNs;
 }
 
@@ -258,8 +297,7 @@ void MemberRunner::read_synced_policy(const MemberAssignment& assignment) {
   report_.synced_policy_batch = 0;
   if (!assignment.pool.has_revoked_addresses || (report_.role != "primary" && report_.role != "replica"))
     return;
-  const json reply =
-      admin::send_admin_request(config_.nodes[index_].admin_socket, {{"command", "synced_policy"}});
+  const json reply = admin::send_admin_request(agent_socket_, {{"command", "synced_policy"}});
   if (reply.at("epoch") == report_.epoch.get_value())
     reply.at("policy_batch").get_to(report_.synced_policy_batch);
 }
@@ -275,7 +313,7 @@ void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
       find_foreign_addresses(*assignment.ledger, shard_, report_.group_id, report_.pool);
   if (addresses.is_empty()) return;
   for (const Ipv4Prefix& prefix : addresses.get_prefixes()) {
-    admin::send_admin_request(config_.nodes[index_].admin_socket,
+    admin::send_admin_request(agent_socket_,
                               {{"command", "connections"}, {"external", to_string(prefix)}, {"end", true}},
                               kOperationTimeoutMs, [](std::string_view /*line*/) {});
   }

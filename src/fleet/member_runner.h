@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/child_process.h"
+#include "fleet/disk_task.h"
 #include "fleet/member_config.h"
 #include "fleet/member_pool.h"
 #include "fleet/move_participant.h"
@@ -23,7 +24,7 @@ struct MemberAssignment {
 
 class MemberRunner {
  public:
-  // Only the first process gets --bootstrap. `local` outlives the runner.
+  // `local` outlives the runner.
   MemberRunner(const LocalSettings& local, const peer::SharedKey& fleet_key, const std::string& shard,
                NodeIndex index, const MemberAssignment& assignment);
   // Waits for the node to stop cleanly.
@@ -34,8 +35,8 @@ class MemberRunner {
   [[nodiscard]] MemberReport get_report() const { return shared_report_.get(); }
   // Sends SIGTERM without waiting. No process is started afterwards.
   void request_stop();
-  // Stops the node for good, and moves its data directory to retired/.
-  void retire();
+  // Stops the node for good, and moves its data directory to retired/. The result's last run may have failed.
+  RouteHook retire();
 
  private:
   [[nodiscard]] std::filesystem::path find_admin_socket() const;  // Empty without a process.
@@ -64,10 +65,17 @@ class MemberRunner {
 
   // The rest belongs to thread_ until it has been joined.
   bool has_started_ = false;
+  bool has_bootstrap_option_ = false;  // Of process_.
+  bool has_seen_epoch_ = false;        // The group has run, so no process gets --bootstrap.
   MemberReport report_;
   config::Config config_;
-  MemberAssignment config_source_;  // What config_ follows from.
-  StopKeys started_stop_keys_;      // Of process_.
+  MemberAssignment config_source_;    // What config_ follows from.
+  std::uint64_t config_version_ = 0;  // Counts the changes of config_.
+  DiskTask config_task_;
+  std::filesystem::path agent_socket_;  // Of process_.
+  AddressSet last_pool_;                // The last one that was read, in last_pool_epoch_.
+  Epoch last_pool_epoch_ = 0;
+  StopKeys started_stop_keys_;  // Of process_.
   bool is_file_outdated_ = false;
   bool are_peers_outdated_ = false;  // config_ has changed since the node got its peer addresses.
   Epoch served_epoch_ = 0;           // Not 0 while the node is the primary and has served in its epoch.

@@ -37,6 +37,7 @@ class Planner {
     for (auto& [name, shard] : placement_.shards) {
       groups_.push_back(
           {name, shard, get_shard_health(state, name), shard != state.placement.shards.at(name)});
+      end_bootstrap(groups_.back());
       allow_restart(groups_.back());
       end_obsolete_switchover(groups_.back());
       count_running_copies(groups_.back());
@@ -109,6 +110,14 @@ class Planner {
     if (is_obsolete) group.placement.switchover_epoch = 0;
   }
 
+  // The higher last_poll_id makes the agents write this back to an etcd that has lost it.
+  void end_bootstrap(Group& group) {
+    const auto has_epoch = [](const MemberReport* report) { return report && report->epoch != 0; };
+    if (!group.placement.awaits_bootstrap || std::ranges::none_of(group.health.reports, has_epoch)) return;
+    group.placement.awaits_bootstrap = false;
+    group.placement.poll_id = ++placement_.last_poll_id;
+  }
+
   // Nodes with different values of max_connections refuse each other, so all three restart or none does.
   static void allow_restart(Group& group) {
     const auto& reports = group.health.reports;
@@ -129,7 +138,9 @@ class Planner {
     const MemberMove& move = group.placement.move;
     if (move.phase != MovePhase::kNone) return count_copy(group, move.new_member.machine);
     for (NodeIndex index = 0; group.health.primary && index < kGroupSize; ++index) {
-      if (!group.health.is_caught_up[index] && !has_failed(group, index))
+      // A replica that has the log but cannot forward, as without its gateway, copies nothing.
+      const bool has_log = group.health.reports[*group.health.primary]->is_peer_caught_up[index];
+      if (!has_log && !group.health.is_caught_up[index] && !has_failed(group, index))
         count_copy(group, group.get_machine(index));
     }
   }
@@ -177,10 +188,14 @@ class Planner {
     if (!has_failed(group, index) || group.is_moving()) return;
     const std::vector<std::string> machines = find_targets(group, index);
     if (machines.empty()) return;
+    // A bootstrap needs all three members. The timer outlasts the reports of a restored etcd.
+    const bool is_empty = group.placement.awaits_bootstrap &&
+                          timers_.stalled_bootstraps.contains(group.name) &&
+                          std::ranges::count(group.health.reports, nullptr) == 1;
     const auto drain = state_.drains.find(group.get_machine(index));
     if (std::ranges::count(group.health.is_confirmed, true) == kGroupSize - 1) {
       if (!start_copy(group, index, machines)) is_repair_waiting_ = true;
-    } else if (drain != state_.drains.end() && drain->second == Drain::kForced) {
+    } else if (is_empty || (drain != state_.drains.end() && drain->second == Drain::kForced)) {
       allocator_.replace_member(group.name, index, machines.front());
     }
   }
@@ -243,7 +258,8 @@ class Planner {
       for (Group* group : primaries_[machine]) {
         for (NodeIndex index = 0; group->can_switch_over() && index < kGroupSize; ++index) {
           const std::string& target = group->get_machine(index);
-          if (available_machines_.contains(target) && reached_by.try_emplace(target, group, index).second) {
+          if (available_machines_.contains(target) && !group->health.reports[index]->is_hook_failing &&
+              reached_by.try_emplace(target, group, index).second) {
             queue.push_back(target);
           }
         }
@@ -252,10 +268,19 @@ class Planner {
     return false;
   }
 
+  // A primary whose route_hook fails gets no traffic.
+  void leave_failing_hook(Group& group, NodeIndex target) {
+    if (group.can_switch_over() && group.health.reports[group.get_next_primary()]->is_hook_failing &&
+        !group.health.reports[target]->is_hook_failing) {
+      request_switchover(group, target);
+    }
+  }
+
   void balance_primaries(bool may_rebalance) {
     for (Group& group : groups_) {
       if (group.health.primary) primaries_[group.get_machine(group.get_next_primary())].push_back(&group);
     }
+    for_each_member(&Planner::leave_failing_hook);
     for (const auto& [name, machine] : fleet_.machines) {
       if (!may_rebalance && !state_.drains.contains(name)) continue;
       const std::size_t kept_count = state_.drains.contains(name) ? 0 : 1;

@@ -19,7 +19,9 @@ struct ExpiredTimers {
   bool may_rebalance = false;                    // No switchover and no new member for rebalance_delay_s.
   std::set<MemberId> stalled_members;            // Not caught up for member_timeout_s.
   std::set<std::string> stalled_moves;           // The shards whose move has been in its phase for too long.
-  std::set<std::string> avoided_machines;        // A move to each has recently stalled.
+  std::set<std::string>
+      stalled_bootstraps;  // The shards whose members have had no epoch for machine_timeout_s.
+  std::set<std::string> avoided_machines;  // A move to each has recently stalled.
 };
 
 // The next placement. Every member of state.placement is in a slot of a machine of `fleet`, unless its shard

@@ -30,15 +30,25 @@ void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>&
                    {epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch.get_value()),
                     std::to_string(shard.vlan), join_prefixes(shard.config.layout.inside_prefixes),
                     join_prefixes(external_prefixes)});
-  const bool is_retry_due =
-      !step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kHookRetryIntervalNs;
-  if (arguments == last_arguments_ && !is_retry_due) return;
+  if (arguments == last_arguments_) return repeat_failed_run();
+  last_arguments_ = std::move(arguments);
+  run_program();
+}
+
+void RouteHook::repeat_failed_run() {
+  if (!step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kHookRetryIntervalNs) run_program();
+}
+
+void RouteHook::run_program() {
   step_.run([&] {
-    const std::optional<int> exit_code = ChildProcess(arguments).wait_for_exit(kHookTimeoutMs);
-    if (!exit_code) throw std::runtime_error(fmt::format("killed after {} ms", kHookTimeoutMs));
+    ChildProcess process(last_arguments_);
+    const std::optional<int> exit_code = process.wait_for_exit(kHookTimeoutMs);
+    if (!exit_code) {
+      kill(-process.get_pid(), SIGKILL);  // A child of the hook could undo a later run.
+      throw std::runtime_error(fmt::format("killed after {} ms", kHookTimeoutMs));
+    }
     if (*exit_code != 0) throw std::runtime_error(fmt::format("exit code {}", *exit_code));
   });
-  last_arguments_ = std::move(arguments);
   last_run_ns_ = get_monotonic_ns();
 }
 

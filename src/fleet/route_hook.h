@@ -16,8 +16,14 @@ class RouteHook {
   // Runs the program unless its last run succeeded with the same arguments. `epoch` is 0 to withdraw. The
   // first call always runs it, which removes the routes of an agent that crashed.
   void update_routes(const Shard& shard, const std::vector<Ipv4Prefix>& external_prefixes, Epoch epoch);
+  // Repeats the last run if it failed at least a second ago.
+  void repeat_failed_run();
+  // Of the last run. Empty if it succeeded.
+  [[nodiscard]] const std::string& get_error() const { return step_.get_error(); }
 
  private:
+  void run_program();
+
   const std::vector<std::string> command_;
   const std::string shard_name_;
   RetriedStep step_;

@@ -17,7 +17,11 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
   get_shard(local_fleet, shard);
   const peer::SharedKey key = derive_shard_key(peer::load_shared_key(local_.key_file), shard);
   desired_ = load_desired_state(copy_path_, local_fleet.path);
-  for (follow_placement(); !desired_.is_placed(shard); follow_placement()) {
+  // The first attempt has short timeouts, so that an unreachable etcd barely delays a start from the copy.
+  Fleet first_settings{.path = local_fleet.path, .local = local_};
+  first_settings.local.machine_timeout_s = 1;
+  FleetStore first_store(first_settings);
+  for (follow_placement(first_store); !desired_.is_placed(shard); follow_placement(store_)) {
     if (wait_for_stop_signal(local_.poll_interval_ms)) throw std::runtime_error("stopped by a signal");
   }
   const config::Config config = make_config();
@@ -25,26 +29,30 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
   const port::GatewayOptions options =
       gateway::make_gateway_options(config, key, gateway::find_gateway_index(config, address));
   threads_ = gateway_.emplace(options, create_port(config, options)).start_threads(config.gateway.cpus);
-  threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(); }));
+  threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(store_); }));
 }
+
+// The gateway forwards while a request to etcd ends.
+ShardGateway::~ShardGateway() { threads_.pop_back(); }
 
 config::Config ShardGateway::make_config() const {
   return make_group_config(local_, *desired_.fleet, shard_, desired_.placement.shards.at(shard_));
 }
 
-void ShardGateway::follow_placement() {
+void ShardGateway::follow_placement(FleetStore& store) {
   step_.run([&] {
-    store_.refresh();
-    const DesiredState& stored = store_.get_desired_state();
+    store.refresh();
+    const DesiredState& stored = store.get_desired_state();
     if (!stored.is_placed(shard_)) throw std::runtime_error("etcd has none");
     const bool is_other_fleet =
         !std::exchange(has_joined_, true) && is_from_other_fleet(desired_, stored, *stored.fleet);
     if (is_other_fleet) desired_ = {};
     const MemberId known_generation =
         desired_.is_placed(shard_) ? desired_.placement.shards.at(shard_).get_generation() : 0;
-    // A lower generation means that etcd has lost data, which an agent is about to restore.
+    // A lower generation or file version means that etcd has lost data, which an agent is about to restore.
     const MemberId generation = stored.placement.shards.at(shard_).get_generation();
-    if (generation < known_generation || (generation == known_generation && stored.fleet == desired_.fleet))
+    if (generation < known_generation || stored.file_version < desired_.file_version ||
+        (generation == known_generation && stored.fleet == desired_.fleet))
       return;
     desired_ = stored;
     const config::Config config = make_config();

@@ -16,6 +16,7 @@ class ShardGateway {
   // SIGTERM or SIGINT arrives first. `address` is for gateway::find_gateway_index.
   ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port,
                const std::string& address = {});
+  ~ShardGateway();
 
   [[nodiscard]] const port::Gateway& get_gateway() const { return *gateway_; }
   // The gateway runs with settings that the nodes refuse, such as an old tunnel.encrypt_frames.
@@ -23,7 +24,7 @@ class ShardGateway {
 
  private:
   [[nodiscard]] config::Config make_config() const;
-  void follow_placement();
+  void follow_placement(FleetStore& store);
 
   const LocalSettings local_;
   const std::string shard_;

@@ -10,7 +10,9 @@ std::vector<MemberPlacement> ShardPlacement::list_slot_owners() const {
 
 void to_json(nlohmann::json& value, const Placement& placement) {
   const nlohmann::json defaults = ShardPlacement();
-  value = {{"last_member_id", placement.last_member_id}, {"shards", placement.shards}};
+  value = {{"last_member_id", placement.last_member_id},
+           {"shards", placement.shards},
+           {"last_poll_id", placement.last_poll_id}};
   for (nlohmann::json& shard : value["shards"]) {
     for (const auto& item : defaults.items()) {
       if (shard[item.key()] == item.value()) shard.erase(item.key());
@@ -21,6 +23,7 @@ void to_json(nlohmann::json& value, const Placement& placement) {
 void from_json(const nlohmann::json& value, Placement& placement) {
   value.at("last_member_id").get_to(placement.last_member_id);
   value.at("shards").get_to(placement.shards);
+  placement.last_poll_id = value.value("last_poll_id", std::uint64_t{0});
 }
 
 const MemberReport* find_report(const FleetState& state, const std::string& shard,

@@ -22,7 +22,6 @@ struct MemberPlacement {
   MemberId id = 0;
   std::string machine;
   std::uint32_t slot = 0;
-  bool may_bootstrap = false;  // It is one of the shard's first three members.
   bool operator==(const MemberPlacement&) const = default;
 };
 
@@ -49,12 +48,13 @@ struct ShardPlacement {
   Epoch switchover_epoch = 0;  // If not 0, the primary of this epoch hands over to switchover_target.
   NodeIndex switchover_target = 0;
   GroupId group_id = 0;
-  MemberId poll_id = 0;  // A new value asks the members' agents for reports that are newer than it.
+  std::uint64_t poll_id = 0;  // A new value asks the members' agents for reports that are newer than it.
   MemberMove move;
   MemberId rollback_generation = 0;                   // Of the last move that was rolled back.
   group::AbandonedIncarnation abandoned_incarnation;  // Of that move's new member. Zeroes if it is not known.
   std::int64_t restart_file_version =
-      0;  // All three agents have this file, so each may restart its node for it.
+      0;                          // All three agents have this file, so each may restart its node for it.
+  bool awaits_bootstrap = false;  // No member has reported an epoch yet.
 
   // Grows with each change of `members`.
   [[nodiscard]] MemberId get_generation() const {
@@ -67,8 +67,14 @@ struct ShardPlacement {
 
 // Written by the controller. Other agents only end moves, and `apply` only sets poll_id.
 struct Placement {
-  MemberId last_member_id = 0;  // Also numbers polls and generations, so it orders two placements.
+  MemberId last_member_id = 0;  // Also numbers the generations of rollbacks.
   std::map<std::string, ShardPlacement> shards;
+  std::uint64_t last_poll_id = 0;
+
+  // Orders two placements. A poll after a restore of etcd must not outrank a member that etcd has lost.
+  [[nodiscard]] std::pair<MemberId, std::uint64_t> get_version() const {
+    return {last_member_id, last_poll_id};
+  }
   bool operator==(const Placement&) const = default;
 };
 
@@ -89,7 +95,7 @@ struct MemberReport {
   AddressSet pool;  // On a primary: the active and draining addresses. Empty if they are not known.
   std::int64_t policy_file_version = 0;  // On a primary: in the shard's state, even without the whole pool.
   BatchIndex synced_policy_batch = 0;    // Of the node's own policy, once that is on its disk. Otherwise 0.
-  MemberId poll_id = 0;  // The agent had this ShardPlacement::poll_id before it read the rest.
+  std::uint64_t poll_id = 0;  // The agent had this ShardPlacement::poll_id before it read the rest.
   std::int64_t written_file_version = 0;  // Of the fleet file with which the node would start.
   bool needs_restart = false;             // That file has other StopKeys than the running node.
   // The rest of the move's group has no quorum without the old member. The value is the new member's id.
@@ -98,7 +104,8 @@ struct MemberReport {
   bool may_have_voted = false;
   bool is_abandoned = false;
   group::AbandonedIncarnation abandoned_incarnation;  // Zeroes if no process was running.
-  std::string error;                                  // Why the agent could not start or reload the node.
+  bool is_hook_failing = false;
+  std::string error;  // Why the agent could not start or reload the node.
   bool operator==(const MemberReport&) const = default;
 };
 
@@ -155,11 +162,11 @@ const MemberReport* find_report(const FleetState& state, const std::string& shar
 std::vector<std::string> find_unpolled_machines(const FleetState& state, const std::string& shard);
 ShardHealth get_shard_health(const FleetState& state, const std::string& shard);
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberPlacement, id, machine, slot, may_bootstrap)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberPlacement, id, machine, slot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberMove, phase, index, old_member, new_member)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShardPlacement, members, switchover_epoch, switchover_target,
                                                 group_id, poll_id, move, rollback_generation,
-                                                abandoned_incarnation, restart_file_version)
+                                                abandoned_incarnation, restart_file_version, awaits_bootstrap)
 // Omits a shard's keys that have their default values, since etcd limits the size of a request.
 void to_json(nlohmann::json& value, const Placement& placement);
 void from_json(const nlohmann::json& value, Placement& placement);
@@ -168,6 +175,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, gene
                                                 file_version, is_peer_caught_up, reason, pool,
                                                 policy_file_version, synced_policy_batch, poll_id,
                                                 written_file_version, needs_restart, failed_move_id,
-                                                may_have_voted, is_abandoned, abandoned_incarnation, error)
+                                                may_have_voted, is_abandoned, abandoned_incarnation,
+                                                is_hook_failing, error)
 
 }  // namespace ftnat::fleet

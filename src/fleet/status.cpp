@@ -38,7 +38,10 @@ void infer_unreported_primary(const ShardPlacement& placement, ShardHealth& heal
 
 std::string get_shard_state(const FleetState& state, const ShardPlacement& placement,
                             const ShardHealth& health) {
-  if (health.is_serving) return health.is_protected() ? "protected" : "degraded";
+  const auto is_hook_failing = [](const MemberReport* report) { return report && report->is_hook_failing; };
+  if (health.is_serving)
+    return health.is_protected() && std::ranges::none_of(health.reports, is_hook_failing) ? "protected"
+                                                                                          : "degraded";
   // A quorum may exist among the members without a report, and those that still follow a primary.
   std::size_t unreported_count = 0;
   std::size_t following_count = 0;

@@ -50,7 +50,6 @@ FleetStore::FleetStore(const Fleet& local_fleet)
     : path_(local_fleet.path),
       prefix_(fmt::format("/ftnat/{}/v1/", local_fleet.local.name)),
       lease_timeout_s_(local_fleet.local.machine_timeout_s),
-      claim_token_(make_random_token()),
       client_(local_fleet.local) {}
 
 bool FleetStore::refresh() {
@@ -143,6 +142,9 @@ bool FleetStore::restore_desired_state(const DesiredState& desired) {
   EtcdTransaction transaction;
   add_file(transaction, *desired.fleet, desired.file_version);
   add_plan(transaction, desired.placement, desired.ledger);
+  for (const auto& [machine, drain] : read_state().drains) {
+    if (drain == Drain::kForced) set_drain(machine, Drain::kSafe);
+  }
   return commit_desired_state(std::move(transaction));
 }
 
@@ -159,6 +161,7 @@ bool FleetStore::renew_lease() {
 }
 
 void FleetStore::write_report(const std::string& machine, const AgentReport& report) {
+  if (lease_ == 0) throw EtcdError("etcd has refused this agent's reports, and has granted no new lease");
   client_.commit({.puts = {{prefix_ + "live/machines/" + machine, format_members(report.members)},
                            {prefix_ + "live/ledgers/" + machine, report.ledger_digest}},
                   .lease = lease_});
@@ -183,10 +186,6 @@ std::optional<ControllerTerm> FleetStore::campaign(const std::string& machine) {
   const EtcdEntry entry = create_entry(kControllerKey, machine, lease_);
   if (entry.lease != lease_) return std::nullopt;
   return ControllerTerm{machine, entry.revision};
-}
-
-bool FleetStore::claim_bootstrap(MemberId member) {
-  return create_entry(fmt::format("bootstraps/{}", member), claim_token_, 0).value == claim_token_;
 }
 
 }  // namespace ftnat::fleet

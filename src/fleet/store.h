@@ -9,7 +9,6 @@
 //   live/ledgers/<name>     The digest of the ledger on the machine's disk. Written with its report.
 //   live/drains/<name>      "safe" or "forced".
 //   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
-//   bootstraps/<member id>  Exists once that member has been given --bootstrap.
 #pragma once
 
 #include "fleet/desired_state.h"
@@ -49,19 +48,20 @@ class FleetStore {
   bool write_file(const Fleet& fleet, std::int64_t version);
   bool write_plan(const Placement& placement, const AddressLedger& ledger, const ControllerTerm& term);
   bool write_placement(const Placement& placement);
+  // Also makes each forced drain a safe one, since its machine may have returned after etcd's backup.
   bool restore_desired_state(const DesiredState& desired);
 
   void set_drain(const std::string& machine, std::optional<Drain> drain);
 
   // An agent's lease. Returns false if it had to grant a new one: the report must be written again.
   bool renew_lease();
+  // Lets the lease expire, with its keys.
+  void abandon_lease() { lease_ = 0; }
   void write_report(const std::string& machine, const AgentReport& report);
   // False if etcd has lost `report`, as after a restore from a backup that has the same lease.
   bool has_report(const std::string& machine, const AgentReport& report);
   // Makes `machine` the controller if there is none. Returns the term if this store's lease holds it.
   std::optional<ControllerTerm> campaign(const std::string& machine);
-  // True for one FleetStore object only, however many ask.
-  bool claim_bootstrap(MemberId member);
 
  private:
   void add_file(EtcdTransaction& transaction, const Fleet& fleet, std::int64_t version) const;
@@ -73,7 +73,6 @@ class FleetStore {
   const std::filesystem::path path_;
   const std::string prefix_;
   const std::uint32_t lease_timeout_s_;
-  const std::string claim_token_;
   EtcdClient client_;
   DesiredState desired_;
   std::map<std::string, EtcdRevision> revisions_;  // Of the keys under desired/ at the last refresh().

@@ -77,20 +77,22 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   try {
     admin::AdminCommands commands(node);
     std::optional<admin::AdminServer> admin;
+    std::optional<admin::AdminServer> agent_server;
     std::optional<metrics::MetricsServer> metrics;
     // The node joins only once its sockets are open, so that a failure to open one leaves its clean stop
     // unused. Requests wait for the join, and fail if the task is destroyed first.
     std::packaged_task<void()> join_group([&] { node.join_group(options.bootstrap); });
     const std::shared_future<void> join_result = join_group.get_future();
+    const auto handle_request = [&commands, join_result](const auto&... arguments) {
+      join_result.get();
+      return commands.handle_request(arguments...);
+    };
     // By default the socket is in the data directory, and an unwritable disk must not keep the node down.
     bool has_socket_error = false;
     const auto open_admin_socket = [&] {
       if (admin) return;
       try {
-        admin.emplace(config.nodes[self].admin_socket, [&commands, join_result](const auto&... arguments) {
-          join_result.get();
-          return commands.handle_request(arguments...);
-        });
+        admin.emplace(config.nodes[self].admin_socket, handle_request);
       } catch (const std::system_error& error) {
         if (std::exchange(has_socket_error, true)) return;
         if (!recovery::is_unwritable_disk_error(error)) throw;
@@ -98,6 +100,7 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
       }
     };
     open_admin_socket();
+    if (!options.agent_socket.empty()) agent_server.emplace(options.agent_socket, handle_request);
     if (const std::string& address = config.nodes[self].metrics_address; !address.empty()) {
       metrics.emplace(address, [&commands, join_result] {
         join_result.get();

@@ -13,6 +13,7 @@ struct NodeOptions {
   // Decorators, for fault injection.
   std::function<std::unique_ptr<group::PeerNetwork>(std::unique_ptr<group::PeerNetwork>)> wrap_network;
   std::function<port::TrafficPort(port::TrafficPort)> wrap_port;
+  std::string agent_socket;  // A second admin socket, for a fleet's agent. Empty: none.
 };
 
 // Runs node `self` until SIGTERM or SIGINT, then hands over if it is the primary, and saves its state. Call

@@ -132,6 +132,16 @@ TEST_F(AddressPlannerTest, ChecksARecoveredPoolAgainstTheLedger) {
             (AddressClaim{"s0", kGroupId, 3, false, other_addresses_ - moved, {}}));
 }
 
+TEST_F(AddressPlannerTest, BlocksAShardsNameUntilItsEarlierGroupHasStopped) {
+  state_.placement.shards.clear();
+  fleet_.shards["s0"].config.nat.external_prefixes = other_addresses_.get_prefixes();
+  confirm_ledger({"m0", "m1", "m2"});
+  EXPECT_TRUE(find_blocked_shards(fleet_, state_).contains("s0"));
+  state_.ledger.close_entry(kClaimId);
+  confirm_ledger({"m0", "m1", "m2"});
+  EXPECT_TRUE(find_blocked_shards(fleet_, state_).empty());
+}
+
 TEST_F(AddressPlannerTest, GivesAReplacementItsOwnClaimBeforeItAddsAnAddress) {
   state_.ledger.claims[kClaimId].is_granted = true;
   state_.placement.shards["s0"].members[0].id = 4;

@@ -55,6 +55,15 @@ TEST(FleetIdentity, FollowsTheHostsIfEtcdHasNoShardsOrTheSameAddresses) {
   }
 }
 
+TEST(FleetIdentity, IsUndecidedForAFileWithFewHostsAndNoShards) {
+  const DesiredState known = make_desired_state("198.18.0.0/24", 1);
+  const DesiredState single = make_desired_state("", 0, {"d"});
+  EXPECT_TRUE(may_begin_new_fleet(known, {}, *single.fleet));
+  EXPECT_TRUE(may_begin_new_fleet(known, single, *known.fleet));
+  EXPECT_FALSE(may_begin_new_fleet(known, known, *single.fleet));
+  EXPECT_FALSE(may_begin_new_fleet(known, {}, *make_desired_state("", 0).fleet));
+}
+
 TEST(FleetCopy, OfALaterFormatIsRefusedAndADamagedOneIgnored) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / ".desired.json";

@@ -139,6 +139,46 @@ TEST_F(FleetReportsTest, AShardIsNotServingOnlyIfTheReportsExcludeAQuorum) {
   EXPECT_EQ(get_status().state, "unknown");
 }
 
+TEST_F(FleetReportsTest, ALostMemberOfANewShardIsReplacedUntilTheFirstEpoch) {
+  get_placement().awaits_bootstrap = true;
+  state_.reports.erase("m0");
+  get_report("m1") = {.id = 2, .role = "waiting"};
+  get_report("m2") = {.id = 3, .role = "waiting"};
+  EXPECT_EQ(plan_placement(fleet_, state_, {}), state_.placement);
+  const ExpiredTimers timers{.stalled_bootstraps = {"s0"}};
+  EXPECT_EQ(plan_placement(fleet_, state_, timers).shards.at("s0").members[0].machine, "m3");
+  get_report("m1").epoch = 3;
+  run_planner(timers);
+  EXPECT_EQ(get_placement().members, first_members_);
+  EXPECT_FALSE(get_placement().awaits_bootstrap);
+  EXPECT_GT(state_.placement.last_poll_id, 0U) << "agents write back only a higher value";
+}
+
+TEST_F(FleetReportsTest, AShardWithoutItsGatewayBlocksNoRepair) {
+  fleet_.shards["s1"] = {};
+  state_.placement.shards["s1"].members = {{{4, "m0"}, {5, "m3"}, {6, "m4"}}};
+  state_.placement.last_member_id = 6;
+  for (const MemberPlacement& member : state_.placement.shards["s1"].members) {
+    state_.reports[member.machine]["s1"] = {.id = member.id,
+                                            .generation = 6,
+                                            .role = member.id == 4 ? "primary" : "replica",
+                                            .epoch = 3,
+                                            .is_peer_caught_up = {true, true, true}};
+  }
+  state_.reports.erase("m2");
+  get_report("m0").is_peer_caught_up[2] = false;
+  run_planner();
+  EXPECT_NE(get_placement().members[2].machine, "m2");
+}
+
+TEST_F(FleetReportsTest, APrimaryWhoseHookFailsHandsOver) {
+  get_report("m0").is_hook_failing = get_report("m1").is_hook_failing = true;
+  EXPECT_EQ(get_status().state, "degraded");
+  run_planner();
+  EXPECT_EQ(get_placement().switchover_epoch, Epoch{3});
+  EXPECT_EQ(get_placement().switchover_target, 2);
+}
+
 TEST_F(FleetReportsTest, NoNodeRestartsForAFileThatOneAgentLacks) {
   for (const char* machine : {"m1", "m2", "m0"}) {
     EXPECT_EQ(get_placement().restart_file_version, 0);

@@ -173,7 +173,7 @@ class FleetModel {
         if (is_rollback) RC_ASSERT(!is_working(shard.members[index]));
         if (member == shard.members[index] || is_rollback) continue;
         ++replacement_count;
-        RC_ASSERT(!member.may_bootstrap &&
+        RC_ASSERT(!after.awaits_bootstrap &&
                   (member.id > before.last_member_id || member == shard.move.new_member));
         RC_ASSERT(state.reports.contains(member.machine) && !state.drains.contains(member.machine));
         const auto drain = state.drains.find(shard.members[index].machine);

@@ -47,7 +47,11 @@ class FleetStoreTest : public testing::Test {
                                      "[fleet]\nmachine_timeout_s = 2\netcd_endpoints = ['{}', '{}']",
                                      get_url(unused_port_), url),
                          "fleet.toml");
-    ASSERT_TRUE(wait_until([&] { return FleetStore(fleet_).write_file(fleet_, 0); }));
+    ASSERT_TRUE(wait_until([&] {
+      FleetStore store(fleet_);
+      store.refresh();  // An attempt that timed out may have taken effect.
+      return store.write_file(fleet_, 0);
+    }));
   }
   void TearDown() override {
     etcd_.reset();
@@ -85,15 +89,14 @@ TEST_F(FleetStoreTest, RefusesAControllerWhoseLeaseHasExpired) {
   EXPECT_EQ(first.get_desired_state().placement.last_member_id, 2);
 }
 
-TEST_F(FleetStoreTest, GivesEachBootstrapToOneAgentProcess) {
-  FleetStore first(fleet_);
-  FleetStore restarted(fleet_);
-  EXPECT_TRUE(first.claim_bootstrap(10));
-  EXPECT_FALSE(restarted.claim_bootstrap(10));
-  EXPECT_TRUE(first.claim_bootstrap(10)) << "a retry after a lost reply";
-  EXPECT_TRUE(restarted.claim_bootstrap(1)) << "its key is a prefix of the other";
+TEST_F(FleetStoreTest, AWriteBackRevokesTheBackupsDeclarationsOfDeath) {
+  FleetStore store(fleet_);
+  store.refresh();
+  store.set_drain("m1", Drain::kForced);
+  EXPECT_TRUE(store.restore_desired_state({.fleet = std::make_shared<Fleet>(fleet_)}));
+  EXPECT_EQ(store.read_state().drains.at("m1"), Drain::kSafe);
   etcd_.reset();
-  EXPECT_THROW(first.claim_bootstrap(2), EtcdError);
+  EXPECT_THROW(store.read_state(), EtcdError);
 }
 
 }  // namespace

@@ -1,0 +1,46 @@
+// Runs file operations on a thread of their own, so that a hanging disk delays their caller only once.
+#pragma once
+
+#include <functional>
+#include <future>
+#include <thread>
+
+namespace ftnat::fleet {
+
+class DiskTask {
+ public:
+  // Returns if an operation with this `version` has succeeded, now or since the last call. Otherwise it
+  // throws std::runtime_error, and the caller repeats the call. `operation` may outlive this object, so it
+  // must own what it uses.
+  void run_operation(std::uint64_t version, std::function<void()> operation) {
+    if (is_finished() && version_ != version) error_ = {};
+    if (!error_.valid()) {
+      std::promise<std::string> promise;
+      error_ = promise.get_future();
+      version_ = version;
+      std::thread([operation = std::move(operation), promise = std::move(promise)]() mutable {
+        try {
+          operation();
+          promise.set_value("");
+        } catch (const std::exception& exception) {
+          promise.set_value(exception.what());
+        }
+      }).detach();
+      error_.wait_for(kTimeout);
+    }
+    const std::string error = is_finished() ? error_.get() : "the disk has not finished a write";
+    if (!error.empty()) throw std::runtime_error(error);
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kTimeout{500};
+
+  [[nodiscard]] bool is_finished() const {
+    return error_.valid() && error_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  }
+
+  std::future<std::string> error_;  // Of the last operation. Empty if it succeeded.
+  std::uint64_t version_ = 0;
+};
+
+}  // namespace ftnat::fleet

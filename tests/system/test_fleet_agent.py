@@ -1,0 +1,103 @@
+"""An agent whose disk, hook or etcd fails, or that stops."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from bench_process import wait_until
+from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
+                         has_exited, kill_process, read_arguments)
+
+
+@pytest.fixture
+def fleet():
+    """Its hook fails while the file `routes.fail` exists."""
+    with create_fleet() as local_fleet:
+        edit_file(local_fleet, 'echo "$PPID', 'test ! -e "$0.fail" && echo "$PPID')
+        local_fleet.start_all()
+        for shard in SHARDS:
+            local_fleet.start_generator(shard)
+        local_fleet.wait_for_balance()
+        yield local_fleet
+
+
+def list_hook_calls(fleet, agent_pid):
+    """Returns the arguments of the agent's calls for s0."""
+    calls = [line.split() for line in (fleet.directory / "routes").read_text().splitlines()]
+    return [call[1:] for call in calls if call[0] == str(agent_pid) and call[2] == "s0"]
+
+
+def kill_machine(fleet, machine):
+    node_pids = fleet.find_node_pids([machine])
+    kill_process(fleet.read_pid(f"agent-{machine}"))
+    wait_until(lambda: all(map(has_exited, node_pids)))
+
+
+def test_a_primary_keeps_its_routes_and_follows_the_file_without_a_working_disk(fleet):
+    machine = fleet.get_status()["shards"]["s0"]["primary"]
+    (fleet.data_directory / machine / "s0/admin.sock").unlink()
+    # Opening these blocks, as on a hanging disk.
+    for name in (".desired.json.tmp", "s0/ftnat.toml.tmp"):
+        os.mkfifo(fleet.directory / "fifo")
+        (fleet.directory / "fifo").rename(fleet.data_directory / machine / name)
+    edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
+    fleet.run_command("apply")
+    assert list_hook_calls(fleet, fleet.read_pid(f"agent-{machine}"))[-1][0] == "announce"
+    fleet.run_command("drain", machine, "--wait", "60")
+
+
+def test_an_agent_without_etcd_and_free_space_announces_its_groups_new_address(fleet):
+    status = fleet.get_status()
+    machines = get_machines(status, "s0")
+    machine = next(name for name in machines if status["machines"][name]["primary_count"] == 0)
+    kill_machine(fleet, machine)
+    for name in ("ftnat.toml.tmp", "ftnat.key.tmp"):
+        (fleet.data_directory / machine / "s0" / name).symlink_to("/dev/full")
+    (fleet.directory / "isolated.toml").write_text((fleet.directory / "fleet.toml").read_text().replace(
+        ':23790"]', ':23799"]\nkey_file = "fleet.key"\ndata_directory = "fleet-data"'))
+    # No slot is left for a replacement.
+    fleet.run_command("drain", *set(status["machines"]) - set(machines))
+    agent = fleet.start_agent(machine, "isolated.toml")
+    edit_file(fleet, '"198.18.0.0/30"', '"198.18.0.0/30", "198.18.1.1/32"')
+    fleet.run_command("apply")
+    wait_until(lambda: fleet.get_node_status(machine, "s0").get("can_take_over"))
+    fleet.run_ftnat("switchover", "--to", "abc"[machines.index(machine)], "--socket",
+                    fleet.data_directory / find_primary(fleet, "s0")[0] / "s0/admin.sock")
+    wait_until(lambda: any(call[0] == "announce" and "198.18.1.1/32" in call[-1]
+                           for call in list_hook_calls(fleet, agent.pid)))
+
+
+def test_a_failed_withdrawal_is_repeated_and_a_stop_is_reported(fleet):
+    status = fleet.get_status()
+    agent_pid = fleet.read_pid("agent-" + status["shards"]["s0"]["primary"])
+    (fleet.directory / "routes.fail").touch()
+    text = (fleet.directory / "fleet.toml").read_text()
+    edit_file(fleet, text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')], "")
+    fleet.run_command("apply")
+    wait_until(lambda: not fleet.find_node_pids(status["machines"], ["s0"]))
+    (fleet.directory / "routes.fail").unlink()
+    wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "withdraw")
+
+    agent_pids = [fleet.read_pid(f"agent-{machine}") for machine in status["machines"]]
+    for pid in agent_pids:
+        os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: all(map(has_exited, agent_pids)))
+    assert not fleet.get_status()["is_protected"]
+
+
+def test_no_member_bootstraps_after_etcd_and_the_disks_have_lost_their_data(fleet):
+    fleet.run_command("apply")
+    machines = get_machines(fleet.get_status(), "s0")
+    call_etcd(fleet, "deleterange", key=KEY_PREFIX, range_end=KEY_PREFIX[:-1] + "0")
+    fleet.wait_for_balance()
+    for machine in machines:
+        os.kill(fleet.read_pid(f"agent-{machine}"), signal.SIGSTOP)
+    for machine in machines:
+        kill_machine(fleet, machine)
+        shutil.rmtree(fleet.data_directory / machine)
+    for machine in machines:
+        fleet.start_agent(machine)
+    wait_until(lambda: len(fleet.find_node_pids(machines, ["s0"])) == 3)
+    assert not any("--bootstrap" in read_arguments(pid) for pid in fleet.find_node_pids(machines, ["s0"]))
