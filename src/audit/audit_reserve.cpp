@@ -45,11 +45,29 @@ void AuditReserve::maintain_file() {
     throw std::system_error(error, std::generic_category(), "cannot allocate " + path_.string());
 }
 
+std::size_t AuditReserve::find_end_offset() {
+  if (!is_linked()) return 0;
+  return end_offset_ ? *end_offset_ : find_journal_end(path_);
+}
+
+bool AuditReserve::has_room_for(std::span<const AuditBlock* const> blocks) {
+  const std::scoped_lock lock(mutex_);
+  std::size_t end_offset = find_end_offset();
+  for (const AuditBlock* block : blocks)
+    end_offset += kAuditBlockHeaderBytes + sizeof(AuditSpan) + block->records.size() * sizeof(AuditRecord);
+  return end_offset <= std::filesystem::file_size(path_) / 4 * 3;
+}
+
+void AuditReserve::seal_journal(const std::filesystem::path& path) {
+  const std::scoped_lock lock(mutex_);
+  repair_audit_file(path);
+}
+
 void AuditReserve::store_blocks(std::span<const AuditBlock* const> blocks,
                                 const std::function<void(std::size_t)>& select_directory,
                                 std::vector<bool>& is_stored) {
   const std::scoped_lock lock(mutex_);
-  const std::size_t start_offset = is_linked() ? find_journal_end(path_) : 0;
+  const std::size_t start_offset = find_end_offset();
   const std::size_t file_bytes = std::filesystem::file_size(path_);
   std::vector<std::uint8_t> bytes;
   std::set<std::size_t> written_indexes;
@@ -69,12 +87,14 @@ void AuditReserve::store_blocks(std::span<const AuditBlock* const> blocks,
   check_system_call(lseek(file.get(), static_cast<off_t>(start_offset), SEEK_SET), "lseek");
   write_all(file, bytes, path_);
   check_system_call(fsync(file.get()), "fsync");
-  std::set<Epoch> linked_branch_ids;
+  end_offset_ = start_offset + bytes.size() - kAuditBlockHeaderBytes;
   for (const std::size_t index : written_indexes) {
     const AuditSpan& span = blocks[index]->spans[0];
-    if (linked_branch_ids.insert(span.last.epoch).second) {
+    std::filesystem::path& link_path = link_paths_[span.last.epoch];
+    if (std::error_code error; !std::filesystem::equivalent(path_, link_path, error)) {
       select_directory(index);
-      std::filesystem::create_hard_link(path_, make_audit_path(path_.parent_path(), span));
+      link_path = make_audit_path(path_.parent_path(), span);
+      std::filesystem::create_hard_link(path_, link_path);
       check_system_call(fsync(open_file(path_.parent_path(), O_RDONLY).get()), "fsync of the directory");
     }
     is_stored[index] = true;

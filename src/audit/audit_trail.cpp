@@ -192,14 +192,21 @@ void AuditTrail::take_queued_blocks() {
 
 void AuditTrail::write_queue() {
   std::unique_lock lock(mutex_);
-  started_flush_count_ = requested_flush_count_;
+  is_flush_new_ = std::exchange(started_flush_count_, requested_flush_count_) != requested_flush_count_;
   // While the disk fails, new batches stay in queue_, where they merge into few blocks.
   if (unwritten_blocks_.empty()) take_queued_blocks();
   const bool completes_flush = queue_.empty() && completed_flush_count_ != started_flush_count_;
   const GroupPointer group = queue_.empty() ? group_ : nullptr;
   lock.unlock();
   const bool had_error = has_write_error_.get();
-  if (!run_write_round(group, completes_flush)) return;
+  if (!run_write_round(group, completes_flush)) {
+    save_waiting_records();
+    lock.lock();
+    // The error ends the wait for a flush, so it is left to the next round if that has a newer request.
+    if (requested_flush_count_ == started_flush_count_) statistics_.write_error_count.add();
+    return;
+  }
+  is_reserve_full_ = false;
   lock.lock();
   if (had_error) {  // A disk that returns may have lost files.
     is_backfill_pending_.set(true);
@@ -221,17 +228,56 @@ void AuditTrail::finish() {
   }
   write_queue();
   close_journal();
-  if (!unwritten_blocks_.empty()) try_operation("writing into the reserve", [this] { write_into_reserve(); });
+  discard_blocks_in_reserve();
+  if (!unwritten_blocks_.empty()) write_into_reserve();
+  discard_blocks_in_reserve();
   if (unwritten_blocks_.empty()) return;
   log_error("audit trail: cannot write the records from {} to {}; they are lost unless a peer has them",
             format_wall_time(unwritten_blocks_.front().block.spans[0].first_time.wall_ms),
             format_wall_time(unwritten_blocks_.back().block.spans[0].last_time.wall_ms));
 }
 
-// The blocks that are not stored stay in unwritten_blocks_.
-void AuditTrail::write_into_reserve() {
+std::vector<const AuditBlock*> AuditTrail::list_unwritten_blocks() const {
   std::vector<const AuditBlock*> blocks;
   for (const QueuedBlock& queued : unwritten_blocks_) blocks.push_back(&queued.block);
+  return blocks;
+}
+
+void AuditTrail::discard_blocks_in_reserve() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(unwritten_blocks_, [this](const QueuedBlock& queued) {
+    if (!queued.is_in_reserve) return false;
+    statistics_.written_record_count.add(queued.block.records.size());
+    queued_record_count_ -= queued.block.records.size();
+    return true;
+  });
+}
+
+// After a failed round. On a full disk, a snapshot may replace the log from which a restart would restore
+// them.
+void AuditTrail::save_waiting_records() {
+  if (options_.reserve_bytes == 0 || is_reserve_full_) return;
+  // The blocks of the last call stay until now, so that each round has something to try the disk with.
+  std::size_t saved_record_count = 0;
+  for (const QueuedBlock& queued : unwritten_blocks_)
+    saved_record_count += queued.is_in_reserve ? queued.block.records.size() : 0;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (queued_record_count_ == saved_record_count && !is_flush_new_) return;
+    take_queued_blocks();
+  }
+  if (std::ranges::all_of(unwritten_blocks_, &QueuedBlock::is_in_reserve)) return;
+  discard_blocks_in_reserve();
+  try_operation("writing into the reserve", [this] {
+    if (reserve_.has_room_for(list_unwritten_blocks())) write_into_reserve();
+  });
+  is_reserve_full_ = !std::ranges::all_of(unwritten_blocks_, &QueuedBlock::is_in_reserve);
+  if (is_reserve_full_) log_error("audit trail: the reserve takes no more records, so they wait in memory");
+}
+
+// Sets is_in_reserve of the blocks that it stores. None has it before.
+void AuditTrail::write_into_reserve() {
+  const std::vector<const AuditBlock*> blocks = list_unwritten_blocks();
   // A label that lacks only static ports will do, since a new one needs free space.
   const auto select_directory = [this](std::size_t index) {
     const GroupPointer& group = unwritten_blocks_[index].group;
@@ -241,11 +287,8 @@ void AuditTrail::write_into_reserve() {
   std::vector<bool> is_stored(blocks.size());
   try_operation("writing into the reserve",
                 [&] { reserve_.store_blocks(blocks, select_directory, is_stored); });
-  std::deque<QueuedBlock> remaining_blocks;
-  for (std::size_t index = 0; index < blocks.size(); ++index) {
-    if (!is_stored[index]) remaining_blocks.push_back(std::move(unwritten_blocks_[index]));
-  }
-  unwritten_blocks_ = std::move(remaining_blocks);
+  for (std::size_t index = 0; index < blocks.size(); ++index)
+    unwritten_blocks_[index].is_in_reserve = is_stored[index];
 }
 
 // Writes unwritten_blocks_, and then selects `group` unless it is null. Returns whether that succeeded.
@@ -267,7 +310,6 @@ bool AuditTrail::run_write_round(const GroupPointer& group, bool is_flushing) {
   } catch (const std::runtime_error& error) {
     if (!has_write_error_.get()) log_warning("audit trail: writing failed: {}", error.what());
     has_write_error_.set(true);
-    statistics_.write_error_count.add();
     close_journal();  // Its end may be torn, so the retry starts a new file.
     selected_group_ = nullptr;
     has_succeeded = false;
@@ -387,7 +429,9 @@ void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups) {
       if (file.path == journal_path && (file.defect == FileDefect::kDamaged || file.has_media_error))
         is_journal_damaged_.set(true);
       if ((!file.is_sealed || index == pass_index_ % group.files.size()) && file.path != journal_path)
-        try_operation("checking a file", [&] { repair_audit_file(file.path); });
+        try_operation("checking a file", [&] {
+          file.is_sealed ? repair_audit_file(file.path) : reserve_.seal_journal(file.path);
+        });
     }
     if (const auto paths = list_damaged_files(group.directory); !paths.empty())
       try_operation("checking a file", [&] { restore_intact_file(paths[pass_index_ % paths.size()]); });

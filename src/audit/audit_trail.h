@@ -27,7 +27,7 @@ struct AuditOptions {
   std::uint32_t write_timeout_ms =
       10'000;  // After this long in one round of writes, the disk counts as failed.
   std::uint32_t maintenance_interval_ms = 60'000;  // Of backfill, retention and verification, without a gap.
-  // The least size of a file that only a stop overwrites, with the records that a full disk has refused.
+  // The least size of a preallocated file for the records that a full disk has refused.
   std::size_t reserve_bytes = std::size_t{16} << 20;
   bool has_threads = true;  // If not, the owner calls write_queue(), run_maintenance_pass() and finish().
   // For the export; either may be empty. Each maintenance pass reports all files, and then each that
@@ -70,6 +70,7 @@ class AuditTrail final : public AuditSink {
   struct QueuedBlock {
     AuditBlock block;    // It has one span.
     GroupPointer group;  // Null until set_group().
+    bool is_in_reserve = false;
   };
 
   [[nodiscard]] bool is_after_downtime(const AuditTime& time) const;
@@ -81,7 +82,10 @@ class AuditTrail final : public AuditSink {
   void select_group(const GroupPointer& group);
   void write_block(const AuditBlock& block);
   void close_journal();
+  [[nodiscard]] std::vector<const AuditBlock*> list_unwritten_blocks() const;
+  void discard_blocks_in_reserve();
   void write_into_reserve();
+  void save_waiting_records();
   void run_maintenance(const std::stop_token& stop_token);
   void maintain_files(const std::vector<GroupFiles>& groups);
   void apply_retention(Epoch branch_id, const std::stop_token& stop_token);
@@ -117,6 +121,8 @@ class AuditTrail final : public AuditSink {
   // Owned by the writer thread.
   std::deque<QueuedBlock> unwritten_blocks_;
   GroupPointer selected_group_;
+  bool is_flush_new_ = false;     // A flush was requested since the previous round.
+  bool is_reserve_full_ = false;  // Until the disk works again.
   FileDescriptor journal_;
   AuditSpan journal_span_;
   std::size_t journal_record_count_ = 0;

@@ -208,6 +208,32 @@ TEST_F(AuditLimits, ReserveTakesSeveralStopsBranchesAndAStaticMapping) {
   EXPECT_EQ(check_lookups("full"), 0U);
 }
 
+TEST_F(AuditLimits, RecordsThatAFullDiskRefusesSurviveACrash) {
+  if (!test::can_mount_small_disk()) GTEST_SKIP() << "the thread of TSan prevents unshare()";
+  for (std::uint32_t index = 0; index < 16; ++index) add_batch({{index, index + 1}});
+  // Each batch exceeds the free part of the journal's last page.
+  for (Batch& batch : std::span(log_).subspan(2)) batch.events.resize(200);
+  const auto crash_with_full_disk = [&] {
+    const std::filesystem::path disk = directory_.get_path() / "disk";
+    test::mount_small_disk(disk);
+    AuditTrail trail({.directory = disk / "audit", .retention_ms = 10'000 * kDayMs, .has_threads = false});
+    append_batches(trail, 1, 1);
+    trail.write_queue();
+    trail.run_maintenance_pass();
+    for (const Batch& batch : std::span(log_).subspan(2)) {
+      std::ofstream(disk / "filler", std::ios::app)
+          << std::string(std::filesystem::space(disk).available, 'x');
+      trail.append(batch.header, batch.events);
+      trail.write_queue();
+    }
+    std::filesystem::copy(disk / "audit", make_options("a").directory);
+    std::_Exit(trail.lacks_records() && std::filesystem::hard_link_count(disk / "audit/reserve") <= 2 ? 0
+                                                                                                      : 1);
+  };
+  ASSERT_EXIT(crash_with_full_disk(), testing::ExitedWithCode(0), "");
+  EXPECT_EQ(check_lookups("a"), 0U);
+}
+
 TEST_F(AuditLimits, ElectionsStartNoFileAndNoSpan) {
   log_[0].header.clock_error = ClockError::kNegligible;
   log_[0].header.flags = log::make_batch_flags(0, false, kStartMs);
