@@ -32,6 +32,18 @@ std::vector<WallTimeRange> compute_limits(const std::vector<AuditSpan>& spans) {
     if (is_measured(later))
       limit.last_ms = std::min(limit.last_ms, later.first_time.wall_ms + get_max_error_ms(later.clock_error));
   }
+  // A node without peers gives an error bound to a batch that stayed open for long. Its neighbors have the
+  // same clock.
+  for (std::size_t index = 1; index < spans.size(); ++index) {
+    const AuditSpan& previous = spans[index - 1];
+    const AuditSpan& span = spans[index];
+    if (span.last.epoch != previous.last.epoch || is_measured(previous) == is_measured(span)) continue;
+    if (is_measured(span)) {
+      limits[index].first_ms = std::max(limits[index].first_ms, previous.last_time.wall_ms);
+    } else {
+      limits[index - 1].last_ms = std::min(limits[index - 1].last_ms, span.first_time.wall_ms);
+    }
+  }
   return limits;
 }
 

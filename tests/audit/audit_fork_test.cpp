@@ -90,5 +90,22 @@ TEST_F(AuditFork, ReleaseTimeIsExactOnlyWithoutAGap) {
   }
 }
 
+TEST_F(AuditFork, ABatchThatStayedOpenMakesOnlyThatPeriodUncertain) {
+  add_batch({{0, 1}});
+  add_batch();
+  add_batch({{0, 2}});
+  const WallTimeMs pause_start_ms = log_.back().header.wall_time_ms;
+  group_time_ms_ += 1200;
+  for (int count = 0; count < 5; ++count) add_batch();
+  log_[3].header.clock_error = encode_clock_error(2200);
+  record_batches("a", 1, log_.size() - 1);
+  for (const auto& [offset_ms, holder] : {std::pair(-1500, 1U), std::pair(2500, 2U)}) {
+    const LookupResult result = look_up("a", 0, pause_start_ms + offset_ms);
+    EXPECT_EQ(get_holder(result), holder);
+    EXPECT_THAT(result.warnings, testing::IsEmpty());
+  }
+  EXPECT_THAT(look_up("a", 0, pause_start_ms + 1000).warnings, testing::Not(testing::IsEmpty()));
+}
+
 }  // namespace
 }  // namespace ftnat::audit
