@@ -23,6 +23,7 @@ class alignas(kCacheLineBytes) GroupClock {
   [[nodiscard]] GroupTimeMs get_time(MonotonicNs now_ns) const {
     return GroupTimeMs{convert_to_whole_ms(get_time_ns(now_ns))};
   }
+  [[nodiscard]] bool is_stopped(MonotonicNs now_ns) const { return get_time_ns(now_ns) == limit_ns_.load(); }
   // Makes get_time(now_ns) the millisecond after last_time_ms. It stays there until extend_limit(). No worker
   // is writing.
   void continue_after(GroupTimeMs last_time_ms, MonotonicNs now_ns) {

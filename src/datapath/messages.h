@@ -25,7 +25,7 @@ struct Holder {
   std::uint32_t reserved = 0;
 };
 
-enum class MessageKind : std::uint32_t {
+enum class MessageKind : std::uint16_t {
   kPackets,    // The body is Requests.
   kCounts,     // The body is the entries of a traffic record.
   kFragments,  // The body is nat::FragmentReports, from any node to both others. It has no answer.
@@ -35,6 +35,8 @@ enum class MessageKind : std::uint32_t {
 
 struct MessageHeader {
   MessageKind kind = MessageKind::kPackets;
+  // Of kCounts. Not 0 if an earlier epoch may have logged them in batches that the holder has skipped.
+  std::uint16_t may_be_duplicate = 0;
   std::uint32_t body_bytes = 0;
   Epoch epoch = 0;               // Only its primary may run the request.
   std::uint32_t generation = 0;  // Of the kEpoch message that the holder last had.

@@ -49,8 +49,11 @@ void RequestClient::send_message(MessageKind kind, RequestSequence sequence, Byt
   if (header_.epoch == 0) return;
   header_.kind = kind;
   header_.sequence = sequence;
-  (group::get_epoch_owner(header_.epoch) == header_.holder.node ? own_server_ : outbox_)
-      .push_request(header_, body);
+  header_.may_be_duplicate = kind == MessageKind::kCounts && header_.epoch != skipped_epoch_ &&
+                             sequence - first_count_sequence_ < skipped_message_count_;
+  if (group::get_epoch_owner(header_.epoch) != header_.holder.node)
+    return outbox_.push_request(header_, body);
+  own_server_.push_request(header_, header_.may_be_duplicate != 0 ? Bytes() : body);
 }
 
 void RequestClient::handle_answer(const Answer& answer) {
@@ -59,6 +62,7 @@ void RequestClient::handle_answer(const Answer& answer) {
       if (answer.value != 0) primary_overload_end_ns_ = count_times_ns_.front() + kSecondNs;
       sent_counts_.pop_message();
       count_times_ns_.pop_front();
+      if (skipped_message_count_ > 0) --skipped_message_count_;
     }
     return;
   }
@@ -88,13 +92,16 @@ void RequestClient::pop_answered_requests() {
 }
 
 void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice& notice) {
+  if (notice.has_skipped_batches != 0 && header_.epoch != 0 && !count_times_ns_.empty()) {
+    skipped_epoch_ = skipped_message_count_ == 0 || skipped_epoch_ == header_.epoch ? header_.epoch : 0;
+    // A RequestServer ignores what it has answered already. Its answer to this message covers those too.
+    const RequestSequence sequence = first_count_sequence_ + count_times_ns_.size();
+    sent_counts_.push_message({.sequence = sequence}, {});
+    count_times_ns_.push_back(count_times_ns_.back());
+    skipped_message_count_ = count_times_ns_.size();
+  }
   header_.epoch = header.epoch;
   header_.generation = header.generation;
-  if (notice.has_skipped_batches != 0) {
-    first_count_sequence_ += count_times_ns_.size();
-    count_times_ns_.clear();
-    sent_counts_.clear();
-  }
   unsent_requests_.clear();
   for (const HeldFrame* held : requests_) {
     if (held != nullptr) queue_request(held->request);

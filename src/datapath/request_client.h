@@ -55,7 +55,9 @@ class RequestClient {
   // How long the primary has left a request unanswered. Only counts tell that, since a packet's request may
   // wait for the disks. While packets wait, counts are sent even if there are none.
   [[nodiscard]] MonotonicNs get_delay_ns(MonotonicNs now_ns) const {
-    return count_times_ns_.empty() ? 0 : now_ns - count_times_ns_.front();
+    return count_times_ns_.size() <= skipped_message_count_
+               ? 0
+               : now_ns - count_times_ns_[skipped_message_count_];
   }
 
  private:
@@ -81,6 +83,11 @@ class RequestClient {
   MessageQueue sent_counts_;                // From first_count_sequence_ on. They are answered in order.
   std::deque<MonotonicNs> count_times_ns_;  // When each of them was first sent.
   RequestSequence first_count_sequence_ = 0;
+  // The first so many of them were unanswered when the node skipped batches.
+  std::size_t skipped_message_count_ = 0;
+  // The only epoch that may have logged those, or 0 if several may have. Its RequestServer knows which it
+  // has.
+  Epoch skipped_epoch_ = 0;
 };
 
 }  // namespace ftnat::datapath

@@ -11,6 +11,9 @@ constexpr std::size_t kMaxInboxBytes = std::size_t{64} << 20;
 // Acknowledgements share the connection, and must not wait behind more.
 constexpr std::size_t kMaxSendBytes = std::size_t{128} << 10;
 
+// Each restart of a peer adds its holders.
+constexpr std::size_t kMaxHolderCount = 4096;
+
 bool is_valid_request(NodeIndex peer, const MessageHeader& header) {
   const std::size_t max_bytes = header.kind == MessageKind::kPackets
                                     ? kMaxRequestsPerMessage * sizeof(Request)
@@ -85,7 +88,16 @@ bool RequestRelay::send_requests() {
 void RequestRelay::read_answers(BatchIndex committed_batch) {
   while (read_batch_ < committed_batch) {
     const log::BatchView batch = log_.get_batch(++read_batch_);
-    CommittedBatch& committed = unreleased_batches_.emplace_back(CommittedBatch{batch.get_header().position});
+    const LogPosition position = batch.get_header().position;
+    if (position.epoch != read_epoch_ &&
+        (group::get_epoch_owner(read_epoch_) == self_ || count_sequences_.size() > kMaxHolderCount))
+      count_sequences_.clear();
+    read_epoch_ = position.epoch;
+    // Within an epoch, a batch without answers needs no entry once it has a successor.
+    if (unreleased_batches_.size() >= 2 && unreleased_batches_.back().message_count == 0 &&
+        unreleased_batches_.rbegin()[1].position.epoch == position.epoch)
+      unreleased_batches_.pop_back();
+    CommittedBatch& committed = unreleased_batches_.emplace_back(CommittedBatch{position});
     if (group::get_epoch_owner(committed.position.epoch) == self_) continue;
     batch.visit_segments([&](Bytes segment) {
       log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
@@ -99,6 +111,11 @@ void RequestRelay::read_answers(BatchIndex committed_batch) {
 void RequestRelay::read_answer_record(Bytes record, CommittedBatch& committed) {
   if (record.size() < sizeof(AnswerRecordHeader)) return;
   const auto header = load_unaligned<AnswerRecordHeader>(record.data());
+  if (record.size() == sizeof header + sizeof(Answer)) {
+    if (const auto answer = load_unaligned<Answer>(&record[sizeof header]);
+        answer.part == Answer::Part::kCounts)
+      count_sequences_[{header.node_id, header.worker}] = answer.sequence;
+  }
   if (header.node_id != workers_.get_node_id() || header.worker >= workers_.get_worker_count()) return;
   unreleased_answers_.push_message({.kind = MessageKind::kAnswers, .holder = {.worker = header.worker}},
                                    record.subspan(sizeof header));
@@ -129,13 +146,20 @@ void RequestRelay::restart_requests(Epoch epoch) {
   }
 }
 
+bool RequestRelay::are_counts_new(const MessageHeader& header) const {
+  if (header.epoch != read_epoch_) return false;
+  const auto entry = count_sequences_.find({header.holder.node_id, header.holder.worker});
+  return entry != count_sequences_.end() && is_after(header.sequence, entry->second);
+}
+
 void RequestRelay::handle_requests(NodeIndex peer, Bytes messages) {
   while (!messages.empty() && !discards_requests_[peer]) {
     const auto message = MessageQueue::parse_message(messages);
     MessageQueue& inbox =
         get_inbox(message ? message->header.holder.worker % workers_.get_worker_count() : 0);
     if (message && is_valid_request(peer, message->header) && inbox.get_bytes().size() < kMaxInboxBytes) {
-      inbox.push_message(message->header, message->body);
+      const bool has_new_body = message->header.may_be_duplicate == 0 || are_counts_new(message->header);
+      inbox.push_message(message->header, has_new_body ? message->body : Bytes());
     } else {
       discards_requests_[peer] = true;
       network_.reset_connection(peer);
@@ -151,6 +175,7 @@ void RequestRelay::handle_connection_reset(NodeIndex peer) {
 // The workers send nothing in epoch 0, and keep their counts for the next.
 void RequestRelay::skip_to_log_end() {
   restart_requests(0);
+  count_sequences_.clear();
   unreleased_batches_.clear();
   unreleased_answers_.clear();
   released_position_ = log_.get_position();

@@ -33,6 +33,8 @@ class RequestRelay {
   };
 
   void read_answer_record(Bytes record, CommittedBatch& committed);
+  // For counts that may be a duplicate: whether the log proves that they are none.
+  [[nodiscard]] bool are_counts_new(const MessageHeader& header) const;
   void release_answers(BatchIndex released_batch);
   // Makes the workers repeat their requests in `epoch`, and discards what they have sent so far.
   void restart_requests(Epoch epoch);
@@ -50,6 +52,10 @@ class RequestRelay {
   LogPosition released_position_;  // The workers have been sent the answers up to here.
   std::deque<CommittedBatch> unreleased_batches_;
   MessageQueue unreleased_answers_;
+  // The last committed counts of each holder, by node ID and worker. It is empty after batches that were not
+  // read for it: skipped ones, and from the next epoch on, this node's own.
+  std::map<std::pair<std::uint64_t, std::uint16_t>, RequestSequence> count_sequences_;
+  Epoch read_epoch_ = 0;  // Of read_batch_.
   Epoch epoch_ = 0;
   std::uint32_t generation_ = 0;
   MessageQueue unsent_requests_;

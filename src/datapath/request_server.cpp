@@ -35,6 +35,7 @@ RequestServer::RequestServer(const WorkerEnvironment& environment, nat::Identifi
                              ResetTimeTable& judged_resets, std::size_t worker_index)
     : self_(environment.self),
       max_disk_wait_count_(environment.queues.get_queue(worker_index).get_buffer_count() / 4),
+      waits_for_disk_(environment.config.replication.wait_for_disk),
       permission_(environment.permission),
       group_clock_(environment.group_clock),
       identifications_(identifications),
@@ -57,6 +58,8 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   const GroupTimeMs now_ms = group_clock_.get_time(now_ns);
   step_time_us_ = convert_to_wrapping_us(group_clock_.get_time_ns(now_ns));
   executor_.set_durable_batch(permission_.get_durable_batch());
+  // Every answer would have to be kept for as long as the disks fail. The backlog has a limit instead.
+  awaits_release_ = waits_for_disk_ && group_clock_.is_stopped(now_ns);
   const bool has_worked = run_waiting_requests(now_ms);
   const auto measure_backlog = [this] {
     return static_cast<double>(backlog_.get_bytes().size()) / kMaxBacklogBytes;
@@ -68,7 +71,7 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
 }
 
 bool RequestServer::has_space() {
-  return executor_.get_stream().has_space(kMaxMessageLogBytes) &&
+  return !awaits_release_ && executor_.get_stream().has_space(kMaxMessageLogBytes) &&
          !executor_.get_state().captures.undo_log.is_full(executor_.get_writer());
 }
 
@@ -206,14 +209,15 @@ void RequestServer::add_answer(RequestSequence sequence, const nat::Route& route
 
 void RequestServer::log_answers(const Holder& holder, Bytes record, BatchIndex dependency) {
   const bool is_own = holder.node == self_;
-  const Bytes answers = is_own ? Bytes() : get_array_bytes<Answer>(answers_);
+  // The answer to counts is always logged, so that a later primary can tell a duplicate.
+  const Bytes answers = is_own && record.empty() ? Bytes() : get_array_bytes<Answer>(answers_);
   const AnswerRecordHeader header{
       .word_count = static_cast<std::uint8_t>((sizeof header + answers.size()) / log::kLogWordBytes),
       .worker = holder.worker,
       .node_id = holder.node_id};
   std::array<std::uint8_t, 2 * log::kMaxRecordBytes> buffer;
   std::uint8_t* end = copy_bytes(record, buffer.data());
-  if (!is_own || record.empty()) end = copy_bytes(answers, copy_bytes(get_object_bytes(header), end));
+  end = copy_bytes(answers, copy_bytes(get_object_bytes(header), end));
   const Bytes records(buffer.data(), end);
   // Only an unusually large burst of records leaves no space. Its frames then expire at their holder.
   if (executor_.get_stream().has_space(records.size())) {

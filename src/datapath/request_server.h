@@ -82,6 +82,7 @@ class RequestServer {
   const NodeIndex self_;
   // For each node: half of a HoldQueue, so that slow disks leave room for the other requests.
   const std::size_t max_disk_wait_count_;
+  const bool waits_for_disk_;
   const EmitPermission& permission_;
   const GroupClock& group_clock_;
   nat::IdentificationTable& identifications_;
@@ -95,6 +96,7 @@ class RequestServer {
   Epoch epoch_ = 0;
   bool is_writing_ = false;          // As of the last run_step().
   WrappingTimeUs step_time_us_ = 0;  // On the group clock.
+  bool awaits_release_ = false;      // Likewise. No batch has been released for a read lease.
   GroupTimeMs trimmed_ms_ = 0;
   MessageQueue backlog_;
   OverloadDetector detector_;

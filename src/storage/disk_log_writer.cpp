@@ -6,6 +6,8 @@ namespace ftnat::storage {
 namespace {
 
 constexpr MonotonicNs kSlowWriteNs = 100 * kMillisecondNs;
+// So the counts add at most this much to a write that reservations wait for.
+constexpr std::size_t kMaxQueuedBytesWithCounts = std::size_t{2} << 20;
 
 }  // namespace
 
@@ -22,7 +24,10 @@ void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::
   if (std::exchange(queued_log_id_, log_id) != log_id) queued_bytes_.clear();
   for (const log::BatchView batch : batches) {
     if (queued_bytes_.size() + batch.get_bytes().size() > options_.max_queued_bytes) queued_bytes_.clear();
-    is_awaited_ |= nat::append_disk_batch(batch, queued_bytes_, options_.keeps_counts);
+    const bool has_room_for_counts =
+        !is_short_of_space_.get() &&
+        queued_bytes_.size() < std::min(kMaxQueuedBytesWithCounts, options_.max_queued_bytes / 8);
+    is_awaited_ |= nat::append_disk_batch(batch, queued_bytes_, options_.keeps_counts || has_room_for_counts);
     queued_last_batch_ = batch.get_header().position.batch;
   }
   const bool needs_step = was_empty || is_awaited_;

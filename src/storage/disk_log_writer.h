@@ -19,7 +19,8 @@ class DiskLogWriter final : public Task {
     // step() calls on_sync after each sync, and on_error if the write or the sync fails.
     std::function<void()> on_sync;
     std::function<void(const std::system_error&)> on_error;
-    // Otherwise traffic counts reach the disk with snapshots only.
+    // Otherwise the traffic counts, which can be most of the log, are left out while the disk is behind or
+    // short of space. Those reach the disk with the next snapshot.
     bool keeps_counts = false;
     // If the disk is further behind, the queued batches are discarded.
     std::size_t max_queued_bytes = kDefaultMaxQueuedBytes;
@@ -35,6 +36,7 @@ class DiskLogWriter final : public Task {
   void queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id);
   // While it is paused it discards the batches. Returns the previous value.
   bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
+  void set_short_of_space(bool is_short_of_space) { is_short_of_space_.set(is_short_of_space); }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // `log_id` is the node's current one.
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const {
@@ -63,6 +65,7 @@ class DiskLogWriter final : public Task {
   MonotonicNs next_sync_ns_ = 0;
   // Sequentially consistent: see DiskWriter::resume_log().
   std::atomic<bool> is_paused_{false};
+  Relaxed<bool> is_short_of_space_;
   Counter total_bytes_;
   Relaxed<MonotonicNs> write_start_ns_;  // 0 between writes.
 };

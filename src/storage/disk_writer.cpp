@@ -135,6 +135,7 @@ void DiskWriter::update_reserve(MonotonicNs now_ns) {
   const bool was_disk_full = reserve_.is_disk_full;
   reserve_ = store_.reserve_space(kMinReserveBytes +
                                   2 * estimate_snapshot_bytes() / kReserveStepBytes * kReserveStepBytes);
+  log_.set_short_of_space(reserve_.is_disk_full || has_audit_error_);
   if (!reserve_.is_disk_full && !was_disk_full) return;
   std::string warning;
   if (reserve_.is_disk_full) {

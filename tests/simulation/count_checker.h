@@ -26,6 +26,7 @@ class CountChecker {
   }
   // A node has lost its memory, or has skipped batches.
   void allow_loss(std::uint64_t count) { allowed_loss_count_ += counts_first_ ? 0 : count; }
+  void forbid_loss() { allowed_loss_count_ = 0; }
   // A recovery has lost batches. A node that it left out may still emit.
   void allow_any_loss() { allows_any_loss_ = true; }
 

@@ -1,0 +1,51 @@
+// Traffic counts survive a fetch by their node, and a recovery from the disks.
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+class TrafficCountTest : public MemberTest {
+ protected:
+  TrafficCountTest() {
+    start_group({.packet_interval_ns = 500 * kMicrosecondNs, .stray_percent = 100});
+    check_traffic_counts(world_);
+  }
+
+  // `node` emits under its lease while it is cut off, and then has to fetch the state.
+  void check_fetch_after_cut(NodeIndex node, bool cuts_outgoing_links) {
+    const std::uint64_t fetch_count = world_.fetch_counts[node];
+    world_.change_links(node, cuts_outgoing_links, true, [](Link& link) { link.is_cut = true; });
+    world_.scheduler.run_for(3 * kSecondNs);
+    world_.links = {};
+    wait_for_protection(world_);
+    ASSERT_GT(world_.fetch_counts[node], fetch_count);
+    world_.count_checker.forbid_loss();
+    check_traffic_counts(world_);
+  }
+};
+
+TEST_F(TrafficCountTest, ADeposedPrimaryKeepsThemThroughAFetch) { check_fetch_after_cut(0, true); }
+
+TEST_F(TrafficCountTest, AReplicaKeepsThemThroughAFetch) { check_fetch_after_cut(1, true); }
+
+TEST_F(TrafficCountTest, ThoseThatThePrimaryLoggedAreNotRepeated) { check_fetch_after_cut(1, false); }
+
+TEST_F(TrafficCountTest, ARecoveryFromTheDisksHasThoseSinceTheLastSnapshot) {
+  const auto count_packets = [&] {
+    std::uint64_t count = 0;
+    const nat::CounterTable& counters = get_process(0).get_components().state.counters;
+    for (std::uint32_t subscriber = 0; subscriber < kInsidePrefix.get_address_count(); ++subscriber)
+      count += counters.load(nat::get_traffic_counter(subscriber, Side::kInside)).packet_count;
+    return count;
+  };
+  world_.is_traffic_paused = true;
+  run_rounds(4);
+  const std::uint64_t expected_count = count_packets();
+  ASSERT_GT(expected_count, 100);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).crash();
+  world_.start_process(0);
+  EXPECT_EQ(count_packets(), expected_count);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
